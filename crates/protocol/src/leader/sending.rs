@@ -52,7 +52,8 @@ impl Leader {
             };
             let (first, input, resends) = (ahead[ahead.len() - 1].shard, sent.command.input.clone(), sent.resends);
             let due = sent.due;
-            let chain = Handoff { trail, ahead, done: 0, input, floor, resends };
+            let mut chain = Handoff { trail, ahead, done: 0, input, floor, resends };
+            self.instance.entangle(&mut chain.trail.tag, home, context);
             if Some(id) <= self.runs.stalled_through {
                 self.runs.agenda.insert((due, id));
             }

@@ -13,6 +13,7 @@ pub mod payment;
 pub mod pricing;
 mod rentals;
 pub mod seat_hold;
+mod seat_map;
 
 use tidewater::Failure;
 

@@ -7,7 +7,7 @@ use rustc_hash::FxHashSet;
 
 use crate::{
     Application, Boot, Event, Layout, Message, Micros, NodeId, Output, Point, Response, SECOND, Settings, ShardId,
-    Slot, Store, StoreError, StoreView, Trace, Tracking, WallTime,
+    Slot, Store, StoreError, StoreView, Trace, WallTime,
     coordinator::Tallies,
     message::{ClientId, Hop, LeaderMessage},
     speculation::{Fate, Fates, Tag},
@@ -148,9 +148,6 @@ impl Context {
 
     /// Asks the owners of this tag's undecided points to send notices. The asker's own shard needs no asking.
     pub fn watch(&mut self, tag: &Tag, asker: ShardId) {
-        if self.settings.tracking != Tracking::Keys {
-            return;
-        }
         for &point in tag.points() {
             if point.shard != asker && self.fates.of_point(point) == Fate::Undecided && self.watched.insert(point) {
                 self.send_to_leader(point.shard, LeaderMessage::Watch(point));

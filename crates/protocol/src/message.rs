@@ -77,12 +77,6 @@ pub enum LeaderMessage {
     Split(Box<SplitMessage>),
     /// To the coordinator.
     Status(Status),
-    /// To the coordinator: this version is saved, and depends on these. The sender may have waiters at its barrier.
-    Saved {
-        version: Point,
-        needs: Box<Tag>,
-        is_waiting: bool,
-    },
     /// From the coordinator.
     Order(Order),
 }
@@ -218,9 +212,6 @@ impl LeaderMessage {
             }
             LeaderMessage::Split(message) => message.fits(layout),
             LeaderMessage::Status(status) => status.fits(layout),
-            LeaderMessage::Saved { version, needs, .. } => {
-                needs.points().iter().chain([version]).all(|point| layout.has_shard(point.shard))
-            }
             LeaderMessage::Order(order) => order.fits(layout),
         }
     }

@@ -9,17 +9,6 @@ use crate::Micros;
 pub const MILLISECOND: Micros = 1_000;
 pub const SECOND: Micros = 1_000_000;
 
-/// What work depends on, and who says that it is durable.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Tracking {
-    /// On the keys that it read. Shards send notices straight to those who wait.
-    Keys,
-    /// Likewise, but only the coordinator sends notices.
-    Relayed,
-    /// On all that its shard has done. The coordinator computes the durable cut and broadcasts it.
-    Instances,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
     /// How long a flush is expected to take.
@@ -28,7 +17,6 @@ pub struct Settings {
     pub flush_depth: usize,
     /// Whether a result may move on before it is durable.
     pub speculate: bool,
-    pub tracking: Tracking,
     /// The least silence after which followers replace their leader.
     pub election_timeout: Micros,
     /// How long a node stays dead before its replicas are rebuilt elsewhere.
@@ -53,7 +41,6 @@ impl Default for Settings {
             flush: 8 * MILLISECOND,
             flush_depth: 16,
             speculate: true,
-            tracking: Tracking::Keys,
             election_timeout: 300 * MILLISECOND,
             replace_after: 30 * SECOND,
             checkpoint_interval: 5 * SECOND,

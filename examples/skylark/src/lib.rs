@@ -3,7 +3,6 @@
 //! To follow a checkout, read `api/checkouts.rs`, `workflows/checkout.rs`, the [`services`] in the order of its steps,
 //! and `gateway/client.rs`.
 
-mod alternative;
 pub mod api;
 pub mod commands;
 pub mod drivers;

@@ -2,7 +2,6 @@
 //!
 //! No request passes through it and no fate depends on it. It hears from each node twice a second, whatever the load.
 
-mod cut;
 mod placement;
 mod recoveries;
 mod reporter;
@@ -16,7 +15,6 @@ pub use reporter::{Reporter, Status, StatusReply};
 use serde::{Deserialize, Serialize};
 
 use self::{
-    cut::DurableCut,
     placement::Health,
     recoveries::{Tally, TallyId},
 };
@@ -39,7 +37,6 @@ enum Note {
 
 pub struct Coordinator {
     pub incarnation: Incarnation,
-    pub cut: DurableCut,
     health: Health,
     tallies: BTreeMap<TallyId, Tally>,
     /// The newest edition of the layout that was proposed, and the proposal that won it.
@@ -60,7 +57,7 @@ impl Coordinator {
                 None => {}
             }
         }
-        Coordinator { incarnation: leader.incarnation(), cut: DurableCut::default(), health, tallies, grown, noted: 0 }
+        Coordinator { incarnation: leader.incarnation(), health, tallies, grown, noted: 0 }
     }
 
     fn note(note: Note, leader: &mut Leader, context: &mut Context) {
@@ -74,7 +71,6 @@ impl Coordinator {
     }
 
     pub fn tick(&mut self, leader: &mut Leader, context: &mut Context) {
-        self.cut.tick();
         if leader.is_draining {
             return;
         }

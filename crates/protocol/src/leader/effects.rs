@@ -65,12 +65,11 @@ impl Leader {
         }
     }
 
-    pub(super) fn intend(&mut self, mut chain: Box<Handoff>, context: &mut Context) {
+    pub(super) fn intend(&mut self, chain: Box<Handoff>, context: &mut Context) {
         if !self.calls.has_room(context) {
             let is_kept = self.calls.backlog.len() < MOST_WAITING;
             return self.calls.backlog.extend(is_kept.then_some(chain));
         }
-        self.instance.entangle(&mut chain.trail.tag, self.shard, context);
         let (step, handler, trail) = (chain.step(), next_hop(&chain).handler, &chain.trail);
         let memory = Memory::Intent { handler, input: chain.input.clone() };
         let writes = vec![Write::Remember { position: step.position, memory }];

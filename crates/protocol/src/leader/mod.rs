@@ -18,7 +18,6 @@ mod children;
 mod effects;
 mod escrow;
 mod floors;
-mod instance;
 mod listing;
 mod open_entry;
 mod orders;
@@ -43,12 +42,12 @@ use smallvec::smallvec;
 
 pub use self::split::SplitMessage;
 use self::{
-    backup::Backup, effects::Calls, floors::Floors, instance::Instance, open_entry::OpenEntry, retention::Retention,
-    runs::Runs, split::Split, timeline::Timeline, verdicts::Sweeps, versions::Versions,
+    backup::Backup, effects::Calls, floors::Floors, open_entry::OpenEntry, retention::Retention, runs::Runs,
+    split::Split, timeline::Timeline, verdicts::Sweeps, versions::Versions,
 };
 use crate::{
-    Action, Incarnation, Message, NodeId, Point, Response, RunId, ShardId, ShardRequest, StepId, Trace, Tracking,
-    Unavailable, codec,
+    Action, Incarnation, Message, NodeId, Point, Response, RunId, ShardId, ShardRequest, StepId, Trace, Unavailable,
+    codec,
     context::Context,
     ledger::{Item, Ledger, Record, Write},
     message::{ClientId, Handoff, LeaderMessage},
@@ -67,7 +66,6 @@ pub struct Leader {
     /// Kept for its capacity.
     scratch: Vec<u8>,
     versions: Versions,
-    instance: Instance,
     barrier: Barrier<Then>,
     /// Who is owed a notice when which index commits.
     watchers: BTreeSet<(u64, NodeId)>,
@@ -146,7 +144,6 @@ impl Leader {
             open: OpenEntry::default(),
             scratch: vec![],
             versions,
-            instance: Instance::default(),
             barrier: Barrier::default(),
             watchers: BTreeSet::new(),
             held: VecDeque::new(),
@@ -287,7 +284,6 @@ impl Leader {
         self.resolve_unclear_calls(context);
         self.tend_split(context);
         self.backup.tick(context.now);
-        self.report_version(context);
         self.open.tick(context.now);
     }
 
@@ -349,7 +345,6 @@ impl Leader {
     pub fn seal(&mut self) -> (EntryId, Bytes) {
         let entry = EntryId { term: self.incarnation, index: self.point().index };
         self.ledger.close_entry(entry);
-        self.instance.seal(entry.index);
         (entry, self.open.seal(entry.index))
     }
 
@@ -361,7 +356,6 @@ impl Leader {
         self.open.committed(index);
         self.timeline.committed(index, context);
         context.fates.learn_durable(point);
-        self.version_saved(point, context);
         let owed = self.watchers.extract_if(..=(index, NodeId(u16::MAX)), |_| true);
         let mut owed: Vec<NodeId> = owed.map(|(_, node)| node).collect();
         owed.sort_unstable();
@@ -372,7 +366,7 @@ impl Leader {
     /// Promises the listener's leader a notice for this index.
     fn announce(&mut self, index: u64, listener: ShardId, context: &Context) {
         let node = context.leader_of(listener);
-        if node != context.id && context.settings.speculate && context.settings.tracking == Tracking::Keys {
+        if node != context.id && context.settings.speculate {
             self.watchers.insert((index, node));
         }
     }

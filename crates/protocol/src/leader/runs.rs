@@ -125,12 +125,8 @@ impl Leader {
     /// One action of a run: the code goes on from what it has just been given, and that is logged.
     pub(super) fn advance(&mut self, origin: Origin, cause: Option<Write>, context: &mut Context) {
         let (id, point, ended_at) = (origin.run, self.point(), self.retention.stamp(context));
-        let progress = &mut self.runs.live.get_mut(&id).expect("the run is live").progress;
+        let progress = &mut self.run(id).progress;
         context.fates.prune(&mut progress.tag);
-        // A start is the client's input, which outlives a rollback. The chains that it sends are entangled instead.
-        if !matches!(cause, Some(Write::Start(_))) {
-            self.instance.entangle(&mut progress.tag, self.shard, context);
-        }
         progress.tag.add(point);
         if let Err(why) = progress.advance(&context.application) {
             self.pause(id, why, context);

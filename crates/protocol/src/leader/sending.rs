@@ -52,8 +52,7 @@ impl Leader {
             };
             let (first, input, resends) = (ahead[ahead.len() - 1].shard, sent.command.input.clone(), sent.resends);
             let due = sent.due;
-            let mut chain = Handoff { trail, ahead, done: 0, input, floor, resends };
-            self.instance.entangle(&mut chain.trail.tag, home, context);
+            let chain = Handoff { trail, ahead, done: 0, input, floor, resends };
             if Some(id) <= self.runs.stalled_through {
                 self.runs.agenda.insert((due, id));
             }

@@ -5,7 +5,7 @@ use super::{
     transaction::{Footprint, Patience, Transaction},
 };
 use crate::{
-    Action, Failure, HandlerId, Outcome, Point, ShardId, State, StepId, Tracking, Transcript,
+    Action, Failure, HandlerId, Outcome, Point, ShardId, State, StepId, Transcript,
     context::Context,
     ledger::{Floor, Memory, Origin, Record, Write},
     message::{ChainResult, Handoff, Hop, LeaderMessage, Return, Trail},
@@ -24,9 +24,7 @@ impl Leader {
         if let Fate::Lost(lost) = context.fates.prune(&mut chain.trail.tag) {
             return match chain.done {
                 // The workflow itself is the orphan. A rewind would only have it send the same again: it needs the cut.
-                0 if context.settings.tracking != Tracking::Instances => {
-                    context.tell_standing(context.leader_of(step.run.home), lost.shard)
-                }
+                0 => context.tell_standing(context.leader_of(step.run.home), lost.shard),
                 _ => self.refuse_orphan(&chain.trail, lost, context),
             };
         }
@@ -105,7 +103,6 @@ impl Leader {
         context.watch(&inherited, self.shard);
         chain.trail.announced &= inherited.points().iter().all(|point| point.shard == self.shard);
         chain.trail.tag.merge(&inherited);
-        self.instance.entangle(&mut chain.trail.tag, self.shard, context);
 
         let memory = Memory::Done { handler, outcome: outcome.clone() };
         writes.push(Write::Remember { position: step.position, memory });

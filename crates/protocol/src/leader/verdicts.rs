@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use super::Leader;
 use crate::{
-    Event, MILLISECOND, Message, Micros, Point, RunId, SECOND, Trace, Tracking,
+    Event, MILLISECOND, Message, Micros, Point, RunId, SECOND, Trace,
     context::Context,
     ledger::{Item, Origin, Record, Undecided, Write},
     message::LeaderMessage,
@@ -184,9 +184,7 @@ impl Leader {
         let ripe = undecided.values().take_while(|action| age(action) >= flush);
         let chosen = ripe.clone().nth(context.random.usize(..=ripe.count() / 2));
         let listener = chosen.and_then(|action| action.tag_and_origin().1).map(|origin| origin.listener);
-        if let Some(listener) =
-            listener.filter(|&listener| listener != self.shard && context.settings.tracking == Tracking::Keys)
-        {
+        if let Some(listener) = listener.filter(|&listener| listener != self.shard) {
             context.send(context.leader_of(listener), Message::AskHearsay);
         }
         context.chase(stale, self.shard);

@@ -61,9 +61,6 @@ impl Node {
             LeaderMessage::Status(status) => {
                 self.with_coordinator(|coordinator, leader, context| coordinator.hear(from, status, leader, context));
             }
-            LeaderMessage::Saved { version, needs, is_waiting } => {
-                self.with_coordinator(|it, _, context| it.cut.hear(from, version, *needs, is_waiting, context));
-            }
             LeaderMessage::Request { client, request } if shard == ShardId::COORDINATOR => {
                 self.with_coordinator(|coordinator, leader, context| {
                     coordinator.answer(client, request, leader, context)

@@ -135,7 +135,6 @@ impl Node {
             self.run_until_quiet();
         }
         let context = &mut self.context;
-        self.coordinator.iter_mut().for_each(|coordinator| coordinator.cut.broadcast_if_due(context));
         context.outputs.extend(self.flushes.start_if_due(context.now));
         if let Some(inspection) = self.inspection.take_if(|inspection| inspection.is_over(context.now)) {
             inspection.answer(context);
@@ -226,8 +225,7 @@ impl Node {
             (false, true) => self.flushes.next_seal(),
             (false, false) => Micros::MAX,
         };
-        let broadcast = self.coordinator.as_ref().map_or(Micros::MAX, |coordinator| coordinator.cut.deadline());
-        self.replicas.values().map(Replica::deadline).fold(self.next_tick.min(flush).min(broadcast), Micros::min)
+        self.replicas.values().map(Replica::deadline).fold(self.next_tick.min(flush), Micros::min)
     }
 }
 

@@ -26,11 +26,6 @@ impl Point {
 pub struct Tag(SmallVec<[Point; 8]>);
 
 impl Tag {
-    /// No two of the points may share an incarnation.
-    pub(crate) fn of_distinct(points: impl Iterator<Item = Point>) -> Tag {
-        Tag(points.collect())
-    }
-
     pub fn add(&mut self, point: Point) {
         match self.0.iter_mut().find(|held| held.shares_reign_with(&point)) {
             Some(held) => held.index = held.index.max(point.index),

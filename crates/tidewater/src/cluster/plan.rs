@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, io, net::SocketAddr, ops::RangeInclusive};
 
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{Layout, MILLISECOND, NodeId, SECOND, Settings, Tracking};
+use tidewater_protocol::{Layout, MILLISECOND, NodeId, SECOND, Settings};
 
 use super::{Place, Shape};
 
@@ -115,11 +115,6 @@ impl Tuning {
             replace_after: self.replace_after_s.map_or(default.replace_after, |count| count * SECOND),
             retention: self.retention_hours.map_or(default.retention, |count| count * 3_600 * SECOND),
             speculate: !self.no_speculation,
-            tracking: match std::env::var("TIDEWATER_TRACKING").as_deref() {
-                Ok("instances") => Tracking::Instances,
-                Ok("relayed") => Tracking::Relayed,
-                _ => Tracking::Keys,
-            },
             ..default
         }
     }

@@ -17,7 +17,6 @@ pub mod options;
 pub mod process;
 pub mod relay;
 pub mod target;
-pub mod trade_off;
 pub mod workload;
 
 use anyhow::{Result, bail};
@@ -37,8 +36,6 @@ pub enum DriverCommand {
     Bench(bench::BenchArgs),
     /// Time a bare relay over as many hops as a checkout takes, as the floor for a run on real machines
     Relay(relay::Arguments),
-    /// Measure one side of a trade-off, for `scripts/trade-offs`
-    TradeOff(trade_off::TradeOffArgs),
 }
 
 impl DriverCommand {
@@ -67,7 +64,6 @@ impl DriverCommand {
             DriverCommand::Chaos(args) => chaos::chaos(args).await,
             DriverCommand::Bench(args) => bench::bench(args).await,
             DriverCommand::Relay(args) => tokio::task::spawn_blocking(|| relay::run(args)).await?,
-            DriverCommand::TradeOff(args) => trade_off::trade_off(args).await,
         }
     }
 }

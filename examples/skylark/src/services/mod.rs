@@ -13,7 +13,6 @@ pub mod payment;
 pub mod pricing;
 mod rentals;
 pub mod seat_hold;
-mod seat_map;
 
 use tidewater::Failure;
 

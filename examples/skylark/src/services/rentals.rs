@@ -3,14 +3,10 @@
 use tidewater::{Counter, Failure, State, Table};
 
 use super::keep_capacity;
-use crate::{
-    alternative::PLAIN_ROWS,
-    wire::{Cents, Id, Stock, StockReply},
-};
+use crate::wire::{Cents, Id, Stock, StockReply};
 
 const STOCK: Table<Stock> = Table::new("stock");
 const HELD: Counter = Counter::new("held");
-const HELD_ROWS: Table<u32> = Table::new("held");
 
 pub enum Refusal {
     Unknown,
@@ -20,21 +16,10 @@ pub enum Refusal {
 /// Holds one, and gives its price.
 pub fn hold(state: &mut State, id: &str) -> Result<Cents, Refusal> {
     let Stock { capacity, price } = state.get(&STOCK, id).ok_or(Refusal::Unknown)?;
-    if *PLAIN_ROWS {
-        let held = state.get(&HELD_ROWS, id).unwrap_or(0);
-        return (held < capacity)
-            .then(|| state.put(&HELD_ROWS, id, &(held + 1)))
-            .map(|()| price)
-            .ok_or(Refusal::AllHeld);
-    }
     if state.take(&HELD, id, 1, capacity.into()) { Ok(price) } else { Err(Refusal::AllHeld) }
 }
 
 pub fn release(state: &mut State, id: &str) {
-    if *PLAIN_ROWS {
-        let held = state.get(&HELD_ROWS, id).expect("only what was held is released");
-        return state.put(&HELD_ROWS, id, &(held - 1));
-    }
     state.give_back(&HELD, id, 1);
 }
 
@@ -48,7 +33,6 @@ pub fn stock(state: &mut State, (id, stock): (Id, Stock)) -> Result<(), Failure>
 
 pub fn show(state: &mut State, id: Id) -> Result<Option<StockReply>, Failure> {
     let Some(Stock { capacity, price }) = state.get(&STOCK, &id) else { return Ok(None) };
-    let held = if *PLAIN_ROWS { state.get(&HELD_ROWS, &id).unwrap_or(0).into() } else { state.used(&HELD, &id) };
-    let held = u64::try_from(held).expect("only what was held is released");
+    let held = u64::try_from(state.used(&HELD, &id)).expect("only what was held is released");
     Ok(Some(StockReply { capacity, price, held }))
 }

@@ -3,9 +3,8 @@
 use serde::{Deserialize, Serialize};
 use tidewater::{Failure, Handler, Pool, State, Table};
 
-use super::{keep_capacity, seat_map};
+use super::keep_capacity;
 use crate::{
-    alternative::PLAIN_ROWS,
     order::{Checkout, Order, Seating, Trip},
     wire::{Cents, Id, Reason, SeatRecord, Seats, Stock},
 };
@@ -43,33 +42,21 @@ fn hold(state: &mut State, Checkout { id, order }: Checkout) -> Result<(Trip, Ce
 fn take_seats(state: &mut State, flight: &str, capacity: u32, seating: Seating) -> Result<Seats, Reason> {
     match seating {
         Seating::Any(count) => {
-            let seats = match *PLAIN_ROWS {
-                true => seat_map::take_any(state, flight, count.into(), capacity),
-                false => state.take_any(&SEATS, flight, count.into(), capacity),
-            };
-            let mut seats = seats.ok_or(Reason::SoldOut)?;
+            let mut seats = state.take_any(&SEATS, flight, count.into(), capacity).ok_or(Reason::SoldOut)?;
             seats.sort_unstable();
             Ok(seats.into())
         }
         Seating::These(numbers) => {
             let on_board = |number| u32::try_from(number).ok().filter(|&seat| seat <= capacity);
             let seats: Option<Seats> = numbers.into_iter().map(on_board).collect();
-            let take = |seats: &Seats| match *PLAIN_ROWS {
-                true => seat_map::take_these(state, flight, seats),
-                false => state.take_these(&SEATS, flight, seats),
-            };
-            seats.filter(take).ok_or(Reason::SeatTaken)
+            seats.filter(|seats| state.take_these(&SEATS, flight, seats)).ok_or(Reason::SeatTaken)
         }
     }
 }
 
 fn release(state: &mut State, checkout: Checkout) -> Result<(), Failure> {
     if let Some(SeatRecord { flight, seats }) = state.get(&RECORDS, &checkout.id) {
-        if *PLAIN_ROWS {
-            seat_map::put_back(state, &flight, &seats)
-        } else {
-            state.put_back(&SEATS, &flight, &seats)
-        }
+        state.put_back(&SEATS, &flight, &seats);
         state.delete(&RECORDS, &checkout.id);
     }
     Ok(())
@@ -84,6 +71,5 @@ fn open(state: &mut State, (id, stock): (Id, Stock)) -> Result<bool, Failure> {
 }
 
 fn show(state: &mut State, id: Id) -> Result<Option<(Flight, u64)>, Failure> {
-    let taken = |state: &mut State| if *PLAIN_ROWS { seat_map::taken(state, &id) } else { state.taken(&SEATS, &id) };
-    Ok(state.get(&FLIGHTS, &id).map(|flight| (flight, taken(state))))
+    Ok(state.get(&FLIGHTS, &id).map(|flight| (flight, state.taken(&SEATS, &id))))
 }

@@ -5,7 +5,6 @@ use tidewater::{Failure, Flow, Workflow};
 
 use super::SERVICE;
 use crate::{
-    alternative::CALLS,
     order::{Booking, Checkout, Order},
     services::{car, cart, confirmation, fraud, hotel, loyalty, payment, pricing, seat_hold},
     wire::Reason,
@@ -23,20 +22,9 @@ pub struct Ending {
 
 pub(crate) async fn run(flow: Flow, order: Order) -> Result<Ending, Failure> {
     let checkout = Checkout { id: flow.id().into(), order };
-    let booked = if *CALLS { book_by_calls(&flow, &checkout).await } else { book(&flow, &checkout).await };
-    let result = match booked {
-        Ok(booking) => Ok(booking),
-        Err(failure) => {
-            flow.compensate().await?;
-            Err(failure.reason().parse().map_err(|_| failure)?)
-        }
-    };
-    Ok(Ending { order: checkout.order, result })
-}
-
-async fn book(flow: &Flow, checkout: &Checkout) -> Result<Booking, Failure> {
     let (id, order) = (flow.id(), &checkout.order);
-    flow.chain(checkout)
+    let booked = flow
+        .chain(&checkout)
         .then(&cart::RECORD, &order.traveler)
         .then(&seat_hold::HOLD, &order.flight)
         .undo_with(&seat_hold::RELEASE)
@@ -50,25 +38,16 @@ async fn book(flow: &Flow, checkout: &Checkout) -> Result<Booking, Failure> {
         .undo_with(&car::RELEASE)
         .then(&payment::CHARGE, id)
         .then(&confirmation::CONFIRM, id)
-        .await
-}
+        .await;
 
-async fn book_by_calls(flow: &Flow, checkout: &Checkout) -> Result<Booking, Failure> {
-    let (id, order) = (flow.id(), &checkout.order);
-    let (hotel, car) = (order.hotel.as_deref().unwrap_or(id), order.car.as_deref().unwrap_or(id));
-    flow.call(&cart::RECORD, &order.traveler, checkout).await?;
-    let held = flow.call(&seat_hold::HOLD, &order.flight, checkout).await?;
-    flow.undo_with(&seat_hold::RELEASE, &order.flight, checkout);
-    let trip = flow.call(&pricing::QUOTE, &order.flight, &held).await?;
-    let trip = flow.call(&fraud::SCREEN, &order.card, &trip).await?;
-    let trip = flow.call(&loyalty::SPEND, &order.traveler, &trip).await?;
-    flow.undo_with(&loyalty::REFUND, &order.traveler, checkout);
-    let trip = flow.call(&hotel::HOLD, hotel, &trip).await?;
-    flow.undo_with(&hotel::RELEASE, hotel, checkout);
-    let charge = flow.call(&car::HOLD, car, &trip).await?;
-    flow.undo_with(&car::RELEASE, car, checkout);
-    let paid = flow.call(&payment::CHARGE, id, &charge).await?;
-    flow.call(&confirmation::CONFIRM, id, &paid).await
+    let result = match booked {
+        Ok(booking) => Ok(booking),
+        Err(failure) => {
+            flow.compensate().await?;
+            Err(failure.reason().parse().map_err(|_| failure)?)
+        }
+    };
+    Ok(Ending { order: checkout.order, result })
 }
 
 impl Ending {

@@ -113,8 +113,8 @@ impl Context {
     pub fn tell_news(&mut self, to: NodeId) {
         let told = std::mem::replace(&mut self.peers[usize::from(to.0)].told, self.fates.edition());
         if told < self.fates.edition() && to != self.id {
-            let message = Message::News(self.fates.news_since(told).cloned().collect());
-            self.outputs.push(Output::Send { to, message });
+            let news: Vec<_> = self.fates.news_since(told).cloned().collect();
+            self.outputs.extend((!news.is_empty()).then(|| Output::Send { to, message: Message::News(news) }));
         }
     }
 

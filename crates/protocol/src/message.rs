@@ -29,9 +29,9 @@ pub enum Message {
     },
     /// Notices: these points, and all before them in their incarnations, are durable.
     Durable(SmallVec<[Point; 1]>),
-    /// Asks a well-informed node for the notices that it has had.
-    AskHearsay,
-    /// Cuts and routes. A node sends a peer all that it has not yet told it, ahead of any other message.
+    /// Asks a well-informed node for the notices that it has had from these shards.
+    AskHearsay(Vec<ShardId>),
+    /// Cuts and routes. A node sends a peer the recent ones that it has not yet told it, ahead of any other message.
     News(Vec<Standing>),
     /// Asks for this shard's standing.
     Locate(ShardId),
@@ -167,6 +167,15 @@ impl Trail {
 }
 
 impl Message {
+    /// The tag that travels with it, if one does.
+    pub fn tag(&self) -> Option<&Tag> {
+        match self {
+            Message::ForLeader { message: LeaderMessage::Chain(chain), .. } => Some(&chain.trail.tag),
+            Message::ForLeader { message: LeaderMessage::Return(back), .. } => Some(&back.trail.tag),
+            _ => None,
+        }
+    }
+
     /// Whether all the shards and nodes named exist. Everything past this check indexes by them freely.
     pub(crate) fn fits(&self, layout: &Layout) -> bool {
         let shard = |shard: &ShardId| layout.has_shard(*shard);
@@ -176,15 +185,14 @@ impl Message {
             }
             Message::ForReplica { shard: to, message } => shard(to) && message.fits(layout),
             Message::Durable(points) => points.iter().all(|point| shard(&point.shard)),
-            Message::AskHearsay => true,
-            Message::News(news) => {
-                news.iter().all(|it| shard(&it.shard) && layout.has_node(it.leader) && it.members.fits(layout))
-            }
+            Message::AskHearsay(shards) => shards.iter().all(shard),
+            Message::News(news) => news.iter().all(|standing| standing.fits(layout)),
             Message::Locate(sought) => shard(sought),
             Message::Inspected { replicas, .. } => {
                 replicas.iter().all(|replica| shard(&replica.shard) && replica.members.fits(layout))
             }
-            Message::Response { .. } | Message::Inspect { .. } | Message::StatusReply(_) => true,
+            Message::StatusReply(reply) => reply.standings.iter().all(|standing| standing.fits(layout)),
+            Message::Response { .. } | Message::Inspect { .. } => true,
         }
     }
 }

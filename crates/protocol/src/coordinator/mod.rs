@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use self::{
     placement::Health,
     recoveries::{Tally, TallyId},
+    reporter::Bookmark,
 };
 use crate::{
     Incarnation, Message, NodeId, Response, ShardId, ShardRequest, codec,
@@ -50,7 +51,7 @@ impl Coordinator {
         let (mut health, mut tallies, mut grown) = (Health::new(context), BTreeMap::new(), Default::default());
         for (_, note) in leader.ledger.rows.page(leader.ledger.slots(context), &[], &[], usize::MAX, context).0 {
             match context.store.check(codec::decode(&note)) {
-                Some(Note::Standing(standing)) => context.fates.learn_standing(standing),
+                Some(Note::Standing(standing)) => context.fates.learn_common_standing(standing),
                 Some(Note::Tally(id, tally)) => drop(tallies.insert(id, tally)),
                 Some(Note::Drained(nodes)) => health.drained = nodes,
                 Some(Note::Grown(edition, proposal)) => grown = (edition, proposal),
@@ -74,7 +75,7 @@ impl Coordinator {
         if leader.is_draining {
             return;
         }
-        let news: Vec<Standing> = context.fates.news_since(self.noted).cloned().collect();
+        let news: Vec<Standing> = context.fates.changes_since(self.noted).cloned().collect();
         self.noted = context.fates.edition();
         news.into_iter().for_each(|standing| Self::note(Note::Standing(standing), leader, context));
         for (shard, order) in self.health.tick(context) {
@@ -82,13 +83,15 @@ impl Coordinator {
         }
     }
 
-    /// The reply also carries, like any message, the cuts and routes that the node has not been told.
     pub fn hear(&mut self, from: NodeId, status: Status, leader: &mut Leader, context: &mut Context) {
         self.health.hear(from, status.boot, context);
+        status.standings.into_iter().for_each(|standing| context.fates.learn_common_standing(standing));
         let is_new = |shard: &ShardId| context.fates.standing(*shard).incarnation == 0;
         let may_found: Vec<ShardId> = status.empty.into_iter().filter(is_new).collect();
         let is_binding = !may_found.is_empty() || !status.tallies.is_empty();
-        let reply = Message::StatusReply(StatusReply { boot: status.boot, may_found, tallied: status.tallied });
+        let (standings, bookmark) = self.changes_since(status.bookmark, context);
+        let reply = StatusReply { boot: status.boot, may_found, standings, bookmark, tallied: status.tallied };
+        let reply = Message::StatusReply(reply);
         for (id, tally) in status.tallies {
             let held = self.tallies.entry(id).or_default();
             if held.raise_to(tally) {
@@ -96,6 +99,12 @@ impl Coordinator {
             }
         }
         if is_binding { leader.send_once_saved(from, reply, context) } else { context.send(from, reply) }
+    }
+
+    fn changes_since(&self, bookmark: Bookmark, context: &Context) -> (Vec<Standing>, Bookmark) {
+        let told = if bookmark.coordinator == self.incarnation { bookmark.edition } else { 0 };
+        let changes = context.fates.changes_since(told).filter(|standing| !standing.is_expected());
+        (changes.cloned().collect(), Bookmark { coordinator: self.incarnation, edition: context.fates.edition() })
     }
 
     pub fn answer(&mut self, client: ClientId, request: ShardRequest, leader: &mut Leader, context: &mut Context) {

@@ -5,15 +5,28 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::recoveries::{Tally, TallyId};
-use crate::{Layout, MILLISECOND, Micros, ShardId, context::Context, message::LeaderMessage, replication::Replica};
+use crate::{
+    Incarnation, Layout, MILLISECOND, Micros, ShardId, context::Context, message::LeaderMessage, replication::Replica,
+    speculation::Standing,
+};
 
 pub(super) const STATUS_INTERVAL: Micros = 500 * MILLISECOND;
+
+/// How far into one coordinator's changes of standing a node has been told.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Bookmark {
+    pub coordinator: Incarnation,
+    pub edition: u64,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
     pub boot: u64,
     /// Shards of which this node holds an empty replica.
     pub empty: Vec<ShardId>,
+    /// Of the shards that it leads.
+    pub standings: Vec<Standing>,
+    pub bookmark: Bookmark,
     pub tallies: Vec<(TallyId, Tally)>,
     /// Goes back in the reply, to say which tallies are safe.
     pub tallied: u64,
@@ -24,6 +37,9 @@ pub struct StatusReply {
     pub boot: u64,
     /// Those of the empty shards that have never had a leader. Empty disks alone must not found a shard.
     pub may_found: Vec<ShardId>,
+    /// What changed between the status's bookmark and this one.
+    pub standings: Vec<Standing>,
+    pub bookmark: Bookmark,
     pub tallied: u64,
 }
 
@@ -31,6 +47,7 @@ impl Status {
     pub(crate) fn fits(&self, layout: &Layout) -> bool {
         let tallied = self.tallies.iter().flat_map(|(id, _)| [id.shard, id.reporter.0, id.previous]);
         self.empty.iter().copied().chain(tallied).all(|shard| layout.has_shard(shard))
+            && self.standings.iter().all(|standing| standing.fits(layout))
     }
 }
 
@@ -38,6 +55,9 @@ impl Status {
 pub struct Reporter {
     next_status: Micros,
     unanswered: u32,
+    bookmark: Bookmark,
+    /// This node's own edition at each of the last two replies, the earlier first.
+    editions: [u64; 2],
 }
 
 impl Reporter {
@@ -53,13 +73,19 @@ impl Reporter {
         }
         self.unanswered += 1;
         let (tallies, tallied) = context.tallies.unconfirmed();
-        let status = Status { boot: context.boot, empty, tallies, tallied };
+        let led = replicas.iter().filter(|(_, replica)| replica.is_leading());
+        let standings = led.map(|(&shard, _)| context.fates.standing(shard).clone()).collect();
+        let status = Status { boot: context.boot, empty, standings, bookmark: self.bookmark, tallies, tallied };
         context.send_to_leader(ShardId::COORDINATOR, LeaderMessage::Status(status));
     }
 
     pub fn take_reply(&mut self, reply: StatusReply, replicas: &mut BTreeMap<ShardId, Replica>, context: &mut Context) {
         if reply.boot == context.boot {
-            self.unanswered = 0;
+            (self.unanswered, self.bookmark) = (0, reply.bookmark);
+            reply.standings.into_iter().for_each(|standing| context.fates.learn_common_standing(standing));
+            // Two rounds have passed, in which the coordinator heard of these changes and told every node.
+            context.fates.retire_news(self.editions[0]);
+            self.editions = [self.editions[1], context.fates.edition()];
             context.tallies.confirm(reply.tallied);
             let foundable = replicas.iter_mut().filter(|(shard, _)| reply.may_found.contains(shard));
             foundable.for_each(|(_, replica)| replica.allow_founding(context));

@@ -5,7 +5,7 @@
 //! - [`runs`] drives this shard's workflows, [`sending`] sends their chains, and [`replay`] rebuilds their [`progress`].
 //! - [`alarms`], [`children`] and [`orders`] bring them time, other workflows, and signals.
 //! - [`requests`] answers clients, as many as [`admission`] allows, and [`listing`] and [`timeline`] answer operators.
-//! - [`verdicts`] settles and discards, and [`floors`] and [`retention`] forget.
+//! - [`verdicts`] settles and discards, going by [`hearsay`], and [`floors`] and [`retention`] forget.
 //! - [`split`] gives half of the shard's keys to a new shard, or takes them, and [`backup`] copies them all.
 //! - [`open_entry`] gathers what they all log, and [`tracing`] describes workflows' actions to the simulator.
 //!
@@ -18,6 +18,7 @@ mod children;
 mod effects;
 mod escrow;
 mod floors;
+mod hearsay;
 mod listing;
 mod open_entry;
 mod orders;

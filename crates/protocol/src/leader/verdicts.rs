@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use super::Leader;
 use crate::{
-    Event, MILLISECOND, Message, Micros, Point, RunId, SECOND, Trace,
+    Event, MILLISECOND, Micros, Point, RunId, Trace,
     context::Context,
     ledger::{Item, Origin, Record, Undecided, Write},
     message::LeaderMessage,
@@ -18,9 +18,6 @@ use crate::{
 const SWEEP_INTERVAL: Micros = 200 * MILLISECOND;
 const SWEEP_ACTIONS: u64 = 32;
 const QUESTION_INTERVAL: Micros = 15 * MILLISECOND;
-
-/// How long hearsay is given before the owners themselves are asked.
-const HEARSAY_PATIENCE: Micros = 2 * SECOND;
 
 #[derive(Default)]
 pub struct Sweeps {
@@ -170,24 +167,6 @@ impl Leader {
         }
         let rewind = LeaderMessage::Rewind { run: origin.run, attempt: origin.attempt, lost };
         context.send_to_leader(origin.run.home, rewind);
-    }
-
-    /// One question to one listener stands in for a question to every shard upstream, however many there are.
-    fn ask_about_undecided(&mut self, context: &mut Context) {
-        let (undecided, flush) = (&self.ledger.head.undecided, context.settings.flush);
-        let age = |action: &Undecided| context.now.saturating_sub(action.since);
-        let mut stale = Tag::default();
-        let is_stale = |action: &&Undecided| age(action) > HEARSAY_PATIENCE + 4 * flush;
-        undecided.values().take_while(is_stale).for_each(|action| stale.merge(&action.tag()));
-
-        // Listeners take turns by chance, so that one that is down or ill-informed holds nothing up.
-        let ripe = undecided.values().take_while(|action| age(action) >= flush);
-        let chosen = ripe.clone().nth(context.random.usize(..=ripe.count() / 2));
-        let listener = chosen.and_then(|action| action.tag_and_origin().1).map(|origin| origin.listener);
-        if let Some(listener) = listener.filter(|&listener| listener != self.shard) {
-            context.send(context.leader_of(listener), Message::AskHearsay);
-        }
-        context.chase(stale, self.shard);
     }
 }
 

@@ -19,8 +19,8 @@ impl Node {
             Message::ForLeader { shard, sender, message } => self.receive_for_leader(from, sender, shard, message),
             Message::ForReplica { shard, message } => self.receive_for_replica(from, shard, message),
             Message::Durable(points) => points.into_iter().for_each(|point| context.fates.learn_durable(point)),
-            Message::AskHearsay => {
-                let points = context.layout.shard_ids().filter_map(|shard| context.fates.frontier(shard)).collect();
+            Message::AskHearsay(shards) => {
+                let points = shards.into_iter().filter_map(|shard| context.fates.frontier(shard)).collect();
                 context.send(from, Message::Durable(points));
             }
             Message::News(news) => {
@@ -38,7 +38,10 @@ impl Node {
                     inspection.hear(from, round, replicas);
                 }
             }
-            Message::StatusReply(reply) => self.reporter.take_reply(reply, &mut self.replicas, context),
+            Message::StatusReply(reply) => {
+                self.reporter.take_reply(reply, &mut self.replicas, context);
+                self.spread_cuts();
+            }
         }
     }
 
@@ -60,6 +63,7 @@ impl Node {
             LeaderMessage::Order(order) => replica.into_iter().for_each(|replica| replica.obey(order, context)),
             LeaderMessage::Status(status) => {
                 self.with_coordinator(|coordinator, leader, context| coordinator.hear(from, status, leader, context));
+                self.spread_cuts();
             }
             LeaderMessage::Request { client, request } if shard == ShardId::COORDINATOR => {
                 self.with_coordinator(|coordinator, leader, context| {

@@ -68,10 +68,12 @@ impl Inspection {
         let members = leader.map_or(&standing.members, |(_, it)| &it.members);
         let may_vote =
             |voter: &NodeId, term| replicas.iter().any(|(node, it)| node == voter && it.is_trusted && it.term == term);
+        // A first leader is no news, so only the replicas may know that there has been one.
+        let last_known = standing.incarnation.max(replicas.iter().any(|(_, it)| it.term > 0).into());
         ShardStatus {
             shard,
             leader: leader.map(|(node, _)| *node),
-            incarnation: leader.map_or(standing.incarnation, |(_, it)| it.term),
+            incarnation: leader.map_or(last_known, |(_, it)| it.term),
             replicas: members.voters.clone(),
             caught_up: leader.is_some_and(|(_, it)| {
                 it.filling.is_none()

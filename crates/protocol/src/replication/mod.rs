@@ -106,6 +106,10 @@ impl Replica {
         self.leading.as_deref_mut()
     }
 
+    pub fn is_leading(&self) -> bool {
+        self.leading.is_some()
+    }
+
     /// Another node that seems to lead.
     pub fn follows(&self) -> Option<NodeId> {
         self.consensus.other_leader()
@@ -303,14 +307,18 @@ impl Replica {
         let members = self.consensus.members().clone();
         let standing =
             Standing { shard: self.shard, incarnation: self.led, leader: context.id, members, cuts, depth: 0 };
-        // A first leader in its founder's place is what everyone expects, and a new cluster must start without a storm.
-        let is_expected = standing.cuts.is_empty() && context.leader_of(self.shard) == context.id;
+        let is_expected = standing.is_expected();
         context.fates.learn_standing(standing);
-        let (layout, application) = (context.layout.clone(), context.application.clone());
-        let homes = layout.services.iter().filter(|it| !is_expected && application.runs_workflows(&it.name));
-        for shard in homes.flat_map(|service| service.shards.iter().copied()).chain([ShardId::COORDINATOR]) {
-            context.fates.standing(shard).members.voters.clone().into_iter().for_each(|node| context.tell_news(node));
+        let voters = |shard: ShardId| context.fates.standing(shard).members.voters.clone();
+        let coordinators = voters(ShardId::COORDINATOR);
+        // A new cluster must start without a storm. Only those who could found the shard again must know.
+        if is_expected {
+            let founders = coordinators.into_iter().chain(voters(self.shard));
+            return founders.for_each(|node| context.tell_standing(node, self.shard));
         }
+        let homes = context.layout.services.iter().filter(|it| context.application.runs_workflows(&it.name));
+        let homes: Vec<NodeId> = homes.flat_map(|service| &service.shards).flat_map(|&shard| voters(shard)).collect();
+        homes.into_iter().chain(coordinators).for_each(|node| context.tell_news(node));
     }
 
     pub fn status(&self, context: &Context) -> Option<ReplicaStatus> {

@@ -3,11 +3,16 @@
 //! Only a shard's own log decides a fate, and a fate never changes. So it does not matter who passes one on, how
 //! late, or in what order.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::{Point, Tag};
-use crate::{Depth, Incarnation, Layout, NodeId, ShardId, replication::Members};
+use crate::{
+    Depth, Incarnation, Layout, NodeId, ShardId,
+    replication::{EntryId, Members},
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fate {
@@ -37,6 +42,18 @@ pub struct Standing {
     pub depth: Depth,
 }
 
+impl Standing {
+    /// Whether it says only what every node assumes: that the shard is where it was founded, and has lost nothing.
+    pub(crate) fn is_expected(&self) -> bool {
+        let is_in_place = self.members.version == EntryId::default() && self.leader == self.members.voters[0];
+        is_in_place && self.cuts.is_empty() && self.depth == 0
+    }
+
+    pub(crate) fn fits(&self, layout: &Layout) -> bool {
+        layout.has_shard(self.shard) && layout.has_node(self.leader) && self.members.fits(layout)
+    }
+}
+
 struct Known {
     standing: Standing,
     /// How far each incarnation from the standing's onward is known durable.
@@ -45,9 +62,14 @@ struct Known {
     edition: u64,
 }
 
+#[derive(Default)]
 pub struct Fates {
     shards: Vec<Known>,
     edition: u64,
+    /// The shards whose standing has changed, by the edition of the last change.
+    changes: BTreeMap<u64, ShardId>,
+    /// Those changes that peers may not have heard of yet.
+    news: BTreeMap<u64, ShardId>,
     /// Shards with more known durable, since this was last emptied.
     pub advanced: Vec<ShardId>,
     /// Shards with a new incarnation, and so with new cuts, since this was last emptied.
@@ -56,7 +78,7 @@ pub struct Fates {
 
 impl Fates {
     pub fn new(layout: &Layout) -> Fates {
-        let mut fates = Fates { shards: vec![], edition: 0, advanced: vec![], succeeded: vec![] };
+        let mut fates = Fates::default();
         fates.grow(layout);
         fates
     }
@@ -126,15 +148,35 @@ impl Fates {
             known.durable.retain(|(incarnation, _)| *incarnation >= standing.incarnation);
             self.succeeded.push(standing.shard);
         }
-        self.edition += 1;
-        (known.standing, known.edition) = (standing, self.edition);
+        let shard = standing.shard;
+        known.standing = standing;
+        self.note_change(shard);
+    }
+
+    /// For a standing that the coordinator is telling everyone anyway, so that this node need not.
+    pub fn learn_common_standing(&mut self, standing: Standing) {
+        let before = self.edition;
+        self.learn_standing(standing);
+        self.news.split_off(&(before + 1));
     }
 
     pub fn learn_depth(&mut self, shard: ShardId, depth: Depth) {
         let known = &mut self.shards[usize::from(shard.0)];
         if depth > known.standing.depth {
-            self.edition += 1;
-            (known.standing.depth, known.edition) = (depth, self.edition);
+            known.standing.depth = depth;
+            self.note_change(shard);
+        }
+    }
+
+    fn note_change(&mut self, shard: ShardId) {
+        self.edition += 1;
+        let known = &mut self.shards[usize::from(shard.0)];
+        let earlier = std::mem::replace(&mut known.edition, self.edition);
+        self.changes.remove(&earlier);
+        self.news.remove(&earlier);
+        self.changes.insert(self.edition, shard);
+        if !known.standing.is_expected() {
+            self.news.insert(self.edition, shard);
         }
     }
 
@@ -153,7 +195,17 @@ impl Fates {
         self.edition
     }
 
+    pub fn changes_since(&self, edition: u64) -> impl Iterator<Item = &Standing> {
+        self.changes.range(edition.saturating_add(1)..).map(|(_, &shard)| self.standing(shard))
+    }
+
+    /// The changes that are worth passing on.
     pub fn news_since(&self, edition: u64) -> impl Iterator<Item = &Standing> {
-        self.shards.iter().filter(move |known| known.edition > edition).map(|known| &known.standing)
+        self.news.range(edition + 1..).map(|(_, &shard)| self.standing(shard))
+    }
+
+    /// Everyone has had the chance to hear of the changes up to this edition.
+    pub fn retire_news(&mut self, edition: u64) {
+        self.news = self.news.split_off(&(edition + 1));
     }
 }

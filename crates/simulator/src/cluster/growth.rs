@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_protocol::{Growth, Input, Layout, LayoutError, NodeId};
 
-use super::{Cluster, Host, Wire};
+use super::{Cluster, Host};
 
 impl Cluster {
     /// Starts the new nodes, and tells `first` alone of the old ones. As between real processes, the others hear of it
@@ -13,11 +13,6 @@ impl Cluster {
         let layout = Arc::new(self.layout.grown(growth)?);
         self.note(|_| format!("the cluster grows: {growth:?}"));
         let (before, after) = (self.hosts.len(), layout.nodes.len());
-        let mut wires = std::mem::take(&mut self.wires).into_iter();
-        for from in 0..after {
-            self.wires.extend(wires.by_ref().take(before));
-            self.wires.resize_with((from + 1) * after, Wire::default);
-        }
         self.hosts.resize_with(after, || Host::new(&mut self.dice, layout.clone()));
         self.leaders.resize(layout.shards.len(), None);
         self.members.extend(layout.shards[self.members.len()..].iter().map(|shard| (0, shard.founders.clone())));

@@ -6,7 +6,7 @@ use tidewater_protocol::{
     Application, Boot, Input, Layout, Micros, Node, NodeId, Response, SECOND, Unavailable, WallTime,
 };
 
-use super::{CallUnderWay, Cluster, Due, Occasion, disk::Disk};
+use super::{CallUnderWay, Cluster, Due, Occasion, Work, disk::Disk};
 use crate::{Dice, Observation};
 
 /// A paused process's sockets hold this many messages, and lose the rest.
@@ -32,6 +32,7 @@ pub(super) struct Host {
     /// The node crashes the next time that this comes up.
     pub doom: Option<Occasion>,
     pub process: Option<Process>,
+    pub work: Work,
     starts: u64,
     /// How far the node's clock is ahead of true time.
     clock_lead: Micros,
@@ -59,7 +60,7 @@ impl Host {
             held_calls: None,
             doom: None,
             process: None,
-
+            work: Work::default(),
             starts: 0,
             clock_lead,
             wall_clock_base: WALL_CLOCK_BASE + clock_lead % WALL_CLOCK_SKEW,
@@ -210,6 +211,7 @@ impl Cluster {
             }
             Err(error) => panic!("{} stopped on a sound store: {error}", self.names(&[life.node])),
         };
+        self.host_mut(life.node).work.turns += 1;
         // Even a node that asks to be polled at once lets time move on.
         self.poll_by(life.node, now.saturating_add(again.saturating_sub(clock).max(1)));
         self.carry_out(life, outputs);

@@ -15,9 +15,11 @@ mod network;
 mod outputs;
 mod outside;
 mod store;
+mod work;
 
 use std::sync::Arc;
 
+use rustc_hash::FxHashMap;
 use tidewater_protocol::{
     Application, Incarnation, Input, Layout, Message, Micros, NodeId, Response, Settings, ShardId,
 };
@@ -25,7 +27,7 @@ use tidewater_protocol::{
 pub(crate) use self::{agenda::Agenda, clients::PATIENCE};
 pub use self::{
     backup::Backup, conditions::Conditions, disk_faults::DiskCopy, narration::Narration, network::Link,
-    outputs::Occasion,
+    outputs::Occasion, work::Work,
 };
 use self::{
     host::{Host, Life},
@@ -59,8 +61,8 @@ pub struct Cluster {
     dice: Dice,
     agenda: Agenda<Due>,
     hosts: Vec<Host>,
-    /// One for each ordered pair of nodes.
-    wires: Vec<Wire>,
+    /// By sender and receiver.
+    wires: FxHashMap<(NodeId, NodeId), Wire>,
     is_lost: fn(&Message) -> bool,
     /// By ticket.
     responses: Vec<Option<Response>>,
@@ -93,7 +95,7 @@ impl Cluster {
         let mut dice = Dice::new(seed);
         let mut cluster = Cluster {
             hosts: layout.node_ids().map(|_| Host::new(&mut dice, layout.clone())).collect(),
-            wires: (0..layout.nodes.len().pow(2)).map(|_| Wire::default()).collect(),
+            wires: FxHashMap::default(),
             leaders: vec![None; layout.shards.len()],
             members: layout.shards.iter().map(|shard| (0, shard.founders.clone())).collect(),
             settings: Settings { trace: true, ..settings },

@@ -87,6 +87,7 @@ impl Cluster {
             _ => {}
         }
         let (bytes, layout) = (codec::encode(message), self.host(from).layout.clone());
+        self.count_message([from, to], bytes.len());
         if self.dice.chance(self.conditions.repeats) {
             let at = self.now + self.dice.magnitude(100..=LATEST_STRAGGLER);
             self.last_straggler = self.last_straggler.max(at);
@@ -121,6 +122,6 @@ impl Cluster {
     }
 
     fn wire(&mut self, from: NodeId, to: NodeId) -> &mut Wire {
-        &mut self.wires[usize::from(from.0) * self.hosts.len() + usize::from(to.0)]
+        self.wires.entry((from, to)).or_default()
     }
 }

@@ -107,7 +107,7 @@ fn a_notice_from_a_later_incarnation_does_not_vouch_for_an_earlier_one() {
     stage.run_for(A_MOMENT);
 
     // The workflow's barrier hears no cut. It does hear that alpha is durable far past the index that it waits for.
-    stage.lose_messages(|message| matches!(message, Message::News(_)));
+    stage.lose_messages(|message| matches!(message, Message::News(_) | Message::StatusReply(_)));
     stage.cut_power(ALPHA);
     stage.await_event(|event| matches!(event, Event::Leading { shard: ALPHA, .. }));
     for id in ["one", "two", "three"] {

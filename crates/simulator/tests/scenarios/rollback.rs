@@ -67,7 +67,7 @@ fn a_message_from_an_earlier_life_is_discarded_once_its_cut_is_known() {
     stage.run_for(A_MOMENT);
 
     // The message arrives when its sender has long been replaced, at a shard that has not heard.
-    stage.lose_messages(|message| matches!(message, Message::News(_)));
+    stage.lose_messages(|message| matches!(message, Message::News(_) | Message::StatusReply(_)));
     stage.cut_power(ALPHA);
     stage.run_for(SECOND);
     stage.set_link(ALPHA, BETA, Link::Open);

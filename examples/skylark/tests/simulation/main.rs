@@ -3,6 +3,7 @@
 mod audit;
 mod gateway;
 mod restore;
+mod scale;
 mod travelers;
 
 use tidewater_simulator::{Reshaped, sweep};

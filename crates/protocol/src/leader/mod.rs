@@ -7,7 +7,8 @@
 //! - [`requests`] answers clients, as many as [`admission`] allows, and [`listing`] and [`timeline`] answer operators.
 //! - [`verdicts`] settles and discards, going by [`hearsay`], and [`floors`] and [`retention`] forget.
 //! - [`split`] gives half of the shard's keys to a new shard, or takes them, and [`backup`] copies them all.
-//! - [`open_entry`] gathers what they all log, and [`tracing`] describes workflows' actions to the simulator.
+//! - [`open_entry`] gathers what they all log, until [`pace`] says that it is due.
+//! - [`tracing`] describes workflows' actions to the simulator.
 //!
 //! All of it is dropped when the incarnation ends.
 
@@ -22,6 +23,7 @@ mod hearsay;
 mod listing;
 mod open_entry;
 mod orders;
+mod pace;
 mod progress;
 mod replay;
 mod requests;
@@ -43,12 +45,12 @@ use smallvec::smallvec;
 
 pub use self::split::SplitMessage;
 use self::{
-    backup::Backup, effects::Calls, floors::Floors, open_entry::OpenEntry, retention::Retention, runs::Runs,
-    split::Split, timeline::Timeline, verdicts::Sweeps, versions::Versions,
+    backup::Backup, effects::Calls, floors::Floors, open_entry::OpenEntry, pace::Pace, retention::Retention,
+    runs::Runs, split::Split, timeline::Timeline, verdicts::Sweeps, versions::Versions,
 };
 use crate::{
-    Action, Incarnation, Message, NodeId, Point, Response, RunId, ShardId, ShardRequest, StepId, Trace, Unavailable,
-    codec,
+    Action, Incarnation, Message, Micros, NodeId, Point, Response, RunId, ShardId, ShardRequest, StepId, Trace,
+    Unavailable, codec,
     context::Context,
     ledger::{Item, Ledger, Record, Write},
     message::{ClientId, Handoff, LeaderMessage},
@@ -64,6 +66,7 @@ pub struct Leader {
     shard: ShardId,
     incarnation: Incarnation,
     open: OpenEntry,
+    pub pace: Pace,
     /// Kept for its capacity.
     scratch: Vec<u8>,
     versions: Versions,
@@ -143,6 +146,7 @@ impl Leader {
             split: Split::new(&ledger, context),
             ledger,
             open: OpenEntry::default(),
+            pace: Pace::default(),
             scratch: vec![],
             versions,
             barrier: Barrier::default(),
@@ -297,7 +301,7 @@ impl Leader {
 
     /// A point that only the shard's true leader can make durable, for an answer that writes nothing.
     fn fresh_point(&mut self, context: &Context) -> Point {
-        self.open.hurry(context.now);
+        self.open.hurry(self.pace.due(0, context.now));
         self.point()
     }
 
@@ -306,9 +310,10 @@ impl Leader {
         self.ledger.apply(item, self.point(), context);
     }
 
-    /// Logs an action, and gives its number.
-    fn act(&mut self, mut record: Record, action: impl FnOnce() -> Action, context: &mut Context) -> u64 {
-        let (point, number) = (self.fresh_point(context), self.ledger.head.next_number);
+    /// Logs an action, and gives its number. Its result has `hops` to go before a barrier waits for it.
+    fn act(&mut self, mut record: Record, hops: usize, action: impl FnOnce() -> Action, context: &mut Context) -> u64 {
+        let (point, number) = (self.point(), self.ledger.head.next_number);
+        self.open.hurry(self.pace.due(hops, context.now));
         record.tag.retain(|other| !other.shares_reign_with(&point));
         self.versions.insert(number, &record);
         self.timeline.acted(number, point.index, &record, context);
@@ -325,7 +330,8 @@ impl Leader {
     pub fn note(&mut self, key: Bytes, value: Bytes, context: &mut Context) {
         let after = self.versions.writers(&key).and_then(|writers| writers.numbers.last().copied());
         let writes = vec![Write::Set { key, value: Some(value) }];
-        self.act(Record { after: after.into_iter().collect(), writes, ..Record::default() }, || Action::Note, context);
+        let record = Record { after: after.into_iter().collect(), writes, ..Record::default() };
+        self.act(record, 0, || Action::Note, context);
     }
 
     pub fn send_once_saved(&mut self, to: NodeId, message: Message, context: &mut Context) {
@@ -333,9 +339,9 @@ impl Leader {
         self.wait(point.into(), true, Then::Send { to, message }, context);
     }
 
-    /// Whether someone waits for the open entry.
-    pub fn wants_seal(&self) -> bool {
-        self.open.is_urgent()
+    /// When the open entry should be sealed, if someone waits for it.
+    pub fn seal_due(&self) -> Option<Micros> {
+        self.open.due()
     }
 
     pub fn has_open_items(&self) -> bool {

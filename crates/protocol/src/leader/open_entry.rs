@@ -16,8 +16,8 @@ const LONGEST_RIDE: Micros = 400 * MILLISECOND;
 pub struct OpenEntry {
     items: Vec<u8>,
     opened: Option<Micros>,
-    /// Since when someone has been waiting for this entry.
-    awaited: Option<Micros>,
+    /// When it should be sealed, if someone waits for it.
+    due: Option<Micros>,
     /// Sealed entries that are awaited and not committed, and since when.
     unsaved: VecDeque<(u64, Micros)>,
 }
@@ -28,8 +28,8 @@ impl OpenEntry {
         codec::append(item, &mut self.items);
     }
 
-    pub fn hurry(&mut self, now: Micros) {
-        self.awaited.get_or_insert(now);
+    pub fn hurry(&mut self, due: Micros) {
+        self.due = Some(self.due.map_or(due, |earlier| earlier.min(due)));
     }
 
     pub fn tick(&mut self, now: Micros) {
@@ -38,17 +38,17 @@ impl OpenEntry {
         }
     }
 
-    pub fn is_urgent(&self) -> bool {
-        self.awaited.is_some()
+    pub fn due(&self) -> Option<Micros> {
+        self.due
     }
 
     pub fn is_empty(&self) -> bool {
-        self.items.is_empty() && !self.is_urgent()
+        self.items.is_empty() && self.due.is_none()
     }
 
     pub fn seal(&mut self, index: u64) -> Bytes {
         self.opened = None;
-        self.unsaved.extend(self.awaited.take().map(|since| (index, since)));
+        self.unsaved.extend(self.due.take().map(|since| (index, since)));
         let items = Bytes::copy_from_slice(&self.items);
         self.items.clear();
         items
@@ -58,8 +58,8 @@ impl OpenEntry {
         while self.unsaved.pop_front_if(|(unsaved, _)| *unsaved <= index).is_some() {}
     }
 
-    /// The age of the oldest unsaved point.
+    /// The age of the oldest unsaved point, not counting the time that it was held on purpose.
     pub fn unsaved_for(&self, now: Micros) -> Micros {
-        self.unsaved.front().map(|&(_, since)| since).or(self.awaited).map_or(0, |since| now - since)
+        self.unsaved.front().map(|&(_, since)| since).or(self.due).map_or(0, |since| now.saturating_sub(since))
     }
 }

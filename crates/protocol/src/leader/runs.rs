@@ -6,7 +6,10 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::{Leader, Then, admission::Admission, progress::Progress, steps::origin, tracing::trace_advance};
+use super::{
+    Leader, Then, admission::Admission, pace::hops_to_barrier, progress::Progress, steps::origin,
+    tracing::trace_advance,
+};
 use crate::{
     Event, Micros, Occurrence, Response, RunId, StepId, WallTime, codec,
     context::Context,
@@ -151,8 +154,10 @@ impl Leader {
             }
         }
         let after = progress.newest.into_iter().collect();
+        let unsent = progress.sent.iter().filter(|sent| sent.due == 0);
+        let hops = unsent.map(|sent| hops_to_barrier(sent.command.hops.iter(), context)).min().unwrap_or(0);
         let record = Record { tag: progress.tag.clone(), after, origin: Some(origin), writes, slot: 0 };
-        let number = self.act(record, || action.expect("it was made for the trace"), context);
+        let number = self.act(record, hops, || action.expect("it was made for the trace"), context);
         self.run(id).progress.newest = Some(number);
         self.carry_on(id, context);
     }

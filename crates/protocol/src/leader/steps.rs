@@ -2,6 +2,7 @@
 
 use super::{
     Leader, MOST_WAITING, Then,
+    pace::hops_to_barrier,
     transaction::{Footprint, Patience, Transaction},
 };
 use crate::{
@@ -108,8 +109,10 @@ impl Leader {
         writes.push(Write::Remember { position: step.position, memory });
         let (tag, slot) = (chain.trail.tag.clone(), next_hop(chain).slot);
         let record = Record { tag, after: used, origin: Some(origin(&chain.trail)), writes, slot };
+        let hops = if outcome.is_ok() { hops_to_barrier(chain.ahead.iter().rev().skip(1), context) } else { 0 };
         self.act(
             record,
+            hops,
             || Action::Step { step, handler, slot, transcript: transcript.expect("it was made for the trace") },
             context,
         );

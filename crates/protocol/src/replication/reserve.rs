@@ -21,8 +21,11 @@ impl Replica {
 
     /// Sends a message of Raft's, or holds it back.
     pub(super) fn send_thriftily(&mut self, to: NodeId, message: ReplicaMessage, context: &mut Context) {
-        let is_append = matches!(&message, ReplicaMessage::Raft(raft) if raft.kind == RaftKind::Append);
-        if is_append && Some(to) == self.slower_follower(context) {
+        let kind = if let ReplicaMessage::Raft(raft) = &message { Some(raft.kind) } else { None };
+        if let (Some(RaftKind::Heartbeat), Some(leader)) = (kind, self.leader()) {
+            leader.pace.sent_heartbeat(context.now);
+        }
+        if kind == Some(RaftKind::Append) && Some(to) == self.slower_follower(context) {
             // A quiet shard has nothing to batch, and is better off with whichever follower is first.
             let previous = std::mem::replace(&mut self.reserve.last_append, context.now);
             if context.now - previous < Self::longest_hold(context) / 2 {

@@ -26,6 +26,7 @@ mod poller;
 mod shape;
 mod socket;
 mod tls;
+mod warming;
 
 pub use answers::Answers;
 pub use config::{ClusterKey, NodeConfig};
@@ -36,3 +37,4 @@ pub use mailbox::Handle;
 pub use shape::{Place, Shape};
 pub use socket::make_room_for_files;
 pub use tls::{Tls, TlsError, cryptography};
+pub use warming::keep_memory_warm;

@@ -3,7 +3,6 @@
 mod growing;
 mod leaving;
 mod resting;
-mod warming;
 
 use std::{io, sync::Arc};
 
@@ -25,6 +24,7 @@ use crate::{
     links::{Heard, Links},
     mailbox::Letter,
     poller::Ready,
+    warming::{Warming, keep_memory_warm},
 };
 
 /// Requests that may wait for their answers. More are refused at once.
@@ -68,7 +68,7 @@ pub struct Driver<'host> {
     replies: FxHashMap<u64, oneshot::Sender<Response>>,
     census: Option<Census>,
     rests: resting::Rests,
-    warming: warming::Warming,
+    warming: Warming,
     leaving: Option<Leaving>,
     node: Node,
     disk: Disk,
@@ -103,6 +103,10 @@ impl<'host> Driver<'host> {
         let node = Node::new(host.clock.now(), boot)?;
         let addresses: Arc<[_]> = shape.places.iter().map(|place| place.listen).collect();
         let rests = resting::Rests::new(&shape.layout, &addresses, config.id);
+        // A host with a core for each leader has memory to spare too, and its first second of load need not be slow.
+        if rests.has_spare_cores && shape.layout.node(config.id).service != 0 {
+            keep_memory_warm();
+        }
         let links = Links::new(config.id, config.key.clone(), addresses, listener, host.poller.registry()?)?;
         host.mailbox.open_for(Some(host.life()));
         Ok(Driver {
@@ -111,7 +115,7 @@ impl<'host> Driver<'host> {
             replies: FxHashMap::default(),
             census: None,
             rests,
-            warming: warming::Warming::default(),
+            warming: Warming::default(),
             leaving: None,
             node,
             disk,

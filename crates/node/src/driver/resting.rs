@@ -9,7 +9,7 @@ use super::Driver;
 const LONGEST_SPIN: Micros = 100;
 
 pub struct Rests {
-    has_spare_cores: bool,
+    pub has_spare_cores: bool,
     /// How long rests have lasted lately.
     usual: Micros,
     /// How late this thread wakes from a sleep, as a running median. Virtual machines differ in it severalfold.

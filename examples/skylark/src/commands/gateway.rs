@@ -18,6 +18,9 @@ pub struct Arguments {
 
 pub fn run(Arguments { listen, log }: Arguments) -> anyhow::Result<()> {
     let threads = available_parallelism().map_or(1, |cores| cores.get().div_ceil(8).min(4));
+    if threads > 1 {
+        tidewater::keep_memory_warm();
+    }
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     runtime.block_on(async {
         let gateway = FakeGateway::with_log(&log).with_context(|| format!("cannot use the log {}", log.display()))?;

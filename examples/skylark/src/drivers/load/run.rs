@@ -74,6 +74,9 @@ impl<'a> Run<'a> {
     /// The timetable starts as this returns, so call [`Run::measure`] at once.
     pub async fn prepare(target: &'a Target, plan: Plan) -> Result<Run<'a>> {
         let progress = progress_bar("stocking up");
+        if plan.rate >= RATE_FOR_A_THREAD {
+            tidewater::keep_memory_warm();
+        }
         let client = Client::new(&target.cluster)?;
         let (run, mix, shards) = (plan.run.clone(), plan.mix.clone(), client.shard_counts().await?);
         let routes = (!plan.any_ingress).then(|| Routes::new(&target.cluster, shards[&Role::Checkout]));

@@ -1,0 +1,96 @@
+//! Keeping the heap's pages, and the next that it will grow into, backed by real memory.
+//!
+//! In a virtual machine the first touch of a huge page can take five milliseconds. Every slow turn of a busy node was
+//! one such touch, so another thread makes them first. It needs mimalloc as the program's allocator.
+
+use std::{ops::Range, sync::Once, thread, time::Duration};
+
+use tidewater_protocol::{MILLISECOND, Micros};
+
+const LOOK_EVERY: Micros = 50 * MILLISECOND;
+/// A megabyte of log a second. Nodes that never reach it stay small.
+const BUSY_BYTES: u64 = 50 << 10;
+
+/// The allocator fills a region of address space chunk by chunk, and gives each chunk to one class of sizes.
+const REGION_BYTES: usize = 1 << 30;
+const CHUNK_BYTES: usize = 32 << 20;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+
+#[derive(Default)]
+pub struct Warming {
+    next_look: Micros,
+    flushed: u64,
+}
+
+impl Warming {
+    /// Begins once the node turns busy.
+    pub fn watch(&mut self, now: Micros, flushed: u64) {
+        if now >= self.next_look {
+            self.next_look = now + LOOK_EVERY;
+            if flushed - std::mem::replace(&mut self.flushed, flushed) >= BUSY_BYTES {
+                keep_memory_warm();
+            }
+        }
+    }
+}
+
+/// From now on the process keeps what it frees, and has 32 MB more ready. Expect it to hold 200 MB or more.
+pub fn keep_memory_warm() {
+    static ONCE: Once = Once::new();
+    ONCE.call_once(start_warming);
+}
+
+fn start_warming() {
+    const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
+    let first = Box::new(0u8);
+    let address = (&raw const *first).addr();
+    if !is_in_use(address) {
+        return;
+    }
+    // SAFETY: an option is a plain number, which the allocator reads as it goes.
+    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, -1) };
+    let mut start = address / CHUNK_BYTES * CHUNK_BYTES;
+    while is_in_use(start - CHUNK_BYTES) {
+        start -= CHUNK_BYTES;
+    }
+    // Without the thread, the node is only slower.
+    let _ = thread::Builder::new().name("warming".into()).spawn(move || stay_ahead(start..start));
+}
+
+fn stay_ahead(mut warm: Range<usize>) {
+    loop {
+        let next = next_free_chunk();
+        if !(warm.start..warm.start + REGION_BYTES).contains(&next.start) {
+            warm = next.start..next.start;
+        }
+        let mut end = warm.end.max(next.end);
+        while is_in_use(end - CHUNK_BYTES) || is_in_use(end) {
+            end += CHUNK_BYTES;
+        }
+        (warm.end..end).step_by(HUGE_PAGE_BYTES).for_each(populate);
+        warm.end = end;
+        thread::sleep(Duration::from_micros(LOOK_EVERY));
+    }
+}
+
+fn is_in_use(address: usize) -> bool {
+    // SAFETY: any address may be asked about.
+    unsafe { libmimalloc_sys::mi_is_in_heap_region(std::ptr::without_provenance(address)) }
+}
+
+/// Only an empty chunk has room for a block this large. It is never written, and is given back at once.
+fn next_free_chunk() -> Range<usize> {
+    let block = std::hint::black_box(Vec::<u8>::with_capacity(CHUNK_BYTES - HUGE_PAGE_BYTES));
+    let start = block.as_ptr().addr() / CHUNK_BYTES * CHUNK_BYTES;
+    start..start + CHUNK_BYTES
+}
+
+#[cfg(target_os = "linux")]
+fn populate(page: usize) {
+    use nix::libc::{MADV_POPULATE_WRITE, madvise};
+    // SAFETY: this advice changes no contents, and fails harmlessly where nothing is mapped.
+    unsafe { madvise(std::ptr::without_provenance_mut(page), HUGE_PAGE_BYTES, MADV_POPULATE_WRITE) };
+}
+
+#[cfg(not(target_os = "linux"))]
+fn populate(_: usize) {}

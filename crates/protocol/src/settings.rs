@@ -31,6 +31,8 @@ pub struct Settings {
     pub chunk_bytes: usize,
     /// The least time for which an ended workflow is kept. After that its id is free again.
     pub retention: Micros,
+    /// Whether a few workflows a second are timed, for their timelines.
+    pub timelines: bool,
     /// Whether to report every action as an [`Event`](crate::Event).
     pub trace: bool,
 }
@@ -48,6 +50,7 @@ impl Default for Settings {
             retained_log_bytes: 128 << 20,
             chunk_bytes: 512 << 10,
             retention: 7 * 24 * 3_600 * SECOND,
+            timelines: true,
             trace: false,
         }
     }

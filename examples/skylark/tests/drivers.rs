@@ -104,3 +104,17 @@ async fn a_benchmark_writes_its_figures_and_plots() {
         assert!(fs::read_to_string(out.path().join(plot)).unwrap().contains("<polyline"));
     }
 }
+
+#[tokio::test]
+async fn the_overhead_row_compares_a_watched_and_an_encrypted_cluster_with_a_bare_one() {
+    let (_turn, out) = (take_turn().await, TempDir::new().unwrap());
+    // Long enough for the first traces to be exported.
+    finish(start(out.path(), "bench overhead --rounds 1 --rate 100 --seconds 3 --warm-up 0 --shards 1 --out ."), true);
+    let results = read_json(&out.path().join("results.json"));
+    let is_timed = |run: &Value| run["report"]["stages"] != Value::Array(vec![]);
+    assert_eq!(
+        results["runs"].as_array().unwrap().iter().map(is_timed).collect::<Vec<_>>(),
+        [false, true, true, false]
+    );
+    assert!(fs::read_to_string(out.path().join("table.md")).unwrap().contains("TLS: CPU for a checkout, above bare"));
+}

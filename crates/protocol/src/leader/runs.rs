@@ -78,7 +78,7 @@ impl Leader {
     }
 
     pub(super) fn start_run(&mut self, start: Start, parent: Option<&Handoff>, context: &mut Context) -> RunId {
-        self.runs.next_serial = self.timeline.choose_serial(self.runs.next_serial, &start.key);
+        self.runs.next_serial = self.timeline.choose_serial(self.runs.next_serial, &start.key, &context.settings);
         let id = self.next_run();
         self.runs.next_serial += 1;
         self.runs.by_key.insert(start.key.clone(), id);

@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 use super::Leader;
 use crate::{
-    Beat, BeatKind, HandlerId, Response, RunId, TimelineOf,
+    Beat, BeatKind, HandlerId, Response, RunId, Settings, TimelineOf,
     context::Context,
     ledger::{Memory, Record, Start, Write},
 };
@@ -51,9 +51,9 @@ fn is_timed(run: RunId) -> bool {
 
 impl Timeline {
     /// The serial for the next run, which is at least `least`.
-    pub fn choose_serial(&mut self, least: u64, key: &Bytes) -> u64 {
+    pub fn choose_serial(&mut self, least: u64, key: &Bytes, settings: &Settings) -> u64 {
         // Runs that were asked for may overdraw the allowance, but only by one more burst.
-        if self.spent < BURST || (self.spent < 2 * BURST && self.wanted.contains(key)) {
+        if settings.timelines && (self.spent < BURST || (self.spent < 2 * BURST && self.wanted.contains(key))) {
             self.spent += 1;
             least.next_multiple_of(STRIDE)
         } else {
@@ -184,7 +184,7 @@ mod tests {
             if is_wanted {
                 timeline.want(workflow, id);
             }
-            timeline.choose_serial(1, &Start::key(workflow, id)).is_multiple_of(STRIDE)
+            timeline.choose_serial(1, &Start::key(workflow, id), &Settings::default()).is_multiple_of(STRIDE)
         };
         assert!((0..BURST).all(|_| times("early", false)));
         assert!(!times("late", false));

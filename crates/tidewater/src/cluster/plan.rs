@@ -33,6 +33,8 @@ pub struct Tuning {
     pub replace_after_s: Option<u64>,
     pub retention_hours: Option<u64>,
     pub no_speculation: bool,
+    #[serde(default)]
+    pub no_timelines: bool,
 }
 
 impl Plan {
@@ -103,6 +105,7 @@ impl Tuning {
             replace_after_s: self.replace_after_s.or(fallback.replace_after_s),
             retention_hours: self.retention_hours.or(fallback.retention_hours),
             no_speculation: self.no_speculation || fallback.no_speculation,
+            no_timelines: self.no_timelines || fallback.no_timelines,
         }
     }
 
@@ -115,6 +118,7 @@ impl Tuning {
             replace_after: self.replace_after_s.map_or(default.replace_after, |count| count * SECOND),
             retention: self.retention_hours.map_or(default.retention, |count| count * 3_600 * SECOND),
             speculate: !self.no_speculation,
+            timelines: !self.no_timelines,
             ..default
         }
     }

@@ -40,6 +40,9 @@ pub struct UpArgs {
     /// Make each step wait for its own flush before its result moves on
     #[arg(long)]
     pub no_speculation: bool,
+    /// Time no workflow. There are then no timelines, stages or traces
+    #[arg(long)]
+    pub no_timelines: bool,
     /// Leave a dead node dead, until someone runs its `command` from cluster.json
     #[arg(long)]
     pub no_restart: bool,
@@ -59,7 +62,8 @@ pub struct UpArgs {
 
 impl UpArgs {
     pub(super) fn tuning(&self) -> Tuning {
-        let &UpArgs { flush_ms, flush_depth, election_ms, replace_after_s, retention_hours, no_speculation, .. } = self;
-        Tuning { flush_ms, flush_depth, election_ms, replace_after_s, retention_hours, no_speculation }
+        let &UpArgs { flush_ms, flush_depth, election_ms, replace_after_s, retention_hours, .. } = self;
+        let &UpArgs { no_speculation, no_timelines, .. } = self;
+        Tuning { flush_ms, flush_depth, election_ms, replace_after_s, retention_hours, no_speculation, no_timelines }
     }
 }

@@ -60,11 +60,20 @@ pub struct LocalCluster {
 impl LocalCluster {
     /// Runs `skylark up` with these further arguments, and waits until every shard is caught up.
     pub async fn start(scratch: &Path, arguments: &[impl AsRef<OsStr>]) -> Result<LocalCluster> {
+        LocalCluster::start_with(scratch, arguments, &[]).await
+    }
+
+    /// The same, with more variables in the environment.
+    pub async fn start_with(
+        scratch: &Path,
+        arguments: &[impl AsRef<OsStr>],
+        variables: &[(&str, &str)],
+    ) -> Result<LocalCluster> {
         let folder = tempfile::Builder::new().prefix("skylark-").tempdir_in(scratch);
         let folder = folder.with_context(|| format!("cannot make a folder in {}", scratch.display()))?;
         let (dir, log) = (folder.path().join("cluster"), folder.path().join("up.log"));
         let mut command = Command::new(std::env::current_exe()?);
-        command.args(["up", "--no-restart", "--dir"]).arg(&dir).args(arguments);
+        command.args(["up", "--no-restart", "--dir"]).arg(&dir).args(arguments).envs(variables.iter().copied());
         let mut up = Guarded::new(spawn(command, &log)?, Signal::TERM);
 
         let deadline = Instant::now() + PATIENCE;

@@ -109,7 +109,7 @@ impl ClusterFile {
             election_ms: check(&self.contents.election_ms, Tuning::ELECTION_MS)?,
             replace_after_s: check(&self.contents.replace_after_s, Tuning::REPLACE_AFTER_S)?,
             retention_hours: check(&self.contents.retention_hours, Tuning::RETENTION_HOURS)?,
-            no_speculation: false,
+            ..Tuning::default()
         })
     }
 

@@ -1,11 +1,13 @@
 //! `skylark bench`: the table of figures that Tidewater is held to. Every run has a fresh cluster and checked books.
 
 mod figures;
+mod overhead;
 mod plots;
 mod rows;
 mod runner;
+mod watchers;
 
-use std::{fs, path::PathBuf, time::Duration};
+use std::{fs, num::NonZeroUsize, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
@@ -32,6 +34,9 @@ pub struct BenchArgs {
     /// How long the soak row is measured
     #[arg(long, default_value = "900", value_parser = options::seconds)]
     soak_seconds: Duration,
+    /// How many times the overhead row makes each of its runs
+    #[arg(long, default_value = "3")]
+    rounds: NonZeroUsize,
     /// The rates for the sweep row [default: from a tenth of the main rate up, until two in a row miss the target]
     #[arg(long, value_delimiter = ',', value_parser = options::rate)]
     sweep: Vec<f64>,

@@ -6,6 +6,7 @@ use anyhow::Result;
 
 use super::{
     figures::{Limit, Measured},
+    overhead,
     runner::Bench,
 };
 use crate::drivers::{
@@ -34,6 +35,8 @@ pub enum Row {
     NoDelay,
     /// A fifth of the load on one single flight, and one hotel in every checkout
     HotKeys,
+    /// What timelines, traces, the console, metrics and TLS cost, against a cluster with none of them
+    Overhead,
     /// The hot seat-hold leader is killed
     KillLeader,
     /// All three replicas of the hot shard are killed, and restarted
@@ -64,6 +67,7 @@ impl Row {
             Row::NoSpeculation => variant(bench, "no speculation", "--no-speculation", Limit::None).await,
             Row::NoDelay => variant(bench, "no added delay", "--flush-ms=0", Limit::None).await,
             Row::HotKeys => hot_keys(bench).await,
+            Row::Overhead => overhead::measure(bench).await,
             Row::KillLeader => crash(bench, "leader killed", Victims::Leader).await,
             Row::KillShard => crash(bench, "shard killed", Victims::AllReplicas).await,
             Row::Sweep => sweep(bench).await,

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use tidewater::Counts;
 
 use super::{
     BenchArgs,
     figures::{Measured, Results},
+    watchers::{self, Collector},
 };
 use crate::drivers::{
     contract::Role,
@@ -50,6 +51,21 @@ impl Bench<'_> {
         Ok(report)
     }
 
+    /// The main run with every checkout asking for a trace, a console open, and Prometheus scraping.
+    pub async fn watched(&mut self, name: &str) -> Result<Report> {
+        let (collector, arguments) = (Collector::start().await?, self.all_arguments(&[]));
+        let variables = [("OTEL_EXPORTER_OTLP_ENDPOINT", collector.url.as_str())];
+        let cluster = LocalCluster::start_with(&self.results.scratch, &arguments, &variables).await?;
+        let run = Run::prepare(&cluster.target, Plan { traced: true, ..self.plan() }).await?;
+        let report = tokio::select! {
+            report = run.measure() => report?,
+            error = watchers::poll(&cluster.client) => return Err(error),
+        };
+        ensure!(collector.has_spans(), "no trace came, so the run does not show what tracing costs");
+        self.keep(Measured { name: name.into(), arguments, report: report.clone(), crash: None });
+        Ok(report)
+    }
+
     pub async fn crashing(&mut self, name: &str, victims: Victims) -> Result<(Report, Crash)> {
         let (mut cluster, arguments) = self.start(&[&crash::separate_replicas(self.seat_hold_shards()?)]).await?;
         let (report, crash) = crash::run_through_crash(&mut cluster, self.plan(), victims).await?;
@@ -59,9 +75,13 @@ impl Bench<'_> {
 
     /// Also gives all the arguments that `up` got.
     pub async fn start(&self, arguments: &[&str]) -> Result<(LocalCluster, Vec<String>)> {
-        let shards = self.args.shards.iter().map(|shards| format!("--shards={shards}"));
-        let all: Vec<_> = shards.chain(self.args.up.clone()).chain(arguments.iter().map(|&word| word.into())).collect();
+        let all = self.all_arguments(arguments);
         Ok((LocalCluster::start(&self.results.scratch, &all).await?, all))
+    }
+
+    fn all_arguments(&self, arguments: &[&str]) -> Vec<String> {
+        let shards = self.args.shards.iter().map(|shards| format!("--shards={shards}"));
+        shards.chain(self.args.up.clone()).chain(arguments.iter().map(|&word| word.into())).collect()
     }
 
     pub fn keep(&mut self, run: Measured) {

@@ -33,13 +33,14 @@ pub struct Call {
     method: Method,
     path: String,
     body: Bytes,
-    respond_async: bool,
+    /// One more header, as a name and a value.
+    extra: Option<(&'static str, &'static str)>,
     timeout: Duration,
 }
 
 impl Call {
     pub fn get(path: impl Into<String>) -> Call {
-        Call { method: Method::GET, path: path.into(), body: Bytes::new(), respond_async: false, timeout: TIMEOUT }
+        Call { method: Method::GET, path: path.into(), body: Bytes::new(), extra: None, timeout: TIMEOUT }
     }
 
     pub fn put(path: impl Into<String>, body: impl Into<Bytes>) -> Call {
@@ -47,7 +48,12 @@ impl Call {
     }
 
     pub fn respond_async(self) -> Call {
-        Call { respond_async: true, ..self }
+        Call { extra: Some(("prefer", "respond-async")), ..self }
+    }
+
+    /// As part of a trace that the caller has sampled.
+    pub fn traced(self) -> Call {
+        Call { extra: Some(("traceparent", "00-7a1de000000000000000000000000001-7a1de00000000001-01")), ..self }
     }
 
     pub fn within(self, timeout: Duration) -> Call {
@@ -225,8 +231,8 @@ impl Client {
         if !call.body.is_empty() {
             request = request.header(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
         }
-        if call.respond_async {
-            request = request.header("prefer", "respond-async");
+        if let Some((name, value)) = call.extra {
+            request = request.header(name, value);
         }
         let (response, lease) = connections.send(request.body(()).expect("the parts are valid"), call.body).await?;
         let retry_after = response.headers().contains_key(header::RETRY_AFTER);

@@ -43,6 +43,8 @@ pub struct Plan {
     pub length: Duration,
     pub threads: Option<usize>,
     pub any_ingress: bool,
+    /// Whether every checkout asks to be traced.
+    pub traced: bool,
     pub mix: Mix,
     pub part: Part,
 }
@@ -50,7 +52,17 @@ pub struct Plan {
 impl Plan {
     pub fn new(rate: f64, length: Duration) -> Plan {
         let (run, warm_up) = (Recipe::fresh_run_name(), Duration::from_secs(2));
-        Plan { run, rate, warm_up, length, threads: None, any_ingress: false, mix: Mix::default(), part: Part::WHOLE }
+        Plan {
+            run,
+            rate,
+            warm_up,
+            length,
+            threads: None,
+            any_ingress: false,
+            traced: false,
+            mix: Mix::default(),
+            part: Part::WHOLE,
+        }
     }
 
     fn measured(&self) -> Range<Duration> {
@@ -89,7 +101,7 @@ impl<'a> Run<'a> {
         let view_at_start = client.view().await?;
         routes.iter().for_each(|routes| routes.update(&view_at_start));
         let (send_lag, refusals) = Default::default();
-        let traffic = Arc::new(Traffic { timetable, ledger, routes, send_lag, refusals });
+        let traffic = Arc::new(Traffic { timetable, ledger, routes, traced: plan.traced, send_lag, refusals });
 
         plan.part.meet(&client, &format!("{}-ready", plan.run)).await?;
         let start = Instant::now() + HEAD_START;

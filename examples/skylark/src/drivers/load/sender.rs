@@ -32,6 +32,7 @@ pub struct Traffic {
     pub ledger: Ledger,
     /// Without them, each ingress is used in turn.
     pub routes: Option<Routes>,
+    pub traced: bool,
     /// How late checkouts left, through the generator's own fault.
     pub send_lag: Mutex<Latencies>,
     /// How long refusals took to come.
@@ -121,10 +122,11 @@ impl Sender {
     }
 
     fn prepare(&self, number: usize) -> (usize, Call) {
-        let Traffic { ledger, routes, .. } = &*self.traffic;
+        let Traffic { ledger, routes, traced, .. } = &*self.traffic;
         let name = ledger.name(number);
         let leader = routes.as_ref().and_then(|routes| routes.ingress(&name));
-        (leader.unwrap_or_else(|| self.client.any_ingress()), checkout_call(ledger, number, &name))
+        let call = checkout_call(ledger, number, &name);
+        (leader.unwrap_or_else(|| self.client.any_ingress()), if *traced { call.traced() } else { call })
     }
 
     fn receive(&self, number: usize, answer: Option<Answer>, latency: Duration) {

@@ -16,6 +16,7 @@ use std::{
 
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
+    PKCS_ECDSA_P256_SHA256,
 };
 use tidewater_node::Tls;
 
@@ -44,7 +45,7 @@ impl Certificates {
         self.create_folder()?;
         let issuer = Issuer::new(authority_params(), self.authority_key()?);
         let sign = || {
-            let (mut params, key) = (CertificateParams::new(hosts)?, KeyPair::generate()?);
+            let (mut params, key) = (CertificateParams::new(hosts)?, new_key()?);
             params.distinguished_name.push(DnType::CommonName, format!("Tidewater machine {machine}"));
             params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
             params.use_authority_key_identifier_extension = true;
@@ -78,7 +79,7 @@ impl Certificates {
             let not_a_key = |_| Error::Secret { path: path.clone(), remedy: "it is not a key in PEM form" };
             return KeyPair::from_pem(&private_file::read(&path)?).map_err(not_a_key);
         }
-        let key = KeyPair::generate().map_err(|error| self.error(error))?;
+        let key = new_key().map_err(|error| self.error(error))?;
         let certificate = authority_params().self_signed(&key).map_err(|error| self.error(error))?;
         self.write(AUTHORITY_KEY, &key.serialize_pem())?;
         self.write(AUTHORITY, &certificate.pem())?;
@@ -107,6 +108,11 @@ impl Certificates {
     fn error(&self, problem: impl ToString) -> Error {
         Error::Certificates { folder: self.0.clone(), problem: problem.to_string() }
     }
+}
+
+/// Handshakes run on a node's own thread, and ring is many times slower with the default curve, P-384.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)
 }
 
 fn machine_files(machine: &str) -> [String; 2] {

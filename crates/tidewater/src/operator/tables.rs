@@ -27,7 +27,7 @@ pub fn status(report: &ClusterReport) -> String {
 
 pub fn recoveries(report: &RecoveriesReport) -> String {
     if report.recoveries.is_empty() {
-        return "No shard has had to recover.".into();
+        return "No recovery has been reported. A report takes a second or so.".into();
     }
     let rows = report.recoveries.iter().map(|recovery| {
         let discarded = recovery.actions_discarded.iter().map(|(shard, count)| format!("{count} on {shard}"));
@@ -60,7 +60,7 @@ pub fn counters(report: &CountersReport) -> String {
 
 pub fn workflows(reports: &[WorkflowReport]) -> String {
     if reports.is_empty() {
-        return "There is no such workflow.".into();
+        return "No workflow is in that state. Those that have ended are listed with --ended.".into();
     }
     let rows = reports.iter().map(|it| {
         let detail = it.reason.clone().unwrap_or_else(|| it.waiting_for.join("\n"));

@@ -79,11 +79,10 @@ impl ListArgs {
             );
             from = page.next.map(|next| format!("&from={next}"));
         }
+        self.target.print(&&found[..found.len().min(self.limit)], |found| tables::workflows(found));
         if found.len() > self.limit {
-            found.truncate(self.limit);
             eprintln!("There are more than {}; raise --limit to see them.", self.limit);
         }
-        self.target.print(&found, |found| tables::workflows(found));
         Ok(())
     }
 }

@@ -63,8 +63,7 @@ impl Supervisor {
                 Some(Event::Stop) => return Ok(()),
                 Some(Event::Ready) => {
                     self.publish()?;
-                    let (nodes, file) = (self.info.nodes.len(), self.folder.path().join(ClusterInfo::FILE_NAME));
-                    say(format_args!("ready: {nodes} nodes, taking requests at the addresses in {}", file.display()));
+                    self.announce();
                     is_ready = true;
                 }
                 Some(Event::ChildChanged) => self.reap(is_ready)?,
@@ -76,6 +75,12 @@ impl Supervisor {
                 self.publish().unwrap_or_else(|error| say(format_args!("cluster.json is out of date: {error}")));
             }
         }
+    }
+
+    fn announce(&self) {
+        let (nodes, file) = (self.info.nodes.len(), self.folder.path().join(ClusterInfo::FILE_NAME));
+        say(format_args!("ready: {nodes} nodes, with their addresses and tokens in {}", file.display()));
+        say(format_args!("the console is at {}/console", self.info.ingress[0]));
     }
 
     /// Says whether the cluster has grown in a way that `cluster.json` should show.

@@ -32,6 +32,7 @@ pub struct BackupArgs {
 impl BackupArgs {
     pub fn run(self) -> Result<(), Error> {
         let remote = self.target.remote()?;
+        self.out.parent().map_or(Ok(()), fs::create_dir_all).map_err(Error::file(&self.out))?;
         DirBuilder::new().mode(0o700).create(&self.out).map_err(Error::file(&self.out))?;
         let manifest = back_up(&remote, &self.out).inspect_err(|_| _ = fs::remove_dir_all(&self.out))?;
         let (shards, bytes) = (manifest.shards.len(), manifest.shards.iter().map(|shard| shard.bytes).sum::<u64>());

@@ -23,6 +23,7 @@ use crate::{
 type Lists = Vec<(String, String)>;
 
 #[derive(Clone, Debug, clap::Args)]
+#[command(group = clap::ArgGroup::new("doubt").required(true).args(["in_doubt", "nothing_in_doubt"]))]
 pub struct RestoreArgs {
     /// The folder that `backup` made
     #[arg(long)]
@@ -33,10 +34,9 @@ pub struct RestoreArgs {
     /// A workflow, such as `orders/place`, and a file with one id on each line: those that may have called outside since
     /// the backup. If they are sent again, their calls are resolved and not repeated. Give it once for each workflow
     #[arg(long, value_name = "WORKFLOW=FILE", value_parser = workflow_and_file)]
-    #[arg(required_unless_present = "nothing_in_doubt")]
     in_doubt: Vec<(String, PathBuf)>,
     /// Accept that a workflow started after the backup calls outside a second time if its id is sent again
-    #[arg(long, conflicts_with = "in_doubt")]
+    #[arg(long)]
     nothing_in_doubt: bool,
     /// The new cluster's file. Restore on every machine before `up` on any [default: all nodes on this host]
     #[arg(long, requires = "machine")]

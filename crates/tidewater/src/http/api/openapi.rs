@@ -53,7 +53,7 @@ impl Document {
     }
 
     pub fn finish(mut self) -> Value {
-        json!({
+        let mut document = json!({
             "openapi": "3.1.0",
             "info": {"title": "Workflows", "version": "1"},
             "security": [{"token": []}],
@@ -62,7 +62,9 @@ impl Document {
                 "schemas": self.schemas.take_definitions(true),
                 "securitySchemes": {"token": {"type": "http", "scheme": "bearer"}},
             },
-        })
+        });
+        bound_integers(&mut document);
+        document
     }
 
     fn add(&mut self, path: &str, mut item: Value) {
@@ -94,7 +96,40 @@ impl Document {
     }
 }
 
+/// schemars gives only a `format` for the wider integers, so the document would allow values that are refused.
+fn bound_integers(value: &mut Value) {
+    match value {
+        Value::Array(items) => items.iter_mut().for_each(bound_integers),
+        Value::Object(fields) => {
+            fields.values_mut().for_each(bound_integers);
+            let (least, most): (i64, u64) = match fields.get("format").and_then(Value::as_str) {
+                Some("int32") => (i32::MIN.into(), i32::MAX as u64),
+                Some("uint32") => (0, u32::MAX.into()),
+                Some("int64" | "int") => (i64::MIN, i64::MAX as u64),
+                Some("uint64" | "uint") => (0, u64::MAX),
+                _ => return,
+            };
+            fields.entry("minimum").or_insert(least.into());
+            fields.entry("maximum").or_insert(most.into());
+        }
+        _ => {}
+    }
+}
+
 fn wait_parameter(default: bool) -> Value {
     let description = "Whether to wait some seconds for the end";
     json!([{"name": "wait", "in": "query", "description": description, "schema": {"type": "boolean", "default": default}}])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_integer_is_described_with_the_range_that_is_accepted() {
+        let mut document = Document::default();
+        document.add_signal::<Vec<u32>>("/signal");
+        let body = &document.finish()["paths"]["/signal"]["put"]["requestBody"];
+        assert_eq!(body["content"]["application/json"]["schema"]["items"]["maximum"], u32::MAX);
+    }
 }

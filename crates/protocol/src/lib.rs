@@ -13,6 +13,8 @@
 //!
 //! `docs/tour.md` follows one checkout through them.
 
+// These are what an application sees, through `tidewater`.
+#[warn(missing_docs)]
 mod application;
 mod backup;
 mod changed_rows;
@@ -21,6 +23,7 @@ mod context;
 mod coordinator;
 mod event;
 mod host;
+#[warn(missing_docs)]
 mod layout;
 mod leader;
 mod ledger;

@@ -127,6 +127,7 @@ pub enum RunState {
     Ended { failure: Option<Failure> },
 }
 
+/// One thing that a workflow's journal holds, in words.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JournalLine {
     /// For a chain's result, the position of the step that gave it.

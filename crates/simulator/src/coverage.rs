@@ -2,18 +2,22 @@
 
 use std::{collections::BTreeMap, fmt};
 
+/// How often each rare thing happened.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Coverage(BTreeMap<&'static str, usize>);
 
 impl Coverage {
+    /// Counts it once.
     pub fn mark(&mut self, what: &'static str) {
         self.add(what, 1);
     }
 
+    /// Counts it several times.
     pub fn add(&mut self, what: &'static str, times: usize) {
         *self.0.entry(what).or_default() += times;
     }
 
+    /// Zero for what never happened.
     pub fn count(&self, what: &str) -> usize {
         self.0.get(what).copied().unwrap_or(0)
     }

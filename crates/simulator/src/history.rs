@@ -9,31 +9,47 @@ pub type Moment = usize;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub(crate) u64);
 
+/// One thing that happened at a node.
 #[derive(Clone, Debug)]
 pub enum Observation {
+    /// A process began.
     Started,
+    /// It died.
     Crashed,
     /// The node's disk now holds this point, and those before it.
     OnDisk(Point),
+    /// The protocol told of something that it did.
     Reported(Event),
+    /// A client sent a request.
     Asked {
+        /// Pairs it with its answer.
         ticket: Ticket,
+        /// What was asked.
         request: Request,
     },
+    /// A client got a response.
     Answered {
+        /// Pairs it with its request.
         ticket: Ticket,
+        /// What it was told.
         response: Response,
     },
+    /// A call left for the outside.
     CalledOutside(OutsideCall),
 }
 
+/// An observation, with its time and place.
 #[derive(Clone, Debug)]
 pub struct Sighting {
+    /// In virtual time.
     pub time: Micros,
+    /// Where it happened.
     pub node: NodeId,
+    /// What happened.
     pub observation: Observation,
 }
 
+/// Every sighting of a run, in order.
 #[derive(Default)]
 pub struct History(Vec<Sighting>);
 

@@ -6,12 +6,15 @@
 //! - [`Cluster`] is that world, with a verb for each fault. It records a [`History`].
 //! - [`check`] reads a history, and has one checker for each [`Promise`].
 //! - [`simulate`] drives a cluster with a [`Workload`] and random faults; [`sweep()`] does so for many seeds.
-//! - [`generated`] is a workload of random services and workflows.
+//! - `generated` is a workload of random services and workflows, for Tidewater's own tests.
+
+#![warn(missing_docs)]
 
 mod checks;
 mod cluster;
 mod coverage;
 mod dice;
+#[doc(hidden)]
 pub mod generated;
 mod history;
 mod run;

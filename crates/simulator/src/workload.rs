@@ -14,6 +14,7 @@ pub trait Workload {
     /// Set by [`Reshaped`](crate::Reshaped).
     const IS_RESHAPED: bool = false;
 
+    /// Called once for each seed.
     fn new(dice: &mut Dice) -> Self;
 
     /// One whose steps touch only rows of the key that they were sent to, as a service must if its shards are to split.

@@ -24,8 +24,13 @@ pub struct Client {
 pub enum Progress<Output> {
     /// Its start is durable, so it will end.
     Running,
-    /// `rollbacks` counts the times that its work was discarded and done again.
-    Ended { result: Result<Output, Failure>, rollbacks: u32 },
+    /// Its end, and all that led to it, is durable.
+    Ended {
+        /// What its function returned.
+        result: Result<Output, Failure>,
+        /// The times that its work was discarded and done again.
+        rollbacks: u32,
+    },
 }
 
 /// What became of a signal or a cancellation.

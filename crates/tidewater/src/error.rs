@@ -12,54 +12,78 @@ use tidewater_protocol::{LayoutError, RestoreError};
 /// Each message is meant for an operator, and says what to do.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
+#[allow(missing_docs, reason = "each field is shown in its variant's message")]
 pub enum Error {
+    /// A file or folder could not be read or written.
     #[error("cannot use {path}: {reason}")]
     File { path: PathBuf, reason: io::Error },
+    /// The cluster file has a mistake.
     #[error("{path}, line {line}: {problem}")]
     ClusterFile { path: PathBuf, line: usize, problem: String },
+    /// A command named a service, shard, node or machine that does not exist.
     #[error("there is no {kind} named `{name}`; choose from {}", known.join(", "))]
     Unknown { kind: &'static str, name: String, known: Vec<String> },
+    /// The services cannot be laid out as asked.
     #[error(transparent)]
     Layout(#[from] LayoutError),
+    /// The application has only handlers.
     #[error("this application has no workflow, so nothing could take a request; add one")]
     NoWorkflow,
+    /// `up` has never run on this folder.
     #[error("{0} holds no cluster; run `up` on it first, or give the folder that `up` was given")]
     NoCluster(PathBuf),
+    /// `up` was asked for another cluster than the one in its folder.
     #[error("the cluster in {dir} was created with {created}, not {asked}; ask for what it has, or use a new folder")]
     Conflict { dir: PathBuf, created: String, asked: String },
+    /// Another process holds the folder, or is that node.
     #[error("{what} is already running{}; stop it first", pid.map(|pid| format!(" as process {pid}")).unwrap_or_default())]
     AlreadyRunning { what: String, pid: Option<u32> },
+    /// A secret or key is malformed, or readable by all.
     #[error("{path} cannot serve as a secret: {remedy}")]
     Secret { path: PathBuf, remedy: &'static str },
+    /// TLS is on, and the certificates are missing or do not fit.
     #[error(
         "cannot use the certificates in {folder}: {problem}. Run `certificates --config FILE` where the authority's \
          key is, and copy the result here; or, on a network that you trust, give `up` --no-tls on every machine"
     )]
     Certificates { folder: PathBuf, problem: String },
+    /// A local cluster found no ports to listen on.
     #[error("this host has no free ports left; stop some of its other clusters")]
     NoFreePorts,
+    /// A node could not open its disk or its sockets.
     #[error(transparent)]
     Start(#[from] StartError),
+    /// A process of `up`'s ended before the cluster was ready.
     #[error("{name} could not start: {last_words} (from {log})")]
     ChildFailed { name: String, last_words: String, log: PathBuf },
+    /// A call to the operating system failed.
     #[error("the operating system refused a resource: {0}")]
     System(io::Error),
+    /// The cluster did not answer.
     #[error("no ingress gave an answer ({0}); check that the cluster is up, and try again")]
     Unreachable(String),
+    /// `status` found this many shards in trouble.
     #[error("{0} of the cluster's shards have no leader or are not caught up")]
     Unhealthy(usize),
+    /// The command cannot be carried out as given, for this reason.
     #[error("{0}")]
     Refused(String),
+    /// `grow` was given a change that is not growth.
     #[error("the cluster cannot grow like that: {0}")]
     CannotGrow(&'static str),
+    /// Too few failure domains would be left without this machine.
     #[error("without {0}, a shard's three replicas would have fewer than three failure domains; `grow` first")]
     NoRoomToDrain(String),
+    /// A growth, drain or restart has stopped moving.
     #[error("nothing has changed for a long time ({0}); see those nodes' logs, and then run the command again")]
     Stalled(String),
+    /// This file of a backup failed its checks.
     #[error("{0} is damaged, or was written by another build; restore from another copy of the backup")]
     DamagedBackup(PathBuf),
+    /// A backup is whole, but cannot be restored as asked.
     #[error(transparent)]
     Restore(#[from] RestoreError),
+    /// `override` was not given `--accept-data-loss`.
     #[error("nothing was changed; to go ahead, run the command again with --accept-data-loss")]
     Unconfirmed,
 }

@@ -9,6 +9,8 @@
 //!
 //! Nodes that run workflows also serve the application's [`http::Routes`], which reach the cluster through a [`Client`].
 
+#![warn(missing_docs)]
+
 mod client;
 mod cluster;
 mod error;

@@ -13,6 +13,7 @@ use crate::{Outcome, codec, message::Hop};
 /// The input of a step that is a workflow. Whatever its purpose, it first starts the child unless that exists, so the
 /// order in which two of these arrive does not matter.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[doc(hidden)]
 pub struct ChildStep {
     pub id: String,
     pub input: Bytes,
@@ -20,6 +21,7 @@ pub struct ChildStep {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[doc(hidden)]
 pub enum Purpose {
     Start,
     AwaitEnd,

@@ -18,6 +18,7 @@ use super::{Failure, Flow};
 use crate::{StepId, WallTime};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[doc(hidden)]
 pub enum Wish {
     Time,
     Random,
@@ -27,6 +28,7 @@ pub enum Wish {
 
 /// A line of a journal that is not a step's result.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[doc(hidden)]
 pub enum Occurrence {
     /// The run's wish with this number came true. The value is a time, or a random number.
     Granted {

@@ -15,6 +15,7 @@ mod retry;
 mod signal;
 mod state;
 mod time;
+#[allow(missing_docs, reason = "only the simulator reads it")]
 mod transcript;
 mod workflow;
 

@@ -10,6 +10,7 @@ use crate::{NodeId, ShardId};
 /// One step of growth.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Growth {
+    /// The names of the failure domains to add.
     pub machines: Vec<String>,
     /// Services by name, each with the number of shards that it is to have.
     pub shards: Vec<(String, usize)>,

@@ -15,7 +15,9 @@ pub const REPLICAS: usize = 3;
 /// What an operator asks for, for one service.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ServicePlan {
+    /// As its handlers and workflows give it.
     pub name: String,
+    /// How many parts its keys are divided into.
     pub shards: usize,
     /// Raised to `shards` and to three. At three times `shards`, every replica has a process of its own.
     pub nodes: usize,
@@ -30,15 +32,20 @@ pub struct Layout {
     pub edition: u32,
     /// The coordinator comes first.
     pub services: Vec<ServiceLayout>,
+    /// Indexed by [`ShardId`].
     pub shards: Vec<ShardLayout>,
+    /// Indexed by [`NodeId`].
     pub nodes: Vec<NodeLayout>,
+    /// The names of the failure domains.
     pub machines: Vec<String>,
 }
 
 /// One service, and where it runs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ServiceLayout {
+    /// As its handlers and workflows give it.
     pub name: String,
+    /// In the order of their numbers.
     pub shards: Vec<ShardId>,
     /// How many shards it began with. The others were split from those.
     pub roots: usize,
@@ -49,6 +56,7 @@ pub struct ServiceLayout {
 pub struct ShardLayout {
     /// Such as `seat-hold/4`.
     pub name: String,
+    /// An index into [`Layout::services`].
     pub service: usize,
     /// Its place among its service's shards.
     pub number: usize,
@@ -63,12 +71,15 @@ pub struct ShardLayout {
 pub struct NodeLayout {
     /// Such as `seat-hold-4`.
     pub name: String,
+    /// An index into [`Layout::services`].
     pub service: usize,
+    /// An index into [`Layout::machines`].
     pub machine: usize,
 }
 
 /// Why a cluster cannot be laid out as asked.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant is described by its message")]
 pub enum LayoutError {
     #[error("a cluster needs at least {REPLICAS} machines, one for each replica of a shard; got {0}")]
     TooFewMachines(usize),

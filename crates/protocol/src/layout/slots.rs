@@ -6,6 +6,7 @@
 use super::{Layout, ServiceLayout};
 use crate::ShardId;
 
+/// The byte of a key's hash that says where the key goes when its shard splits.
 pub type Slot = u8;
 
 /// How many bits of a slot a shard has been told apart by. It goes up by one with each split.
@@ -19,6 +20,7 @@ pub struct Slots {
 }
 
 impl Slots {
+    /// Whether it ends in these bits.
     pub fn contains(self, slot: Slot) -> bool {
         slot & self.mask == self.bits
     }

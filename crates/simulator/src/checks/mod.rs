@@ -25,25 +25,37 @@ use crate::Cluster;
 /// In the order in which the guarantees are numbered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
+    /// A reply or an outside call relies only on what is durable.
     NeverUndone = 1,
+    /// An acknowledged workflow ends, and calls each effect at most once.
     FinishesOnce,
+    /// No service keeps the effect of a message that was rolled back.
     NoOrphanSurvives,
+    /// Rollback discards only what nobody outside has seen.
     SavedStaysSaved,
+    /// A reply may be late or refused, but does not come before the barrier.
     NothingEarly,
+    /// A crash rolls back the work that used what it lost, and no other.
     ExactRollback,
+    /// Neither a second crash nor a late message brings discarded work back.
     NothingRevives,
+    /// Once the faults are mended, the cluster serves and catches up.
     OnlyTimeIsLost,
     /// Not Tidewater's promise, but one that an application checks in its [audit](crate::Workload::audit).
     ApplicationRule,
 }
 
+/// A breach of a promise.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Violation {
+    /// The one that was broken.
     pub promise: Promise,
+    /// The evidence, in words.
     pub what: String,
 }
 
 impl Promise {
+    /// A breach of this promise, as an audit reports it.
     pub fn broken(self, what: String) -> Violation {
         Violation { promise: self, what }
     }

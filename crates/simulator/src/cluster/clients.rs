@@ -30,6 +30,7 @@ impl Cluster {
         Ticket(ticket)
     }
 
+    /// `None` until the request has been answered.
     pub fn response(&self, ticket: Ticket) -> Option<&Response> {
         self.responses[ticket.0 as usize].as_ref()
     }
@@ -54,6 +55,7 @@ impl Cluster {
         responses
     }
 
+    /// Like [`ask_all`](Self::ask_all) for one request. Getting no answer is a violation.
     pub fn insist(&mut self, request: &Request) -> Result<Response, Violation> {
         let response = self.ask_all(std::slice::from_ref(request)).remove(0);
         response.ok_or_else(|| Promise::OnlyTimeIsLost.broken(format!("nobody answers {request:?}")))

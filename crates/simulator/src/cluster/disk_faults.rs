@@ -19,6 +19,7 @@ impl Cluster {
         self.host_mut(node).disk.held.get_or_insert_default();
     }
 
+    /// Ends the flushes that were held, and holds no more.
     pub fn release_flushes(&mut self, node: NodeId) {
         if let Some(held) = self.host_mut(node).disk.held.take() {
             self.note(|cluster| format!("{}'s flushes are released", cluster.names(&[node])));
@@ -49,12 +50,14 @@ impl Cluster {
         }
     }
 
+    /// The node's disk as it is now, to be put back later.
     pub fn copy_disk(&self, node: NodeId) -> DiskCopy {
         self.note(|cluster| format!("{}'s disk is copied", cluster.names(&[node])));
         let disk = &self.host(node).disk;
         DiskCopy { files: disk.files.clone(), store: disk.store.copy() }
     }
 
+    /// Panics unless the node is down.
     pub fn replace_disk(&mut self, node: NodeId, copy: DiskCopy) {
         assert!(!self.is_up(node), "a disk is replaced only while its node is down");
         let kind = if copy.files.list().is_ok_and(|segments| segments.is_empty()) { "an empty" } else { "an older" };

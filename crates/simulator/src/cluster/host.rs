@@ -69,6 +69,7 @@ impl Host {
 }
 
 impl Cluster {
+    /// Whether the node has a process, even a paused one.
     pub fn is_up(&self, node: NodeId) -> bool {
         self.host(node).process.is_some()
     }
@@ -130,6 +131,7 @@ impl Cluster {
         }
     }
 
+    /// Wakes a paused process.
     pub fn resume(&mut self, node: NodeId) {
         if let Some(process) = self.host_mut(node).process.as_mut().filter(|process| process.paused) {
             (process.paused, process.next_poll) = (false, Micros::MAX);

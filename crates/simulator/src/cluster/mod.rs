@@ -42,16 +42,25 @@ const LONGEST_HISTORY: usize = 1_000_000;
 /// Everything that decides how a cluster behaves when left alone.
 #[derive(Clone)]
 pub struct Blueprint {
+    /// All chance follows from it.
     pub seed: u64,
+    /// The nodes and shards to begin with.
     pub layout: Arc<Layout>,
+    /// What the nodes run.
     pub application: Arc<Application>,
+    /// The same for every node.
     pub settings: Settings,
+    /// How the world behaves at first.
     pub conditions: Conditions,
+    /// How much is printed.
     pub narration: Narration,
 }
 
+/// Nodes, with their network, disks and clocks. Time passes only while it is run.
 pub struct Cluster {
+    /// A test may change them at any time.
     pub conditions: Conditions,
+    /// The rare things that have happened so far.
     pub coverage: Coverage,
     layout: Arc<Layout>,
     application: Arc<Application>,
@@ -117,22 +126,27 @@ impl Cluster {
         cluster
     }
 
+    /// Virtual time since the start.
     pub fn now(&self) -> Micros {
         self.now
     }
 
+    /// With all growth so far.
     pub fn layout(&self) -> &Arc<Layout> {
         &self.layout
     }
 
+    /// What every node runs with.
     pub fn settings(&self) -> &Settings {
         &self.settings
     }
 
+    /// All that has been seen so far.
     pub fn history(&self) -> &History {
         &self.history
     }
 
+    /// Every node, up or down.
     pub fn nodes(&self) -> Vec<NodeId> {
         self.layout.node_ids().collect()
     }
@@ -147,6 +161,7 @@ impl Cluster {
         self.members[usize::from(shard.0)].1.clone()
     }
 
+    /// The shard's [members](Self::members) other than its leader.
     pub fn followers(&self, shard: ShardId) -> Vec<NodeId> {
         self.members(shard).into_iter().filter(|&member| Some(member) != self.leader(shard)).collect()
     }
@@ -169,6 +184,7 @@ impl Cluster {
         }
     }
 
+    /// Lets this much virtual time pass.
     pub fn run_for(&mut self, span: Micros) {
         self.run_until(span, |_| false);
     }

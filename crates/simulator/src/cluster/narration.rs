@@ -8,8 +8,10 @@ use crate::Observation;
 /// Longer lines are cut short: they are mostly encoded values.
 const LINE_CHARACTERS: usize = 400;
 
+/// How much of a simulation is printed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Narration {
+    /// Nothing.
     #[default]
     Silent,
     /// Faults, and all that goes into the history.

@@ -13,6 +13,7 @@ const LATEST_STRAGGLER: Micros = 4 * SECOND;
 /// What one direction between two nodes does with messages.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Link {
+    /// Delivers them, as the [`Conditions`](crate::Conditions) allow.
     #[default]
     Open,
     /// Loses them.

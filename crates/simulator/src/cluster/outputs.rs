@@ -8,18 +8,28 @@ use crate::Observation;
 /// A delicate moment for a crash, too brief to be hit by choosing a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Occasion {
+    /// The node has begun to flush its log.
     Flush,
+    /// It is saving settled rows to its store.
     Checkpoint,
+    /// It is dropping the start of its log.
     Trim,
+    /// It is taking in another replica's state.
     SnapshotInstall,
+    /// It has discarded work.
     Rollback,
+    /// It has begun to lead a shard.
     Election,
+    /// It has regained its vote after a restart.
     Rejoining,
+    /// A shard's members have changed.
     MembershipChange,
+    /// It is calling outside.
     OutsideCall,
 }
 
 impl Occasion {
+    /// For picking one at random.
     pub const ALL: [Occasion; 9] = [
         Occasion::Flush,
         Occasion::Checkpoint,

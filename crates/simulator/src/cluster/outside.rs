@@ -28,6 +28,7 @@ impl Cluster {
         self.host_mut(node).held_calls.get_or_insert_default();
     }
 
+    /// Lets the held calls leave, and holds no more.
     pub fn release_outside_calls(&mut self, node: NodeId) {
         for call in self.host_mut(node).held_calls.take().unwrap_or_default() {
             self.agenda.add(self.now, Due::OutsideArrival(call));

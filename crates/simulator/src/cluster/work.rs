@@ -8,9 +8,11 @@ use crate::History;
 /// What one node has done.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Work {
+    /// Times that it was polled.
     pub turns: u64,
-    /// Sent and received, likewise their bytes.
+    /// Sent and received.
     pub messages: u64,
+    /// Of those messages.
     pub bytes: u64,
 }
 

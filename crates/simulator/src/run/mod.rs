@@ -31,6 +31,7 @@ use crate::{
 pub struct Report {
     /// At most one for each promise.
     pub violations: Vec<Violation>,
+    /// The rare things that this seed reached.
     pub coverage: Coverage,
     /// A hash of what happened where and when. The same seed gives the same one.
     pub fingerprint: u64,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tidewater_node::Counters;
+pub use tidewater_protocol::JournalLine;
 use tidewater_protocol::{Layout, Recovery, ShardStatus};
 
 pub use super::{
@@ -18,22 +19,31 @@ pub use super::{
 /// `GET /v1/cluster`
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterReport {
+    /// Every shard, the coordinator's first.
     pub shards: Vec<ShardReport>,
 }
 
 /// A [`ShardStatus`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardReport {
+    /// Such as `orders/4`.
     pub name: String,
+    /// The node that serves it, if any does.
     pub leader: Option<String>,
+    /// Rises with each new leader.
     pub incarnation: u64,
+    /// The nodes that hold it.
     pub replicas: Vec<String>,
+    /// Whether every replica is up and may vote.
     pub caught_up: bool,
+    /// Log entries that the leader has acted on and that are not durable yet.
     pub unsaved_entries: u64,
+    /// Actions that are neither settled nor discarded yet.
     pub undecided_actions: u64,
     /// For a shard that was added to a running cluster, the one whose keys it took half of.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub split_from: Option<String>,
+    /// For such a shard that does not serve yet, the rows that it has got so far.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub filling_rows: Option<u64>,
 }
@@ -41,18 +51,26 @@ pub struct ShardReport {
 /// `GET /v1/recoveries`
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RecoveriesReport {
+    /// One for each ended incarnation that the coordinator remembers.
     pub recoveries: Vec<RecoveryReport>,
 }
 
 /// A [`Recovery`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RecoveryReport {
+    /// The shard that lost its leader.
     pub shard: String,
+    /// The incarnation that ended.
     pub incarnation: u64,
+    /// Its last durable index.
     pub cut: u64,
+    /// Lost actions whose result had reached a survivor.
     pub actions_lost: u64,
+    /// Actions that had used the lost work, by the shard that ran them.
     pub actions_discarded: BTreeMap<String, u64>,
+    /// Workflows that had to do steps again.
     pub workflows_rewound: u64,
+    /// How long the shard went without a leader.
     pub took_ms: Option<f64>,
     /// When the next leader began to serve.
     pub ended_unix_micros: Option<u64>,

@@ -19,6 +19,7 @@ use crate::{Client, ClientError, Delivery};
 /// `GET /v1/runs?ended=BOOL&from=NEXT`
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WorkflowsReport {
+    /// One page. It may be empty though more follow.
     pub workflows: Vec<WorkflowReport>,
     /// Where the next page begins, if there may be one.
     pub next: Option<String>,
@@ -27,13 +28,17 @@ pub struct WorkflowsReport {
 /// `GET /v1/runs/{service}/{name}/{id}`
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WorkflowReport {
+    /// Its service and name, such as `orders/place`.
     pub workflow: String,
+    /// The id that it was started under.
     pub id: String,
     /// `running`, `cancelling`, `paused`, `succeeded`, `failed` or `cancelled`.
     pub state: String,
     /// Why it is paused, or has failed.
     pub reason: Option<String>,
+    /// Its steps, timers and signals that are outstanding, in words.
     pub waiting_for: Vec<String>,
+    /// The times that its work was discarded and done again.
     pub rollbacks: u32,
     /// Empty in a list, and once the workflow has ended.
     pub journal: Vec<JournalLine>,
@@ -42,6 +47,7 @@ pub struct WorkflowReport {
 /// `POST /v1/runs/{service}/{name}/{id}/{cancel, resume or abandon}`
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OrderReport {
+    /// Whether the order came in time.
     pub delivery: Delivery,
 }
 

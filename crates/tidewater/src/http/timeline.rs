@@ -21,6 +21,7 @@ const NO_TIMELINE: &str = "this workflow has no timeline: a shard times about 20
 /// `GET /v1/runs/{service}/{name}/{id}/timeline`
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TimelineReport {
+    /// By the clock of the workflow's own shard.
     pub started_unix_micros: u64,
     /// In the order in which they ran. Those of a leader that has been replaced are missing.
     pub actions: Vec<ActionReport>,
@@ -31,15 +32,21 @@ pub struct TimelineReport {
 /// Times count from the workflow's start, and are as good as the machines' clocks agree.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ActionReport {
+    /// A handler's name, or `start`, `advance` or `end`.
     pub what: String,
+    /// Its position in the workflow, if it is a step.
     pub step: Option<u32>,
+    /// Where it ran.
     pub shard: String,
+    /// When the leader ran it in memory.
     pub ran_ms: f64,
     /// When the leader's own disk had it.
     pub flushed_ms: Option<f64>,
+    /// When a quorum had it on disk.
     pub durable_ms: Option<f64>,
     /// Only an effect's intent and the workflow's end wait at the barrier.
     pub passed_barrier_ms: Option<f64>,
+    /// When a rollback discarded it, if one did.
     pub discarded_ms: Option<f64>,
 }
 

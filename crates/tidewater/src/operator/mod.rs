@@ -41,6 +41,7 @@ pub enum OperatorCommand {
     Recoveries(Target),
     /// Show each node's CPU time, memory, messages and flushes
     Counters(Target),
+    /// The commands that explain a recovery or a latency
     #[command(flatten)]
     Watch(WatchCommand),
     /// List, show, cancel or resume workflows
@@ -54,9 +55,11 @@ pub enum OperatorCommand {
         /// Go ahead, knowing what may be lost
         #[arg(long)]
         accept_data_loss: bool,
+        /// The cluster
         #[command(flatten)]
         target: Target,
     },
+    /// The commands that grow, drain or restart a cluster
     #[command(flatten)]
     Reshape(ReshapeCommand),
     /// Save one consistent state of a running cluster to a folder

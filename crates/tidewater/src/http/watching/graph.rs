@@ -18,29 +18,41 @@ use crate::http::{Problem, admin::Operator};
 pub struct GraphReport {
     /// The shard whose incarnation ended.
     pub shard: String,
+    /// The incarnation that ended.
     pub incarnation: u64,
+    /// Its last durable index.
     pub cut: u64,
+    /// How long the shard went without a leader.
     pub took_ms: Option<f64>,
     /// That shard, and those that discarded or rewound anything.
     pub touched: Vec<TouchedShard>,
+    /// The graph's edges.
     pub dependencies: Vec<Dependency>,
+    /// All other shards, but for the coordinator's.
     pub untouched: Vec<String>,
 }
 
 /// What one recovery cost one shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TouchedShard {
+    /// Such as `orders/4`.
     pub shard: String,
+    /// Zero, except on the shard whose incarnation ended.
     pub actions_lost: u64,
+    /// Actions that it had run on the lost work.
     pub actions_discarded: u64,
+    /// Workflows of its own that had to do steps again.
     pub workflows_rewound: u64,
 }
 
 /// `to` discarded this many actions that it had run on results from `from`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Dependency {
+    /// The shard whose results were used.
     pub from: String,
+    /// The shard that used them.
     pub to: String,
+    /// How many it discarded.
     pub actions: u64,
 }
 

@@ -27,8 +27,11 @@ pub struct StagesReport {
 /// The timed runs of one workflow that made the same outside calls, and were not rolled back.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CourseReport {
+    /// Its service and name, such as `orders/place`.
     pub workflow: String,
+    /// How many runs the figures are from.
     pub samples: usize,
+    /// In the order in which a run goes through them.
     pub stages: Vec<StageReport>,
 }
 
@@ -39,8 +42,11 @@ pub struct StageReport {
     pub until: String,
     /// `outside call`, `hops`, `flush`, `replication` or `barrier`.
     pub stage: String,
+    /// Unlike the percentiles, the means add up to the length of the leg.
     pub mean_ms: f64,
+    /// The median.
     pub p50_ms: f64,
+    /// The 99th percentile.
     pub p99_ms: f64,
 }
 

@@ -3,7 +3,10 @@
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import http from "node:http";
+import https from "node:https";
 import { tmpdir } from "node:os";
+import { json } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 
 export async function eventually(what, check) {
@@ -33,8 +36,10 @@ export class Cluster {
   }
 
   async get(path) {
-    const { ingress, token } = this.info;
-    return (await fetch(ingress[0] + path, { headers: { authorization: `Bearer ${token}` } })).json();
+    const { ingress, token, authority } = this.info;
+    const options = { headers: { authorization: `Bearer ${token}` }, ca: authority && readFileSync(authority) };
+    const [response] = await once((authority ? https : http).get(ingress[0] + path, options), "response");
+    return json(response);
   }
 
   /** Kills all its replicas at once, and waits until it is whole again. */

@@ -14,6 +14,7 @@ const {
   shards,
   machines,
   rate,
+  tls,
   screenshot,
   browser: executablePath,
 } = parseArgs({
@@ -21,13 +22,19 @@ const {
     shards: text("3"),
     machines: text("3"),
     rate: text("1000"),
+    tls: { type: "boolean" },
     screenshot: text(""),
     browser: text("/usr/bin/chromium"),
   },
 }).values;
 
 const cluster = new Cluster();
-const browser = await puppeteer.launch({ executablePath, args: ["--no-sandbox", "--no-proxy-server"] });
+const browser = await puppeteer.launch({
+  executablePath,
+  args: ["--no-sandbox", "--no-proxy-server"],
+  // The browser does not know the cluster's authority. `Cluster.get` checks the certificate.
+  acceptInsecureCerts: true,
+});
 const page = await browser.newPage();
 const mishaps = [];
 
@@ -123,10 +130,11 @@ async function takeScreenshot() {
 }
 
 try {
-  await cluster.up(`--shards=${shards}`, `--machines=${machines}`, `--nodes=seat-hold=${3 * shards}`);
+  const layout = [`--shards=${shards}`, `--machines=${machines}`, `--nodes=seat-hold=${3 * shards}`];
+  await cluster.up(...layout, tls ? "--tls" : "--no-tls");
   await page.setViewport({ width: 1440, height: 900 });
   page.on("pageerror", (error) => mishaps.push(error.message));
-  page.on("request", (it) => /^(data:|http:\/\/127\.)/.test(it.url()) || mishaps.push(`fetched ${it.url()}`));
+  page.on("request", (it) => /^(data:|https?:\/\/127\.)/.test(it.url()) || mishaps.push(`fetched ${it.url()}`));
   for (const step of [
     onlyTheOperatorGetsIn,
     everyShardAndMachineIsOnShow,

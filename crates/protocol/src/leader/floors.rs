@@ -13,13 +13,18 @@ use crate::{
 /// A run that lasts this long is stepped over, and a memory that lasts this long is asked about.
 const LONG: Micros = 2 * SECOND;
 
+/// Among more homes, each one's chains come more seldom, and asking as often would cost two messages for every step.
+/// So the patience grows with their number, for as long as memories do not pile up.
+const FEW_HOMES: usize = 8;
+const FEW_MEMORIES_A_HOME: usize = 16;
+
 #[derive(Default)]
 pub struct Floors {
     /// Heard, and not logged yet.
     heard: BTreeMap<ShardId, Floor>,
     /// The oldest run of each home shard that was remembered at the last look.
     oldest: BTreeMap<ShardId, RunId>,
-    next_look: Micros,
+    last_look: Micros,
 }
 
 impl Leader {
@@ -44,10 +49,12 @@ impl Leader {
     /// Chains carry a plain floor. It stalls when they stop coming, or behind one long run, and then this asks.
     pub(super) fn ask_for_floors(&mut self, context: &mut Context) {
         let head = &self.ledger.head;
-        if context.now < self.floors.next_look || (head.memories.is_empty() && head.discarded.is_empty()) {
+        let (homes, held) = (head.floors.len(), head.memories.len() + head.discarded.len());
+        let stretch = if held > FEW_MEMORIES_A_HOME * homes { 1 } else { homes.div_ceil(FEW_HOMES) };
+        if context.now < self.floors.last_look + LONG * stretch as u64 || held == 0 {
             return;
         }
-        self.floors.next_look = context.now + LONG;
+        self.floors.last_look = context.now;
         let before = std::mem::take(&mut self.floors.oldest);
         for home in context.layout.shard_ids() {
             let first = RunId::first(home);

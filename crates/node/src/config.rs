@@ -22,6 +22,8 @@ pub struct NodeConfig {
     pub data: PathBuf,
     /// Its `flush` is also the delay that the disk adds to every flush.
     pub settings: Settings,
+    /// How many peers get a link of their own, before the rest are reached by way of another node.
+    pub direct_links: usize,
     pub application: Arc<Application>,
 }
 

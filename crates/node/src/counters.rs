@@ -20,7 +20,11 @@ pub struct Counters {
     pub messages_received: u64,
     /// Not sent, because too much was already waiting for the peer.
     pub messages_dropped: u64,
+    /// Of those sent, the ones passed on for other nodes.
+    pub messages_relayed: u64,
     pub bytes_sent: u64,
+    /// Of those, the tags of chains and their results.
+    pub tag_bytes_sent: u64,
     pub bytes_received: u64,
     /// Socket reads and writes, each of which may carry many messages.
     pub reads: u64,

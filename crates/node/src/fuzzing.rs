@@ -19,6 +19,7 @@ use crate::{
         frame,
         handshake::{Handshake, Identity},
     },
+    relay::Envelope,
     shape::Shapes,
 };
 
@@ -31,14 +32,16 @@ pub fn greet(mut bytes: &[u8]) {
 
 pub fn frame(message: Message) -> Vec<u8> {
     let mut bytes = vec![];
-    assert!(frame::append(&Frame::Message(message), &mut bytes));
+    assert!(frame::append(&Frame::Envelope(Envelope::Direct(message)), &mut bytes));
     bytes
 }
 
 /// Decodes frames of every kind, up to the first bad one.
 pub fn messages(mut bytes: &[u8]) -> Vec<Message> {
     let frames = std::iter::from_fn(|| frame::take(&mut bytes).ok().flatten());
-    frames.filter_map(|frame| if let Frame::Message(message) = frame { Some(message) } else { None }).collect()
+    frames
+        .filter_map(|frame| if let Frame::Envelope(Envelope::Direct(message)) = frame { Some(message) } else { None })
+        .collect()
 }
 
 pub fn node_that_is_down(shape: Shape) -> Handle {

@@ -5,8 +5,8 @@
 //! *async side*. System calls and wake-ups cost more than anything else here, so whatever crosses a thread or a
 //! socket crosses in batches.
 //!
-//! `host` is the process, and `driver` takes the turns. `links` reach other nodes, `ingress` serves HTTP, and `mailbox`
-//! leads from the other threads to the node's.
+//! `host` is the process, and `driver` takes the turns. `links` reach other nodes and `relay` keeps them few, `ingress`
+//! serves HTTP, and `mailbox` leads from the other threads to the node's.
 
 mod answers;
 mod async_side;
@@ -23,6 +23,7 @@ mod ingress;
 mod links;
 mod mailbox;
 mod poller;
+mod relay;
 mod shape;
 mod socket;
 mod tls;

@@ -34,6 +34,7 @@ impl Driver<'_> {
 
     pub(super) fn tell_links_the_shape(&mut self) {
         let shape = self.host.shapes.newest();
+        self.relay.grow(shape.places.len());
         if shape.layout.edition > 0 {
             self.links.grow(shape, &Frame::Shape(Box::new(shape.clone())));
         }
@@ -42,6 +43,6 @@ impl Driver<'_> {
     /// The coordinator's replies would reach every node within a second. This way, new nodes find them all ready.
     pub(super) fn spread_shape(&mut self) {
         let others = self.host.shapes.newest().layout.node_ids().filter(|&node| node != self.host.config.id);
-        others.for_each(|node| self.links.send(node, &Frame::Hello, &mut self.host.counters));
+        others.for_each(|node| self.questions.add(node, Frame::Hello));
     }
 }

@@ -3,6 +3,7 @@
 mod growing;
 mod leaving;
 mod resting;
+mod sending;
 
 use std::{io, sync::Arc};
 
@@ -24,6 +25,7 @@ use crate::{
     links::{Heard, Links},
     mailbox::Letter,
     poller::Ready,
+    relay::{Envelope, Relay},
     warming::{Warming, keep_memory_warm},
 };
 
@@ -36,7 +38,7 @@ const WALL_CLOCK_INTERVAL: Micros = 1_000_000;
 /// All that travels between nodes.
 #[derive(Serialize, Deserialize)]
 pub enum Frame {
-    Message(Message),
+    Envelope(Envelope<Message>),
     AskCounters,
     Counters(Box<Counters>),
     Shape(Box<Shape>),
@@ -65,6 +67,8 @@ pub enum Fault {
 pub struct Driver<'host> {
     host: &'host mut Host,
     links: Links<Frame>,
+    relay: Relay,
+    questions: sending::Questions,
     replies: FxHashMap<u64, oneshot::Sender<Response>>,
     census: Option<Census>,
     rests: resting::Rests,
@@ -107,11 +111,14 @@ impl<'host> Driver<'host> {
         if rests.has_spare_cores && shape.layout.node(config.id).service != 0 {
             keep_memory_warm();
         }
+        let relay = Relay::new(config.id, addresses.len(), config.direct_links);
         let links = Links::new(config.id, config.key.clone(), addresses, listener, host.poller.registry()?)?;
         host.mailbox.open_for(Some(host.life()));
         Ok(Driver {
             host,
             links,
+            relay,
+            questions: sending::Questions::default(),
             replies: FxHashMap::default(),
             census: None,
             rests,
@@ -158,7 +165,8 @@ impl<'host> Driver<'host> {
         self.read_mail(now)?;
 
         let node_due = self.node.poll(clock.now(), &mut self.outputs)?;
-        self.carry_out();
+        self.carry_out(now);
+        let node_due = if self.send_some_questions() { now } else { node_due };
         if !self.jobs.is_empty() {
             self.host.async_side()?.hand_over(std::mem::take(&mut self.jobs));
         }
@@ -177,8 +185,15 @@ impl<'host> Driver<'host> {
         self.links.read(now, &self.ready, &mut self.host.counters, &mut all_heard);
         for heard in all_heard.drain(..) {
             match heard {
-                Heard::From(from, Frame::Message(message)) => self.node.handle(now, Input::Message { from, message }),
-                Heard::Lost(peer) => self.node.handle(now, Input::LinkLost(peer)),
+                Heard::From(peer, Frame::Envelope(envelope)) => {
+                    if let Some((from, message)) = self.open(now, peer, envelope) {
+                        self.node.handle(now, Input::Message { from, message });
+                    }
+                }
+                Heard::Lost(peer) => {
+                    self.relay.link_lost(now, peer);
+                    self.node.handle(now, Input::LinkLost(peer));
+                }
                 Heard::From(_, Frame::Shape(shape)) => self.adopt(now, *shape)?,
                 Heard::From(_, Frame::Hello) => {}
                 Heard::From(_, Frame::Restart { started }) => self.restart(now, self.host.config.id, started),
@@ -238,19 +253,19 @@ impl<'host> Driver<'host> {
         let layout = &shapes.newest().layout;
         let census = self.census.get_or_insert_with(|| {
             let others = layout.node_ids().filter(|&node| node != config.id);
-            others.for_each(|node| self.links.send(node, &Frame::AskCounters, counters));
+            others.for_each(|node| self.questions.add(node, Frame::AskCounters));
             Census::begin(now, layout.nodes.len())
         });
         census.record(config.id, counters.snapshot());
         census.add_asker(reply);
     }
 
-    fn carry_out(&mut self) {
-        let life = self.host.life();
-        let Host { shapes, counters, .. } = &mut *self.host;
-        for output in self.outputs.drain(..) {
+    fn carry_out(&mut self, now: Micros) {
+        let (life, mut outputs) = (self.host.life(), std::mem::take(&mut self.outputs));
+        for output in outputs.drain(..) {
+            let Host { shapes, counters, .. } = &mut *self.host;
             match output {
-                Output::Send { to, message } => self.links.send(to, &Frame::Message(message), counters),
+                Output::Send { to, message } => self.send(now, to, message),
                 Output::Flush { number, bytes } => {
                     counters.flushes += 1;
                     counters.bytes_flushed += bytes.len() as u64;
@@ -269,6 +284,7 @@ impl<'host> Driver<'host> {
                 Output::Event(event) => events::record(event, &shapes.newest().layout, counters),
             }
         }
+        self.outputs = outputs;
     }
 }
 

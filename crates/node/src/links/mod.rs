@@ -16,6 +16,7 @@ use std::{io, net::SocketAddr, sync::Arc};
 
 use broken::Broken;
 use handshake::{Edition, Identity};
+pub use link::IDLE_AFTER;
 use link::{KEPT_BUFFER_BYTES, Link};
 use mio::{
     Interest, Registry, Token,
@@ -130,6 +131,11 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
         if queued == 0 && !self.to_write.contains(&to) {
             self.to_write.push(to);
         }
+    }
+
+    /// Whether the last link with this peer broke, and no other has opened since.
+    pub fn is_failing(&self, peer: NodeId) -> bool {
+        self.peers.get(usize::from(peer.0)).is_some_and(|peer| peer.backoff > 0)
     }
 
     /// Writes once to each peer that has something queued, and says when to read and write again at the latest.

@@ -19,7 +19,7 @@ pub struct Peer {
     pub sending_on: Option<LinkId>,
     pub dialling: Option<LinkId>,
     pub next_dial: Micros,
-    backoff: Micros,
+    pub backoff: Micros,
     /// Until then, `sending_on` is not given up for a link dialled from the other end.
     keep_until: Micros,
 }

@@ -32,6 +32,7 @@ pub struct Tuning {
     pub election_ms: Option<u64>,
     pub replace_after_s: Option<u64>,
     pub retention_hours: Option<u64>,
+    pub direct_links: Option<u64>,
     pub no_speculation: bool,
     #[serde(default)]
     pub no_timelines: bool,
@@ -96,6 +97,7 @@ impl Tuning {
     pub const ELECTION_MS: RangeInclusive<u64> = 30..=60_000;
     pub const REPLACE_AFTER_S: RangeInclusive<u64> = 1..=31_536_000;
     pub const RETENTION_HOURS: RangeInclusive<u64> = 1..=876_000;
+    pub const DIRECT_LINKS: RangeInclusive<u64> = 0..=65_535;
 
     pub fn or(self, fallback: Tuning) -> Tuning {
         Tuning {
@@ -104,9 +106,15 @@ impl Tuning {
             election_ms: self.election_ms.or(fallback.election_ms),
             replace_after_s: self.replace_after_s.or(fallback.replace_after_s),
             retention_hours: self.retention_hours.or(fallback.retention_hours),
+            direct_links: self.direct_links.or(fallback.direct_links),
             no_speculation: self.no_speculation || fallback.no_speculation,
             no_timelines: self.no_timelines || fallback.no_timelines,
         }
+    }
+
+    /// A relay costs far more than a link does, so by default only a large cluster uses any.
+    pub fn direct_links(&self) -> usize {
+        self.direct_links.map_or(512, |count| count as usize)
     }
 
     pub fn settings(&self) -> Settings {

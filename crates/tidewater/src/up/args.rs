@@ -37,6 +37,9 @@ pub struct UpArgs {
     /// How long an ended workflow is kept, at least. After that its id can run again [default: 168]
     #[arg(long, value_parser = value_parser!(u64).range(Tuning::RETENTION_HOURS))]
     pub retention_hours: Option<u64>,
+    /// Peers that a node links to directly, before it reaches the rest by way of another node [default: 512]
+    #[arg(long, value_parser = value_parser!(u64).range(Tuning::DIRECT_LINKS))]
+    pub direct_links: Option<u64>,
     /// Make each step wait for its own flush before its result moves on
     #[arg(long)]
     pub no_speculation: bool,
@@ -62,8 +65,15 @@ pub struct UpArgs {
 
 impl UpArgs {
     pub(super) fn tuning(&self) -> Tuning {
-        let &UpArgs { flush_ms, flush_depth, election_ms, replace_after_s, retention_hours, .. } = self;
-        let &UpArgs { no_speculation, no_timelines, .. } = self;
-        Tuning { flush_ms, flush_depth, election_ms, replace_after_s, retention_hours, no_speculation, no_timelines }
+        Tuning {
+            flush_ms: self.flush_ms,
+            flush_depth: self.flush_depth,
+            election_ms: self.election_ms,
+            replace_after_s: self.replace_after_s,
+            retention_hours: self.retention_hours,
+            direct_links: self.direct_links,
+            no_speculation: self.no_speculation,
+            no_timelines: self.no_timelines,
+        }
     }
 }

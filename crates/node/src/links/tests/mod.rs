@@ -12,10 +12,7 @@ use bytes::Bytes;
 
 use tidewater_protocol::{Growth, Layout};
 
-use super::{
-    link::{IDLE_AFTER, PATIENCE},
-    *,
-};
+use super::{link::PATIENCE, *};
 use crate::{Place, poller::Poller};
 
 const ANN: NodeId = NodeId(0);

@@ -37,6 +37,7 @@ struct Contents {
     election_ms: Option<Spanned<u64>>,
     replace_after_s: Option<Spanned<u64>>,
     retention_hours: Option<Spanned<u64>>,
+    direct_links: Option<Spanned<u64>>,
     shards: Spanned<PerService>,
     #[serde(default)]
     nodes: PerService,
@@ -109,6 +110,7 @@ impl ClusterFile {
             election_ms: check(&self.contents.election_ms, Tuning::ELECTION_MS)?,
             replace_after_s: check(&self.contents.replace_after_s, Tuning::REPLACE_AFTER_S)?,
             retention_hours: check(&self.contents.retention_hours, Tuning::RETENTION_HOURS)?,
+            direct_links: check(&self.contents.direct_links, Tuning::DIRECT_LINKS)?,
             ..Tuning::default()
         })
     }

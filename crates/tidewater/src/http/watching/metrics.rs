@@ -22,12 +22,13 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 /// A name, its help, and how to read it.
 type Metric<Of> = (&'static str, &'static str, fn(&Of) -> f64);
 
-const NODE_COUNTERS: [Metric<Counters>; 13] = [
+const NODE_COUNTERS: [Metric<Counters>; 14] = [
     ("cpu_seconds", "CPU time of the process", |it| seconds(it.cpu_micros)),
     ("turns", "Rounds of reading, running the protocol and writing", |it| it.turns as f64),
     ("sent_messages", "Messages to other nodes", |it| it.messages_sent as f64),
     ("received_messages", "Messages from other nodes", |it| it.messages_received as f64),
     ("dropped_messages", "Messages not sent to a peer that is too far behind", |it| it.messages_dropped as f64),
+    ("relayed_messages", "Messages passed on for other nodes", |it| it.messages_relayed as f64),
     ("sent_bytes", "Bytes to other nodes", |it| it.bytes_sent as f64),
     ("received_bytes", "Bytes from other nodes", |it| it.bytes_received as f64),
     ("flushes", "Flushes of the log", |it| it.flushes as f64),

@@ -1,0 +1,178 @@
+//! A bound on a node's links: past a limit of direct peers, messages go by way of another node, on the [`grid`].
+//!
+//! A pair of nodes keeps to one way for as long as it works, so news still arrives ahead of what relies on it. When the
+//! way changes, messages may be lost or overtaken, just as when a link is dialled anew. A relay is believed about who
+//! sent what, because it has proved the same key as any sender would.
+
+mod grid;
+#[cfg(test)]
+mod tests;
+
+use serde::{Deserialize, Serialize};
+use tidewater_protocol::{MILLISECOND, Micros, NodeId, SECOND};
+
+use self::grid::Grid;
+use crate::links::IDLE_AFTER;
+
+/// A relay that has been silent for this long is probed, and one that then takes as long again is avoided.
+const PATIENCE: Micros = 200 * MILLISECOND;
+/// How long a peer is reached directly after a relay has failed to reach it.
+const DETOUR: Micros = 10 * SECOND;
+const TIDY_EVERY: Micros = 10 * SECOND;
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub enum Envelope<T> {
+    /// Outside the limit, and always straight to its peer.
+    Exempt(T),
+    Direct(T),
+    Onward {
+        to: NodeId,
+        message: T,
+    },
+    Relayed {
+        from: NodeId,
+        message: T,
+    },
+    /// The relay cannot reach this node.
+    Returned {
+        to: NodeId,
+        message: T,
+    },
+    Probe,
+    Alive,
+    /// The sender of this has no room for another direct peer.
+    Full,
+}
+
+/// The links, as far as relaying needs them.
+pub trait Post<T> {
+    fn post(&mut self, to: NodeId, envelope: Envelope<T>);
+
+    /// Whether the last link with this peer broke, and no other has opened since.
+    fn is_failing(&self, peer: NodeId) -> bool;
+}
+
+#[derive(Clone, Copy, Default)]
+struct Peer {
+    /// When it last used its place among the direct peers, if it has one.
+    placed: Option<Micros>,
+    /// It keeps its place all the same, or this node would go on to dial one full peer after another.
+    is_full: bool,
+    detour_until: Micros,
+    next_probe: Micros,
+    /// From then on it is no use as a relay, unless it is heard from.
+    silent_from: Option<Micros>,
+}
+
+pub struct Relay {
+    own: NodeId,
+    limit: usize,
+    grid: Grid,
+    peers: Vec<Peer>,
+    placed: usize,
+    next_tidy: Micros,
+}
+
+impl Relay {
+    pub fn new(own: NodeId, nodes: usize, limit: usize) -> Relay {
+        Relay { own, limit, grid: Grid::of(nodes), peers: vec![Peer::default(); nodes], placed: 0, next_tidy: 0 }
+    }
+
+    pub fn grow(&mut self, nodes: usize) {
+        self.grid = Grid::of(nodes);
+        self.peers.resize(nodes, Peer::default());
+    }
+
+    pub fn send<T>(&mut self, now: Micros, to: NodeId, message: T, links: &mut impl Post<T>) {
+        let is_direct = self.admits(now, to) && !self.peer(to).is_full || now < self.peer(to).detour_until;
+        let mut corners = self.grid.corners(self.own, to).filter(|_| !is_direct);
+        match corners.find(|&corner| self.is_fit_to_relay(now, corner, links)) {
+            Some(corner) => links.post(corner, Envelope::Onward { to, message }),
+            None => links.post(to, Envelope::Direct(message)),
+        }
+    }
+
+    /// Gives the message and its first sender, if the envelope holds one for this node.
+    pub fn open<T>(
+        &mut self,
+        now: Micros,
+        peer: NodeId,
+        envelope: Envelope<T>,
+        links: &mut impl Post<T>,
+    ) -> Option<(NodeId, T)> {
+        (self.peer(peer).silent_from, self.peer(peer).next_probe) = (None, now + PATIENCE);
+        match envelope {
+            Envelope::Exempt(message) => return Some((peer, message)),
+            Envelope::Direct(message) => {
+                if !self.admits(now, peer) {
+                    links.post(peer, Envelope::Full);
+                }
+                return Some((peer, message));
+            }
+            Envelope::Relayed { from: other, .. }
+            | Envelope::Onward { to: other, .. }
+            | Envelope::Returned { to: other, .. }
+                if other == self.own || usize::from(other.0) >= self.peers.len() => {}
+            Envelope::Relayed { from, message } => return Some((from, message)),
+            Envelope::Onward { to, message } if links.is_failing(to) => {
+                links.post(to, Envelope::Probe);
+                links.post(peer, Envelope::Returned { to, message });
+            }
+            Envelope::Onward { to, message } => links.post(to, Envelope::Relayed { from: peer, message }),
+            // If the node is dead, a link of its own is also how the sender finds out.
+            Envelope::Returned { to, message } => {
+                self.peer(to).detour_until = now + DETOUR;
+                links.post(to, Envelope::Direct(message));
+            }
+            Envelope::Probe => links.post(peer, Envelope::Alive),
+            Envelope::Alive => {}
+            Envelope::Full => self.peer(peer).is_full = self.peer(peer).placed.is_some(),
+        }
+        None
+    }
+
+    pub fn link_lost(&mut self, now: Micros, peer: NodeId) {
+        self.peer(peer).silent_from = Some(now);
+    }
+
+    /// Whether the peer may have a link of its own. It is given a place if it needs one, and there is one.
+    fn admits(&mut self, now: Micros, peer: NodeId) -> bool {
+        if self.peers.len() <= self.limit || self.grid.are_in_line(self.own, peer) {
+            self.peer(peer).is_full = false;
+            return true;
+        }
+        self.free_idle_places(now);
+        let is_new = self.peer(peer).placed.is_none();
+        if is_new && self.placed >= self.limit {
+            return false;
+        }
+        self.placed += usize::from(is_new);
+        self.peer(peer).placed = Some(now);
+        true
+    }
+
+    fn free_idle_places(&mut self, now: Micros) {
+        if now >= self.next_tidy {
+            self.next_tidy = now + TIDY_EVERY;
+            for peer in self.peers.iter_mut().filter(|peer| peer.placed.is_some_and(|used| now - used > IDLE_AFTER)) {
+                (peer.placed, peer.is_full) = (None, false);
+                self.placed -= 1;
+            }
+        }
+    }
+
+    /// A paused process keeps its sockets open, so only asking shows that it would pass nothing on.
+    fn is_fit_to_relay<T>(&mut self, now: Micros, corner: NodeId, links: &mut impl Post<T>) -> bool {
+        let peer = self.peer(corner);
+        if now >= peer.next_probe {
+            peer.next_probe = now + PATIENCE;
+            peer.silent_from.get_or_insert(now + PATIENCE);
+            links.post(corner, Envelope::Probe);
+        }
+        peer.silent_from.is_none_or(|silent_from| now < silent_from)
+    }
+
+    fn peer(&mut self, node: NodeId) -> &mut Peer {
+        &mut self.peers[usize::from(node.0)]
+    }
+}

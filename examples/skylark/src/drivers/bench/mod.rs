@@ -5,6 +5,7 @@ mod overhead;
 mod plots;
 mod rows;
 mod runner;
+mod scale;
 mod watchers;
 
 use std::{fs, num::NonZeroUsize, path::PathBuf, time::Duration};
@@ -43,6 +44,9 @@ pub struct BenchArgs {
     /// The highest rate, for an overload row without a sweep [default: the main rate]
     #[arg(long, value_parser = options::rate)]
     peak_rate: Option<f64>,
+    /// The sizes for the instances row. The coordinator and storms rows use the last. All run at a tenth of the main rate
+    #[arg(long, value_delimiter = ',', default_value = "40,100,400", value_parser = clap::value_parser!(u16).range(30..=1250))]
+    instances: Vec<u16>,
     /// As for `up` [default: what `up` picks for this host]
     #[arg(long)]
     shards: Option<String>,

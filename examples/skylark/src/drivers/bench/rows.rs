@@ -8,6 +8,7 @@ use super::{
     figures::{Limit, Measured},
     overhead,
     runner::Bench,
+    scale,
 };
 use crate::drivers::{
     contract::ClusterView,
@@ -17,7 +18,7 @@ use crate::drivers::{
 };
 
 pub const SWEEP: &str = "sweep";
-const TARGET: Limit = Limit::Under(TARGET_P99);
+pub const TARGET: Limit = Limit::Under(TARGET_P99);
 const SWEEP_STEPS: [f64; 12] =
     [0.1, 1.0 / 3.0, 2.0 / 3.0, 1.0, 4.0 / 3.0, 5.0 / 3.0, 2.0, 2.5, 3.0, 10.0 / 3.0, 4.0, 5.0];
 
@@ -47,6 +48,12 @@ pub enum Row {
     Overload,
     /// A long run, and a restart after it
     Soak,
+    /// Clusters of growing size: what they cost idle and for each checkout, and their highest rates
+    Instances,
+    /// The coordinator's work at two rates, and checkouts while it is paused and flooded
+    Coordinator,
+    /// Every node starts at once, and an eighth of the machines fail at once
+    Storms,
 }
 
 impl Row {
@@ -73,6 +80,9 @@ impl Row {
             Row::Sweep => sweep(bench).await,
             Row::Overload => overload(bench).await,
             Row::Soak => soak(bench).await,
+            Row::Instances => scale::instances(bench).await,
+            Row::Coordinator => scale::coordinator(bench).await,
+            Row::Storms => scale::storms(bench).await,
         }
     }
 }

@@ -80,7 +80,8 @@ impl Bench<'_> {
     }
 
     fn all_arguments(&self, arguments: &[&str]) -> Vec<String> {
-        let shards = self.args.shards.iter().map(|shards| format!("--shards={shards}"));
+        let has_own_shards = arguments.iter().any(|word| word.starts_with("--shards="));
+        let shards = self.args.shards.iter().filter(|_| !has_own_shards).map(|shards| format!("--shards={shards}"));
         shards.chain(self.args.up.clone()).chain(arguments.iter().map(|&word| word.into())).collect()
     }
 

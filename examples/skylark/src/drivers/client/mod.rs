@@ -205,8 +205,13 @@ impl Client {
 
     /// One brief try at one ingress.
     pub async fn glance(&self) -> Option<ClusterView> {
+        self.glance_at(self.any_ingress()).await
+    }
+
+    /// The ingress opens a link to every node, so whoever asks often should keep to one.
+    pub async fn glance_at(&self, ingress: usize) -> Option<ClusterView> {
         let call = Call::get("/v1/cluster").within(Duration::from_secs(2));
-        self.send(self.any_ingress(), call).await.ok()?.json().ok()
+        self.send(ingress, call).await.ok()?.json().ok()
     }
 
     /// The shards that each role began with, from which any later ones were split.

@@ -9,10 +9,21 @@ use serde::Deserialize;
 
 use crate::drivers::client::{Call, Client};
 
-const REPORTED: [&str; 6] = ["messages_sent", "bytes_sent", "writes", "flushes", "bytes_flushed", "context_switches"];
+const REPORTED: [&str; 8] = [
+    "messages_sent",
+    "messages_relayed",
+    "bytes_sent",
+    "tag_bytes_sent",
+    "writes",
+    "flushes",
+    "bytes_flushed",
+    "context_switches",
+];
+
+pub const COORDINATOR: &str = "coordinator";
 
 /// Empty if the cluster did not answer: these figures are not worth failing a run for.
-#[derive(Default, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 struct Reading {
     nodes: BTreeMap<String, Option<BTreeMap<String, serde_json::Value>>>,
 }
@@ -25,8 +36,14 @@ pub struct Counted {
 impl Reading {
     async fn at(client: &Client, time: Instant) -> Reading {
         tokio::time::sleep_until(time.into()).await;
-        let answer = client.send(client.any_ingress(), Call::get("/v1/counters").within(Duration::from_secs(3))).await;
-        answer.ok().and_then(|answer| answer.json().ok()).unwrap_or_default()
+        // Whichever is asked opens a link to every node, so the others are spared if the first answers.
+        for ingress in [0, client.ingresses() - 1] {
+            let answer = client.send(ingress, Call::get("/v1/counters").within(Duration::from_secs(3))).await;
+            if let Some(reading) = answer.ok().and_then(|answer| answer.json().ok()) {
+                return reading;
+            }
+        }
+        Reading::default()
     }
 
     fn get(&self, node: &str, counter: &str) -> Option<u64> {
@@ -39,25 +56,57 @@ impl Counted {
         Counted { before: Reading::at(client, from).await, after: Reading::at(client, until).await }
     }
 
+    /// From where this one ends.
+    pub async fn until_now(&self, client: &Client) -> Counted {
+        Counted { before: self.after.clone(), after: Reading::at(client, Instant::now()).await }
+    }
+
     pub fn nodes(&self) -> usize {
         self.after.nodes.len()
     }
 
     pub fn totals(&self) -> BTreeMap<String, u64> {
-        REPORTED.map(|counter| (counter.into(), self.growth(counter).map(|(_, growth)| growth).sum())).into()
+        REPORTED.map(|counter| (counter.into(), self.total(counter))).into()
+    }
+
+    pub fn total(&self, counter: &str) -> u64 {
+        self.growth(counter).map(|(_, growth)| growth).sum()
+    }
+
+    /// Over the nodes that answered both times.
+    pub fn mean(&self, counter: &str) -> f64 {
+        self.total(counter) as f64 / self.growth(counter).count() as f64
+    }
+
+    /// Each node's value at the end, by its name.
+    pub fn last(&self, counter: &str) -> impl Iterator<Item = (&str, u64)> {
+        self.after.nodes.keys().filter_map(move |node| Some((node.as_str(), self.after.get(node, counter)?)))
+    }
+
+    /// Sent and received.
+    pub fn coordinator_messages(&self) -> u64 {
+        let messages = self.growth("messages_sent").chain(self.growth("messages_received"));
+        messages.filter(|(node, _)| role_of(node) == COORDINATOR).map(|(_, count)| count).sum()
+    }
+
+    /// Of each role's median node.
+    pub fn links_by_role(&self) -> BTreeMap<String, u64> {
+        let mut roles = BTreeMap::<_, Vec<_>>::new();
+        self.last("open_links").for_each(|(node, links)| roles.entry(role_of(node)).or_default().push(links));
+        roles.values_mut().for_each(|links| links.sort_unstable());
+        roles.into_iter().map(|(role, links)| (role.into(), links[links.len() / 2])).collect()
     }
 
     pub fn cpu_seconds_by_role(&self) -> BTreeMap<String, f64> {
         let mut roles = BTreeMap::new();
         for (node, micros) in self.growth("cpu_micros") {
-            let role = node.rsplit_once('-').map_or(node, |(role, _)| role);
-            *roles.entry(role.into()).or_default() += micros as f64 / 1e6;
+            *roles.entry(role_of(node).into()).or_default() += micros as f64 / 1e6;
         }
         roles
     }
 
     pub fn peak_megabytes(&self) -> u64 {
-        self.after.nodes.keys().filter_map(|node| self.after.get(node, "peak_memory_bytes")).max().unwrap_or(0) >> 20
+        self.last("peak_memory_bytes").map(|(_, bytes)| bytes).max().unwrap_or(0) >> 20
     }
 
     fn growth(&self, counter: &str) -> impl Iterator<Item = (&str, u64)> {
@@ -67,4 +116,8 @@ impl Counted {
             Some((node.as_str(), after.checked_sub(before).unwrap_or(after)))
         })
     }
+}
+
+fn role_of(node: &str) -> &str {
+    node.rsplit_once('-').map_or(node, |(role, _)| role)
 }

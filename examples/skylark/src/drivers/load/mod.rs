@@ -19,6 +19,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+pub use counters::{COORDINATOR, Counted};
 pub use latency::Percentiles;
 pub use parts::{MergeArgs, Part, merge};
 pub use report::{BUCKET, Bucket, Report, Split};

@@ -221,6 +221,8 @@ impl Report {
             format!("{name} {:.1}", count as f64 / self.counts.answered().max(1) as f64)
         };
         writeln!(out, "For each checkout: {}", usage.work.iter().map(each).collect::<Vec<_>>().join(", "))?;
+        let links = usage.links.iter().map(|(role, links)| format!("{role} {links}"));
+        writeln!(out, "Links of the median node: {}", links.collect::<Vec<_>>().join(", "))?;
         writeln!(out, "Largest node: {} MB", usage.peak_node_megabytes)
     }
 }

@@ -66,11 +66,15 @@ impl Routes {
 
     /// Never returns.
     pub async fn keep_fresh(&self, client: &Client) {
+        let mut informant = 0;
         loop {
             tokio::time::timeout(REFRESH, self.doubt.notified()).await.ok();
-            match client.glance().await {
-                Some(view) => self.update(&view),
-                None => self.doubt(),
+            let view = client.glance_at(informant).await;
+            view.as_ref().map_or_else(|| self.doubt(), |view| self.update(view));
+            // An ingress that is cut off answers too, and sees no leaders.
+            let led = |view: &ClusterView| view.shards.iter().filter(|shard| shard.leader.is_some()).count();
+            if view.is_none_or(|view| 2 * led(&view) < view.shards.len()) {
+                informant = client.any_ingress();
             }
             tokio::time::sleep(SOONEST_REFRESH).await;
         }

@@ -25,6 +25,9 @@ pub struct Usage {
     pub peak_node_megabytes: u64,
     /// What all the nodes together counted, wherever they run.
     pub work: BTreeMap<String, u64>,
+    pub coordinator_messages: u64,
+    /// The links that each role's median node had open at the end.
+    pub links: BTreeMap<String, u64>,
 }
 
 impl Usage {
@@ -58,6 +61,7 @@ impl Usage {
     /// Adds what the nodes say of themselves. It replaces what `/proc` said if some of them are on other hosts.
     pub fn add_counters(&mut self, counted: &Counted, all_are_local: bool) {
         self.work = counted.totals();
+        (self.coordinator_messages, self.links) = (counted.coordinator_messages(), counted.links_by_role());
         if !all_are_local {
             self.node_seconds = counted.cpu_seconds_by_role();
             self.peak_node_megabytes = counted.peak_megabytes();

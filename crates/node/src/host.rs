@@ -180,7 +180,6 @@ impl Host {
             cluster: key.cluster.clone(),
             node: self.shapes.newest().layout.node(*id).name.clone(),
             flush_delay: Duration::from_micros(settings.flush),
-            flush_depth: settings.flush_depth,
         };
         let bell = self.poller.bell();
         let wake: tidewater_storage::Wake = Arc::new(move || bell.ring());

@@ -24,7 +24,6 @@ fn main() {
         cluster: "measurement".into(),
         node: node.to_string(),
         flush_delay: Duration::from_millis(delay.parse().unwrap()),
-        flush_depth: 16,
     };
     let is_inline = mode == ["inline"];
     let configs = (0..nodes.parse().unwrap()).map(config);

@@ -19,8 +19,6 @@ pub struct DiskConfig {
     pub node: String,
     /// Each flush waits this long before its real write and sync.
     pub flush_delay: Duration,
-    /// The most flushes that the node keeps in flight.
-    pub flush_depth: usize,
 }
 
 /// An open data folder. Only opening and dropping it wait for the disk.

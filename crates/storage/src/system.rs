@@ -18,6 +18,13 @@ pub fn create_folder(folder: &Path) -> io::Result<()> {
     missing.iter().filter_map(|path| path.parent()).try_for_each(sync_folder)
 }
 
+/// Opens a file whose writes go around the page cache, if its file system allows that. They must be of whole blocks.
+pub fn open_for_direct_writes(path: &Path) -> io::Result<File> {
+    let file = File::options().write(true).open(path)?;
+    bypass_page_cache(&file);
+    Ok(file)
+}
+
 /// The entries of a folder whose names are numbers, in ascending order.
 pub fn numbered_entries(folder: &Path) -> io::Result<Vec<u64>> {
     let mut numbers = Vec::new();
@@ -54,6 +61,10 @@ mod tuning {
         let _ = rustix::thread::set_current_timer_slack(std::num::NonZeroU64::new(1_000));
     }
 
+    pub(super) fn bypass_page_cache(file: &File) {
+        let _ = rustix::fs::fcntl_setfl(file, rustix::fs::OFlags::DIRECT);
+    }
+
     /// Makes the next read come from the device.
     pub fn forget_cached_pages(file: &File) {
         let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
@@ -71,6 +82,8 @@ mod tuning {
     pub fn lower_thread_priority(_steps: i32) {}
 
     pub fn sharpen_thread_timers() {}
+
+    pub(super) fn bypass_page_cache(_file: &File) {}
 
     pub fn forget_cached_pages(_file: &File) {}
 }

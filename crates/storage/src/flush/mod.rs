@@ -1,8 +1,9 @@
 //! The node's one flush queue: each flush is the configured delay, then a real write and sync.
 
+mod appender;
 mod queue;
 mod segments;
-mod writers;
+mod writer;
 
 use std::hash::{BuildHasher, RandomState};
 use std::io;
@@ -14,14 +15,11 @@ use std::time::{Duration, Instant};
 
 use segments::{SEGMENT_BYTES, SegmentFolder};
 use tidewater_protocol::{Input, Recovered};
-use writers::Writers;
+use writer::Writer;
 
 use crate::log::Log;
 use crate::system::is_in_memory;
 use crate::{DiskConfig, DiskError, Wake};
-
-/// Beyond this many overlapping syncs, flushes that are due wait and share the next one.
-const MOST_WRITERS: usize = 4;
 
 pub struct Flusher {
     log: Log,
@@ -31,7 +29,7 @@ pub struct Flusher {
     reported: Option<u64>,
     /// The newest segment that has been asked for ahead of need.
     prepared: u64,
-    writers: Arc<Writers>,
+    writer: Arc<Writer>,
     chores: Sender<Chore>,
     threads: Vec<JoinHandle<()>>,
 }
@@ -54,15 +52,12 @@ impl Flusher {
             files.prepare(prepared)?;
         }
         let (chores, chore_queue) = mpsc::channel();
-        let writers = Arc::new(Writers::new(files, wake));
+        let writer = Arc::new(Writer::new(files, wake));
         let delay = config.flush_delay;
         let mut flusher =
-            Flusher { log, delay, is_in_memory, reported: None, prepared, writers, chores, threads: Vec::new() };
-        flusher.spawn("log-chores", move |writers| do_chores(writers, chore_queue))?;
-        // A delay means that many nodes share one disk. Overlapping their real syncs only lengthens its queue.
-        let overlaps_syncs = delay.is_zero() && !is_in_memory;
-        let writer_count = if overlaps_syncs { config.flush_depth.clamp(1, MOST_WRITERS) } else { 1 };
-        (0..writer_count).try_for_each(|_| flusher.spawn("log-writer", Writers::run))?;
+            Flusher { log, delay, is_in_memory, reported: None, prepared, writer, chores, threads: Vec::new() };
+        flusher.spawn("log-chores", move |writer| do_chores(writer, chore_queue))?;
+        flusher.spawn("log-writer", Writer::run)?;
         Ok((flusher, recovered))
     }
 
@@ -74,7 +69,7 @@ impl Flusher {
             self.prepared = write.segment + 1;
             self.assign(Chore::Prepare(self.prepared));
         }
-        self.writers.submit(due, write);
+        self.writer.submit(due, write);
     }
 
     pub fn trim(&mut self, before: u64) {
@@ -86,16 +81,16 @@ impl Flusher {
 
     pub fn allow_inline(&self) {
         if self.is_in_memory {
-            self.writers.allow_inline();
+            self.writer.allow_inline();
         }
     }
 
     pub fn next_due(&self) -> Option<Instant> {
-        self.writers.due_inline()
+        self.writer.due_inline()
     }
 
     pub fn take_done(&mut self, inputs: &mut Vec<Input>) -> Result<(), DiskError> {
-        let flushed = self.writers.poll()?;
+        let flushed = self.writer.poll()?;
         if flushed != self.reported {
             self.reported = flushed;
             inputs.extend(flushed.map(|number| Input::Flushed { number }));
@@ -108,16 +103,16 @@ impl Flusher {
         let _ = self.chores.send(chore);
     }
 
-    fn spawn(&mut self, name: &str, work: impl FnOnce(&Writers) + Send + 'static) -> io::Result<()> {
-        let writers = self.writers.clone();
-        self.threads.push(thread::Builder::new().name(name.into()).spawn(move || work(&writers))?);
+    fn spawn(&mut self, name: &str, work: impl FnOnce(&Writer) + Send + 'static) -> io::Result<()> {
+        let writer = self.writer.clone();
+        self.threads.push(thread::Builder::new().name(name.into()).spawn(move || work(&writer))?);
         Ok(())
     }
 }
 
 impl Drop for Flusher {
     fn drop(&mut self) {
-        self.writers.stop();
+        self.writer.stop();
         self.assign(Chore::Stop);
         for thread in self.threads.drain(..) {
             let _ = thread.join();
@@ -125,15 +120,15 @@ impl Drop for Flusher {
     }
 }
 
-fn do_chores(writers: &Writers, chores: Receiver<Chore>) {
+fn do_chores(writer: &Writer, chores: Receiver<Chore>) {
     for chore in chores {
         let result = match chore {
-            Chore::Prepare(segment) => writers.files.prepare(segment),
-            Chore::Retire(segment) => writers.files.retire(segment),
+            Chore::Prepare(segment) => writer.files.prepare(segment),
+            Chore::Retire(segment) => writer.files.retire(segment),
             Chore::Stop => return,
         };
         if let Err(error) = result {
-            return writers.fail(error);
+            return writer.fail(error);
         }
     }
 }

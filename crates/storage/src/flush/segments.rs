@@ -4,17 +4,17 @@
 //! So segments are made ready ahead of the log's end: filled with zeros, or better, renamed from trimmed ones.
 
 use std::fs::{self, File};
-use std::io::{self, IoSlice, Read, Write};
-use std::os::unix::fs::FileExt;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 
+use super::appender::Appender;
 use super::locked;
 use crate::log::LogFiles;
-use crate::system::{create_folder, forget_cached_pages, numbered_entries, sync_folder};
+use crate::system::{create_folder, forget_cached_pages, numbered_entries, open_for_direct_writes, sync_folder};
 
 pub const SEGMENT_BYTES: u64 = 4 << 20;
 /// About what a busy node writes between two trims.
@@ -26,8 +26,10 @@ pub struct SegmentFolder {
     unnamed: AtomicU64,
     /// Held while `unnamed` is being given to a file.
     naming: Mutex<()>,
-    /// The newest segment that has been written.
-    current: Mutex<Option<(u64, Arc<File>)>>,
+    /// The segment that is being written.
+    current: AtomicU64,
+    /// Locked for the length of a sync, so only whoever writes flushes may touch it.
+    appender: Mutex<Option<Appender>>,
 }
 
 impl SegmentFolder {
@@ -36,7 +38,8 @@ impl SegmentFolder {
         // A killed process may have changed names and not synced them.
         sync_folder(path)?;
         let unnamed = numbered_entries(path)?.last().map_or(0, |last| last + 1);
-        Ok(SegmentFolder { path: path.into(), unnamed: unnamed.into(), naming: Mutex::default(), current: None.into() })
+        let (naming, current, appender) = Default::default();
+        Ok(SegmentFolder { path: path.into(), unnamed: unnamed.into(), naming, current, appender })
     }
 
     /// The segment after the last that exists.
@@ -50,17 +53,18 @@ impl SegmentFolder {
             return Ok(());
         }
         let draft = self.path.join("draft");
-        let mut file = File::create(&draft)?;
-        let zeros = [0; 16 << 10];
-        (0..SEGMENT_BYTES).step_by(zeros.len()).try_for_each(|_| file.write_all(&zeros))?;
-        file.sync_all()?;
+        File::create(&draft)?;
+        let mut file = Appender::new(open_for_direct_writes(&draft)?);
+        while file.end() < SEGMENT_BYTES {
+            file.append(&[0; 16 << 10])?;
+        }
+        file.sync()?;
         self.name_next(|path| fs::rename(draft, path))
     }
 
     /// Takes a trimmed segment out of the log, and keeps its file for a later one if it is of use.
     pub fn retire(&self, segment: u64) -> io::Result<()> {
-        let current = locked(&self.current).as_ref().map_or(0, |(current, _)| *current);
-        let is_wanted = self.first_unnamed() <= current + MOST_SPARES;
+        let is_wanted = self.first_unnamed() <= self.current.load(Ordering::Relaxed) + MOST_SPARES;
         let length = fs::metadata(self.path_of(segment))?.len();
         if is_wanted && length.abs_diff(SEGMENT_BYTES) < SEGMENT_BYTES / 16 {
             self.name_next(|path| fs::rename(self.path_of(segment), path))
@@ -82,24 +86,16 @@ impl SegmentFolder {
         self.path.join(format!("{segment:012}"))
     }
 
-    fn open_segment(&self, segment: u64) -> io::Result<Arc<File>> {
-        match &*locked(&self.current) {
-            Some((current, file)) if *current == segment => return Ok(file.clone()),
-            _ => {}
-        }
-        File::options().write(true).open(self.path_of(segment)).map(Arc::new)
+    fn open_to_recover(&self, segment: u64) -> io::Result<File> {
+        File::options().write(true).open(self.path_of(segment))
     }
 
-    fn open_for_writing(&self, segment: u64) -> io::Result<Arc<File>> {
+    fn begin(&self, segment: u64) -> io::Result<Appender> {
         while segment >= self.first_unnamed() {
             self.name_next(|path| File::create(path).map(drop))?;
         }
-        let file = self.open_segment(segment)?;
-        let mut current = locked(&self.current);
-        if current.as_ref().is_none_or(|(current, _)| *current < segment) {
-            *current = Some((segment, file.clone()));
-        }
-        Ok(file)
+        self.current.store(segment, Ordering::Relaxed);
+        open_for_direct_writes(&self.path_of(segment)).map(Appender::new)
     }
 }
 
@@ -117,25 +113,25 @@ impl LogFiles for SegmentFolder {
         Ok(content.into())
     }
 
-    fn write(&self, segment: u64, mut offset: u64, parts: [&[u8]; 2]) -> io::Result<()> {
-        let file = self.open_for_writing(segment)?;
-        let mut written = rustix::io::retry_on_intr(|| rustix::io::pwritev(&file, &parts.map(IoSlice::new), offset))?;
-        // Nothing is left for this loop unless the write was cut short.
-        for part in parts {
-            let done = written.min(part.len());
-            file.write_all_at(&part[done..], offset + done as u64)?;
-            written -= done;
-            offset += part.len() as u64;
+    /// Writes must come in the log's order, and a segment must be synced before the next is begun.
+    fn write(&self, segment: u64, offset: u64, parts: [&[u8]; 2]) -> io::Result<()> {
+        let mut appender = locked(&self.appender);
+        if offset == 0 {
+            *appender = Some(self.begin(segment)?);
         }
-        Ok(())
+        let appender = appender.as_mut().filter(|it| it.end() == offset).expect("flushes are written in order");
+        parts.into_iter().try_for_each(|part| appender.append(part))
     }
 
     fn truncate(&self, segment: u64, length: u64) -> io::Result<()> {
-        self.open_segment(segment)?.set_len(length)
+        self.open_to_recover(segment)?.set_len(length)
     }
 
     fn sync(&self, segment: u64) -> io::Result<()> {
-        self.open_segment(segment)?.sync_data()
+        match locked(&self.appender).as_mut().filter(|_| segment == self.current.load(Ordering::Relaxed)) {
+            Some(appender) => appender.sync(),
+            None => self.open_to_recover(segment)?.sync_data(),
+        }
     }
 
     fn remove(&self, segment: u64) -> io::Result<()> {

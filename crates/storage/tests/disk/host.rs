@@ -23,7 +23,7 @@ pub struct Host {
 
 pub fn config(folder: &Path) -> DiskConfig {
     let (cluster, node) = ("harbour".into(), "node-1".into());
-    DiskConfig { folder: folder.into(), cluster, node, flush_delay: Duration::ZERO, flush_depth: 16 }
+    DiskConfig { folder: folder.into(), cluster, node, flush_delay: Duration::ZERO }
 }
 
 impl Host {

@@ -1,4 +1,4 @@
-//! Measures what a row costs to store and to read. See `journal/settled-store.md`.
+//! Measures what a row costs to store and to read, and whether memory levels off. See `journal/settled-store.md`.
 //!
 //!     cargo run --release --example store_cost -- FOLDER CHECKPOINTS
 
@@ -16,27 +16,20 @@ use xxhash_rust::xxh3::xxh3_128;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const SHARD: ShardId = ShardId(1);
-const CHECKPOINT_ROWS: u64 = 100_000;
-const READS_AFTER_EACH_CHECKPOINT: usize = 5_000;
+const CHECKPOINT_ROWS: u64 = 40_000;
+const READS_AFTER_EACH_CHECKPOINT: usize = 1_000;
+const PARTS: u64 = 10;
 
 fn main() {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let [parent, checkpoints] = &arguments[..] else { panic!("give FOLDER CHECKPOINTS") };
     let folder = tempfile::tempdir_in(parent).unwrap();
     let mut disk = open(folder.path());
-    let (mut hits, mut misses) = (Vec::new(), Vec::new());
-    let rows = checkpoints.parse::<u64>().unwrap() * CHECKPOINT_ROWS;
-    for stored in (CHECKPOINT_ROWS..=rows).step_by(CHECKPOINT_ROWS as usize) {
-        checkpoint(&mut disk, stored - CHECKPOINT_ROWS..stored);
-        // Merges go on meanwhile, so a read that waited for one would show.
-        time_reads(&*disk.reader(), 0..stored, &mut hits);
-        time_reads(&*disk.reader(), stored..u64::MAX, &mut misses);
+    let part_rows = checkpoints.parse::<u64>().unwrap().div_ceil(PARTS) * CHECKPOINT_ROWS;
+    for part in 0..PARTS {
+        store_and_read(&mut disk, part * part_rows..(part + 1) * part_rows);
     }
-    println!("CPU for a row, with merges: {:.2?}", background_cpu_once_idle() / rows as u32);
-    report("hit", hits);
-    report("miss", misses);
-    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    status.lines().filter(|line| line.starts_with("VmHWM")).for_each(|line| println!("{line}"));
+    println!("CPU for a row, with merges: {:.2?}", background_cpu_once_idle() / (PARTS * part_rows) as u32);
 
     drop(disk);
     let start = Instant::now();
@@ -44,15 +37,28 @@ fn main() {
     println!("reopening: {:.1?}", start.elapsed());
 }
 
+fn store_and_read(disk: &mut Disk, rows: std::ops::Range<u64>) {
+    let (mut hits, mut misses, mut resident) = (Vec::new(), Vec::new(), 0);
+    for first in rows.clone().step_by(CHECKPOINT_ROWS as usize) {
+        let stored = first + CHECKPOINT_ROWS;
+        checkpoint(disk, first..stored);
+        // Merges go on meanwhile, so a read that waited for one would show.
+        time_reads(&*disk.reader(), 0..stored, &mut hits);
+        time_reads(&*disk.reader(), stored..u64::MAX, &mut misses);
+        resident = resident.max(resident_megabytes().unwrap_or(0));
+    }
+    println!("{:>9} rows: {resident} MB resident; hit {}; miss {}", rows.end, summary(hits), summary(misses));
+}
+
+fn resident_megabytes() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let kilobytes = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?.split_whitespace().next()?;
+    Some(kilobytes.parse::<u64>().ok()? >> 10)
+}
+
 fn open(folder: &std::path::Path) -> Disk {
     let (name, host) = (String::from("measurement"), thread::current());
-    let config = DiskConfig {
-        folder: folder.into(),
-        cluster: name.clone(),
-        node: name,
-        flush_delay: Duration::ZERO,
-        flush_depth: 1,
-    };
+    let config = DiskConfig { folder: folder.into(), cluster: name.clone(), node: name, flush_delay: Duration::ZERO };
     Disk::open(config, Arc::new(move || host.unpark())).unwrap().0
 }
 
@@ -73,7 +79,7 @@ fn checkpoint(disk: &mut Disk, rows: std::ops::Range<u64>) {
 }
 
 fn time_reads(store: &dyn Store, rows: std::ops::Range<u64>, times: &mut Vec<Duration>) {
-    let mut random = fastrand::Rng::with_seed(times.len() as u64);
+    let mut random = fastrand::Rng::with_seed(rows.start ^ rows.end);
     for _ in 0..READS_AFTER_EACH_CHECKPOINT {
         let key = key(random.u64(rows.clone()));
         let start = Instant::now();
@@ -95,8 +101,8 @@ fn background_cpu_once_idle() -> Duration {
     }
 }
 
-fn report(name: &str, mut times: Vec<Duration>) {
+fn summary(mut times: Vec<Duration>) -> String {
     times.sort_unstable();
     let [p50, p99, most] = [50, 99, 100].map(|rank| times[(times.len() - 1) * rank / 100]);
-    println!("{name}: p50 {p50:.1?}, p99 {p99:.1?}, longest {most:.1?}");
+    format!("p50 {p50:.1?}, p99 {p99:.1?}, longest {most:.1?}")
 }

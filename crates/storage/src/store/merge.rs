@@ -59,11 +59,12 @@ impl Merge {
         on_end: impl FnOnce() + Send + 'static,
     ) -> io::Result<Merge> {
         let (older, runs) = (runs[..inputs.start].to_vec(), runs[inputs.clone()].to_vec());
+        let resident = folder.memory.allowance_for_merge(runs.iter().map(|run| run.entries()).sum());
         let flags = Arc::new(Flags::default());
         let shared = flags.clone();
         let thread = thread::Builder::new().name("store-merge".into()).spawn(move || {
             lower_thread_priority(PRIORITY_STEPS);
-            let merged = merge(&runs, RunWriter::new(folder, older), &shared.is_cancelled);
+            let merged = merge(&runs, RunWriter::new(folder, resident, older), &shared.is_cancelled);
             shared.has_ended.store(true, Ordering::Release);
             on_end();
             merged

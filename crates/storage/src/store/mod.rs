@@ -3,6 +3,7 @@
 //! The log already makes changes durable, and the protocol already gathers them in memory. So there is no journal and
 //! no memtable here: a checkpoint is sorted, written as one run, and committed by replacing the shard's manifest.
 
+mod memory;
 mod merge;
 mod overlay;
 mod reader;

@@ -6,12 +6,13 @@ use std::{fs, io};
 use itertools::Itertools;
 use lsm_tree::Slice;
 
+use super::memory::Resident;
 use super::table::{Entry, Probe, Table, TableFolder, TableName, TableWriter};
 use crate::error::Fault;
 
 /// Keeps a table's filter within the processor's cache while it is being built.
 const MOST_TABLE_ENTRIES: usize = 500_000;
-/// Bounds the unsynced bytes that a flush could find ahead of it on the disk.
+/// Freeing a larger file could hold up the disk.
 const MOST_TABLE_BYTES: usize = 64 << 20;
 
 pub struct Run {
@@ -35,8 +36,12 @@ impl Run {
         self.tables.iter().map(Table::bytes).sum()
     }
 
+    pub fn entries(&self) -> u64 {
+        self.tables.iter().map(Table::entries).sum()
+    }
+
     /// The only table that could hold this key.
-    pub fn table_for(&self, key: &[u8]) -> Option<&Table> {
+    fn table_for(&self, key: &[u8]) -> Option<&Table> {
         self.tables.get(self.first_table_reaching(key)).filter(|table| table.first_key() <= key)
     }
 
@@ -59,9 +64,17 @@ impl Run {
     }
 }
 
+/// The newest entry for a key, given the runs oldest first.
+pub fn newest_entry(runs: &[Arc<Run>], key: &[u8]) -> Result<Option<Entry>, Fault> {
+    let probe = Probe::new(key);
+    let tables = runs.iter().rev().filter_map(|run| run.table_for(key));
+    tables.filter_map(|table| table.get(probe).transpose()).next().transpose()
+}
+
 /// Writes a run that will lie on top of some older ones.
 pub struct RunWriter {
     folder: Arc<TableFolder>,
+    resident: Resident,
     older: Vec<Arc<Run>>,
     tables: Vec<Table>,
     open: Option<OpenTable>,
@@ -74,18 +87,22 @@ struct OpenTable {
 }
 
 impl RunWriter {
-    pub fn new(folder: Arc<TableFolder>, older: Vec<Arc<Run>>) -> RunWriter {
-        RunWriter { folder, older, tables: Vec::new(), open: None }
+    pub fn new(folder: Arc<TableFolder>, resident: Resident, older: Vec<Arc<Run>>) -> RunWriter {
+        RunWriter { folder, resident, older, tables: Vec::new(), open: None }
     }
 
     /// Keys must ascend. A deletion with nothing beneath it to hide is left out.
     pub fn add(&mut self, entry: Entry) -> Result<(), Fault> {
-        if entry.key.is_tombstone() && !self.may_be_beneath(Probe::new(&entry.key.user_key)) {
+        if entry.key.is_tombstone() && !self.has_row_beneath(&entry.key.user_key)? {
             return Ok(());
         }
         let table = match &mut self.open {
             Some(table) => table,
-            none => none.insert(OpenTable { writer: TableWriter::create(&self.folder)?, entries: 0, bytes: 0 }),
+            none => none.insert(OpenTable {
+                writer: TableWriter::create(&self.folder, self.resident)?,
+                entries: 0,
+                bytes: 0,
+            }),
         };
         table.entries += 1;
         table.bytes += entry.key.user_key.len() + entry.value.len();
@@ -108,7 +125,7 @@ impl RunWriter {
         Ok(())
     }
 
-    fn may_be_beneath(&self, probe: Probe) -> bool {
-        self.older.iter().filter_map(|run| run.table_for(probe.key)).any(|table| table.may_hold(probe))
+    fn has_row_beneath(&self, key: &[u8]) -> Result<bool, Fault> {
+        Ok(newest_entry(&self.older, key)?.is_some_and(|entry| !entry.key.is_tombstone()))
     }
 }

@@ -7,10 +7,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewater_protocol::{ChangedRows, ShardId};
 
+use super::memory::{Resident, TableMemory};
 use super::merge::{self, Merge};
 use super::run::{Run, RunWriter};
 use super::snapshot::Snapshot;
-use super::table::{Entry, TableFolder, TableMemory, entry};
+use super::table::{Entry, TableFolder, entry};
 use crate::error::Fault;
 use crate::system::{create_folder, numbered_entries, sync_folder};
 
@@ -65,7 +66,7 @@ impl ShardStore {
             self.finish_merge()?;
         }
         let mut runs = self.snapshot.runs.clone();
-        let mut writer = RunWriter::new(self.folder.clone(), runs.clone());
+        let mut writer = RunWriter::new(self.folder.clone(), Resident::FilterAndIndex, runs.clone());
         sorted(rows).try_for_each(|entry| writer.add(entry))?;
         runs.push(Arc::new(writer.finish()?));
         self.commit(Some(head), runs, Vec::new())
@@ -112,4 +113,41 @@ fn sorted(rows: &ChangedRows) -> impl Iterator<Item = Entry> {
     let mut sorted: Vec<_> = rows.iter().map(|(key, value)| (prefix(key), key, value)).collect();
     sorted.sort_unstable_by_key(|&(prefix, key, _)| (prefix, key));
     sorted.into_iter().map(|(_, key, value)| entry(key, value))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::Ordering;
+
+    use super::*;
+
+    const CHECKPOINT_ROWS: u32 = 5_000;
+
+    fn key(row: u32) -> [u8; 8] {
+        xxhash_rust::xxh3::xxh3_64(&row.to_le_bytes()).to_be_bytes()
+    }
+
+    /// Adds new rows and waits out any merge. Returns the memory that the shard's tables then hold.
+    fn add_rows(store: &mut ShardStore, checkpoint: u32) -> u64 {
+        let rows = (checkpoint * CHECKPOINT_ROWS..).take(CHECKPOINT_ROWS as usize);
+        store.checkpoint(&rows.map(|row| (key(row), Some([7; 60]))).collect(), "head".into()).unwrap();
+        store.keep_merging(|| ()).unwrap();
+        store.finish_merge().unwrap();
+        store.close_replaced_runs();
+        let resident = |memory: &TableMemory| memory.resident_bytes.load(Ordering::Relaxed);
+        resident(&store.folder.memory) - resident(&TableMemory::spent())
+    }
+
+    #[test]
+    fn once_the_budget_is_spent_five_times_the_history_takes_no_more_memory_and_is_all_still_there() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut store = ShardStore::create(folder.path(), ShardId(1), Arc::new(TableMemory::spent())).unwrap();
+        let resident: Vec<u64> = (0..80).map(|checkpoint| add_rows(&mut store, checkpoint)).collect();
+
+        let (early, late) = (resident[..16].iter().max().unwrap(), resident[64..].iter().max().unwrap());
+        assert!(*late < early + early / 20, "it grew from {early} to {late} bytes");
+        for row in (0..160 * CHECKPOINT_ROWS).step_by(7) {
+            assert_eq!(store.snapshot.get(&key(row)).unwrap().is_some(), row < 80 * CHECKPOINT_ROWS);
+        }
+    }
 }

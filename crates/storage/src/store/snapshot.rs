@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_protocol::Row;
 
 use super::overlay::Overlay;
-use super::run::Run;
-use super::table::{Entry, Probe, TableFolder, TableName};
+use super::run::{Run, newest_entry};
+use super::table::{Entry, TableFolder, TableName};
 use crate::error::Fault;
 use crate::sealed_file;
 use crate::system::numbered_entries;
@@ -54,13 +54,7 @@ impl Snapshot {
     }
 
     pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
-        let probe = Probe::new(key);
-        for table in self.runs.iter().rev().filter_map(|run| run.table_for(key)) {
-            if let Some(entry) = table.get(probe)? {
-                return Ok(value_of(&entry));
-            }
-        }
-        Ok(None)
+        Ok(newest_entry(&self.runs, key)?.as_ref().and_then(value_of))
     }
 
     pub fn rows_from(&self, first: &[u8]) -> Result<impl Iterator<Item = Result<Row, Fault>> + use<>, Fault> {

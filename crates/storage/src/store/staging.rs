@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewater_protocol::Row;
 
+use super::memory::Resident;
 use super::run::{Run, RunWriter};
 use super::table::{TableFolder, entry};
 use crate::error::Fault;
@@ -16,7 +17,7 @@ pub struct Staging {
 
 impl Staging {
     pub fn new(folder: Arc<TableFolder>) -> Staging {
-        Staging { writer: RunWriter::new(folder, Vec::new()), last_key: Bytes::new() }
+        Staging { writer: RunWriter::new(folder, Resident::Nothing, Vec::new()), last_key: Bytes::new() }
     }
 
     pub fn add(&mut self, rows: Vec<Row>) -> Result<(), Fault> {

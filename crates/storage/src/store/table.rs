@@ -10,17 +10,17 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use lsm_tree::config::BloomConstructionPolicy;
 use lsm_tree::table::Writer;
 use lsm_tree::table::filter::standard_bloom;
-use lsm_tree::{Cache, Checksum, InternalValue, SeqNo, Slice, ValueType};
+use lsm_tree::{Checksum, InternalValue, SeqNo, Slice, ValueType};
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::ShardId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::memory::{Resident, TableMemory};
 use crate::error::Fault;
 
-const CACHE_BYTES: u64 = 16 << 20;
-/// Filters and indexes stay in memory up to about this much for a node. Beyond it, they go through the cache.
-const RESIDENT_BYTES: u64 = 128 << 20;
-const FILTER_BITS_FOR_EACH_KEY: f32 = 16.0;
+/// A table goes to the disk in steps, because a flush waits behind whatever the disk was given before it.
+const SYNC_EVERY_BYTES: usize = 256 << 10;
+const FILTER_BITS_FOR_EACH_KEY: f32 = 12.0;
 const BLOCK_BYTES: u32 = 4096;
 /// Covers the file's table of contents, which the library parses before it checks it.
 const TAIL_BYTES: u64 = 4096;
@@ -46,24 +46,12 @@ impl Probe<'_> {
     }
 }
 
-/// The memory that all of a node's tables share.
-pub struct TableMemory {
-    cache: Arc<Cache>,
-    resident_bytes: AtomicU64,
-}
-
-impl TableMemory {
-    pub fn new() -> TableMemory {
-        TableMemory { cache: Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)), resident_bytes: 0.into() }
-    }
-}
-
 /// Where one shard's tables live.
 pub struct TableFolder {
     pub path: PathBuf,
     shard: ShardId,
     next_id: AtomicU64,
-    memory: Arc<TableMemory>,
+    pub memory: Arc<TableMemory>,
 }
 
 impl TableFolder {
@@ -107,6 +95,10 @@ impl Table {
         self.file.metadata.file_size
     }
 
+    pub fn entries(&self) -> u64 {
+        self.file.metadata.item_count
+    }
+
     pub fn first_key(&self) -> &[u8] {
         self.file.metadata.key_range.min()
     }
@@ -117,14 +109,6 @@ impl Table {
 
     pub fn get(&self, probe: Probe) -> Result<Option<Entry>, Fault> {
         Ok(self.file.get(probe.key, SeqNo::MAX, probe.hash)?)
-    }
-
-    /// Errs toward yes, and touches neither the disk nor the cache.
-    pub fn may_hold(&self, probe: Probe) -> bool {
-        self.file
-            .pinned_filter_block
-            .as_ref()
-            .is_none_or(|filter| filter.maybe_contains_hash(probe.hash).unwrap_or(true))
     }
 
     pub fn entries_from(&self, first: Slice) -> impl Iterator<Item = lsm_tree::Result<Entry>> + use<> {
@@ -157,22 +141,33 @@ impl Drop for Table {
 pub struct TableWriter {
     id: u64,
     writer: Writer,
+    /// The same file, which the library would sync only at its end.
+    file: File,
+    unsynced_bytes: usize,
 }
 
 impl TableWriter {
-    pub fn create(folder: &TableFolder) -> Result<TableWriter, Fault> {
+    pub fn create(folder: &TableFolder, resident: Resident) -> Result<TableWriter, Fault> {
         let id = folder.next_id.fetch_add(1, Ordering::Relaxed);
-        let mut writer = Writer::new(folder.path_of(id), id, 0)?
+        let writer = Writer::new(folder.path_of(id), id, 0)?
             .use_data_block_size(BLOCK_BYTES)
             .use_bloom_policy(BloomConstructionPolicy::BitsPerKey(FILTER_BITS_FOR_EACH_KEY));
-        if folder.memory.resident_bytes.load(Ordering::Relaxed) > RESIDENT_BYTES {
-            writer = writer.use_partitioned_filter().use_partitioned_index();
-        }
-        Ok(TableWriter { id, writer })
+        let writer = match resident {
+            Resident::FilterAndIndex => writer,
+            Resident::Filter => writer.use_partitioned_index(),
+            Resident::Nothing => writer.use_partitioned_index().use_partitioned_filter(),
+        };
+        Ok(TableWriter { id, writer, file: File::options().write(true).open(folder.path_of(id))?, unsynced_bytes: 0 })
     }
 
     pub fn add(&mut self, entry: Entry) -> Result<(), Fault> {
-        Ok(self.writer.write(entry)?)
+        self.unsynced_bytes += entry.key.user_key.len() + entry.value.len();
+        self.writer.write(entry)?;
+        if self.unsynced_bytes >= SYNC_EVERY_BYTES {
+            self.unsynced_bytes = 0;
+            self.file.sync_data()?;
+        }
+        Ok(())
     }
 
     /// Syncs the file and its folder. The table must have an entry.
@@ -189,33 +184,4 @@ fn fingerprint(path: &Path) -> io::Result<u64> {
     let mut tail = vec![0; length.min(TAIL_BYTES) as usize];
     file.read_exact_at(&mut tail, length.saturating_sub(TAIL_BYTES))?;
     Ok(xxh3_64_with_seed(&tail, length))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn write_and_check(folder: &TableFolder) -> Table {
-        let mut writer = TableWriter::create(folder).unwrap();
-        (0..50_000u32).for_each(|key| writer.add(entry(&(key * 2).to_be_bytes(), Some(b"value"))).unwrap());
-        let table = writer.finish(folder).unwrap();
-        for key in 0..100_000u32 {
-            assert_eq!(table.get(Probe::new(&key.to_be_bytes())).unwrap().is_some(), key % 2 == 0);
-        }
-        assert!(table.may_hold(Probe::new(&[0; 4])));
-        table
-    }
-
-    #[test]
-    fn once_the_memory_budget_is_spent_new_tables_keep_their_filters_on_disk() {
-        let path = tempfile::tempdir().unwrap();
-        let folder = TableFolder::new(path.path().into(), ShardId(1), 0, Arc::new(TableMemory::new()));
-        let within_budget = write_and_check(&folder);
-        folder.memory.resident_bytes.fetch_add(RESIDENT_BYTES, Ordering::Relaxed);
-        let beyond_budget = write_and_check(&folder);
-        assert!(beyond_budget.resident_bytes() * 100 < within_budget.resident_bytes());
-
-        drop((within_budget, beyond_budget));
-        assert_eq!(folder.memory.resident_bytes.load(Ordering::Relaxed), RESIDENT_BYTES);
-    }
 }

@@ -12,10 +12,10 @@ use std::sync::mpsc::{Receiver, Sender};
 use rustc_hash::FxHashMap;
 use tidewater_protocol::{ShardId, StoreChange};
 
+use super::memory::TableMemory;
 use super::reader::{Published, Reader};
 use super::shard::ShardStore;
 use super::staging::Staging;
-use super::table::TableMemory;
 use crate::error::{DiskError, Fault};
 use crate::system::{create_folder, lower_thread_priority, numbered_entries, sync_folder};
 

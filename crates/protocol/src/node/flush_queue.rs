@@ -1,7 +1,8 @@
 //! One queue of flushes for all of a node's replicas.
 //!
 //! With one flush at a time, a record waits for the flush ahead and then for its own. So flushes overlap. They start
-//! evenly spaced, because started greedily they bunch, and the wait nears two flushes again.
+//! evenly spaced, because started greedily they bunch, and the wait nears two flushes again. They also
+//! make room when the real syncs turn slow, which is how a disk that many nodes share says that it has too many.
 
 use std::collections::VecDeque;
 
@@ -9,6 +10,8 @@ use crate::{Micros, Output, Settings, codec, replication::DiskRecord};
 
 /// On a disk with no delay to speak of, closer flushes would spend wake-ups to save microseconds.
 const LEAST_SPACING: Micros = 150;
+/// A slow sync may be the disk's nature and not its queue, and then wider spacing is only more waiting.
+const MOST_ROOM_FOR_SYNCS: Micros = 1_500;
 
 pub struct FlushQueue {
     depth: usize,
@@ -19,12 +22,23 @@ pub struct FlushQueue {
     last_start: Micros,
     /// How long flushes have taken lately.
     duration: Micros,
+    delay: Micros,
+    /// How much longer than the delay they have taken, which is mostly the real write and sync.
+    sync: Micros,
 }
 
 impl FlushQueue {
     pub fn new(next_number: u64, settings: &Settings) -> FlushQueue {
-        let (depth, duration) = (settings.flush_depth.max(1), settings.flush);
-        FlushQueue { depth, next_number, waiting: vec![], in_flight: VecDeque::new(), last_start: 0, duration }
+        FlushQueue {
+            depth: settings.flush_depth.max(1),
+            next_number,
+            waiting: vec![],
+            in_flight: VecDeque::new(),
+            last_start: 0,
+            duration: settings.flush,
+            delay: settings.flush,
+            sync: 0,
+        }
     }
 
     /// Gives the number of the flush that will hold the record.
@@ -47,8 +61,9 @@ impl FlushQueue {
     }
 
     fn spacing(&self) -> Micros {
+        let room_for_syncs = (self.sync * 5 / 2).clamp(LEAST_SPACING, MOST_ROOM_FOR_SYNCS);
         // A lone flush is paced by its own end.
-        if self.depth == 1 { 0 } else { (self.duration / self.depth as u64).max(LEAST_SPACING) }
+        if self.depth == 1 { 0 } else { (self.duration / self.depth as u64).max(room_for_syncs) }
     }
 
     /// The earliest that another flush may start.
@@ -82,6 +97,38 @@ impl FlushQueue {
             // One stall, or a pause of the whole process, must not slow the flushes after it.
             let took = (now - started).min(2 * self.duration + LEAST_SPACING);
             self.duration = (self.duration * 31 + took) / 32;
+            let sync = took.saturating_sub(self.delay).min(2 * self.sync + 50);
+            self.sync = (self.sync * 31 + sync) / 32;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The spacing after flushes that outlasted the usual delay of 8 ms by each of these times.
+    fn spacing_after(syncs: impl IntoIterator<Item = Micros>) -> Micros {
+        let mut queue = FlushQueue::new(0, &Settings::default());
+        for (number, sync) in (0..).zip(syncs) {
+            let start = (number + 1) * crate::SECOND;
+            queue.waiting.push(1);
+            queue.start_if_due(start).unwrap();
+            queue.ended(number, start + queue.delay + sync);
+        }
+        queue.spacing()
+    }
+
+    #[test]
+    fn flushes_make_room_while_syncs_are_slow_but_only_so_much() {
+        assert!(spacing_after([60; 300]) < 520);
+        assert!(spacing_after([450; 300]) > 1_000);
+        assert_eq!(spacing_after([5_000; 300]), MOST_ROOM_FOR_SYNCS);
+        assert!(spacing_after([5_000; 300].into_iter().chain([60; 300])) < 520);
+    }
+
+    #[test]
+    fn one_stall_is_not_taken_for_a_slow_disk() {
+        assert!(spacing_after([60; 300].into_iter().chain([200_000; 16])) < 1_000);
     }
 }

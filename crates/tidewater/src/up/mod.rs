@@ -3,6 +3,8 @@
 mod args;
 mod child;
 mod counts;
+#[cfg(target_os = "linux")]
+mod disk_core;
 mod encryption;
 mod planning;
 mod ports;
@@ -142,6 +144,8 @@ impl Up {
         ));
         let (restarts, others_go_on) = (self.restarts, self.plan.machine.is_some());
         let supervisor = Supervisor { folder: self.folder, roster, children, info, restarts, others_go_on };
+        #[cfg(target_os = "linux")]
+        disk_core::guard();
         supervisor.run(move || readiness::wait(&remote, awaited))
     }
 }

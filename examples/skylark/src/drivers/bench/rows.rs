@@ -185,16 +185,27 @@ async fn soak(bench: &mut Bench<'_>) -> Result<()> {
     cluster.restart(&leader)?;
     let restart = cluster.client.await_view(ClusterView::is_healthy).await.then(|| restarted.elapsed().as_secs_f64());
 
-    let memory = &report.usage.largest_node_megabytes;
-    let largest = |samples: &[u64]| samples.iter().max().map(|&megabytes| megabytes as f64);
     let mut add = |what, value, unit, limit| bench.results.add(format!("{length:?} run: {what}"), value, unit, limit);
     add("checkouts", Some(report.counts.sent as f64), "", Limit::None);
     add("request to gateway in the first tenth, p99", first, "ms", TARGET);
     add("request to gateway in the last tenth, p99", last, "ms", TARGET);
-    add("largest node in the first half", largest(&memory[..memory.len() / 2]), "MB", Limit::Under(1024.0));
-    add("largest node in the second half", largest(&memory[memory.len() / 2..]), "MB", Limit::Under(1024.0));
     add("shards that had an election", Some(report.failed_over.len() as f64), "", Limit::AtMost(0.0));
     add("a node restarts and catches up in", restart, "s", Limit::Under(5.0));
+    memory_over_time(bench, &format!("{length:?} run"), &report.usage.largest_node_megabytes);
     bench.keep(Measured { name: "soak".into(), arguments, report, crash: None });
     Ok(())
+}
+
+fn memory_over_time(bench: &mut Bench<'_>, run: &str, megabytes: &[u64]) {
+    let largest = |part: usize, parts: usize| {
+        let samples = &megabytes[part * megabytes.len() / parts..(part + 1) * megabytes.len() / parts];
+        samples.iter().max().map(|&megabytes| megabytes as f64)
+    };
+    for tenth in 0..10 {
+        let name = format!("{run}: largest node in tenth {}", tenth + 1);
+        bench.results.add(name, largest(tenth, 10), "MB", Limit::Under(1024.0));
+    }
+    // The first third is left out, since a node starts by touching more memory than it keeps.
+    let growth = largest(2, 3).zip(largest(1, 3)).map(|(last, middle)| last / middle);
+    bench.results.add(format!("{run}: largest node, last third against middle"), growth, "times", Limit::AtMost(1.1));
 }

@@ -9,12 +9,14 @@ const SMALL: Rejoin = Rejoin {
     bad_disks: 1,
     good_restarts: false,
     replaces: false,
+    has_register: false,
     leaders_flush_late: false,
     flaw: None,
 };
 const RESTARTS: Rejoin = Rejoin { good_restarts: true, leaders_flush_late: true, ..SMALL };
 const TWO_BAD_DISKS: Rejoin = Rejoin { terms: 3, writes: 0, bad_disks: 2, ..SMALL };
 const REPLACEMENT: Rejoin = Rejoin { replaces: true, writes: 0, candidacies: Some(2), ..SMALL };
+const PAST_GROUP: Rejoin = Rejoin { has_register: true, bad_disks: 2, candidacies: Some(1), ..REPLACEMENT };
 
 #[test]
 fn replicas_may_restart_at_any_moment_with_their_votes_forgotten() {
@@ -70,6 +72,17 @@ fn a_retired_replica_with_no_tombstone_helps_the_old_members_to_a_ballot() {
 }
 
 #[test]
+fn a_former_member_may_lose_its_disk_together_with_a_present_one() {
+    PAST_GROUP.verify();
+}
+
+#[test]
+fn old_members_restart_the_shard_unless_the_register_was_read_during_all_their_lives() {
+    PAST_GROUP.refute(Flaw::RegisterUnread, COMMITS_LAST);
+    PAST_GROUP.refute(Flaw::AnswerForAnyLife, COMMITS_LAST);
+}
+
+#[test]
 fn two_bad_disks_at_once_are_beyond_the_promise() {
     Rejoin { bad_disks: 2, ..SMALL }.refute(Flaw::TwoBadDisksAtOnce, COMMITS_LAST);
 }
@@ -92,4 +105,11 @@ fn a_replacement_survives_one_bad_disk_after_another() {
 #[ignore = "takes minutes and gigabytes"]
 fn a_replacement_survives_a_write_at_any_moment() {
     Rejoin { candidacies: Some(1), writes: 1, ..REPLACEMENT }.verify();
+}
+
+#[test]
+#[ignore = "takes minutes and gigabytes"]
+fn a_past_group_survives_more_bad_disks_and_candidacies() {
+    Rejoin { bad_disks: 3, ..PAST_GROUP }.verify();
+    Rejoin { candidacies: Some(2), ..PAST_GROUP }.verify();
 }

@@ -10,7 +10,7 @@ pub use crate::{
     leader::SplitMessage,
     ledger::Floor,
     node::ReplicaStatus,
-    replication::{Members, ReplicaMessage},
+    replication::{Members, Registration, ReplicaMessage},
     speculation::{Standing, Tag},
 };
 
@@ -79,6 +79,8 @@ pub enum LeaderMessage {
     Status(Status),
     /// From the coordinator.
     Order(Order),
+    /// To the coordinator.
+    Register(Box<Registration>),
 }
 
 /// One request of one life of one node.
@@ -221,6 +223,7 @@ impl LeaderMessage {
             LeaderMessage::Split(message) => message.fits(layout),
             LeaderMessage::Status(status) => status.fits(layout),
             LeaderMessage::Order(order) => order.fits(layout),
+            LeaderMessage::Register(registration) => registration.standing.fits(layout),
         }
     }
 }

@@ -41,8 +41,7 @@ impl Rejoin {
         if self.good_restarts && (replica.is_trusted || replica.role != Role::Follower) {
             offer(Step::Restart);
         }
-        let is_alone = group.bad_disks.without(id) == Set::default();
-        if group.bad_disks_left > 0 && (is_alone || self.has(Flaw::TwoBadDisksAtOnce)) {
+        if group.bad_disks_left > 0 && (self.may_go_bad(group, id) || self.has(Flaw::TwoBadDisksAtOnce)) {
             offer(Step::RestartEmpty);
         }
         let is_news = |term, log| term >= replica.term && !replica.log.extends(log);
@@ -54,7 +53,8 @@ impl Rejoin {
         if is_voter && replica.log.length() > 0 && group.candidacies_left != Some(0) {
             for term in replica.term + 1..=self.terms {
                 replica.is_trusted.then(|| offer(Step::Stand(term)));
-                self.accepts(replica, newest).then(|| offer(Step::CallBallot(term)));
+                (self.accepts(replica, newest) && self.register_allows(group, id))
+                    .then(|| offer(Step::CallBallot(term)));
             }
         }
         if id == Members::LEAVING && !replica.is_retired && group.committed.newest_members() == Members::REPLACED {
@@ -62,6 +62,28 @@ impl Rejoin {
         }
         self.steps_as_voter(group, id, &mut offer);
         self.steps_in_role(group, id, &mut offer);
+    }
+
+    fn may_go_bad(&self, group: &Group, id: Id) -> bool {
+        let others = group.bad_disks.without(id);
+        if self.has_register && group.committed.newest_members() == Members::REPLACED {
+            return id == Members::LEAVING || others.without(Members::LEAVING) == Set::default();
+        }
+        others == Set::default()
+    }
+
+    /// The worst case stands for all: the newcomer is registered at the last moment, and everyone asked just before.
+    fn register_allows(&self, group: &Group, id: Id) -> bool {
+        let (members, Some(restarted)) = (group.replicas[id].log.newest_members(), group.restarted_since_registered)
+        else {
+            return true;
+        };
+        match self.flaw {
+            _ if members != Members::default() => true,
+            Some(Flaw::RegisterUnread) => true,
+            Some(Flaw::AnswerForAnyLife) => !restarted.has(id),
+            _ => (0..3).all(|voter| !restarted.has(voter)),
+        }
     }
 
     fn is_admitted(&self, group: &Group, id: Id) -> bool {
@@ -166,6 +188,9 @@ impl Rejoin {
                 if self.has(Flaw::RemovalUnconfirmed) && group.replicas[id].log.newest_members() == Members::CONFIRMED {
                     group.replicas[id].log.append(term, true);
                 }
+                if self.has_register && group.replicas[id].log.newest_members() == Members::REPLACED {
+                    group.restarted_since_registered.get_or_insert_default();
+                }
                 group.reign_mut(term).log = group.replicas[id].log;
             }
             Step::Flush => group.acknowledge(id),
@@ -213,6 +238,7 @@ impl Rejoin {
         }
         group.follow(id, term);
         group.distrust(id);
+        group.restarted_since_registered = group.restarted_since_registered.map(|restarted| restarted.with(id));
         for replica in &mut group.replicas {
             if let Role::Balloting { same_life, .. } = &mut replica.role {
                 *same_life = same_life.without(id);

@@ -23,7 +23,7 @@ use crate::{
     Incarnation, Message, NodeId, Response, ShardId, ShardRequest, codec,
     context::Context,
     leader::Leader,
-    message::{ClientId, LeaderMessage},
+    message::{ClientId, LeaderMessage, Registration, ReplicaMessage},
     speculation::Standing,
 };
 
@@ -75,12 +75,29 @@ impl Coordinator {
         if leader.is_draining {
             return;
         }
-        let news: Vec<Standing> = context.fates.changes_since(self.noted).cloned().collect();
-        self.noted = context.fates.edition();
-        news.into_iter().for_each(|standing| Self::note(Note::Standing(standing), leader, context));
+        self.note_news(leader, context);
         for (shard, order) in self.health.tick(context) {
             context.send_to_leader(shard, LeaderMessage::Order(order));
         }
+    }
+
+    fn note_news(&mut self, leader: &mut Leader, context: &mut Context) {
+        let news: Vec<Standing> = context.fates.changes_since(self.noted).cloned().collect();
+        self.noted = context.fates.edition();
+        news.into_iter().for_each(|standing| Self::note(Note::Standing(standing), leader, context));
+    }
+
+    /// The answer waits for the log, so it is never forgotten, and never comes from a coordinator that was replaced.
+    pub fn register(&mut self, from: NodeId, asked: Registration, leader: &mut Leader, context: &mut Context) {
+        if leader.is_draining {
+            return;
+        }
+        let shard = asked.standing.shard;
+        context.fates.learn_common_standing(asked.standing);
+        self.note_news(leader, context);
+        let saved = Registration { standing: context.fates.standing(shard).clone(), lives: asked.lives };
+        let message = ReplicaMessage::Registered(Box::new(saved));
+        leader.send_once_saved(from, Message::ForReplica { shard, message }, context);
     }
 
     pub fn hear(&mut self, from: NodeId, status: Status, leader: &mut Leader, context: &mut Context) {

@@ -17,7 +17,10 @@ impl Node {
         let context = &mut self.context;
         match message {
             Message::ForLeader { shard, sender, message } => self.receive_for_leader(from, sender, shard, message),
-            Message::ForReplica { shard, message } => self.receive_for_replica(from, shard, message),
+            Message::ForReplica { shard, message } => {
+                self.receive_for_replica(from, shard, message);
+                self.spread_cuts();
+            }
             Message::Durable(points) => points.into_iter().for_each(|point| context.fates.learn_durable(point)),
             Message::AskHearsay(shards) => {
                 let points = shards.into_iter().filter_map(|shard| context.fates.frontier(shard)).collect();
@@ -63,6 +66,12 @@ impl Node {
             LeaderMessage::Order(order) => replica.into_iter().for_each(|replica| replica.obey(order, context)),
             LeaderMessage::Status(status) => {
                 self.with_coordinator(|coordinator, leader, context| coordinator.hear(from, status, leader, context));
+                self.spread_cuts();
+            }
+            LeaderMessage::Register(registration) => {
+                self.with_coordinator(|coordinator, leader, context| {
+                    coordinator.register(from, *registration, leader, context);
+                });
                 self.spread_cuts();
             }
             LeaderMessage::Request { client, request } if shard == ShardId::COORDINATOR => {

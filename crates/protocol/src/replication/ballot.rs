@@ -74,9 +74,12 @@ impl Replica {
             return;
         }
         let Some((term, voters)) = self.ballot_to_call(&own, context) else { return };
+        let boots: Vec<u64> = voters.iter().map(|voter| self.ballots.reports[voter].0.boot).collect();
+        if context.now >= self.ballots.overridden_until && !self.consult_register(&boots, context) {
+            return;
+        }
         self.consensus.vote_in(term, context.id);
-        for &voter in &voters {
-            let voter_boot = self.ballots.reports[&voter].0.boot;
+        for (&voter, voter_boot) in voters.iter().zip(boots) {
             let ballot = Ballot { boot: self.boot, voter_boot, term, last: own.last, members: own.members.clone() };
             self.consensus.once_flushed(Deed::Send(voter, ReplicaMessage::Ballot(ballot)));
         }
@@ -118,7 +121,7 @@ impl Replica {
         {
             return None;
         }
-        // Old members with two bad disks among them cannot tell that the shard has moved on. News of it can.
+        // Old members with two bad disks among them cannot tell that the shard has moved on. The register can.
         let has_moved_on =
             own.last.index > 0 && own.members.version < context.fates.standing(self.shard).members.version;
         if has_moved_on && context.now >= self.ballots.overridden_until {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Entry, EntryId, Members};
+use super::{Entry, EntryId, Members, Registration};
 use crate::{Incarnation, Layout, Row};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,6 +30,8 @@ pub enum ReplicaMessage {
     Chunk(Chunk),
     /// These members are committed, and the receiver is not among them.
     Retire(Members),
+    /// From the coordinator.
+    Registered(Box<Registration>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,6 +136,7 @@ impl ReplicaMessage {
             ReplicaMessage::Report(Report { members, .. })
             | ReplicaMessage::Ballot(Ballot { members, .. })
             | ReplicaMessage::Retire(members) => members.fits(layout),
+            ReplicaMessage::Registered(registration) => registration.standing.fits(layout),
             _ => true,
         }
     }

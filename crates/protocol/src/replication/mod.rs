@@ -6,7 +6,7 @@
 //! - [`rejoin`] keeps a restarted replica out of every quorum until it has caught up, and [`ballot`] restarts a group
 //!   that has too few trusted replicas left. [`overriding`] lets an operator waive its unanimity.
 //! - [`checkpoint`] saves the ledger, and [`snapshot`] copies it to a replica that is far behind.
-//! - [`members`] and [`moves`] change who the replicas are, and who leads.
+//! - [`members`] and [`moves`] change who the replicas are, and who leads. [`register`] has the coordinator remember it.
 
 mod ballot;
 mod checkpoint;
@@ -17,6 +17,7 @@ mod members;
 mod message;
 mod moves;
 mod overriding;
+mod register;
 mod rejoin;
 mod reserve;
 mod snapshot;
@@ -26,6 +27,7 @@ pub use disk_record::{DiskRecord, RecoveredLog};
 pub use log::{Entry, EntryId, Payload};
 pub use members::Members;
 pub use message::ReplicaMessage;
+pub use register::Registration;
 
 use self::{
     ballot::Ballots,
@@ -33,6 +35,7 @@ use self::{
     consensus::{Consensus, Deed},
     message::RaftKind,
     moves::Moves,
+    register::Register,
     rejoin::Rejoin,
     reserve::Reserve,
     snapshot::Snapshots,
@@ -67,6 +70,7 @@ pub struct Replica {
     heard_leader: Micros,
     rejoin: Rejoin,
     ballots: Ballots,
+    register: Register,
     checkpoints: Checkpoints,
     snapshots: Snapshots,
     moves: Moves,
@@ -99,6 +103,7 @@ impl Replica {
             heard_leader: context.now,
             rejoin: Rejoin::default(),
             ballots: Ballots::default(),
+            register: Register::default(),
             snapshots: Snapshots::default(),
         })
     }
@@ -153,6 +158,7 @@ impl Replica {
             ReplicaMessage::CatchUp(catch_up) => self.catch_up(from, catch_up, context),
             ReplicaMessage::Ballot(ballot) => self.consider_ballot(from, ballot),
             ReplicaMessage::Granted(grant) => self.count_grant(from, grant, context),
+            ReplicaMessage::Registered(registration) => self.take_registration(*registration, context),
             ReplicaMessage::Override => self.allow_override(context),
             ReplicaMessage::Offer { term, base } => self.consider_offer(from, term, base, context),
             ReplicaMessage::Pull { transfer, number } => self.serve_pull(from, transfer, number, context),

@@ -76,7 +76,7 @@ impl Replica {
                 let successor = members.voters.iter().rfind(|&&voter| self.keeps_up(voter, context));
                 successor.into_iter().for_each(|&successor| self.begin_handover(successor, context));
             }
-            (None, Some(leaving)) if self.confirm_promotion() => {
+            (None, Some(leaving)) if self.confirm_promotion() && self.register_members(context) => {
                 members.voters.retain(|&voter| voter != leaving);
                 self.change_members(Members { leaving: None, ..members });
             }

@@ -1,7 +1,6 @@
 //! Old, empty and corrupt disks, within what the design promises to survive: one in a replica group at a time.
 //!
-//! That includes past groups. Two bad disks and a member that slept through the change look just like a shard that never
-//! moved.
+//! Former members' disks are fair game, except in the coordinator's own shard: no register knows that it has moved.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,8 +11,8 @@ use crate::{Cluster, Dice, DiskCopy};
 #[derive(Default)]
 pub(super) struct BadDisks {
     backups: BTreeMap<NodeId, DiskCopy>,
-    /// Every set of voters that a shard has had since its founders. An old disk can bring any of them back.
-    later_groups: BTreeSet<(ShardId, Vec<NodeId>)>,
+    /// Every set of voters that the coordinator has had since its founders. An old disk can bring any of them back.
+    later_coordinators: BTreeSet<Vec<NodeId>>,
     /// Replicas that got a bad disk, and have been neither trusted nor retired since.
     unhealed: BTreeSet<(ShardId, NodeId)>,
 }
@@ -28,8 +27,9 @@ impl BadDisks {
 
     /// Spoils the disk of a node that is down, unless another in one of its groups is still bad.
     pub fn spoil(&mut self, cluster: &mut Cluster, dice: &mut Dice, node: NodeId) {
-        let founded = cluster.layout().shard_ids().map(|shard| (shard, &cluster.layout().shard(shard).founders));
-        let groups = founded.chain(self.later_groups.iter().map(|(shard, voters)| (*shard, voters)));
+        let founders = &cluster.layout().shard(ShardId::COORDINATOR).founders;
+        let past = self.later_coordinators.iter().chain([founders]).map(|it| (ShardId::COORDINATOR, it.clone()));
+        let groups = cluster.layout().shard_ids().map(|shard| (shard, cluster.members(shard))).chain(past);
         let is_bad = |shard, member| member != node && self.unhealed.contains(&(shard, member));
         if groups
             .filter(|(_, voters)| voters.contains(&node))
@@ -54,7 +54,9 @@ impl BadDisks {
     pub fn notice(&mut self, node: NodeId, event: &Event) {
         match event {
             Event::Trusted { shard } | Event::Retired { shard } => drop(self.unhealed.remove(&(*shard, node))),
-            Event::MembersChanged { shard, voters, .. } => drop(self.later_groups.insert((*shard, voters.clone()))),
+            Event::MembersChanged { shard: ShardId::COORDINATOR, voters, .. } => {
+                self.later_coordinators.insert(voters.clone());
+            }
             _ => {}
         }
     }

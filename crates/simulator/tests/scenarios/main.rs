@@ -2,9 +2,11 @@
 //!
 //! Each ends by healing the cluster and running every promise's checker. Set `TIDEWATER_TRACE=events` to watch one.
 
+mod ballots;
 mod effects;
 mod fates;
 mod overriding;
+mod register;
 mod replicas;
 mod rollback;
 mod stage;

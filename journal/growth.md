@@ -65,4 +65,9 @@ up, and 763 releases were lost and made again. So did 6,000 seeds with children,
 
 Six faults were planted to see whether the default seeds notice. Five were caught: leaving out the memories, the floors,
 the endings that stay behind, the wait for outside calls, and the purge before a new attempt. The sixth was not: letting a
-scan name a child before the release is durable. That needs a scan of several pages across a lost release, and has no test.
+scan name a child before the release is durable. That needs a scan of several pages across a lost release, which
+`scenarios/splits.rs` now stages.
+
+Freezes first stopped growing at 5 s, so a split never ended behind slower calls. Doubling without end would stop the keys
+for ever longer behind an outside that is down. Leaving open calls to the child's `resolve` would close some, and a split
+must fail nobody. So a freeze grows past 5 s only to twice the slowest call that did end.

@@ -20,7 +20,7 @@ read none of the Rust and used none of Skylark's own drivers. `checks/independen
 | Conduct | No node exits unasked. Errors are problem+json; the only 5xx is 503 with `Retry-After`. |
 | Rules without faults | 252 cases of validation, limits, statuses, both tokens, repeats and amounts, over both protocols; 1,000 streams on a connection; `up` restarts a node and rewrites its pid, stops all on SIGTERM, and resumes. |
 
-The judge's test doctors an honest record in 34 ways, and each breaks the rule that it should.
+The judge's test doctors an honest record in 35 ways, and each breaks the rule that it should.
 
 **Promised in the documents, and not checked here:** the 15 ms target and the failover times; seven days of retention;
 growth, draining and rolling restarts; backup and restore; the override; full disks; wrong clocks; bad disks in past
@@ -87,4 +87,5 @@ of 126,703 unresolved. Only documents have changed since that commit.
 
 One thing in the harness was eased after its first run. Clients retried at a random ingress, so a few could meet a cut-off
 one, which takes five seconds to refuse, many times running. No check failed, but a cut took up to 35 s to judge. They now
-go on to the next ingress, as the documents advise.
+go on to the next ingress, as the documents advise. [test-changes.md](test-changes.md) has the review of that, and the rule
+that it added.

@@ -35,6 +35,30 @@ The argument above was right about the steady path and wrong twice about ballots
 The simulator found the stalls: a learner that won a ballot, replicas that reported only to their old peers, and an
 admission entry trimmed before the replica reached it.
 
+A later sweep found one more (reshaping, seed 765). A voter's log held an uncommitted promotion, so it waited for the
+learner, whose log was better and did not. The others waited for that voter. A learner now stands if someone takes it for
+a voter, and if it wins it promotes itself.
+
+## Former members
+
+**Problem.** {A, B, C} became {A, B, D} while B was down. Then C was wiped and A got an old disk, and the old three passed
+a ballot (seed 5359). The present group had only one bad disk.
+
+Those three disks are exactly those of a shard that never moved. So either a ballot asks someone else, or it is unsafe.
+
+| option | why not |
+|---|---|
+| Finish a move only once every survivor holds it. | It covers one move. After two, only one of the first three is still a member. And a dead survivor would leave four voters for good. |
+| Ask the coordinator only if a voter's disk is empty. | An old disk is as bad, and an empty one stops looking empty once a stale leader has sent it an entry. |
+| Heed news of the move if it comes in time, as we did. | It is a race. |
+
+**Chosen: the coordinator keeps a register.** A voter is removed only once the register durably holds its successor, and a
+ballot is called only once the register has been read during the lives of all its voters. An answer that was good for the
+caller's life alone is not enough: the model refutes that.
+
+The price is that a ballot waits for one flush of the coordinator, and for as long as the coordinator is down. Elections
+do not, and an override skips it. The coordinator's own shard has nobody to ask, so the old limit remains there.
+
 ## Noticing a dead leader
 
 A killed process closes its sockets, so followers stand at once, in turn, through a pre-vote that disturbs nobody if only

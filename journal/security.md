@@ -52,9 +52,11 @@ The decoders themselves never failed. What they decoded did, before those runs:
 - A log record whose entries left a gap failed an assertion at start. Records were trusted for their checksum, while
   messages were checked. Both now pass the same check, which also bounds terms and indexes, and a bad record is an error.
 - Members that named one node as both voter and learner made the Raft library panic. They no longer fit.
-- Not fixed: a Raft message from the leader with a commit index beyond the follower's log fails the library's
-  assertion, at once. Clamping the index would hide lost entries, so the node is left to step down and start again.
-  The `cluster` target therefore leaves out messages between replicas, and other such assertions probably exist.
+- A false commit index failed the Raft library's assertion. The library gives term zero to every index beyond its log, so
+  an append "after entry 1,000 of term 0" matched. Such a message is now dropped, not clamped, which would hide lost entries.
+  Reading its other assertions gave four more checks: terms in order, no acknowledgement beyond the log, no vote before
+  the log is flushed, and three or four voters. `fuzzing/src/liar.rs` tells lies near the truth; 40,000 seeds of it passed.
+- Not fixed: forged entries spliced among real ones can fail the ledger's own assertions. Nodes are assumed honest.
 
 ## Other checks
 

@@ -48,20 +48,17 @@ A seed replays only on the commit that it failed on. All are seeds of the genera
 | 4 | 2236 | A member with an old disk reported only to its old peers, so after a power loss no ballot was called. | Report to whoever reports. |
 | 5 | 7428 | A learner won a ballot, and led for ever without becoming a voter. | Only voters call ballots. |
 | 6 | 3347 | A workflow that had missed a cut resent its doomed chain at every refusal, and counted 63 rollbacks. | Answer a first hop's refusal with the cut. |
-| 7 | 5359 | Old members with two bad disks restarted a shard that had moved on, and lost acknowledged work. | None is complete; see below. |
+| 7 | 5359 | Old members with two bad disks restarted a shard that had moved on, and lost acknowledged work. | Ballots read the coordinator's register. |
 | 8 | 3738, 6456 | Two replicas that disagreed on the members called ballots in lockstep. | Non-voters rank last; ballots close at random. |
 | 9 | 4683 | Reports from before a ballot turned the winner's handover into another ballot, for ever. | Forget them on being trusted. |
 | 10 | 93763 | A late first pull reopened a forgotten transfer, and the receiver spliced two checkpoints into one snapshot. | Chunks name their checkpoint. |
+| 11 | 765 (growing) | Since bug 5's fix, a learner with the best log called no ballot, while a voter that took it for promoted waited for it. | It stands if it is waited for, and promotes itself. |
 
 Bugs 8 and 9 showed only after a quarter of the seeds were made sieges: 20 to 60 quick faults at one shard. The model
 check found three ways for a ballot to lose a commit that tens of thousands of seeds had missed, so neither replaces
 the other.
 
-**Bug 7 is a limit.** {A, B, C} became {A, B, D} while B was down. C, retired, was wiped, and A got an old disk. The
-present group had one bad disk, but to A, B and C this is exactly a shard that never moved, and they must be allowed to
-restart that. They now call no ballot if news of later members has reached them, which is usual but not certain. So the
-budget of one bad disk counts past groups too, until the bad replica is trusted or retired again, and the simulator's
-budget was narrowed to that.
+Bug 7 stood as a limit for a while, with the budget of bad disks narrowed to avoid it. [rejoining.md](rejoining.md) has its fix.
 
 ## Can the checkers fail?
 

@@ -3,18 +3,11 @@
 A fault test that is changed after it fails may have been bent to pass. So each such change is read by someone who did
 not make it, against the promise that the test guards.
 
-## The budget of bad disks counts past groups
+## The budget of bad disks
 
-**Weaker than it was, and as strict as the promise.** In seed 5359, {A, B, C} became {A, B, D} while B was down. Then C
-was wiped and A got an old disk, and the old three passed a ballot. The promise is one bad disk in three, and two of
-those three were bad.
-
-No fix in the protocol is both cheap and sound. The three disks are exactly those of a shard that never moved, with one
-bad disk, which must restart. Only someone else can tell the two apart. A ballot already heeds news of later members, and
-a scenario stages that. To *wait* for the coordinator's word would stall ballots while it is down, and its word can be
-stale too, unless each move first waits to be recorded there. So this stays a limit: **a removed replica's disk counts
-until that replica has been retired again.** The budget errs on the mild side in one case: a wiped node that never gets a
-replica of the shard again is never retired, so its old groups get no second bad disk in that run.
+After seed 5359 the budget was narrowed to one bad disk in every group that a shard had ever had. That was **weaker**, and
+the guarantees said so. The protocol has since been fixed ([rejoining.md](rejoining.md#former-members)), and the budget is
+again one bad disk among the present voters. Only the coordinator's own shard still counts its past groups.
 
 ## Healing, clocks and the count of rollbacks
 
@@ -38,6 +31,19 @@ replica of the shard again is never retired, so its old groups get no second bad
 |---|---|
 | It tries the next ingress after a refused connection or a GOAWAY | **As strict.** The request keeps its id, each ingress is tried once, and latency runs from the scheduled send. A timeout, a reset or a 503 still counts against the cluster. |
 | Its checker accepts shards that were split off | **One half was not.** It accepts a later shard only if a split would give it the key and the shard exists afterwards, which is sound. But a flag, `--growing`, turned the check of owners off altogether. Nothing needed it, and it is gone. |
+
+## The independent check's clients
+
+After its first run, they were changed to retry at the next ingress instead of a random one. That was before the first
+commit, so the old code could not be read, only the new code and its author's note.
+
+**As strict on every answer; looser on service, and now tightened.** The first ingress is still random, so a cut-off one
+still gets its share, and every exchange is still judged. The 30 s for a request and the 40 s for a fault are as they
+were. But a client that rotates always reaches the one ingress that works. A healthy machine that refused everything during a
+cut would probably have made some random client miss the 40 s, and would now have passed. Going back is no cure, since
+bad luck alone could fail a sound cluster. So the judge now says it outright: during a fault that must be tolerated, at
+most one machine may refuse all that it is sent. Cuts also last less long now, and no longer near the 30 s after which
+replicas are replaced; the `replacement` scenario covers that.
 
 ## The backup's floor story
 

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -18,6 +19,7 @@ func (t *trial) checkFaults() {
 			}
 		}
 		t.checkViews(fault)
+		t.checkIngresses(fault)
 	}
 	for _, checkout := range t.Checkouts {
 		for _, e := range checkout.Exchanges {
@@ -42,6 +44,24 @@ func (t *trial) checkNothingEscapes(fault record.Fault, s *story) {
 	isAcknowledged := slices.ContainsFunc(s.Exchanges, func(e record.Exchange) bool { return e.Reply != nil && e.Answered < fault.Until })
 	if s.ended < fault.Until || step <= 8 && t.payment(s.ID).firstCall < fault.Until || step == 0 && isAcknowledged {
 		t.fail(NeverEarly, "%s got past %s during %q", s.ID, s.outcome.Shards[step], fault.Name)
+	}
+}
+
+// Clients go on to the next ingress, so one that works would hide the rest. Only the faulty machine's may stop serving.
+func (t *trial) checkIngresses(fault record.Fault) {
+	const fairTrial = 20
+	tries, hasServed := map[string]int{}, map[string]bool{}
+	for _, checkout := range t.Checkouts {
+		for _, e := range checkout.Exchanges {
+			if fault.Tolerated && e.Sent > fault.From && e.Answered < fault.Until {
+				tries[e.Machine]++
+				hasServed[e.Machine] = hasServed[e.Machine] || e.Reply != nil
+			}
+		}
+	}
+	maps.DeleteFunc(tries, func(machine string, count int) bool { return hasServed[machine] || count < fairTrial })
+	if len(tries) > 1 {
+		t.fail(KeepsServing, "during %q, more than one machine refused every request: %v", fault.Name, tries)
 	}
 }
 

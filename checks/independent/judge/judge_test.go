@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -106,6 +107,13 @@ func TestEachDoctoredRecordBreaksItsRule(t *testing.T) {
 		{"a read shows an old price", FreshReads, func() { flight.Reads[0].Price = 70 }},
 		{"a checkout waits for a dead machine", KeepsServing, func() {
 			r.Faults, r.Views[0].Sent = []Fault{{From: 1500 * ms, Until: 2015 * ms, Tolerated: true}}, 2500*ms
+		}},
+		{"a healthy machine's ingress only refuses", KeepsServing, func() {
+			r.Faults = []Fault{{From: 7000 * ms, Until: 9500 * ms, Tolerated: true}}
+			for _, machine := range slices.Repeat([]string{"faulty", "healthy"}, 20) {
+				refusal := Exchange{Sent: 8000 * ms, Answered: 8010 * ms, Machine: machine, Order: Poll, Status: 503}
+				r.Checkouts[0].Exchanges = append(r.Checkouts[0].Exchanges, refusal)
+			}
 		}},
 		{"a request hangs", KeepsServing, func() { ada[1] = Exchange{TimedOut: true} }},
 		{"a dead replica counts as caught up", HonestHealth, func() { r.Faults = []Fault{{From: 7000 * ms, Until: 9500 * ms, Dead: []string{"n"}}} }},

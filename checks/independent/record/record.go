@@ -52,6 +52,7 @@ const Poll = -1
 
 type Exchange struct {
 	Sent, Answered Time
+	Machine        string // the address of the ingress, without its port
 	Order          int
 	Async          bool
 	Status         int // 0 if no answer came

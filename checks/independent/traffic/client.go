@@ -43,6 +43,7 @@ type request struct {
 
 type answer struct {
 	sent, answered record.Time
+	machine        string
 	status         int
 	timedOut       bool
 	body           []byte
@@ -99,7 +100,7 @@ func (c *Client) sendVia(pool *http.Transport, ingress string, header http.Heade
 		panic(err)
 	}
 	outgoing.Header = header
-	a := answer{sent: record.Now()}
+	a := answer{sent: record.Now(), machine: outgoing.URL.Hostname()}
 	response, err := pool.RoundTrip(outgoing)
 	if err == nil {
 		a.body, err = io.ReadAll(response.Body)

@@ -57,7 +57,7 @@ func (s *shopper) try(ingress, order int, async bool, patience time.Duration) re
 		r.method, r.body = "PUT", encode(s.checkout.Orders[order])
 	}
 	a := s.load.client.sendTo(ingress, r, patience)
-	exchange := record.Exchange{Sent: a.sent, Answered: a.answered, Order: order, Async: async, Status: a.status, TimedOut: a.timedOut}
+	exchange := record.Exchange{Sent: a.sent, Answered: a.answered, Machine: a.machine, Order: order, Async: async, Status: a.status, TimedOut: a.timedOut}
 	if a.status/100 == 2 {
 		exchange.Reply = new(record.Reply)
 		if err := json.Unmarshal(a.body, exchange.Reply); err != nil {

@@ -9,24 +9,21 @@ use crate::{
 
 pub fn decode(input: &[u8]) -> bool {
     let messages = wire::messages(input);
-    // Raft asserts what a trusted leader tells it, such as that it holds what is committed. To carry on would be
-    // unsafe, so the node steps down instead. Only the `wire` target, whose node trusts nobody yet, gets these.
-    let for_others: Vec<_> = messages.iter().filter(|it| !matches!(it, Message::ForReplica { .. })).collect();
-    if !for_others.is_empty() {
-        deliver(&for_others);
+    if !messages.is_empty() {
+        deliver(&messages);
     }
     !messages.is_empty()
 }
 
 /// Each replica of one shard gets every message from the next.
-fn deliver(messages: &[&Message]) {
+fn deliver(messages: &[Message]) {
     let mut cluster = TinyCluster::start();
     while cluster.ended_workflows == 0 {
         cluster.step();
     }
     let replicas = &LAYOUT.shard(ShardId(1)).founders;
     for (&to, &from) in replicas.iter().zip(replicas.iter().cycle().skip(1)) {
-        cluster.inputs.extend(messages.iter().map(|&message| (to, Input::Message { from, message: message.clone() })));
+        cluster.inputs.extend(messages.iter().map(|message| (to, Input::Message { from, message: message.clone() })));
     }
     (0..10).for_each(|_| cluster.step());
 }

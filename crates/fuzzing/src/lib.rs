@@ -2,6 +2,8 @@
 
 mod cluster;
 mod http;
+#[cfg(test)]
+mod liar;
 mod log;
 mod specimens;
 mod wire;

@@ -59,21 +59,29 @@ pub struct TinyCluster {
     /// For the next step.
     pub inputs: Vec<(NodeId, Input)>,
     pub ended_workflows: usize,
-    specimens: Specimens,
+    pub starts_workflows: bool,
+    pub specimens: Specimens,
     now: Micros,
 }
 
 impl TinyCluster {
     pub fn start() -> TinyCluster {
         let nodes = LAYOUT.node_ids().map(|id| boot(id, Recovered::default()).expect("it is new")).collect();
-        TinyCluster { nodes, inputs: vec![], ended_workflows: 0, specimens: Specimens::default(), now: 0 }
+        TinyCluster {
+            nodes,
+            inputs: vec![],
+            ended_workflows: 0,
+            starts_workflows: true,
+            specimens: Specimens::default(),
+            now: 0,
+        }
     }
 
     /// Every message and flush takes one step, and a workflow starts in every fifth.
     pub fn step(&mut self) {
         let (now, mut outputs) = (self.now, vec![]);
         self.now += STEP;
-        if now % (5 * STEP) == 0 {
+        if self.starts_workflows && now % (5 * STEP) == 0 {
             let request = ERRAND.start(&LAYOUT, &format!("id{now}"), &format!("text{}", now / STEP % 3), Until::Ended);
             self.inputs.push((worker(), Input::Request { ticket: now, request }));
         }

@@ -9,7 +9,7 @@
 //! - `replication` keeps one shard's log, and `ledger` is what that log adds up to.
 //! - `leader` runs the `application`'s code against the ledger, ahead of the log.
 //! - `speculation` has the tags, fates and barrier that make running ahead safe.
-//! - `layout` says where shards and keys are, and `backup` copies them all.
+//! - `layout` says where shards and keys are, `itinerary` leads a scan through them, and `backup` copies them all.
 //!
 //! `docs/tour.md` follows one checkout through them.
 
@@ -23,6 +23,7 @@ mod context;
 mod coordinator;
 mod event;
 mod host;
+mod itinerary;
 #[warn(missing_docs)]
 mod layout;
 mod leader;
@@ -45,6 +46,7 @@ pub use backup::*;
 pub use changed_rows::ChangedRows;
 pub use event::*;
 pub use host::*;
+pub use itinerary::Itinerary;
 pub use layout::*;
 pub use message::Message;
 pub use names::*;

@@ -10,7 +10,7 @@ pub use crate::{
     leader::SplitMessage,
     ledger::Floor,
     node::ReplicaStatus,
-    replication::{Members, Registration, ReplicaMessage},
+    replication::{Entry, EntryId, Members, Payload, RaftKind, RaftMessage, Registration, ReplicaMessage},
     speculation::{Standing, Tag},
 };
 

@@ -27,7 +27,7 @@ pub struct Settings {
     pub checkpoint_rows: usize,
     /// Bytes of log that a leader keeps for a lagging follower, before leaving it to a snapshot.
     pub retained_log_bytes: usize,
-    /// Bytes of log or snapshot in one catch-up message.
+    /// Bytes of log or snapshot in one catch-up message. A page of a scan is half as long.
     pub chunk_bytes: usize,
     /// The least time for which an ended workflow is kept. After that its id is free again.
     pub retention: Micros,

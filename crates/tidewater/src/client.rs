@@ -6,11 +6,11 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tidewater_node::{Counters, Handle};
 use tidewater_protocol::{
-    Failure, Handler, Layout, Outcome, Recovery, Request, Response, ShardId, ShardRequest, ShardStatus, Signal, Table,
-    Unavailable, Until, Value, Workflow, codec,
+    Failure, Handler, Itinerary, Layout, Outcome, Recovery, Request, Response, ShardId, ShardRequest, ShardStatus,
+    Signal, Table, Unavailable, Until, Value, Workflow, codec,
 };
 
-use crate::{itinerary::Itinerary, telemetry::Tracer};
+use crate::telemetry::Tracer;
 
 /// Every answer shows only durable state, and every request is safe to send again. Clones are cheap.
 #[derive(Clone)]

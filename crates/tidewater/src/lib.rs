@@ -15,7 +15,6 @@ mod client;
 mod cluster;
 mod error;
 pub mod http;
-mod itinerary;
 mod node;
 mod operator;
 mod program;

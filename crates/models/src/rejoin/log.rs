@@ -75,6 +75,7 @@ impl Members {
     pub const CONFIRMED: Members = Members(2);
     pub const REPLACED: Members = Members(3);
     pub const LEAVING: Id = 2;
+    pub const JOINING: Id = 3;
 
     pub fn voters(self) -> Set {
         Set([0b0111, 0b1111, 0b1111, 0b1011][usize::from(self.0)])

@@ -50,9 +50,10 @@ impl Rejoin {
             offer(Step::BecomeTrusted);
         }
         let is_voter = newest.voters().has(id) || newest.previous().voters().has(id);
-        if is_voter && replica.log.length() > 0 && group.candidacies_left != Some(0) {
+        // The learner stands in no election, but may hold the best log for a ballot.
+        if (is_voter || id == Members::JOINING) && replica.log.length() > 0 && group.candidacies_left != Some(0) {
             for term in replica.term + 1..=self.terms {
-                replica.is_trusted.then(|| offer(Step::Stand(term)));
+                (is_voter && replica.is_trusted).then(|| offer(Step::Stand(term)));
                 (self.accepts(replica, newest) && self.register_allows(group, id))
                     .then(|| offer(Step::CallBallot(term)));
             }

@@ -32,6 +32,8 @@ pub struct Calls {
     unclear: Vec<(Micros, StepId)>,
     /// Steps that found no room for their calls. Nothing of them is logged yet.
     backlog: VecDeque<Box<Handoff>>,
+    /// The longest that an answered call has taken, since a split last began.
+    pub longest: Micros,
 }
 
 struct Call {
@@ -145,6 +147,7 @@ impl Leader {
                 // The answer belongs to the settled intent, not to whichever message came asking for it.
                 let asker = std::mem::take(&mut chain.trail.tag);
                 let outside = call.called.map_or(0, |called| context.now - called);
+                self.calls.longest = self.calls.longest.max(outside);
                 chain.trail.stopwatch = chain.trail.stopwatch.wrapping_add(outside as u32);
                 chain.trail.previous = self.shard;
                 chain.trail.listener = listener(&chain.ahead[..chain.ahead.len() - 1], step.run.home, context);

@@ -13,8 +13,6 @@ use crate::{
     speculation::Tag,
 };
 
-const PAGE_BYTES: usize = 256 << 10;
-
 impl Leader {
     pub(super) fn answer(&mut self, client: ClientId, request: ShardRequest, context: &mut Context) {
         if let Some(request) = self.admit(client, request, context) {
@@ -145,7 +143,8 @@ impl Leader {
     pub(super) fn answer_scan(&mut self, client: ClientId, table: &str, after: Option<String>, context: &mut Context) {
         let prefix = table_prefix(table);
         let first = after.map_or_else(|| prefix.clone(), |after| [&prefix, after.as_bytes(), &[0]].concat());
-        let (rows, more) = self.ledger.rows.page(self.ledger.slots(context), &prefix, &first, PAGE_BYTES, context);
+        let (slots, bytes) = (self.ledger.slots(context), context.settings.chunk_bytes / 2);
+        let (rows, more) = self.ledger.rows.page(slots, &prefix, &first, bytes, context);
         let named = |(key, value): (Bytes, Bytes)| (String::from_utf8_lossy(&key[prefix.len()..]).into_owned(), value);
         let children = context.layout.children(self.shard, self.ledger.head.share.depth).collect();
         context.respond(client, Response::Page { rows: rows.into_iter().map(named).collect(), more, children });

@@ -29,7 +29,7 @@ pub use share::{Attempt, Piece, Share, ShareChange};
 pub use undecided::Undecided;
 
 use crate::{
-    Incarnation, Point, RunId, ShardId, StepId, codec,
+    Incarnation, Layout, Point, RunId, ShardId, StepId, codec,
     context::Context,
     replication::{Entry, EntryId, Members, Payload},
 };
@@ -78,6 +78,11 @@ pub struct SavedRun {
 }
 
 impl Head {
+    /// Whether a replica could start from it.
+    pub fn fits(&self, layout: &Layout) -> bool {
+        self.last.is_plausible() && (self.last.term > 0 || self.last.index == 0) && self.members.fits(layout)
+    }
+
     pub fn empty(members: Members) -> Head {
         Head {
             last: EntryId::default(),

@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 
 use super::{
-    Replica, ReplicaMessage,
+    Members, Replica, ReplicaMessage,
     consensus::Deed,
     message::{Ballot, Grant, Report},
     overriding::OVERRIDE_TERMS,
@@ -69,8 +69,7 @@ impl Replica {
             return;
         }
         let own = self.own_report(context);
-        // A learner that led could never be made a voter. But one whose own log makes it a voter may hold the best log.
-        if [&own.members, self.consensus.members()].iter().all(|members| !members.voters.contains(&context.id)) {
+        if !self.may_stand(&own, context) {
             return;
         }
         let Some((term, voters)) = self.ballot_to_call(&own, context) else { return };
@@ -88,6 +87,13 @@ impl Replica {
         let closes = context.now + context.random.u64(span..span * 3 / 2);
         self.ballots.open =
             Some(OpenBallot { term, closes, voters: voters.into_iter().map(|it| (it, None)).collect() });
+    }
+
+    /// Anyone whom some log makes a voter may hold the best log, and then all the others wait for it.
+    fn may_stand(&self, own: &Report, context: &Context) -> bool {
+        let (in_force, is_voter) = (self.consensus.members(), |members: &Members| members.voters.contains(&context.id));
+        let is_awaited = self.ballots.reports.values().any(|(report, _)| is_voter(&report.members));
+        is_voter(&own.members) || is_voter(in_force) || (in_force.joining == Some(context.id) && is_awaited)
     }
 
     /// The term and the other voters, if a ballot is needed and this replica would win it.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::EntryId;
-use crate::{Layout, NodeId, ShardId};
+use crate::{Layout, NodeId, REPLICAS, ShardId};
 
 /// A replica is replaced in three changes: the new one joins as a learner, becomes a fourth voter, and the old one
 /// leaves. So there are three or four voters, and a quorum that leaves one of them out is all of the others.
@@ -36,7 +36,7 @@ impl Members {
 
     pub(crate) fn fits(&self, layout: &Layout) -> bool {
         let is_repeated = |(place, node)| self.all().take(place).any(|earlier| earlier == node);
-        !self.voters.is_empty()
+        (REPLICAS..=REPLICAS + 1).contains(&self.voters.len())
             && self.all().chain(self.leaving).all(|node| layout.has_node(node))
             && !self.all().enumerate().any(is_repeated)
     }

@@ -73,7 +73,15 @@ impl RaftMessage {
     fn fits(&self, layout: &Layout) -> bool {
         (1..EntryId::LIMIT).contains(&self.term)
             && self.commit.is_plausible()
+            && self.rejection.is_none_or(|hint| hint < EntryId::LIMIT)
             && self.at.leads_to(&self.entries, layout)
+            && (self.kind != RaftKind::Append || self.has_terms_in_order())
+    }
+
+    /// The library gives term zero to every index beyond its log, so it would take such an entry for one that it holds.
+    fn has_terms_in_order(&self) -> bool {
+        let ids = [self.at].into_iter().chain(self.entries.iter().map(|entry| entry.id));
+        ids.clone().all(|id| id.term > 0 || id.index == 0) && ids.map(|id| id.term).chain([self.term]).is_sorted()
     }
 }
 
@@ -133,9 +141,12 @@ impl ReplicaMessage {
             ReplicaMessage::Raft(message) | ReplicaMessage::CatchUp(CatchUp { append: message, .. }) => {
                 message.fits(layout)
             }
-            ReplicaMessage::Report(Report { members, .. })
-            | ReplicaMessage::Ballot(Ballot { members, .. })
-            | ReplicaMessage::Retire(members) => members.fits(layout),
+            ReplicaMessage::Report(Report { members, term, last, .. })
+            | ReplicaMessage::Ballot(Ballot { members, term, last, .. }) => {
+                members.fits(layout) && *term < EntryId::LIMIT && last.is_plausible()
+            }
+            ReplicaMessage::Offer { term, .. } => (1..EntryId::LIMIT).contains(term),
+            ReplicaMessage::Retire(members) => members.fits(layout),
             ReplicaMessage::Registered(registration) => registration.standing.fits(layout),
             _ => true,
         }

@@ -26,7 +26,7 @@ use bytes::Bytes;
 pub use disk_record::{DiskRecord, RecoveredLog};
 pub use log::{Entry, EntryId, Payload};
 pub use members::Members;
-pub use message::ReplicaMessage;
+pub use message::{RaftKind, RaftMessage, ReplicaMessage};
 pub use register::Registration;
 
 use self::{
@@ -87,7 +87,7 @@ impl Replica {
     ) -> Result<Replica, StoreError> {
         let saved = saved.unwrap_or_else(|| codec::encode(&Head::empty(Members::founding(&context.layout, shard))));
         let head: Head = codec::decode(&saved)?;
-        if !head.last.is_plausible() || !head.members.fits(&context.layout) {
+        if !head.fits(&context.layout) {
             return Err(StoreError(format!("the head of shard {} makes no sense", shard.0)));
         }
         Ok(Replica {

@@ -68,7 +68,8 @@ impl Replica {
         self.hand_over_if_leaving(context);
         let mut members = self.consensus.members().clone();
         match (members.joining.take(), members.leaving) {
-            (Some(joining), _) if self.keeps_up(joining, context) => {
+            // A learner leads only if it won a ballot.
+            (Some(joining), _) if joining == context.id || self.keeps_up(joining, context) => {
                 members.voters.push(joining);
                 self.change_members(members);
             }

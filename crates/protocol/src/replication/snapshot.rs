@@ -140,7 +140,9 @@ impl Replica {
         self.ask_store(Asked::Staging, StoreChange::InstallRows(chunk.rows), context);
         let Some(head) = chunk.head else { return self.pull_if_ready(context) };
         self.snapshots.pulling = None;
-        let Ok(Head { last, .. }) = codec::decode(&head) else { return };
+        let Some(Head { last, .. }) = codec::decode(&head).ok().filter(|it: &Head| it.fits(&context.layout)) else {
+            return;
+        };
         if self.consensus.is_leader() || last.index <= self.consensus.commit() {
             return;
         } else if self.consensus.holds(last) {

@@ -50,7 +50,10 @@ impl Standing {
     }
 
     pub(crate) fn fits(&self, layout: &Layout) -> bool {
-        layout.has_shard(self.shard) && layout.has_node(self.leader) && self.members.fits(layout)
+        layout.has_shard(self.shard)
+            && layout.has_node(self.leader)
+            && self.members.fits(layout)
+            && self.incarnation < EntryId::LIMIT
     }
 }
 

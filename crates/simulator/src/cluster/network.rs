@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_protocol::{Input, Layout, MILLISECOND, Message, Micros, NodeId, SECOND, codec, message::ReplicaMessage};
+use tidewater_protocol::{
+    Input, Layout, MILLISECOND, Message, Micros, NodeId, SECOND, codec,
+    message::{RaftKind, ReplicaMessage},
+};
 
 use super::{Cluster, Due};
 
@@ -84,6 +87,11 @@ impl Cluster {
             Message::ForReplica { message: ReplicaMessage::Granted(_), .. } => self.coverage.mark("vote in a ballot"),
             Message::ForReplica { message: ReplicaMessage::Raft(raft), .. } if raft.is_handover => {
                 self.coverage.mark("vote asked for in a handover");
+            }
+            Message::ForReplica { message: ReplicaMessage::Raft(raft), .. }
+                if raft.kind == RaftKind::VoteResponse && raft.rejection.is_none() =>
+            {
+                self.coverage.mark("vote in an election");
             }
             _ => {}
         }

@@ -33,6 +33,11 @@ impl Witness {
         self.files().values().filter(|file| file.was_taken).count()
     }
 
+    /// How many calls were asked about before they came, and so can never be taken.
+    pub fn calls_closed(&self) -> usize {
+        self.files().values().filter(|file| !file.was_taken).count()
+    }
+
     pub fn audit(&self, history: &History) -> Result<(), Violation> {
         let files = self.files();
         if let Some((name, file)) = files.iter().find(|(_, file)| file.calls > 1) {

@@ -1,6 +1,8 @@
-//! The three holes that the model found in the ballot.
+//! Ballots that once went wrong. The model found the first three.
 
-use tidewater_protocol::{MILLISECOND, Message, SECOND, Settings, message::ReplicaMessage};
+use tidewater_protocol::{
+    Event, MILLISECOND, Message, Request, SECOND, Settings, ShardId, ShardRequest, message::ReplicaMessage,
+};
 use tidewater_simulator::{DiskCopy, Link};
 
 use crate::stage::*;
@@ -39,16 +41,9 @@ fn a_replica_that_has_granted_a_ballot_stands_in_no_election_until_it_hears_from
     stage.lose_messages(|message| {
         matches!(message, Message::ForReplica { shard: ALPHA, message: ReplicaMessage::Raft(_), .. })
     });
-    let grants = stage.coverage.count("vote in a ballot");
     stage.kill(a);
     stage.restart(a);
-    for _ in 0..100_000 {
-        if stage.coverage.count("vote in a ballot") > grants {
-            break;
-        }
-        stage.run_for(50);
-    }
-    assert!(stage.coverage.count("vote in a ballot") > grants);
+    stage.await_mark("vote in a ballot");
 
     // The grants are held up. Elections would work again, but A may yet win with these two votes.
     stage.set_links_between(&[a], &followers, Link::Held);
@@ -86,5 +81,31 @@ fn a_voter_is_not_removed_while_it_could_still_elect_a_leader_among_the_old_thre
     [a, b, d].into_iter().for_each(|node| stage.restart(node));
     stage.run_for(10 * SECOND);
     assert_eq!(stage.reigns_of(ALPHA), 2, "A, B and D wait for C");
+    stage.heal_and_check_every_promise();
+}
+
+#[test]
+fn a_learner_with_the_best_log_restarts_a_shard_in_which_one_voter_takes_it_for_promoted() {
+    let mut stage = Stage::new();
+    let (a, followers) = (stage.leader_of(ALPHA), stage.followers(ALPHA));
+
+    // D catches up to replace a follower. Its promotion reaches neither B nor C.
+    stage.ask(Request::Shard(ShardId::COORDINATOR, ShardRequest::Drain { nodes: vec![followers[1]], drained: true }));
+    stage.await_event(|event| matches!(event, Event::Trusted { shard: ALPHA }));
+    stage.set_links(&[a], &followers, Link::Cut);
+    stage.run_for(150 * MILLISECOND);
+    stage.crash(a);
+
+    // One of those two wins an election, and its first entry is saved by D alone.
+    stage.await_mark("vote in an election");
+    followers.iter().for_each(|&node| stage.hold_flushes(node));
+    stage.run_for(30 * MILLISECOND);
+
+    // B and C now wait for A, whose log is better than theirs, and A waits for D, whose log is better still.
+    stage.set_links(&[a], &followers, Link::Open);
+    stage.cut_power(ALPHA);
+    stage.await_new_leader(ALPHA);
+    assert!(stage.leader_of(ALPHA) != a && !followers.contains(&stage.leader_of(ALPHA)));
+    stage.until(|cluster| !cluster.members(ALPHA).contains(&followers[1]));
     stage.heal_and_check_every_promise();
 }

@@ -1,6 +1,6 @@
 //! Outside calls, and steps that must not be done twice.
 
-use tidewater_protocol::{MILLISECOND, SECOND, ShardId};
+use tidewater_protocol::{MILLISECOND, NodeId, SECOND, ShardId};
 use tidewater_simulator::{Link, Observation, generated::Operation::*};
 
 use crate::stage::*;
@@ -97,4 +97,32 @@ fn a_backlog_of_calls_is_not_all_left_in_doubt_by_a_failover() {
     assert_eq!(stage.outside.calls_taken(), 1_500 - 1_024, "those that were only waiting for room are made after all");
     stage.release_outside_calls(leader);
     stage.heal_and_check_every_promise();
+}
+
+/// Offers a call every millisecond, strikes the shard that makes them halfway through, and counts those never made.
+fn calls_closed_by(fault: impl Fn(&mut Stage, NodeId)) -> usize {
+    let mut stage = Stage::new();
+    let leader = stage.leader_of(BETA);
+    for number in 0..100 {
+        if number == 50 {
+            fault(&mut stage, leader);
+        }
+        stage.start(&format!("payment-{number}"), [step(ALPHA, []), effect(BETA)]);
+        stage.run_for(MILLISECOND);
+    }
+    stage.run_for(3 * SECOND);
+    stage.heal_and_check_every_promise();
+    assert!(stage.reigns_of(BETA) > 1);
+    stage.outside.calls_closed()
+}
+
+#[test]
+fn a_leader_that_dies_or_stops_closes_one_flush_of_calls_and_one_that_goes_deaf_closes_three() {
+    let killed = calls_closed_by(|stage, leader| stage.kill(leader));
+    let paused = calls_closed_by(|stage, leader| stage.pause(leader));
+    let deaf = calls_closed_by(|stage, leader| {
+        let followers = stage.followers(BETA);
+        stage.set_links(&followers, &[leader], Link::Cut);
+    });
+    assert!((1..=10).contains(&killed.max(paused)) && deaf <= 27, "{killed}, {paused} and {deaf}");
 }

@@ -9,4 +9,5 @@ mod overriding;
 mod register;
 mod replicas;
 mod rollback;
+mod splits;
 mod stage;

@@ -6,8 +6,8 @@ use std::{
 };
 
 use tidewater_protocol::{
-    Action, Event, Layout, MILLISECOND, Micros, NodeId, Outcome, Point, SECOND, ServicePlan, Settings, ShardId, Trace,
-    Until,
+    Action, Event, Layout, MILLISECOND, Micros, NodeId, Outcome, Point, Request, SECOND, ServicePlan, Settings,
+    ShardId, Trace, Until,
 };
 use tidewater_simulator::{
     Blueprint, Cluster, Conditions, Link, Response, Ticket, check,
@@ -63,12 +63,14 @@ impl Stage {
 
     /// Starts a workflow of one chain. Time stands still.
     pub fn start(&mut self, id: &str, chain: impl Into<Vec<Task>>) -> Ticket {
-        let request = WORKFLOW.start(self.layout(), id, &vec![generated::Stage::Chain(chain.into())], Until::Ended);
-        self.cluster.submit(self.ingress, request)
+        self.ask(WORKFLOW.start(self.layout(), id, &vec![generated::Stage::Chain(chain.into())], Until::Ended))
     }
 
     pub fn poll(&mut self, id: &str) -> Ticket {
-        let request = WORKFLOW.look(self.layout(), id, Until::Accepted);
+        self.ask(WORKFLOW.look(self.layout(), id, Until::Accepted))
+    }
+
+    pub fn ask(&mut self, request: Request) -> Ticket {
         self.cluster.submit(self.ingress, request)
     }
 
@@ -95,6 +97,17 @@ impl Stage {
             let first = std::mem::replace(&mut seen, cluster.history().len());
             cluster.history().events(first).any(|(_, event)| is_awaited(event))
         });
+    }
+
+    /// Runs until something that leaves no event, only this mark, next happens. A message sent then is still under way.
+    #[track_caller]
+    pub fn await_mark(&mut self, mark: &'static str) {
+        let (before, deadline) = (self.coverage.count(mark), self.now() + 20 * SECOND);
+        while self.coverage.count(mark) == before {
+            assert!(self.now() < deadline, "the story cannot go on");
+            let latency = self.conditions.latency;
+            self.run_for(latency / 2);
+        }
     }
 
     #[track_caller]

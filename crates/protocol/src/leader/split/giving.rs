@@ -30,7 +30,8 @@ pub struct Giving {
     has_begun: bool,
     heard: Micros,
     rounds: u32,
-    failed_freezes: u32,
+    /// How long the next freeze may last.
+    patience: Micros,
     /// While frozen, when to give up. Otherwise, the soonest to freeze again.
     deadline: Micros,
 }
@@ -44,9 +45,14 @@ enum Stage {
 }
 
 impl Giving {
-    /// A slow outside can outlast any one freeze, so each that fails is followed by a longer one.
-    fn patience(&self, context: &Context) -> Micros {
-        (250 * MILLISECOND + 8 * context.settings.flush) << self.failed_freezes.min(4)
+    fn first_patience(context: &Context) -> Micros {
+        250 * MILLISECOND + 8 * context.settings.flush
+    }
+
+    /// A slow outside can outlast any one freeze, so each that fails is followed by a longer one. Past a few seconds
+    /// that takes a call which did end after so long: no freeze outlasts an outside that is down, and it stops the keys.
+    fn grow_patience(&mut self, longest_call: Micros, context: &Context) {
+        self.patience = (2 * self.patience).min((16 * Self::first_patience(context)).max(2 * longest_call));
     }
 
     fn tell(&self, message: SplitMessage, context: &mut Context) {
@@ -88,6 +94,7 @@ impl Leader {
     fn begin_giving(&mut self, child: ShardId, context: &Context) -> Box<Giving> {
         let moving = context.layout.slots(child, self.ledger.head.share.depth + 1);
         self.split.attempts += 1;
+        self.calls.longest = 0;
         self.ledger.rows.watch(Some(moving));
         Box::new(Giving {
             child,
@@ -99,7 +106,7 @@ impl Leader {
             has_begun: false,
             heard: context.now,
             rounds: 0,
-            failed_freezes: 0,
+            patience: Giving::first_patience(context),
             deadline: 0,
         })
     }
@@ -143,7 +150,7 @@ impl Leader {
             giving.rounds += u32::from(context.now >= giving.deadline);
         } else if context.now >= giving.deadline {
             self.split.open = context.layout.slots(self.shard, self.ledger.head.share.depth + 1);
-            (giving.stage, giving.deadline) = (Stage::Quieting, context.now + giving.patience(context));
+            (giving.stage, giving.deadline) = (Stage::Quieting, context.now + giving.patience);
             context.watch(&self.undecided_on(giving.moving), self.shard);
             report(giving.child, SplitStage::Frozen, context);
         }
@@ -218,8 +225,8 @@ impl Leader {
         let unsent = if let Stage::Finishing(pieces) = &mut giving.stage { std::mem::take(pieces) } else { [].into() };
         let keys = unsent.into_iter().filter_map(|piece| if let Piece::Row(key, _) = piece { Some(key) } else { None });
         (giving.stage, giving.rounds) = (Stage::Copying(keys.collect()), 0);
-        giving.failed_freezes += 1;
-        giving.deadline = context.now + giving.patience(context);
+        giving.grow_patience(self.calls.longest, context);
+        giving.deadline = context.now + giving.patience;
         self.reopen(context);
         report(giving.child, SplitStage::Thawed, context);
     }

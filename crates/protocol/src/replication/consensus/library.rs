@@ -90,9 +90,9 @@ pub fn conf_change(from: &Members, to: &Members) -> ConfChangeV2 {
     let removed = from.all().filter(|&node| !to.includes(node)).map(|node| change(ConfChangeType::RemoveNode, node));
     let voters = to.voters.iter().map(|&node| change(ConfChangeType::AddNode, node));
     let learners = to.joining.map(|node| change(ConfChangeType::AddLearnerNode, node));
-    let changes: Vec<_> =
-        removed.chain(voters.filter(|it| !from.voters.iter().any(|&old| raft_id(old) == it.node_id))).collect();
-    ConfChangeV2 { changes: changes.into_iter().chain(learners).collect(), ..Default::default() }
+    let added = voters.filter(|it| !from.voters.iter().any(|&old| raft_id(old) == it.node_id));
+    // In this order no change, however false, leaves the library without a voter.
+    ConfChangeV2 { changes: added.chain(removed).chain(learners).collect(), ..Default::default() }
 }
 
 /// The log, as the library reads it.

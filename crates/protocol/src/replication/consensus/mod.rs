@@ -157,9 +157,7 @@ impl Consensus {
         if matches!(message.kind, RaftKind::AppendResponse | RaftKind::HeartbeatResponse) {
             self.answered.insert(from, now);
         }
-        // A heartbeat's commit index is one that we acknowledged. If we lack it, the heartbeat was meant for an earlier
-        // life of this replica.
-        if message.kind == RaftKind::Heartbeat && message.commit.index > self.last().index {
+        if !self.is_credible(&message) {
             return false;
         }
         // An error means that the sender is not a member, and then the message is rightly ignored.
@@ -169,6 +167,19 @@ impl Consensus {
             self.timers.suspicion.hear_leader(message.term);
         }
         is_from_leader
+    }
+
+    /// The library asserts these. A message that breaks one is false, or was meant for an earlier life of this replica.
+    fn is_credible(&self, message: &RaftMessage) -> bool {
+        let last = self.raw.raft.raft_log.last_index();
+        match message.kind {
+            // A heartbeat's commit index is one that we acknowledged.
+            RaftKind::Heartbeat => message.commit.index <= last,
+            RaftKind::AppendResponse => message.term > self.term() || message.at.index <= last,
+            // Votes are asked for only once the log is on disk.
+            RaftKind::VoteResponse => message.term > self.term() || self.flushed_index() == last,
+            _ => true,
+        }
     }
 
     /// Appends without acknowledging, and says how far the log is now known to agree with the leader's.

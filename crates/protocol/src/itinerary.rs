@@ -1,11 +1,12 @@
 //! The shards that a scan has yet to read. A shard may split between two pages, and its child then has the rest of
 //! the rows that it took.
 
-use tidewater_protocol::ShardId;
+use crate::ShardId;
 
 /// A shard, and the key to go on after.
 pub type Stop = (ShardId, Option<String>);
 
+/// Where a scan goes next.
 pub struct Itinerary {
     /// The current one is last.
     stops: Vec<Stop>,

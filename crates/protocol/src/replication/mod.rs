@@ -33,7 +33,6 @@ use self::{
     ballot::Ballots,
     checkpoint::Checkpoints,
     consensus::{Consensus, Deed},
-    message::RaftKind,
     moves::Moves,
     register::Register,
     rejoin::Rejoin,

@@ -109,7 +109,13 @@ impl Leader {
         if let Fate::Lost(lost) = context.fates.prune(&mut trail.tag) {
             // Until a child's home knows the cut, it would answer each retry with the same orphan.
             context.tell_standing(context.leader_of(trail.previous), lost.shard);
-            return self.refuse_orphan(&trail, lost, context);
+            // A replaced leader may answer every copy of a chain long after its successor did. That is one loss.
+            let is_repeat =
+                |run: &Run| run.discarded != 0 && run.progress.sent.iter().all(|it| it.position != trail.position);
+            if !self.runs.live.get(&trail.run).is_some_and(|run| is_repeat(run)) {
+                self.refuse_orphan(&trail, lost, context);
+            }
+            return;
         }
         let Some(run) = self.runs.live.get_mut(&trail.run) else { return };
         if run.progress.accept(trail.position, &result) {

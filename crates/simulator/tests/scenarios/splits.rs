@@ -69,6 +69,7 @@ fn a_scan_of_many_pages_meets_each_row_once_though_a_release_is_lost_between_two
     stage.run_for(4 * MILLISECOND);
 
     // The release is lost. Each scan reads the rest of the parent, which has all its rows again, and the split is redone.
+    stage.stall_disks(ALPHA);
     stage.cut_power(ALPHA);
     stage.lose_messages(|message| matches!(message, Message::ForLeader { message: LeaderMessage::Split(_), .. }));
     stage.await_new_leader(ALPHA);

@@ -17,12 +17,12 @@ pub struct Rests {
 }
 
 impl Rests {
-    /// Each leader on this host needs a core to itself, and nearly as much again is left for followers and HTTP.
+    /// Each leader on this host needs a core to itself, and two thirds as much again is left for followers and HTTP.
     pub fn new(layout: &Layout, addresses: &[SocketAddr], own: NodeId) -> Rests {
         let host = |node: NodeId| Some(addresses[usize::from(node.0)].ip()).filter(|address| !address.is_loopback());
         let leaders = layout.shards.iter().skip(1).filter(|shard| host(shard.founders[0]) == host(own)).count();
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        Rests { has_spare_cores: cores >= 8 && 9 * leaders <= 5 * cores, usual: 0, wake_up: 0 }
+        Rests { has_spare_cores: cores >= 8 && 5 * leaders <= 3 * cores, usual: 0, wake_up: 0 }
     }
 
     /// A busy leader looks for work before it sleeps, for as long as a wake-up takes. Longer would waste more than a

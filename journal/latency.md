@@ -23,11 +23,32 @@ experiments were throwaway, and are not in the history.
 | The table of files is grown before threads start. | One 28 ms turn at the start of load with 1 ms of CPU in it. The kernel waits out a grace period at each doubling. | inferred, not measured alone |
 | Gateway connections open sixteen at a time, and open calls are bounded. | Runs with a p99 of 0.5 to 5 s had payment's HTTP thread saturated, or nearly. | no such run since, with `skylark load` |
 
-Looking before sleeping is a real trade. It buys the latency target and costs the CPU target, and latency comes first. It
-turns itself off on a host without a core for each leader, and on a quiet node.
+## How long to look before sleeping
 
-Late on, a quiet Intel host gave the same p99 (11.2 ms) with and without it, at 0.62 and 0.48 ms of CPU, though in layouts that
-also differed. So it pays only where waking a core is dear. A node could measure that and decide; it does not yet.
+A fixed 100 µs bought the latency target and cost the CPU target. Nodes now spin for as long as a wake-up takes them, which
+they learn from how late their own timers fire: a median of 29 µs on an Intel host and 50 on an AMD one. It turns itself off
+on a host without a core for each leader, and on a quiet node. Each pair is p99 and CPU, in milliseconds.
+
+| spin | Intel | AMD, two runs each (seconds stolen) |
+|---|---|---|
+| none | 0.44 of CPU; p99 spoilt by a cold start | 17.3 and 0.55 (4); 16.9 and 0.53 (7) |
+| 20 µs | 11.6 and 0.47 | |
+| 50 µs | | 13.9 and 0.60 (1); 14.4 and 0.60 (1) |
+| 100 µs | 11.4 and 0.60 | 14.3 and 0.64 (1); 16.5 and 0.64 (11) |
+| as measured | 10.9 and 0.51 | the same as 50 µs |
+
+## The tail was page faults
+
+About one tenth of a second in seven had a p99 of 13 to 19 ms. We suspected the scheduler, because the extra 4 ms is its tick.
+So we logged every turn over 1.5 ms with its CPU time, faults and switches. All 36 in fourteen seconds had exactly one page
+fault and no switch: the first touch of a huge page, which the physical host has to back, at about 5 ms each.
+
+Nodes already touched 96 MB when they turned busy. That missed, because the allocator gives each 32 MB chunk to one class of
+sizes, and we had warmed only one class. `warming.rs` now keeps every chunk in use, and the next, backed from another thread.
+The same log then had 3 such turns, all in a chunk that it has since learnt to cover, and p99.9 fell from 16.5 to 11.2 to 12.1 ms.
+
+A host with cores to spare does this as its nodes start. Going from idle to 30,000 a second in one step used to cost up to
+0.6 s of refusals, and then cost one tenth of a second at 16 ms. The price is 200 MB for each such node, busy or not.
 
 ## What we tried and dropped
 
@@ -41,6 +62,9 @@ also differed. So it pays only where waking a core is dear. A node could measure
 | Whole-program optimisation, and fixed addresses. | nothing beyond the noise, for three times the build |
 | No huge pages. | collapse: p50 3 s |
 | Store threads in the idle or batch scheduling class. | p99 15 to 23 ms against 17: no pattern |
+| Time slices of 100 or 300 µs for the nodes' threads, at 65,000 a second. | p99 20.0 and 16.1 ms against 15.2 |
+| At 80,000 a second: followers in processes of their own; two shards of everything; flush depth 8. | p99 22, 91 and 23 ms against 20: the host is out of cores, not any one thread |
+| Ask TCP to acknowledge four small messages at once. With 100 instances, 20 of a checkout's 70 packets are bare acknowledgements. | 68 packets. Linux answers every second short segment whatever it is told; only datagrams would save them. |
 
 ## Wrong guesses
 

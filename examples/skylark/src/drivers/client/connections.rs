@@ -7,22 +7,17 @@ use std::sync::{
 
 use bytes::Bytes;
 use h2::{RecvStream, client::SendRequest};
-use http::{Request, Response, uri::Authority};
-use tokio::{
-    io::{AsyncRead, AsyncWrite},
-    net::TcpStream,
-    sync::Mutex,
-};
+use http::{Request, Response};
+use tokio::sync::Mutex;
 
-use super::{NoAnswer, https::Https};
+use super::{NoAnswer, address::Address};
 
 /// Under the contract's 1,000, so that a request never waits in this process for a free stream.
 const STREAMS: usize = 900;
 const CONNECTIONS: usize = 64;
 
+#[derive(Default)]
 pub struct Connections {
-    pub authority: Authority,
-    pub https: Option<Https>,
     open: Mutex<Vec<Connection>>,
 }
 
@@ -37,12 +32,13 @@ struct Connection {
 pub type Lease = Arc<()>;
 
 impl Connections {
-    pub fn to(authority: Authority, https: Option<Https>) -> Connections {
-        Connections { authority, https, open: Mutex::default() }
-    }
-
-    pub async fn send(&self, request: Request<()>, body: Bytes) -> Result<(Response<RecvStream>, Lease), NoAnswer> {
-        let Connection { sender, streams, .. } = self.with_room().await?;
+    pub async fn send(
+        &self,
+        address: &Address,
+        request: Request<()>,
+        body: Bytes,
+    ) -> Result<(Response<RecvStream>, Lease), NoAnswer> {
+        let Connection { sender, streams, .. } = self.with_room(address).await?;
         let (response, mut stream) = sender.ready().await?.send_request(request, body.is_empty())?;
         if !body.is_empty() {
             // A server may answer and close the stream before the body is sent. The response then tells which it was.
@@ -51,7 +47,7 @@ impl Connections {
         Ok((response.await?, streams))
     }
 
-    async fn with_room(&self) -> Result<Connection, NoAnswer> {
+    async fn with_room(&self, address: &Address) -> Result<Connection, NoAnswer> {
         let mut open = self.open.lock().await;
         open.retain(|connection| !connection.closed.load(Ordering::Relaxed));
         if let Some(connection) = open.iter().find(|connection| Arc::strong_count(&connection.streams) <= STREAMS) {
@@ -59,26 +55,17 @@ impl Connections {
         } else if open.len() == CONNECTIONS {
             return Err(NoAnswer::TooManyWaiting);
         }
-        let connection = self.connect().await?;
+        let connection = Connection::to(address).await?;
         open.push(connection.clone());
         Ok(connection)
-    }
-
-    async fn connect(&self) -> Result<Connection, NoAnswer> {
-        let socket = TcpStream::connect(self.authority.as_str()).await?;
-        socket.set_nodelay(true)?;
-        match &self.https {
-            Some(https) => Connection::over(https.connect(self.authority.host(), socket).await?).await,
-            None => Connection::over(socket).await,
-        }
     }
 }
 
 impl Connection {
-    async fn over(socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) -> Result<Connection, NoAnswer> {
+    async fn to(address: &Address) -> Result<Connection, NoAnswer> {
         let mut builder = h2::client::Builder::new();
         builder.initial_window_size(1 << 20).initial_connection_window_size(16 << 20).enable_push(false);
-        let (sender, driver) = builder.handshake(socket).await?;
+        let (sender, driver) = builder.handshake(address.connect("h2").await?).await?;
         let connection = Connection { sender, closed: Arc::default(), streams: Lease::default() };
         let closed = connection.closed.clone();
         tokio::spawn(async move {

@@ -21,17 +21,16 @@ impl Https {
         for root in found.with_context(|| format!("cannot read the authority in {}", authority.display()))? {
             roots.add(root?)?;
         }
-        let mut config = ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()))
+        let config = ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()))
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots)
             .with_no_client_auth();
-        config.alpn_protocols = vec![b"h2".into()];
         Ok(Https(Arc::new(config).into()))
     }
 
     /// `host` is as in a URL, where an IPv6 address has brackets.
-    pub async fn connect(&self, host: &str, socket: TcpStream) -> io::Result<TlsStream<TcpStream>> {
+    pub async fn connect(&self, host: &str, protocol: &str, socket: TcpStream) -> io::Result<TlsStream<TcpStream>> {
         let name = ServerName::try_from(host.trim_matches(['[', ']']).to_owned()).map_err(io::Error::other)?;
-        self.0.connect(name, socket).await
+        self.0.with_alpn(vec![protocol.into()]).connect(name, socket).await
     }
 }

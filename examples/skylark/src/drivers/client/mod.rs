@@ -1,7 +1,9 @@
-//! An HTTP/2 client for a cluster's ingresses. It never retries unless asked to.
+//! An HTTP client for a cluster's ingresses. It never retries unless asked to.
 
+mod address;
 mod connections;
 mod https;
+mod keep_alive;
 
 use std::{
     collections::BTreeMap,
@@ -12,13 +14,15 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use h2::RecvStream;
-use http::{HeaderValue, Method, Request, StatusCode, Uri, header};
+use http::{HeaderValue, Method, Request, Response, StatusCode, Uri, header, request::Builder};
 use serde::de::DeserializeOwned;
 use tidewater::ClusterInfo;
 
 use self::{
+    address::Address,
     connections::{Connections, Lease},
     https::Https,
+    keep_alive::KeepAlive,
 };
 use super::contract::{ClusterView, Role};
 
@@ -69,6 +73,10 @@ pub struct Answer {
 }
 
 impl Answer {
+    fn new<B>(response: &Response<B>, body: Vec<u8>) -> Answer {
+        Answer { status: response.status(), retry_after: response.headers().contains_key(header::RETRY_AFTER), body }
+    }
+
     pub fn is_retryable(&self) -> bool {
         self.status == StatusCode::SERVICE_UNAVAILABLE && self.retry_after
     }
@@ -86,6 +94,8 @@ pub enum NoAnswer {
     Connect(#[from] std::io::Error),
     #[error("the connection broke: {0}")]
     Broken(#[from] h2::Error),
+    #[error("the connection broke: {0}")]
+    BrokenHttp1(#[from] hyper::Error),
     #[error("no answer came in time")]
     TimedOut,
     #[error("too many requests are waiting for this ingress")]
@@ -98,16 +108,23 @@ impl NoAnswer {
         match self {
             NoAnswer::Connect(error) => error.kind() == std::io::ErrorKind::ConnectionRefused,
             NoAnswer::Broken(error) => error.is_go_away() && error.is_remote(),
-            NoAnswer::TimedOut | NoAnswer::TooManyWaiting => false,
+            NoAnswer::BrokenHttp1(_) | NoAnswer::TimedOut | NoAnswer::TooManyWaiting => false,
         }
     }
 }
 
 /// Its connections belong to the runtime that first uses them, so a thread that must not wait has its own client.
 pub struct Client {
-    ingresses: Vec<Connections>,
+    ingresses: Vec<Ingress>,
+    speaks_http1: bool,
     authorization: HeaderValue,
     next_ingress: AtomicUsize,
+}
+
+struct Ingress {
+    address: Address,
+    http2: Connections,
+    http1: KeepAlive,
 }
 
 impl Client {
@@ -117,14 +134,21 @@ impl Client {
         let connect = |url: &String| {
             let authority = url.strip_prefix(scheme).and_then(|rest| rest.parse().ok());
             let authority = authority.with_context(|| format!("ingress `{url}` is not like {scheme}HOST:PORT"))?;
-            Ok(Connections::to(authority, https.clone()))
+            let address = Address { authority, https: https.clone() };
+            Ok(Ingress { address, http2: Connections::default(), http1: KeepAlive::default() })
         };
         ensure!(!cluster.ingress.is_empty(), "cluster.json lists no ingress");
         Ok(Client {
             ingresses: cluster.ingress.iter().map(connect).collect::<Result<_>>()?,
+            speaks_http1: false,
             authorization: format!("Bearer {}", cluster.token).parse().context("the token is not a header value")?,
             next_ingress: AtomicUsize::new(0),
         })
+    }
+
+    /// Streamed answers still come over HTTP/2.
+    pub fn speaking_http1(self, speaks_http1: bool) -> Client {
+        Client { speaks_http1, ..self }
     }
 
     pub fn ingresses(&self) -> usize {
@@ -139,6 +163,10 @@ impl Client {
     pub async fn send(&self, ingress: usize, call: Call) -> Result<Answer, NoAnswer> {
         let timeout = call.timeout;
         let exchange = async {
+            if self.speaks_http1 {
+                // Boxed, so that requests over HTTP/2 do not carry the room for it.
+                return Box::pin(self.send_over_http1(ingress, call)).await;
+            }
             let (mut answer, mut body) = self.open(ingress, call).await?;
             while let Some(chunk) = body.chunk().await? {
                 answer.body.extend_from_slice(&chunk);
@@ -226,23 +254,28 @@ impl Client {
     }
 
     async fn open(&self, ingress: usize, call: Call) -> Result<(Answer, Body), NoAnswer> {
-        let connections = &self.ingresses[ingress];
-        let scheme = if connections.https.is_some() { "https" } else { "http" };
-        let uri = Uri::builder().scheme(scheme).authority(connections.authority.clone()).path_and_query(call.path);
-        let mut request = Request::builder()
-            .method(call.method)
-            .uri(uri.build().expect("paths are made of ids"))
-            .header(header::AUTHORIZATION, self.authorization.clone());
+        let Ingress { address, http2, .. } = &self.ingresses[ingress];
+        let (head, scheme) = (self.head(&call), if address.https.is_some() { "https" } else { "http" });
+        let uri = Uri::builder().scheme(scheme).authority(address.authority.clone()).path_and_query(call.path);
+        let request = head.uri(uri.build().expect("paths are made of ids")).body(()).expect("the parts are valid");
+        let (response, lease) = http2.send(address, request, call.body).await?;
+        Ok((Answer::new(&response, vec![]), Body { stream: response.into_body(), _lease: lease }))
+    }
+
+    async fn send_over_http1(&self, ingress: usize, call: Call) -> Result<Answer, NoAnswer> {
+        let Ingress { address, http1, .. } = &self.ingresses[ingress];
+        let head = self.head(&call).uri(call.path).header(header::HOST, address.authority.as_str());
+        let response = http1.send(address, head.body(call.body.into()).expect("the parts are valid")).await?;
+        Ok(Answer::new(&response, response.body().to_vec()))
+    }
+
+    fn head(&self, call: &Call) -> Builder {
+        let mut head =
+            Request::builder().method(&call.method).header(header::AUTHORIZATION, self.authorization.clone());
         if !call.body.is_empty() {
-            request = request.header(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
+            head = head.header(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
         }
-        if let Some((name, value)) = call.extra {
-            request = request.header(name, value);
-        }
-        let (response, lease) = connections.send(request.body(()).expect("the parts are valid"), call.body).await?;
-        let retry_after = response.headers().contains_key(header::RETRY_AFTER);
-        let answer = Answer { status: response.status(), retry_after, body: vec![] };
-        Ok((answer, Body { stream: response.into_body(), _lease: lease }))
+        call.extra.into_iter().fold(head, |head, (name, value)| head.header(name, value))
     }
 }
 

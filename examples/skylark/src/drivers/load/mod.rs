@@ -51,6 +51,9 @@ pub struct LoadArgs {
     /// Use each ingress in turn, instead of the one that leads the checkout's shard
     #[arg(long)]
     any_ingress: bool,
+    /// Send over HTTP/1.1, with a connection for each request under way, instead of HTTP/2
+    #[arg(long)]
+    http1: bool,
     /// Also write the full report, with its time series, to this file
     #[arg(long)]
     json: Option<PathBuf>,
@@ -75,6 +78,7 @@ pub async fn load(args: LoadArgs) -> Result<()> {
         warm_up: args.warm_up,
         threads: args.threads.map(usize::from),
         any_ingress: args.any_ingress,
+        http1: args.http1,
         mix: args.mix,
         part,
         ..Plan::new(args.rate / f64::from(part.of), args.seconds)

@@ -43,6 +43,7 @@ pub struct Plan {
     pub length: Duration,
     pub threads: Option<usize>,
     pub any_ingress: bool,
+    pub http1: bool,
     /// Whether every checkout asks to be traced.
     pub traced: bool,
     pub mix: Mix,
@@ -59,6 +60,7 @@ impl Plan {
             length,
             threads: None,
             any_ingress: false,
+            http1: false,
             traced: false,
             mix: Mix::default(),
             part: Part::WHOLE,
@@ -159,7 +161,8 @@ impl<'a> Run<'a> {
     async fn send(&self) -> Result<Usage> {
         let cluster = &self.target.cluster;
         let threads = self.plan.threads.unwrap_or((self.plan.rate / RATE_FOR_A_THREAD).ceil() as usize);
-        let clients = (0..threads).map(|_| Client::new(cluster)).collect::<Result<_>>()?;
+        let client = |_| Ok(Client::new(cluster)?.speaking_http1(self.plan.http1));
+        let clients = (0..threads).map(client).collect::<Result<_>>()?;
         let senders = Senders::start(&self.traffic, clients, self.start);
         let keep_routes_fresh = async {
             match &self.traffic.routes {

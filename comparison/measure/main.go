@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -59,6 +60,18 @@ func versions(options options) map[string]string {
 	}
 }
 
+// growFileTable does at once what Linux otherwise does by doubling. Each doubling holds up every new
+// connection for tens of milliseconds, which would count as a system's latency.
+func growFileTable() {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return
+	}
+	if far := int(min(limit.Cur, 1<<16)) - 1; syscall.Dup3(syscall.Stderr, far, syscall.O_CLOEXEC) == nil {
+		syscall.Close(far)
+	}
+}
+
 func main() {
 	options := parseOptions()
 	if os.Getpid() != 1 {
@@ -69,6 +82,7 @@ func main() {
 	}
 	// The generator's own collections would count as a system's latency.
 	debug.SetGCPercent(800)
+	growFileTable()
 	report := report{time.Now().UTC().Format(time.RFC3339), runtime.NumCPU(), versions(options), options, nil}
 	status := 0
 	for _, system := range systems {

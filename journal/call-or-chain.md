@@ -5,58 +5,67 @@ shard. A chain takes 8 hops and journals one. But a chain is a second way to wri
 
 ## How it was measured
 
-Commit `788297339caecdf430c577a29b61f2870333e17c` holds the other side of this and two more trade-offs
+Commit `55ce01e06e5fc92bb42d0c8c663e4a72b721107a` holds the other side of this and two more trade-offs
 (`tracking-granularity.md`, `escrow.md`). The next commit takes them out.
 
-    git checkout 788297339caecdf430c577a29b61f2870333e17c && cargo build --release
-    scripts/trade-offs chosen 30000 6        # and calls, chosen+crash, calls+crash; and at 10000
+    git checkout 55ce01e06e5fc92bb42d0c8c663e4a72b721107a && cargo build --release
+    scripts/trade-offs chosen 30000 60       # and calls, chosen+crash, calls+crash; and 6000 8
 
-One 32-core AMD EPYC virtual machine that ran nothing else; the default layout, an 8 ms flush, a fresh cluster for each
-run, 2 s of warm-up and 6 s measured. Cases took turns, and every run is listed. All gave right answers and right books.
+One 32-core AMD EPYC virtual machine that ran nothing else; the default layout, an 8 ms flush, and a fresh cluster for
+each run. After 2 s of warm-up, 60 s were measured at 30,000/s, and 8 or 9 s at 6,000/s. The four designs took turns, and
+every run is listed. All gave right answers and right books.
 
 - Latencies are milliseconds to the gateway. A refusal is a *miss*, slower than any answer.
-- *Steal* is the seconds that the host kept from all 32 cores together, during a run of about 12 s.
-- `+crash` kills all three replicas of the hot seat-hold shard after 2 s, and restarts them at once. Each seat-hold
-  replica then has its own process. *Untouched* checkouts never use that shard.
-
-**At this commit 30,000/s was at the edge of what this machine held, for the chosen design too.** Seven of its twelve runs
-(here and in `escrow.md`) built a backlog and had a p99 over 500 ms, four of them with almost no steal. We did not find the
-cause in these runs. So the latencies at 30,000/s show only large differences; those at 10,000/s are steady, but are one
-run each. CPU for a checkout is higher at the lower rate, in every design.
+- CPU, messages and bytes are for one checkout, all nodes together. CPU includes leaders' spinning, which is most of it
+  at 6,000/s, and which later commits cut.
+- *Steal* is the seconds that the host kept from all 32 cores together, during a run of about 75 s, or 12 s at 6,000/s.
+- `+crash` kills all three replicas of the hot seat-hold shard a third of the way through, and restarts them at once. In
+  this layout that shard takes a third of the checkouts. *Untouched* checkouts never use it. Their p99 is given before
+  the crash, and for the second after it.
 
 ## Without a crash
 
-| design | rate | p50 | p90 | p99 | refused | CPU ms | messages | bytes | steal |
-|---|---|---|---|---|---|---|---|---|---|
-| chain | 10,000 | 10.4 | 11.0 | 12.0 | 0 | 1.24 | 24.2 | 4,847 | 0.2 |
-| call | 10,000 | 12.0 | 13.3 | 16.0 | 0 | 1.35 | 37.7 | 7,515 | 0.4 |
-| chain | 30,000 | 16.7 | 27.9 | 105 | 0 | 0.50 | 13.8 | 4,706 | 23.7 |
-| chain | 30,000 | 11.6 | 46.6 | 584 | 0 | 0.56 | 16.5 | 4,974 | 1.2 |
-| chain | 30,000 | 11.3 | 12.8 | 17.7 | 0 | 0.57 | 15.5 | 4,746 | 1.2 |
-| call | 30,000 | 438 | miss | miss | 39,563 | 0.34 | 18.4 | 6,647 | 1.3 |
-| call | 30,000 | 334 | 4,293 | miss | 15,440 | 0.32 | 18.4 | 6,604 | 0.1 |
-| call | 30,000 | 79.9 | 548 | miss | 15,138 | 0.44 | 21.7 | 7,246 | 0.2 |
+| design | rate | p50 | p90 | p99 | p99.9 | refused | CPU ms | messages | bytes | steal |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| chain | 30,000 | 10.6 | 12.0 | 15.8 | 23.4 | 0 | 0.65 | 15.5 | 4,916 | 19 |
+| chain | 30,000 | 10.7 | 12.4 | 15.8 | 21.0 | 0 | 0.65 | 15.4 | 4,916 | 22 |
+| chain | 30,000 | 13.1 | 28.7 | 46.2 | 63.1 | 0 | 0.55 | 14.1 | 4,884 | 225 |
+| call | 30,000 | 20.0 | 27.4 | 45.2 | 76.4 | 0 | 0.60 | 23.7 | 7,650 | 2 |
+| call | 30,000 | 19.9 | 70.8 | 305 | 368 | 0 | 0.59 | 23.3 | 7,560 | 1 |
+| call | 30,000 | 84.5 | 483 | miss | miss | 57,559 | 0.43 | 20.0 | 7,131 | 12 |
+| chain | 6,000 | 10.2 | 10.7 | 13.2 | 17.2 | 0 | 2.44 | 31.5 | 4,987 | 0 |
+| chain | 6,000 | 10.2 | 10.8 | 13.0 | 15.4 | 0 | 2.44 | 31.3 | 4,983 | 1 |
+| chain | 6,000 | 10.2 | 10.8 | 13.3 | 16.3 | 0 | 2.43 | 31.4 | 4,984 | 1 |
+| call | 6,000 | 10.6 | 11.3 | 13.8 | 17.4 | 0 | 2.68 | 48.4 | 7,693 | 0 |
+| call | 6,000 | 10.6 | 11.4 | 13.8 | 16.2 | 0 | 2.68 | 48.2 | 7,690 | 2 |
+| call | 6,000 | 10.6 | 11.4 | 14.1 | 18.3 | 0 | 2.65 | 48.2 | 7,690 | 1 |
 
-CPU, messages and bytes are for one checkout, all nodes together. The low CPU of calls at 30,000/s is no gain: those runs
-were behind, and a backlog makes large batches.
+The lower CPU of calls at 30,000/s is no gain: those runs were behind, and a backlog makes large batches.
 
 ## With a crash
 
-| design | rate | p50 | p99 | refused | checkouts rewound | actions discarded | untouched p99: before, during | steal |
-|---|---|---|---|---|---|---|---|---|
-| chain | 10,000 | 10.5 | 13.3 | 0 | 16 | 96 | 14.7, 13.2 | 0.2 |
-| chain | 30,000 | 1,403 | 4,135 | 1,728 | 36 | 209 | miss, 3,103 | 6.3 |
-| chain | 30,000 | 11.4 | 22.2 | 0 | 58 | 343 | 26.6, 22.4 | 0.3 |
-| chain | 30,000 | 18.3 | miss | 15,165 | 48 | 288 | 45.9, miss | 0.3 |
-| call | 30,000 | 2,325 | miss | 22,736 | 14 | 157 | miss, miss | 0.7 |
-| call | 30,000 | 31.4 | miss | 21,782 | 70 | 843 | miss, 55.5 | 0.1 |
-| call | 30,000 | 990 | miss | 31,521 | 54 | 590 | miss, 2,306 | 0.3 |
+| design | rate | p50 | p99 | refused | checkouts rewound | actions discarded | untouched p99: before, after | steal |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| chain | 30,000 | 10.5 | 15.0 | 0 | 81 | 479 | 15.7, 24.5 | 6 |
+| chain | 30,000 | 10.7 | 15.2 | 0 | 92 | 552 | 15.6, 22.7 | 13 |
+| chain | 30,000 | 14.9 | 52.9 | 0 | 95 | 565 | 23.0, 30.7 | 263 |
+| call | 30,000 | 23.5 | 259 | 2,758 | 78 | 905 | 239, 158 | 4 |
+| call | 30,000 | 20.0 | 53.6 | 0 | 88 | 1,056 | 38.4, 38.5 | 1 |
+| call | 30,000 | 39.4 | 537 | 9,930 | 86 | 1,027 | 496, 234 | 1 |
+| chain | 6,000 | 10.3 | 13.2 | 0 | 18 | 108 | 13.1, 13.5 | 2 |
+| call | 6,000 | 11.3 | 17.5 | 0 | 10 | 120 | 14.2, 14.4 | 18 |
 
-Neither rewound an untouched checkout. A rewound checkout loses about 6 actions in a chain and 11 or 12 with calls,
-because each result is an action of the workflow too. Calls were not crashed at 10,000/s.
+Neither rewound an untouched checkout. A rewound checkout loses 6 actions in a chain and 12 with calls, because each
+result is an action of the workflow too.
 
 ## Choice
 
-Skylark uses a chain. It saves 1.6 ms at the median and 4 ms at p99, which is the difference between meeting 15 ms and
-missing it, and a third of the messages. Calls refused 8 to 22% of the load in every run at 30,000/s. `call` stays, as a
-chain of one step, for workflows that must decide between steps.
+Skylark uses a chain. It sends a third fewer messages and bytes, and holds 30,000/s, where calls double the median and
+refused work in three runs of six. `call` stays, as a chain of one step, for workflows that must decide between steps.
+
+**A wrong guess:** we chose chains for the latency of eight fewer hops. On one host at 6,000/s those are worth only 0.4 ms
+at the median, and calls meet the target too. What a chain buys here is capacity.
+
+**A first try misled us.** At `788297339caecdf430c577a29b61f2870333e17c`, in runs of 6 s, the chosen design itself built a
+backlog in seven runs of twelve at 30,000/s. That drowned the differences between designs, so we fixed it (`latency.md`)
+and measured all three trade-offs again.

@@ -4,64 +4,59 @@
 reads the last one's unsaved write and inherits its tag, so a crash spreads to strangers. Escrow counters and pools grant
 a take that fits in the worst case with no such dependency, but they are two more types to learn and to get right.
 
-Commit `788297339caecdf430c577a29b61f2870333e17c` has the other side: one row for each hotel and car depot, and one row
+Commit `55ce01e06e5fc92bb42d0c8c663e4a72b721107a` has the other side: one row for each hotel and car depot, and one row
 of seat ranges for each flight, read and then written. Loyalty points stay a counter.
 
-    scripts/trade-offs rows 30000 6          # and chosen; each also +hot, +crash, +hot+crash; and at 10000
+    scripts/trade-offs rows 30000 60         # and chosen; each also +hot, +crash, +hot+crash; and 6000 8
 
-`+hot` puts the hot shard's whole share on one flight, and books one hotel in every checkout. `call-or-chain.md` has the
-machine, the columns, and a warning: at 30,000/s every design sometimes built a backlog.
+`+hot` puts the hot shard's whole share on one flight, and books one hotel in every checkout. Those cases ran once each,
+for 20 s, or 15 s with a crash. `call-or-chain.md` has the machine and the columns. No run refused anything.
 
 ## Without a crash
 
-| design | rate | p50 | p90 | p99 | refused | CPU ms | messages | steal |
-|---|---|---|---|---|---|---|---|---|
-| escrow | 10,000 | 10.4 | 11.0 | 12.0 | 0 | 1.24 | 24.2 | 0.2 |
-| rows | 10,000 | 10.6 | 11.4 | 14.7 | 0 | 1.42 | 34.1 | 0.5 |
-| rows, hot | 10,000 | 10.6 | 11.2 | 12.4 | 0 | 1.45 | 36.4 | 0.6 |
-| escrow | 30,000 | 16.7 | 27.9 | 105 | 0 | 0.50 | 13.8 | 23.7 |
-| escrow | 30,000 | 11.6 | 46.6 | 584 | 0 | 0.56 | 16.5 | 1.2 |
-| escrow | 30,000 | 11.3 | 12.8 | 17.7 | 0 | 0.57 | 15.5 | 1.2 |
-| rows | 30,000 | 2,920 | miss | miss | 44,286 | 0.70 | 36.1 | 1.0 |
-| rows | 30,000 | 26.2 | 1,493 | 2,086 | 1,358 | 0.61 | 26.6 | 1.4 |
-| rows | 30,000 | 22.6 | 3,373 | 4,100 | 289 | 0.61 | 25.3 | 0.4 |
-| escrow, hot | 30,000 | 11.8 | 14.0 | 19.7 | 0 | 0.56 | 15.3 | 5.4 |
-| escrow, hot | 30,000 | 11.9 | 149 | 644 | 0 | 0.56 | 16.5 | 5.6 |
-| escrow, hot | 30,000 | 158 | 1,308 | 1,620 | 122 | 0.57 | 23.6 | 0.5 |
-| rows, hot | 30,000 | 3,129 | 4,563 | miss | 7,308 | 0.54 | 32.5 | 6.4 |
-| rows, hot | 30,000 | 11.7 | 13.5 | 33.1 | 0 | 0.61 | 20.9 | 0.3 |
-| rows, hot | 30,000 | 12.3 | 560 | miss | 2,449 | 0.62 | 23.2 | 0.4 |
+| design | rate | p50 | p90 | p99 | p99.9 | CPU ms | messages | steal |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| escrow | 30,000 | 10.6 | 12.0 | 15.8 | 23.4 | 0.65 | 15.5 | 19 |
+| escrow | 30,000 | 10.7 | 12.4 | 15.8 | 21.0 | 0.65 | 15.4 | 22 |
+| escrow | 30,000 | 13.1 | 28.7 | 46.2 | 63.1 | 0.55 | 14.1 | 225 |
+| rows | 30,000 | 10.4 | 11.4 | 14.6 | 18.9 | 0.68 | 21.3 | 0 |
+| rows | 30,000 | 10.4 | 11.4 | 14.7 | 20.1 | 0.68 | 21.4 | 1 |
+| rows | 30,000 | 10.7 | 12.4 | 15.6 | 19.9 | 0.68 | 21.0 | 13 |
+| escrow, hot | 30,000 | 11.9 | 15.0 | 19.2 | 24.2 | 0.61 | 14.8 | 38 |
+| rows, hot | 30,000 | 10.5 | 11.7 | 16.9 | 28.8 | 0.68 | 21.4 | 0 |
+| escrow | 6,000 | 10.2 | 10.7 | 13.2 | 17.2 | 2.44 | 31.5 | 0 |
+| escrow | 6,000 | 10.2 | 10.8 | 13.0 | 15.4 | 2.44 | 31.3 | 1 |
+| escrow | 6,000 | 10.2 | 10.8 | 13.3 | 16.3 | 2.43 | 31.4 | 1 |
+| rows | 6,000 | 10.2 | 10.7 | 13.2 | 16.5 | 2.70 | 44.1 | 1 |
+| rows | 6,000 | 10.2 | 10.7 | 12.8 | 15.2 | 2.69 | 44.1 | 1 |
+| rows | 6,000 | 10.2 | 10.7 | 13.1 | 16.5 | 2.69 | 44.0 | 1 |
+
+Rows had the better latency at 30,000/s, and the less stolen time. Where that is alike, so are they.
 
 ## With a crash
 
-| design | rate | actions lost | discarded | checkouts rewound | of them untouched | untouched p99: before, during | refused | steal |
-|---|---|---|---|---|---|---|---|---|
-| escrow | 10,000 | 16 | 96 | 16 | 0 | 14.7, 13.2 | 0 | 0.2 |
-| rows | 10,000 | 17 | 325 | 110 | 93 | 43.4, 54.6 | 0 | 0.7 |
-| rows, hot | 10,000 | 13 | 615 | 192 | 179 | 41.6, 66.0 | 0 | 0.2 |
-| escrow | 30,000 | 37 | 209 | 36 | 0 | miss, 3,103 | 1,728 | 6.3 |
-| escrow | 30,000 | 58 | 343 | 58 | 0 | 26.6, 22.4 | 0 | 0.3 |
-| escrow | 30,000 | 48 | 288 | 48 | 0 | 45.9, miss | 15,165 | 0.3 |
-| rows | 30,000 | 48 | 1,062 | 383 | 335 | 45.9, miss | 22,936 | 9.6 |
-| rows | 30,000 | 0 | 0 | 0 | 0 | miss, miss | 16,971 | 0.3 |
-| rows | 30,000 | 42 | 1,026 | 369 | 327 | miss, 1,055 | 2,722 | 0.3 |
-| escrow, hot | 30,000 | 57 | 342 | 57 | 0 | 41.2, 30.6 | 0 | 8.3 |
-| escrow, hot | 30,000 | 38 | 228 | 38 | 0 | miss, miss | 22,111 | 0.3 |
-| escrow, hot | 30,000 | 51 | 306 | 51 | 0 | 4,788, 4,657 | 0 | 0.3 |
-| rows, hot | 30,000 | 39 | 1,166 | 347 | 304 | miss, miss | 13,694 | 14.7 |
-| rows, hot | 30,000 | 54 | 2,016 | 618 | 564 | 3,117, 3,029 | 0 | 0.4 |
-| rows, hot | 30,000 | 25 | 1,127 | 347 | 322 | miss, 1,505 | 2,706 | 0.8 |
-
-The run that lost nothing was already stalled when the crash came, and says nothing about rollback.
+| design | rate | actions lost | discarded | checkouts rewound | of them untouched | untouched p99: before, after | steal |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| escrow | 30,000 | 83 | 479 | 81 | 0 | 15.7, 24.5 | 6 |
+| escrow | 30,000 | 94 | 552 | 92 | 0 | 15.6, 22.7 | 13 |
+| escrow | 30,000 | 95 | 565 | 95 | 0 | 23.0, 30.7 | 263 |
+| rows | 30,000 | 74 | 1,352 | 437 | 364 | 16.1, 66.2 | 5 |
+| rows | 30,000 | 87 | 1,428 | 453 | 368 | 15.0, 79.5 | 2 |
+| rows | 30,000 | 95 | 1,485 | 460 | 367 | 17.8, 74.4 | 48 |
+| escrow, hot | 30,000 | 65 | 377 | 64 | 0 | 15.1, 23.1 | 0 |
+| rows, hot | 30,000 | 86 | 1,890 | 546 | 460 | 14.9, 90.6 | 0 |
+| escrow | 6,000 | 18 | 108 | 18 | 0 | 13.1, 13.5 | 2 |
+| rows | 6,000 | 8 | 158 | 53 | 45 | 14.0, 39.9 | 7 |
 
 ## Choice
 
 Escrow.
 
-- With it no crash rewound an untouched checkout, even when all shared one hotel. With rows a crash rewound 6 to 15
-  checkouts for each lost action, about nine in ten of them untouched. The model in `tracking-granularity.md` had
-  predicted 383 against 51; we measured 369 and 383 against 36 to 58.
-- Rows cost 14% more CPU and 40% more messages at 10,000/s. A barrier must ask about the points that it inherits from
-  strangers, since nobody announced them.
-- A hot row is not slow in itself: the median rose by 0.2 ms, because speculation never holds a row across a flush. An
-  application that can bear a wider rollback may use plain rows at moderate load.
+- With it no crash rewound an untouched checkout, even when all shared one hotel. With rows a crash rewound five times as
+  many checkouts, four in five of them untouched, and strangers' p99 rose 4 to 5 times. The model in
+  `tracking-granularity.md` had predicted 332 strangers rewound; we measured 364 to 368.
+- Rows cost 38% more messages, and 5 to 10% more CPU. A barrier must ask about the points that it inherits from strangers,
+  since nobody announced them.
+- **A wrong guess:** in our first runs, rows built a backlog of seconds at 30,000/s, and we thought them fit only for
+  moderate load. With the runtime's own backlog fixed they hold the full rate. Even a hot row is not slow, because
+  speculation never holds a row across a flush. An application that can bear a wider rollback may use plain rows.

@@ -32,7 +32,8 @@ The last three are of a later build, which touches its heap ahead of need. No me
   Using any ingress adds about 0.01 ms of CPU to a checkout.
 - **The threads are not full when the host is.** A request costs the ingress 41 µs at 30,000 a second and 30 µs at
   60,000, since more of them share each wake-up.
-- **The profile is flat.** Half is the kernel: sending, and going to sleep and waking. Outside it no function takes 3%.
+- **The profile is flat.** Over HTTP/1.1, half is the kernel: sending, and going to sleep and waking. Outside it
+  no function takes 3%.
 
 So we added no threads, and changed nothing on this path. More threads would mean more wake-ups, which are the largest cost.
 
@@ -40,7 +41,7 @@ So we added no threads, and changed nothing on this path. More threads would mea
 
 That program is in Go, and is the gateway too. Beside it, our HTTP threads never passed 42%.
 
-- It takes about 6 cores at 15,000 a second and 9.5 at 30,000. `skylark load` and the fake gateway take 2.8 at 30,000.
+- It takes about 6 cores at 15,000 a second and 9.5 at 30,000. `skylark load` and the fake gateway take about 3 at 30,000.
 - At 30,000 a second its p99 was 40.0 ms. Timed at the moment of writing, its requests left 26.9 ms late at p99, and took
   16.9 from there. Confined to ten threads, it gave 34.3, 22.4 and 14.3.
 - Stepping from idle to 15,000 a second gave a p99 of 110 ms. Linux stalls a process each time that its table of files

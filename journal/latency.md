@@ -78,5 +78,5 @@ A host with cores to spare does this as its nodes start. Going from idle to 30,0
 ## What is next
 
 A leader's step still costs about 12 µs, spread thinly. The next gains are fewer wake-ups (one thread serving several
-services' leaders on a host, or notices that ride along the chain), and HTTP: the ingress and the gateway client take
-about 46 and 38 µs a checkout, each on one thread for each node.
+services' leaders on a host, or notices that ride along the chain). The HTTP threads are not the limit
+(`http-clients.md`).

@@ -23,7 +23,7 @@ Before building we modelled a crash of the hot shard with 51 checkouts unsaved, 
 
 ## What was built
 
-Commit `788297339caecdf430c577a29b61f2870333e17c` (`leader/instance.rs`, `coordinator/cut.rs`):
+Commit `55ce01e06e5fc92bb42d0c8c663e4a72b721107a` (`leader/instance.rs`, `coordinator/cut.rs`):
 
 - **`libdse`.** A version is one log entry, and every action and message depends on all that its shard has taken in. A
   shard reports a version and its dependencies the moment it commits. The coordinator keeps the cut in memory and
@@ -34,47 +34,54 @@ It departs from the papers in both directions. In its favour, a request's start 
 logged, and shards roll back alone without a round of recovery. Against it, messages and records carry the instance's
 whole vector of dependencies, not one version number, so its extra bytes are ours and not the design's.
 
-    scripts/trade-offs libdse 30000 6        # and chosen, relayed, chosen+crash, libdse+crash; and at 10000
+    scripts/trade-offs libdse 30000 60       # and chosen, relayed, chosen+crash, libdse+crash; and 6000 8
 
-`call-or-chain.md` has the machine, the columns, and a warning: at 30,000/s every design sometimes built a backlog.
+`call-or-chain.md` has the machine and the columns. `relayed` ran once, for 20 s.
 
 ## Without a crash
 
-| design | rate | p50 | p90 | p99 | refused | CPU ms | bytes | coordinator: cores, messages/s | steal |
-|---|---|---|---|---|---|---|---|---|---|
-| keys | 10,000 | 10.4 | 11.0 | 12.0 | 0 | 1.24 | 4,847 | 0.007, 228 | 0.2 |
-| libdse | 10,000 | 10.8 | 11.5 | 12.9 | 0 | 1.31 | 6,761 | 0.69, 43,297 | 0.6 |
-| keys | 30,000 | 16.7 | 27.9 | 105 | 0 | 0.50 | 4,706 | 0.013, 228 | 23.7 |
-| keys | 30,000 | 11.6 | 46.6 | 584 | 0 | 0.56 | 4,974 | 0.013, 228 | 1.2 |
-| keys | 30,000 | 11.3 | 12.8 | 17.7 | 0 | 0.57 | 4,746 | 0.010, 227 | 1.2 |
-| libdse | 30,000 | 13.9 | 17.6 | 23.0 | 0 | 0.56 | 6,432 | 0.60, 38,188 | 9.0 |
-| libdse | 30,000 | 1,079 | 2,806 | miss | 3,539 | 0.54 | 7,943 | 0.51, 30,919 | 0.4 |
-| libdse | 30,000 | 25.3 | miss | miss | 25,631 | 0.65 | 8,115 | 0.60, 37,994 | 0.9 |
-| relayed | 30,000 | 12.1 | 14.4 | 19.4 | 0 | 0.57 | 4,772 | 0.65, 42,641 | 4.4 |
-| relayed | 30,000 | 1,903 | 3,234 | miss | 12,784 | 0.58 | 8,204 | 0.54, 32,624 | 0.4 |
-| relayed | 30,000 | 1,456 | 4,383 | miss | 2,762 | 0.57 | 7,538 | 0.58, 34,745 | 0.3 |
+| design | rate | p50 | p90 | p99 | p99.9 | CPU ms | bytes | coordinator: cores, messages/s | steal |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| keys | 30,000 | 10.6 | 12.0 | 15.8 | 23.4 | 0.65 | 4,916 | 0.011, 219 | 19 |
+| keys | 30,000 | 10.7 | 12.4 | 15.8 | 21.0 | 0.65 | 4,916 | 0.011, 219 | 22 |
+| keys | 30,000 | 13.1 | 28.7 | 46.2 | 63.1 | 0.55 | 4,884 | 0.011, 218 | 225 |
+| libdse | 30,000 | 10.7 | 11.9 | 15.3 | 20.8 | 0.68 | 6,855 | 0.97, 48,759 | 2 |
+| libdse | 30,000 | 10.8 | 12.2 | 16.0 | 20.7 | 0.68 | 6,852 | 0.96, 48,282 | 6 |
+| libdse | 30,000 | 10.7 | 11.9 | 15.7 | 21.5 | 0.69 | 6,854 | 0.97, 48,721 | 1 |
+| relayed | 30,000 | 10.6 | 11.8 | 15.5 | 20.2 | 0.67 | 4,906 | 0.97, 51,436 | 0 |
+| keys | 6,000 | 10.2 | 10.7 | 13.2 | 17.2 | 2.44 | 4,987 | 0.009, 220 | 0 |
+| keys | 6,000 | 10.2 | 10.8 | 13.0 | 15.4 | 2.44 | 4,983 | 0.011, 220 | 1 |
+| keys | 6,000 | 10.2 | 10.8 | 13.3 | 16.3 | 2.43 | 4,984 | 0.011, 220 | 1 |
+| libdse | 6,000 | 10.5 | 11.0 | 13.9 | 17.1 | 2.61 | 6,979 | 0.98, 46,410 | 1 |
+| libdse | 6,000 | 10.6 | 11.3 | 14.0 | 16.7 | 2.57 | 6,955 | 0.97, 45,974 | 3 |
+| libdse | 6,000 | 10.5 | 11.1 | 13.9 | 22.9 | 2.61 | 6,970 | 0.97, 46,534 | 1 |
 
 ## With a crash
 
-| design | rate | actions lost | discarded | checkouts rewound | of them untouched | untouched p99: before, during | refused | steal |
-|---|---|---|---|---|---|---|---|---|
-| keys | 10,000 | 16 | 96 | 16 | 0 | 14.7, 13.2 | 0 | 0.2 |
-| libdse | 10,000 | 12 | 3,985 | 641 | 520 | 218, 76.1 | 0 | 0.2 |
-| keys | 30,000 | 37 | 209 | 36 | 0 | miss, 3,103 | 1,728 | 6.3 |
-| keys | 30,000 | 58 | 343 | 58 | 0 | 26.6, 22.4 | 0 | 0.3 |
-| keys | 30,000 | 48 | 288 | 48 | 0 | 45.9, miss | 15,165 | 0.3 |
-| libdse | 30,000 | 43 | 12,659 | 4,615 | 3,925 | miss, miss | 30,753 | 4.8 |
-| libdse | 30,000 | 56 | 12,995 | 2,153 | 1,714 | 56.8, miss | 353 | 0.5 |
-| libdse | 30,000 | 35 | 14,748 | 2,309 | 1,863 | miss, 4,805 | 30,491 | 0.1 |
+| design | rate | actions lost | discarded | checkouts rewound | of them untouched | untouched p99: before, after | shard down, ms | steal |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| keys | 30,000 | 83 | 479 | 81 | 0 | 15.7, 24.5 | 73 | 6 |
+| keys | 30,000 | 94 | 552 | 92 | 0 | 15.6, 22.7 | 78 | 13 |
+| keys | 30,000 | 95 | 565 | 95 | 0 | 23.0, 30.7 | 75 | 263 |
+| libdse | 30,000 | 97 | 12,735 | 2,321 | 1,502 | 16.7, 127 | 92 | 2 |
+| libdse | 30,000 | 67 | 12,786 | 2,336 | 1,551 | 18.0, 119 | 100 | 15 |
+| libdse | 30,000 | 72 | 13,218 | 2,463 | 1,631 | 16.2, 103 | 107 | 0 |
+| keys | 6,000 | 18 | 108 | 18 | 0 | 13.1, 13.5 | 64 | 2 |
+| libdse | 6,000 | 20 | 2,225 | 421 | 268 | 16.6, 65.9 | 76 | 24 |
+
+No run refused anything.
 
 ## Choice
 
 Tags by key, with direct notices.
 
 - **Rollback decides it.** By key, a crash rewinds one checkout for each lost action, and no stranger. By instance it
-  rewound 38 to 107 for each, and four in five had never touched the shard.
-- **The coordinator** takes half a core or more and 31,000 to 43,000 messages a second for 17 shards, against a hundredth
-  of a core and 230. The load follows shards and flushes, not checkouts, so we expect that one coordinator could not keep
-  this pace for 400 shards. We did not measure that. It also stops every charge while it is down.
-- **A wrong guess:** we expected that the barrier had no time for a round through a coordinator. On one host it cost only
-  0.4 ms at the median and 0.9 ms at p99, and fits the target at 10,000/s.
+  rewound 26 times as many, and two in three of those had never touched the shard. Strangers' p99 rose 6 to 8 times,
+  against 1.3 to 1.6.
+- **The coordinator** handles about 48,000 messages a second for 18 shards, against 220. That keeps it from ever sleeping,
+  so it takes a whole core, part of it in spinning. The load follows shards and flushes, not checkouts: it is the same at
+  a fifth of the rate. So we expect that one coordinator could not keep this pace for 400 shards. We did not measure
+  that. It also stops every charge while it is down.
+- **A wrong guess:** we expected that the barrier had no time for a round through a coordinator. On one host it costs
+  0.3 ms at the median and 0.8 ms at p99 at 6,000/s. At 30,000/s we cannot tell the two apart, though the runs by key had
+  more time stolen.

@@ -17,5 +17,5 @@ pub use info::{ClusterInfo, NodeInfo};
 pub(crate) use pid_file::PidFile;
 pub(crate) use plan::{Plan, Tuning, digest};
 pub(crate) use proposal::{Newcomer, Proposal};
-pub(crate) use secret::{Secret, random_id};
+pub(crate) use secret::{Secret, random_hex};
 pub(crate) use tidewater_node::{Place, Shape};

@@ -12,7 +12,7 @@ pub struct Secret(String);
 
 impl Secret {
     pub fn generate() -> Secret {
-        Secret(random_id() + &random_id())
+        Secret(random_hex::<32>())
     }
 
     pub fn read(path: &Path) -> Result<Secret, Error> {
@@ -53,9 +53,9 @@ impl Secret {
     }
 }
 
-/// 128 random bits, in hexadecimal.
-pub fn random_id() -> String {
-    let mut bytes = [0; 16];
+/// So many random bytes, in hexadecimal.
+pub fn random_hex<const BYTES: usize>() -> String {
+    let mut bytes = [0; BYTES];
     getrandom::fill(&mut bytes).expect("the system supplies randomness");
-    format!("{:032x}", u128::from_le_bytes(bytes))
+    hex::encode(bytes)
 }

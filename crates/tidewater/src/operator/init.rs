@@ -10,7 +10,7 @@ use tidewater_protocol::{Layout, ServicePlan};
 
 use crate::{
     Counts, Error,
-    cluster::{ClusterFile, Secret, random_id},
+    cluster::{ClusterFile, Secret, random_hex},
     up::resize,
 };
 
@@ -87,7 +87,7 @@ impl InitArgs {
         };
         format!(
             include_str!("cluster.toml.in"),
-            id = &random_id()[..12],
+            id = random_hex::<6>(),
             secret_file = quoted(secret_name),
             certificates = quoted(&Path::new(secret_name).with_extension("certificates").to_string_lossy()),
             base_port = self.base_port,

@@ -6,13 +6,14 @@ use serde_json::{Value, json};
 use tidewater_protocol::{Beat, BeatKind, Layout, WallTime};
 
 use super::tracer::Traced;
-use crate::http::timeline::Action;
+use crate::{cluster::random_hex, http::timeline::Action};
 
 const INTERNAL: u8 = 1;
 const SERVER: u8 = 2;
 const CLIENT: u8 = 3;
 const STATUS_ERROR: u8 = 2;
 
+#[derive(Clone)]
 pub struct Collector {
     agent: ureq::Agent,
     url: String,
@@ -34,15 +35,14 @@ impl Collector {
         })
     }
 
-    /// What the collector does not take is dropped.
-    pub async fn send<'a>(&self, layout: &Layout, traces: impl Iterator<Item = (&'a Traced, &'a [Action])>) {
-        let spans: Vec<Value> = traces.flat_map(|(traced, actions)| spans(traced, actions, layout)).collect();
+    /// Blocks. What the collector does not take is dropped.
+    pub fn send(&self, layout: &Layout, traces: &[(Traced, Vec<Action>)]) {
+        let spans: Vec<Value> = traces.iter().flat_map(|(traced, actions)| spans(traced, actions, layout)).collect();
         let body = json!({"resourceSpans": [{
             "resource": {"attributes": [attribute("service.name", &self.service)]},
             "scopeSpans": [{"scope": {"name": "tidewater"}, "spans": spans}],
         }]});
-        let request = self.agent.post(&self.url).content_type("application/json");
-        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || request.send(body.to_string()).map(drop)).await {
+        if let Err(error) = self.agent.post(&self.url).content_type("application/json").send(body.to_string()) {
             tracing::warn!("the trace collector did not take some spans, which are dropped: {error}");
         }
     }
@@ -50,11 +50,11 @@ impl Collector {
 
 /// One span for the workflow, and under it one for each action and each outside call.
 fn spans(traced: &Traced, actions: &[Action], layout: &Layout) -> Vec<Value> {
-    let trace = traced.parent.map_or_else(random_id::<16>, |parent| hex::encode(parent.trace));
-    let (root, caller) = (random_id::<8>(), traced.parent.map_or(String::new(), |parent| hex::encode(parent.span)));
+    let trace = traced.parent.map_or_else(random_hex::<16>, |parent| hex::encode(parent.trace));
+    let (root, caller) = (random_hex::<8>(), traced.parent.map_or(String::new(), |parent| hex::encode(parent.span)));
     let span = |name: &str, kind: u8, from: WallTime, until: WallTime| {
         json!({
-            "traceId": trace, "spanId": random_id::<8>(), "parentSpanId": root, "name": name, "kind": kind,
+            "traceId": trace, "spanId": random_hex::<8>(), "parentSpanId": root, "name": name, "kind": kind,
             "startTimeUnixNano": nanos(from), "endTimeUnixNano": nanos(until.max(from)),
         })
     };
@@ -100,10 +100,4 @@ fn attribute(key: &str, value: &str) -> Value {
 /// As a string, because a JSON number cannot hold so many digits.
 fn nanos(time: WallTime) -> String {
     format!("{time}000")
-}
-
-fn random_id<const BYTES: usize>() -> String {
-    let mut bytes = [0; BYTES];
-    getrandom::fill(&mut bytes).expect("the system supplies randomness");
-    hex::encode(bytes)
 }

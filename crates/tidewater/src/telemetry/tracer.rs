@@ -101,9 +101,11 @@ async fn export(client: Client, collector: Collector, mut arriving: mpsc::Receiv
         waiting.extend(std::iter::from_fn(|| arriving.try_recv().ok()).take(MOST_WAITING - waiting.len()));
         let ripe = take_ripe(&client, &mut waiting).await;
         if !ripe.is_empty() {
-            let runs = gather(&client, ripe.iter().map(|(run, _)| *run).collect()).await.runs;
-            let traces = ripe.iter().filter_map(|(run, traced)| Some((traced, &runs.get(run)?[..])));
-            collector.send(client.layout(), traces).await;
+            let mut runs = gather(&client, ripe.iter().map(|(run, _)| *run).collect()).await.runs;
+            let traces: Vec<_> = ripe.into_iter().filter_map(|(run, it)| Some((it, runs.remove(&run)?))).collect();
+            // Writing the spans takes milliseconds, which the requests on this thread must not wait for.
+            let (client, collector) = (client.clone(), collector.clone());
+            tokio::task::spawn_blocking(move || collector.send(client.layout(), &traces)).await.ok();
         }
     }
 }

@@ -5,7 +5,7 @@ use tidewater_protocol::{Application, Layout, REPLICAS, ServicePlan};
 use super::{UpArgs, ports::Ports, resize};
 use crate::{
     Error,
-    cluster::{ClusterFile, Folder, Plan, Secret, digest, random_id},
+    cluster::{ClusterFile, Folder, Plan, Secret, digest, random_hex},
 };
 
 /// What the operator asks for. Making one checks the flags and the cluster file, and changes nothing.
@@ -132,5 +132,5 @@ fn place_locally(layout: Layout, application: &Application, ports: &mut Ports) -
         let is_ingress = application.runs_workflows(&layout.services[node.service].name);
         places.push(ports.place(&layout, node.machine, is_ingress)?);
     }
-    Ok(Plan::new(random_id(), None, layout, places))
+    Ok(Plan::new(random_hex::<16>(), None, layout, places))
 }

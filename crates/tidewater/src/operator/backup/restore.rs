@@ -14,7 +14,7 @@ use tidewater_storage::{Disk, DiskConfig};
 use super::files::Manifest;
 use crate::{
     Error,
-    cluster::{ClusterFile, Folder, PidFile, Plan, Secret, random_id},
+    cluster::{ClusterFile, Folder, PidFile, Plan, Secret, random_hex},
     operator::print,
     up::Ports,
 };
@@ -113,7 +113,7 @@ fn plan_locally(manifest: &Manifest) -> Result<Plan, Error> {
     let (layout, mut ports) = (&manifest.shape.layout, Ports::default());
     let old = layout.nodes.iter().zip(&manifest.shape.places);
     let places = old.map(|(node, place)| ports.place(layout, node.machine, place.ingress.is_some()));
-    Ok(Plan::new(random_id(), None, layout.clone(), places.collect::<Result<_, _>>()?))
+    Ok(Plan::new(random_hex::<16>(), None, layout.clone(), places.collect::<Result<_, _>>()?))
 }
 
 /// The cluster's id must name the backup and the lists. So the new cluster refuses the old one's nodes and disks, and

@@ -13,6 +13,7 @@ mod timetable;
 mod usage;
 
 use std::{
+    io::Write,
     net::SocketAddr,
     path::{Path, PathBuf},
     time::Duration,
@@ -88,7 +89,8 @@ pub async fn load(args: LoadArgs) -> Result<()> {
 }
 
 fn present(report: &Report, json: Option<&Path>) -> Result<()> {
-    print!("{report}");
+    // A reader that has seen enough, such as `head`, is no error.
+    write!(std::io::stdout(), "{report}").ok();
     json.map_or(Ok(()), |path| write_json(path, report))?;
     ensure!(report.verdict.is_clean(), "the cluster gave a wrong answer");
     Ok(())

@@ -48,3 +48,17 @@ tally that only a rollback touches. The first drawing ordered services by their 
 compensation among the discarded work, that put `checkout` fourth and `loyalty` before `fraud`, and the lines crossed
 back. It now keeps the application's order. At 400 shards, unsaved windows of one or two entries were hairlines on a
 linear scale, so the bars go by the square root.
+
+## Checked with others' parsers
+
+A cluster of four machines with TLS, as it grew. Prometheus scraped it over HTTPS and saw all 45 nodes, and the strict
+OpenMetrics parser of Prometheus's Python client took the page. The exported spans passed the OpenTelemetry collector's
+own JSON decoder (`pdata` 1.30), with the caller's trace and span ids, and the `opentelemetry-proto` messages with
+unknown fields forbidden.
+
+## The budget
+
+`skylark bench overhead` takes turns between a bare cluster and a watched one. In two 5 s runs at 30,000 a second on a
+quiet host, timelines added 0.7% and 0.0% to the CPU, and everything together 0.9% and 0.5%. Runs so short say little of
+the p99, which was 12.9 and 10.9 ms bare, and 12.7 and 13.4 ms watched. Spans were then written on the thread that
+serves requests, and now have another.

@@ -28,6 +28,12 @@ hides everything else. Seven earlier runs at a load average of 70 to 180 were us
 in the plain path shows above noise of about 2%. The median latency was the same. p99.9 was 66 to 96 ms with TLS, and
 29 to 71 ms without; the cause was not found, and the host was too noisy to be sure of the difference.
 
+**The tail was the handshakes.** Links open at their first use, and a timeline of a cluster's first checkout showed 6 to
+17 ms for each hop. A profile had ring's portable big-number code: rcgen's default curve is P-384, for which ring has
+no assembly. Keys are now on P-256. Once the links are open, TLS cost 0.8% and 1.3% of the CPU in two 5 s runs at
+30,000 a second on a quiet host, where each write carries far more than at 5,000. A cold cluster that is given that
+rate at once still refused 959 checkouts in one run (0 to 2,044 in four before), where a plain one refused none.
+
 ## Slow clients
 
 hyper's own header timeout sets a timer for each HTTP/1.1 request, and covers neither HTTP/2, nor the wait for the bytes
@@ -60,7 +66,8 @@ The decoders themselves never failed. What they decoded did, before those runs:
 
 ## Other checks
 
-schemathesis 4.32 with every check, against `hello` over HTTPS with the client token: 659 cases, nothing found.
+schemathesis 4.32 with every check, against `hello` over HTTPS with the client token: nothing found, in 659 cases
+and again in 359. Against `transfers`, the document allowed integers too large for their type, which is mended.
 
 cargo-deny 0.22: licences, bans and sources pass. The advisory database could not be fetched, so that check has not
 run. The two advisories in `deny.toml` were known beforehand, and there may be others.

@@ -29,10 +29,11 @@ in the plain path shows above noise of about 2%. The median latency was the same
 29 to 71 ms without; the cause was not found, and the host was too noisy to be sure of the difference.
 
 **The tail was the handshakes.** Links open at their first use, and a timeline of a cluster's first checkout showed 6 to
-17 ms for each hop. A profile had ring's portable big-number code: rcgen's default curve is P-384, for which ring has
-no assembly. Keys are now on P-256. Once the links are open, TLS cost 0.8% and 1.3% of the CPU in two 5 s runs at
-30,000 a second on a quiet host, where each write carries far more than at 5,000. A cold cluster that is given that
-rate at once still refused 959 checkouts in one run (0 to 2,044 in four before), where a plain one refused none.
+17 ms for each hop. A profile had ring's portable big-number code: rcgen's default curve is P-384, for which ring has no
+assembly. Keys are now on P-256, and the same hops took 2.4 to 4 ms, both times on a busy host. Once the links are open,
+TLS cost 0.8% and 1.3% of the CPU in two 5 s runs at 30,000 a second on a quiet host, where each write carries far more
+than at 5,000. A cold cluster that is given that rate at once still refused 959 checkouts in one run (0 to 2,044 in four
+before), where a plain one refused none.
 
 ## Slow clients
 

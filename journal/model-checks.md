@@ -28,7 +28,7 @@ Admission by a fresh entry held in every search. The ballot as first written did
    and is trusted again through A's ballot for term 2. A then loses its disk and grants B's. *Now a ballot names the
    life of each voter that it asks.* We had guessed that the first fix would cover this; the search said no.
 
-The third fix also stops the first execution. The first fix is still needed: without it, a vote given to an earlier life
+Each fix also has a story in `scenarios/ballots.rs`, which fails without it. The third fix also stops the first execution. The first fix is still needed: without it, a vote given to an earlier life
 of a candidate makes two leaders in 22 steps.
 
 ### Bounds with no violation
@@ -44,6 +44,8 @@ of a candidate makes two leaders in 22 steps.
 | 3 | 4 | 3 | 0 | 2 | none | 6,819,145 | ignored |
 | replacement | 2 | 2 | 0 | 2 | none | 13,668,546 | ignored |
 | replacement | 2 | 1 | 1 | 1 | none | 16,481,425 | ignored |
+| replacement, with the register | 2 | 1 | 0 | 3 | none | 8,329,300 | ignored |
+| replacement, with the register | 2 | 2 | 0 | 2 | none | 21,316,236 | ignored |
 
 Each leader's first entry and each change of members come on top of the writes. Two searches **did not finish**, and so
 show nothing: a replacement over three terms (stopped at 200 s and 7 GB with two candidacies; out of memory at 19 GB
@@ -53,7 +55,7 @@ Seven variants must fail, and do: the three fixes undone, trust at the commit in
 commits, a majority ballot, and no tombstone. So must an eighth, with two bad disks at once. Without the register, as in the
 coordinator's own shard, a removed replica's lost tombstone counts as a bad disk for good. With it that disk is free, and
 two more variants must fail: a register that is not read, and an answer that outlives a voter. The register itself is
-taken never to forget. The two ignored replacement rows were searched before a learner could call a ballot.
+taken never to forget. The two ignored rows without it were searched before a learner could call a ballot.
 
 Left out: founding, the override, snapshots, handovers, pre-votes, a second replacement, torn writes, and the Raft
 library itself. There are no timers, so the model shows that a ballot can restart a group, not that one will be called.

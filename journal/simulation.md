@@ -60,6 +60,7 @@ check found three ways for a ballot to lose a commit that tens of thousands of s
 the other.
 
 Bug 7 stood as a limit for a while, with the budget of bad disks narrowed to avoid it. [rejoining.md](rejoining.md) has its fix.
+With the budget widened again, 30,000 generated seeds passed.
 
 ## Can the checkers fail?
 

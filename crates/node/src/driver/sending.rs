@@ -27,23 +27,31 @@ impl Questions {
     }
 }
 
-struct Wire<'a>(&'a mut Links<Frame>, &'a mut Counters);
+struct Wire<'a> {
+    links: &'a mut Links<Frame>,
+    counters: &'a mut Counters,
+    now: Micros,
+}
 
 impl Post<Message> for Wire<'_> {
     fn post(&mut self, to: NodeId, envelope: Envelope<Message>) {
-        self.1.messages_relayed += u64::from(matches!(envelope, Envelope::Relayed { .. }));
-        self.0.send(to, &Frame::Envelope(envelope), self.1);
+        self.counters.messages_relayed += u64::from(matches!(envelope, Envelope::Relayed { .. }));
+        self.links.send(to, &Frame::Envelope(envelope), self.counters);
     }
 
     fn is_failing(&self, peer: NodeId) -> bool {
-        self.0.is_failing(peer)
+        self.links.is_failing(peer)
+    }
+
+    fn hang_up(&mut self, peer: NodeId) {
+        self.links.hang_up(self.now, peer);
     }
 }
 
 impl Driver<'_> {
     pub(super) fn send(&mut self, now: Micros, to: NodeId, message: Message) {
         self.host.counters.tag_bytes_sent += message.tag().map_or(0, codec::size) as u64;
-        let mut wire = Wire(&mut self.links, &mut self.host.counters);
+        let mut wire = Wire { links: &mut self.links, counters: &mut self.host.counters, now };
         // These judge a node by its silence, which must not be another node's doing.
         match message {
             Message::Inspect { .. } => self.questions.add(to, Frame::Envelope(Envelope::Exempt(message))),
@@ -53,7 +61,12 @@ impl Driver<'_> {
     }
 
     pub(super) fn open(&mut self, now: Micros, peer: NodeId, envelope: Envelope<Message>) -> Option<(NodeId, Message)> {
-        self.relay.open(now, peer, envelope, &mut Wire(&mut self.links, &mut self.host.counters))
+        self.relay.open(
+            now,
+            peer,
+            envelope,
+            &mut Wire { links: &mut self.links, counters: &mut self.host.counters, now },
+        )
     }
 
     /// Says whether more are waiting.

@@ -138,6 +138,13 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
         self.peers.get(usize::from(peer.0)).is_some_and(|peer| peer.backoff > 0)
     }
 
+    /// Closes the link with this peer, as if it had fallen idle.
+    pub fn hang_up(&mut self, now: Micros, peer: NodeId) {
+        if let Some(id) = self.peers[usize::from(peer.0)].sending_on {
+            self.say_goodbye(now, peer, id);
+        }
+    }
+
     /// Writes once to each peer that has something queued, and says when to read and write again at the latest.
     pub fn write(&mut self, now: Micros, counters: &mut Counters) -> Micros {
         let mut to_write = std::mem::take(&mut self.to_write);
@@ -266,17 +273,19 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
     fn sweep(&mut self, now: Micros) {
         let due: Vec<_> = self.links.iter().filter(|(_, link)| link.deadline() <= now).map(|(id, _)| id).collect();
         for id in due {
-            let link = &mut self.links[id];
-            match link.peer.filter(|_| link.is_open()) {
-                Some(node) => {
-                    self.peers[usize::from(node.0)].closed(now, id, &Broken::Idle);
-                    link.say_goodbye(now).unwrap_or_else(|why| self.close(now, id, why));
-                }
+            match self.links[id].peer.filter(|_| self.links[id].is_open()) {
+                Some(node) => self.say_goodbye(now, node, id),
                 None => self.close(now, id, Broken::Silent),
             }
         }
         self.next_sweep = self.links.iter().map(|(_, link)| link.deadline()).min().unwrap_or(Micros::MAX);
         self.accept(now);
+    }
+
+    fn say_goodbye(&mut self, now: Micros, node: NodeId, id: LinkId) {
+        self.peers[usize::from(node.0)].closed(now, id, &Broken::Idle);
+        self.next_sweep = self.next_sweep.min(now + link::PATIENCE);
+        self.links[id].say_goodbye(now).unwrap_or_else(|why| self.close(now, id, why));
     }
 
     /// A stranger must not be able to fill the log.

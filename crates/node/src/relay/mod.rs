@@ -50,6 +50,9 @@ pub trait Post<T> {
 
     /// Whether the last link with this peer broke, and no other has opened since.
     fn is_failing(&self, peer: NodeId) -> bool;
+
+    /// Closes the link with this peer, as if it had fallen idle.
+    fn hang_up(&mut self, peer: NodeId);
 }
 
 #[derive(Clone, Copy, Default)]
@@ -125,8 +128,11 @@ impl Relay {
                 links.post(to, Envelope::Direct(message));
             }
             Envelope::Probe => links.post(peer, Envelope::Alive),
-            Envelope::Alive => {}
-            Envelope::Full => self.peer(peer).is_full = self.peer(peer).placed.is_some(),
+            Envelope::Full if self.peer(peer).placed.is_some() && !self.peer(peer).is_full => {
+                self.peer(peer).is_full = true;
+                links.hang_up(peer);
+            }
+            Envelope::Alive | Envelope::Full => {}
         }
         None
     }

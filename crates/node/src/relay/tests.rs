@@ -32,6 +32,11 @@ impl Post<u32> for Network {
     fn is_failing(&self, peer: NodeId) -> bool {
         self.cut.contains(&(NodeId(self.sender), peer))
     }
+
+    fn hang_up(&mut self, peer: NodeId) {
+        self.used.remove(&(NodeId(self.sender), peer));
+        self.used.remove(&(peer, NodeId(self.sender)));
+    }
 }
 
 struct Cluster {
@@ -59,9 +64,8 @@ impl Cluster {
         arrived == [1, 2, 3].map(|number| (from, to, number))
     }
 
-    /// Gives the most links that any node used.
+    /// Gives the most links that any node is left with.
     fn all_talk_to_all(&mut self) -> usize {
-        self.network.used.clear();
         for (from, to) in (0..NODES).flat_map(|from| (0..NODES).map(move |to| (NodeId(from), NodeId(to)))) {
             assert!(from == to || self.delivers(from, to), "{from:?} to {to:?}");
         }
@@ -75,9 +79,7 @@ impl Cluster {
 
 #[test]
 fn when_all_talk_to_all_each_keeps_its_row_its_column_and_the_limit() {
-    let mut cluster = Cluster::with_limit(LIMIT);
-    cluster.all_talk_to_all();
-    assert!(cluster.all_talk_to_all() <= 9 + 9 + LIMIT);
+    assert!(Cluster::with_limit(LIMIT).all_talk_to_all() <= 9 + 9 + LIMIT);
 }
 
 #[test]

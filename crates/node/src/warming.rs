@@ -16,6 +16,8 @@ const REGION_BYTES: usize = 1 << 30;
 const CHUNK_BYTES: usize = 32 << 20;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
+static WARMING: Once = Once::new();
+
 #[derive(Default)]
 pub struct Warming {
     next_look: Micros,
@@ -36,11 +38,26 @@ impl Warming {
 
 /// From now on the process keeps what it frees, and has 32 MB more ready. Expect it to hold 200 MB or more.
 pub fn keep_memory_warm() {
-    static ONCE: Once = Once::new();
-    ONCE.call_once(start_warming);
+    WARMING.call_once(start_warming);
 }
 
+/// Until the node turns busy. Half of a quiet node's memory would otherwise be the unused ends of huge pages.
+pub fn keep_memory_small() {
+    if !WARMING.is_completed() {
+        allow_huge_pages(false);
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn allow_huge_pages(allow: bool) {
+    nix::sys::prctl::set_thp_disable(!allow).ok();
+}
+
+#[cfg(not(target_os = "linux"))]
+fn allow_huge_pages(_: bool) {}
+
 fn start_warming() {
+    allow_huge_pages(true);
     const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
     let first = Box::new(0u8);
     let address = (&raw const *first).addr();

@@ -26,7 +26,7 @@ use crate::{
     mailbox::Letter,
     poller::Ready,
     relay::{Envelope, Relay},
-    warming::{Warming, keep_memory_warm},
+    warming::{Warming, keep_memory_small, keep_memory_warm},
 };
 
 /// Requests that may wait for their answers. More are refused at once.
@@ -110,6 +110,8 @@ impl<'host> Driver<'host> {
         // A host with a core for each leader has memory to spare too, and its first second of load need not be slow.
         if rests.has_spare_cores && shape.layout.node(config.id).service != 0 {
             keep_memory_warm();
+        } else {
+            keep_memory_small();
         }
         let relay = Relay::new(config.id, addresses.len(), config.direct_links);
         let links = Links::new(config.id, config.key.clone(), addresses, listener, host.poller.registry()?)?;

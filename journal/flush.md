@@ -30,14 +30,10 @@ We expected overlapping syncs to help whenever syncs are slow. On ext4 over a vi
 | 2 | 0.20 / 0.34 ms | 0.33 / 1.4 ms | 2.7 / 34 ms |
 | 4 | 0.22 / 1.8 ms | 0.32 / 1.0 ms | 5.0 / 29 ms |
 
-When syncs are slow because the disk is saturated, more of them only lengthen its queue. So with a delay there is one
-writer, and flushes that are due share its next sync. With no delay up to four overlap, but a second is woken only when
-recent syncs say that the next flush would wait over 150 µs. That is meant for a disk that is slow and idle, which we
-did not have to measure.
-
-**Not solved:** thirty busy nodes on this one disk have a p99 of tens of milliseconds with any setting, and eight
-reached 15 ms in a later run while the machine was loaded. We have not separated our own folder syncs from other
-programs' writes as the cause. For many nodes on one host, use tmpfs.
+When syncs are slow because the disk is saturated, more of them only lengthen its queue. So there is one writer, and
+flushes that are due share its next sync. For a while up to four overlapped when there was no delay, for the sake of a
+disk that is slow and idle. We never had one to measure, and consecutive flushes share a block, so their writes cannot
+overlap anyway. That code went when the writes became direct. [real-disks.md](real-disks.md) goes on from here.
 
 ## Segments
 

@@ -205,7 +205,8 @@ fn memory_over_time(bench: &mut Bench<'_>, run: &str, megabytes: &[u64]) {
         let name = format!("{run}: largest node in tenth {}", tenth + 1);
         bench.results.add(name, largest(tenth, 10), "MB", Limit::Under(1024.0));
     }
-    // The first third is left out, since a node starts by touching more memory than it keeps.
-    let growth = largest(2, 3).zip(largest(1, 3)).map(|(last, middle)| last / middle);
-    bench.results.add(format!("{run}: largest node, last third against middle"), growth, "times", Limit::AtMost(1.1));
+    // The first third is warming up. After it a node's memory grows in chunks of 32 MB, and one may be chance.
+    let growth = largest(2, 3).zip(largest(1, 3)).map(|(last, middle)| last - middle);
+    let name = format!("{run}: largest node, last third less middle third");
+    bench.results.add(name, growth, "MB", Limit::AtMost(32.0));
 }

@@ -42,3 +42,22 @@ fn shards(role: &str, cores: usize) -> usize {
         _ => 1,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewater::Layout;
+
+    use super::*;
+
+    #[test]
+    fn with_a_shard_for_every_two_machines_each_machine_leads_five() {
+        for machines in [6, 10, 80] {
+            let names: Vec<String> = (0..machines).map(|number| format!("m{number}")).collect();
+            let services: Vec<_> = plan(2).into_iter().map(|it| ServicePlan { shards: machines / 2, ..it }).collect();
+            let layout = Layout::plan(&names, &services).unwrap();
+            let mut leaders = vec![0; machines];
+            layout.shards.iter().skip(1).for_each(|shard| leaders[layout.node(shard.founders[0]).machine] += 1);
+            assert_eq!(leaders, vec![5; machines]);
+        }
+    }
+}

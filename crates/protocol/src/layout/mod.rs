@@ -105,14 +105,14 @@ impl Layout {
         }
         let mut layout =
             Layout { edition: 0, services: vec![], shards: vec![], nodes: vec![], machines: machines.to_vec() };
-        layout.add(&ServicePlan { name: "coordinator".into(), shards: 1, nodes: REPLICAS, beside: None })?;
-        for service in services {
-            layout.add(service)?;
+        layout.add(&ServicePlan { name: "coordinator".into(), shards: 1, nodes: REPLICAS, beside: None }, &[])?;
+        for (position, service) in services.iter().enumerate() {
+            layout.add(service, &services[position + 1..])?;
         }
         Ok(layout)
     }
 
-    fn add(&mut self, plan: &ServicePlan) -> Result<(), LayoutError> {
+    fn add(&mut self, plan: &ServicePlan, later: &[ServicePlan]) -> Result<(), LayoutError> {
         let count = plan.nodes.max(plan.shards).max(REPLICAS);
         if plan.shards == 0 {
             return Err(LayoutError::NoShards(plan.name.clone()));
@@ -122,7 +122,7 @@ impl Layout {
             return Err(LayoutError::TooLarge);
         }
         let (service, first_node) = (self.services.len(), self.nodes.len());
-        let first_machine = self.first_machine(plan, count);
+        let first_machine = self.first_machine(plan, count, later);
         self.nodes.extend((0..count).map(|number| NodeLayout {
             name: format!("{}-{number}", plan.name),
             service,
@@ -153,17 +153,23 @@ impl Layout {
     }
 
     /// Where a service's run of machines begins: beside its partner, or else where there is most room.
-    fn first_machine(&self, plan: &ServicePlan, count: usize) -> usize {
+    fn first_machine(&self, plan: &ServicePlan, count: usize, later: &[ServicePlan]) -> usize {
         if let Some(partner) = plan.beside.as_deref().and_then(|name| self.service(name)) {
             return self.node(self.shard(partner.shards[0]).founders[0]).machine;
         }
         let machines = self.machines.len();
         let mut nodes_on = vec![0; machines];
-        self.nodes.iter().for_each(|node| nodes_on[node.machine] += 1);
+        // The coordinator's nodes are all but idle, and room is kept for the services that will join the others.
+        for node in self.nodes.iter().filter(|node| node.service != 0) {
+            let joins = |later: &&ServicePlan| later.beside.as_ref() == Some(&self.services[node.service].name);
+            nodes_on[node.machine] += 1 + later.iter().filter(joins).count();
+        }
         let crowding = |first: usize| (0..count).map(|step| nodes_on[(first + step) % machines]).sum::<usize>();
         // Ties rotate, so that one machine does not get every service's first leader.
         let candidates = (0..machines).map(|step| (self.services.len() + step) % machines);
-        candidates.min_by_key(|&first| crowding(first)).expect("there are machines")
+        // Runs that tile the machines leave no gaps that are too short for the next service.
+        let tiles = |first: usize| plan.shards >= machines || first.is_multiple_of(plan.shards);
+        candidates.min_by_key(|&first| (crowding(first), !tiles(first))).expect("there are machines")
     }
 
     /// The service with this name.

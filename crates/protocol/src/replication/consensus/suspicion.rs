@@ -4,6 +4,9 @@ use crate::{Incarnation, Micros, SECOND, Settings};
 
 const MOST_STRETCH: u64 = 6;
 
+/// A silence this long says nothing about the network's usual ways. Learning from it would only slow the next failover.
+const OUTAGE: Micros = 2 * SECOND;
+
 /// A long silence is half forgotten after about this long.
 const MEMORY: Micros = 40 * SECOND;
 
@@ -28,8 +31,8 @@ impl Suspicion {
 
     pub fn hear_leader(&mut self, term: Incarnation) {
         let silence = std::mem::take(&mut self.silence);
-        if std::mem::replace(&mut self.term, term) == term {
-            self.longest = self.longest.max(silence.min(2 * SECOND));
+        if std::mem::replace(&mut self.term, term) == term && silence < OUTAGE {
+            self.longest = self.longest.max(silence);
         }
     }
 }
@@ -51,5 +54,12 @@ mod tests {
         assert_eq!(after_silence(&mut suspicion, 6, 1), 2 * usual);
         (0..1_000).for_each(|_| _ = after_silence(&mut suspicion, 2, 1));
         assert_eq!(after_silence(&mut suspicion, 2, 1), usual);
+    }
+
+    #[test]
+    fn a_follower_that_was_cut_off_for_ten_seconds_is_as_quick_as_ever_afterwards() {
+        let (mut suspicion, usual) = (Suspicion::default(), Settings::default().tick());
+        after_silence(&mut suspicion, 1, 1);
+        assert_eq!(after_silence(&mut suspicion, 200, 1), usual);
     }
 }

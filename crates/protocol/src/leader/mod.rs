@@ -196,6 +196,7 @@ impl Leader {
     fn takes_work(&self, context: &Context) -> bool {
         !self.is_draining
             && !self.backup.is_holding()
+            && !self.open.is_full()
             && self.open.unsaved_for(context.now) <= context.settings.speculation_window()
             && self.ledger.rows.changes() <= 8 * context.settings.checkpoint_rows
     }
@@ -282,7 +283,7 @@ impl Leader {
         self.sweep_if_due(context);
         self.ask_for_floors(context);
         self.send_overdue_chains(context);
-        self.runs.admission.tick();
+        self.runs.admission.tick(self.runs.live.len().saturating_sub(self.runs.stalled), &context.settings);
         self.runs.alarms_rung = 0;
         self.timeline.tick();
         self.expire_endings(context);

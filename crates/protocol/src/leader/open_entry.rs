@@ -12,6 +12,10 @@ use crate::{MILLISECOND, Micros, codec, ledger::Item};
 /// Verdicts and floors ride with the next action, unless none comes for this long.
 const LONGEST_RIDE: Micros = 400 * MILLISECOND;
 
+/// About a thousand steps. After an outage, tens of thousands come at once. Run in one turn, they would keep the leader
+/// from its heartbeats, and be lost with it when it was voted out.
+const FULL_BYTES: usize = 256 << 10;
+
 #[derive(Default)]
 pub struct OpenEntry {
     items: Vec<u8>,
@@ -44,6 +48,11 @@ impl OpenEntry {
 
     pub fn is_empty(&self) -> bool {
         self.items.is_empty() && self.due.is_none()
+    }
+
+    /// Whether more work should wait for the next entry. It never waits behind one that nobody is going to seal.
+    pub fn is_full(&self) -> bool {
+        self.due.is_some() && self.items.len() >= FULL_BYTES
     }
 
     pub fn seal(&mut self, index: u64) -> Bytes {

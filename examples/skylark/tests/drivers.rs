@@ -71,6 +71,26 @@ async fn two_generators_share_a_run_and_each_times_its_own_charges() {
 }
 
 #[tokio::test]
+async fn a_crowd_checks_every_promise_beside_the_generators_through_the_first_ones_gateway() {
+    let free = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let gateways = free.each_ref().map(|listener| listener.local_addr().unwrap());
+    let urls = gateways.map(|address| format!("http://{address}")).join(",");
+    let cluster = Cluster::start(&["--shards", "1", "--gateway", &urls]).await;
+    drop(free);
+    // The second part never comes, so the first only serves as the gateway.
+    let mut first =
+        start(cluster.dir(), &format!("load --dir . --run lone --part 0/2 --gateway-listen {}", gateways[0]));
+    let log = format!("gateway-{}.jsonl", gateways[0].port());
+    eventually("the gateway has a log", async || cluster.dir().join(&log).exists().then_some(())).await;
+
+    let crowd = format!("chaos --attach . --out record --seconds 2 --rate 50 --gateways 2 --gateway-log {log}");
+    let crowd = start(cluster.dir(), &crowd).wait_with_output().unwrap();
+    first.kill().and_then(|()| first.wait()).unwrap();
+    assert!(crowd.status.success(), "{crowd:?}");
+    assert!(String::from_utf8_lossy(&crowd.stdout).contains(" 0 unresolved"), "{crowd:?}");
+}
+
+#[tokio::test]
 async fn the_demo_loses_work_balances_its_books_and_leaves_nothing_behind() {
     let (_turn, scratch) = (take_turn().await, TempDir::new().unwrap());
     let said = finish(start(scratch.path(), "demo --rate 100 --seconds 3 --scratch ."), true);

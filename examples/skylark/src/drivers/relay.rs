@@ -52,7 +52,8 @@ pub fn run(Arguments { address, through, hops, seconds }: Arguments) -> Result<(
             let route = route(&through, hops.into(), &address);
             let now = began.elapsed();
             sent += usize::from(now >= WARM_UP);
-            pass_on(&format!("{route} {}", now.as_micros())).context("a relay does not answer")?;
+            // A token that cannot leave counts as lost, like one that is dropped further on.
+            pass_on(&format!("{route} {}", now.as_micros())).ok();
         }
     }
     if through.is_empty() {
@@ -60,7 +61,7 @@ pub fn run(Arguments { address, through, hops, seconds }: Arguments) -> Result<(
     }
     thread::sleep(Duration::from_secs(1));
     let mut trips: Vec<Duration> = came_home.try_iter().collect();
-    ensure!(!trips.is_empty(), "no token came back");
+    ensure!(!trips.is_empty(), "no token came back; is a relay running at each address of --through?");
     trips.sort_unstable();
     let at = |share: f64| trips[((trips.len() - 1) as f64 * share) as usize].as_secs_f64() * 1e3;
     println!("{hops} hops: p50 {:.2} ms, p99 {:.2} ms, {} of {sent} came back", at(0.5), at(0.99), trips.len());

@@ -21,7 +21,7 @@ pub struct Target {
 impl Target {
     /// With `gateway_listen`, this process serves as the gateway from now on.
     pub fn attach(dir: &Path, gateway_listen: Option<SocketAddr>) -> Result<Target> {
-        let cluster = ClusterInfo::read(dir).context("no cluster is ready there; start one with `skylark up`")?;
+        let cluster = read_cluster(dir)?;
         let gateway_log = match gateway_listen {
             Some(address) => embed_gateway(dir, address)?,
             None => {
@@ -31,6 +31,15 @@ impl Target {
         };
         Ok(Target { dir: dir.into(), cluster, gateway_log })
     }
+
+    /// For when another process on this host is the gateway.
+    pub fn sharing_gateway(dir: &Path, gateway_log: &Path) -> Result<Target> {
+        Ok(Target { dir: dir.into(), cluster: read_cluster(dir)?, gateway_log: gateway_log.into() })
+    }
+}
+
+fn read_cluster(dir: &Path) -> Result<ClusterInfo> {
+    ClusterInfo::read(dir).context("no cluster is ready there; start one with `skylark up`")
 }
 
 fn embed_gateway(dir: &Path, address: SocketAddr) -> Result<PathBuf> {

@@ -12,6 +12,7 @@ mod witness;
 use std::{
     fs,
     net::SocketAddr,
+    num::NonZeroU32,
     path::{Path, PathBuf},
     process::Command,
     time::{Duration, Instant},
@@ -65,6 +66,12 @@ pub struct ChaosArgs {
     /// Be the gateway, at the address that the cluster was given with --gateway
     #[arg(long, requires = "attach", help_heading = "On real machines")]
     gateway_listen: Option<SocketAddr>,
+    /// Share the gateway of a running `load --part 0/N` on this host, which logs to this file
+    #[arg(long, requires = "attach", conflicts_with = "gateway_listen", help_heading = "On real machines")]
+    gateway_log: Option<PathBuf>,
+    /// How many gateways the cluster has. These clients use only ids that are charged at the first
+    #[arg(long, default_value = "1", requires = "attach", help_heading = "On real machines")]
+    gateways: NonZeroU32,
     /// Fail unless some checkout was rolled back
     #[arg(long, requires = "attach", help_heading = "On real machines")]
     loses_work: bool,
@@ -89,7 +96,7 @@ async fn play(args: &ChaosArgs, schedule: Schedule, out: &Path) -> Result<()> {
     let flush_ms = args.flush_ms.max(least_flush);
     let arguments = format!("{} --flush-ms {flush_ms}", schedule.layout());
     let cluster = LocalCluster::start(&args.scratch.path(), &arguments.split(' ').collect::<Vec<_>>()).await?;
-    let mut stage = Stage { trial: Trial::begin(&cluster.target, args.rate).await?, cluster };
+    let mut stage = Stage { trial: Trial::begin(&cluster.target, args.rate, 1).await?, cluster };
 
     let earliest_end = Instant::now() + SHORTEST_RUN;
     tokio::join!(stage.trial.expect_service(), stage.wait(2.0));
@@ -112,7 +119,11 @@ async fn play(args: &ChaosArgs, schedule: Schedule, out: &Path) -> Result<()> {
 
 /// Stands by a cluster that somebody else harms.
 async fn attend(args: &ChaosArgs, dir: &Path, out: &Path) -> Result<()> {
-    let mut trial = Trial::begin(&Target::attach(dir, args.gateway_listen)?, args.rate).await?;
+    let target = match &args.gateway_log {
+        Some(log) => Target::sharing_gateway(dir, log)?,
+        None => Target::attach(dir, args.gateway_listen)?,
+    };
+    let mut trial = Trial::begin(&target, args.rate, args.gateways.get()).await?;
     eprintln!("Clients are arriving for {:?}.", args.seconds);
     tokio::time::sleep(args.seconds).await;
     trial.end().await;

@@ -30,12 +30,13 @@ pub struct Trial {
 }
 
 impl Trial {
-    pub async fn begin(target: &Target, rate: f64) -> Result<Trial> {
+    /// The target's log must be that of the first of the cluster's `gateways`.
+    pub async fn begin(target: &Target, rate: f64, gateways: u32) -> Result<Trial> {
         let client = Client::new(&target.cluster)?;
         // Few keys and much trouble, so that checkouts meet each other, and undo their work, while the faults strike.
         let mix = Mix { travelers: 200, hot_share: HOT_SHARE, trouble_share: 0.25, ..Mix::default() };
         let shards = client.shard_counts().await?;
-        let workload = Workload::new(Recipe { run: Recipe::fresh_run_name(), mix, shards, parts: 1, items: 12 });
+        let workload = Workload::new(Recipe { run: Recipe::fresh_run_name(), mix, shards, parts: gateways, items: 12 });
         books::stock_up(&client, &workload).await?;
         let witness = Arc::new(Witness::new(client, workload)?);
         witness.ask_until(Ask::Cluster, is_answer).await;
@@ -94,7 +95,7 @@ impl Trial {
         witness.ask_until(Ask::Cluster, is_answer).await;
         let orders = (0..self.crowd.arrived()).map(|number| witness.order(number));
         let books = Books { cluster, gateway_log, workload: &witness.workload };
-        books.read(orders, |evidence| witness.write_down(Event::Evidence(evidence))).await?;
+        books.read(orders, |evidence| witness.keep(evidence)).await?;
         witness.write_down(Event::Recoveries(witness.client.fetch("/v1/recoveries").await?));
         Ok(())
     }

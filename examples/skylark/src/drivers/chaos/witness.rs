@@ -10,11 +10,15 @@ use http::StatusCode;
 use parking_lot::Mutex;
 
 use crate::drivers::{
-    check::record::{Ask, Event, Exchange, Got, Time},
+    check::{
+        Evidence,
+        record::{Ask, Event, Exchange, Got, Time},
+    },
     client::{Answer, Call, Client},
     contract::{Reading, Reply, Status},
     workload::{CheckoutId, Order, Workload},
 };
+use crate::gateway::fake::CallKind;
 
 /// How long a client waits for one answer. An ingress that is not paused gives up sooner.
 pub const WAIT: Duration = Duration::from_secs(8);
@@ -41,6 +45,19 @@ impl Witness {
 
     pub fn write_down(&self, event: Event) {
         self.events.lock().push(event);
+    }
+
+    /// Leaves out what concerns other runs' checkouts, of which there may be millions. Those runs check their own.
+    pub fn keep(&self, evidence: Evidence) {
+        let is_ours = |checkout: &str| self.workload.parse_checkout(checkout).is_some();
+        let is_relevant = match &evidence {
+            Evidence::Gateway(call) => call.kind == CallKind::Malformed || is_ours(&call.checkout),
+            Evidence::Record(_, line) => is_ours(&line.checkout),
+            Evidence::Held { .. } | Evidence::Balance { .. } => true,
+        };
+        if is_relevant {
+            self.write_down(Event::Evidence(evidence));
+        }
     }
 
     pub fn take_events(&self) -> Vec<Event> {

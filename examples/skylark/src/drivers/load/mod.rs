@@ -1,6 +1,7 @@
 //! `skylark load`: open-loop traffic, timed from when each request was due, with every answer checked.
 
 mod counters;
+mod disturbances;
 mod latency;
 mod pacer;
 mod parts;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewater::http::reports::StageReport;
 
 use super::{
+    disturbances::{self, Disturbance},
     latency::{Latencies, Percentiles},
     sender::Traffic,
     timetable::Reception,
@@ -62,12 +63,14 @@ pub struct Split<T> {
     pub others: T,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Bucket {
     /// Seconds after the warm-up.
     pub at: f64,
     pub to_gateway: Split<Percentiles>,
     pub to_reply: Split<Percentiles>,
+    pub rewound: u64,
+    pub unresolved: u64,
 }
 
 /// The figures of the checkouts that were due in some span of time.
@@ -108,7 +111,8 @@ impl Traffic {
         let bucket = |offset: Duration| {
             let tally = self.tally(span.start + offset..span.start + offset + BUCKET);
             let (to_gateway, to_reply) = (tally.to_gateway.percentiles(), tally.to_reply.percentiles());
-            Bucket { at: offset.as_secs_f64(), to_gateway, to_reply }
+            let unresolved = tally.counts.failed.get(&Reason::PaymentUnresolved).copied().unwrap_or(0);
+            Bucket { at: offset.as_secs_f64(), to_gateway, to_reply, rewound: tally.counts.rewound, unresolved }
         };
         offsets.map(bucket).collect()
     }
@@ -172,6 +176,8 @@ impl Report {
         for (bucket, other) in self.series.iter_mut().zip(&other.series) {
             bucket.to_gateway.merge_with(&other.to_gateway, |one, other| *one = one.worse(*other));
             bucket.to_reply.merge_with(&other.to_reply, |one, other| *one = one.worse(*other));
+            bucket.rewound += other.rewound;
+            bucket.unresolved += other.unresolved;
         }
         self.usage.merge(other.usage);
         self.failed_over.extend(other.failed_over);
@@ -197,6 +203,14 @@ impl Report {
         let mut rows =
             rows.iter().map(|(name, latencies)| (name, latencies.percentiles())).filter(|row| row.1.count > 0);
         rows.try_for_each(|(name, percentiles)| writeln!(out, "{name:<22}{percentiles}"))
+    }
+
+    fn write_disturbances(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let found = disturbances::find(&self.series);
+        if !found.is_empty() {
+            writeln!(out, "\n{}", Disturbance::HEADING)?;
+        }
+        found.iter().try_for_each(|disturbance| writeln!(out, "{disturbance}"))
     }
 
     fn write_stages(&self, out: &mut fmt::Formatter) -> fmt::Result {
@@ -237,6 +251,7 @@ impl fmt::Display for Report {
             writeln!(out, "  new leaders for {}", self.failed_over.join(", "))?;
         }
         self.write_latencies(out)?;
+        self.write_disturbances(out)?;
         self.write_stages(out)?;
         self.write_usage(out)?;
         write!(out, "\n{}", self.verdict)

@@ -16,7 +16,7 @@ use super::{
     report::Tally,
     routes::Routes,
     sender::{Senders, Traffic, checkout_call, enter_answer},
-    timetable::Timetable,
+    timetable::{Reception, Timetable},
     usage::Usage,
 };
 use crate::drivers::{
@@ -30,6 +30,9 @@ use crate::drivers::{
 
 const RATE_FOR_A_THREAD: f64 = 20_000.0;
 const ITEMS: usize = 2_000;
+
+/// A reply that takes this long suggests that a leader has changed.
+const OVERDUE: Duration = Duration::from_millis(300);
 
 /// Time for the sending threads to start.
 const HEAD_START: Duration = Duration::from_millis(50);
@@ -166,13 +169,26 @@ impl<'a> Run<'a> {
         let senders = Senders::start(&self.traffic, clients, self.start);
         let keep_routes_fresh = async {
             match &self.traffic.routes {
-                Some(routes) => routes.keep_fresh(&self.client).await,
+                Some(routes) => _ = tokio::join!(routes.keep_fresh(&self.client), self.doubt_when_overdue(routes)),
                 None => std::future::pending().await,
             }
         };
         tokio::select! {
             (sent, usage) = async { tokio::join!(senders.finish(), self.watch_usage()) } => sent.map(|()| usage),
             _ = async { tokio::join!(keep_routes_fresh, self.show_progress()) } => unreachable!("neither returns"),
+        }
+    }
+
+    /// A machine that has lost its power refuses nothing, so its silence is the only sign. Never returns.
+    async fn doubt_when_overdue(&self, routes: &Routes) {
+        let (timetable, mut checked) = (&self.traffic.timetable, 0);
+        loop {
+            tokio::time::sleep(OVERDUE / 4).await;
+            let due = timetable.first_due_from(self.start.elapsed().saturating_sub(OVERDUE));
+            if (checked..due).any(|number| timetable.reception(number) == Reception::Unanswered) {
+                routes.doubt();
+            }
+            checked = due;
         }
     }
 

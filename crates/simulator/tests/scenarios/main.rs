@@ -3,6 +3,7 @@
 //! Each ends by healing the cluster and running every promise's checker. Set `TIDEWATER_TRACE=events` to watch one.
 
 mod ballots;
+mod bursts;
 mod effects;
 mod fates;
 mod overriding;

@@ -1,0 +1,56 @@
+# On real machines
+
+One host hides the network, and a fault there is never silent. So we ran on 6, 10 and 80 virtual machines of 8 cores.
+[docs/scaling.md](../docs/scaling.md#real-machines) has the results. This is what the runs taught.
+
+## Where the time goes
+
+We expected the real sync or the run queue to explain the time above the floor. The sync adds 2 ms. The rest is the hops, and
+the relay suffers from those as much as we do: each packet passes two single threads of the machine's tunnel, which were 60 to
+70% busy on 80 machines. So the floor moves with our own traffic, and the ratio hardly does.
+
+| 10 machines, 3,750 a second | messages | writes | CPU, ms | floor, p50 | to the gateway, p50 | ratio |
+|---|--:|--:|--:|--:|--:|--:|
+| `--flush-depth 16` | 45 | 35.5 | 3.3 | 33.6 | 38.2 | 1.14 |
+| `--flush-depth 4` | 36 | 32.7 | 2.7 | 24.6 | 29.0 | 1.18 |
+
+On 6 machines, too, depth 4 gave 21.9 ms against 26.6. The hosts' other work changed between these runs, so only the counts
+are sure. We used 4 from then on.
+
+Few machines batch well: 6 of them carried 30,000 a second at a p50 of 35.8 ms, with 5 writes a checkout. The 80 needed 34.
+
+## What broke
+
+**Admission took a slow network for overload.** A chain was late after 56 ms, a figure from one host. When 6 machines lost 40%
+of their time to their hosts, chains took 60 to 100 ms. The windows closed, which sped nothing up, and 70% of 10,000 a second
+were refused. Now a shard learns the usual time outside flushes, and allows six times that, from 40 to 180 ms. It learns only
+while its window is not what holds work back, or it would get used to its own queue. On one host the limit is as it was.
+Afterwards, 10 machines took 50,000 a second at a p50 of 76 ms and refused none. A wider least window was the other choice; it
+would let 40 shards on one host queue for seconds.
+
+**A partition slowed the next failover.** Followers stretch their timeout to twice the longest silence that ended well. Ten
+seconds behind a partition counted as one, and when another machine was destroyed 15 s later, seven shards took 1.6 to 2.1 s
+to elect. Silences of over 2 s now teach nothing. The same faults on 10 machines then took 0.35 to 0.43 s.
+
+**A new leader drowned in the work that had waited for it.** After 6 s without the hot shard, 40 homes sent it 43,400 chains
+at once. It ran them all before it saved any, was silent for 0.4 s, and was voted out, so all were rewound. The limit on the
+*age* of unsaved work did not help, because time stands still within a turn. An entry is now full at 256 KB, and the rest waits.
+
+**Hundreds of links at once cost a leader its place.** That fits the times of the other needless elections: two payment shards
+as the load began, when each is dialled by 320 nodes; one on the empty machine, just after it was handed the lead; and two
+ingresses at the audit's end, when they dial every node for `/v1/cluster` and `/v1/counters`. Handshakes have since become
+cheaper, and questions to every node are spread over turns.
+
+**Machines got unequal shares.** The layout put each service where there was most room, and forgot those that would follow it
+there. Of 6 machines, some had seven nodes and others four. It now keeps room for them.
+
+**Generators kept sending to a dead machine.** They looked for new leaders after a refusal, and a machine without power refuses
+nothing. They went on for 3 s. Now a reply that is 300 ms overdue makes them look.
+
+## Left as it is
+
+- A request that is already on its way to a machine that dies is a miss. A client could send it again elsewhere, but the
+  generator would then hide the fault.
+- One election of 57 was split, and took 1.4 s.
+- We did not make messages to different nodes of one machine share a packet. That is what the highest throughput needs on such a
+  network. Even then, the most popular hotel has an eighth of all checkouts, so one leader would stop it near 400,000 a second.

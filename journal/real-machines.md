@@ -35,6 +35,7 @@ to elect. Silences of over 2 s now teach nothing. The same faults on 10 machines
 **A new leader drowned in the work that had waited for it.** After 6 s without the hot shard, 40 homes sent it 43,400 chains
 at once. It ran them all before it saved any, was silent for 0.4 s, and was voted out, so all were rewound. The limit on the
 *age* of unsaved work did not help, because time stands still within a turn. An entry is now full at 256 KB, and the rest waits.
+The same fault at the same rate, on 10 machines, then rewound 36 and cost no second election.
 
 **Hundreds of links at once cost a leader its place.** That fits the times of the other needless elections: two payment shards
 as the load began, when each is dialled by 320 nodes; one on the empty machine, just after it was handed the lead; and two
@@ -51,6 +52,9 @@ nothing. They went on for 3 s. Now a reply that is 300 ms overdue makes them loo
 
 - A request that is already on its way to a machine that dies is a miss. A client could send it again elsewhere, but the
   generator would then hide the fault.
-- One election of 57 was split, and took 1.4 s.
+- One election was split three times, and took 1.4 s.
+- At 30,000 a second on 10 machines, shards that had lost two replicas needed up to eight ballots, and 3 s, once the machines
+  were back. At 3,750 they needed one. We suspect slow first flushes, since a grant that comes after its ballot has closed is
+  void, but did not confirm it.
 - We did not make messages to different nodes of one machine share a packet. That is what the highest throughput needs on such a
   network. Even then, the most popular hotel has an eighth of all checkouts, so one leader would stop it near 400,000 a second.

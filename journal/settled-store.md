@@ -5,8 +5,8 @@ event loop, and most writes first read a key that is absent. So we want little C
 reads that never wait for a writer.
 
 Figures are from `crates/storage/examples/store_cost.rs`, and a copy of it for fjall: 100 checkpoints of 100,000 rows
-(30-byte keys, values of 30 to 100 bytes) on tmpfs, with reads in between. Each is one run on a busy 32-core VM; repeats
-differed by about 10%. Our CPU includes sorting and freeing the checkpoint; fjall's does not.
+(30-byte keys, values of 30 to 100 bytes) on tmpfs, with reads in between, except under "Memory". Each is one run on a
+busy 32-core VM; repeats differed by about 10%. Our CPU includes sorting and freeing the checkpoint; fjall's does not.
 
 ## The engine
 
@@ -44,11 +44,11 @@ Each row changes one thing from the first.
 | merge 4 runs | 1.62 | 6.3 | 1.1 / 7.9 | |
 | **merge 16 runs** | 1.13 | 7.7 | 1.7 / 10.9 | three replicas write, one reads |
 | no filter | 1.18 | 23.8 | 28.8 / 65.8 | |
-| **16 filter bits** | 1.52 | 7.0 | 1.3 / 4.9 | |
+| 16 filter bits | 1.52 | 7.0 | 1.3 / 4.9 | our first choice; 12 fit more rows in the budget below |
 | LZ4 | 1.92 | 9.6 | 1.6 / 14.0 | 595 MB on disk |
 | 2 KiB blocks | 1.50 | 7.8 | 1.6 / 10.0 | |
 | 4 MB cache | 1.31 | 6.4 | 1.3 / 7.9 | we keep 16 MB, for the next row's filters |
-| filters and indexes read through the cache | 1.40 | 11.3 | 5.1 / 17.3 | used once 128 MB are resident |
+| filters and indexes read through the cache | 1.40 | 11.3 | 5.1 / 17.3 | used for large runs |
 | copy rows, then sort them | 1.53 | 7.1 | 1.3 / 8.8 | no gain |
 
 Merging sixteen at a time costs space: a row that every checkpoint rewrites has up to sixteen copies in each tier, and
@@ -56,6 +56,31 @@ a scan steps over deleted rows until their tier merges.
 
 An open, idle folder with three shards adds three sleeping threads and 0.9 MB resident (2.6 MB with mimalloc's huge
 pages). Merges get a thread only while they run. The store's thread runs at nice 5, and merges at nice 10.
+
+## Memory
+
+Over fifteen minutes and 27 million checkouts the largest node went from 280 to 359 MB. Filters and indexes take about
+three bytes a row, which matches, and they stayed in memory up to 128 MB. The block cache and the row caches have fixed
+sizes, the log in memory reaches back two checkpoints, and no file is mapped.
+
+`store_cost FOLDER 680` writes 27 million rows with random keys to one shard, in checkpoints of 40,000. The machine was
+overloaded, so the times are rough. Those of the first and last rows were taken side by side.
+
+| what stays in memory | most resident in each fifth of the run, MB | miss p50 in the last tenth | reopening |
+|---|---|--:|--:|
+| all filters and indexes, up to 128 MB | 113, 134, 144, 197, 179 | 4.3 µs | 45 ms |
+| only checkpoints' | 108, 98, 96, 94, 98 | 42 µs | 8 ms |
+| **those, and the filters of runs under 2 million rows, up to 24 MB** | 100, 114, 125, 127, 99 | 9.2 µs | 9 ms |
+
+We expected the cache alone to do. But a miss asks every run, at over a microsecond each when the filter is in pieces, and
+a leader has only 33 µs for a step. Asking a small run costs as much as asking a large one, so small runs get the memory.
+
+A filter in pieces could not say that a deleted row had never been stored, so past the old budget such marks would have
+piled up. Now the writer looks the row up.
+
+What still grows, by our count, is about 1 MB for each 27 million rows, and an open file for each 500,000. Misses also
+slow down, by a microsecond or two for each large run, of which a tier has up to fifteen. A shard that takes 30,000 new
+random keys a second for hours should be split.
 
 ## Damage
 

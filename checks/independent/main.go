@@ -27,7 +27,9 @@ var (
 	rate     = flag.Int("rate", 0, "checkouts a second, in place of the scenario's")
 	manifest = flag.String("cluster", "cluster.json", "for `remote`: the cluster's manifest")
 	listen   = flag.String("gateway", "127.0.0.1:0", "the address for the gateway")
-	duration = flag.Duration("for", time.Minute, "for `remote`: how long the load lasts")
+	duration = flag.Duration("for", time.Minute, "for `remote`: how long the load lasts, unless SIGINT ends it")
+	flush    = flag.Duration("flush", 0, "for `remote`: the cluster's flush delay")
+	notes    = flag.String("notes", "", "for `remote`: a file that says when each fault was in force")
 )
 
 func main() {
@@ -115,31 +117,6 @@ func checkRules() error {
 		return errors.New(strings.Join(broken[:min(len(broken), 30)], "\n"))
 	}
 	return cluster.Down()
-}
-
-// checkRemote loads a cluster that someone else runs and harms. They mend it before the load ends.
-func checkRemote() error {
-	gateway, err := traffic.StartGateway(*listen)
-	if err != nil {
-		return err
-	}
-	var access traffic.Access
-	text, err := os.ReadFile(*manifest)
-	if err := errors.Join(err, json.Unmarshal(text, &access)); err != nil {
-		return err
-	}
-	client, err := traffic.NewClient(access)
-	if err != nil {
-		return err
-	}
-	load := traffic.StartLoad(client, cmp.Or(*rate, 1000))
-	time.Sleep(*duration)
-	faults := []record.Fault{{Name: "unknown", Until: record.Now(), Silences: true}}
-	load.Stop()
-	(&host.Saboteur{Cluster: new(host.Cluster), Client: client}).AwaitHealth()
-	r := load.Audit(gateway)
-	r.Faults = faults
-	return judgeAndKeep(r)
 }
 
 func judgeAndKeep(r *record.Record) error {

@@ -42,6 +42,21 @@ var scenarios = map[string]scenario{
 	"no-speculation": {300, 8, "--shards 2 --no-speculation", []Fault{
 		KillShard("seat-hold"), PauseLeader("payment", 2*time.Second), CutMachine, KillEverythingAndEmptyMachine,
 	}},
+	"former-members": {500, 8, "--machines 5 --shards 1 --nodes 5 --replace-after-s 2", []Fault{
+		FormerMembers("seat-hold", false), FormerMembers("payment", true), FormerMembers("checkout", false),
+	}},
+	"relays": {500, 8, "--machines 5 --shards 3 --nodes 5 --direct-links 4", []Fault{
+		KillShard("seat-hold"), KillMachine, PauseLeader("payment", 2*time.Second), PauseFollowers("cart"), CutMachine,
+		DeafenMachine, WithoutCoordinator(KillLeader("payment")), KillEverythingAndEmptyMachine,
+	}},
+	"planned": {500, 8, "--machines 4 --shards 2 --nodes 4", []Fault{
+		StopLeader("payment"), StopLeader("checkout"), Operate("rebalance"), Operate("drain m1"), Operate("undrain m1"),
+		Operate("restart --rolling"), Operate("grow --shards 3"),
+	}},
+	"splits": {500, 8, "--shards 1 --nodes 4", []Fault{
+		KillMachine, WhileSplitting(2, KillEverything), WhileSplitting(3, KillMachine), WhileSplitting(4, CutMachine),
+		KillEverythingAndEmptyMachine,
+	}},
 	"peak-backlog": {6000, 8, "--shards 2", []Fault{KillMachine, BehindSlowGateway(KillEverything), KillMachine}},
 	"peak-crashes": {30_000, 8, ownProcesses, []Fault{
 		KillShard("seat-hold"), KillDuringRollback("payment", "checkout"), KillMachine, KillShard("coordinator"), KillEverything,

@@ -23,14 +23,14 @@ type Node struct {
 
 type Cluster struct {
 	traffic.Access
-	Nodes  []*Node
-	folder string
-	up     *exec.Cmd
+	Nodes           []*Node
+	program, folder string
+	up              *exec.Cmd
 }
 
 // Up starts or resumes the cluster in a folder.
 func Up(program, folder string, flags ...string) (*Cluster, error) {
-	c := &Cluster{folder: folder}
+	c := &Cluster{program: program, folder: folder}
 	os.Remove(c.manifest())
 	c.up = c.spawn("up", append([]string{program, "up", "--dir", folder}, flags...))
 	if !within(time.Minute, func() bool { return c.read() == nil }) {

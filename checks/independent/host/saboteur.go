@@ -23,6 +23,7 @@ type Saboteur struct {
 	Gateway *traffic.Gateway
 	Log     []record.Fault
 	shards  []record.Shard // as of the last time that all had caught up
+	excused []*Node        // killed, and to stay dead while the others catch up
 }
 
 // AwaitHealth gives every shard the minute that the contract allows it to catch up.
@@ -38,7 +39,7 @@ func (s *Saboteur) AwaitHealth() bool {
 		ailing := slices.DeleteFunc(s.shards, func(shard record.Shard) bool { return !isAiling(shard) })
 		s.Client.Defect("not caught up after 60 s, at %v: %+v", record.Now(), ailing)
 	}
-	if gone := s.where(func(n *Node) bool { return !isAlive(n.Pid) }); len(gone) > 0 {
+	if gone := s.where(func(n *Node) bool { return !isAlive(n.Pid) && !slices.Contains(s.excused, n) }); len(gone) > 0 {
 		s.Client.Defect("%v exited unasked, by %v", names(gone), record.Now())
 		return false
 	}
@@ -50,8 +51,12 @@ func isAiling(shard record.Shard) bool { return !shard.CaughtUp || shard.Leader 
 // hold keeps a fault in force for a span. One that must be tolerated lasts until the checkouts
 // of its first second have ended, or for 40 s if they do not.
 func (s *Saboteur) hold(fault record.Fault, span time.Duration) {
+	s.during(fault, func() { time.Sleep(span) })
+}
+
+func (s *Saboteur) during(fault record.Fault, act func()) {
 	fault.From = record.Now()
-	time.Sleep(span)
+	act()
 	if fault.Tolerated {
 		within(40*time.Second, func() bool { return !s.Load.HasShoppersFrom(fault.From + time.Second) })
 	}

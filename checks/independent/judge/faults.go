@@ -14,6 +14,7 @@ func (t *trial) checkFaults() {
 		t.Counts["faults"]++
 		for _, s := range t.stories {
 			t.checkNothingEscapes(fault, s)
+			t.checkNothingIsLost(fault, s)
 			if fault.Tolerated && !s.Abandoned && s.began < fault.From+time.Second && s.ended > fault.Until {
 				t.fail(KeepsServing, "%s began at %v and outlasted %q, from %v to %v", s.ID, s.began, fault.Name, fault.From, fault.Until)
 			}
@@ -44,6 +45,13 @@ func (t *trial) checkNothingEscapes(fault record.Fault, s *story) {
 	isAcknowledged := slices.ContainsFunc(s.Exchanges, func(e record.Exchange) bool { return e.Reply != nil && e.Answered < fault.Until })
 	if s.ended < fault.Until || step <= 8 && t.payment(s.ID).firstCall < fault.Until || step == 0 && isAcknowledged {
 		t.fail(NeverEarly, "%s got past %s during %q", s.ID, s.outcome.Shards[step], fault.Name)
+	}
+}
+
+func (t *trial) checkNothingIsLost(fault record.Fault, s *story) {
+	isMeanwhile := fault.Planned && s.ended > fault.From && s.began < fault.Until
+	if isMeanwhile && (s.outcome.Rollbacks > 0 || s.outcome.Reason == "payment_unresolved") {
+		t.fail(CalmChanges, "%s, from %v to %v, met %q and is %+v", s.ID, s.began, s.ended, fault.Name, s.outcome)
 	}
 }
 

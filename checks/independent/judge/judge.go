@@ -22,6 +22,7 @@ const (
 	FreshReads   Rule = "contract: reads show all confirmed changes"
 	KeepsServing Rule = "contract: service goes on"
 	HonestHealth Rule = "contract: caught_up"
+	CalmChanges  Rule = "growing: planned changes lose no work"
 	FewInDoubt   Rule = "contract: at most 1% unresolved"
 	Conduct      Rule = "contract: form of replies, and nodes' conduct"
 )
@@ -34,7 +35,8 @@ type Verdict struct {
 type trial struct {
 	*record.Record
 	Verdict
-	stories []*story // of the checkouts that ended
+	stories []*story          // of the checkouts that ended
+	parents map[string]string // of the shards that were split off
 }
 
 // story is what became of one checkout.
@@ -54,6 +56,7 @@ func Judge(r *record.Record) Verdict {
 	for _, defect := range r.Defects {
 		t.fail(Conduct, "%s", defect)
 	}
+	t.findSplits()
 	t.checkReplies()
 	t.checkGateway()
 	t.checkBooks()

@@ -115,6 +115,14 @@ func TestEachDoctoredRecordBreaksItsRule(t *testing.T) {
 				r.Checkouts[0].Exchanges = append(r.Checkouts[0].Exchanges, refusal)
 			}
 		}},
+		{"a drain rolls work back", CalmChanges, func() {
+			r.Faults = []Fault{{From: 2005 * ms, Until: 2500 * ms, Planned: true}}
+			ada[0].Reply.Rollbacks, ada[1].Reply.Rollbacks = 1, 1
+		}},
+		{"a key moves to another shard's child", NeverUndone, func() {
+			r.Views[1].Shards = append(r.Views[1].Shards, Shard{Name: "cart/3", SplitFrom: "cart/1"})
+			ada[1].Reply.Shards = slices.Concat(allShards[:1], []string{"cart/3"}, allShards[2:])
+		}},
 		{"a request hangs", KeepsServing, func() { ada[1] = Exchange{TimedOut: true} }},
 		{"a dead replica counts as caught up", HonestHealth, func() { r.Faults = []Fault{{From: 7000 * ms, Until: 9500 * ms, Dead: []string{"n"}}} }},
 		{"half of the checkouts are in doubt", FewInDoubt, func() {

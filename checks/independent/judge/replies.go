@@ -1,7 +1,6 @@
 package judge
 
 import (
-	"reflect"
 	"slices"
 	"strings"
 
@@ -85,7 +84,7 @@ func (t *trial) checkOrderOfReplies(s *story, known record.Time) {
 			if e.Sent > s.ended {
 				t.fail(NeverUndone, "%s had ended at %v and was running at %v", s.ID, s.ended, e.Sent)
 			}
-		case !reflect.DeepEqual(e.Reply, s.outcome):
+		case !t.isSameOutcome(*e.Reply, *s.outcome):
 			t.fail(NeverUndone, "%s was %+v at %v, and %+v at %v", s.ID, s.outcome, s.ended, e.Reply, e.Answered)
 		}
 	}
@@ -139,7 +138,7 @@ func (t *trial) checkShardsFollowKeys() {
 		keys := []string{1: s.order.Traveler, s.order.Flight, s.order.Flight, s.order.Card, s.order.Traveler, s.order.Hotel, s.order.Car}
 		for step := 1; step <= min(s.reached, 7); step++ {
 			key, shard := [2]string{roles[step], keys[step]}, s.outcome.Shards[step]
-			if owner, ok := owners[key]; ok && owner != shard && keys[step] != "" {
+			if owner, ok := owners[key]; ok && !t.isSameLine(owner, shard) && keys[step] != "" {
 				t.fail(RightAnswer, "%v is on both %s and %s", key, owner, shard)
 			}
 			owners[key] = shard

@@ -20,6 +20,9 @@ var began = time.Now()
 
 func Now() Time { return time.Since(began) }
 
+// At places a reading of this host's wall clock.
+func At(wall time.Time) Time { return wall.Sub(began) }
+
 type Record struct {
 	Flush     time.Duration
 	Checkouts []*Checkout
@@ -121,7 +124,8 @@ type Shard struct {
 	Name, Leader string
 	Incarnation  int64
 	Replicas     []string
-	CaughtUp     bool `json:"caught_up"`
+	CaughtUp     bool   `json:"caught_up"`
+	SplitFrom    string `json:"split_from"`
 }
 
 // Fault is wholly in force from From to Until.
@@ -132,6 +136,7 @@ type Fault struct {
 	Unavailable []string // shards that can make nothing durable
 	Tolerated   bool     // service must go on meanwhile
 	Silences    bool     // an ingress may be unable to answer at all
+	Planned     bool     // an operator's change, which may cost no work
 }
 
 func (r *Record) Save(path string) error {

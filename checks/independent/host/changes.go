@@ -1,0 +1,114 @@
+package host
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"independent/record"
+)
+
+// FormerMembers turns {A, B, C} into {A, D, E} while B and C are dead. The first three then come back alone,
+// A with a disk from before. They look like a whole shard after a power loss, and must not act as one.
+func FormerMembers(role string, isCoordinatorDead bool) Fault {
+	return func(s *Saboteur) {
+		shard := s.anyShard(role)
+		first := s.named(shard.Replicas...)
+		stayer, leavers := first[:1], first[1:]
+		s.crash("kill a replica of "+shard.Name+" and copy its disk", stayer, false, 0, func() { copyDisks(stayer) })
+		for _, leaver := range leavers {
+			if !s.AwaitHealth() {
+				return
+			}
+			kill([]*Node{leaver})
+			s.excused = append(s.excused, leaver)
+			s.hold(record.Fault{Name: "kill " + leaver.Name + " until it is replaced", Dead: []string{leaver.Name}, Tolerated: true}, 2*time.Second)
+		}
+		if !s.AwaitHealth() {
+			return
+		}
+		now := s.shards[slices.IndexFunc(s.shards, func(other record.Shard) bool { return other.Name == shard.Name })]
+		name := "bring back the former members of " + shard.Name + " alone"
+		absent := s.where(func(n *Node) bool {
+			return n != stayer[0] && slices.Contains(now.Replicas, n.Name) || isCoordinatorDead && n.Role == "coordinator"
+		})
+		if isCoordinatorDead {
+			name += ", with the coordinator dead"
+		}
+		kill(slices.Concat(stayer, absent))
+		putBackDisks(stayer)
+		s.start(first)
+		s.hold(record.Fault{Name: name, Dead: names(absent), Unavailable: []string{shard.Name}}, 4*time.Second)
+		s.start(absent)
+		s.excused = nil
+	}
+}
+
+// StopLeader sends a leader SIGTERM, on which it hands over.
+func StopLeader(role string) Fault {
+	return func(s *Saboteur) {
+		shard := s.anyShard(role)
+		leader := s.named(shard.Leader)
+		s.during(record.Fault{Name: "stop the leader of " + shard.Name, Planned: true}, func() {
+			signal(leader, syscall.SIGTERM)
+			if !within(10*time.Second, func() bool { return !isAlive(leader[0].Pid) }) {
+				s.Client.Defect("%s ignored SIGTERM", shard.Leader)
+				kill(leader)
+			}
+		})
+		s.start(leader)
+	}
+}
+
+// Operate runs one of the operator's commands.
+func Operate(command string) Fault {
+	return func(s *Saboteur) {
+		s.during(record.Fault{Name: command, Planned: true}, func() { s.operate(command) })
+	}
+}
+
+// WhileSplitting applies another fault just after every service was told to grow. The command may be run again.
+func WhileSplitting(shards int, fault Fault) Fault {
+	return func(s *Saboteur) {
+		grow := fmt.Sprint("grow --shards ", shards)
+		interrupted := s.command(grow)
+		must(interrupted.Start())
+		within(10*time.Second, func() bool {
+			view, _ := s.Client.View()
+			s.adoptNewNodes()
+			return len(view.Shards) > len(s.shards) && !slices.ContainsFunc(view.Shards, s.hasUnknownReplica)
+		})
+		time.Sleep(rand.N(300 * time.Millisecond))
+		interrupted.Process.Kill()
+		interrupted.Wait()
+		fault(s)
+		s.during(record.Fault{Name: grow + ", again"}, func() { s.operate(grow) })
+	}
+}
+
+func (s *Saboteur) hasUnknownReplica(shard record.Shard) bool {
+	return len(s.named(shard.Replicas...)) < len(shard.Replicas)
+}
+
+// The pids of the other nodes stay as they are, since `up` does not know of those that were started here.
+func (c *Cluster) adoptNewNodes() {
+	listed := &Cluster{folder: c.folder}
+	must(listed.read())
+	known := names(c.Nodes)
+	c.Nodes = append(c.Nodes, listed.where(func(n *Node) bool { return n.Pid > 0 && !slices.Contains(known, n.Name) })...)
+}
+
+func (c *Cluster) command(words string) *exec.Cmd {
+	return exec.Command(c.program, append(strings.Fields(words), "--dir", c.folder)...)
+}
+
+func (s *Saboteur) operate(command string) {
+	if output, err := s.command(command).CombinedOutput(); err != nil {
+		s.Client.Defect("%s: %v: %s", command, err, output[max(0, len(output)-300):])
+	}
+	s.adoptNewNodes()
+}

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"strings"
+	"time"
+
+	"independent/host"
+	"independent/record"
+	"independent/traffic"
+)
+
+// checkRemote loads a cluster that someone else runs and harms. They mend it before the load ends.
+func checkRemote() error {
+	gateway, err := traffic.StartGateway(*listen)
+	if err != nil {
+		return err
+	}
+	var access traffic.Access
+	text, err := os.ReadFile(*manifest)
+	if err := errors.Join(err, json.Unmarshal(text, &access)); err != nil {
+		return err
+	}
+	client, err := traffic.NewClient(access)
+	if err != nil {
+		return err
+	}
+	load := traffic.StartLoad(client, cmp.Or(*rate, 1000))
+	awaitEnd()
+	unknown := record.Fault{Name: "unknown", Until: record.Now(), Silences: true}
+	load.Stop()
+	(&host.Saboteur{Cluster: new(host.Cluster), Client: client}).AwaitHealth()
+	r := load.Audit(gateway)
+	noted, err := readNotes(r.Views)
+	r.Flush, r.Faults = *flush, append(noted, unknown)
+	return errors.Join(err, judgeAndKeep(r))
+}
+
+func awaitEnd() {
+	interrupted, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stop()
+	select {
+	case <-interrupted.Done():
+	case <-time.After(*duration):
+	}
+}
+
+// readNotes reads lines of `FROM UNTIL KIND NAME`, with times in Unix milliseconds on this host.
+func readNotes(views []record.View) (faults []record.Fault, err error) {
+	if *notes == "" {
+		return nil, nil
+	}
+	text, err := os.ReadFile(*notes)
+	for line := range strings.Lines(string(text)) {
+		var from, until int64
+		var kind, name string
+		if _, err := fmt.Sscan(line, &from, &until, &kind, &name); err != nil {
+			return nil, fmt.Errorf("the note %q: %w", line, err)
+		}
+		fault := record.Fault{Name: name, From: record.At(time.UnixMilli(from)), Until: record.At(time.UnixMilli(until))}
+		switch kind {
+		case "tolerated":
+			fault.Tolerated = true
+		case "stalled":
+			fault.Unavailable = shardNames(views)
+		case "other":
+		default:
+			return nil, fmt.Errorf("the note %q: its kind must be tolerated, stalled or other", line)
+		}
+		fmt.Printf("%6.1f to %5.1f s  %s (%s)\n", fault.From.Seconds(), fault.Until.Seconds(), name, kind)
+		faults = append(faults, fault)
+	}
+	return faults, err
+}
+
+func shardNames(views []record.View) (names []string) {
+	if len(views) > 0 {
+		for _, shard := range views[0].Shards {
+			names = append(names, shard.Name)
+		}
+	}
+	return names
+}

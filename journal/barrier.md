@@ -11,7 +11,7 @@ later, and with 400 shards they cannot each ask all the others.
 |---|---|---|
 | the shard with the next barrier | A chain names this *listener*. Each shard that acts owes it one notice when the entry commits. | one message for each entry and listener, whatever the number of checkouts in it |
 | a barrier that was not named: after a refusal, or for a key that a stranger wrote | It asks the owners at once (`Watch`). | one more message each way, well inside the flush |
-| everyone else | It asks one listener what that has heard (*hearsay*), a few times a second. | one question, whatever the size of the cluster |
+| everyone else | It asks one listener what that has heard (*hearsay*), a few times a second, about the shards that it names. | one question, or at worst one for each action, whatever the size of the cluster |
 | anyone who has waited too long | It asks the owners, and all their replicas who leads. | only after trouble |
 
 Hearsay is safe because a fate never changes, so it does not matter who repeats it.
@@ -30,6 +30,7 @@ Before a node sends a peer any message, it sends the standings (cuts and leaders
 leader tells only the workflows' nodes and the coordinators. The workflows send their chains again, and the news clears
 the way ahead of each retry. This one rule replaced three in the first design: retries that carry the cut, asking about
 an older incarnation on seeing a newer one, and routes spread by the coordinator. Nothing relies on it for safety.
+Only recent news travels so: see [many-instances.md](many-instances.md).
 
 ## Verdicts are logged, not fates
 

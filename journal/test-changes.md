@@ -18,6 +18,11 @@ again one bad disk among the present voters. Only the coordinator's own shard st
 | Wall clocks no longer jump with monotonic ones | **As strict for the promises.** Monotonic clocks still jump by up to an hour. Wall clocks now also go backwards, but by under 4 s at a time, since a timer is rightly late by as much. Larger shifts are only staged, in `features/time.rs`. |
 | A parent's rollbacks are bounded by its children's undone actions too | **Looser, rightly.** A child's undone result sets its parent back. Only the reported count has this slack: each discarded action must still have used lost work. |
 
+## Standings in the coordinator's replies
+
+Two scenarios, in `fates.rs` and `rollback.rs`, keep a cut from a shard by losing every `News`. The coordinator's replies now
+carry cuts too, so they lose those as well. Their assertions are unchanged. No second person has read this change yet.
+
 ## Chaos
 
 | change | verdict |

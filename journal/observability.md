@@ -62,3 +62,9 @@ unknown fields forbidden.
 quiet host, timelines added 0.7% and 0.0% to the CPU, and everything together 0.9% and 0.5%. Runs so short say little of
 the p99, which was 12.9 and 10.9 ms bare, and 12.7 and 13.4 ms watched. Spans were then written on the thread that
 serves requests, and now have another.
+
+After that change, and with less spinning, one round gave 0.497, 0.513, 0.529 and 0.563 ms a checkout for bare,
+timelines, watched and TLS, in the order in which they ran, with a p99 of 10.35, 10.65, 10.84 and 11.73 ms. That would be
+over the budget, but bare alone gave 0.528 and 0.521 ms minutes later, in turns with TLS at 0.532 and 0.533 and timelines
+at 0.533. So one round drifts by more than the budget, and the row makes several. In those turns TLS had a p99 of 11.49
+and 10.82 ms against 10.78 and 10.61, and twice the p99.9.

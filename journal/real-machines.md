@@ -42,6 +42,11 @@ as the load began, when each is dialled by 320 nodes; one on the empty machine, 
 ingresses at the audit's end, when they dial every node for `/v1/cluster` and `/v1/counters`. Handshakes have since become
 cheaper, and questions to every node are spread over turns.
 
+**Ballots closed before their grants came.** At 30,000 a second on 10 machines, shards that had lost two replicas needed up to
+eight ballots, and 3 s. One host needs one. A new ballot voids the grants that are on their way, and in the simulator a network
+with a round trip of 0.5 s never passed one at all. Each ballot of a series now stays open twice as long as the last. That the
+crowded tunnels were the cause on the real machines is our inference.
+
 **Machines got unequal shares.** The layout put each service where there was most room, and forgot those that would follow it
 there. Of 6 machines, some had seven nodes and others four. It now keeps room for them.
 
@@ -53,8 +58,5 @@ nothing. They went on for 3 s. Now a reply that is 300 ms overdue makes them loo
 - A request that is already on its way to a machine that dies is a miss. A client could send it again elsewhere, but the
   generator would then hide the fault.
 - One election was split three times, and took 1.4 s.
-- At 30,000 a second on 10 machines, shards that had lost two replicas needed up to eight ballots, and 3 s, once the machines
-  were back. At 3,750 they needed one. We suspect slow first flushes, since a grant that comes after its ballot has closed is
-  void, but did not confirm it.
 - We did not make messages to different nodes of one machine share a packet. That is what the highest throughput needs on such a
   network. Even then, the most popular hotel has an eighth of all checkouts, so one leader would stop it near 400,000 a second.

@@ -28,6 +28,7 @@ pub struct Ballots {
 
 struct OpenBallot {
     term: Incarnation,
+    span: Micros,
     closes: Micros,
     /// Each voter, with the life in which it granted its vote.
     voters: BTreeMap<NodeId, Option<u64>>,
@@ -37,6 +38,13 @@ impl Ballots {
     /// They tell of a time before the present leader, and would turn its first handover into another ballot.
     pub fn forget_reports(&mut self) {
         self.reports.clear();
+    }
+
+    /// A new ballot voids the grants that are on their way, so each of a series stays open longer than the last.
+    fn next_span(&self, context: &Context) -> Micros {
+        let least = context.settings.election_span();
+        let just_failed = self.open.as_ref().filter(|last| context.now < last.closes + least);
+        just_failed.map_or(least, |last| (2 * last.span).min(8 * least))
     }
 
     pub fn recent_reporters(&self, context: &Context) -> impl Iterator<Item = NodeId> {
@@ -83,10 +91,10 @@ impl Replica {
             self.consensus.once_flushed(Deed::Send(voter, ReplicaMessage::Ballot(ballot)));
         }
         // Replicas that disagree on the members may both stand, and must not keep spoiling each other's ballots.
-        let span = context.settings.election_span();
+        let span = self.ballots.next_span(context);
         let closes = context.now + context.random.u64(span..span * 3 / 2);
-        self.ballots.open =
-            Some(OpenBallot { term, closes, voters: voters.into_iter().map(|it| (it, None)).collect() });
+        let voters = voters.into_iter().map(|it| (it, None)).collect();
+        self.ballots.open = Some(OpenBallot { term, span, closes, voters });
     }
 
     /// Anyone whom some log makes a voter may hold the best log, and then all the others wait for it.

@@ -3,7 +3,7 @@
 use tidewater_protocol::{
     Event, MILLISECOND, Message, Request, SECOND, Settings, ShardId, ShardRequest, message::ReplicaMessage,
 };
-use tidewater_simulator::{DiskCopy, Link};
+use tidewater_simulator::{Conditions, DiskCopy, Link};
 
 use crate::stage::*;
 
@@ -107,5 +107,17 @@ fn a_learner_with_the_best_log_restarts_a_shard_in_which_one_voter_takes_it_for_
     stage.await_new_leader(ALPHA);
     assert!(stage.leader_of(ALPHA) != a && !followers.contains(&stage.leader_of(ALPHA)));
     stage.until(|cluster| !cluster.members(ALPHA).contains(&followers[1]));
+    stage.heal_and_check_every_promise();
+}
+
+#[test]
+fn a_ballot_passes_on_a_network_so_crowded_that_grants_take_longer_than_an_election_timeout() {
+    let mut stage = Stage::new();
+    stage.conditions = Conditions { latency: 250 * MILLISECOND, ..Conditions::default() };
+    stage.run_for(5 * SECOND);
+    stage.cut_power(ALPHA);
+    stage.await_new_leader(ALPHA);
+
+    stage.conditions = Conditions::default();
     stage.heal_and_check_every_promise();
 }

@@ -68,32 +68,40 @@ Each break is a patch in `crates/simulator/mutations`. A sweep of 2,000 seeds st
 
 | break | first failing seed | failing seeds | promises broken | failing scenarios |
 |---|---|---|---|---|
-| absent-key-depends-on-nothing | 29 | 10 of 292 | 1 3 5 6 | 0 |
-| acknowledge-before-the-flush | 0 | 21 of 22 | 1 2 3 4 5 6 7 | 17 |
-| ballot-by-majority | 136 | 11 of a sweep that hung | 1 2 3 4 5 6 7 8 | 4 |
-| call-again | 1 | 12 of 35 | 2 | 1 |
-| call-before-the-barrier | 1 | 13 of 31 | 1 2 3 5 6 | 4 |
-| count-on-unsettled-returns | 55 | 10 of 1807 | 3 | 0 |
-| cut-one-too-late | 3 | 16 of 35 | 1 2 3 5 6 | 7 |
-| deposed-leader-keeps-its-work | 28 | 13 of 184 | 3 | 0 |
-| drop-a-tag-entry | 8 | 14 of 56 | 1 3 5 6 8 | 2 |
-| forget-a-cut | 13 | 10 of a sweep that hung | 1 2 3 4 6 8 | 2 |
-| forget-refusals | 0 | 17 of 28 | 2 | 0 |
-| forget-steps-too-soon | 9 | 17 of 89 | 2 | 2 |
-| keep-the-lowest-index | 0 | 21 of 21 | 1 2 3 4 5 6 7 | 2 |
-| members-take-a-reserved-index | 2 | 11 of 78 | 1 2 3 5 6 | 1 |
-| never-send-again | 0 | 15 of 58 | 2 | 0 |
-| notice-vouches-for-any-incarnation | 140 | 4 of 2000 | 1 3 5 6 | 2 |
-| read-without-a-point | 0 | 21 of 21 | 1 5 | 0 |
-| recovery-does-not-sync | 148 | 10 of 781 | 8 | 0 |
-| reply-before-the-barrier | 1 | 17 of 26 | 1 3 5 6 8 | 7 |
-| roll-back-everything-after | 8 | 12 of 92 | 1 2 3 5 6 7 8 | 1 |
-| settle-out-of-order | 232 | 10 of 889 | 3 | 1 |
-| takes-depend-on-strangers | 30 | 11 of 363 | 6 | 1 |
-| trust-an-old-disk | 12 | 12 of 148 | 1 2 3 4 5 6 7 8 | 0 |
+| absent-key-depends-on-nothing | 3 | 10 of 312 | 1 3 5 6 | 0 |
+| acknowledge-before-the-flush | 0 | 39 of 41 | 1 2 3 4 5 6 7 | 31 |
+| ballot-by-majority | 5 | 12 of 310 | 1 2 3 4 5 6 8 | 7 |
+| ballot-without-the-register | none | 0 of 2000 |  | 3 |
+| call-again | 1 | 22 of 62 | 2 | 3 |
+| call-before-the-barrier | 1 | 24 of 49 | 1 2 3 5 6 | 7 |
+| count-on-unsettled-returns | 55 | 10 of 1904 | 3 | 0 |
+| cut-one-too-late | 3 | 26 of 56 | 1 2 3 5 6 | 7 |
+| deposed-leader-keeps-its-work | 3 | 13 of 82 | 3 | 0 |
+| drop-a-tag-entry | 9 | 24 of 76 | 1 3 5 6 8 | 2 |
+| forget-a-cut | 1 | 14 of a sweep that hung | 1 2 3 4 6 8 | 0 |
+| forget-refusals | 0 | 23 of 60 | 2 | 0 |
+| forget-steps-too-soon | 9 | 18 of 158 | 2 | 2 |
+| freezes-stay-short | none | 0 of 2000 |  | 1 |
+| grant-keeps-trust | none | 0 of 2000 |  | 1 |
+| keep-the-lowest-index | 0 | 41 of 41 | 1 3 5 6 7 | 4 |
+| learner-never-stands | none | 0 of 2000 |  | 1 |
+| members-take-a-reserved-index | 10 | 11 of 213 | 5 | 1 |
+| never-send-again | 8 | 25 of 99 | 2 | 0 |
+| notice-vouches-for-any-incarnation | 374 | 1 of 2000 | 1 2 3 5 6 | 2 |
+| read-without-a-point | 0 | 39 of 39 | 1 5 | 0 |
+| recovery-does-not-sync | 18 | 10 of 1039 | 8 | 0 |
+| remove-before-confirming | none | 0 of 2000 |  | 1 |
+| remove-before-registering | none | 0 of 2000 |  | 1 |
+| reply-before-the-barrier | 1 | 32 of 48 | 1 2 3 4 5 6 | 10 |
+| roll-back-everything-after | 3 | 17 of 91 | 1 2 3 6 7 8 | 1 |
+| scan-names-an-unsaved-child | none | 0 of 2000 |  | 1 |
+| settle-out-of-order | 13 | 10 of 891 | 3 | 1 |
+| takes-depend-on-strangers | 30 | 14 of 360 | 6 | 1 |
+| trust-an-old-disk | 3 | 12 of 175 | 1 2 3 4 5 6 7 8 | 0 |
 | trust-before-catching-up | none | 0 of 2000 |  | 1 |
 
-All 24 are caught, one of them by a scenario alone. The first round showed three gaps, since closed:
+All 31 are caught, 8 of them by scenarios alone. CI checks only that the patches still apply (`run --check`).
+The first round showed three gaps, since closed:
 
 - Nothing noticed that recovery did not sync, because one such disk is within the budget. A sound disk must now come
   back with every flush that its node was told of.

@@ -10,7 +10,7 @@ request under way and uses them all in turn.
     skylark up --dir /dev/shm/skylark &
     skylark load --dir /dev/shm/skylark --rate 30000 --http1 --any-ingress
 
-These are single runs of 4 to 6 s on an otherwise idle 32-core virtual machine, with almost no stolen time. Latencies are
+These are single runs of 4 to 6 s on an otherwise idle 32-core Intel virtual machine, with almost no stolen time. Latencies are
 milliseconds to the gateway. A thread's share is of one core, and there are three threads of each kind.
 
 | client | rate | p50 | p99 | ingress thread | gateway client thread |
@@ -25,6 +25,18 @@ milliseconds to the gateway. A thread's share is of one core, and there are thre
 | HTTP/1.1, any ingress | 70,000 | 13.1 | 88.3 | 70% | 42% |
 
 The last three are of a later build, which touches its heap ahead of need. No measured request was refused.
+
+Then runs of 30 s at `3952955`, in turn, on a 32-core AMD virtual machine. Steal is in seconds, over all cores.
+
+| client | rate | p50 | p99 | nodes' CPU ms | steal |
+|---|--:|---|---|---|---|
+| HTTP/2, to the owner | 30,000 | 10.7, 10.8, 10.7 | 14.8, 14.7, 14.8 | 0.612, 0.608, 0.605 | 1, 2, 2 |
+| HTTP/1.1, any ingress | 30,000 | 11.0, 10.8, 10.7 | 16.4, 15.6, 15.4 | 0.617, 0.620, 0.620 | 10, 2, 2 |
+| HTTP/2, to the owner | 50,000 | 12.9 | 27.2 | 0.398 | 1 |
+| HTTP/1.1, any ingress | 50,000 | 14.9 | 39.3 | 0.400 | 6 |
+
+So such clients pay about 1 ms of p99 at 30,000 a second, which on that host is enough to miss 15. We did not separate
+the extra hop from the protocol.
 
 ## The guess was wrong
 

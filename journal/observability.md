@@ -1,7 +1,26 @@
 # Watching a cluster without slowing it
 
-The budget was 1% of a checkout's CPU, which is about 6 µs. All figures are from one 32-core host that other work kept
-at a load of 60 or more, so the times are pessimistic.
+The budget was 1% of a checkout's CPU, which is about 6 µs. Except in the next section, figures are from one 32-core
+host that other work kept at a load of 60 or more, so the times are pessimistic.
+
+## With and without
+
+    skylark bench overhead --seconds 30 --rounds 4
+
+At commit `3952955`, at 30,000 checkouts a second, on a 32-core AMD EPYC virtual machine that ran nothing else.
+`docs/drivers.md` describes the four clusters. Each may add 5% to the CPU and to the p99. Beside each p99 are the seconds
+that the host stole from all cores together during that run.
+
+| cluster | CPU ms a checkout, each run | median above bare | p99 to the gateway (steal), each run | median above bare |
+|---|---|--:|---|--:|
+| bare | 0.601, 0.611, 0.605, 0.603 | | 19.1 (30), 15.3 (5), 14.3 (1), 16.7 (12) | |
+| timelines | 0.604, 0.611, 0.606, 0.605 | 0.2% | 17.2 (24), 14.7 (1), 16.2 (8), 14.8 (3) | -3.2% |
+| watched | 0.613, 0.605, 0.608, 0.605 | 0.4% | 16.8 (8), 14.6 (1), 15.2 (2), 16.8 (16) | -0.1% |
+| TLS | 0.626, 0.628, 0.629, 0.614 | 3.8% | 15.9 (2), 16.0 (3), 16.5 (4), 21.1 (26) | 1.4% |
+
+Every median is within the limit. But the p99 follows stolen time more than anything else, and the bare runs had the
+most. Among runs with 5 s or less, watching added under 1% and TLS about 9%, so TLS may well be over the limit on p99. And
+busy leaders spin while they wait, so some added work replaces spinning and does not show in the CPU.
 
 ## What a request pays
 

@@ -78,7 +78,7 @@ Tags by key, with direct notices.
 - **Rollback decides it.** By key, a crash rewinds one checkout for each lost action, and no stranger. By instance it
   rewound 26 times as many, and two in three of those had never touched the shard. Strangers' p99 rose 6 to 8 times,
   against 1.3 to 1.6.
-- **The coordinator** handles about 48,000 messages a second for 18 shards, against 220. That keeps it from ever sleeping,
+- **The coordinator** handles about 48,000 messages a second for 16 shards, against 220. That keeps it from ever sleeping,
   so it takes a whole core, part of it in spinning. The load follows shards and flushes, not checkouts: it is the same at
   a fifth of the rate. So we expect that one coordinator could not keep this pace for 400 shards. We did not measure
   that. It also stops every charge while it is down.

@@ -20,11 +20,11 @@ read none of the Rust and used none of Skylark's own drivers. `checks/independen
 | Conduct | No node exits unasked. Errors are problem+json; the only 5xx is 503 with `Retry-After`. |
 | Rules without faults | 252 cases of validation, limits, statuses, both tokens, repeats and amounts, over both protocols; 1,000 streams on a connection; `up` restarts a node and rewrites its pid, stops all on SIGTERM, and resumes. |
 
-The judge's test doctors an honest record in 35 ways, and each breaks the rule that it should.
+The judge's test doctors an honest record in 37 ways, and each breaks the rule that it should.
 
 **Promised in the documents, and not checked here:** the 15 ms target and the failover times; seven days of retention;
-growth, draining and rolling restarts; backup and restore; the override; full disks; wrong clocks; bad disks in past
-groups; timers, signals, children and patches; the console, metrics and traces; file modes, and the limits on connections
+new machines; backup and restore; the override; full disks; wrong clocks;
+timers, signals, children and patches; the console, metrics and traces; file modes, and the limits on connections
 and time in `security.md`.
 
 ## Faults

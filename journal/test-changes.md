@@ -21,7 +21,42 @@ again one bad disk among the present voters. Only the coordinator's own shard st
 ## Standings in the coordinator's replies
 
 Two scenarios, in `fates.rs` and `rollback.rs`, keep a cut from a shard by losing every `News`. The coordinator's replies now
-carry cuts too, so they lose those as well. Their assertions are unchanged. No second person has read this change yet.
+carry cuts too, so they lose those as well. Their assertions are unchanged.
+
+**As strict.** Both stories need a node that has not heard the cut, and this only closes the new way of hearing it. Neither
+can pass without getting there: one demands that the later workflows end while the doomed one waits, the other that
+the orphan ran. Both end by healing, with every checker.
+
+## Old members that heed the news
+
+That scenario let the old three hear of their shard's move for a second before they could vote. `scenarios/register.rs`
+replaces it.
+
+**Stricter.** The move, the old disks, the ten seconds and the assertion are the same, and the head start is gone. In one
+story the old three hear from nobody. In another, every node that knew has lost power, and all three disks are bad. The
+deliberate break `ballot-without-the-register` fails three scenarios. The one about a ballot for an earlier life
+moved to `ballots.rs`, unchanged.
+
+## False messages between replicas
+
+| change | verdict |
+|---|---|
+| The `cluster` target takes the entries out of replicas' messages | **Stricter than before, and weaker than first tried.** It used to leave those messages out altogether. With their entries, it made the ledger panic. |
+| The liar forges entries only in a log that holds no work | **New, and weaker than first tried,** for the same reason. It tests Raft's assertions, and none of the ledger's. |
+
+Both were narrowed after they failed, and the failure is not fixed. It takes a peer that has the secret and lies, which
+the guarantees rule out. [The security page](../docs/security.md#how-it-is-checked) states the limit.
+
+## Smaller changes
+
+| change | verdict |
+|---|---|
+| The independent judge lets an outcome name a shard's ancestor or descendant | **As strict without a split; looser, rightly, with one.** Any other shard still fails, and a doctored record shows it. It would miss a key that went back from a child to its parent. |
+| It excuses a node that is dead | **As strict.** Only the one that `former-members` keeps dead, and only during that fault. |
+| `chaos` keeps no records or gateway calls of other runs | **As strict on a cluster of its own,** where there are none. Beside a load run, it no longer compares its booking codes with that run's. |
+| A load test in `drivers.rs` speaks HTTP/1.1 | **The same assertions,** and no fault is involved. No test now runs `--scarce` or `--any-ingress` over HTTP/2. |
+| Two tests of overlapping syncs are gone | **As strict.** So is the overlap. Their successor demands that a flush counts only once it ends, and that none overtakes it. |
+| The test of the store's memory budget moved to `store/shard.rs` | **Stricter on growth,** over 80 checkpoints with merges. It no longer demands that a dropped table gives back exactly what it took. |
 
 ## Chaos
 

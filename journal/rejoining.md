@@ -59,6 +59,10 @@ caller's life alone is not enough: the model refutes that.
 The price is that a ballot waits for one flush of the coordinator, and for as long as the coordinator is down. Elections
 do not, and an override skips it. The coordinator's own shard has nobody to ask, so the old limit remains there.
 
+A review found what that price could become. A node that started knew only the coordinator's founders. If those had all been
+replaced and switched off, it never found the coordinator, and so its shards never passed a ballot. A node that gets no answer
+now asks others at random.
+
 ## Noticing a dead leader
 
 A killed process closes its sockets, so followers stand at once, in turn, through a pre-vote that disturbs nobody if only

@@ -41,6 +41,7 @@ fn read_json(path: &Path) -> Value {
 #[tokio::test]
 async fn a_load_run_fails_if_the_gateway_never_saw_its_charges() {
     let cluster = Cluster::start(&["--shards", "1"]).await;
+    finish(start(cluster.dir(), &format!("load --dir . {BRIEFLY} --scarce --any-ingress")), true);
     finish(start(cluster.dir(), &format!("load --dir . {BRIEFLY} --scarce --any-ingress --http1")), true);
 
     let (copy, mut info) = (TempDir::new().unwrap(), cluster.info());

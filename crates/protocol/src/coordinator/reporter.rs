@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use super::recoveries::{Tally, TallyId};
 use crate::{
-    Incarnation, Layout, MILLISECOND, Micros, ShardId, context::Context, message::LeaderMessage, replication::Replica,
-    speculation::Standing,
+    Incarnation, Layout, MILLISECOND, Message, Micros, NodeId, ShardId, context::Context, message::LeaderMessage,
+    replication::Replica, speculation::Standing,
 };
 
 pub(super) const STATUS_INTERVAL: Micros = 500 * MILLISECOND;
@@ -71,12 +71,23 @@ impl Reporter {
         if self.unanswered > 0 {
             context.locate(ShardId::COORDINATOR);
         }
+        self.ask_a_stranger_if_lost(context);
         self.unanswered += 1;
         let (tallies, tallied) = context.tallies.unconfirmed();
         let led = replicas.iter().filter(|(_, replica)| replica.is_leading());
         let standings = led.map(|(&shard, _)| context.fates.standing(shard).clone()).collect();
         let status = Status { boot: context.boot, empty, standings, bookmark: self.bookmark, tallies, tallied };
         context.send_to_leader(ShardId::COORDINATOR, LeaderMessage::Status(status));
+    }
+
+    /// The coordinator may have left every node that this one knows it on. Then anyone else may know better, and what
+    /// one node learns, the next can learn from it. A node that has had an answer in this life is in no hurry.
+    fn ask_a_stranger_if_lost(&self, context: &mut Context) {
+        let every = if self.bookmark.coordinator == 0 { 1 } else { 32 };
+        if self.unanswered > 2 && self.unanswered.is_multiple_of(every) {
+            let stranger = NodeId(context.random.usize(..context.layout.nodes.len()) as u16);
+            context.send(stranger, Message::Locate(ShardId::COORDINATOR));
+        }
     }
 
     pub fn take_reply(&mut self, reply: StatusReply, replicas: &mut BTreeMap<ShardId, Replica>, context: &mut Context) {

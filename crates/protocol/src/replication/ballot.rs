@@ -125,7 +125,7 @@ impl Replica {
         let turn = |node| std::cmp::Reverse(own.members.voters.iter().take_while(|&&voter| voter != node).count());
         let is_best = reports.iter().all(|(node, report)| (report.last, turn(*node)) < (own.last, turn(context.id)));
         let known = context.fates.standing(self.shard).incarnation;
-        // The coordinator's own state can be gathered again, so nobody need vouch for it.
+        // Nobody can vouch for the coordinator's own shard.
         let may_start =
             own.last.index > 0 || (self.ballots.may_found && known == 0) || self.shard == ShardId::COORDINATOR;
         if !(trusted < own.members.quorum() || election_has_failed)

@@ -77,3 +77,21 @@ fn a_shard_that_lost_power_waits_for_the_coordinator_but_a_failover_does_not() {
     assert_eq!([ALPHA, BETA].map(|shard| stage.reigns_of(shard)), [1, 2]);
     stage.heal_and_check_every_promise();
 }
+
+#[test]
+fn after_a_power_loss_the_nodes_find_a_coordinator_whose_founders_are_all_gone() {
+    let mut stage = stage();
+    let founders = stage.members(ShardId::COORDINATOR);
+    for founder in &founders {
+        stage.crash(*founder);
+        stage.until(|cluster| !cluster.members(ShardId::COORDINATOR).contains(founder));
+        stage.run_for(2 * SECOND);
+    }
+
+    for shard in [HOME, ALPHA, BETA, GAMMA] {
+        stage.run_for(5 * SECOND);
+        stage.cut_power(shard);
+        stage.await_new_leader(shard);
+    }
+    stage.heal_and_check_every_promise();
+}

@@ -10,6 +10,37 @@ The tag `baseline` is the first commit that did the whole job, before any work o
 Each commit used its own build and its own default layout, in turn, on an otherwise idle virtual machine with 32 AMD EPYC
 cores. *Stolen* is the time for which its cores waited for the physical host. Times are in milliseconds.
 
+## The final code, `6eed95d`
+
+| commit | stolen | gateway p50 | p99 | p99.9 | reply p99 | CPU a checkout | refused |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| baseline | 11 s | 15.39 | miss | miss | miss | 0.677 | 148,758 |
+| `6eed95d` | 11 s | 10.67 | 14.85 | 19.49 | 26.02 | 0.604 | 0 |
+| baseline | 3 s | 13.38 | 20.11 | 49.47 | 33.98 | 0.636 | 0 |
+| `6eed95d` | 2 s | 10.63 | 14.35 | 18.38 | 25.47 | 0.607 | 0 |
+| baseline | 9 s | 14.09 | 22.51 | 38.40 | 37.53 | 0.639 | 0 |
+| `6eed95d` | 34 s | 11.05 | 16.54 | 22.78 | 28.41 | 0.602 | 0 |
+
+The p99 is under 15 ms in two runs of three. All three just miss the 25 ms for the reply and the 0.6 ms of CPU. The largest
+node had 269 to 300 MB, against 181 and 185 in the baseline's runs that kept up.
+
+## On a contended host, `2ff6338`
+
+This set came first, on another machine of the same kind. Its code lacks only the last fix, to how a node finds the coordinator.
+
+| commit | stolen | gateway p50 | p99 | p99.9 | reply p99 | CPU a checkout | refused |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| baseline | 229 s | 26.32 | miss | miss | miss | 0.620 | 166,188 |
+| `2ff6338` | 98 s | 11.69 | 21.58 | 29.28 | 35.81 | 0.579 | 0 |
+| baseline | 189 s | 19.52 | 58.62 | 88.89 | 91.26 | 0.577 | 0 |
+| `2ff6338` | 76 s | 11.62 | 19.21 | 25.18 | 32.27 | 0.587 | 0 |
+| baseline | 165 s | 18.22 | 70.40 | 112.45 | 108.99 | 0.586 | 50 |
+| `2ff6338` | 149 s | 12.34 | 31.90 | 42.72 | 51.87 | 0.556 | 0 |
+
+Every run misses the latency targets. The baseline lost more time in each pair, so this set may overstate the gain.
+
+## Earlier, `f3f9f9d`
+
 | commit | stolen | gateway p50 | p99 | p99.9 | reply p99 | CPU a checkout | refused |
 |---|--:|--:|--:|--:|--:|--:|--:|
 | baseline | 6 s | 16.30 | miss | miss | miss | 0.735 | 318,143 |
@@ -19,7 +50,9 @@ cores. *Stolen* is the time for which its cores waited for the physical host. Ti
 | baseline | 16 s | 14.31 | 29.33 | 131.33 | 48.83 | 0.632 | 0 |
 | `f3f9f9d` | 2 s | 10.44 | 14.35 | 18.83 | 25.42 | 0.655 | 0 |
 
-Every answer was right in all six. At 2,000 a second, shortly before the tag, `skylark demo` gave a p50 of 9.3 ms, and
+Between this commit and the final one, CPU fell by about 8% and the p99 did not move, though the two were not run in turn.
+
+Every answer was right in all eighteen runs. At 2,000 a second, shortly before the tag, `skylark demo` gave a p50 of 9.3 ms, and
 78.8 ms without speculation.
 
 The baseline has bugs that were found later: see `model-checks.md`, `simulation.md` and `independent-check.md`.

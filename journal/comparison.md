@@ -42,3 +42,36 @@ So Restate gets the Rust SDK, at the price of having the nine steps written twic
 Restate is a static binary, which rules out `LD_PRELOAD`. `slowsync` holds the call with seccomp instead. Set to
 8 ms, a sync took 8.13 ms from one thread, and 8.11 to 8.21 ms from 64 at once. Set to 0, both peers' idle p50 fell
 to 11 ms, so the delay is what they wait for.
+
+## Three runs on the final code
+
+    comparison/run --seconds 3 --halvings 2
+
+At `6eed95d`, on a 32-core AMD EPYC virtual machine that ran nothing else. Each run took about 207 s, in which the physical
+host stole 130, 125 and 149 s from all cores together. No answer was wrong. Latencies are milliseconds to the gateway.
+
+| row | best p50 | best p99 | highest rate | p99 there | checkouts a second for each core |
+|---|---|---|---|---|---|
+| `restate-recommended` | 508.0, 507.3, 522.9 | 519.1, 524.4, 528.3 | 1,250, 1,250, 1,500 | 2,863, 2,712, 2,891 | 78, 82, 77 |
+| `restate-favourable` | 85.9, 84.6, 83.0 | 87.8, 86.7, 86.3 | 4,000, 6,000, 5,000 | 625, 950, 706 | 306, 312, 310 |
+| `dbos-recommended` | 78.0, 80.0, 81.5 | 84.5, 81.6, 86.5 | 1,500 each time | 912, 770, 780 | 63, 64, 64 |
+| `dbos-favourable` | 77.2, 76.8, 77.4 | 80.2, 79.7, 82.8 | 1,500 each time | 874, 634, 892 | 67, 70, 67 |
+| `tidewater` | 10.1, 10.1, 10.0 | 11.3, 10.9, 10.9 | 16,000 each time | 49.5, 48.0, 24.8 | 1,131, 1,186, 1,175 |
+| `tidewater-own-load` | 10.5, 10.7, 11.2 | 15.5, 15.3, 16.4 | 48,000, 56,000, 40,000 | 46.9, 34.9, 29.6 | 2,711, 3,051, 2,550 |
+
+By the medians, Tidewater's p50 is 7.6 times lower than the best peer's, where the aim was 8. It does 3.8 times the checkouts
+for each core with the shared generator and 8.7 times with its own, where the aim was 10.
+
+**The like-for-like row got worse.** An earlier single run reached 24,000 a second and 1,855 for each core, and we expected
+more after the generator's fix (`http-clients.md`). The trials above 16,000, in the order in which they ran:
+
+| rate | p99 | missed |
+|--:|---|---|
+| 32,000 | 419, 408, 430 | 64,748, 65,147, 67,019 |
+| 24,000 | 74, 58, 63 | 0, 0, 0 |
+| 20,000 | 250, 179, 272 | 0, 0, 15,442 |
+
+We have not found the cause. The same build took 32,000 a second from `skylark load` with a p99 of 16 to 22 ms, which points at
+the generator or at its many HTTP/1.1 connections. And 20,000 did worse than 24,000 each time, so a trial may suffer from
+the overload before it. The figure for each core falls with the rate, since busy leaders spin: it was 0.54 to 0.56 ms a checkout
+at 24,000, against 0.84 to 0.88 at 16,000.

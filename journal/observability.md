@@ -22,6 +22,18 @@ Every median is within the limit. But the p99 follows stolen time more than anyt
 most. Among runs with 5 s or less, watching added under 1% and TLS about 9%, so TLS may well be over the limit on p99. And
 busy leaders spin while they wait, so some added work replaces spinning and does not show in the CPU.
 
+On the final code, `6eed95d`, with `--seconds 20 --rounds 3` on the same kind of machine:
+
+| cluster | CPU ms a checkout, each run | median above bare | p99 to the gateway (steal), each run | median above bare |
+|---|---|--:|---|--:|
+| bare | 0.605, 0.599, 0.599 | | 18.6 (4), 16.8 (2), 19.0 (2) | |
+| timelines | 0.597, 0.599, 0.599 | -0.1% | 16.9 (7), 16.5 (6), 17.3 (2) | -9.5% |
+| watched | 0.598, 0.600, 0.601 | 0.2% | 15.2 (1), 16.5 (5), 16.0 (2) | -13.9% |
+| TLS | 0.616, 0.617, 0.616 | 2.8% | 16.2 (2), 15.8 (4), 16.6 (2) | -12.9% |
+
+The CPU agrees with the first set. Bare had the worst p99, which stolen time does not explain and we cannot, so these runs
+cannot resolve 5% of p99 either way. All twelve are also over the main target of 15 ms, though little time was stolen.
+
 ## What a request pays
 
 Two readings of the clock, one header lookup, a task-local and a histogram increment: 116 to 134 ns in a loop. Each

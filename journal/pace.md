@@ -30,4 +30,4 @@ Single runs of 20 to 60 s on 10 machines, at 3,750 a second. Counts are for each
 
 **This does not show a gain.** At depth 4 there were no fewer flushes, which is what pacing should save, and the p50 fell no
 more than the floor did. Other changes lie between the builds, so the 7% fewer messages may be theirs. Flushes at that depth are
-already 2 ms apart, which leaves pacing little to do. It is meant for the default of 16, and we have no run of that with it.
+already 2 ms apart, which leaves pacing little to do. It is meant for the default of 16, and we have no such run on real machines.

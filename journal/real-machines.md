@@ -15,7 +15,7 @@ the relay suffers from those as much as we do: each packet passes two single thr
 | `--flush-depth 4` | 36 | 32.7 | 2.7 | 24.6 | 29.0 | 1.18 |
 
 On 6 machines, too, depth 4 gave 21.9 ms against 26.6. The hosts' other work changed between these runs, so only the counts
-are sure. We used 4 from then on.
+are sure. We used 4 from then on, and it led to [pacing](pace.md).
 
 Few machines batch well: 6 of them carried 30,000 a second at a p50 of 35.8 ms, with 5 writes a checkout. The 80 needed 34.
 
@@ -60,3 +60,12 @@ nothing. They went on for 3 s. Now a reply that is 300 ms overdue makes them loo
 - One election was split three times, and took 1.4 s.
 - We did not make messages to different nodes of one machine share a packet. That is what the highest throughput needs on such a
   network. Even then, the most popular hotel has an eighth of all checkouts, so one leader would stop it near 400,000 a second.
+
+## Not yet run
+
+We meant to repeat everything on `6eed95d`, but asked for 10 machines twice and for 6 once, and got none. These are open:
+
+- Whether the four needless elections on 80 machines are gone. Their cause is inferred from their times.
+- Whether longer ballots shorten the stall after two of three replicas restart.
+- Whether fewer, busier links lift the highest throughput on 80 from 0.21 times in step towards 0.8. There are two ways to try,
+  and neither needs new code: `--direct-links 0`, and 12 or 16 shards of each service instead of 40.

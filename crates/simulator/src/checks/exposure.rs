@@ -62,8 +62,8 @@ pub(super) fn find_exposures(history: &History, acts: &[Act], exchanges: &[Excha
     for (moment, sighting) in history.iter().enumerate() {
         if let Observation::CalledOutside(call) = &sighting.observation {
             expose(moment, &intents, &|act| {
-                let Some(Action::Intent { handler, input, .. }) = act.action() else { return false };
-                (*handler, input) == (call.effect, &call.input)
+                let Some(Action::Intent { step, handler, input }) = act.action() else { return false };
+                (*step, *handler, input) == (call.step, call.effect, &call.input)
             });
         }
     }

@@ -11,7 +11,7 @@ use super::{
     tracing::trace_advance,
 };
 use crate::{
-    Event, Micros, Occurrence, Response, RunId, StepId, WallTime, codec,
+    Event, Micros, Occurrence, Point, Response, RunId, StepId, WallTime, codec,
     context::Context,
     ledger::{Ending, Origin, Record, Start, Write},
     message::{ClientId, Handoff, Return},
@@ -51,6 +51,8 @@ pub struct Run {
     pub attempt: u8,
     /// One bit for each attempt of which work was discarded.
     pub discarded: u64,
+    /// The position of the last answer that was an orphan, and its lost point.
+    refused: Option<Box<(u32, Point)>>,
     pub progress: Progress,
 }
 
@@ -67,8 +69,15 @@ impl Run {
             alarm: None,
             attempt: 0,
             discarded: 0,
+            refused: None,
             progress,
         })
+    }
+
+    /// Every copy of a chain may be answered with the same orphan, even after a good answer has come. That is one loss.
+    fn has_counted(&mut self, position: u32, lost: Point) -> bool {
+        let is_repeat = self.refused.replace(Box::new((position, lost))).is_some_and(|last| *last == (position, lost));
+        is_repeat || (self.discarded != 0 && self.progress.sent.iter().all(|it| it.position != position))
     }
 }
 
@@ -109,10 +118,7 @@ impl Leader {
         if let Fate::Lost(lost) = context.fates.prune(&mut trail.tag) {
             // Until a child's home knows the cut, it would answer each retry with the same orphan.
             context.tell_standing(context.leader_of(trail.previous), lost.shard);
-            // A replaced leader may answer every copy of a chain long after its successor did. That is one loss.
-            let is_repeat =
-                |run: &Run| run.discarded != 0 && run.progress.sent.iter().all(|it| it.position != trail.position);
-            if !self.runs.live.get(&trail.run).is_some_and(|run| is_repeat(run)) {
+            if !self.runs.live.get_mut(&trail.run).is_some_and(|run| run.has_counted(trail.position, lost)) {
                 self.refuse_orphan(&trail, lost, context);
             }
             return;

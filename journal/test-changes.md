@@ -91,6 +91,21 @@ replicas are replaced; the `replacement` scenario covers that.
 captures, so it accepted any success. It would then have passed had the order that matters never come up. It now demands
 that both endings occur, and no other.
 
+## Matching a call to its intent
+
+Seed 19941 of the split test failed with "a call was made again". The checker now matches a call to an intent by its step,
+as well as by handler and input. This verdict comes from reading the trace and the code; nothing was run again.
+
+**The system was right.** Run 2.2.224 logged an intent as step 4, which was discarded at 4.323985 before any call left.
+On the second attempt a child answered before a timer fired, so the steps were numbered differently. Steps 3 and 4 logged
+intents, and two calls left, with different inputs, once each. The trace does not print an intent's input, but the failure
+fits only if the discarded step 4 had the input of the new step 3. The first call then used up step 4, and the second
+found it taken.
+
+**At least as strict.** The change only narrows the intents that can account for a call. A call with none still fails, in
+`finishes_once` and in `never_undone`. A second call of one step always fails now; before, it could use up another step's
+intent with the same input. Nor can another step's intent any longer vouch that a call's own was saved and never undone.
+
 ## What the review found besides
 
 - **A replica that an override had left out kept its own commits** when it came back, and acknowledged the leader's

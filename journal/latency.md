@@ -50,6 +50,8 @@ The same log then had 3 such turns, all in a chunk that it has since learnt to c
 A host with cores to spare does this as its nodes start. Going from idle to 30,000 a second in one step used to cost up to
 0.6 s of refusals, and then cost one tenth of a second at 16 ms. The price is 200 MB for each such node, busy or not.
 
+Over minutes, stalls of 30 to 50 ms remain. They come exactly 120 s apart by the wall clock, across different clusters, so they are the host's.
+
 ## What we tried and dropped
 
 | idea | result |

@@ -45,6 +45,7 @@ var scenarios = map[string]scenario{
 	"former-members": {500, 8, "--machines 5 --shards 1 --nodes 5 --replace-after-s 2", []Fault{
 		FormerMembers("seat-hold", false), FormerMembers("payment", true), FormerMembers("checkout", false),
 	}},
+	"founders": {500, 8, "--machines 6 --shards 1 --nodes 6", []Fault{WithoutFounders}},
 	"relays": {500, 8, "--machines 5 --shards 3 --nodes 5 --direct-links 4", []Fault{
 		KillShard("seat-hold"), KillMachine, PauseLeader("payment", 2*time.Second), PauseFollowers("cart"), CutMachine,
 		DeafenMachine, WithoutCoordinator(KillLeader("payment")), KillEverythingAndEmptyMachine,

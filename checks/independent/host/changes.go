@@ -48,6 +48,25 @@ func FormerMembers(role string, isCoordinatorDead bool) Fault {
 	}
 }
 
+// WithoutFounders drains and switches off the machines on which the coordinator began, and then restarts all the rest.
+func WithoutFounders(s *Saboteur) {
+	var retired []*Node
+	coordinator := s.anyShard("coordinator")
+	for _, founder := range s.named(coordinator.Replicas...) {
+		Operate("drain " + founder.Machine)(s)
+		retired = append(retired, s.where(func(n *Node) bool { return n.Machine == founder.Machine })...)
+	}
+	kill(retired)
+	s.excused = retired
+	if s.AwaitHealth() {
+		rest := s.where(func(n *Node) bool { return !slices.Contains(retired, n) })
+		s.crash("switch the drained machines off, and kill all the rest", rest, false, outage, nil)
+		s.AwaitHealth()
+	}
+	s.start(retired)
+	s.excused = nil
+}
+
 // StopLeader sends a leader SIGTERM, on which it hands over.
 func StopLeader(role string) Fault {
 	return func(s *Saboteur) {

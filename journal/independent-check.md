@@ -2,6 +2,7 @@
 
 [`checks/independent`](../checks/independent) was written from the documents, `--help` and a running cluster, by someone who
 read none of the Rust and used none of Skylark's own drivers. `checks/independent/run` repeats the part on one host.
+A second such reader extended it as the documents grew, and made the [last check](#the-last-check).
 
 ## The promises, and how each is judged
 
@@ -17,6 +18,9 @@ read none of the Rust and used none of Skylark's own drivers. `checks/independen
 | One machine or the coordinator may be away | Checkouts from the fault's first second end while it lasts, no request hangs for 30 s, and `/v1/cluster` answers. |
 | `caught_up` | False from 1 s after a replica's death, and true everywhere within 60 s of each mend, under load. |
 | `payment_unresolved` | Node faults cause it for at most 1% of a run. |
+| Former members' disks do not count | {A, B, C} becomes {A, D, E}. The first three come back alone, A with an old disk, and nothing gets past that shard, with the coordinator up or dead. |
+| Relays, splits and a coordinator that has moved change no answer | All of these rules. After a split, a key's shard may change only along its line of descent. |
+| Planned changes lose no work | No checkout that meets a SIGTERM, rebalance, drain, undrain, rolling restart or split is rolled back or unresolved, and each command succeeds. |
 | Conduct | No node exits unasked. Errors are problem+json; the only 5xx is 503 with `Retry-After`. |
 | Rules without faults | 252 cases of validation, limits, statuses, both tokens, repeats and amounts, over both protocols; 1,000 streams on a connection; `up` restarts a node and rewrites its pid, stops all on SIGTERM, and resumes. |
 
@@ -24,7 +28,7 @@ The judge's test doctors an honest record in 37 ways, and each breaks the rule t
 
 **Promised in the documents, and not checked here:** the 15 ms target and the failover times; seven days of retention;
 new machines; backup and restore; the override; full disks; wrong clocks;
-timers, signals, children and patches; the console, metrics and traces; file modes, and the limits on connections
+timers, signals, children and patches; the console, metrics and traces; the bound on a node's links; file modes, and the limits on connections
 and time in `security.md`.
 
 ## Faults
@@ -33,8 +37,63 @@ Under load, with `--no-restart`: killing a leader, a whole shard, two shards in 
 everything; pausing payment and checkout leaders past their replacement, and a leader's followers; cutting a machine off
 both ways and one way, with clients and the gateway still reaching it; empty, old and corrupt disks on one machine, the
 first two also with everything killed or with the only other witness dead; a gateway that is slow, fails and hangs up.
+Later additions: former members; crashes, pauses and cuts with `--direct-links 4`; crashes and a cut just after `grow`; and a
+restart with the coordinator's founders switched off.
 
-## Counts
+## The last check
+
+At `e714ac19547f51af22a66913679a3365cde98a17`, each run once. **No promise was broken.**
+
+**On one host** of 32 cores, with data in memory-backed files. `rules` passed too.
+
+| scenario | offered a second | faults | checkouts | requests | charges | rolled back | begun without a quorum | unresolved by node faults |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `crashes` | 1,000 | 19 | 67,502 | 178,047 | 57,820 | 48 | 7,092 | 9 |
+| `disks` | 1,000 | 9 | 34,274 | 99,135 | 29,170 | 2 | 8,907 | 24 |
+| `corruption` | 500 | 4 | 11,257 | 31,405 | 9,593 | 0 | 738 | 7 |
+| `silences` | 1,000 | 11 | 92,373 | 245,471 | 78,808 | 1 | 2,482 | 32 |
+| `replacement` | 500 | 6 | 22,881 | 60,786 | 19,407 | 0 | 737 | 7 |
+| `slow-flush` | 200 | 7 | 6,279 | 18,076 | 5,317 | 128 | 894 | 45 |
+| `no-speculation` | 300 | 4 | 9,558 | 28,027 | 8,090 | 0 | 1,035 | 0 |
+| `former-members` | 500 | 12 | 23,192 | 65,384 | 19,849 | 8 | 5,717 | 11 |
+| `founders` | 500 | 4 | 4,934 | 16,446 | 4,251 | 0 | 734 | 0 |
+| `relays` | 500 | 9 | 32,007 | 85,535 | 27,317 | 2 | 1,675 | 10 |
+| `planned` | 500 | 7 | 13,265 | 33,565 | 11,394 | 0 | 0 | 0 |
+| `splits` | 500 | 8 | 20,314 | 58,118 | 17,299 | 1 | 1,403 | 14 |
+| `peak-crashes` | 30,000 | 7 | 763,450 | 2,048,568 | 650,084 | 319 | 37,627 | 225 |
+| `peak-silences` | 30,000 | 6 | 801,611 | 2,169,494 | 681,542 | 28 | 0 | 640 |
+| `peak-backlog` | 6,000 | 4 | 128,800 | 416,296 | 109,766 | 3 | 6,095 | 41 |
+| all | | 117 | 2,031,697 | 5,554,353 | 1,729,707 | 540 | 75,136 | 1,065 |
+
+The best seconds of the two runs at 30,000 saw 33,693 and 28,651 checkouts begin and end.
+
+**On virtual machines** of 8 cores, with TLS, real disks and the 8 ms delay, and one more for the clients and the gateway.
+Each run was offered 6,000 a second. The judge knew when the long faults were in force.
+
+| machines | faults | checkouts | requests | charges | rolled back | begun without a quorum | unresolved by node faults |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 3 | 7 power losses, 2 partitions, 1 pause | 710,239 | 2,109,801 | 601,321 | 2,057 | 16,710 | 265 |
+| 5, with `direct_links = 8` and `replace_after_s = 5` | 6 power losses, 2 partitions, 1 pause | 684,602 | 2,041,612 | 580,320 | 118 | 6,946 | 433 |
+
+- **Three machines.** One was off for 36 s, and a second lost power as it came back. All were cut apart, and then lost power.
+  One was cut off for 36 s, and then left alone with one that had old disks. All lost power, and one came back empty.
+- **Five machines.** Two were off until they had been replaced, and came back with only a third, on old disks. Two were cut
+  from three, one was cut off one way, one came back empty, and all lost power.
+- Every shard had caught up within about 5 s of each mend.
+
+The builds just before passed too: the three machines at `6eed95d` (727,439 checkouts), all but the two scenarios at 30,000 at
+`6eed95d` on hosts of 8 cores, and all but `founders` on one host at either `2ff6338` or `6eed95d`. That program was replaced just as
+the run began.
+
+**What this leaves open.**
+
+- The real machines were not at peak load, and their power loss keeps writes that went around the page cache, as the log's do.
+  So it tests the syncs of the store and of small files better than those of the log.
+- At 30,000 a second, the checkouts from a cut's first second took up to 27 s to end, of the 40 s allowed (32 s in the
+  run before). New clients stay away while 20,000 wait, so in `peak-silences` none began while the quorum was gone.
+- `splits` strikes just after `grow` begins. Nothing outside shows which step of a split it hits.
+
+## Earlier counts
 
 On one shared host of 32 cores, with data in memory-backed files, at `6b4c599`:
 
@@ -62,15 +121,15 @@ A power loss there drops unsynced writes. The judge did not know the faults' tim
 | 2,000 | 7 power losses (one machine; a second during recovery; all, once with a machine then wiped), 2 partitions | 329,999 | 278,719 | 1 | 68 | kept |
 | 6,000 | 5 power losses (the same kinds, the first just after the cluster was made), 2 partitions | 563,927 | 460,729 | 29 | **16,779** | **over 1%** |
 
-No machines could be had to repeat these on a later commit.
-
-### Again, after the last fix
+### Again, after the fixes
 
 The whole one-host check was repeated, unchanged, at `411dc4f3a78cab04c98ca4df197fbd545458b20f`, and every scenario passed:
 77 faults, 1,867,124 checkouts, 5,155,910 requests, 1,588,436 charges and 1,077 checkouts rolled back. `peak-backlog` left 45
-of 126,703 unresolved. Only documents have changed since that commit.
+of 126,703 unresolved.
 
 ## Found
+
+All in the first check.
 
 1. **A checkout that had been reported ended read as `running` again**, after all replicas of its `checkout` shard
    were killed. That breaks promise 1. It showed 15 times, in four of six scenarios, at `144fef4`. Fixed by `7a42304`,
@@ -83,7 +142,7 @@ of 126,703 unresolved. Only documents have changed since that commit.
    nothing logged. A short run at a high rate could still pass 1% in one failover.
 3. **After a power loss, `up` warns that the gateway has changed** when it has not, and gives the old one as an empty
    string: in 10 of 13 restarts in the first run. Its note of the gateway seems not to be synced. Fixed by `411dc4f`, and not
-   tested with a power loss since.
+   seen in the last check's power losses.
 
 One thing in the harness was eased after its first run. Clients retried at a random ingress, so a few could meet a cut-off
 one, which takes five seconds to refuse, many times running. No check failed, but a cut took up to 35 s to judge. They now

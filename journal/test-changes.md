@@ -85,6 +85,16 @@ bad luck alone could fail a sound cluster. So the judge now says it outright: du
 most one machine may refuse all that it is sent. Cuts also last less long now, and no longer near the 30 s after which
 replicas are replaced; the `replacement` scenario covers that.
 
+## Seen from outside
+
+A third reader, who had the documents and the independent check and none of the Rust, read these.
+
+| change | verdict |
+|---|---|
+| The judge's rule that at most one machine refuses everything | **Stricter.** It only adds a way to fail, and no limit, timing or workload changed with it. It is coarse: one answer clears a machine, and it excuses any one machine, even where the fault was a single node's. |
+| The budget of bad disks is one among the present voters again | **Stricter, as described.** The simulator was not read. `former-members` stages such a case on real processes, and passes. |
+| A ballot now waits for the coordinator | **A narrower promise, within promise 5,** and the guarantees say so. No scenario was eased for it: `crashes` always restarted the coordinator together with the shard. |
+
 ## The backup's floor story
 
 **Not as strict; tightened.** The story may end with the old call's answer or with a resolve, by the order of the

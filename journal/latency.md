@@ -45,7 +45,8 @@ fault and no switch: the first touch of a huge page, which the physical host has
 
 Nodes already touched 96 MB when they turned busy. That missed, because the allocator gives each 32 MB chunk to one class of
 sizes, and we had warmed only one class. `warming.rs` now keeps every chunk in use, and the next, backed from another thread.
-The same log then had 3 such turns, all in a chunk that it has since learnt to cover, and p99.9 fell from 16.5 to 11.2 to 12.1 ms.
+The same log then had 3 such turns, all on one node. We guessed at a chunk that it had missed and widened the search, but did not log
+the turns again. The p99.9 was 16.5 ms before, in a run of 15 s, and 11.2 and 12.1 after, in runs of 6 s.
 
 A host with cores to spare does this as its nodes start. Going from idle to 30,000 a second in one step used to cost up to
 0.6 s of refusals, and then cost one tenth of a second at 16 ms. The price is 200 MB for each such node, busy or not.

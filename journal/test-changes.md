@@ -128,3 +128,12 @@ intent with the same input. Nor can another step's intent any longer vouch that 
   Such a request now finishes the run. A sweep of seeds shows this only by never ending, so give sweeps a time limit.
 - A split cannot splice two attempts, as snapshots once did. Batches carry their attempt and number, a new attempt purges
   the last one's rows first, and rows are read live while their changes are watched, not from a checkpoint.
+
+## Two late changes
+
+Both were read by someone who did not write them, and not run again by that reader.
+
+- **The scan across a lost release** (`scenarios/splits.rs`) now stalls the disks just before it cuts the power, so that the release
+  is always lost. **As strict:** no assertion or workload changed, and it still checks that the release was made twice.
+- **The independent check's `founders` scenario** is new. It changes no other scenario's limits or workload, though its batch now has
+  five clusters instead of four. It can fail, but has not been tried on a build from before the fix that it is for.

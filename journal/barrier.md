@@ -47,3 +47,11 @@ can drop a point from a release's tag before the seat service has heard of it, w
 If a step's memory is still undecided, the repeat waits for its fate and does not inherit its tag. Repeats come only
 after trouble, when that memory is likely an orphan. It costs one question, and it removed the case of a memory left by a
 different step at the same position in a rolled-back execution.
+
+## A client's wait is dropped with its request
+
+A read of a key waits for every shard in that key's tag. While one of those was stalled, each read, and each time that its
+ingress sent it again, left a waiter that only the shard's return would remove, and every tick looked at them all. We found
+this by reading, and staged it in `scenarios/bursts.rs`. A limit on their number would have let such reads crowd out requests
+that need nothing from the stalled shard. So a leader drops a client's waiter once it is older than the request timeout,
+when the ingress has already answered 503.

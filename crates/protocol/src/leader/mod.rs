@@ -58,7 +58,7 @@ use crate::{
     speculation::{Barrier, Fate, Tag},
 };
 
-/// Messages held while the log lags, and waiters at the barrier, beyond which more are dropped. Senders send again.
+/// Messages held while the log lags, and steps parked at the barrier, beyond which more are dropped. Senders send again.
 const MOST_WAITING: usize = 50_000;
 
 pub struct Leader {
@@ -132,6 +132,12 @@ enum Then {
         to: NodeId,
         message: Message,
     },
+}
+
+impl Then {
+    fn is_for_client(&self) -> bool {
+        matches!(self, Then::Respond { .. } | Then::Ask { .. } | Then::Scan { .. })
+    }
 }
 
 impl Leader {
@@ -278,6 +284,8 @@ impl Leader {
     }
 
     pub fn tick(&mut self, context: &mut Context) {
+        // Their ingresses have given up by now. Kept, they would pile up for as long as a shard upstream is down.
+        self.barrier.abandon(context.now.saturating_sub(context.settings.request_timeout()), Then::is_for_client);
         let overdue = self.barrier.awaited_since(context.now.saturating_sub(context.settings.ask_after()));
         context.chase(overdue, self.shard);
         self.sweep_if_due(context);

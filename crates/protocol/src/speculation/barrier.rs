@@ -73,6 +73,11 @@ impl<Then> Barrier<Then> {
         awaited
     }
 
+    /// Drops, without a fate, those who came before `time` and need not be kept.
+    pub fn abandon(&mut self, time: Micros, may_go: impl Fn(&Then) -> bool) {
+        self.waiters.retain(|_, waiter| waiter.since >= time || !may_go(&waiter.then));
+    }
+
     pub fn waiting(&self) -> usize {
         self.waiters.len()
     }

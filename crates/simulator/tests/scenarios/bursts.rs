@@ -1,7 +1,10 @@
-//! More work at once than a leader should run in one turn, as when every workflow sends again after an outage.
+//! Work that piles up during an outage, or comes all at once after it.
 
-use tidewater_protocol::MILLISECOND;
-use tidewater_simulator::generated::Operation::*;
+use tidewater_protocol::{MILLISECOND, SECOND, Unavailable};
+use tidewater_simulator::{
+    Response,
+    generated::{Operation::*, query},
+};
 
 use crate::stage::*;
 
@@ -20,5 +23,28 @@ fn a_burst_is_run_an_entry_at_a_time_and_none_of_it_is_dropped() {
     let points = stage.steps_on(ALPHA);
     assert_eq!((points.len(), stage.reigns_of(ALPHA)), (600, 1));
     assert!(points.first() < points.last(), "one entry took the whole burst");
+    stage.heal_and_check_every_promise();
+}
+
+#[test]
+fn reads_that_wait_for_a_stalled_shard_are_not_kept_once_their_clients_have_been_turned_away() {
+    let mut stage = Stage::new();
+    stage.stall_disks(ALPHA);
+    stage.start("stalled", [step(ALPHA, []), step(BETA, [Put(1)])]);
+    stage.run_for(A_MOMENT);
+    let read = query(stage.layout(), step(BETA, [Get(1)]));
+    let reads: Vec<_> = (0..200).map(|_| stage.ask(read.clone())).collect();
+    stage.run_for(12 * SECOND);
+    assert!(reads.iter().all(|&read| stage.response(read) == Some(&Response::Unavailable(Unavailable::TimedOut))));
+
+    // Any that were kept would be answered now, to nobody.
+    let last = stage.ask(read);
+    stage.take_work();
+    stage.unstall_disks(ALPHA);
+    stage.run_for(200 * MILLISECOND);
+    let leader = stage.leader_of(BETA);
+    let messages = stage.take_work()[usize::from(leader.0)].messages;
+    assert!(messages < 100, "{messages} messages");
+    assert!(matches!(stage.response(last), Some(Response::Answer(Ok(_)))));
     stage.heal_and_check_every_promise();
 }

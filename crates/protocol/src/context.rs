@@ -8,9 +8,9 @@ use rustc_hash::FxHashSet;
 use crate::{
     Application, Boot, Event, Layout, Message, Micros, NodeId, Output, Point, Response, SECOND, Settings, ShardId,
     Slot, Store, StoreError, StoreView, Trace, WallTime,
-    coordinator::Tallies,
     message::{ClientId, Hop, LeaderMessage},
     speculation::{Fate, Fates, Tag},
+    tallies::Tallies,
 };
 
 #[derive(Clone, Copy, Default)]

@@ -2,14 +2,19 @@
 //!
 //! A real process and the simulator both drive the same [`Node`], through [`Input`] and [`Output`].
 //!
-//! From the outside in:
+//! From the top down. Each of these builds only on those below it:
 //!
-//! - `host`, `request`, [`message`] and `event` are what goes in and out.
-//! - `node` gives turns to its replicas, and `coordinator` watches over all nodes.
-//! - `replication` keeps one shard's log, and `ledger` is what that log adds up to.
+//! - `node` gives turns to its replicas.
+//! - `coordinator` watches over all nodes.
+//! - `replication` keeps one shard's log on three nodes.
 //! - `leader` runs the `application`'s code against the ledger, ahead of the log.
+//! - `ledger` is what a log adds up to.
 //! - `speculation` has the tags, fates and barrier that make running ahead safe.
-//! - `layout` says where shards and keys are, `itinerary` leads a scan through them, and `backup` copies them all.
+//! - `log` has the entries, and `layout` says where shards and keys are.
+//!
+//! All of them share one `context`, and speak in [`message`]s. `host`, `request` and `event` are what else goes in and out.
+//! Beside them, `itinerary` leads a scan through the shards, `backup` copies them all, `tallies` and `timeline` keep figures
+//! for operators, and `trace` tells the simulator what happened.
 //!
 //! `docs/tour.md` follows one checkout through them.
 
@@ -28,6 +33,7 @@ mod itinerary;
 mod layout;
 mod leader;
 mod ledger;
+mod log;
 pub mod message;
 mod names;
 mod node;
@@ -35,6 +41,7 @@ mod replication;
 mod request;
 mod settings;
 mod speculation;
+mod tallies;
 mod timeline;
 mod trace;
 

@@ -6,11 +6,11 @@ use smallvec::SmallVec;
 
 use crate::{HandlerId, Layout, Micros, NodeId, Outcome, Point, Response, RunId, ShardId, ShardRequest, Slot, StepId};
 pub use crate::{
-    coordinator::{Order, Status, StatusReply},
+    coordinator::{Status, StatusReply},
     leader::SplitMessage,
     ledger::Floor,
-    node::ReplicaStatus,
-    replication::{Entry, EntryId, Members, Payload, RaftKind, RaftMessage, Registration, ReplicaMessage},
+    log::{Entry, EntryId, Members, Payload},
+    replication::{Order, RaftKind, RaftMessage, Registration, ReplicaMessage, ReplicaStatus},
     speculation::{Standing, Tag},
 };
 

@@ -11,7 +11,7 @@ use super::{Capture, Part};
 use crate::{
     ChangedRows, HandlerId, Incarnation, Layout, ShardId, Slot, StoreChange, codec,
     ledger::{Ending, Head, Presence, Start, Write, labelled},
-    replication::{EntryId, Members},
+    log::{EntryId, Members},
 };
 
 /// A restored cluster starts in one of this many ranges of terms, each of this many terms.

@@ -9,22 +9,17 @@ mod reporter;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-pub use placement::Order;
-pub use recoveries::Tallies;
 pub use reporter::{Reporter, Status, StatusReply};
 use serde::{Deserialize, Serialize};
 
-use self::{
-    placement::Health,
-    recoveries::{Tally, TallyId},
-    reporter::Bookmark,
-};
+use self::{placement::Health, reporter::Bookmark};
 use crate::{
     Incarnation, Message, NodeId, Response, ShardId, ShardRequest, codec,
     context::Context,
     leader::Leader,
     message::{ClientId, LeaderMessage, Registration, ReplicaMessage},
     speculation::Standing,
+    tallies::{Tally, TallyId},
 };
 
 /// One row of the coordinator's shard.

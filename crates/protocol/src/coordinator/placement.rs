@@ -4,38 +4,14 @@
 
 use std::collections::BTreeSet;
 
-use serde::{Deserialize, Serialize};
-
 use super::reporter::STATUS_INTERVAL;
-use crate::{
-    Layout, Micros, NodeId, REPLICAS, SECOND, ShardId, context::Context, replication::EntryId, speculation::Standing,
-};
+use crate::{Micros, NodeId, REPLICAS, SECOND, ShardId, context::Context, replication::Order, speculation::Standing};
 
 /// How long a node must have been back before work is moved to it for tidiness alone.
 const SETTLING: Micros = 5 * SECOND;
 
 /// Shards that may be copying a replica at once, so that losing many machines causes no storm.
 const MOST_MOVES: usize = 16;
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum Order {
-    /// Applies only to the members of this version.
-    Replace {
-        version: EntryId,
-        leaving: NodeId,
-        joining: NodeId,
-    },
-    HandOver {
-        to: NodeId,
-    },
-}
-
-impl Order {
-    pub(crate) fn fits(&self, layout: &Layout) -> bool {
-        let (Order::Replace { joining: node, .. } | Order::HandOver { to: node }) = self;
-        layout.has_node(*node)
-    }
-}
 
 /// Counted in the coordinator's own rounds, so that a pause of the coordinator makes nobody look dead.
 #[derive(Clone, Copy, Default)]

@@ -4,10 +4,13 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::recoveries::{Tally, TallyId};
 use crate::{
-    Incarnation, Layout, MILLISECOND, Message, Micros, NodeId, ShardId, context::Context, message::LeaderMessage,
-    replication::Replica, speculation::Standing,
+    Incarnation, Layout, MILLISECOND, Message, Micros, NodeId, ShardId,
+    context::Context,
+    message::LeaderMessage,
+    replication::Replica,
+    speculation::Standing,
+    tallies::{Tally, TallyId},
 };
 
 pub(super) const STATUS_INTERVAL: Micros = 500 * MILLISECOND;

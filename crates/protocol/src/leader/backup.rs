@@ -7,7 +7,7 @@ use bytes::Bytes;
 use super::Leader;
 use crate::{
     BackupStep, Capture, Failure, MILLISECOND, Micros, Outcome, Part, Response, SECOND, StoreView, codec,
-    context::Context, message::ClientId, replication::EntryId,
+    context::Context, log::EntryId, message::ClientId,
 };
 
 /// A capture pins files of the store, so one that nobody reads is dropped.

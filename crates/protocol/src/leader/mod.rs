@@ -1,6 +1,7 @@
 //! One incarnation of a shard: it runs actions against memory and passes their results on before they are saved.
 //!
 //! - [`steps`] carries out one step of a chain, through a [`transaction`] over [`versions`] and [`escrow`].
+//! - [`waiting`] is all that waits at the barrier, and [`notices`] opens other shards' barriers.
 //! - [`effects`] makes outside calls, once, behind the barrier.
 //! - [`runs`] drives this shard's workflows, [`sending`] sends their chains, and [`replay`] rebuilds their [`progress`].
 //! - [`alarms`], [`children`] and [`orders`] bring them time, other workflows, and signals.
@@ -21,6 +22,7 @@ mod escrow;
 mod floors;
 mod hearsay;
 mod listing;
+mod notices;
 mod open_entry;
 mod orders;
 mod pace;
@@ -37,25 +39,24 @@ mod tracing;
 mod transaction;
 mod verdicts;
 mod versions;
+mod waiting;
 
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use smallvec::smallvec;
 
 pub use self::split::SplitMessage;
 use self::{
     backup::Backup, effects::Calls, floors::Floors, open_entry::OpenEntry, pace::Pace, retention::Retention,
-    runs::Runs, split::Split, timeline::Timeline, verdicts::Sweeps, versions::Versions,
+    runs::Runs, split::Split, timeline::Timeline, verdicts::Sweeps, versions::Versions, waiting::Then,
 };
 use crate::{
-    Action, Incarnation, Message, Micros, NodeId, Point, Response, RunId, ShardId, ShardRequest, StepId, Trace,
-    Unavailable, codec,
+    Action, Incarnation, Micros, NodeId, Point, Response, ShardId, ShardRequest, Trace, Unavailable, codec,
     context::Context,
     ledger::{Item, Ledger, Record, Write},
-    message::{ClientId, Handoff, LeaderMessage},
-    replication::EntryId,
-    speculation::{Barrier, Fate, Tag},
+    log::EntryId,
+    message::LeaderMessage,
+    speculation::{Barrier, Fate},
 };
 
 /// Messages held while the log lags, and steps parked at the barrier, beyond which more are dropped. Senders send again.
@@ -84,60 +85,6 @@ pub struct Leader {
     timeline: Timeline,
     split: Split,
     backup: Backup,
-}
-
-/// What happens when a wait at the barrier is over.
-enum Then {
-    /// A step that waited for someone else's fate runs now, whatever that fate was.
-    Step {
-        chain: Box<Handoff>,
-        waits: u8,
-    },
-    /// Likewise the recording of an outside answer.
-    Record {
-        step: StepId,
-        answer: Bytes,
-        waits: u8,
-    },
-    /// Without speculation, a result moves on only now.
-    PassOn {
-        to: ShardId,
-        message: LeaderMessage,
-    },
-    Call {
-        step: StepId,
-        intent: u64,
-    },
-    Finish {
-        run: RunId,
-        end: u64,
-    },
-    /// Sends a client its answer, or starts over if what the answer was read from is lost.
-    Respond {
-        client: ClientId,
-        response: Response,
-        request: Option<ShardRequest>,
-    },
-    /// A request about a run whose start or end was in doubt is looked at again.
-    Ask {
-        client: ClientId,
-        request: ShardRequest,
-    },
-    Scan {
-        client: ClientId,
-        table: String,
-        after: Option<String>,
-    },
-    Send {
-        to: NodeId,
-        message: Message,
-    },
-}
-
-impl Then {
-    fn is_for_client(&self) -> bool {
-        matches!(self, Then::Respond { .. } | Then::Ask { .. } | Then::Scan { .. })
-    }
 }
 
 impl Leader {
@@ -222,10 +169,7 @@ impl Leader {
         self.resume_split(context);
         let has_work = self.barrier.has_released() || (!self.held.is_empty() && self.takes_work(context));
         let released = self.barrier.take_released();
-        let reads_again = |then: &Then| {
-            matches!(then, Then::Step { .. } | Then::Record { .. } | Then::Scan { .. } | Then::Ask { .. })
-        };
-        if released.iter().any(|(then, _)| reads_again(then)) {
+        if released.iter().any(|(then, _)| then.reads_again()) {
             self.sweep(context);
         }
         for (then, fate) in released {
@@ -242,40 +186,6 @@ impl Leader {
         has_work || has_rung
     }
 
-    fn pass_barrier(&mut self, then: Then, is_durable: bool, context: &mut Context) {
-        match (then, is_durable) {
-            (Then::Step { chain, waits }, _) => self.run_step(chain, waits, context),
-            (Then::Record { step, answer, waits }, _) => self.record_answer(step, answer, waits, context),
-            (Then::PassOn { to, message }, true) => context.send_to_leader(to, steps::without_tag(message)),
-            (Then::Call { step, intent }, _) => self.make_call(step, intent, is_durable, context),
-            (Then::Finish { run, end }, true) => self.finish(run, end, context),
-            (Then::Respond { client, response, .. }, true) => context.respond(client, response),
-            (Then::Respond { client, request: Some(request), .. }, false) => self.answer(client, request, context),
-            (Then::Ask { client, request }, _) => self.answer(client, request, context),
-            (Then::Scan { client, table, after }, true) if !self.has_unsaved_release(context) => {
-                self.answer_scan(client, &table, after, context);
-            }
-            (Then::Scan { client, table, after }, _) => {
-                self.answer(client, ShardRequest::Scan { table, after }, context);
-            }
-            (Then::Send { to, message }, true) => context.send(to, message),
-            // The rollback that the same cut caused has dealt with the rest.
-            (_, false) => {}
-        }
-    }
-
-    /// Unless the tag's points were `announced` to this shard, their owners must be asked for notices.
-    fn wait(&mut self, tag: Tag, announced: bool, then: Then, context: &mut Context) {
-        if !announced {
-            context.watch(&tag, self.shard);
-        }
-        self.barrier.wait(tag, then, context.now, &context.fates);
-    }
-
-    pub fn learn_durable(&mut self, shard: ShardId, context: &Context) {
-        self.barrier.advance(shard, &context.fates);
-    }
-
     /// These shards have new leaders, and so new cuts. This must run before any further action does.
     pub fn learn_cuts(&mut self, shards: &[ShardId], context: &mut Context) {
         self.barrier.review(&context.fates);
@@ -284,10 +194,7 @@ impl Leader {
     }
 
     pub fn tick(&mut self, context: &mut Context) {
-        // Their ingresses have given up by now. Kept, they would pile up for as long as a shard upstream is down.
-        self.barrier.abandon(context.now.saturating_sub(context.settings.request_timeout()), Then::is_for_client);
-        let overdue = self.barrier.awaited_since(context.now.saturating_sub(context.settings.ask_after()));
-        context.chase(overdue, self.shard);
+        self.tend_waiters(context);
         self.sweep_if_due(context);
         self.ask_for_floors(context);
         self.send_overdue_chains(context);
@@ -300,8 +207,6 @@ impl Leader {
         self.backup.tick(context.now);
         self.open.tick(context.now);
     }
-
-    // The log.
 
     /// The point of the open entry. Its index is reserved: the entry is sealed before anything else is proposed.
     fn point(&self) -> Point {
@@ -323,7 +228,7 @@ impl Leader {
     fn act(&mut self, mut record: Record, hops: usize, action: impl FnOnce() -> Action, context: &mut Context) -> u64 {
         let (point, number) = (self.point(), self.ledger.head.next_number);
         self.open.hurry(self.pace.due(hops, context.now));
-        record.tag.retain(|other| !other.shares_reign_with(&point));
+        record.tag.retain(|other| !other.shares_incarnation_with(&point));
         self.versions.insert(number, &record);
         self.timeline.acted(number, point.index, &record, context);
         let mut encoded = std::mem::take(&mut self.scratch);
@@ -343,11 +248,6 @@ impl Leader {
         self.act(record, 0, || Action::Note, context);
     }
 
-    pub fn send_once_saved(&mut self, to: NodeId, message: Message, context: &mut Context) {
-        let point = self.fresh_point(context);
-        self.wait(point.into(), true, Then::Send { to, message }, context);
-    }
-
     /// When the open entry should be sealed, if someone waits for it.
     pub fn seal_due(&self) -> Option<Micros> {
         self.open.due()
@@ -362,39 +262,6 @@ impl Leader {
         let entry = EntryId { term: self.incarnation, index: self.point().index };
         self.ledger.close_entry(entry);
         (entry, self.open.seal(entry.index))
-    }
-
-    pub fn committed(&mut self, index: u64, context: &mut Context) {
-        let point = Point { index, ..self.point() };
-        if context.fates.of_point(point) == Fate::Durable {
-            return;
-        }
-        self.open.committed(index);
-        self.timeline.committed(index, context);
-        context.fates.learn_durable(point);
-        let owed = self.watchers.extract_if(..=(index, NodeId(u16::MAX)), |_| true);
-        let mut owed: Vec<NodeId> = owed.map(|(_, node)| node).collect();
-        owed.sort_unstable();
-        owed.dedup();
-        owed.into_iter().for_each(|node| context.send(node, Message::Durable(smallvec![point])));
-    }
-
-    /// Promises the listener's leader a notice for this index.
-    fn announce(&mut self, index: u64, listener: ShardId, context: &Context) {
-        let node = context.leader_of(listener);
-        if node != context.id && context.settings.speculate {
-            self.watchers.insert((index, node));
-        }
-    }
-
-    fn answer_watch(&mut self, from: NodeId, point: Point, context: &mut Context) {
-        if point.incarnation < self.incarnation {
-            context.tell_standing(from, self.shard);
-        } else if context.fates.of_point(point) == Fate::Durable {
-            context.send(from, Message::Durable(context.fates.frontier(self.shard).into_iter().collect()));
-        } else if point.incarnation == self.incarnation && point.index <= self.point().index {
-            self.watchers.insert((point.index, from));
-        }
     }
 
     /// Whether a handover would now leave no outside call in doubt.

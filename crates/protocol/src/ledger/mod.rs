@@ -31,7 +31,7 @@ pub use undecided::Undecided;
 use crate::{
     Incarnation, Layout, Point, RunId, ShardId, StepId, codec,
     context::Context,
-    replication::{Entry, EntryId, Members, Payload},
+    log::{Entry, EntryId, Members, Payload},
 };
 
 pub struct Ledger {

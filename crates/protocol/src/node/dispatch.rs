@@ -8,8 +8,9 @@ use crate::{
     context::Context,
     coordinator::Coordinator,
     leader::Leader,
+    log::EntryId,
     message::LeaderMessage,
-    replication::{EntryId, RecoveredLog, Replica, ReplicaMessage},
+    replication::{RecoveredLog, Replica, ReplicaMessage},
 };
 
 impl Node {

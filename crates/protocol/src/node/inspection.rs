@@ -2,27 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use serde::{Deserialize, Serialize};
-
 use crate::{
-    Incarnation, MILLISECOND, Message, Micros, NodeId, Output, Response, ShardId, ShardStatus, context::Context,
-    replication::Members,
+    MILLISECOND, Message, Micros, NodeId, Output, Response, ShardId, ShardStatus, context::Context,
+    replication::ReplicaStatus,
 };
 
 /// A node that takes longer to answer counts as down.
 const PATIENCE: Micros = 400 * MILLISECOND;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReplicaStatus {
-    pub shard: ShardId,
-    pub is_trusted: bool,
-    pub is_serving: bool,
-    pub term: Incarnation,
-    pub members: Members,
-    pub unsaved_entries: u64,
-    pub undecided_actions: u64,
-    pub filling: Option<u64>,
-}
 
 /// One round of asking, shared by all who come while it lasts.
 pub struct Inspection {

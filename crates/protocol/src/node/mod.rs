@@ -2,14 +2,10 @@
 
 mod clients;
 mod dispatch;
-mod flush_queue;
-mod growth;
 mod inspection;
+mod reshaping;
 
 use std::{collections::BTreeMap, sync::Arc};
-
-pub use flush_queue::FlushQueue;
-pub use inspection::ReplicaStatus;
 
 use self::{clients::Clients, inspection::Inspection};
 use crate::{
@@ -18,7 +14,7 @@ use crate::{
     context::Context,
     coordinator::{Coordinator, Reporter},
     leader::Leader,
-    replication::{DiskRecord, RecoveredLog, Replica},
+    replication::{DiskRecord, FlushQueue, RecoveredLog, Replica},
 };
 
 /// All housekeeping shares one timer, because waking up is what an idle node's time goes on.

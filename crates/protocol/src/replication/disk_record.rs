@@ -4,8 +4,10 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-use super::log::{Entry, EntryId, Log};
-use crate::{Incarnation, Layout, ShardId};
+use crate::{
+    Incarnation, Layout, ShardId,
+    log::{Entry, EntryId, Log},
+};
 
 /// There is no vote here. A restarted replica is never trusted with one, so it need not remember the last.
 #[derive(Debug, Serialize, Deserialize)]

@@ -3,8 +3,11 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Entry, EntryId, Members, Registration};
-use crate::{Incarnation, Layout, Row};
+use super::Registration;
+use crate::{
+    Incarnation, Layout, NodeId, Row,
+    log::{Entry, EntryId, Members},
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ReplicaMessage {
@@ -162,7 +165,7 @@ impl ReplicaMessage {
     }
 
     /// Whether the sender takes the receiver for a member, under members newer than `known`.
-    pub(crate) fn invites(&self, receiver: crate::NodeId, known: EntryId) -> bool {
+    pub(crate) fn invites(&self, receiver: NodeId, known: EntryId) -> bool {
         match self {
             ReplicaMessage::Raft(message) => message.is_from_leader() && message.term >= known.term,
             ReplicaMessage::Report(report) => report.members.version > known && report.members.includes(receiver),

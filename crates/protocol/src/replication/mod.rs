@@ -1,19 +1,20 @@
 //! One replica of one shard: a Raft log, the ledger that it adds up to, and a leader while it has the role.
 //!
-//! - [`consensus`] is the only module that knows the Raft library; [`log`] is its storage.
+//! - [`consensus`] is the only module that knows the Raft library.
+//! - [`leadership`] begins and ends an incarnation, and [`status`] says how the replica stands.
 //! - [`reserve`] batches what the slower follower is sent.
-//! - [`disk_record`] is what a replica adds to its node's flushes, and [`message`] what it sends to the others.
+//! - [`disk_record`] is what a replica adds to its node's [`flush_queue`], and [`message`] what it sends to the others.
 //! - [`rejoin`] keeps a restarted replica out of every quorum until it has caught up, and [`ballot`] restarts a group
 //!   that has too few trusted replicas left. [`overriding`] lets an operator waive its unanimity.
 //! - [`checkpoint`] saves the ledger, and [`snapshot`] copies it to a replica that is far behind.
-//! - [`members`] and [`moves`] change who the replicas are, and who leads. [`register`] has the coordinator remember it.
+//! - [`moves`] changes who the replicas are, and who leads. [`register`] has the coordinator remember it.
 
 mod ballot;
 mod checkpoint;
 mod consensus;
 mod disk_record;
-mod log;
-mod members;
+mod flush_queue;
+mod leadership;
 mod message;
 mod moves;
 mod overriding;
@@ -21,13 +22,15 @@ mod register;
 mod rejoin;
 mod reserve;
 mod snapshot;
+mod status;
 
 use bytes::Bytes;
 pub use disk_record::{DiskRecord, RecoveredLog};
-pub use log::{Entry, EntryId, Payload};
-pub use members::Members;
+pub use flush_queue::FlushQueue;
 pub use message::{RaftKind, RaftMessage, ReplicaMessage};
+pub use moves::Order;
 pub use register::Registration;
+pub use status::ReplicaStatus;
 
 use self::{
     ballot::Ballots,
@@ -40,12 +43,11 @@ use self::{
     snapshot::Snapshots,
 };
 use crate::{
-    Event, Incarnation, Message, Micros, NodeId, Point, ShardId, StoreError, Trace, codec,
+    Incarnation, Message, Micros, NodeId, Point, ShardId, StoreError, Trace, codec,
     context::Context,
     leader::Leader,
     ledger::{Head, Ledger, Rows},
-    node::{FlushQueue, ReplicaStatus},
-    speculation::Standing,
+    log::{EntryId, Members, Payload},
 };
 
 /// Bytes of log applied in one turn, so that catching up does not starve the node's other replicas.
@@ -263,27 +265,6 @@ impl Replica {
         }
     }
 
-    /// Deposes the leader as soon as Raft, or news from elsewhere, says that its incarnation is over.
-    pub fn follow_consensus(&mut self, context: &mut Context) {
-        if self.consensus.is_leader() && context.fates.standing(self.shard).incarnation > self.consensus.term() {
-            self.consensus.step_down();
-        }
-        if !self.consensus.is_leader() || self.consensus.term() != self.led {
-            self.depose(context);
-        }
-    }
-
-    fn depose(&mut self, context: &mut Context) {
-        let Some(leader) = self.leading.take() else { return };
-        context.report(Event::Deposed { shard: self.shard, incarnation: leader.incarnation() });
-        self.heard_leader = context.now;
-        let ran_ahead = leader.has_open_items() || !self.consensus.has_committed(leader.ledger.head.last);
-        self.following.insert(leader.ledger).rows.watch(None);
-        if ran_ahead {
-            self.return_to_checkpoint(context);
-        }
-    }
-
     fn apply_committed(&mut self, context: &mut Context) {
         if let Some(leader) = &mut self.leading {
             return leader.committed(self.consensus.commit(), context);
@@ -305,54 +286,6 @@ impl Replica {
         if self.consensus.is_leader() && self.consensus.term() > self.led && ledger.head.last == self.consensus.last() {
             self.lead(context);
         }
-    }
-
-    fn lead(&mut self, context: &mut Context) {
-        let ledger = self.following.take().expect("there is no leader to hold it");
-        self.led = self.consensus.term();
-        context.report(Event::Leading { shard: self.shard, incarnation: self.led });
-        if let Some(&(incarnation, index)) = ledger.head.cuts.last() {
-            let cut = Point { shard: self.shard, incarnation, index };
-            let (took, ended) = (context.now - self.heard_leader, context.wall_time());
-            let tally = context.tallies.of(cut, (self.shard, self.led));
-            (tally.took, tally.ended) = (Some(took), Some(ended));
-        }
-        self.proclaim(ledger.head.cuts.clone(), context);
-        self.leading = Some(Box::new(Leader::new(ledger, context)));
-    }
-
-    /// Tells the workflows' nodes and the coordinators. Everyone else hears from them, with their next message.
-    fn proclaim(&mut self, cuts: Vec<(Incarnation, u64)>, context: &mut Context) {
-        let members = self.consensus.members().clone();
-        let standing =
-            Standing { shard: self.shard, incarnation: self.led, leader: context.id, members, cuts, depth: 0 };
-        let is_expected = standing.is_expected();
-        context.fates.learn_standing(standing);
-        let voters = |shard: ShardId| context.fates.standing(shard).members.voters.clone();
-        let coordinators = voters(ShardId::COORDINATOR);
-        // A new cluster must start without a storm. Only those who could found the shard again must know.
-        if is_expected {
-            let founders = coordinators.into_iter().chain(voters(self.shard));
-            return founders.for_each(|node| context.tell_standing(node, self.shard));
-        }
-        let homes = context.layout.services.iter().filter(|it| context.application.runs_workflows(&it.name));
-        let homes: Vec<NodeId> = homes.flat_map(|service| &service.shards).flat_map(|&shard| voters(shard)).collect();
-        homes.into_iter().chain(coordinators).for_each(|node| context.tell_news(node));
-    }
-
-    pub fn status(&self, context: &Context) -> Option<ReplicaStatus> {
-        let filling = self.leading.as_ref().filter(|leader| !leader.ledger.is_serving(context));
-        let undecided = self.leading.as_ref().map_or(0, |leader| leader.ledger.head.undecided.len());
-        (!self.is_dormant()).then(|| ReplicaStatus {
-            shard: self.shard,
-            is_trusted: self.rejoin.is_trusted,
-            is_serving: self.leading.is_some(),
-            term: self.consensus.term(),
-            members: self.consensus.members().clone(),
-            unsaved_entries: self.consensus.last().index - self.consensus.commit(),
-            undecided_actions: undecided as u64,
-            filling: filling.map(|leader| leader.ledger.head.share.rows),
-        })
     }
 
     /// The oldest flush that a restart would need.

@@ -1,12 +1,34 @@
 //! Moving replicas and leadership. The coordinator only gives the order; the shard's own log carries it through.
 
+use serde::{Deserialize, Serialize};
+
 use super::{EntryId, Members, Payload, Replica, ReplicaMessage, checkpoint::Asked, rejoin::Rejoin};
 use crate::{
-    Event, Micros, NodeId, REPLICAS, SECOND, StoreChange, codec,
+    Event, Layout, Micros, NodeId, REPLICAS, SECOND, StoreChange, codec,
     context::Context,
-    coordinator::Order,
     ledger::{Head, Presence},
 };
+
+/// From the coordinator, or an operator, to a shard's leader.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Order {
+    /// Applies only to the members of this version.
+    Replace {
+        version: EntryId,
+        leaving: NodeId,
+        joining: NodeId,
+    },
+    HandOver {
+        to: NodeId,
+    },
+}
+
+impl Order {
+    pub(crate) fn fits(&self, layout: &Layout) -> bool {
+        let (Order::Replace { joining: node, .. } | Order::HandOver { to: node }) = self;
+        layout.has_node(*node)
+    }
+}
 
 pub struct Moves {
     presence: Presence,

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use super::{Point, Tag};
 use crate::{
     Depth, Incarnation, Layout, NodeId, ShardId,
-    replication::{EntryId, Members},
+    log::{EntryId, Members},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

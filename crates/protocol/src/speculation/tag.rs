@@ -14,7 +14,7 @@ pub struct Point {
 }
 
 impl Point {
-    pub(crate) fn shares_reign_with(&self, other: &Point) -> bool {
+    pub(crate) fn shares_incarnation_with(&self, other: &Point) -> bool {
         self.shard == other.shard && self.incarnation == other.incarnation
     }
 }
@@ -27,7 +27,7 @@ pub struct Tag(SmallVec<[Point; 8]>);
 
 impl Tag {
     pub fn add(&mut self, point: Point) {
-        match self.0.iter_mut().find(|held| held.shares_reign_with(&point)) {
+        match self.0.iter_mut().find(|held| held.shares_incarnation_with(&point)) {
             Some(held) => held.index = held.index.max(point.index),
             None => self.0.push(point),
         }

@@ -7,11 +7,8 @@ use raft::{
 
 use crate::{
     NodeId, codec,
-    replication::{
-        Entry, EntryId, Members, Payload,
-        log::Log,
-        message::{RaftKind, RaftMessage},
-    },
+    log::{Entry, EntryId, Log, Members, Payload},
+    replication::{RaftKind, RaftMessage},
 };
 
 const KINDS: [(RaftKind, MessageType); 9] = [

@@ -16,12 +16,16 @@ use self::{
     ready::Unflushed,
 };
 use super::{
-    EntryId, Members, Payload, RecoveredLog,
+    RecoveredLog,
     disk_record::Whereabouts,
-    log::Log,
     message::{RaftKind, RaftMessage},
 };
-use crate::{Incarnation, Micros, NodeId, Settings, ShardId, codec, context::Context, ledger::Head};
+use crate::{
+    Incarnation, Micros, NodeId, Settings, ShardId, codec,
+    context::Context,
+    ledger::Head,
+    log::{EntryId, Log, Members, Payload},
+};
 
 pub struct Consensus {
     shard: ShardId,

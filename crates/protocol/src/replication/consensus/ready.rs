@@ -8,8 +8,8 @@ use super::{
 };
 use crate::{
     Incarnation, NodeId,
-    node::FlushQueue,
-    replication::{DiskRecord, Entry, Payload, ReplicaMessage, message::RaftKind},
+    log::{Entry, Payload},
+    replication::{DiskRecord, FlushQueue, ReplicaMessage, message::RaftKind},
 };
 
 /// How many flushes an idle replica's last record may pin before it is written again.

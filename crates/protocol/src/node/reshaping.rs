@@ -1,13 +1,12 @@
-//! Taking up a grown layout, and stopping without loss.
+//! A node's part in changes that an operator asks for: growing, rebalancing, and stopping without loss.
 
 use std::sync::Arc;
 
 use super::{Node, inspection::Inspection};
 use crate::{
     Layout,
-    coordinator::Order,
     message::LeaderMessage,
-    replication::{RecoveredLog, Replica},
+    replication::{Order, RecoveredLog, Replica},
 };
 
 impl Node {

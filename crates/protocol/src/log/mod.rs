@@ -1,57 +1,14 @@
-//! The part of a shard's log that is in memory: from about the last checkpoint but one.
+//! A shard's log: its entries, the [`Members`] that some of them name, and the part of it that is in memory.
+
+mod entry;
+mod members;
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+pub use entry::{Entry, EntryId, Payload};
+pub use members::Members;
 
-use super::Members;
-use crate::{Incarnation, Layout};
-
-/// Ordered as Raft orders logs: the one that ends in the greater id is the better.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct EntryId {
-    pub term: Incarnation,
-    pub index: u64,
-}
-
-impl EntryId {
-    /// No cluster counts this far, and adding to a greater number could overflow.
-    pub(crate) const LIMIT: u64 = 1 << 62;
-
-    pub(crate) fn is_plausible(self) -> bool {
-        self.term.max(self.index) < EntryId::LIMIT
-    }
-
-    /// Whether these could be the entries that come next.
-    pub(crate) fn leads_to(self, entries: &[Entry], layout: &Layout) -> bool {
-        self.is_plausible()
-            && entries.iter().zip(self.index + 1..).all(|(Entry { id, payload }, index)| {
-                let members_fit = if let Payload::Members(members) = payload { members.fits(layout) } else { true };
-                members_fit && id.index == index && id.is_plausible()
-            })
-    }
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Entry {
-    pub id: EntryId,
-    pub payload: Payload,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Payload {
-    /// The ledger's items, encoded one after another.
-    Items(Bytes),
-    Members(Box<Members>),
-}
-
-impl Entry {
-    pub fn size(&self) -> usize {
-        size_of::<Entry>() + if let Payload::Items(items) = &self.payload { items.len() } else { 0 }
-    }
-}
-
+/// The entries from about the last checkpoint but one.
 #[derive(Clone, Debug, Default)]
 pub struct Log {
     /// The entry before the first one held.

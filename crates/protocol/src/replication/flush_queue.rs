@@ -6,7 +6,8 @@
 
 use std::collections::VecDeque;
 
-use crate::{Micros, Output, Settings, codec, replication::DiskRecord};
+use super::DiskRecord;
+use crate::{Micros, Output, Settings, codec};
 
 /// On a disk with no delay to speak of, closer flushes would spend wake-ups to save microseconds.
 const LEAST_SPACING: Micros = 150;

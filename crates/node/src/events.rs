@@ -1,7 +1,7 @@
 //! Turns the protocol's events into log lines and counts.
 
 use tidewater_protocol::{Event, Layout, ShardId};
-use tracing::{debug, error, info, trace};
+use tracing::{error, info, trace};
 
 use crate::Counters;
 
@@ -20,7 +20,6 @@ pub fn record(event: Event, layout: &Layout, counters: &mut Counters) {
             info!(shard = name(shard), ?voters, "members changed");
         }
         Event::Retired { shard } => info!(shard = name(shard), "no longer a replica"),
-        Event::RolledBack { shard, actions: 0 } => debug!(shard = name(shard), "a cut left this shard untouched"),
         Event::RolledBack { shard, actions } => {
             counters.actions_discarded += actions as u64;
             info!(shard = name(shard), actions, "rolled back");

@@ -17,8 +17,6 @@ pub enum Request {
     Shard(ShardId, ShardRequest),
     /// Asks every node about its replicas, and answers [`Response::Cluster`]. It needs no coordinator.
     Inspect,
-    /// Answers [`Response::Recoveries`], from the coordinator.
-    Recoveries,
     /// Lets a stalled shard restart from the best log among the replicas that answer, of which there must be two.
     /// Whatever only the missing replica and a bad disk held is lost, acknowledged or not. Answers [`Response::Done`]
     /// once the order is sent.
@@ -43,7 +41,7 @@ pub enum ShardRequest {
     Query { handler: HandlerId, slot: Slot, input: Bytes },
     /// Answers `Page`, with the table's rows whose keys come after `after`.
     Scan { table: String, after: Option<String> },
-    /// For the coordinator: what [`Request::Recoveries`] becomes.
+    /// For the coordinator. Answers `Recoveries`.
     Recoveries,
     /// For the coordinator: moves all replicas off these nodes, or lets them come back.
     /// Answers `Done` once the wish is saved.

@@ -163,7 +163,8 @@ impl Client {
 
     /// What the end of each incarnation cost, from the coordinator.
     pub async fn recoveries(&self) -> Result<Vec<Recovery>, ClientError> {
-        let Response::Recoveries(all) = self.ask(Request::Recoveries).await? else { return Err(ClientError::Mismatch) };
+        let answer = self.ask_coordinator(ShardRequest::Recoveries).await?;
+        let Response::Recoveries(all) = answer else { return Err(ClientError::Mismatch) };
         Ok(all)
     }
 
@@ -185,6 +186,10 @@ impl Client {
             Response::Answer(Err(failure)) => Err(ClientError::Refused(failure)),
             _ => Err(ClientError::Mismatch),
         }
+    }
+
+    pub(crate) async fn ask_coordinator(&self, request: ShardRequest) -> Result<Response, ClientError> {
+        self.ask(Request::Shard(ShardId::COORDINATOR, request)).await
     }
 
     pub(crate) async fn ask(&self, request: Request) -> Result<Response, ClientError> {

@@ -93,7 +93,7 @@ impl Flow {
     }
 
     pub(super) fn serves(&self, shard: ShardId, service: &str) -> bool {
-        self.shared.layout.services[self.shared.layout.shard(shard).service].name == service
+        self.shared.layout.service_of(shard).name == service
     }
 
     /// Sends at once, whether or not the result is awaited, and gives the chain's position.

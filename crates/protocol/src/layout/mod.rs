@@ -182,6 +182,10 @@ impl Layout {
         &self.shards[usize::from(shard.0)]
     }
 
+    pub(crate) fn service_of(&self, shard: ShardId) -> &ServiceLayout {
+        &self.services[self.shard(shard).service]
+    }
+
     /// Panics unless the layout [has the node](Self::has_node).
     pub fn node(&self, node: NodeId) -> &NodeLayout {
         &self.nodes[usize::from(node.0)]

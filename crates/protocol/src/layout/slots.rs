@@ -111,10 +111,6 @@ impl Layout {
         let service = self.service_of(shard);
         service.shards.get(self.shard(shard).number + (service.roots << depth.min(8))).copied()
     }
-
-    fn service_of(&self, shard: ShardId) -> &ServiceLayout {
-        &self.services[self.shard(shard).service]
-    }
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@ use std::{iter::Peekable, vec};
 
 use bytes::Bytes;
 
-use super::Leader;
+use super::{Leader, batch::take_about};
 use crate::{
     BackupStep, Capture, Failure, MILLISECOND, Micros, Outcome, Part, Response, SECOND, StoreView, codec,
     context::Context, log::EntryId, message::ClientId,
@@ -87,17 +87,6 @@ impl LedgerCopy {
     }
 }
 
-fn take_about<T>(mut room: usize, mut items: impl Iterator<Item = T>, size: impl Fn(&T) -> usize) -> Vec<T> {
-    let mut taken = vec![];
-    while room > 0
-        && let Some(item) = items.next()
-    {
-        room = room.saturating_sub(size(&item));
-        taken.push(item);
-    }
-    taken
-}
-
 fn interrupted() -> Failure {
     Failure::new("the shard changed its leader, waited too long, or was asked for another backup")
 }
@@ -137,7 +126,7 @@ impl Leader {
         let head = codec::encode(&self.ledger.head);
         self.ledger.head.last = sealed;
 
-        let service = &context.layout.services[context.layout.shard(self.shard).service];
+        let service = context.layout.service_of(self.shard);
         let capture = Capture {
             shard: self.shard,
             incarnation: self.incarnation,

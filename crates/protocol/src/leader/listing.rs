@@ -6,8 +6,8 @@ use super::{Leader, Then, runs::Run};
 use crate::{
     Cursor, Failure, JournalLine, Response, RunId, RunReport, RunState, ShardRequest, codec,
     context::Context,
-    ledger::{Ending, Start, Write},
-    message::ClientId,
+    ledger::{Ending, Start, Write, key_after},
+    message::{ClientId, Hop},
     speculation::Tag,
 };
 
@@ -33,7 +33,7 @@ impl Leader {
     fn list_endings(&mut self, first: &[u8], context: &mut Context) -> Response {
         let slots = self.ledger.slots(context);
         let (rows, more) = self.ledger.rows.page(slots, Start::KEYS, first.max(Start::KEYS), PAGE_BYTES, context);
-        let next = rows.last().filter(|_| more).map(|(key, _)| Cursor::Ended([&key[..], &[0]].concat().into()));
+        let next = rows.last().filter(|_| more).map(|(key, _)| Cursor::Ended(key_after(key).into()));
         let report = |(key, value): (Bytes, Bytes)| {
             let ending: Ending = context.store.check(codec::decode(&value))?;
             let state = RunState::Ended { failure: ending.outcome.err() };
@@ -66,7 +66,7 @@ fn summarise(run: &Run, context: &Context) -> RunReport {
         (None, Some(why)) => RunState::Paused { why: why.clone() },
         (None, None) => {
             const SHOWN: usize = 20;
-            let name = |hop: &crate::message::Hop| context.application.name_of(hop.handler);
+            let name = |hop: &Hop| context.application.name_of(hop.handler);
             let chains =
                 progress.sent.iter().map(|it| it.command.hops.iter().map(name).collect::<Vec<_>>().join(" > "));
             let mut waiting_for: Vec<String> = chains.take(SHOWN).collect();

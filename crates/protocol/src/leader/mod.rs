@@ -7,7 +7,7 @@
 //! - [`alarms`], [`children`] and [`orders`] bring them time, other workflows, and signals.
 //! - [`requests`] answers clients, as many as [`admission`] allows, and [`listing`] and [`timeline`] answer operators.
 //! - [`verdicts`] settles and discards, going by [`hearsay`], and [`floors`] and [`retention`] forget.
-//! - [`split`] gives half of the shard's keys to a new shard, or takes them, and [`backup`] copies them all.
+//! - [`split`] gives half of the shard's keys to a new shard, or takes them, and [`backup`] copies them all, by the [`batch`].
 //! - [`open_entry`] gathers what they all log, until [`pace`] says that it is due.
 //! - [`tracing`] describes workflows' actions to the simulator.
 //!
@@ -16,6 +16,7 @@
 mod admission;
 mod alarms;
 mod backup;
+mod batch;
 mod children;
 mod effects;
 mod escrow;

@@ -8,7 +8,7 @@ use crate::{
     application::{KEY_BYTES, table_prefix},
     codec,
     context::Context,
-    ledger::{Ending, Start},
+    ledger::{Ending, Start, key_after},
     message::ClientId,
     speculation::Tag,
 };
@@ -142,7 +142,7 @@ impl Leader {
     /// All that the table held undecided when the request came has been decided since.
     pub(super) fn answer_scan(&mut self, client: ClientId, table: &str, after: Option<String>, context: &mut Context) {
         let prefix = table_prefix(table);
-        let first = after.map_or_else(|| prefix.clone(), |after| [&prefix, after.as_bytes(), &[0]].concat());
+        let first = after.map_or_else(|| prefix.clone(), |after| key_after(&[&prefix, after.as_bytes()].concat()));
         let (slots, bytes) = (self.ledger.slots(context), context.settings.chunk_bytes / 2);
         let (rows, more) = self.ledger.rows.page(slots, &prefix, &first, bytes, context);
         let named = |(key, value): (Bytes, Bytes)| (String::from_utf8_lossy(&key[prefix.len()..]).into_owned(), value);

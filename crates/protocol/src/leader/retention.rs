@@ -9,7 +9,7 @@ use super::Leader;
 use crate::{
     Micros, SECOND, codec,
     context::Context,
-    ledger::{Aging, Item, Start},
+    ledger::{Aging, Item, Start, key_after},
 };
 
 /// The most age that a change of leader loses.
@@ -55,7 +55,7 @@ impl Leader {
         let new_runs = started - std::mem::replace(&mut self.retention.runs_started, started);
         let age = self.retention.age(context);
         let horizon = age.checked_sub(context.settings.retention).filter(|_| age >= self.retention.aging.next_pass);
-        let service = &context.layout.services[context.layout.shard(self.shard).service];
+        let service = context.layout.service_of(self.shard);
         let is_log_due = context.now >= self.retention.next_log;
         if !(horizon.is_some() || is_log_due) || !self.takes_work(context) || !self.ledger.is_serving(context) {
             return;
@@ -78,7 +78,7 @@ impl Leader {
         let rows = stored.map_while(|row| context.store.check(row)).take_while(|(key, _)| key.starts_with(Start::KEYS));
         let rows: Vec<_> = rows.take(most).collect();
         match rows.last().filter(|_| rows.len() == most) {
-            Some((last, _)) => aging.cursor = [&last[..], &[0]].concat().into(),
+            Some((last, _)) => aging.cursor = key_after(last).into(),
             None => (aging.cursor, aging.next_pass) = (Bytes::new(), aging.age + context.settings.retention / 8),
         }
         let is_old = |ending: &Bytes| codec::decode::<u32>(ending).is_ok_and(|at| Micros::from(at) * SECOND <= horizon);

@@ -23,7 +23,7 @@ pub use course::Course;
 pub use floor::Floor;
 use numbered::Numbered;
 pub use record::{Aging, Ending, Item, Items, Memory, Origin, Record, Start, Write};
-pub use rows::{Rows, Taken, Walk, is_in, labelled};
+pub use rows::{Rows, Taken, Walk, is_in, key_after, labelled};
 use serde::{Deserialize, Serialize};
 pub use share::{Attempt, Piece, Share, ShareChange};
 pub use undecided::Undecided;

@@ -4,7 +4,7 @@ use std::collections::btree_map::Entry;
 
 use super::{Node, inspection::Inspection};
 use crate::{
-    Message, NodeId, Output, Request, Response, ShardId, ShardRequest,
+    Message, NodeId, Output, Request, Response, ShardId,
     context::Context,
     coordinator::Coordinator,
     leader::Leader,
@@ -99,27 +99,23 @@ impl Node {
 
     pub(super) fn take_request(&mut self, ticket: u64, request: Request) {
         let context = &mut self.context;
-        let (shard, request) = match request {
+        match request {
             Request::Shard(shard, _) | Request::Override(shard) if !context.layout.has_shard(shard) => {
-                return context.outputs.push(Output::Respond { ticket, response: Response::NotFound });
+                context.outputs.push(Output::Respond { ticket, response: Response::NotFound });
             }
-            Request::Shard(shard, request) => (shard, request),
-            Request::Recoveries => (ShardId::COORDINATOR, ShardRequest::Recoveries),
-            Request::Inspect => {
-                return self.inspection.get_or_insert_with(|| Inspection::begin(context)).tickets.push(ticket);
-            }
+            Request::Shard(shard, request) => self.clients.submit(ticket, shard, request, context),
+            Request::Inspect => self.inspection.get_or_insert_with(|| Inspection::begin(context)).tickets.push(ticket),
             Request::Rebalance => {
                 context.outputs.push(Output::Respond { ticket, response: Response::Done });
-                return self.rebalance();
+                self.rebalance();
             }
             Request::Override(shard) => {
                 // This node's idea of the members may be old, and a node with no such replica ignores the order.
                 let order = Message::ForReplica { shard, message: ReplicaMessage::Override };
                 context.layout.node_ids().for_each(|node| context.send(node, order.clone()));
-                return context.outputs.push(Output::Respond { ticket, response: Response::Done });
+                context.outputs.push(Output::Respond { ticket, response: Response::Done });
             }
-        };
-        self.clients.submit(ticket, shard, request, context);
+        }
     }
 
     /// Does nothing unless this node leads the coordinator's shard.

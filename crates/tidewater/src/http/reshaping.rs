@@ -9,11 +9,11 @@ use axum::{
     http::StatusCode,
     routing::{get, post},
 };
-use tidewater_protocol::{NodeId, Request, Response, ShardId, ShardRequest, codec};
+use tidewater_protocol::{NodeId, Request, Response, ShardRequest, codec};
 
 use super::{Ingress, Problem, admin::Operator};
 use crate::{
-    Client, ClientError,
+    ClientError,
     cluster::{Proposal, Shape},
 };
 
@@ -48,14 +48,14 @@ async fn grow(Operator(client): Operator, body: Body<Proposal>) -> Result<Json<S
             return Err(Problem::bad_request("each new node needs one place; use the `grow` command"));
         }
         let request = ShardRequest::Grow { edition: proposal.edition, proposal: codec::encode(&grown) };
-        let Response::Answer(Ok(winner)) = ask_coordinator(&client, request).await? else { return Err(mismatch()) };
+        let Response::Answer(Ok(winner)) = client.ask_coordinator(request).await? else { return Err(mismatch()) };
         client.node().adopt(codec::decode(&winner).map_err(|_| mismatch())?).await.map_err(ClientError::from)?;
     }
     Ok(Json(client.node().shape().clone()))
 }
 
 async fn drained(Operator(client): Operator) -> Result<Json<Vec<NodeId>>, Problem> {
-    match ask_coordinator(&client, ShardRequest::Drained).await? {
+    match client.ask_coordinator(ShardRequest::Drained).await? {
         Response::Drained(nodes) => Ok(Json(nodes)),
         _ => Err(mismatch()),
     }
@@ -70,7 +70,7 @@ async fn drain(
     if nodes.is_empty() {
         return Err(Problem::not_found("there is no such machine"));
     }
-    match ask_coordinator(&client, ShardRequest::Drain { nodes, drained }).await? {
+    match client.ask_coordinator(ShardRequest::Drain { nodes, drained }).await? {
         Response::Done => Ok(Json(())),
         _ => Err(mismatch()),
     }
@@ -83,10 +83,6 @@ async fn rebalance(Operator(client): Operator) -> Result<Json<()>, Problem> {
 
 async fn restart(Operator(client): Operator, body: Body<RestartOrder>) -> Result<Json<()>, Problem> {
     Ok(Json(client.node().restart(read(body)?).await.map_err(ClientError::from)?))
-}
-
-async fn ask_coordinator(client: &Client, request: ShardRequest) -> Result<Response, ClientError> {
-    client.ask(Request::Shard(ShardId::COORDINATOR, request)).await
 }
 
 fn read<T>(body: Body<T>) -> Result<T, Problem> {

@@ -1,12 +1,12 @@
 //! The parent's side of a split. Nothing but the release is logged, so a new leader simply makes a new attempt.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, iter::from_fn};
 
 use super::{SplitMessage, report};
 use crate::{
     MILLISECOND, Micros, SECOND, ShardId, Slots, SplitStage,
     context::Context,
-    leader::Leader,
+    leader::{Leader, batch::take_about},
     ledger::{Attempt, Piece, ShareChange, Start, Walk, is_in},
     message::LeaderMessage,
     speculation::{Fate, Tag},
@@ -129,7 +129,7 @@ impl Leader {
             }
             Stage::Finishing(pieces) if pieces.is_empty() => return self.release(giving.child, context),
             Stage::Finishing(pieces) => {
-                let batch = take_front(pieces, 4 * context.settings.chunk_bytes);
+                let batch = take_about(4 * context.settings.chunk_bytes, from_fn(|| pieces.pop_front()), Piece::size);
                 giving.send(batch, context);
             }
             _ => {}
@@ -230,15 +230,4 @@ impl Leader {
         self.reopen(context);
         report(giving.child, SplitStage::Thawed, context);
     }
-}
-
-fn take_front(pieces: &mut VecDeque<Piece>, limit: usize) -> Vec<Piece> {
-    let (mut taken, mut size) = (vec![], 0);
-    while size < limit
-        && let Some(piece) = pieces.pop_front()
-    {
-        size += piece.size();
-        taken.push(piece);
-    }
-    taken
 }

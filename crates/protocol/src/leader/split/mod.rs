@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use self::giving::Giving;
 use super::Leader;
 use crate::{
-    Event, Layout, Message, Micros, ShardId, Slots, SplitStage,
+    Event, Layout, Message, Micros, Point, ShardId, Slots, SplitStage,
     context::Context,
     ledger::{Attempt, Item, Ledger, Piece, ShareChange, Walk},
     message::LeaderMessage,
@@ -109,7 +109,7 @@ impl Leader {
     }
 
     pub(super) fn has_unsaved_release(&self, context: &Context) -> bool {
-        let is_durable = |index| context.fates.frontier(self.shard) >= Some(crate::Point { index, ..self.point() });
+        let is_durable = |index| context.fates.frontier(self.shard) >= Some(Point { index, ..self.point() });
         self.split.released_at.is_some_and(|index| !is_durable(index))
     }
 

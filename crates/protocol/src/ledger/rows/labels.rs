@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
 
-use super::Rows;
+use super::{Rows, key_after};
 use crate::{Slot, Slots, codec, context::Context};
 
 pub fn labelled(value: &[u8], slot: Slot) -> Bytes {
@@ -63,7 +63,7 @@ impl Walk {
             let mut stored = context.store.view(rows.shard, &first).rows;
             while let Some((key, value)) = stored.next().and_then(|row| context.store.check(row)) {
                 if !meet(key.clone(), rows.newer_than_stored(&key).unwrap_or(Some(value))) {
-                    self.next_stored = Some([&key[..], &[0]].concat());
+                    self.next_stored = Some(key_after(&key));
                     break;
                 }
             }

@@ -134,7 +134,7 @@ impl Rows {
         let rows: Vec<Row> = page.into_iter().filter_map(shown).collect();
         match stopped_at {
             // A page of nothing but deleted rows would leave the caller no key to go on from.
-            Some(last) if rows.is_empty() => self.page(slots, prefix, &[&last[..], &[0]].concat(), limit, context),
+            Some(last) if rows.is_empty() => self.page(slots, prefix, &key_after(&last), limit, context),
             _ => (rows, stopped_at.is_some()),
         }
     }
@@ -185,6 +185,11 @@ impl Rows {
             std::mem::take(&mut self.cache),
         ));
     }
+}
+
+/// The least key above this one, from which a walk through the rows goes on.
+pub fn key_after(key: &[u8]) -> Vec<u8> {
+    [key, &[0]].concat()
 }
 
 fn owned(value: Option<&[u8]>) -> Option<Bytes> {

@@ -24,6 +24,13 @@ pub struct Place {
     pub ingress: Option<SocketAddr>,
 }
 
+impl Place {
+    /// Every address that the node listens on.
+    pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> + use<> {
+        [self.listen].into_iter().chain(self.ingress)
+    }
+}
+
 impl Shape {
     pub fn nodes_on(&self, machine: &str) -> Vec<NodeId> {
         let all = self.layout.node_ids().zip(&self.places);

@@ -18,11 +18,13 @@ pub mod http;
 mod node;
 mod operator;
 mod program;
+mod remote;
 mod telemetry;
+mod timelines;
 mod up;
 
 pub use client::{Client, ClientError, Delivery, Progress, Scan};
-pub use cluster::{ClusterInfo, NodeInfo};
+pub use cluster::{ClusterInfo, Counts, NodeInfo};
 pub use error::Error;
 pub use node::{NodeArgs, answerer, run_node};
 pub use operator::OperatorCommand;
@@ -33,7 +35,7 @@ pub use tidewater_protocol::{
     NodeLayout, Outside, Pool, Recovery, Retry, RunId, ServiceLayout, ServicePlan, ShardId, ShardLayout, ShardStatus,
     Signal, State, Step, StepId, Table, Unavailable, Unclear, Until, Value, Workflow, grown_shard_number, shard_number,
 };
-pub use up::{Counts, Up, UpArgs};
+pub use up::{Up, UpArgs};
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/tutorial.md")]

@@ -18,7 +18,7 @@ use tidewater_node::{ClusterKey, Departure, Host, NodeConfig};
 use crate::{
     Application, Client, Error, NodeId,
     cluster::{Certificates, Folder, PidFile, Place, Plan},
-    http::{Ingress, Request, Routes, Token, admin},
+    http::{Ingress, Request, Routes, Token, operator},
     telemetry::{self, Tracer},
 };
 
@@ -105,7 +105,7 @@ pub fn answerer<R: Routes, Make: FnOnce(Ingress) -> R>(
 {
     let tracer = Tracer::from_environment(Client::new(node.clone()));
     let ingress = Ingress { client: Client::new(node).traced_by(tracer), token };
-    let both = Arc::new((admin::routes(ingress.clone()), routes(ingress)));
+    let both = Arc::new((operator::routes(ingress.clone()), routes(ingress)));
     service_fn(move |request| answer(both.clone(), request))
 }
 
@@ -113,9 +113,9 @@ async fn answer<R: Routes>(
     both: Arc<(axum::Router, R)>,
     request: Request,
 ) -> Result<crate::http::Response, Infallible> {
-    let (admin, application) = &*both;
-    if admin::owns(request.uri().path()) {
-        return Ok(admin.answer(request).await);
+    let (operator, application) = &*both;
+    if operator::owns(request.uri().path()) {
+        return Ok(operator.answer(request).await);
     }
     Ok(telemetry::observe(request, |request| application.answer(request)).await)
 }

@@ -1,21 +1,26 @@
-//! What is written down about a cluster.
+//! What is written down about a cluster, and the counts and ports that go into it.
 
 mod certificates;
+mod counts;
 mod file;
 mod folder;
 mod info;
 mod pid_file;
 mod plan;
+mod ports;
 mod private_file;
 mod proposal;
 mod secret;
 
 pub(crate) use certificates::Certificates;
+pub use counts::Counts;
+pub(crate) use counts::resize;
 pub(crate) use file::ClusterFile;
 pub(crate) use folder::Folder;
 pub use info::{ClusterInfo, NodeInfo};
 pub(crate) use pid_file::PidFile;
 pub(crate) use plan::{Plan, Tuning, digest};
+pub(crate) use ports::Ports;
 pub(crate) use proposal::{Newcomer, Proposal};
 pub(crate) use secret::{Secret, random_hex};
 pub(crate) use tidewater_node::{Place, Shape};

@@ -75,7 +75,7 @@ impl Plan {
 
     /// Every address that those nodes listen on.
     pub fn local_addresses(&self) -> impl Iterator<Item = SocketAddr> {
-        self.local_nodes().flat_map(|(_, place)| [Some(place.listen), place.ingress]).flatten()
+        self.local_nodes().flat_map(|(_, place)| place.addresses())
     }
 
     pub fn ingress_url(&self, place: &Place) -> Option<String> {

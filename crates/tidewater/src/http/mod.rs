@@ -5,17 +5,12 @@
 //! request goes to the application's [`Routes`], which must check the [`Token`] themselves. An [`Api`] makes such routes
 //! for chosen workflows.
 
-pub(crate) mod admin;
 mod api;
-pub(crate) mod backup;
 mod deadline;
+pub(crate) mod operator;
 mod problem;
 pub mod reports;
-pub(crate) mod reshaping;
-mod runs;
-pub(crate) mod timeline;
 mod token;
-mod watching;
 
 pub use api::{Api, Json};
 pub use axum::{body::Body, http::StatusCode, response::Response};

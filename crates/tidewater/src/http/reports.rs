@@ -7,12 +7,12 @@ use tidewater_node::Counters;
 pub use tidewater_protocol::JournalLine;
 use tidewater_protocol::{Layout, Recovery, ShardStatus};
 
-pub use super::{
+pub use super::operator::{
     runs::{OrderReport, WorkflowReport, WorkflowsReport},
-    timeline::{ActionReport, TimelineReport},
     watching::{
         graph::{Dependency, GraphReport, TouchedShard},
         stages::{CourseReport, StageReport, StagesReport},
+        timeline::{ActionReport, TimelineReport},
     },
 };
 

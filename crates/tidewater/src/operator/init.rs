@@ -10,8 +10,7 @@ use tidewater_protocol::{Layout, ServicePlan};
 
 use crate::{
     Counts, Error,
-    cluster::{ClusterFile, Secret, random_hex},
-    up::resize,
+    cluster::{ClusterFile, Secret, random_hex, resize},
 };
 
 #[derive(Clone, Debug, clap::Args)]

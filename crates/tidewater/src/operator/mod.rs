@@ -2,7 +2,6 @@
 
 mod backup;
 mod init;
-mod remote;
 mod reshape;
 mod tables;
 mod watching;
@@ -12,7 +11,6 @@ use std::{io::Write, path::PathBuf};
 
 use backup::{BackupArgs, RestoreArgs};
 use init::InitArgs;
-pub(crate) use remote::Remote;
 use reshape::ReshapeCommand;
 use serde::{Serialize, de::DeserializeOwned};
 use watching::WatchCommand;
@@ -22,6 +20,7 @@ use crate::{
     Error, ServicePlan,
     cluster::Folder,
     http::reports::{ClusterReport, CountersReport, RecoveriesReport},
+    remote::Remote,
 };
 
 const OVERRIDE_RISK: &str = "\

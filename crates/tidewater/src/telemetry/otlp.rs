@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use tidewater_protocol::{Beat, BeatKind, Layout, WallTime};
 
 use super::tracer::Traced;
-use crate::{cluster::random_hex, http::timeline::Action};
+use crate::{cluster::random_hex, timelines::Action};
 
 const INTERNAL: u8 = 1;
 const SERVER: u8 = 2;

@@ -18,7 +18,7 @@ use tokio::sync::mpsc;
 use super::{CALLER, otlp::Collector, parent::TraceParent};
 use crate::{
     Client, ClientError,
-    http::timeline::{beats, gather},
+    timelines::{beats, gather},
 };
 
 /// Traces that an ingress begins in a second, at most.

@@ -4,8 +4,7 @@ use std::path::PathBuf;
 
 use clap::value_parser;
 
-use super::Counts;
-use crate::cluster::Tuning;
+use crate::cluster::{Counts, Tuning};
 
 /// Flatten this into the application's `up` subcommand.
 #[derive(Clone, Debug, clap::Args)]

@@ -2,12 +2,10 @@
 
 mod args;
 mod child;
-mod counts;
 #[cfg(target_os = "linux")]
 mod disk_core;
 mod encryption;
 mod planning;
-mod ports;
 mod readiness;
 mod roster;
 mod supervisor;
@@ -22,18 +20,15 @@ use std::{
 
 pub use args::UpArgs;
 use child::Child;
-pub use counts::Counts;
-pub(crate) use counts::resize;
 use planning::Wish;
 pub(crate) use planning::with_every_service;
-pub(crate) use ports::Ports;
 use roster::Roster;
 use supervisor::Supervisor;
 
 use crate::{
     Application, ClusterInfo, Error, ServicePlan,
-    cluster::{Folder, PidFile, Plan, Secret},
-    operator::Remote,
+    cluster::{Folder, PidFile, Plan, Ports, Secret},
+    remote::Remote,
 };
 
 /// A cluster that is ready to start. Its folder is locked until this is dropped.

@@ -2,10 +2,10 @@
 
 use tidewater_protocol::{Application, Layout, REPLICAS, ServicePlan};
 
-use super::{UpArgs, ports::Ports, resize};
+use super::UpArgs;
 use crate::{
     Error,
-    cluster::{ClusterFile, Folder, Plan, Secret, digest, random_hex},
+    cluster::{ClusterFile, Folder, Plan, Ports, Secret, digest, random_hex, resize},
 };
 
 /// What the operator asks for. Making one checks the flags and the cluster file, and changes nothing.

@@ -7,7 +7,7 @@ use std::{
 };
 
 use super::say;
-use crate::{http::reports::ClusterReport, operator::Remote};
+use crate::{http::reports::ClusterReport, remote::Remote};
 
 const ASK_EVERY: Duration = Duration::from_millis(50);
 const EXPLAIN_EVERY: Duration = Duration::from_secs(10);

@@ -2,10 +2,10 @@
 
 use std::{fs, thread, time::Duration};
 
-use super::{Ports, say};
+use super::say;
 use crate::{
     NodeId, NodeInfo,
-    cluster::{Folder, Place, Plan},
+    cluster::{Folder, Place, Plan, Ports},
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -26,7 +26,7 @@ impl Roster {
     /// A node whose port is taken keeps failing to start until the port is free, like any other.
     pub fn reclaim_ports(&mut self, plan: &Plan, known: usize) {
         let places = plan.local_nodes().skip(known).map(|(_, place)| place);
-        for address in places.flat_map(|place| [Some(place.listen), place.ingress]).flatten() {
+        for address in places.flat_map(Place::addresses) {
             self.ports.reclaim(address).unwrap_or_else(|error| say(format_args!("{error}")));
         }
     }

@@ -86,7 +86,7 @@ impl ClusterFile {
             )
         })?;
 
-        let used = taken.iter().flat_map(|place| [Some(place.listen), place.ingress]).flatten();
+        let used = taken.iter().flat_map(Place::addresses);
         let last = used.filter(|address| address.ip() == host).map(|address| u32::from(address.port())).max();
         let first = last.map_or((*base_port.get_ref()).into(), |last| last + 1);
         let address = |port: u32| match u16::try_from(port) {

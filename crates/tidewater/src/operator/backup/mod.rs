@@ -17,7 +17,7 @@ use self::files::{Manifest, SavedShard, ShardWriter};
 use super::{Remote, Target};
 use crate::{
     Error,
-    http::backup::{BACKUP, Captured},
+    http::operator::backup::{BACKUP, Captured},
 };
 
 #[derive(Clone, Debug, clap::Args)]

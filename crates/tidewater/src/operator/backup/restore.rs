@@ -14,9 +14,8 @@ use tidewater_storage::{Disk, DiskConfig};
 use super::files::Manifest;
 use crate::{
     Error,
-    cluster::{ClusterFile, Folder, PidFile, Plan, Secret, random_hex},
+    cluster::{ClusterFile, Folder, PidFile, Plan, Ports, Secret, random_hex},
     operator::print,
-    up::Ports,
 };
 
 /// Workflows, each with the text of its list of ids.

@@ -8,9 +8,8 @@ use tidewater_protocol::Growth;
 use super::Session;
 use crate::{
     Counts, Error,
-    cluster::{ClusterFile, Proposal, Shape},
-    http::reshaping::SHAPE,
-    up::Ports,
+    cluster::{ClusterFile, Ports, Proposal, Shape},
+    http::operator::reshaping::SHAPE,
 };
 
 #[derive(Clone, Debug, clap::Args)]

@@ -17,8 +17,8 @@ use crate::{
     Error,
     cluster::{Folder, Shape},
     http::{
+        operator::reshaping::{DRAINED, REBALANCE, SHAPE},
         reports::{ClusterReport, ShardReport},
-        reshaping::{DRAINED, REBALANCE, SHAPE},
     },
 };
 

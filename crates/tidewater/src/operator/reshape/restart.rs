@@ -6,8 +6,8 @@ use super::Session;
 use crate::{
     Error,
     http::{
+        operator::reshaping::{RESTART, RestartOrder},
         reports::CountersReport,
-        reshaping::{RESTART, RestartOrder},
     },
 };
 

@@ -12,10 +12,8 @@ use tokio::{sync::Mutex, time::timeout};
 
 use crate::{
     Client,
-    http::{
-        Ingress, Problem,
-        timeline::{beats, homes},
-    },
+    http::{Ingress, Problem},
+    timelines::{beats, homes},
 };
 
 const PATIENCE: Duration = Duration::from_millis(500);

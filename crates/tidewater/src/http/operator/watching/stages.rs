@@ -9,11 +9,8 @@ use axum::Json;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{BeatKind, Micros, WallTime};
 
-use super::workflow_and_id;
-use crate::http::{
-    admin::Operator,
-    timeline::{Action, gather, latest_starts},
-};
+use super::{Operator, workflow_and_id};
+use crate::timelines::{Action, gather, latest_starts};
 
 const SAMPLES: usize = 400;
 

@@ -13,8 +13,11 @@ use tidewater_protocol::{
     Cursor, HandlerId, JournalLine, Request, Response, RunOrder, RunReport, RunState, ShardId, ShardRequest, codec,
 };
 
-use super::{Ingress, Problem, admin::Operator};
-use crate::{Client, ClientError, Delivery};
+use super::Operator;
+use crate::{
+    Client, ClientError, Delivery,
+    http::{Ingress, Problem},
+};
 
 /// `GET /v1/runs?ended=BOOL&from=NEXT`
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,7 +65,6 @@ pub(super) fn routes() -> Router<Ingress> {
     Router::new()
         .route("/v1/runs", get(list))
         .route("/v1/runs/{service}/{name}/{id}", get(show))
-        .route("/v1/runs/{service}/{name}/{id}/timeline", get(super::timeline::timeline))
         .route("/v1/runs/{service}/{name}/{id}/{order}", post(give_order))
 }
 

@@ -1,5 +1,10 @@
 //! The routes that every ingress serves to operators, whatever the application.
 
+pub mod backup;
+pub mod reshaping;
+pub(super) mod runs;
+pub(super) mod watching;
+
 use axum::{
     Json, Router,
     extract::{FromRequestParts, Path, rejection::PathRejection},
@@ -14,7 +19,7 @@ use super::{
 use crate::Client;
 
 pub fn owns(path: &str) -> bool {
-    super::watching::owns(path)
+    watching::owns(path)
         || matches!(path, "/v1/cluster" | "/v1/recoveries" | "/v1/counters" | "/v1/runs")
         || ["/v1/cluster/", "/v1/shards/", "/v1/runs/", "/v1/machines/"].iter().any(|prefix| path.starts_with(prefix))
 }
@@ -25,10 +30,10 @@ pub fn routes(ingress: Ingress) -> Router {
         .route("/v1/recoveries", get(recoveries))
         .route("/v1/counters", get(counters))
         .route("/v1/shards/{service}/{number}/override", post(override_shard))
-        .merge(super::backup::routes())
-        .merge(super::reshaping::routes())
-        .merge(super::runs::routes())
-        .merge(super::watching::routes())
+        .merge(backup::routes())
+        .merge(reshaping::routes())
+        .merge(runs::routes())
+        .merge(watching::routes())
         .fallback(async |_: Operator| Problem::not_found("there is no such route"))
         .method_not_allowed_fallback(async |_: Operator| {
             Problem::new(StatusCode::METHOD_NOT_ALLOWED, "this route takes another method")
@@ -37,7 +42,7 @@ pub fn routes(ingress: Ingress) -> Router {
 }
 
 /// The only way to the client from here, so that no route can forget to check the token.
-pub(super) struct Operator(pub Client);
+struct Operator(pub Client);
 
 impl FromRequestParts<Ingress> for Operator {
     type Rejection = Problem;

@@ -1,15 +1,17 @@
 //! The routes for watching a cluster. None of them changes anything, and none costs anything until it is asked.
 
 mod console;
-pub(super) mod graph;
+pub mod graph;
 mod health;
 mod metrics;
-pub(super) mod stages;
+pub mod stages;
+pub mod timeline;
 
 use axum::{Json, Router, routing::get};
 use serde_json::{Value, json};
 
-use super::{Ingress, admin::Operator, timeline::latest_starts};
+use super::Operator;
+use crate::{http::Ingress, timelines::latest_starts};
 
 const TIMELINES_LISTED: usize = 40;
 
@@ -23,6 +25,7 @@ pub fn routes() -> Router<Ingress> {
     Router::new()
         .route("/metrics", get(metrics::metrics))
         .route("/v1/recoveries/graph", get(graph::graph))
+        .route("/v1/runs/{service}/{name}/{id}/timeline", get(timeline::timeline))
         .route("/v1/stages", get(stages::stages))
         .route("/v1/timelines", get(timelines))
         .merge(health::routes())

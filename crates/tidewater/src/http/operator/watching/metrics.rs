@@ -12,10 +12,8 @@ use prometheus_client::{
 };
 use tidewater_protocol::{Layout, ShardStatus};
 
-use crate::{
-    Answers, Counters,
-    http::{Problem, admin::Operator},
-};
+use super::Operator;
+use crate::{Answers, Counters, http::Problem};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 

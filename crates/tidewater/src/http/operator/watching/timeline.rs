@@ -1,19 +1,18 @@
-//! One workflow's timeline, gathered from the leaders of all shards.
-
-use std::{cmp::Reverse, collections::BTreeMap};
+//! One workflow's timeline, as an operator is shown it.
 
 use axum::{
     Json,
     extract::{Path, rejection::PathRejection},
 };
-use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{
-    Beat, BeatKind, HandlerId, Layout, Request, Response, RunId, ShardId, ShardRequest, TimelineOf, WallTime,
-};
+use tidewater_protocol::{BeatKind, HandlerId, Layout, TimelineOf, WallTime};
 
-use super::{Problem, admin::Operator};
-use crate::{Client, ClientError, cluster::Shape};
+use super::Operator;
+use crate::{
+    ClientError,
+    http::Problem,
+    timelines::{Action, Gathered, beats, gather},
+};
 
 const NO_TIMELINE: &str = "this workflow has no timeline: a shard times about 20 workflows a second, and keeps only \
                            the latest, in its leader's memory";
@@ -63,61 +62,6 @@ pub(super) async fn timeline(
     let actions = runs.into_values().flatten().map(|action| ActionReport::new(action, layout, start.ran)).collect();
     let silent = silent.into_iter().map(|shard| layout.shard(shard).name.clone()).collect();
     Ok(Json(TimelineReport { started_unix_micros: start.ran, actions, silent }))
-}
-
-pub(crate) struct Action {
-    pub what: String,
-    pub shard: ShardId,
-    pub beat: Beat,
-}
-
-#[derive(Default)]
-pub(crate) struct Gathered {
-    /// Each run's actions, in the order in which they ran.
-    pub runs: BTreeMap<RunId, Vec<Action>>,
-    pub silent: Vec<ShardId>,
-}
-
-/// Asks each shard once, however many runs there are.
-pub(crate) async fn gather(client: &Client, mut runs: Vec<RunId>) -> Gathered {
-    runs.sort_unstable();
-    let shards = client.layout().shard_ids().filter(|&shard| shard != ShardId::COORDINATOR);
-    let answers = join_all(shards.clone().map(|shard| beats(client, shard, TimelineOf::Runs(runs.clone())))).await;
-    let mut gathered = Gathered::default();
-    for (shard, answer) in shards.zip(answers) {
-        gathered.silent.extend(answer.is_err().then_some(shard));
-        for (what, beat) in answer.unwrap_or_default() {
-            gathered.runs.entry(beat.run).or_default().push(Action { what, shard, beat });
-        }
-    }
-    gathered.runs.values_mut().for_each(|actions| actions.sort_by_key(|action| action.beat.ran));
-    gathered
-}
-
-pub(crate) async fn beats(client: &Client, shard: ShardId, of: TimelineOf) -> Result<Vec<(String, Beat)>, ClientError> {
-    match client.ask(Request::Shard(shard, ShardRequest::Timeline(of))).await? {
-        Response::Timeline(beats) => Ok(beats),
-        _ => Err(ClientError::Mismatch),
-    }
-}
-
-/// The shards that run workflows. They are those whose nodes serve HTTP.
-pub(super) fn homes(client: &Client) -> Vec<ShardId> {
-    let Shape { layout, places } = client.node().shape();
-    layout
-        .shard_ids()
-        .filter(|&shard| places[usize::from(layout.shard(shard).founders[0].0)].ingress.is_some())
-        .collect()
-}
-
-/// The starts of about this many of the latest timed workflows, newest first, each named `SERVICE/NAME/ID`.
-pub(super) async fn latest_starts(client: &Client, about: usize) -> Vec<(String, Beat)> {
-    let homes = homes(client);
-    let latest = TimelineOf::Latest { most: about.div_ceil(homes.len()) as u16 };
-    let answers = join_all(homes.into_iter().map(|home| beats(client, home, latest.clone()))).await;
-    let mut starts: Vec<_> = answers.into_iter().flatten().flatten().collect();
-    starts.sort_by_key(|(_, start)| Reverse(start.ran));
-    starts
 }
 
 impl ActionReport {

@@ -11,10 +11,11 @@ use axum::{
 };
 use tidewater_protocol::{NodeId, Request, Response, ShardRequest, codec};
 
-use super::{Ingress, Problem, admin::Operator};
+use super::Operator;
 use crate::{
     ClientError,
     cluster::{Proposal, Shape},
+    http::{Ingress, Problem},
 };
 
 pub const SHAPE: &str = "/v1/cluster/shape";

@@ -11,7 +11,8 @@ use axum::{
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{Layout, Recovery, ShardId};
 
-use crate::http::{Problem, admin::Operator};
+use super::Operator;
+use crate::http::Problem;
 
 /// `GET /v1/recoveries/graph?shard=NAME&incarnation=N&format=dot`
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

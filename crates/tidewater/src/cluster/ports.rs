@@ -13,7 +13,8 @@ use std::{
 
 use tidewater_node::StartError;
 
-use crate::{Error, Layout, cluster::Place};
+use super::Place;
+use crate::{Error, Layout};
 
 /// Below the ports that Linux and macOS hand to outgoing connections.
 const PORTS: Range<u16> = 10_240..32_768;

@@ -14,12 +14,12 @@ const SCRIPT: &str = "text/javascript; charset=utf-8";
 
 macro_rules! built_in {
     ($name:literal, $kind:expr) => {
-        (concat!("/console/", $name), $kind, include_str!(concat!("../../../console/", $name)))
+        (concat!("/console/", $name), $kind, include_str!(concat!("../../../../console/", $name)))
     };
 }
 
 const FILES: [(&str, &str, &str); 9] = [
-    ("/console/", "text/html; charset=utf-8", include_str!("../../../console/index.html")),
+    ("/console/", "text/html; charset=utf-8", include_str!("../../../../console/index.html")),
     built_in!("console.css", "text/css; charset=utf-8"),
     built_in!("main.js", SCRIPT),
     built_in!("api.js", SCRIPT),

@@ -11,8 +11,12 @@ use futures_util::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidewater_protocol::{BackupStep, Capture, Request, Response, ShardId, ShardRequest, codec};
 
-use super::{Ingress, Problem, admin::Operator};
-use crate::{Client, ClientError, cluster::Shape};
+use super::Operator;
+use crate::{
+    Client, ClientError,
+    cluster::Shape,
+    http::{Ingress, Problem},
+};
 
 pub const BACKUP: &str = "/v1/cluster/backup";
 

@@ -2,9 +2,11 @@
 //!
 //!     cargo run --release --example flush_cost -- FOLDER NODES DELAY_MS [inline]
 
-use std::sync::Arc;
-use std::thread;
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
 
 use rustix::time::{ClockId, clock_gettime};
 use tidewater_protocol::Input;

@@ -2,9 +2,11 @@
 //!
 //!     cargo run --release --example store_cost -- FOLDER CHECKPOINTS
 
-use std::sync::Arc;
-use std::thread;
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use rustix::time::{ClockId, clock_gettime};

@@ -1,16 +1,20 @@
 //! The one handle that a host needs: it takes the protocol's disk outputs, and gives back its disk inputs.
 
-use std::io;
-use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::{
+    io,
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 
 use tidewater_protocol::{Input, Recovered, ShardId, Store, StoreChange};
 
-use crate::Wake;
-use crate::error::{DiskError, Fault, OpenError};
-use crate::flush::Flusher;
-use crate::folder::DataFolder;
-use crate::store::SettledStore;
+use crate::{
+    Wake,
+    error::{DiskError, Fault, OpenError},
+    flush::Flusher,
+    folder::DataFolder,
+    store::SettledStore,
+};
 
 #[derive(Clone, Debug)]
 pub struct DiskConfig {

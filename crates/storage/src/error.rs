@@ -1,8 +1,6 @@
 //! What can go wrong with a data folder, sorted by what the host should do about it.
 
-use std::io;
-use std::path::PathBuf;
-use std::sync::Arc;
+use std::{io, path::PathBuf, sync::Arc};
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {

@@ -1,12 +1,16 @@
 //! The data folder as a whole: who holds it, whose it is, and starting it afresh.
 
-use std::fs::{self, File, TryLockError};
-use std::io;
-use std::path::{Path, PathBuf};
+use std::{
+    fs::{self, File, TryLockError},
+    io,
+    path::{Path, PathBuf},
+};
 
-use crate::error::{Fault, OpenError};
-use crate::sealed_file;
-use crate::system::{create_folder, sync_folder, unless_missing};
+use crate::{
+    error::{Fault, OpenError},
+    sealed_file,
+    system::{create_folder, sync_folder, unless_missing},
+};
 
 /// Covers every file in the folder, and the protocol's records inside them.
 const FORMAT: u32 = 2;

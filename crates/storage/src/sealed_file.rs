@@ -1,13 +1,14 @@
 //! Small files that end in a checksum, and are replaced whole or not at all.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::path::Path;
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    path::Path,
+};
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::error::Fault;
-use crate::system::sync_folder;
+use crate::{error::Fault, system::sync_folder};
 
 const SEAL_BYTES: usize = 17;
 

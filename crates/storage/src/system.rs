@@ -1,8 +1,10 @@
 //! What we ask of the operating system beyond `std`. The tuning is for Linux, and does nothing elsewhere.
 
-use std::fs::{self, File};
-use std::io;
-use std::path::Path;
+use std::{
+    fs::{self, File},
+    io,
+    path::Path,
+};
 
 pub use tuning::*;
 

@@ -1,7 +1,6 @@
 //! What recovery makes of torn, reordered and corrupt writes.
 
-use proptest::collection::vec;
-use proptest::prelude::*;
+use proptest::{collection::vec, prelude::*};
 use tidewater_storage::log::{Log, LogFiles, LogWrite, MemoryFiles, write_and_sync};
 
 /// Holds two ten-byte flushes and no third.

@@ -3,9 +3,7 @@
 //! Direct writes take less CPU, and a sync that follows one has no pages to find, lock or wait for. The last block is
 //! seldom full, so it is kept here and written again with what follows it, just as the page cache would do.
 
-use std::fs::File;
-use std::io;
-use std::os::unix::fs::FileExt;
+use std::{fs::File, io, os::unix::fs::FileExt};
 
 /// What direct writes must be aligned to, on any common device.
 const BLOCK_BYTES: usize = 4096;

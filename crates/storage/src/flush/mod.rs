@@ -5,21 +5,23 @@ mod queue;
 mod segments;
 mod writer;
 
-use std::hash::{BuildHasher, RandomState};
-use std::io;
-use std::path::Path;
-use std::sync::mpsc::{self, Receiver, Sender};
-use std::sync::{Arc, Mutex, MutexGuard};
-use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::{
+    hash::{BuildHasher, RandomState},
+    io,
+    path::Path,
+    sync::{
+        Arc, Mutex, MutexGuard,
+        mpsc::{self, Receiver, Sender},
+    },
+    thread::{self, JoinHandle},
+    time::{Duration, Instant},
+};
 
 use segments::{SEGMENT_BYTES, SegmentFolder};
 use tidewater_protocol::{Input, Recovered};
 use writer::Writer;
 
-use crate::log::Log;
-use crate::system::is_in_memory;
-use crate::{DiskConfig, DiskError, Wake};
+use crate::{DiskConfig, DiskError, Wake, log::Log, system::is_in_memory};
 
 pub struct Flusher {
     log: Log,

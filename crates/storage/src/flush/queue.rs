@@ -1,7 +1,6 @@
 //! Which flushes are due, who should write them, and which have ended. It is told the time, and does no I/O.
 
-use std::collections::VecDeque;
-use std::time::Instant;
+use std::{collections::VecDeque, time::Instant};
 
 use crate::log::LogWrite;
 

@@ -3,18 +3,23 @@
 //! Syncing a file that grew also commits the file system's journal, which is slow and shared by the whole machine.
 //! So segments are made ready ahead of the log's end: filled with zeros, or better, renamed from trimmed ones.
 
-use std::fs::{self, File};
-use std::io::{self, Read};
-use std::path::{Path, PathBuf};
-use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::{
+    fs::{self, File},
+    io::{self, Read},
+    path::{Path, PathBuf},
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering},
+    },
+};
 
 use bytes::Bytes;
 
-use super::appender::Appender;
-use super::locked;
-use crate::log::LogFiles;
-use crate::system::{create_folder, forget_cached_pages, numbered_entries, open_for_direct_writes, sync_folder};
+use super::{appender::Appender, locked};
+use crate::{
+    log::LogFiles,
+    system::{create_folder, forget_cached_pages, numbered_entries, open_for_direct_writes, sync_folder},
+};
 
 pub const SEGMENT_BYTES: u64 = 4 << 20;
 /// About what a busy node writes between two trims.

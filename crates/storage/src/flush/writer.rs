@@ -3,16 +3,18 @@
 //! There is one for each node. Flushes that fall due during a sync share the next, since more syncs at once would only
 //! lengthen the disk's queue. While it sleeps against the clock, a submission wakes nobody.
 
-use std::io;
-use std::sync::{Condvar, Mutex, MutexGuard};
-use std::time::Instant;
+use std::{
+    io,
+    sync::{Condvar, Mutex, MutexGuard},
+    time::Instant,
+};
 
-use super::locked;
-use super::queue::Queue;
-use super::segments::SegmentFolder;
-use crate::log::{LogWrite, write_and_sync};
-use crate::system::sharpen_thread_timers;
-use crate::{DiskError, Wake};
+use super::{locked, queue::Queue, segments::SegmentFolder};
+use crate::{
+    DiskError, Wake,
+    log::{LogWrite, write_and_sync},
+    system::sharpen_thread_timers,
+};
 
 pub struct Writer {
     pub files: SegmentFolder,

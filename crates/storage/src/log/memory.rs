@@ -1,8 +1,6 @@
 //! Log files in memory, which can lose power, for tests and simulation.
 
-use std::cell::RefCell;
-use std::collections::BTreeMap;
-use std::io;
+use std::{cell::RefCell, collections::BTreeMap, io};
 
 use bytes::Bytes;
 

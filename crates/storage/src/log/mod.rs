@@ -8,8 +8,7 @@ mod frame;
 mod memory;
 mod recovery;
 
-use std::collections::VecDeque;
-use std::io;
+use std::{collections::VecDeque, io};
 
 pub use files::LogFiles;
 use frame::{FRAME_HEADER_BYTES, Header, SegmentHeader};

@@ -1,13 +1,14 @@
 //! Finding the valid prefix of the log, and making it the whole log.
 
-use std::collections::VecDeque;
-use std::io;
+use std::{collections::VecDeque, io};
 
 use bytes::Bytes;
 use tidewater_protocol::Recovered;
 
-use super::frame::{self, SegmentHeader};
-use super::{Log, LogFiles};
+use super::{
+    Log, LogFiles,
+    frame::{self, SegmentHeader},
+};
 
 impl Log {
     /// Keeps the valid prefix, syncs it, and removes the rest. The result has no heads: those are the store's.

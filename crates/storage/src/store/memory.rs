@@ -3,8 +3,10 @@
 //! Most reads are of absent keys, and ask the filter of every run. A filter in memory answers ten times sooner than one
 //! that is read in pieces, and asking a small run costs as much as asking a large one. So memory goes to small runs.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering},
+};
 
 use lsm_tree::Cache;
 

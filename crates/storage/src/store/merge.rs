@@ -1,16 +1,21 @@
 //! Merging runs of like size, so that a row is rewritten only a few times and a read asks only a few filters.
 
-use std::io;
-use std::ops::Range;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread::{self, JoinHandle};
+use std::{
+    io,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    thread::{self, JoinHandle},
+};
 
-use super::overlay::Overlay;
-use super::run::{Run, RunWriter};
-use super::table::TableFolder;
-use crate::error::Fault;
-use crate::system::lower_thread_priority;
+use super::{
+    overlay::Overlay,
+    run::{Run, RunWriter},
+    table::TableFolder,
+};
+use crate::{error::Fault, system::lower_thread_priority};
 
 /// This many runs of one tier are merged into one.
 const FAN_IN: usize = 16;

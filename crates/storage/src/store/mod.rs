@@ -14,11 +14,15 @@ mod staging;
 mod table;
 mod worker;
 
-use std::path::Path;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{self, Receiver};
-use std::thread::{self, JoinHandle};
+use std::{
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+        mpsc::{self, Receiver},
+    },
+    thread::{self, JoinHandle},
+};
 
 use bytes::Bytes;
 use itertools::Itertools;
@@ -26,8 +30,10 @@ use reader::Reader;
 use tidewater_protocol::{Input, ShardId, StoreChange};
 use worker::{Job, Outcome, Worker};
 
-use crate::Wake;
-use crate::error::{DiskError, Fault};
+use crate::{
+    Wake,
+    error::{DiskError, Fault},
+};
 
 pub struct SettledStore {
     reader: Reader,

@@ -1,8 +1,9 @@
 //! Reading several runs as one.
 
-use std::cmp::Ordering;
-use std::collections::BinaryHeap;
-use std::collections::binary_heap::PeekMut;
+use std::{
+    cmp::Ordering,
+    collections::{BinaryHeap, binary_heap::PeekMut},
+};
 
 use super::table::Entry;
 use crate::error::Fault;

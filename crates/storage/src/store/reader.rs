@@ -1,15 +1,13 @@
 //! Reads, on the caller's thread. They take no lock that the store's threads hold.
 
-use std::sync::Arc;
-use std::sync::mpsc::Sender;
+use std::sync::{Arc, mpsc::Sender};
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tidewater_protocol::{ShardId, Store, StoreError, StoreView};
 
-use super::snapshot::Snapshot;
-use super::worker::Job;
+use super::{snapshot::Snapshot, worker::Job};
 use crate::error::Fault;
 
 /// The latest durable snapshot of every shard.

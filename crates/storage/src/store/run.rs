@@ -1,13 +1,14 @@
 //! A run: entries with distinct keys, in order, spread over one table or several.
 
-use std::sync::Arc;
-use std::{fs, io};
+use std::{fs, io, sync::Arc};
 
 use itertools::Itertools;
 use lsm_tree::Slice;
 
-use super::memory::Resident;
-use super::table::{Entry, Probe, Table, TableFolder, TableName, TableWriter};
+use super::{
+    memory::Resident,
+    table::{Entry, Probe, Table, TableFolder, TableName, TableWriter},
+};
 use crate::error::Fault;
 
 /// Keeps a table's filter within the processor's cache while it is being built.

@@ -1,19 +1,21 @@
 //! Changing one shard's saved state. Only the store's thread does this.
 
-use std::fs;
-use std::path::Path;
-use std::sync::Arc;
+use std::{fs, path::Path, sync::Arc};
 
 use bytes::Bytes;
 use tidewater_protocol::{ChangedRows, ShardId};
 
-use super::memory::{Resident, TableMemory};
-use super::merge::{self, Merge};
-use super::run::{Run, RunWriter};
-use super::snapshot::Snapshot;
-use super::table::{Entry, TableFolder, entry};
-use crate::error::Fault;
-use crate::system::{create_folder, numbered_entries, sync_folder};
+use super::{
+    memory::{Resident, TableMemory},
+    merge::{self, Merge},
+    run::{Run, RunWriter},
+    snapshot::Snapshot,
+    table::{Entry, TableFolder, entry},
+};
+use crate::{
+    error::Fault,
+    system::{create_folder, numbered_entries, sync_folder},
+};
 
 /// With this many runs, checkpoints wait for the merge, so that reads stay quick.
 const MOST_RUNS: usize = 96;

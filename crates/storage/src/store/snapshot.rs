@@ -1,7 +1,6 @@
 //! A shard's whole saved state at one moment, and the manifest that names it on disk.
 
-use std::fs;
-use std::sync::Arc;
+use std::{fs, sync::Arc};
 
 use bytes::Bytes;
 use itertools::Itertools;
@@ -9,12 +8,12 @@ use lsm_tree::Slice;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::Row;
 
-use super::overlay::Overlay;
-use super::run::{Run, newest_entry};
-use super::table::{Entry, TableFolder, TableName};
-use crate::error::Fault;
-use crate::sealed_file;
-use crate::system::numbered_entries;
+use super::{
+    overlay::Overlay,
+    run::{Run, newest_entry},
+    table::{Entry, TableFolder, TableName},
+};
+use crate::{error::Fault, sealed_file, system::numbered_entries};
 
 const MANIFEST: &str = "manifest";
 

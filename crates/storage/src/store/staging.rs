@@ -5,9 +5,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewater_protocol::Row;
 
-use super::memory::Resident;
-use super::run::{Run, RunWriter};
-use super::table::{TableFolder, entry};
+use super::{
+    memory::Resident,
+    run::{Run, RunWriter},
+    table::{TableFolder, entry},
+};
 use crate::error::Fault;
 
 pub struct Staging {

@@ -1,16 +1,21 @@
 //! One immutable sorted file, in `lsm-tree`'s format: checksummed blocks, an index and a Bloom filter.
 
-use std::fs::File;
-use std::io;
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::{
+    fs::File,
+    io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
 
-use lsm_tree::config::BloomConstructionPolicy;
-use lsm_tree::table::Writer;
-use lsm_tree::table::filter::standard_bloom;
-use lsm_tree::{Checksum, InternalValue, SeqNo, Slice, ValueType};
+use lsm_tree::{
+    Checksum, InternalValue, SeqNo, Slice, ValueType,
+    config::BloomConstructionPolicy,
+    table::{Writer, filter::standard_bloom},
+};
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::ShardId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;

@@ -1,23 +1,31 @@
 //! The store's thread, which carries out changes in order.
 
-use std::collections::hash_map::Entry;
-use std::fs::File;
-use std::io;
-use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{Receiver, Sender};
+use std::{
+    collections::hash_map::Entry,
+    fs::File,
+    io,
+    panic::{AssertUnwindSafe, catch_unwind},
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+        mpsc::{Receiver, Sender},
+    },
+};
 
 use rustc_hash::FxHashMap;
 use tidewater_protocol::{ShardId, StoreChange};
 
-use super::memory::TableMemory;
-use super::reader::{Published, Reader};
-use super::shard::ShardStore;
-use super::staging::Staging;
-use crate::error::{DiskError, Fault};
-use crate::system::{create_folder, lower_thread_priority, numbered_entries, sync_folder};
+use super::{
+    memory::TableMemory,
+    reader::{Published, Reader},
+    shard::ShardStore,
+    staging::Staging,
+};
+use crate::{
+    error::{DiskError, Fault},
+    system::{create_folder, lower_thread_priority, numbered_entries, sync_folder},
+};
 
 /// Opening does not read every block, so damage found later is noted in this file for the next start.
 const DAMAGE_MARK: &str = "damaged";

@@ -1,5 +1,7 @@
-use std::fs;
-use std::time::{Duration, Instant};
+use std::{
+    fs,
+    time::{Duration, Instant},
+};
 
 use tempfile::tempdir;
 use tidewater_storage::{DiskConfig, DiskError};

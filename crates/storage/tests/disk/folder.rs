@@ -1,5 +1,4 @@
-use std::fs;
-use std::path::Path;
+use std::{fs, path::Path};
 
 use tempfile::{TempDir, tempdir};
 use tidewater_storage::{DiskConfig, OpenError};

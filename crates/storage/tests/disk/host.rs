@@ -1,10 +1,14 @@
 //! A stand-in for the node's event loop, which waits for each answer.
 
-use std::fs;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver};
-use std::time::{Duration, Instant};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        mpsc::{self, Receiver},
+    },
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use tidewater_protocol::{Input, Recovered, ShardId, StoreChange, StoreView};

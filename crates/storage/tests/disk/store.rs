@@ -1,5 +1,7 @@
-use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+};
 
 use tempfile::tempdir;
 use tidewater_protocol::{ShardId, StoreChange};

@@ -9,16 +9,18 @@ use anyhow::Result;
 use http::StatusCode;
 use parking_lot::Mutex;
 
-use crate::drivers::{
-    check::{
-        Evidence,
-        record::{Ask, Event, Exchange, Got, Time},
+use crate::{
+    drivers::{
+        check::{
+            Evidence,
+            record::{Ask, Event, Exchange, Got, Time},
+        },
+        client::{Answer, Call, Client},
+        contract::{Reading, Reply, Status},
+        workload::{CheckoutId, Order, Workload},
     },
-    client::{Answer, Call, Client},
-    contract::{Reading, Reply, Status},
-    workload::{CheckoutId, Order, Workload},
+    gateway::fake::CallKind,
 };
-use crate::gateway::fake::CallKind;
 
 /// How long a client waits for one answer. An ingress that is not paused gives up sooner.
 pub const WAIT: Duration = Duration::from_secs(8);

@@ -6,11 +6,13 @@ use super::{
     Audit, Evidence, Ledger, Rule, Verdict, reads,
     record::{Ask, Event, Exchange, Got, Record, Time},
 };
-use crate::drivers::{
-    contract::{ClusterView, Reason, Status},
-    workload::Workload,
+use crate::{
+    drivers::{
+        contract::{ClusterView, Reason, Status},
+        workload::Workload,
+    },
+    gateway::ChargeStatus,
 };
-use crate::gateway::ChargeStatus;
 
 const SECOND: Time = 1_000_000;
 

@@ -38,4 +38,4 @@ pub use mailbox::Handle;
 pub use shape::{Place, Shape};
 pub use socket::make_room_for_files;
 pub use tls::{Tls, TlsError, cryptography};
-pub use warming::keep_memory_warm;
+pub use warming::{keep_freed_memory, keep_memory_warm};

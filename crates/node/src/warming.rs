@@ -3,7 +3,7 @@
 //! In a virtual machine the first touch of a huge page can take five milliseconds. Every slow turn of a busy node was
 //! one such touch, so another thread makes them first. It needs mimalloc as the program's allocator.
 
-use std::{ops::Range, sync::Once, thread, time::Duration};
+use std::{ffi::c_long, ops::Range, sync::Once, thread, time::Duration};
 
 use tidewater_protocol::{MILLISECOND, Micros};
 
@@ -15,6 +15,10 @@ const BUSY_BYTES: u64 = 50 << 10;
 const REGION_BYTES: usize = 1 << 30;
 const CHUNK_BYTES: usize = 32 << 20;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
+
+/// Purge delays, in milliseconds.
+const PAST_A_FEW_CHECKPOINTS: c_long = 30_000;
+const NEVER: c_long = -1;
 
 static WARMING: Once = Once::new();
 
@@ -36,7 +40,15 @@ impl Warming {
     }
 }
 
-/// From now on the process keeps what it frees, and has 32 MB more ready. Expect it to hold 200 MB or more.
+/// From now on the process keeps what it frees for half a minute. Call it first thing, in a program that uses mimalloc.
+///
+/// Memory freed at one checkpoint is wanted again by the next. In a virtual machine, getting it back from the system
+/// stalls a node for milliseconds a megabyte.
+pub fn keep_freed_memory() {
+    set_purge_delay(PAST_A_FEW_CHECKPOINTS);
+}
+
+/// From now on the process keeps all that it frees, and has 32 MB more ready. Expect it to hold 200 MB or more.
 pub fn keep_memory_warm() {
     WARMING.call_once(start_warming);
 }
@@ -56,16 +68,22 @@ fn allow_huge_pages(allow: bool) {
 #[cfg(not(target_os = "linux"))]
 fn allow_huge_pages(_: bool) {}
 
+/// How long the allocator keeps freed memory before it gives that back to the system.
+fn set_purge_delay(milliseconds: c_long) {
+    // The bindings have no name for `mi_option_purge_delay`.
+    const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
+    // SAFETY: an option is a plain number, which the allocator reads as it goes.
+    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, milliseconds) };
+}
+
 fn start_warming() {
     allow_huge_pages(true);
-    const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
     let first = Box::new(0u8);
     let address = (&raw const *first).addr();
     if !is_in_use(address) {
         return;
     }
-    // SAFETY: an option is a plain number, which the allocator reads as it goes.
-    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, -1) };
+    set_purge_delay(NEVER);
     let mut start = address / CHUNK_BYTES * CHUNK_BYTES;
     while is_in_use(start - CHUNK_BYTES) {
         start -= CHUNK_BYTES;

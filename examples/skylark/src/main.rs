@@ -25,16 +25,8 @@ enum Command {
     Operator(OperatorCommand),
 }
 
-/// Memory freed at one checkpoint is wanted again by the next. In a virtual machine, getting it back from the system
-/// stalls a node for milliseconds a megabyte.
-fn keep_freed_memory() {
-    const PURGE_DELAY_MS: libmimalloc_sys::mi_option_t = 15;
-    // SAFETY: no other thread exists yet.
-    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY_MS, 30_000) };
-}
-
 fn main() -> ExitCode {
-    keep_freed_memory();
+    tidewater::keep_freed_memory();
     // The gateway and the drivers hold thousands of connections. If this fails, there is only less room for them.
     tidewater::make_room_for_files().ok();
     match run(Command::parse()) {

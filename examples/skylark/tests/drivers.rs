@@ -4,7 +4,7 @@ mod harness;
 
 use std::{
     fs,
-    net::TcpListener,
+    net::{SocketAddr, TcpListener},
     path::Path,
     process::{Child, Command, Stdio},
 };
@@ -38,6 +38,16 @@ fn read_json(path: &Path) -> Value {
     serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
 }
 
+/// Nothing listens at the gateways' addresses yet: the generators will.
+async fn cluster_with_two_gateways() -> (Cluster, [SocketAddr; 2]) {
+    let free = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let gateways = free.each_ref().map(|listener| listener.local_addr().unwrap());
+    let urls = gateways.map(|address| format!("http://{address}")).join(",");
+    let cluster = Cluster::start(&["--shards", "1", "--gateway", &urls]).await;
+    drop(free);
+    (cluster, gateways)
+}
+
 #[tokio::test]
 async fn a_load_run_fails_if_the_gateway_never_saw_its_charges() {
     let cluster = Cluster::start(&["--shards", "1"]).await;
@@ -53,11 +63,7 @@ async fn a_load_run_fails_if_the_gateway_never_saw_its_charges() {
 
 #[tokio::test]
 async fn two_generators_share_a_run_and_each_times_its_own_charges() {
-    let free = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    let gateways = free.each_ref().map(|listener| listener.local_addr().unwrap());
-    let urls = gateways.map(|address| format!("http://{address}")).join(",");
-    let cluster = Cluster::start(&["--shards", "1", "--gateway", &urls]).await;
-    drop(free);
+    let (cluster, gateways) = cluster_with_two_gateways().await;
     let generators = [0, 1].map(|part| {
         let share = format!("--run shared --part {part}/2 --gateway-listen {} --json {part}.json", gateways[part]);
         start(cluster.dir(), &format!("load --dir . {BRIEFLY} {share}"))
@@ -73,11 +79,7 @@ async fn two_generators_share_a_run_and_each_times_its_own_charges() {
 
 #[tokio::test]
 async fn a_crowd_checks_every_promise_beside_the_generators_through_the_first_ones_gateway() {
-    let free = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    let gateways = free.each_ref().map(|listener| listener.local_addr().unwrap());
-    let urls = gateways.map(|address| format!("http://{address}")).join(",");
-    let cluster = Cluster::start(&["--shards", "1", "--gateway", &urls]).await;
-    drop(free);
+    let (cluster, gateways) = cluster_with_two_gateways().await;
     // The second part never comes, so the first only serves as the gateway.
     let mut first =
         start(cluster.dir(), &format!("load --dir . --run lone --part 0/2 --gateway-listen {}", gateways[0]));

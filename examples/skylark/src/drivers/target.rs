@@ -43,7 +43,6 @@ fn read_cluster(dir: &Path) -> Result<ClusterInfo> {
 }
 
 fn embed_gateway(dir: &Path, address: SocketAddr) -> Result<PathBuf> {
-    // Each call in flight has a connection of its own. If this fails, there is only less room for them.
     let log = dir.join(format!("gateway-{}.jsonl", address.port()));
     let listener = fake::listen(address).with_context(|| format!("the gateway cannot listen on {address}"))?;
     let gateway = FakeGateway::with_log(&log).with_context(|| format!("the gateway cannot use {}", log.display()))?;

@@ -1,0 +1,71 @@
+# The journal
+
+Why Tidewater is as it is. Each page gives a problem, the options with their figures, and what failed. Figures are from
+the build of the time; [docs/performance.md](../docs/performance.md) has the present ones.
+
+## Speculation
+
+| | |
+|---|---|
+| [tracking-granularity](tracking-granularity.md) | Dependencies by key, or by whole instance |
+| [barrier](barrier.md) | Who is told of fates and cuts, and how |
+| [escrow](escrow.md) | Counters and pools, against plain rows |
+| [doubt](doubt.md) | Outside calls that a failover leaves in doubt |
+
+## Workflows
+
+| | |
+|---|---|
+| [workflow-model](workflow-model.md) | Async functions, chains and floors |
+| [call-or-chain](call-or-chain.md) | Calling each step, against handing on |
+| [workflow-features](workflow-features.md) | Timers, signals, children and the rest |
+
+## Replication and disks
+
+| | |
+|---|---|
+| [replication-library](replication-library.md) | Which Raft, and how much of it |
+| [rejoining](rejoining.md) | Coming back with an old or an empty disk |
+| [flush](flush.md) | The log's files, and overlapping flushes |
+| [pace](pace.md) | When to seal an entry |
+| [settled-store](settled-store.md) | Where settled rows are kept |
+| [real-disks](real-disks.md) | Thirty busy nodes on one disk |
+
+## Speed and size
+
+| | |
+|---|---|
+| [baseline](baseline.md) | The first build that did the whole job, beside the last |
+| [latency](latency.md) | From 21 ms to under 15 |
+| [node-loop](node-loop.md) | How a node sleeps and talks |
+| [http-clients](http-clients.md) | Whether HTTP is the ceiling |
+| [many-instances](many-instances.md) | Hundreds of instances on one host |
+| [real-machines](real-machines.md) | What a real network taught |
+| [comparison](comparison.md) | Giving Restate and DBOS their best case |
+
+## Operating
+
+| | |
+|---|---|
+| [supervision](supervision.md) | What `up` owns |
+| [growth](growth.md) | Growing, draining and restarting under load |
+| [backup](backup.md) | A consistent backup, and a restore that charges nobody twice |
+| [observability](observability.md) | Watching a cluster without slowing it |
+| [security](security.md) | TLS, tokens and fuzzing |
+
+## Skylark
+
+| | |
+|---|---|
+| [skylark-state](skylark-state.md) | How its services keep their state |
+| [gateway](gateway.md) | The gateway's client, and the fake gateway |
+| [drivers](drivers.md) | The load generator and the fault tests |
+
+## Checking
+
+| | |
+|---|---|
+| [simulation](simulation.md) | The simulator, and what it found |
+| [model-checks](model-checks.md) | Exhaustive searches of two small models |
+| [independent-check](independent-check.md) | Every promise, checked from outside |
+| [test-changes](test-changes.md) | Each change to a fault test, and who checked it |

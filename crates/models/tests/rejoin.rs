@@ -1,6 +1,6 @@
 //! Rejoining keeps its promises in every small execution, and breaks them without any one of its safeguards.
 
-use tidewater_models::rejoin::{COMMITS_LAST, Flaw, ONE_LEADER, Rejoin, Step};
+use tidewater_models::rejoin::{COMMITS_LAST, Flaw, ONE_LEADER, Rejoin, Step, Witness};
 
 const SMALL: Rejoin = Rejoin {
     terms: 2,
@@ -9,14 +9,16 @@ const SMALL: Rejoin = Rejoin {
     bad_disks: 1,
     good_restarts: false,
     replaces: false,
-    has_register: false,
+    witness: None,
     leaders_flush_late: false,
     flaw: None,
 };
 const RESTARTS: Rejoin = Rejoin { good_restarts: true, leaders_flush_late: true, ..SMALL };
 const TWO_BAD_DISKS: Rejoin = Rejoin { terms: 3, writes: 0, bad_disks: 2, ..SMALL };
 const REPLACEMENT: Rejoin = Rejoin { replaces: true, writes: 0, candidacies: Some(2), ..SMALL };
-const PAST_GROUP: Rejoin = Rejoin { has_register: true, bad_disks: 2, candidacies: Some(1), ..REPLACEMENT };
+const PAST_GROUP: Rejoin =
+    Rejoin { witness: Some(Witness::Register), bad_disks: 2, candidacies: Some(1), ..REPLACEMENT };
+const PAST_COORDINATOR: Rejoin = Rejoin { witness: Some(Witness::Newcomer), ..PAST_GROUP };
 
 #[test]
 fn replicas_may_restart_at_any_moment_with_their_votes_forgotten() {
@@ -78,8 +80,15 @@ fn a_former_member_may_lose_its_disk_together_with_a_present_one() {
 
 #[test]
 fn old_members_restart_the_shard_unless_the_register_was_read_during_all_their_lives() {
-    PAST_GROUP.refute(Flaw::RegisterUnread, COMMITS_LAST);
+    PAST_GROUP.refute(Flaw::WitnessUnheard, COMMITS_LAST);
     PAST_GROUP.refute(Flaw::AnswerForAnyLife, COMMITS_LAST);
+}
+
+#[test]
+fn the_coordinators_former_members_are_harmless_only_if_the_newcomer_answers_their_canvass() {
+    PAST_COORDINATOR.verify();
+    PAST_COORDINATOR.refute(Flaw::WitnessUnheard, COMMITS_LAST);
+    PAST_COORDINATOR.refute(Flaw::AnswerForAnyLife, COMMITS_LAST);
 }
 
 #[test]

@@ -47,6 +47,10 @@ pub enum Message {
         replicas: Vec<ReplicaStatus>,
     },
     StatusReply(StatusReply),
+    /// Asks what the node knows of the coordinator's shard, before these lives of its voters hold a ballot.
+    Canvass {
+        lives: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -194,7 +198,7 @@ impl Message {
                 replicas.iter().all(|replica| shard(&replica.shard) && replica.members.fits(layout))
             }
             Message::StatusReply(reply) => reply.standings.iter().all(|standing| standing.fits(layout)),
-            Message::Response { .. } | Message::Inspect { .. } => true,
+            Message::Response { .. } | Message::Inspect { .. } | Message::Canvass { .. } => true,
         }
     }
 }

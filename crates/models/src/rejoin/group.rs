@@ -17,9 +17,9 @@ pub struct Group {
     /// Those that have lost their disks' contents and have not been trusted since.
     pub bad_disks: Set,
     pub bad_disks_left: u8,
-    /// Once the register holds the newcomer, those that have restarted since. Only earlier lives can have been told
+    /// Once the witness knows of the move, those that have restarted since. Only earlier lives can have been told
     /// that the first three are still the members.
-    pub restarted_since_registered: Option<Set>,
+    pub restarted_since_witnessed: Option<Set>,
     pub writes_left: u8,
     pub candidacies_left: Option<u8>,
     /// The longest log that any leader has committed. No replica can see it.

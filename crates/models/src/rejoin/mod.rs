@@ -1,4 +1,4 @@
-//! Raft with disks that may come back old or empty: `replication/{rejoin,ballot,moves,register}.rs` in the protocol.
+//! Raft with disks that may come back old or empty: `replication/{rejoin,ballot,moves,register,canvass}.rs` in the protocol.
 //!
 //! Votes are not saved, and Raft's messages carry no boot id. Only one disk is bad at a time: the next may go bad
 //! once that replica is trusted again.
@@ -33,12 +33,21 @@ pub struct Rejoin {
     pub good_restarts: bool,
     /// Whether there is a learner, which becomes a fourth voter and takes the place of replica 2.
     pub replaces: bool,
-    /// Whether moves and ballots go through the coordinator's register, as they do in every shard but its own. Then
-    /// the disk of a replica that has left may go bad at any time, and does not count as the one.
-    pub has_register: bool,
+    /// Who is asked before a ballot. If anyone is, the disk of a replica that has left may go bad at any time, and
+    /// does not count as the one.
+    pub witness: Option<Witness>,
     /// Whether a leader can crash with entries that it has sent and not flushed.
     pub leaders_flush_late: bool,
     pub flaw: Option<Flaw>,
+}
+
+/// Who can tell former members that the group has moved on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Witness {
+    /// The coordinator's, which is written before a voter is removed.
+    Register,
+    /// In the coordinator's own shard, the newcomer's log, as it answers a canvass. That disk too may go bad.
+    Newcomer,
 }
 
 /// A safeguard removed, or an assumption broken.
@@ -54,9 +63,9 @@ pub enum Flaw {
     /// The old voter is removed as soon as the leader knows that the new one's promotion has committed.
     RemovalUnconfirmed,
     NoTombstone,
-    /// A ballot is called without reading the register.
-    RegisterUnread,
-    /// The register's answer is good for the caller's life, whoever else has restarted since.
+    /// A ballot is called without the witness's answer.
+    WitnessUnheard,
+    /// The witness's answer is good for the caller's life, whoever else has restarted since.
     AnswerForAnyLife,
     TwoBadDisksAtOnce,
 }
@@ -133,7 +142,7 @@ impl Model for Rejoin {
                 },
             ));
         }
-        if self.has_register {
+        if self.witness.is_some() {
             properties.push(Property::sometimes("two of the first three have bad disks", |_, group: &Group| {
                 group.bad_disks.has(Members::LEAVING) && group.bad_disks.has(0)
             }));

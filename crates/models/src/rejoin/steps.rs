@@ -1,7 +1,7 @@
 //! What can happen to a group, and when. Nothing here waits for a timer, so every timing is covered.
 
 use super::{
-    Flaw, Rejoin,
+    Flaw, Rejoin, Witness,
     group::{Campaign, Group, Replica, Role},
     log::{Id, Log, Members, Set, Term},
 };
@@ -54,7 +54,7 @@ impl Rejoin {
         if (is_voter || id == Members::JOINING) && replica.log.length() > 0 && group.candidacies_left != Some(0) {
             for term in replica.term + 1..=self.terms {
                 (is_voter && replica.is_trusted).then(|| offer(Step::Stand(term)));
-                (self.accepts(replica, newest) && self.register_allows(group, id))
+                (self.accepts(replica, newest) && self.witness_allows(group, id))
                     .then(|| offer(Step::CallBallot(term)));
             }
         }
@@ -67,21 +67,21 @@ impl Rejoin {
 
     fn may_go_bad(&self, group: &Group, id: Id) -> bool {
         let others = group.bad_disks.without(id);
-        if self.has_register && group.committed.newest_members() == Members::REPLACED {
+        if self.witness.is_some() && group.committed.newest_members() == Members::REPLACED {
             return id == Members::LEAVING || others.without(Members::LEAVING) == Set::default();
         }
         others == Set::default()
     }
 
-    /// The worst case stands for all: the newcomer is registered at the last moment, and everyone asked just before.
-    fn register_allows(&self, group: &Group, id: Id) -> bool {
-        let (members, Some(restarted)) = (group.replicas[id].log.newest_members(), group.restarted_since_registered)
+    /// The worst case stands for all: the witness learns of the move at the last moment, and everyone asked just before.
+    fn witness_allows(&self, group: &Group, id: Id) -> bool {
+        let (members, Some(restarted)) = (group.replicas[id].log.newest_members(), group.restarted_since_witnessed)
         else {
             return true;
         };
         match self.flaw {
             _ if members != Members::default() => true,
-            Some(Flaw::RegisterUnread) => true,
+            Some(Flaw::WitnessUnheard) => true,
             Some(Flaw::AnswerForAnyLife) => !restarted.has(id),
             _ => (0..3).all(|voter| !restarted.has(voter)),
         }
@@ -189,8 +189,10 @@ impl Rejoin {
                 if self.has(Flaw::RemovalUnconfirmed) && group.replicas[id].log.newest_members() == Members::CONFIRMED {
                     group.replicas[id].log.append(term, true);
                 }
-                if self.has_register && group.replicas[id].log.newest_members() == Members::REPLACED {
-                    group.restarted_since_registered.get_or_insert_default();
+                if self.witness == Some(Witness::Register)
+                    && group.replicas[id].log.newest_members() == Members::REPLACED
+                {
+                    group.restarted_since_witnessed.get_or_insert_default();
                 }
                 group.reign_mut(term).log = group.replicas[id].log;
             }
@@ -229,6 +231,10 @@ impl Rejoin {
         if !self.leaders_flush_late && group.replicas[id].role == Role::Leader {
             group.acknowledge(id);
         }
+        if self.witness == Some(Witness::Newcomer) {
+            let knows = group.replicas[Members::JOINING].log.newest_members() >= Members::CONFIRMED;
+            group.restarted_since_witnessed = knows.then(|| group.restarted_since_witnessed.unwrap_or_default());
+        }
     }
 
     fn restart(&self, group: &mut Group, id: Id) {
@@ -239,7 +245,7 @@ impl Rejoin {
         }
         group.follow(id, term);
         group.distrust(id);
-        group.restarted_since_registered = group.restarted_since_registered.map(|restarted| restarted.with(id));
+        group.restarted_since_witnessed = group.restarted_since_witnessed.map(|restarted| restarted.with(id));
         for replica in &mut group.replicas {
             if let Role::Balloting { same_life, .. } = &mut replica.role {
                 *same_life = same_life.without(id);

@@ -10,7 +10,7 @@ use crate::{
     leader::Leader,
     log::EntryId,
     message::LeaderMessage,
-    replication::{RecoveredLog, Replica, ReplicaMessage},
+    replication::{Canvass, RecoveredLog, Replica, ReplicaMessage},
 };
 
 impl Node {
@@ -41,6 +41,9 @@ impl Node {
                 if let Some(inspection) = &mut self.inspection {
                     inspection.hear(from, round, replicas);
                 }
+            }
+            Message::Canvass { lives } => {
+                Canvass::answer(from, lives, self.replicas.get(&ShardId::COORDINATOR), context)
             }
             Message::StatusReply(reply) => {
                 self.reporter.take_reply(reply, &mut self.replicas, context);

@@ -82,7 +82,7 @@ impl Replica {
         }
         let Some((term, voters)) = self.ballot_to_call(&own, context) else { return };
         let boots: Vec<u64> = voters.iter().map(|voter| self.ballots.reports[voter].0.boot).collect();
-        if context.now >= self.ballots.overridden_until && !self.consult_register(&boots, context) {
+        if context.now >= self.ballots.overridden_until && !self.are_still_members(&voters, context) {
             return;
         }
         self.consensus.vote_in(term, context.id);
@@ -95,6 +95,18 @@ impl Replica {
         let closes = context.now + context.random.u64(span..span * 3 / 2);
         let voters = voters.into_iter().map(|it| (it, None)).collect();
         self.ballots.open = Some(OpenBallot { term, span, closes, voters });
+    }
+
+    /// Says whether someone other than this replica and these `others` has vouched for them, and asks if not.
+    fn are_still_members(&mut self, others: &[NodeId], context: &mut Context) -> bool {
+        let reports = others.iter().map(|voter| &self.ballots.reports[voter].0);
+        let lives = reports.clone().map(|report| report.boot).fold(self.boot, u64::wrapping_add);
+        if self.shard != ShardId::COORDINATOR {
+            return self.consult_register(lives, context);
+        }
+        let logs = reports.map(|report| report.last).chain([self.consensus.last()]);
+        let empty_voters = logs.filter(|last| last.index == 0).count();
+        self.canvass(lives, empty_voters, context)
     }
 
     /// Anyone whom some log makes a voter may hold the best log, and then all the others wait for it.
@@ -125,7 +137,7 @@ impl Replica {
         let turn = |node| std::cmp::Reverse(own.members.voters.iter().take_while(|&&voter| voter != node).count());
         let is_best = reports.iter().all(|(node, report)| (report.last, turn(*node)) < (own.last, turn(context.id)));
         let known = context.fates.standing(self.shard).incarnation;
-        // Nobody can vouch for the coordinator's own shard.
+        // For the coordinator's own shard, the canvass vouches instead.
         let may_start =
             own.last.index > 0 || (self.ballots.may_found && known == 0) || self.shard == ShardId::COORDINATOR;
         if !(trusted < own.members.quorum() || election_has_failed)

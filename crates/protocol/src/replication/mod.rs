@@ -7,9 +7,11 @@
 //! - [`rejoin`] keeps a restarted replica out of every quorum until it has caught up, and [`ballot`] restarts a group
 //!   that has too few trusted replicas left. [`overriding`] lets an operator waive its unanimity.
 //! - [`checkpoint`] saves the ledger, and [`snapshot`] copies it to a replica that is far behind.
-//! - [`moves`] changes who the replicas are, and who leads. [`register`] has the coordinator remember it.
+//! - [`moves`] changes who the replicas are, and who leads. [`register`] has the coordinator remember it,
+//!   and a [`canvass`] of all nodes stands in for that in the coordinator's own shard.
 
 mod ballot;
+mod canvass;
 mod checkpoint;
 mod consensus;
 mod disk_record;
@@ -25,6 +27,7 @@ mod snapshot;
 mod status;
 
 use bytes::Bytes;
+pub use canvass::Canvass;
 pub use disk_record::{DiskRecord, RecoveredLog};
 pub use flush_queue::FlushQueue;
 pub use message::{RaftKind, RaftMessage, ReplicaMessage};
@@ -72,6 +75,7 @@ pub struct Replica {
     rejoin: Rejoin,
     ballots: Ballots,
     register: Register,
+    canvass: Canvass,
     checkpoints: Checkpoints,
     snapshots: Snapshots,
     moves: Moves,
@@ -105,6 +109,7 @@ impl Replica {
             rejoin: Rejoin::default(),
             ballots: Ballots::default(),
             register: Register::default(),
+            canvass: Canvass::default(),
             snapshots: Snapshots::default(),
         })
     }
@@ -160,6 +165,7 @@ impl Replica {
             ReplicaMessage::Ballot(ballot) => self.consider_ballot(from, ballot),
             ReplicaMessage::Granted(grant) => self.count_grant(from, grant, context),
             ReplicaMessage::Registered(registration) => self.take_registration(*registration, context),
+            ReplicaMessage::Canvassed { lives, committed } => self.count_answer(from, lives, committed, context),
             ReplicaMessage::Override => self.allow_override(context),
             ReplicaMessage::Offer { term, base } => self.consider_offer(from, term, base, context),
             ReplicaMessage::Pull { transfer, number } => self.serve_pull(from, transfer, number, context),

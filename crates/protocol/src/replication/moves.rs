@@ -46,6 +46,14 @@ impl Moves {
     pub fn is_retired(&self) -> bool {
         matches!(self.presence, Presence::Retired(_))
     }
+
+    /// The version of the members that last left this replica out.
+    pub fn removal(&self) -> Option<EntryId> {
+        match self.presence {
+            Presence::Member => None,
+            Presence::Retired(version) | Presence::Revived(version) => Some(version),
+        }
+    }
 }
 
 impl Replica {
@@ -216,9 +224,6 @@ impl Replica {
 
     /// Whether this replica once saw later members than these.
     pub(super) fn is_outdated(&self, members: &Members) -> bool {
-        match self.moves.presence {
-            Presence::Member => false,
-            Presence::Retired(version) | Presence::Revived(version) => members.version < version,
-        }
+        Some(members.version) < self.moves.removal()
     }
 }

@@ -5,7 +5,7 @@
 //! read during the very lives that will vote. Then those lives were all members at one moment, and only one of them
 //! can have had a bad disk.
 //!
-//! The coordinator's own shard has nobody to ask.
+//! The coordinator's own shard has no register, and relies on a [`canvass`](super::canvass).
 
 use serde::{Deserialize, Serialize};
 
@@ -29,32 +29,34 @@ pub struct Register {
 }
 
 impl Replica {
-    /// Says whether the register has been read during this life and these others, and asks if not.
-    pub(super) fn consult_register(&mut self, boots: &[u64], context: &mut Context) -> bool {
-        let lives = boots.iter().copied().fold(self.boot, u64::wrapping_add);
-        self.register.answer.is_some_and(|(_, answered)| answered == lives) || self.ask_register(lives, context)
+    /// Says whether the register has been read during these lives, and asks if not.
+    pub(super) fn consult_register(&mut self, lives: u64, context: &mut Context) -> bool {
+        let is_read = self.register.answer.is_some_and(|(_, answered)| answered == lives);
+        if !is_read {
+            self.ask_register(lives, context);
+        }
+        is_read
     }
 
     /// Says whether the register holds the members in force, and sends them if not.
     pub(super) fn register_members(&mut self, context: &mut Context) -> bool {
         let version = self.consensus.members().version;
-        self.register.answer.is_some_and(|(saved, _)| saved == version) || self.ask_register(self.boot, context)
-    }
-
-    /// Says whether the replica may go on without an answer.
-    fn ask_register(&mut self, lives: u64, context: &mut Context) -> bool {
-        if self.shard == ShardId::COORDINATOR {
+        if self.shard == ShardId::COORDINATOR || self.register.answer.is_some_and(|(saved, _)| saved == version) {
             return true;
         }
+        self.ask_register(self.boot, context);
+        false
+    }
+
+    fn ask_register(&mut self, lives: u64, context: &mut Context) {
         match self.register.asked {
-            Some((asked, again)) if asked == lives && context.now < again => return false,
+            Some((asked, again)) if asked == lives && context.now < again => return,
             Some((asked, _)) if asked == lives => context.locate(ShardId::COORDINATOR),
             _ => {}
         }
         self.register.asked = Some((lives, context.now + context.settings.flush + context.settings.tick()));
         let registration = Registration { standing: context.fates.standing(self.shard).clone(), lives };
         context.send_to_leader(ShardId::COORDINATOR, LeaderMessage::Register(Box::new(registration)));
-        false
     }
 
     pub(super) fn take_registration(&mut self, Registration { standing, lives }: Registration, context: &mut Context) {

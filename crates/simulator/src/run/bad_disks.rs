@@ -1,6 +1,6 @@
 //! Old, empty and corrupt disks, within what the design promises to survive: one in a replica group at a time.
 //!
-//! Former members' disks are fair game, except in the coordinator's own shard: no register knows that it has moved.
+//! Former members' disks are fair game, except in the coordinator's own shard: a partition can outlast its canvass.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -4,6 +4,7 @@
 
 mod ballots;
 mod bursts;
+mod canvass;
 mod effects;
 mod fates;
 mod overriding;

@@ -51,8 +51,8 @@ pub struct Run {
     pub attempt: u8,
     /// One bit for each attempt of which work was discarded.
     pub discarded: u64,
-    /// The position of the last answer that was an orphan, and its lost point.
-    refused: Option<Box<(u32, Point)>>,
+    /// A lost point for each cut that has been counted among those.
+    pub losses: Vec<Point>,
     pub progress: Progress,
 }
 
@@ -69,15 +69,9 @@ impl Run {
             alarm: None,
             attempt: 0,
             discarded: 0,
-            refused: None,
+            losses: vec![],
             progress,
         })
-    }
-
-    /// Every copy of a chain may be answered with the same orphan, even after a good answer has come. That is one loss.
-    fn has_counted(&mut self, position: u32, lost: Point) -> bool {
-        let is_repeat = self.refused.replace(Box::new((position, lost))).is_some_and(|last| *last == (position, lost));
-        is_repeat || (self.discarded != 0 && self.progress.sent.iter().all(|it| it.position != position))
     }
 }
 
@@ -118,10 +112,7 @@ impl Leader {
         if let Fate::Lost(lost) = context.fates.prune(&mut trail.tag) {
             // Until a child's home knows the cut, it would answer each retry with the same orphan.
             context.tell_standing(context.leader_of(trail.previous), lost.shard);
-            if !self.runs.live.get_mut(&trail.run).is_some_and(|run| run.has_counted(trail.position, lost)) {
-                self.refuse_orphan(&trail, lost, context);
-            }
-            return;
+            return self.refuse_orphan(&trail, lost, context);
         }
         let Some(run) = self.runs.live.get_mut(&trail.run) else { return };
         if run.progress.accept(trail.position, &result) {

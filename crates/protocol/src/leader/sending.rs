@@ -107,9 +107,13 @@ impl Leader {
         }
     }
 
+    /// One cut counts once, though copies of a chain from several attempts may each come back as its orphan.
     pub(super) fn count_rollback(&mut self, id: RunId, attempt: u8, lost: Point, context: &mut Context) {
+        let is_news = |run: &Run| !run.losses.iter().any(|counted| counted.shares_incarnation_with(&lost));
+        let Some(run) = self.runs.live.get_mut(&id).filter(|run| is_news(run)) else { return };
+        run.losses.push(lost);
         let bit = Origin::attempt_bit(attempt);
-        if let Some(run) = self.runs.live.get_mut(&id).filter(|run| run.discarded & bit == 0) {
+        if run.discarded & bit == 0 {
             run.discarded |= bit;
             context.tallies.of(lost, (self.shard, self.incarnation)).rewound += 1;
         }

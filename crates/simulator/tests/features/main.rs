@@ -2,6 +2,7 @@
 
 mod backup;
 mod children;
+mod counting;
 mod errands;
 mod stage;
 mod time;

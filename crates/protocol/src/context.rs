@@ -19,6 +19,7 @@ struct Peer {
     told: u64,
     /// Its link broke, and it has not been heard from since.
     is_suspect: bool,
+    heard: Micros,
 }
 
 pub struct Context {
@@ -167,12 +168,22 @@ impl Context {
     }
 
     pub fn heard_from(&mut self, peer: NodeId) {
-        self.peers[usize::from(peer.0)].is_suspect = false;
+        let peer = &mut self.peers[usize::from(peer.0)];
+        (peer.is_suspect, peer.heard) = (false, self.now);
+    }
+
+    pub fn has_heard_another_machine_within(&self, span: Micros) -> bool {
+        let own = &self.layout.node(self.id).machine;
+        self.peers
+            .iter()
+            .zip(&self.layout.nodes)
+            .any(|(peer, node)| self.now - peer.heard < span && node.machine != *own)
     }
 
     /// The peer may have restarted, and forgotten all that it was told.
     pub fn lost_link_with(&mut self, peer: NodeId) {
-        self.peers[usize::from(peer.0)] = Peer { told: 0, is_suspect: true };
+        let peer = &mut self.peers[usize::from(peer.0)];
+        (peer.told, peer.is_suspect) = (0, true);
     }
 
     pub fn new_ticket(&mut self) -> u64 {

@@ -185,6 +185,8 @@ pub enum Unavailable {
     TimedOut,
     #[error("this node is restarting or its disk has failed; try again, or at another node")]
     NodeDown,
+    #[error("this node hears from no other machine; send the same request to another node")]
+    CutOff,
 }
 
 /// How one shard stands, as its replicas tell it.

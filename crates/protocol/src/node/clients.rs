@@ -53,11 +53,13 @@ impl Clients {
     }
 
     pub fn tick(&mut self, context: &mut Context) {
-        let (timeout, patience) = (context.settings.request_timeout(), context.settings.resend_after());
+        if self.is_idle() {
+            return;
+        }
+        let ((timeout, why), patience) = (time_limit(context), context.settings.resend_after());
         self.pending.retain(|&ticket, pending| {
             if context.now - pending.since >= timeout {
-                let response = Response::Unavailable(Unavailable::TimedOut);
-                context.outputs.push(Output::Respond { ticket, response });
+                context.outputs.push(Output::Respond { ticket, response: Response::Unavailable(why) });
                 return false;
             }
             // Each wait is as long as all before it together.
@@ -67,6 +69,17 @@ impl Clients {
             }
             true
         });
+    }
+}
+
+/// A machine that is cut off gives up early. Held for their full time, requests would fill their clients' connections,
+/// and those queued behind them would wait several times as long before they tried another machine.
+fn time_limit(context: &Context) -> (Micros, Unavailable) {
+    let timeout = context.settings.request_timeout();
+    // A quiet node is not taken for one: each resend has all of a shard's replicas answer, and none waits this long.
+    match context.has_heard_another_machine_within(timeout / 2) {
+        true => (timeout, Unavailable::TimedOut),
+        false => (timeout.min(2 * context.settings.resend_after()), Unavailable::CutOff),
     }
 }
 

@@ -5,6 +5,7 @@
 mod ballots;
 mod bursts;
 mod canvass;
+mod cut_off;
 mod effects;
 mod fates;
 mod overriding;

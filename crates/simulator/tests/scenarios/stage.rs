@@ -27,7 +27,7 @@ pub struct Stage {
     cluster: Cluster,
     pub outside: Witness,
     /// The node that clients talk to. It holds no replica.
-    ingress: NodeId,
+    pub ingress: NodeId,
 }
 
 pub fn step(shard: ShardId, operations: impl Into<Vec<Operation>>) -> Task {

@@ -90,7 +90,7 @@ the run began.
 - The real machines were not at peak load, and their power loss keeps writes that went around the page cache, as the log's do.
   So it tests the syncs of the store and of small files better than those of the log.
 - At 30,000 a second, the checkouts from a cut's first second took up to 27 s to end, of the 40 s allowed (32 s in the
-  run before). New clients stay away while 20,000 wait, so in `peak-silences` none began while the quorum was gone.
+  run before). [That has since been mended.](cut-off.md) New clients stay away while 20,000 wait, so in `peak-silences` none began while the quorum was gone.
 - `splits` strikes just after `grow` begins. Nothing outside shows which step of a split it hits.
 
 ## Earlier counts

@@ -57,11 +57,33 @@ ballot is called only once the register has been read during the lives of all it
 caller's life alone is not enough: the model refutes that.
 
 The price is that a ballot waits for one flush of the coordinator, and for as long as the coordinator is down. Elections
-do not, and an override skips it. The coordinator's own shard has nobody to ask, so the old limit remains there.
+do not, and an override skips it.
 
 A review found what that price could become. A node that started knew only the coordinator's founders. If those had all been
 replaced and switched off, it never found the coordinator, and so its shards never passed a ballot. A node that gets no answer
 now asks others at random.
+
+## The coordinator's own former members
+
+**Problem.** It has no register to ask, and we first left that as a limit. But it takes no bad disk in any present group.
+Let the coordinator and another shard both leave their founders, and then put blank machines in the founders' places. The
+three found a second coordinator, which has heard of no leader and lets the other shard be founded again, empty. Its clients
+would find acknowledged work gone. The simulator staged that, and a ballot of former members with old disks.
+
+| option | why not |
+|---|---|
+| Keep the coordinator's members in another shard. | After a power loss each would wait for the other. |
+| Have most nodes save them, and ask most nodes. | Three machines of five can all be behind or bad. And a cluster that has moved from three machines to three others would never restart. |
+| Always hear from every node. | Safe, but one node that is dead for good would turn each power loss into an override. |
+
+**Chosen: a canvass.** The caller asks every node for the furthest commit that it knows, during the lives of all the voters,
+and does not stand if one is beyond its log. The model shows that this is enough if the newcomer answers. With two empty
+voters, which is a founding or beyond the promise, it waits for every node. Otherwise it gives the silent 3 s.
+
+**What is left** is a race, but one that needs two bad disks and also silence from all who know. We see no way to close it
+without waiting for the dead: three former members that hear nobody look exactly like a cluster that never moved and has lost
+its other machines. A node with no replica of the coordinator forgets the move when it restarts. Saving it there would add
+witnesses, and we have not done that. Random runs still spare the coordinator's former members a second bad disk.
 
 ## Noticing a dead leader
 

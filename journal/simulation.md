@@ -53,8 +53,8 @@ A seed replays only on the commit that it failed on. All are seeds of the genera
 | 9 | 4683 | Reports from before a ballot turned the winner's handover into another ballot, for ever. | Forget them on being trusted. |
 | 10 | 93763 | A late first pull reopened a forgotten transfer, and the receiver spliced two checkpoints into one snapshot. | Chunks name their checkpoint. |
 | 11 | 765 (growing) | Since bug 5's fix, a learner with the best log called no ballot, while a voter that took it for promoted waited for it. | It stands if it is waited for, and promotes itself. |
-| 12 | 929 (features, growing) | A replaced leader woke and answered two copies of one step, and the workflow counted two rollbacks for one lost action. | A late answer to a step that has been heard counts only as a first rollback. |
-| 13 | 8145 (features, at `6eed95d`) | A lagging home read two answers with one lost point, to two copies of a chain, before any good one. It counted two rollbacks. | It remembers the last orphan that it refused. No staged test covers this or bug 12. |
+| 12 | 929 (features, growing) | A replaced leader woke and answered two copies of one step, and the workflow counted two rollbacks for one lost action. | As for 13. |
+| 13 | 8145 (features, at `6eed95d`) | A lagging home read two answers with one lost point, to two copies of a chain, before any good one. It counted two rollbacks. | A run counts each cut once. That replaced a special case for each bug, which a staged test with two children got past. |
 
 Bugs 8 and 9 showed only after a quarter of the seeds were made sieges: 20 to 60 quick faults at one shard. The model
 check found three ways for a ballot to lose a commit that tens of thousands of seeds had missed, so neither replaces

@@ -34,7 +34,8 @@ runs that were still live, and services forgot those runs' steps and refused the
 A chain that is discarded downstream never comes home, so the workflow cannot count its own rollbacks. Messages that
 tell it could arrive after it has ended. So each service also keeps a mark of the attempts that it discarded, and the
 retry collects those marks on its way. We first meant to count cuts, but one dead machine with two leaders is two cuts and
-one rollback.
+one rollback. Attempts alone are not enough either: copies from two attempts can come back as orphans of one cut. So a
+report counts only if both its attempt and its cut are new. The services' marks name no cut, and count by attempt alone.
 
 ## Admission
 

@@ -6,8 +6,8 @@
 
 use std::collections::BTreeSet;
 
-use super::{EntryId, Replica, ReplicaMessage};
-use crate::{Message, Micros, NodeId, SECOND, ShardId, context::Context};
+use super::{Replica, ReplicaMessage};
+use crate::{Message, Micros, NodeId, SECOND, ShardId, context::Context, log::EntryId};
 
 /// Long enough for a link whose first try hung to be dialled again.
 const PATIENCE: Micros = 3 * SECOND;

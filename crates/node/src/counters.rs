@@ -29,6 +29,8 @@ pub struct Counters {
     /// Socket reads and writes, each of which may carry many messages.
     pub reads: u64,
     pub writes: u64,
+    /// Of those, the ones to other machines.
+    pub remote_writes: u64,
     pub open_links: u64,
     pub flushes: u64,
     pub bytes_flushed: u64,

@@ -30,7 +30,7 @@ mod tls;
 mod warming;
 
 pub use answers::Answers;
-pub use config::{ClusterKey, NodeConfig};
+pub use config::{ClusterKey, Network, NodeConfig};
 pub use counters::Counters;
 pub use driver::Departure;
 pub use host::{Host, StartError};

@@ -78,7 +78,7 @@ pub fn run_node<R: Routes>(
         key: ClusterKey { cluster: plan.cluster, secret: secret.link_key(), tls },
         data: folder.data(&args.name),
         settings: plan.tuning.settings(),
-        direct_links: plan.tuning.direct_links(),
+        network: plan.tuning.network(),
         application: Arc::new(application),
         save_shape: Box::new(move |shape| {
             folder.save_grown(shape).map_err(|error| io::Error::other(error.to_string()))

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidewater_protocol::{Input, Micros};
 
 use super::{Driver, Fault, Frame};
-use crate::Shape;
+use crate::{Shape, relay::Trunks};
 
 impl Driver<'_> {
     /// The shape is saved first, because from now on the node's disk may name its new shards and nodes.
@@ -35,6 +35,9 @@ impl Driver<'_> {
     pub(super) fn tell_links_the_shape(&mut self) {
         let shape = self.host.shapes.newest();
         self.relay.grow(shape.places.len());
+        if self.host.config.network.trunks {
+            self.relay.use_trunks(Trunks::between(shape.places.iter().map(|place| &*place.machine)));
+        }
         if shape.layout.edition > 0 {
             self.links.grow(shape, &Frame::Shape(Box::new(shape.clone())));
         }

@@ -22,7 +22,7 @@ use crate::{
     async_side::Job,
     census::{Census, Tally},
     clock, events,
-    links::{Heard, Links},
+    links::{Budget, Heard, Links},
     mailbox::Letter,
     poller::Ready,
     relay::{Envelope, Relay},
@@ -113,8 +113,9 @@ impl<'host> Driver<'host> {
         } else {
             keep_memory_small();
         }
-        let relay = Relay::new(config.id, addresses.len(), config.direct_links);
+        let relay = Relay::new(config.id, addresses.len(), config.network.direct_links);
         let links = Links::new(config.id, config.key.clone(), addresses, listener, host.poller.registry()?)?;
+        let links = links.within(Budget::of(config.network.write_budget));
         host.mailbox.open_for(Some(host.life()));
         Ok(Driver {
             host,

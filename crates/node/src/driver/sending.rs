@@ -35,7 +35,11 @@ struct Wire<'a> {
 
 impl Post<Message> for Wire<'_> {
     fn post(&mut self, to: NodeId, envelope: Envelope<Message>) {
-        self.counters.messages_relayed += u64::from(matches!(envelope, Envelope::Relayed { .. }));
+        match envelope {
+            Envelope::Relayed { .. } => self.counters.messages_relayed += 1,
+            Envelope::Exempt(_) => self.links.hurry(to),
+            _ => {}
+        }
         self.links.send(to, &Frame::Envelope(envelope), self.counters);
     }
 
@@ -74,6 +78,7 @@ impl Driver<'_> {
         let Questions(waiting) = &mut self.questions;
         for (to, frame) in waiting.drain(..QUESTIONS_A_TURN.min(waiting.len())) {
             self.links.send(to, &frame, &mut self.host.counters);
+            self.links.hurry(to);
         }
         !waiting.is_empty()
     }

@@ -4,6 +4,7 @@
 //! node's connections follow whom it works with, not the size of the cluster.
 
 mod broken;
+mod budget;
 pub mod frame;
 pub mod handshake;
 mod link;
@@ -15,6 +16,7 @@ mod tests;
 use std::{io, net::SocketAddr, sync::Arc};
 
 use broken::Broken;
+pub use budget::Budget;
 use handshake::{Edition, Identity};
 pub use link::IDLE_AFTER;
 use link::{KEPT_BUFFER_BYTES, Link};
@@ -55,8 +57,9 @@ pub struct Links<T> {
     listener: TcpListener,
     links: Slab<Link>,
     peers: Vec<Peer>,
-    /// The peers whose outbox holds something.
+    /// The peers whose outbox holds something, the longest waiting first.
     to_write: Vec<NodeId>,
+    budget: Budget,
     to_read: Vec<LinkId>,
     heard: Vec<Heard<T>>,
     scratch: Vec<u8>,
@@ -83,12 +86,17 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
             listener,
             links: Slab::new(),
             to_write: vec![],
+            budget: Budget::of(None),
             to_read: vec![],
             heard: vec![],
             scratch: vec![0; READ_BYTES],
             next_sweep: Micros::MAX,
             next_warning: 0,
         })
+    }
+
+    pub fn within(self, budget: Budget) -> Links<T> {
+        Links { budget, ..self }
     }
 
     /// From now on, a peer that is not known to have this shape is sent `preface` ahead of anything else.
@@ -133,6 +141,11 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
         }
     }
 
+    /// What is queued for this peer goes with the next [`Links::write`], whatever the budget says.
+    pub fn hurry(&mut self, peer: NodeId) {
+        self.peers.get_mut(usize::from(peer.0)).into_iter().for_each(|peer| peer.is_hurried = true);
+    }
+
     /// Whether the last link with this peer broke, and no other has opened since.
     pub fn is_failing(&self, peer: NodeId) -> bool {
         self.peers.get(usize::from(peer.0)).is_some_and(|peer| peer.backoff > 0)
@@ -155,10 +168,14 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
             return now;
         }
         let waiting = self.to_write.iter().map(|node| &self.peers[usize::from(node.0)]);
-        waiting.filter(|peer| peer.dialling.is_none()).map(|peer| peer.next_dial).fold(self.next_sweep, Micros::min)
+        let due = |peer: &Peer| match peer.sending_on {
+            Some(_) => Some(self.budget.refilled_at()),
+            None => peer.dialling.is_none().then_some(peer.next_dial),
+        };
+        waiting.filter_map(due).fold(self.next_sweep, Micros::min)
     }
 
-    /// Says whether the peer's outbox still waits for a link.
+    /// Says whether the peer's outbox still waits, for a link or for the budget.
     fn write_peer(&mut self, now: Micros, node: NodeId, counters: &mut Counters) -> bool {
         let peer = &mut self.peers[usize::from(node.0)];
         if peer.outbox.is_empty() {
@@ -170,7 +187,13 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
             }
             return true;
         };
+        let host = |node: NodeId| self.addresses[usize::from(node.0)].ip();
+        let is_remote = host(node) != host(self.identity.node);
+        if is_remote && !std::mem::take(&mut peer.is_hurried) && !self.budget.spend(now) {
+            return true;
+        }
         counters.writes += 1;
+        counters.remote_writes += u64::from(is_remote);
         let link = &mut self.links[id];
         if link.edition < self.identity.edition.number {
             link.edition = self.identity.edition.number;

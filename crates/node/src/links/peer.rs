@@ -15,6 +15,7 @@ const CROSSING: Micros = SECOND;
 pub struct Peer {
     /// Whole frames, not yet given to a link.
     pub outbox: Vec<u8>,
+    pub is_hurried: bool,
     /// The open link that frames go out on.
     pub sending_on: Option<LinkId>,
     pub dialling: Option<LinkId>,

@@ -7,11 +7,13 @@
 mod grid;
 #[cfg(test)]
 mod tests;
+mod trunks;
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{MILLISECOND, Micros, NodeId, SECOND};
 
 use self::grid::Grid;
+pub use self::trunks::Trunks;
 use crate::links::IDLE_AFTER;
 
 /// A relay that has been silent for this long is probed, and one that then takes as long again is avoided.
@@ -42,6 +44,12 @@ pub enum Envelope<T> {
     Alive,
     /// The sender of this has no room for another direct peer.
     Full,
+    /// From one porter to the other.
+    Carried {
+        from: NodeId,
+        to: NodeId,
+        message: T,
+    },
 }
 
 /// The links, as far as relaying needs them.
@@ -71,6 +79,7 @@ pub struct Relay {
     own: NodeId,
     limit: usize,
     grid: Grid,
+    trunks: Option<Trunks>,
     peers: Vec<Peer>,
     placed: usize,
     next_tidy: Micros,
@@ -78,7 +87,15 @@ pub struct Relay {
 
 impl Relay {
     pub fn new(own: NodeId, nodes: usize, limit: usize) -> Relay {
-        Relay { own, limit, grid: Grid::of(nodes), peers: vec![Peer::default(); nodes], placed: 0, next_tidy: 0 }
+        Relay {
+            own,
+            limit,
+            grid: Grid::of(nodes),
+            trunks: None,
+            peers: vec![Peer::default(); nodes],
+            placed: 0,
+            next_tidy: 0,
+        }
     }
 
     pub fn grow(&mut self, nodes: usize) {
@@ -86,7 +103,20 @@ impl Relay {
         self.peers.resize(nodes, Peer::default());
     }
 
+    pub fn use_trunks(&mut self, trunks: Trunks) {
+        self.trunks = Some(trunks);
+    }
+
     pub fn send<T>(&mut self, now: Micros, to: NodeId, message: T, links: &mut impl Post<T>) {
+        if let Some(trunks) = &self.trunks {
+            return match trunks.porter(self.own, to).filter(|_| now >= self.peer(to).detour_until) {
+                Some(porter) if porter == self.own => self.carry(now, self.own, to, message, links),
+                Some(porter) if self.is_fit_to_relay(now, porter, links) => {
+                    links.post(porter, Envelope::Onward { to, message });
+                }
+                _ => links.post(to, Envelope::Direct(message)),
+            };
+        }
         let is_direct = self.admits(now, to) && !self.peer(to).is_full || now < self.peer(to).detour_until;
         let mut corners = self.grid.corners(self.own, to).filter(|_| !is_direct);
         match corners.find(|&corner| self.is_fit_to_relay(now, corner, links)) {
@@ -113,15 +143,15 @@ impl Relay {
                 return Some((peer, message));
             }
             Envelope::Relayed { from: other, .. }
+            | Envelope::Carried { from: other, .. }
             | Envelope::Onward { to: other, .. }
             | Envelope::Returned { to: other, .. }
                 if other == self.own || usize::from(other.0) >= self.peers.len() => {}
             Envelope::Relayed { from, message } => return Some((from, message)),
-            Envelope::Onward { to, message } if links.is_failing(to) => {
-                links.post(to, Envelope::Probe);
-                links.post(peer, Envelope::Returned { to, message });
-            }
-            Envelope::Onward { to, message } => links.post(to, Envelope::Relayed { from: peer, message }),
+            Envelope::Onward { to, message } => self.carry(now, peer, to, message, links),
+            Envelope::Carried { from, to, message } if to == self.own => return Some((from, message)),
+            Envelope::Carried { to, .. } if usize::from(to.0) >= self.peers.len() => {}
+            Envelope::Carried { from, to, message } => self.hand_over(from, to, message, links),
             // If the node is dead, a link of its own is also how the sender finds out.
             Envelope::Returned { to, message } => {
                 self.peer(to).detour_until = now + DETOUR;
@@ -141,9 +171,31 @@ impl Relay {
         self.peer(peer).silent_from = Some(now);
     }
 
+    /// Takes a message over the trunk, if there is one that works and that does not end at its node anyway.
+    fn carry<T>(&mut self, now: Micros, from: NodeId, to: NodeId, message: T, links: &mut impl Post<T>) {
+        match self.trunks.as_ref().and_then(|trunks| trunks.porter(to, self.own)) {
+            Some(porter) if porter != to && self.is_fit_to_relay(now, porter, links) => {
+                links.post(porter, Envelope::Carried { from, to, message });
+            }
+            _ => self.hand_over(from, to, message, links),
+        }
+    }
+
+    /// The last hop.
+    fn hand_over<T>(&self, from: NodeId, to: NodeId, message: T, links: &mut impl Post<T>) {
+        if from == self.own {
+            links.post(to, Envelope::Direct(message));
+        } else if links.is_failing(to) {
+            links.post(to, Envelope::Probe);
+            links.post(from, Envelope::Returned { to, message });
+        } else {
+            links.post(to, Envelope::Relayed { from, message });
+        }
+    }
+
     /// Whether the peer may have a link of its own. It is given a place if it needs one, and there is one.
     fn admits(&mut self, now: Micros, peer: NodeId) -> bool {
-        if self.peers.len() <= self.limit || self.grid.are_in_line(self.own, peer) {
+        if self.trunks.is_some() || self.peers.len() <= self.limit || self.grid.are_in_line(self.own, peer) {
             self.peer(peer).is_full = false;
             return true;
         }

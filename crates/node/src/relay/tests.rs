@@ -51,6 +51,12 @@ impl Cluster {
         Cluster { relays, network: Network::default(), now: 0 }
     }
 
+    fn with_trunks() -> Cluster {
+        let mut cluster = Cluster::with_limit(0);
+        cluster.relays.iter_mut().for_each(|relay| relay.use_trunks(trunks()));
+        cluster
+    }
+
     /// Says whether all of the messages arrived, in order and under their sender's name.
     fn delivers(&mut self, from: NodeId, to: NodeId) -> bool {
         self.network.sender = from.0;
@@ -75,6 +81,22 @@ impl Cluster {
     fn has_linked(&self, one: NodeId, other: NodeId) -> bool {
         self.network.used.contains(&(one, other))
     }
+}
+
+/// Twenty machines of five nodes.
+fn machine_of(node: NodeId) -> u16 {
+    node.0 % 20
+}
+
+fn trunks() -> Trunks {
+    let names: Vec<String> = (0..NODES).map(|node| machine_of(NodeId(node)).to_string()).collect();
+    Trunks::between(names.iter().map(String::as_str))
+}
+
+fn porters() -> [NodeId; 2] {
+    let porters = [trunks().porter(ANN, BOB).unwrap(), trunks().porter(BOB, ANN).unwrap()];
+    assert!(!porters.contains(&ANN) && !porters.contains(&BOB));
+    porters
 }
 
 #[test]
@@ -131,11 +153,46 @@ fn what_a_relay_cannot_pass_on_comes_back_and_goes_straight_there() {
 }
 
 #[test]
+fn with_trunks_all_talk_to_all_over_one_link_for_each_two_machines() {
+    let mut cluster = Cluster::with_trunks();
+    cluster.all_talk_to_all();
+    let between_machines = cluster.network.used.iter().filter(|(one, other)| machine_of(*one) < machine_of(*other));
+    assert_eq!(between_machines.count(), 20 * 19 / 2);
+}
+
+#[test]
+fn a_paused_porter_at_either_end_is_gone_around_until_it_answers_again() {
+    for porter in porters() {
+        let mut cluster = Cluster::with_trunks();
+        cluster.network.paused.insert(porter);
+        assert!(!cluster.delivers(ANN, BOB));
+        cluster.now += PATIENCE;
+        assert!(cluster.delivers(ANN, BOB));
+
+        cluster.network.paused.clear();
+        cluster.now += PATIENCE;
+        assert!(cluster.delivers(ANN, BOB));
+        cluster.network.used.clear();
+        assert!(cluster.delivers(ANN, BOB) && cluster.has_linked(porters()[0], porters()[1]));
+    }
+}
+
+#[test]
+fn what_the_far_porter_cannot_hand_over_comes_back_and_goes_straight_there() {
+    let mut cluster = Cluster::with_trunks();
+    cluster.network.cut.insert((porters()[1], BOB));
+    assert!(cluster.delivers(ANN, BOB) && cluster.has_linked(ANN, BOB));
+}
+
+#[test]
 fn an_envelope_that_names_a_stranger_or_its_own_receiver_is_dropped() {
     let (mut relay, mut network) = (Relay::new(ANN, NODES.into(), 0), Network::default());
     for node in [ANN, NodeId(NODES)] {
         assert_eq!(relay.open(0, BOB, Envelope::Relayed { from: node, message: 1 }, &mut network), None);
         assert_eq!(relay.open(0, BOB, Envelope::Onward { to: node, message: 1 }, &mut network), None);
+        assert_eq!(relay.open(0, BOB, Envelope::Carried { from: node, to: ANN, message: 1 }, &mut network), None);
     }
+    let to_a_stranger = Envelope::Carried { from: BOB, to: NodeId(NODES), message: 1 };
+    assert_eq!(relay.open(0, BOB, to_a_stranger, &mut network), None);
     assert!(network.under_way.is_empty());
 }

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, io, net::SocketAddr, ops::RangeInclusive};
 
 use serde::{Deserialize, Serialize};
+use tidewater_node::Network;
 use tidewater_protocol::{Layout, MILLISECOND, NodeId, SECOND, Settings};
 
 use super::{Place, Shape};
@@ -33,6 +34,8 @@ pub struct Tuning {
     pub replace_after_s: Option<u64>,
     pub retention_hours: Option<u64>,
     pub direct_links: Option<u64>,
+    pub trunks: Option<bool>,
+    pub write_budget: Option<u64>,
     pub no_speculation: bool,
     #[serde(default)]
     pub no_timelines: bool,
@@ -98,6 +101,7 @@ impl Tuning {
     pub const REPLACE_AFTER_S: RangeInclusive<u64> = 1..=31_536_000;
     pub const RETENTION_HOURS: RangeInclusive<u64> = 1..=876_000;
     pub const DIRECT_LINKS: RangeInclusive<u64> = 0..=65_535;
+    pub const WRITE_BUDGET: RangeInclusive<u64> = 100..=1_000_000;
 
     pub fn or(self, fallback: Tuning) -> Tuning {
         Tuning {
@@ -107,14 +111,17 @@ impl Tuning {
             replace_after_s: self.replace_after_s.or(fallback.replace_after_s),
             retention_hours: self.retention_hours.or(fallback.retention_hours),
             direct_links: self.direct_links.or(fallback.direct_links),
+            trunks: self.trunks.or(fallback.trunks),
+            write_budget: self.write_budget.or(fallback.write_budget),
             no_speculation: self.no_speculation || fallback.no_speculation,
             no_timelines: self.no_timelines || fallback.no_timelines,
         }
     }
 
     /// A relay costs far more than a link does, so by default only a large cluster uses any.
-    pub fn direct_links(&self) -> usize {
-        self.direct_links.map_or(512, |count| count as usize)
+    pub fn network(&self) -> Network {
+        let direct_links = self.direct_links.map_or(512, |count| count as usize);
+        Network { direct_links, trunks: self.trunks.unwrap_or(false), write_budget: self.write_budget }
     }
 
     pub fn settings(&self) -> Settings {

@@ -39,6 +39,12 @@ pub struct UpArgs {
     /// Peers that a node links to directly, before it reaches the rest by way of another node [default: 512]
     #[arg(long, value_parser = value_parser!(u64).range(Tuning::DIRECT_LINKS))]
     pub direct_links: Option<u64>,
+    /// Whether all nodes of two machines share one link, and so its packets [default: false]
+    #[arg(long, num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
+    pub trunks: Option<bool>,
+    /// The most writes a second from a node to other machines. Past it, messages wait and share one [default: no limit]
+    #[arg(long, value_parser = value_parser!(u64).range(Tuning::WRITE_BUDGET))]
+    pub write_budget: Option<u64>,
     /// Make each step wait for its own flush before its result moves on
     #[arg(long)]
     pub no_speculation: bool,
@@ -71,6 +77,8 @@ impl UpArgs {
             replace_after_s: self.replace_after_s,
             retention_hours: self.retention_hours,
             direct_links: self.direct_links,
+            trunks: self.trunks,
+            write_budget: self.write_budget,
             no_speculation: self.no_speculation,
             no_timelines: self.no_timelines,
         }

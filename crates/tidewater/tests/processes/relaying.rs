@@ -1,4 +1,4 @@
-//! A cluster whose nodes may have no direct peers, so that they reach one another by way of relays.
+//! A cluster whose nodes reach one another by way of relays.
 
 use nix::sys::signal::Signal::{SIGKILL, SIGSTOP};
 use tidewater::{ClusterInfo, http::reports::CountersReport};
@@ -6,9 +6,17 @@ use tidewater::{ClusterInfo, http::reports::CountersReport};
 use crate::harness::*;
 
 pub fn orders_go_through_relays_and_around_a_paused_or_dead_one() {
+    orders_go_around_a_paused_or_dead_relay("--direct-links 0");
+}
+
+pub fn orders_go_over_trunks_on_a_budget_and_around_a_paused_or_dead_porter() {
+    orders_go_around_a_paused_or_dead_relay("--trunks --write-budget 200");
+}
+
+fn orders_go_around_a_paused_or_dead_relay(flags: &str) {
     for fault in [SIGSTOP, SIGKILL] {
         let site = Site::new();
-        let (_up, info) = site.up("--machines 5 --shards orders=3,stock=10 --direct-links 0 --no-restart");
+        let (_up, info) = site.up(&format!("--machines 5 --shards orders=3,stock=10 {flags} --no-restart"));
         let place_orders = |batch: &str| {
             (0..20).for_each(|number| assert_eq!(ask(&info, "PUT", &format!("/orders/{batch}-{number}")), "sent"));
         };

@@ -1,5 +1,6 @@
 //! Links over real loopback sockets. Time is told to them, so no test waits for a timeout.
 
+mod budgeted;
 mod encrypted;
 
 use std::{
@@ -64,7 +65,11 @@ fn pair_with(bobs_key: ClusterKey) -> [End; 2] {
 }
 
 fn pair(anns_key: ClusterKey, bobs_key: ClusterKey) -> [End; 2] {
-    let [ann, bob] = [(); 2].map(|()| socket::listen(([127, 0, 0, 1], 0).into()).unwrap());
+    pair_on([[127, 0, 0, 1]; 2], anns_key, bobs_key)
+}
+
+fn pair_on(hosts: [[u8; 4]; 2], anns_key: ClusterKey, bobs_key: ClusterKey) -> [End; 2] {
+    let [ann, bob] = hosts.map(|host| socket::listen((host, 0).into()).unwrap());
     let addresses: Arc<[_]> = [ann.local_addr().unwrap(), bob.local_addr().unwrap()].into();
     [End::new(ANN, anns_key, addresses.clone(), ann), End::new(BOB, bobs_key, addresses, bob)]
 }

@@ -38,6 +38,8 @@ struct Contents {
     replace_after_s: Option<Spanned<u64>>,
     retention_hours: Option<Spanned<u64>>,
     direct_links: Option<Spanned<u64>>,
+    trunks: Option<bool>,
+    write_budget: Option<Spanned<u64>>,
     shards: Spanned<PerService>,
     #[serde(default)]
     nodes: PerService,
@@ -111,6 +113,8 @@ impl ClusterFile {
             replace_after_s: check(&self.contents.replace_after_s, Tuning::REPLACE_AFTER_S)?,
             retention_hours: check(&self.contents.retention_hours, Tuning::RETENTION_HOURS)?,
             direct_links: check(&self.contents.direct_links, Tuning::DIRECT_LINKS)?,
+            trunks: self.contents.trunks,
+            write_budget: check(&self.contents.write_budget, Tuning::WRITE_BUDGET)?,
             ..Tuning::default()
         })
     }

@@ -2,6 +2,7 @@
 //! sent again, until nothing else got done. So the window shrinks while most chains come back late.
 //!
 //! What counts as late depends on the network. On a slow one every chain takes long, and refusing work would not help.
+//! It must not depend on the load, or the shard that expected least would make room for all the others, and starve.
 
 use crate::{MILLISECOND, Micros, Settings};
 
@@ -12,28 +13,23 @@ const WIDEST: usize = 4_096;
 /// Runs that wait for a dead shard or a slow outside cost only memory, and have a limit of their own.
 const MOST_LIVE_RUNS: usize = 50_000;
 
-/// A chain may spend this long outside flushes, or so many times what is usual, before it is late.
+/// A chain may spend this long outside flushes before it is late.
 const LEAST_ALLOWANCE: Micros = 40 * MILLISECOND;
-const TIMES_USUAL: Micros = 6;
 /// Any more, and chains would be sent again before they counted as late.
 const MOST_ALLOWANCE: Micros = 180 * MILLISECOND;
-/// How many ticks it takes to get used to a change in the network.
-const MEMORY: Micros = 64;
+/// Between the two, in the network's quickest round trips: 0.1 ms gives the least, and 0.45 ms the most.
+const ROUND_TRIPS_ALLOWED: Micros = 400;
 
 pub struct Admission {
     window: usize,
-    /// The time that a chain spends outside flushes, learned while this shard's own runs are not the cause of it.
-    usual: Micros,
     /// Chains that came back since the last tick.
     prompt: usize,
     late: usize,
-    /// Their time outside flushes. Each counts for its allowance at most, so that a stall teaches little.
-    spent: Micros,
 }
 
 impl Default for Admission {
     fn default() -> Admission {
-        Admission { window: WIDEST, usual: 0, prompt: 0, late: 0, spent: 0 }
+        Admission { window: WIDEST, prompt: 0, late: 0 }
     }
 }
 
@@ -48,25 +44,20 @@ fn scale(settings: &Settings) -> usize {
 
 impl Admission {
     /// `took` leaves out the time spent in outside calls, which says nothing about the cluster.
-    pub fn chain_returned(&mut self, took: Micros, settings: &Settings) {
-        let allowance = (TIMES_USUAL * self.usual).clamp(LEAST_ALLOWANCE, MOST_ALLOWANCE);
+    pub fn chain_returned(&mut self, took: Micros, quickest_round_trip: Micros, settings: &Settings) {
+        let allowance = (ROUND_TRIPS_ALLOWED * quickest_round_trip).clamp(LEAST_ALLOWANCE, MOST_ALLOWANCE);
         let is_late = took > 2 * flush_time(settings) + allowance;
-        self.spent += took.saturating_sub(flush_time(settings)).min(allowance);
         *if is_late { &mut self.late } else { &mut self.prompt } += 1;
     }
 
     /// One slow shard delays only some chains. It is the majority that tells of overload.
-    pub fn tick(&mut self, moving: usize, settings: &Settings) {
-        let is_crowded = self.window > NARROWEST && 2 * moving >= self.window * scale(settings);
-        if let Some(mean) = self.spent.checked_div((self.prompt + self.late) as Micros).filter(|_| !is_crowded) {
-            self.usual = ((MEMORY - 1) * self.usual + mean) / MEMORY;
-        }
+    pub fn tick(&mut self) {
         let window = match self.late.cmp(&self.prompt) {
             std::cmp::Ordering::Greater => self.window - self.window / 6,
             std::cmp::Ordering::Less => self.window + self.window / 10,
             std::cmp::Ordering::Equal => self.window,
         };
-        *self = Admission { window: window.clamp(NARROWEST, WIDEST), usual: self.usual, ..Admission::default() };
+        *self = Admission { window: window.clamp(NARROWEST, WIDEST), ..Admission::default() };
     }
 
     /// A child is work that was admitted with its parent. It has room to spare, or parents could fill every place.
@@ -83,15 +74,16 @@ impl Admission {
 mod tests {
     use super::*;
 
-    /// With more runs on offer than the window takes.
     fn after_ticks(admission: &mut Admission, ticks: usize, chains: &[Micros]) {
-        after_ticks_offering(usize::MAX, admission, ticks, chains);
+        after_ticks_on(50, admission, ticks, chains);
     }
 
-    fn after_ticks_offering(runs: usize, admission: &mut Admission, ticks: usize, chains: &[Micros]) {
+    fn after_ticks_on(round_trip: Micros, admission: &mut Admission, ticks: usize, chains: &[Micros]) {
         for _ in 0..ticks {
-            chains.iter().for_each(|&took| admission.chain_returned(took * MILLISECOND, &Settings::default()));
-            admission.tick(runs.min(admission.window), &Settings::default());
+            for took in chains {
+                admission.chain_returned(took * MILLISECOND, round_trip, &Settings::default());
+            }
+            admission.tick();
         }
     }
 
@@ -112,18 +104,17 @@ mod tests {
     #[test]
     fn a_network_that_is_always_slow_closes_no_window_but_overload_on_it_still_does() {
         let (mut admission, settings) = (Admission::default(), Settings::default());
-        after_ticks_offering(300, &mut admission, 200, &[30]);
-        after_ticks_offering(300, &mut admission, 40, &[90]);
+        after_ticks_on(MILLISECOND, &mut admission, 40, &[90]);
         assert!(!admission.is_full(1_000, 0, &settings));
 
-        after_ticks(&mut admission, 20, &[250]);
+        after_ticks_on(MILLISECOND, &mut admission, 20, &[250]);
         assert!(admission.is_full(1_000, 0, &settings));
     }
 
     #[test]
     fn a_queue_of_the_shards_own_making_is_not_taken_for_a_slow_network() {
         let (mut admission, settings) = (Admission::default(), Settings::default());
-        after_ticks_offering(300, &mut admission, 200, &[10]);
+        after_ticks(&mut admission, 200, &[10]);
         after_ticks(&mut admission, 200, &[50]);
         after_ticks(&mut admission, 10, &[70]);
         assert!(admission.is_full(1_000, 0, &settings));

@@ -199,7 +199,7 @@ impl Leader {
         self.sweep_if_due(context);
         self.ask_for_floors(context);
         self.send_overdue_chains(context);
-        self.runs.admission.tick(self.runs.live.len().saturating_sub(self.runs.stalled), &context.settings);
+        self.runs.admission.tick();
         self.runs.alarms_rung = 0;
         self.timeline.tick();
         self.expire_endings(context);

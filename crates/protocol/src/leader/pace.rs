@@ -14,6 +14,7 @@ const LONGEST_WAIT: Micros = 4_000;
 pub struct Pace {
     /// To the nearer follower, lately.
     round_trip: Micros,
+    pub quickest: Option<Micros>,
     /// When the heartbeats that nobody has answered yet were sent.
     probed: Option<Micros>,
     last_seal: Micros,
@@ -26,6 +27,7 @@ impl Pace {
 
     pub fn heartbeat_answered(&mut self, now: Micros) {
         if let Some(probed) = self.probed.take() {
+            self.quickest = Some(self.quickest.map_or(now - probed, |it| it.min((3 * it + now - probed) / 4)));
             // One stall must not slow the entries after it.
             let took = (now - probed).min(2 * self.round_trip + 200);
             self.round_trip = (7 * self.round_trip + took) / 8;

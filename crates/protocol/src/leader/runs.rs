@@ -118,7 +118,11 @@ impl Leader {
         if run.progress.accept(trail.position, &result) {
             // How long a child takes says nothing about the cluster.
             if !context.application.is_workflow(result.last) {
-                self.runs.admission.chain_returned(trail.time_taken(context.now), &context.settings);
+                self.runs.admission.chain_returned(
+                    trail.time_taken(context.now),
+                    self.pace.quickest.unwrap_or(0),
+                    &context.settings,
+                );
             }
             run.discarded |= trail.discarded;
             run.progress.tag.merge(&trail.tag);

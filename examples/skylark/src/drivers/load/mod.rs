@@ -56,6 +56,9 @@ pub struct LoadArgs {
     /// Send over HTTP/1.1, with a connection for each request under way, instead of HTTP/2
     #[arg(long)]
     http1: bool,
+    /// Check answers and charges, but do not read the books, which takes far longer than a short run does
+    #[arg(long)]
+    answers_only: bool,
     /// Also write the full report, with its time series, to this file
     #[arg(long)]
     json: Option<PathBuf>,
@@ -81,6 +84,7 @@ pub async fn load(args: LoadArgs) -> Result<()> {
         threads: args.threads.map(usize::from),
         any_ingress: args.any_ingress,
         http1: args.http1,
+        answers_only: args.answers_only,
         mix: args.mix,
         part,
         ..Plan::new(args.rate / f64::from(part.of), args.seconds)

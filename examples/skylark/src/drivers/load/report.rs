@@ -40,6 +40,8 @@ pub struct Report {
     pub stages: Vec<StageReport>,
     /// Shards that had another incarnation at the end than at the start.
     pub failed_over: Vec<String>,
+    /// The books were not read.
+    pub answers_only: bool,
     pub verdict: Verdict,
 }
 
@@ -183,6 +185,7 @@ impl Report {
         self.failed_over.extend(other.failed_over);
         self.failed_over.sort();
         self.failed_over.dedup();
+        self.answers_only |= other.answers_only;
         self.verdict.merge(other.verdict);
     }
 
@@ -254,6 +257,9 @@ impl fmt::Display for Report {
         self.write_disturbances(out)?;
         self.write_stages(out)?;
         self.write_usage(out)?;
+        if self.answers_only && self.verdict.is_clean() {
+            return writeln!(out, "\nEvery answer was right. The books were not read.");
+        }
         write!(out, "\n{}", self.verdict)
     }
 }

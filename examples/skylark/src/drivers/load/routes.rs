@@ -16,6 +16,7 @@ use crate::drivers::{
 
 const REFRESH: Duration = Duration::from_secs(2);
 const SOONEST_REFRESH: Duration = Duration::from_millis(50);
+const CALMEST_REFRESH: Duration = Duration::from_secs(1);
 const UNKNOWN: usize = usize::MAX;
 /// How many shards one can be split into.
 const MOST_PARTS: usize = 256;
@@ -52,31 +53,39 @@ impl Routes {
         self.doubt.notify_one();
     }
 
-    pub fn update(&self, view: &ClusterView) {
+    /// Says whether every shard has a leader, and the same one as before.
+    pub fn update(&self, view: &ClusterView) -> bool {
+        let mut is_steady = true;
         for shard in &view.shards {
             if let Some((Role::Checkout, number)) = Role::of_shard(&shard.name)
                 && let Some(route) = self.ingress_of_shard.get(number)
             {
                 let ingress = shard.leader.as_ref().and_then(|leader| self.ingress_of_node.get(leader));
-                route.store(*ingress.unwrap_or(&UNKNOWN), Relaxed);
+                is_steady &= Some(&route.swap(*ingress.unwrap_or(&UNKNOWN), Relaxed)) == ingress;
                 self.shards.fetch_max(number + 1, Relaxed);
             }
         }
+        is_steady
     }
 
     /// Never returns.
     pub async fn keep_fresh(&self, client: &Client) {
-        let mut informant = 0;
+        let (mut informant, mut pause) = (0, SOONEST_REFRESH);
         loop {
-            tokio::time::timeout(REFRESH, self.doubt.notified()).await.ok();
+            let was_in_doubt = tokio::time::timeout(REFRESH, self.doubt.notified()).await.is_ok();
             let view = client.glance_at(informant).await;
-            view.as_ref().map_or_else(|| self.doubt(), |view| self.update(view));
+            let is_steady = view.as_ref().is_some_and(|view| self.update(view));
+            if view.is_none() {
+                self.doubt();
+            }
+            // An overloaded cluster raises doubts without end, and each look asks all its nodes.
+            pause = if was_in_doubt && is_steady { CALMEST_REFRESH.min(pause * 3 / 2) } else { SOONEST_REFRESH };
             // An ingress that is cut off answers too, and sees no leaders.
             let led = |view: &ClusterView| view.shards.iter().filter(|shard| shard.leader.is_some()).count();
             if view.is_none_or(|view| 2 * led(&view) < view.shards.len()) {
                 informant = client.any_ingress();
             }
-            tokio::time::sleep(SOONEST_REFRESH).await;
+            tokio::time::sleep(pause).await;
         }
     }
 }

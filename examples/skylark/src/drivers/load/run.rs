@@ -27,6 +27,7 @@ use crate::drivers::{
     target::Target,
     workload::{Mix, Recipe, Workload},
 };
+use crate::gateway::fake::read_log;
 
 const RATE_FOR_A_THREAD: f64 = 20_000.0;
 const ITEMS: usize = 2_000;
@@ -49,6 +50,8 @@ pub struct Plan {
     pub http1: bool,
     /// Whether every checkout asks to be traced.
     pub traced: bool,
+    /// Whether to stop at the answers, without finishing what was refused or reading the books.
+    pub answers_only: bool,
     pub mix: Mix,
     pub part: Part,
 }
@@ -65,6 +68,7 @@ impl Plan {
             any_ingress: false,
             http1: false,
             traced: false,
+            answers_only: false,
             mix: Mix::default(),
             part: Part::WHOLE,
         }
@@ -104,7 +108,7 @@ impl<'a> Run<'a> {
         let timetable = Timetable::draw(plan.rate, plan.measured().end);
         let ledger = Ledger::new(workload, plan.part.index, timetable.checkouts()).allowing_growth();
         let view_at_start = client.view().await?;
-        routes.iter().for_each(|routes| routes.update(&view_at_start));
+        routes.iter().for_each(|routes| _ = routes.update(&view_at_start));
         let (send_lag, refusals) = Default::default();
         let traffic = Arc::new(Traffic { timetable, ledger, routes, traced: plan.traced, send_lag, refusals });
 
@@ -136,7 +140,9 @@ impl<'a> Run<'a> {
         let usage = self.send().await?;
         let stages = super::stages::of_checkouts(&self.client).await;
         let failed_over = self.client.view().await?.failed_over_since(&self.view_at_start).map(String::from).collect();
-        self.resend_unanswered().await?;
+        if !self.plan.answers_only {
+            self.resend_unanswered().await?;
+        }
         self.plan.part.meet(&self.client, &format!("{}-done", self.plan.run)).await?;
         self.audit().await?;
         self.progress.finish_and_clear();
@@ -157,6 +163,7 @@ impl<'a> Run<'a> {
             usage,
             stages,
             failed_over,
+            answers_only: self.plan.answers_only,
             verdict: ledger.findings.verdict(),
         })
     }
@@ -241,6 +248,10 @@ impl<'a> Run<'a> {
             audit.take(&evidence);
         };
         let Target { cluster, gateway_log, .. } = self.target;
+        if self.plan.answers_only {
+            read_log(gateway_log, |call| take(Evidence::Gateway(call)))?;
+            return Ok(());
+        }
         let orders = (0..ledger.checkouts()).map(|number| ledger.order(number));
         Books { cluster, gateway_log, workload: &ledger.workload }.read(orders, take).await?;
         audit.finish();

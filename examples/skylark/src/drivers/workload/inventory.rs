@@ -125,7 +125,7 @@ impl Shelf {
         };
         Shelf {
             large: (0..count).map(|_| add(if recipe.mix.scarce { LIFE_SIZE } else { PLENTY })).collect(),
-            large_ranks: zipf(count, 1.0),
+            large_ranks: zipf(count, recipe.mix.item_skew),
             small: (1..=SMALL_ITEMS as u32).map(|rank| add(3 * rank * rank)).collect(),
             small_ranks: zipf(SMALL_ITEMS, 1.0),
             unknown: add(0),

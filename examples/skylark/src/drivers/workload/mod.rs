@@ -26,9 +26,12 @@ pub struct Mix {
     /// Travelers to draw from
     #[arg(long, default_value_t = Mix::default().travelers, value_parser = clap::value_parser!(u32).range(1..))]
     pub travelers: u32,
-    /// The exponent of the travelers' Zipf curve; that of flights, hotels and cars is 1
+    /// The exponent of the travelers' Zipf curve
     #[arg(long, default_value_t = Mix::default().traveler_skew, value_parser = share)]
     pub traveler_skew: f64,
+    /// The same for flights, hotels and car depots. At 1, the first hotel has an eighth of all checkouts
+    #[arg(long, default_value_t = Mix::default().item_skew, value_parser = share)]
+    pub item_skew: f64,
     /// The share of checkouts on seat-hold/0. With few shards it is raised to an even share
     #[arg(long, default_value_t = Mix::default().hot_share, value_parser = share)]
     pub hot_share: f64,
@@ -51,6 +54,7 @@ impl Default for Mix {
         Mix {
             travelers: 4_000_000,
             traveler_skew: 0.7,
+            item_skew: 1.0,
             hot_share: 0.2,
             single_flight: false,
             shared_hotel: false,

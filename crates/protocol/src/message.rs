@@ -51,6 +51,11 @@ pub enum Message {
     Canvass {
         lives: u64,
     },
+    /// The furthest entry of that shard that the sender knows to be committed.
+    Canvassed {
+        lives: u64,
+        committed: EntryId,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -198,7 +203,10 @@ impl Message {
                 replicas.iter().all(|replica| shard(&replica.shard) && replica.members.fits(layout))
             }
             Message::StatusReply(reply) => reply.standings.iter().all(|standing| standing.fits(layout)),
-            Message::Response { .. } | Message::Inspect { .. } | Message::Canvass { .. } => true,
+            Message::Response { .. }
+            | Message::Inspect { .. }
+            | Message::Canvass { .. }
+            | Message::Canvassed { .. } => true,
         }
     }
 }

@@ -45,6 +45,11 @@ impl Node {
             Message::Canvass { lives } => {
                 Canvass::answer(from, lives, self.replicas.get(&ShardId::COORDINATOR), context)
             }
+            Message::Canvassed { lives, committed } => {
+                if let Some(replica) = self.replicas.get_mut(&ShardId::COORDINATOR) {
+                    replica.count_answer(from, lives, committed, context);
+                }
+            }
             Message::StatusReply(reply) => {
                 self.reporter.take_reply(reply, &mut self.replicas, context);
                 self.spread_cuts();

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Replica, ReplicaMessage};
+use super::Replica;
 use crate::{Message, Micros, NodeId, SECOND, ShardId, context::Context, log::EntryId};
 
 /// Long enough for a link whose first try hung to be dialled again.
@@ -29,8 +29,7 @@ impl Canvass {
     pub fn answer(from: NodeId, lives: u64, replica: Option<&Replica>, context: &mut Context) {
         let heard_of = context.fates.standing(ShardId::COORDINATOR).members.version;
         let committed = replica.map_or(heard_of, |replica| replica.furthest_commit().max(heard_of));
-        let message = ReplicaMessage::Canvassed { lives, committed };
-        context.send(from, Message::ForReplica { shard: ShardId::COORDINATOR, message });
+        context.send(from, Message::Canvassed { lives, committed });
     }
 }
 
@@ -55,7 +54,7 @@ impl Replica {
         false
     }
 
-    pub(super) fn count_answer(&mut self, from: NodeId, lives: u64, committed: EntryId, context: &mut Context) {
+    pub fn count_answer(&mut self, from: NodeId, lives: u64, committed: EntryId, context: &mut Context) {
         self.canvass.committed = self.canvass.committed.max(committed);
         self.canvass.answered.extend((lives == self.canvass.lives).then_some(from));
         self.call_ballot_if_due(context);

@@ -35,11 +35,6 @@ pub enum ReplicaMessage {
     Retire(Members),
     /// From the coordinator.
     Registered(Box<Registration>),
-    /// From any node to the coordinator's replica that canvassed it: the furthest entry that it knows to be committed.
-    Canvassed {
-        lives: u64,
-        committed: EntryId,
-    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -165,7 +165,6 @@ impl Replica {
             ReplicaMessage::Ballot(ballot) => self.consider_ballot(from, ballot),
             ReplicaMessage::Granted(grant) => self.count_grant(from, grant, context),
             ReplicaMessage::Registered(registration) => self.take_registration(*registration, context),
-            ReplicaMessage::Canvassed { lives, committed } => self.count_answer(from, lives, committed, context),
             ReplicaMessage::Override => self.allow_override(context),
             ReplicaMessage::Offer { term, base } => self.consider_offer(from, term, base, context),
             ReplicaMessage::Pull { transfer, number } => self.serve_pull(from, transfer, number, context),

@@ -30,6 +30,8 @@ var (
 	duration = flag.Duration("for", time.Minute, "for `remote`: how long the load lasts, unless SIGINT ends it")
 	flush    = flag.Duration("flush", 0, "for `remote`: the cluster's flush delay")
 	notes    = flag.String("notes", "", "for `remote`: a file that says when each fault was in force")
+	parts    = flag.String("parts", "", "for `remote`: an address for each process that shares the run, with commas between")
+	part     = flag.Int("part", 0, "for `remote`: which of those this is, from 0")
 )
 
 func main() {
@@ -61,12 +63,12 @@ func checkScenario(name string) error {
 	if interfaces, _ := net.Interfaces(); slices.ContainsFunc(interfaces, isOutward) {
 		return errors.New("a scenario needs a network namespace of its own: start it through ./run")
 	}
-	gateway, err := traffic.StartGateway(*listen)
+	gateway, err := traffic.StartGateway(*listen, traffic.Part{})
 	if err != nil {
 		return err
 	}
 	flags := fmt.Sprintf("%s --no-restart --flush-ms %d --gateway %s", scenario.flags, scenario.flushMs, gateway.URL)
-	cluster, client, err := start(strings.Fields(flags)...)
+	cluster, client, err := start("cluster", strings.Fields(flags)...)
 	if err != nil {
 		return err
 	}
@@ -84,31 +86,51 @@ func checkScenario(name string) error {
 	load.Stop()
 	r := load.Audit(gateway)
 	r.Flush, r.Faults = time.Duration(scenario.flushMs)*time.Millisecond, saboteur.Log
-	return judgeAndKeep(r)
+	if err := judgeAndKeep(r); err != nil || saboteur.BackupBegan == 0 {
+		return err
+	}
+	return checkRestore(saboteur, flags, r)
+}
+
+// checkRestore restores the scenario's backup, sends the checkouts again, and judges both lives as one.
+func checkRestore(s *host.Saboteur, flags string, before *record.Record) error {
+	called := slices.Collect(maps.Keys(before.Gateway))
+	if err := s.Restore(filepath.Join(*folder, "restored"), called); err != nil {
+		return err
+	}
+	_, client, err := start("restored", strings.Fields(flags)...)
+	if err != nil {
+		return err
+	}
+	s.Load.Resend(client, s.BackupBegan)
+	return judgeAndKeep(s.Load.Audit(s.Gateway))
 }
 
 func isOutward(i net.Interface) bool { return i.Flags&net.FlagUp != 0 && i.Flags&net.FlagLoopback == 0 }
 
-func start(flags ...string) (*host.Cluster, *traffic.Client, error) {
-	cluster, err := host.Up(*program, filepath.Join(*folder, "cluster"), flags...)
+func start(name string, flags ...string) (*host.Cluster, *traffic.Client, error) {
+	cluster, err := host.Up(*program, filepath.Join(*folder, name), flags...)
 	if err != nil {
 		return nil, nil, err
 	}
-	client, err := traffic.NewClient(cluster.Access)
+	client, err := traffic.NewClient(cluster.Access, traffic.Part{})
 	return cluster, client, err
 }
 
 func checkRules() error {
 	flags := []string{"--shards", "1", "--flush-ms", "500"}
-	cluster, client, err := start(flags...)
+	cluster, client, err := start("cluster", flags...)
 	if err != nil {
 		return err
 	}
 	tried, broken := traffic.CheckRules(client)
+	broken = append(broken, cluster.CheckRunning()...)
 	if err := errors.Join(cluster.CheckRestart(), cluster.Down()); err != nil {
 		return err
 	}
-	if cluster, client, err = start(flags...); err != nil {
+	broken = append(broken, cluster.CheckStopped()...)
+	// Settings may change from one start to the next.
+	if cluster, client, err = start("cluster", append(flags, "--trunks", "--election-ms", "400", "--tls")...); err != nil {
 		return err
 	}
 	broken = append(broken, traffic.CheckResumed(client)...)

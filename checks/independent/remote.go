@@ -18,7 +18,8 @@ import (
 
 // checkRemote loads a cluster that someone else runs and harms. They mend it before the load ends.
 func checkRemote() error {
-	gateway, err := traffic.StartGateway(*listen)
+	share := traffic.Part{Index: *part, Peers: strings.Split(*parts, ",")}
+	gateway, err := traffic.StartGateway(*listen, share)
 	if err != nil {
 		return err
 	}
@@ -27,12 +28,12 @@ func checkRemote() error {
 	if err := errors.Join(err, json.Unmarshal(text, &access)); err != nil {
 		return err
 	}
-	client, err := traffic.NewClient(access)
+	client, err := traffic.NewClient(access, share)
 	if err != nil {
 		return err
 	}
 	load := traffic.StartLoad(client, cmp.Or(*rate, 1000))
-	awaitEnd()
+	awaitEnd(load)
 	unknown := record.Fault{Name: "unknown", Until: record.Now(), Silences: true}
 	load.Stop()
 	(&host.Saboteur{Cluster: new(host.Cluster), Client: client}).AwaitHealth()
@@ -42,12 +43,23 @@ func checkRemote() error {
 	return errors.Join(err, judgeAndKeep(r))
 }
 
-func awaitEnd() {
+// awaitEnd shows meanwhile whether the cluster and this process keep up with the rate.
+func awaitEnd(load *traffic.Load) {
+	const seconds = 5
 	interrupted, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
-	select {
-	case <-interrupted.Done():
-	case <-time.After(*duration):
+	end, tick := time.After(*duration), time.Tick(seconds*time.Second)
+	for before := 0; ; {
+		select {
+		case <-tick:
+			begun, waiting := load.Progress()
+			fmt.Printf("%6.1f s  %d begun a second, %d waiting\n", record.Now().Seconds(), (begun-before)/seconds, waiting)
+			before = begun
+		case <-interrupted.Done():
+			return
+		case <-end:
+			return
+		}
 	}
 }
 

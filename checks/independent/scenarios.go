@@ -16,6 +16,8 @@ type scenario struct {
 // With six nodes for two shards, killing one shard spares the other, so bystanders exist.
 const ownProcesses = "--shards 2 --nodes checkout=6,seat-hold=6,hotel=6,payment=6"
 
+// Planned changes come before other faults: a checkout whose client left is seen to end only in the audit,
+// so the judge would blame a later change for what an earlier crash did to it.
 var scenarios = map[string]scenario{
 	"crashes": {1000, 8, ownProcesses, []Fault{
 		KillLeader("seat-hold"), KillShard("seat-hold"), KillShard("hotel"), KillShard("payment"), KillShard("checkout"),
@@ -57,6 +59,30 @@ var scenarios = map[string]scenario{
 	"splits": {500, 8, "--shards 1 --nodes 4", []Fault{
 		KillMachine, WhileSplitting(2, KillEverything), WhileSplitting(3, KillMachine), WhileSplitting(4, CutMachine),
 		KillEverythingAndEmptyMachine,
+	}},
+	"trunks": {1000, 8, "--machines 4 --shards 3 --nodes 4 --trunks --write-budget 500", []Fault{
+		WithinBudget(500), KillCarrier, PauseCarriers(1), PauseCarriers(3), KillShard("seat-hold"), KillDuringRollback("payment", "checkout"),
+		PauseLeader("payment", 2*time.Second), PauseFollowers("cart"), PauseMachine, KillMachine, CutMachine, DeafenMachine,
+		WithoutCoordinator(PauseCarriers(1)), EmptyMachine, KillEverythingAndAgeMachine,
+	}},
+	"trunks-disks": {1000, 8, "--shards 2 --tls --trunks --write-budget 200", []Fault{
+		Amnesia(false), Amnesia(true), PauseCarriers(1), KillEverythingAndEmptyMachine, CorruptMachine, WithinBudget(200),
+	}},
+	"trunks-planned": {500, 8, "--machines 4 --shards 2 --nodes 4 --trunks --write-budget 500", []Fault{
+		StopLeader("payment"), Operate("restart --rolling"), Operate("grow --machines 5 --shards 3"), Operate("drain m1"),
+		Operate("undrain m1"), KillCarrier,
+	}},
+	"stalls": {500, 8, "--shards 1", []Fault{
+		RefuseConnections, TimeKilledLeader("seat-hold"), TimePausedLeader("payment"), TimeStoppedShard("hotel"), TimeCutMachine,
+	}},
+	"repairs": {500, 8, "--shards 1", []Fault{
+		FillDisk("seat-hold"), ReturnEmpty("payment"), Override("payment"), KillLeader("payment"), Override("checkout"),
+		KillLeader("checkout"), KillMachine,
+	}},
+	"new-machine": {500, 8, "--shards 1", []Fault{Operate("grow --machines 4"), KillMachine, KillEverythingAndEmptyMachine}},
+	"backup":      {1000, 8, "--shards 2", []Fault{Backup, KillMachine}},
+	"peak-trunks": {30_000, 8, "--shards 2 --trunks --write-budget 2000", []Fault{
+		KillCarrier, PauseCarriers(1), CutMachine, KillEverythingAndAgeMachine,
 	}},
 	"peak-backlog": {6000, 8, "--shards 2", []Fault{KillMachine, BehindSlowGateway(KillEverything), KillMachine}},
 	"peak-crashes": {30_000, 8, ownProcesses, []Fault{

@@ -61,10 +61,24 @@ func WithoutFounders(s *Saboteur) {
 	if s.AwaitHealth() {
 		rest := s.where(func(n *Node) bool { return !slices.Contains(retired, n) })
 		s.crash("switch the drained machines off, and kill all the rest", rest, false, outage, nil)
-		s.AwaitHealth()
+		if s.AwaitHealth() {
+			s.Load.Hush(func() { s.restartInSilence(rest) })
+			s.AwaitHealth()
+		}
 	}
 	s.start(retired)
 	s.excused = nil
+}
+
+// Requests carry word of where the coordinator is, so only a restart without any shows that nodes find it by themselves.
+// That may add "a few seconds".
+func (s *Saboteur) restartInSilence(nodes []*Node) {
+	const patience = 15 * time.Second
+	s.crash("kill them again, with no client about", nodes, false, 0, nil)
+	time.Sleep(patience)
+	if view, ok := s.Client.ViewAny(); !ok || slices.ContainsFunc(view.Shards, isAiling) {
+		s.Client.Defect("not caught up %v after a restart with no requests: %+v", patience, view.Shards)
+	}
 }
 
 // StopLeader sends a leader SIGTERM, on which it hands over.

@@ -36,7 +36,21 @@ func Up(program, folder string, flags ...string) (*Cluster, error) {
 	if !within(time.Minute, func() bool { return c.read() == nil }) {
 		return nil, errors.New("no cluster.json after a minute; see " + folder + "/up.out")
 	}
-	return c, nil
+	return c, c.locateIngresses()
+}
+
+// On one host every ingress has the same address, so only the process behind its port tells which machine it is on.
+func (c *Cluster) locateIngresses() error {
+	c.Machines = map[string]string{}
+	for _, ingress := range c.Ingress {
+		sockets, err := exec.Command("ss", "-Hltnp", "sport = "+ingress[strings.LastIndex(ingress, ":"):]).Output()
+		owners := c.where(func(n *Node) bool { return strings.Contains(string(sockets), fmt.Sprintf("pid=%d,", n.Pid)) })
+		if len(owners) != 1 {
+			return errors.Join(fmt.Errorf("no one node listens on %s", ingress), err)
+		}
+		c.Machines[ingress] = owners[0].Machine
+	}
+	return nil
 }
 
 func (c *Cluster) manifest() string { return filepath.Join(c.folder, "cluster.json") }

@@ -114,6 +114,8 @@ func PauseFollowers(role string) Fault {
 	}
 }
 
+func PauseMachine(s *Saboteur) { s.pause("pause a machine", s.machines("payment")[0], 4*time.Second) }
+
 func (s *Saboteur) pause(name string, nodes []*Node, span time.Duration) {
 	signal(nodes, syscall.SIGSTOP)
 	time.Sleep(50 * time.Millisecond)

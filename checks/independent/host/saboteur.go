@@ -22,8 +22,10 @@ type Saboteur struct {
 	Load    *traffic.Load
 	Gateway *traffic.Gateway
 	Log     []record.Fault
-	shards  []record.Shard // as of the last time that all had caught up
-	excused []*Node        // killed, and to stay dead while the others catch up
+	// BackupBegan is zero unless a backup was made.
+	BackupBegan record.Time
+	shards      []record.Shard // as of the last time that all had caught up
+	excused     []*Node        // killed, and to stay dead while the others catch up
 }
 
 // AwaitHealth gives every shard the minute that the contract allows it to catch up.

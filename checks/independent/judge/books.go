@@ -37,6 +37,9 @@ func (t *trial) checkBooks() {
 		}
 	}
 	bookings := map[string]string{}
+	for _, code := range t.OtherBookings {
+		bookings[code] = "another part's checkout"
+	}
 	for _, s := range t.stories {
 		t.checkAmounts(s, fares[s.ID].Fare, payments[s.ID].Amount)
 		if other, ok := bookings[s.outcome.Booking]; ok && s.isConfirmed() {
@@ -94,7 +97,7 @@ func (t *trial) checkAmounts(s *story, fare, amount int64) {
 		t.fail(RightAnswer, "%s: no prices in force give the amount %d", s.ID, amount)
 	}
 	for _, charge := range t.payment(s.ID).charges {
-		if charge.Amount != amount {
+		if charge.Amount != amount && !t.mayTakeAnotherCourse(s.ID) {
 			t.fail(ExactBooks, "%s was charged %d, and the books say %d", s.ID, charge.Amount, amount)
 		}
 	}

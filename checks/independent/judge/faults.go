@@ -21,6 +21,8 @@ func (t *trial) checkFaults() {
 		}
 		t.checkViews(fault)
 		t.checkIngresses(fault)
+		t.checkStall(fault)
+		t.checkDeadline(fault)
 	}
 	for _, checkout := range t.Checkouts {
 		for _, e := range checkout.Exchanges {
@@ -122,16 +124,4 @@ func (t *trial) mayHaveChangedLeader(name string, from, until record.Time) bool 
 		}
 	}
 	return before != after
-}
-
-// countBusiestSecond shows what rate a run really reached.
-func (t *trial) countBusiestSecond() {
-	const name = "most begun and ended in one second"
-	ended := map[record.Time]int{}
-	for _, s := range t.stories {
-		if second := s.ended.Truncate(time.Second); second == s.began.Truncate(time.Second) {
-			ended[second]++
-			t.Counts[name] = max(t.Counts[name], ended[second])
-		}
-	}
 }

@@ -40,7 +40,7 @@ func (t *trial) checkGateway() {
 		if charges > 1 {
 			t.fail(ChargedOnce, "%s was charged %d times: %+v", id, charges, calls)
 		}
-		if !paid[id] {
+		if !paid[id] && !t.mayTakeAnotherCourse(id) {
 			t.fail(NeverUndone, "the gateway was called for %s, which did not reach payment: %+v", id, calls)
 		}
 	}
@@ -59,6 +59,9 @@ func (t *trial) checkPayment(s *story, p payment) {
 		t.fail(NeverEarly, "%s began at %v, called at %v and ended at %v", s.ID, s.began, p.firstCall, s.ended)
 	}
 	for _, charge := range p.charges {
+		if t.mayTakeAnotherCourse(s.ID) {
+			break
+		}
 		isSame := charge.Card == s.order.Card && charge.Flight == s.order.Flight && len(charge.Seats) == s.order.Seats
 		if !isSame || s.isConfirmed() && (charge.Amount != s.outcome.Amount || !sameSeats(charge.Seats, s.outcome.Seats)) {
 			t.fail(NeverUndone, "%s was charged as %+v, but is %+v", s.ID, charge, s.outcome)
@@ -70,6 +73,11 @@ func (t *trial) checkPayment(s *story, p payment) {
 	if p.decision == "closed" && !p.hadMischief {
 		t.Counts["unresolved by node faults"]++
 	}
+}
+
+// After a restore, a checkout that first called outside after the backup began need not match its charge.
+func (t *trial) mayTakeAnotherCourse(id string) bool {
+	return t.Backup > 0 && t.payment(id).firstCall > t.Backup
 }
 
 func paymentStatus(s *story) string {

@@ -22,6 +22,7 @@ const (
 	FreshReads   Rule = "contract: reads show all confirmed changes"
 	KeepsServing Rule = "contract: service goes on"
 	HonestHealth Rule = "contract: caught_up"
+	ShortStalls  Rule = "guarantees: what stalls, and for how long"
 	CalmChanges  Rule = "growing: planned changes lose no work"
 	FewInDoubt   Rule = "contract: at most 1% unresolved"
 	Conduct      Rule = "contract: form of replies, and nodes' conduct"
@@ -63,7 +64,7 @@ func Judge(r *record.Record) Verdict {
 	t.checkStock()
 	t.checkFaults()
 	t.checkRollbacks()
-	t.countBusiestSecond()
+	t.countRates()
 	if t.Counts["confirmed"] == 0 {
 		t.fail(KeepsServing, "nothing was confirmed")
 	}

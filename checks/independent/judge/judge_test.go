@@ -123,6 +123,11 @@ func TestEachDoctoredRecordBreaksItsRule(t *testing.T) {
 			r.Views[1].Shards = append(r.Views[1].Shards, Shard{Name: "cart/3", SplitFrom: "cart/1"})
 			ada[1].Reply.Shards = slices.Concat(allShards[:1], []string{"cart/3"}, allShards[2:])
 		}},
+		{"a shard stops for too long", ShortStalls, func() { r.Faults = []Fault{{From: 1700 * ms, Until: 4000 * ms, Stall: 300 * ms}} }},
+		{"a refusal comes late", ShortStalls, func() { r.Faults = []Fault{{From: 1700 * ms, Until: 4000 * ms, Deadline: 15 * ms}} }},
+		{"a booking code is another part's", RightAnswer, func() { r.OtherBookings = []string{"X"} }},
+		{"a restore sends a charge again", ChargedOnce, func() { r.Backup, r.Gateway["a"] = ms, append(r.Gateway["a"], r.Gateway["a"][0]) }},
+		{"a restore forgets a charge from before the backup", NeverUndone, func() { r.Backup, r.Gateway["ghost"] = 4000*ms, r.Gateway["a"] }},
 		{"a request hangs", KeepsServing, func() { ada[1] = Exchange{TimedOut: true} }},
 		{"a dead replica counts as caught up", HonestHealth, func() { r.Faults = []Fault{{From: 7000 * ms, Until: 9500 * ms, Dead: []string{"n"}}} }},
 		{"half of the checkouts are in doubt", FewInDoubt, func() {

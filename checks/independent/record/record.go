@@ -33,6 +33,10 @@ type Record struct {
 	Views     []View
 	Faults    []Fault
 	Defects   []string // what went wrong outside any checkout, such as a node that exited
+	// OtherBookings are the codes in the books that belong to other parts of a shared run.
+	OtherBookings []string
+	// Backup is when the backup began from which the cluster was later restored, or zero.
+	Backup Time
 }
 
 type Order struct {
@@ -55,7 +59,7 @@ const Poll = -1
 
 type Exchange struct {
 	Sent, Answered Time
-	Machine        string // the address of the ingress, without its port
+	Machine        string // the ingress's, by name or address
 	Order          int
 	Async          bool
 	Status         int // 0 if no answer came
@@ -137,6 +141,9 @@ type Fault struct {
 	Tolerated   bool     // service must go on meanwhile
 	Silences    bool     // an ingress may be unable to answer at all
 	Planned     bool     // an operator's change, which may cost no work
+	Stall       Time     // if set, every shard must serve a new checkout within this time
+	Deadline    Time     // if set, every request to Ingress must be answered within this time
+	Ingress     string   // a machine, or empty for all
 }
 
 func (r *Record) Save(path string) error {

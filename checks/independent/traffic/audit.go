@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"independent/record"
@@ -22,13 +23,17 @@ func (l *Load) Stop() {
 func (l *Load) Audit(gateway *Gateway) *record.Record {
 	r := l.record
 	l.watchCluster()
-	inParallel(r.Checkouts, 2000, func(checkout *record.Checkout) { (&shopper{load: l, checkout: checkout}).awaitOutcome() })
+	// A long run takes over the minute to read back, so those go first that have yet to show that they ended in it.
+	for _, checkouts := range [][]*record.Checkout{l.checkoutsThatEnded(false), l.checkoutsThatEnded(true)} {
+		inParallel(checkouts, 2000, func(checkout *record.Checkout) { (&shopper{load: l, checkout: checkout}).awaitOutcome() })
+	}
 	inParallel(l.paths, 256, func(path string) {
 		l.noteStock(path, l.client.insist(request{method: "GET", path: "/v1/" + path}))
 	})
 	inParallel(l.spenders(), 1000, func(traveler string) {
 		l.noteBalance(traveler, l.client.insist(request{method: "GET", path: "/v1/travelers/" + traveler}))
 	})
+	l.client.awaitOtherParts()
 	inParallel(services, len(services), l.readBook)
 	r.Gateway, r.Defects = gateway.log(), l.client.defects
 	return r
@@ -47,24 +52,44 @@ func (l *Load) spenders() (travelers []string) {
 	return travelers
 }
 
+func (l *Load) checkoutsThatEnded(hasEnded bool) (checkouts []*record.Checkout) {
+	showsEnd := func(e record.Exchange) bool { return e.Reply != nil && e.Reply.Status != "running" }
+	for _, checkout := range l.record.Checkouts {
+		if slices.ContainsFunc(checkout.Exchanges, showsEnd) == hasEnded {
+			checkouts = append(checkouts, checkout)
+		}
+	}
+	return checkouts
+}
+
 func (l *Load) readBook(service string) {
-	lines, err := parseBook(l.client.insist(request{method: "GET", path: "/v1/records/" + service}))
+	part := l.client.part
+	a := l.client.insistWith(request{method: "GET", path: "/v1/records/" + service}, part.bookPatience())
+	own, others := part.separate(a.body)
+	lines, err := parseBook(own)
 	if err != nil {
-		l.client.Defect("records of %s: %v", service, err)
+		l.client.Defect("records of %s: status %d, and %v", service, a.status, err)
+	}
+	if service == "confirmation" {
+		// The last line is among the part's own, so its absence here is no error.
+		bookings, _ := parseBook(others)
+		for _, line := range bookings {
+			l.record.OtherBookings = append(l.record.OtherBookings, line.Booking)
+		}
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.record.Books[service] = lines
 }
 
-func parseBook(a answer) (lines []record.Line, err error) {
-	for decoder := json.NewDecoder(bytes.NewReader(a.body)); ; {
+func parseBook(text []byte) (lines []record.Line, err error) {
+	for decoder := json.NewDecoder(bytes.NewReader(text)); ; {
 		var line struct {
 			record.Line
 			End bool
 		}
 		if err := decoder.Decode(&line); err != nil {
-			return lines, fmt.Errorf("status %d, and no last line: %w", a.status, err)
+			return lines, fmt.Errorf("no last line: %w", err)
 		}
 		if line.End && !decoder.More() {
 			return lines, nil

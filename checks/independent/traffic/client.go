@@ -2,6 +2,7 @@
 package traffic
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -27,10 +28,13 @@ type Access struct {
 	Token       string
 	ClientToken string `json:"client_token"`
 	Authority   string
+	// Machines names the machine of each ingress, where its host does not tell.
+	Machines map[string]string `json:"-"`
 }
 
 type Client struct {
 	Access
+	part    Part
 	pools   []*http.Transport // the first speaks HTTP/1.1, the others HTTP/2
 	mutex   sync.Mutex
 	defects []string
@@ -49,7 +53,7 @@ type answer struct {
 	body           []byte
 }
 
-func NewClient(access Access) (*Client, error) {
+func NewClient(access Access, part Part) (*Client, error) {
 	roots := x509.NewCertPool()
 	if access.Authority != "" {
 		pem, err := os.ReadFile(access.Authority)
@@ -58,7 +62,7 @@ func NewClient(access Access) (*Client, error) {
 		}
 		roots.AppendCertsFromPEM(pem)
 	}
-	client := &Client{Access: access}
+	client := &Client{Access: access, part: part}
 	for index := range 10 {
 		protocols := new(http.Protocols)
 		protocols.SetHTTP1(index == 0)
@@ -69,6 +73,9 @@ func NewClient(access Access) (*Client, error) {
 			pool.MaxConnsPerHost, pool.MaxIdleConnsPerHost = 1000, 1000
 		}
 		client.pools = append(client.pools, pool)
+	}
+	if part.isShared() {
+		client.sparePackets()
 	}
 	return client, nil
 }
@@ -100,7 +107,7 @@ func (c *Client) sendVia(pool *http.Transport, ingress string, header http.Heade
 		panic(err)
 	}
 	outgoing.Header = header
-	a := answer{sent: record.Now(), machine: outgoing.URL.Hostname()}
+	a := answer{sent: record.Now(), machine: cmp.Or(c.Machines[ingress], outgoing.URL.Hostname())}
 	response, err := pool.RoundTrip(outgoing)
 	if err == nil {
 		a.body, err = io.ReadAll(response.Body)
@@ -131,9 +138,11 @@ func (c *Client) checkForm(r request, response *http.Response, body []byte) {
 }
 
 // insist tries for a minute to get a definite answer.
-func (c *Client) insist(r request) answer {
+func (c *Client) insist(r request) answer { return c.insistWith(r, requestPatience) }
+
+func (c *Client) insistWith(r request, patience time.Duration) answer {
 	for giveUp := record.Now() + time.Minute; ; backOff() {
-		if a := c.send(r, requestPatience); a.isDefinite() || record.Now() > giveUp {
+		if a := c.send(r, patience); a.isDefinite() || record.Now() > giveUp {
 			return a
 		}
 	}
@@ -142,8 +151,18 @@ func (c *Client) insist(r request) answer {
 func (a answer) isDefinite() bool { return a.status != 0 && a.status != 503 }
 
 // View asks one ingress for /v1/cluster.
-func (c *Client) View() (record.View, bool) {
-	a := c.send(request{method: "GET", path: "/v1/cluster"}, 3*time.Second)
+func (c *Client) View() (record.View, bool) { return c.viewAt(rand.N(len(c.Ingress))) }
+
+// ViewAny asks one after another, until one answers.
+func (c *Client) ViewAny() (view record.View, ok bool) {
+	for ingress := 0; ingress < len(c.Ingress) && !ok; ingress++ {
+		view, ok = c.viewAt(ingress)
+	}
+	return view, ok
+}
+
+func (c *Client) viewAt(ingress int) (record.View, bool) {
+	a := c.sendTo(ingress, request{method: "GET", path: "/v1/cluster"}, 3*time.Second)
 	view := record.View{Sent: a.sent, Answered: a.answered}
 	return view, a.status == 200 && json.Unmarshal(a.body, &view) == nil
 }

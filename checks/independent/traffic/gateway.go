@@ -20,6 +20,9 @@ type Gateway struct {
 	URL             string
 	MischiefPercent atomic.Int64
 	DelayMs         atomic.Int64 // between acting on a call and answering it
+	ClosesLinks     atomic.Bool  // after each answer, and saying so
+	part            Part
+	toPeers         *http.Transport
 	mutex           sync.Mutex
 	decisions       map[string]string
 	calls           map[string][]record.Call
@@ -27,12 +30,12 @@ type Gateway struct {
 
 var mischiefs = []string{"fail before", "fail after", "drop before", "drop after", "slow before", "slow after"}
 
-func StartGateway(address string) (*Gateway, error) {
+func StartGateway(address string, part Part) (*Gateway, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	g := &Gateway{URL: "http://" + listener.Addr().String(), decisions: map[string]string{}, calls: map[string][]record.Call{}}
+	g := &Gateway{URL: "http://" + listener.Addr().String(), part: part, decisions: map[string]string{}, calls: map[string][]record.Call{}}
 	routes := http.NewServeMux()
 	routes.HandleFunc("POST /charges", func(w http.ResponseWriter, r *http.Request) {
 		charge := new(record.Charge)
@@ -46,10 +49,20 @@ func StartGateway(address string) (*Gateway, error) {
 		g.serve(w, r.PathValue("checkout"), nil)
 	})
 	go http.Serve(listener, routes)
+	if part.isShared() {
+		return g, g.joinPeers(routes)
+	}
 	return g, nil
 }
 
 func (g *Gateway) serve(w http.ResponseWriter, checkout string, charge *record.Charge) {
+	if owner, isOthers := g.part.otherOwner(checkout); isOthers {
+		g.passOn(w, owner, checkout, charge)
+		return
+	}
+	if g.ClosesLinks.Load() {
+		w.Header().Set("Connection", "close")
+	}
 	call := record.Call{Arrived: record.Now(), Charge: charge}
 	if chance(float64(g.MischiefPercent.Load())) {
 		call.Mischief = pick(mischiefs)

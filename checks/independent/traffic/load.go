@@ -23,6 +23,7 @@ type Load struct {
 	batches  int
 	paths    []string
 	stopped  atomic.Bool
+	hushed   atomic.Bool
 	deadline atomic.Int64
 	workers  sync.WaitGroup
 	mutex    sync.Mutex
@@ -33,7 +34,7 @@ type Load struct {
 func StartLoad(client *Client, rate int) *Load {
 	l := &Load{client: client, batches: min(1+rate/10, 1000), waiting: map[*shopper]record.Time{}}
 	l.deadline.Store(int64(record.Never))
-	l.record = &record.Record{Stock: catalogue(l.batches), Balances: map[string][]record.BalanceRead{}, Books: map[string][]record.Line{}}
+	l.record = &record.Record{Stock: client.part.catalogue(l.batches), Balances: map[string][]record.BalanceRead{}, Books: map[string][]record.Line{}}
 	l.paths = slices.Collect(maps.Keys(l.record.Stock))
 	inParallel(l.paths, 256, func(path string) {
 		for price := 100 + rand.Int64N(2000); !l.writePrice(path, price); {
@@ -56,7 +57,9 @@ func StartLoad(client *Client, rate int) *Load {
 func (l *Load) every(period time.Duration, work func()) {
 	l.workers.Go(func() {
 		for ; !l.stopped.Load(); time.Sleep(period) {
-			l.workers.Go(work)
+			if !l.hushed.Load() {
+				l.workers.Go(work)
+			}
 		}
 	})
 }
@@ -73,15 +76,15 @@ func (l *Load) sendShoppers(rate int) {
 func (l *Load) admitShopper() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(l.waiting) >= maxShoppers {
+	if len(l.waiting) >= maxShoppers || l.hushed.Load() {
 		return
 	}
 	number := len(l.record.Checkouts)
-	s := &shopper{load: l, checkout: &record.Checkout{ID: fmt.Sprint("k", number)}}
+	s := &shopper{load: l, checkout: &record.Checkout{ID: l.client.part.name("k", number)}}
 	l.record.Checkouts = append(l.record.Checkouts, s.checkout)
 	l.waiting[s] = record.Now()
 	l.workers.Go(func() {
-		s.checkout.Orders = []record.Order{newOrder(number, l.batches)}
+		s.checkout.Orders = []record.Order{l.client.part.newOrder(number, l.batches)}
 		s.shop()
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
@@ -99,6 +102,24 @@ func (l *Load) HasShoppersFrom(before record.Time) bool {
 		}
 	}
 	return false
+}
+
+// Hush lets the requests under way end, and sends no others while something is done.
+func (l *Load) Hush(act func()) {
+	l.hushed.Store(true)
+	defer l.hushed.Store(false)
+	for giveUp := record.Now() + time.Minute; l.HasShoppersFrom(record.Never) && record.Now() < giveUp; {
+		time.Sleep(100 * time.Millisecond)
+	}
+	time.Sleep(2 * time.Second)
+	act()
+}
+
+// Progress gives how many shoppers have come, and how many of them still wait.
+func (l *Load) Progress() (begun, waiting int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.record.Checkouts), len(l.waiting)
 }
 
 func (l *Load) isOverdue() bool { return record.Now() > record.Time(l.deadline.Load()) }
@@ -123,7 +144,8 @@ func (l *Load) readBusyStock() {
 	l.mutex.Lock()
 	batch := len(l.record.Checkouts) / ordersPerBatch % l.batches
 	l.mutex.Unlock()
-	item := pick([]string{fmt.Sprint("scarce", batch), fmt.Sprint("repriced", rand.N(repricedItems)), fmt.Sprint("ample", rand.N(ampleItems))})
+	name := l.client.part.name
+	item := pick([]string{name("scarce", batch), name("repriced", rand.N(repricedItems)), name("ample", rand.N(ampleItems))})
 	path := pick([]string{"flights/", "hotels/", "cars/"}) + item
 	if a := l.client.send(request{method: "GET", path: "/v1/" + path}, requestPatience); a.isDefinite() {
 		l.noteStock(path, a)
@@ -143,7 +165,7 @@ func (l *Load) noteStock(path string, a answer) {
 
 func (l *Load) readBusyBalance() {
 	l.mutex.Lock()
-	traveler := sharedTraveler(len(l.record.Checkouts))
+	traveler := l.client.part.sharedTraveler(len(l.record.Checkouts))
 	l.mutex.Unlock()
 	if a := l.client.send(request{method: "GET", path: "/v1/travelers/" + traveler}, requestPatience); a.isDefinite() {
 		l.noteBalance(traveler, a)

@@ -2,7 +2,6 @@ package traffic
 
 import (
 	"encoding/json"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 
@@ -17,28 +16,28 @@ const (
 	ordersPerBatch = 1000 // scarce stock is replaced this often, so that some is always running out
 )
 
-func catalogue(batches int) map[string]*record.Stock {
+func (p Part) catalogue(batches int) map[string]*record.Stock {
 	stock := map[string]*record.Stock{}
 	for kind, scarce := range map[string]int64{"flights": scarceSeats, "hotels": 6, "cars": 4} {
 		for index := range ampleItems {
-			stock[fmt.Sprint(kind, "/ample", index)] = &record.Stock{Capacity: ample}
+			stock[kind+"/"+p.name("ample", index)] = &record.Stock{Capacity: ample}
 		}
 		for index := range repricedItems {
-			stock[fmt.Sprint(kind, "/repriced", index)] = &record.Stock{Capacity: ample}
+			stock[kind+"/"+p.name("repriced", index)] = &record.Stock{Capacity: ample}
 		}
 		for index := range batches {
-			stock[fmt.Sprint(kind, "/scarce", index)] = &record.Stock{Capacity: scarce}
+			stock[kind+"/"+p.name("scarce", index)] = &record.Stock{Capacity: scarce}
 		}
 	}
 	return stock
 }
 
-func newOrder(number, batches int) record.Order {
-	family := func() string { return fmt.Sprint("ample", rand.N(ampleItems)) }
-	order := record.Order{Traveler: fmt.Sprint("t", number), Card: fmt.Sprint("c", number), Seats: 1 + rand.N(3)}
+func (p Part) newOrder(number, batches int) record.Order {
+	family := func() string { return p.name("ample", rand.N(ampleItems)) }
+	order := record.Order{Traveler: p.name("t", number), Card: p.name("c", number), Seats: 1 + rand.N(3)}
 	switch {
 	case chance(10):
-		family = func() string { return fmt.Sprint("scarce", number/ordersPerBatch%batches) }
+		family = func() string { return p.name("scarce", number/ordersPerBatch%batches) }
 		if chance(50) {
 			order.Numbers = rand.Perm(scarceSeats + 1)[:order.Seats]
 			for index := range order.Numbers {
@@ -46,9 +45,9 @@ func newOrder(number, batches int) record.Order {
 			}
 		}
 	case chance(5):
-		family = func() string { return fmt.Sprint("repriced", rand.N(repricedItems)) }
+		family = func() string { return p.name("repriced", rand.N(repricedItems)) }
 	case chance(20):
-		family = func() string { return "ample0" }
+		family = func() string { return p.name("ample", 0) }
 	}
 	item := func(percent float64) string {
 		switch {
@@ -61,7 +60,7 @@ func newOrder(number, batches int) record.Order {
 	}
 	order.Flight, order.Hotel, order.Car = item(100), item(50), item(50)
 	if chance(10) {
-		order.Traveler, order.Points = sharedTraveler(number), 1+rand.Int64N(400)
+		order.Traveler, order.Points = p.sharedTraveler(number), 1+rand.Int64N(400)
 	}
 	if chance(6) {
 		order.Card = pick([]string{"fraud-", "decline-"}) + order.Card
@@ -70,7 +69,7 @@ func newOrder(number, batches int) record.Order {
 }
 
 // sharedTraveler is spent from by about ten orders, which want more points than there are.
-func sharedTraveler(number int) string { return fmt.Sprint("shared", number/100) }
+func (p Part) sharedTraveler(number int) string { return p.name("shared", number/100) }
 
 // encode gives different bytes for the same meaning from one call to the next.
 func encode(order record.Order) string {

@@ -130,6 +130,13 @@ func CheckRules(c *Client) (tried int, broken []string) {
 		expect(pool, "", rule{request{method: "GET", path: "/healthz"}, 200, ""})
 		expect(pool, "", rule{request{method: "GET", path: "/readyz"}, 200, ""})
 		expect(pool, c.ClientToken, rule{request{method: "GET", path: "/metrics"}, 403, ""})
+		expect(pool, c.Token, rule{request{method: "GET", path: "/metrics"}, 200, "tidewater_shard_caught_up"})
+		expect(pool, "", rule{request{method: "GET", path: "/console/"}, 200, ""})
+		for _, path := range []string{"cluster", "stages", "recoveries", "timelines", "runs"} {
+			expect(pool, c.Token, get(path, 200, ""))
+			expect(pool, c.ClientToken, get(path, 403, ""))
+		}
+		expect(pool, c.ClientToken, rule{request{method: "POST", path: "/v1/shards/cart/0/override"}, 403, ""})
 	}
 	for _, r := range checkoutRules() {
 		expect(pick(c.pools), c.Token, r)

@@ -1,0 +1,84 @@
+package host
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"independent/record"
+)
+
+// FillDisk moves a leader to a small disk, and fills that under it.
+func FillDisk(role string) Fault {
+	return func(s *Saboteur) {
+		node := s.named(s.anyShard(role).Leader)
+		s.crash("move "+node[0].Name+" to a small disk", node, false, 0, func() {
+			copyDisks(node)
+			run("mount", "-t", "tmpfs", "-o", "size=512m,mode=700", "small", node[0].Data)
+			run("cp", "-aT", node[0].Data+".old", node[0].Data)
+		})
+		if !s.AwaitHealth() {
+			return
+		}
+		s.operate("rebalance")
+		ballast := filepath.Join(node[0].Data, "ballast")
+		exec.Command("cp", "/dev/zero", ballast).Run()
+		s.hold(record.Fault{Name: "fill the disk of " + node[0].Name, Tolerated: true, Stall: silentStall}, 6*time.Second)
+		must(os.Remove(ballast))
+	}
+}
+
+// stall kills a shard's leader and restarts a follower, after which the shard must wait. It returns the dead one.
+func (s *Saboteur) stall(shard record.Shard) []*Node {
+	missing := s.named(shard.Leader)
+	restarted := slices.DeleteFunc(s.named(shard.Replicas...), func(n *Node) bool { return n == missing[0] })[:1]
+	kill(slices.Concat(missing, restarted))
+	s.start(restarted)
+	name := "kill one replica of " + shard.Name + " and restart a second"
+	s.hold(record.Fault{Name: name, Dead: names(missing), Unavailable: []string{shard.Name}}, 3*time.Second)
+	return missing
+}
+
+// ReturnEmpty ends a stall by bringing the missing replica back with an empty disk.
+func ReturnEmpty(role string) Fault {
+	return func(s *Saboteur) {
+		missing := s.stall(s.anyShard(role))
+		emptyDisks(missing)
+		s.start(missing)
+	}
+}
+
+// Override ends a stall without the missing replica. The other two disks are sound, so nothing may be lost.
+func Override(role string) Fault {
+	return func(s *Saboteur) {
+		shard := s.anyShard(role)
+		missing := s.stall(shard)
+		if output, err := s.command("override --accept-data-loss " + shard.Name).CombinedOutput(); err != nil {
+			s.Client.Defect("override: %v: %s", err, output)
+		}
+		s.hold(record.Fault{Name: "override " + shard.Name, Dead: names(missing), Tolerated: true}, 2*time.Second)
+		s.start(missing)
+	}
+}
+
+// Backup makes one, which is restored once the scenario has been judged.
+func Backup(s *Saboteur) {
+	s.BackupBegan = record.Now()
+	s.during(record.Fault{Name: "backup", Planned: true}, func() { s.operate("backup --out " + s.folder + ".backup") })
+}
+
+// Restore kills the cluster and makes a new one from that backup, with the checkouts that called the gateway in doubt.
+func (c *Cluster) Restore(folder string, called []string) error {
+	kill(c.Nodes)
+	list := c.folder + ".called"
+	must(os.WriteFile(list, []byte(strings.Join(called, "\n")+"\n"), 0o600))
+	restore := exec.Command(c.program, "restore", "--from", c.folder+".backup", "--dir", folder, "--in-doubt", "checkout/checkout="+list)
+	if output, err := restore.CombinedOutput(); err != nil {
+		return fmt.Errorf("restore: %w: %s", err, output)
+	}
+	return nil
+}

@@ -1,0 +1,72 @@
+package host
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"independent/record"
+)
+
+type counts struct {
+	Relayed      int64 `json:"messages_relayed"`
+	RemoteWrites int64 `json:"remote_writes"`
+}
+
+// measure gives what each node counted in about a span, and a time that is surely no shorter.
+func (s *Saboteur) measure(span time.Duration) (map[string]counts, time.Duration) {
+	read := func() map[string]counts {
+		var counters struct{ Nodes map[string]counts }
+		output, err := s.command("counters --json").Output()
+		must(err)
+		must(json.Unmarshal(output, &counters))
+		return counters.Nodes
+	}
+	began, before := time.Now(), read()
+	time.Sleep(span)
+	after := read()
+	for name, first := range before {
+		after[name] = counts{after[name].Relayed - first.Relayed, after[name].RemoteWrites - first.RemoteWrites}
+	}
+	return after, time.Since(began)
+}
+
+// carriers gives the nodes that pass most messages on for others, all on one machine and none of them an ingress.
+func (s *Saboteur) carriers(count int) []*Node {
+	counted, _ := s.measure(500 * time.Millisecond)
+	nodes := s.where(func(n *Node) bool { return n.Role != "checkout" })
+	slices.SortFunc(nodes, func(a, b *Node) int { return cmp.Compare(counted[b.Name].Relayed, counted[a.Name].Relayed) })
+	busiest := nodes[0]
+	if counted[busiest.Name].Relayed <= 0 {
+		s.Client.Defect("no node passes messages on, though trunks were asked for")
+	}
+	return slices.DeleteFunc(nodes, func(n *Node) bool { return n.Machine != busiest.Machine })[:count]
+}
+
+func KillCarrier(s *Saboteur) {
+	carrier := s.carriers(1)
+	kill(carrier)
+	s.hold(record.Fault{Name: "kill the carrier " + carrier[0].Name, Dead: names(carrier), Tolerated: true, Stall: silentStall}, silentStall)
+	s.start(carrier)
+}
+
+func PauseCarriers(count int) Fault {
+	return func(s *Saboteur) {
+		carriers := s.carriers(count)
+		s.pauseUnnoticed(fmt.Sprint("pause the carriers ", names(carriers)), carriers)
+	}
+}
+
+// WithinBudget does no harm. It holds each node to its writes a second, and a tenth more for one that had saved some up.
+func WithinBudget(budget float64) Fault {
+	return func(s *Saboteur) {
+		counted, span := s.measure(5 * time.Second)
+		for name, node := range counted {
+			if rate := float64(node.RemoteWrites) / span.Seconds(); rate > 1.1*budget {
+				s.Client.Defect("%s made %.0f writes a second, on a budget of %.0f", name, rate, budget)
+			}
+		}
+	}
+}

@@ -1,0 +1,68 @@
+package judge
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"independent/record"
+)
+
+// checkStall demands that each shard is on the way of a checkout that both began and ended early in the fault.
+func (t *trial) checkStall(fault record.Fault) {
+	if fault.Stall == 0 {
+		return
+	}
+	served := map[string]bool{}
+	for _, s := range t.stories {
+		if s.began >= fault.From && s.ended <= fault.From+fault.Stall {
+			for _, shard := range s.outcome.Shards {
+				served[shard] = true
+			}
+		}
+	}
+	for _, shard := range t.Views[0].Shards {
+		if !served[shard.Name] && !strings.HasPrefix(shard.Name, "coordinator/") {
+			t.fail(ShortStalls, "%s served nothing in the first %v of %q", shard.Name, fault.Stall, fault.Name)
+		}
+	}
+}
+
+func (t *trial) checkDeadline(fault record.Fault) {
+	if fault.Deadline == 0 {
+		return
+	}
+	tried := 0
+	for _, checkout := range t.Checkouts {
+		for _, e := range checkout.Exchanges {
+			if e.Sent < fault.From || e.Sent+fault.Deadline > fault.Until || fault.Ingress != "" && e.Machine != fault.Ingress {
+				continue
+			}
+			tried++
+			if e.Answered-e.Sent > fault.Deadline {
+				t.fail(ShortStalls, "%s got %d after %v, %v into %q", checkout.ID, e.Status, e.Answered-e.Sent, e.Sent-fault.From, fault.Name)
+			}
+		}
+	}
+	if t.Counts["requests with a deadline"] += tried; tried == 0 {
+		t.fail(ShortStalls, "no request tried the deadline of %q", fault.Name)
+	}
+}
+
+// countRates shows what rate a run really reached.
+func (t *trial) countRates() {
+	const name = "most begun and ended in one second"
+	begun, ended := map[record.Time]int{}, map[record.Time]int{}
+	for _, s := range t.stories {
+		second := s.began.Truncate(time.Second)
+		begun[second]++
+		if second == s.ended.Truncate(time.Second) {
+			ended[second]++
+			t.Counts[name] = max(t.Counts[name], ended[second])
+		}
+	}
+	if counts := slices.Sorted(maps.Values(begun)); len(counts) > 0 {
+		t.Counts["begun in the median second"] = counts[len(counts)/2]
+	}
+}

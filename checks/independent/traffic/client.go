@@ -84,6 +84,10 @@ func (c *Client) Defect(format string, arguments ...any) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.defects = append(c.defects, fmt.Sprintf(format, arguments...))
+	// A cluster that has stalled for good takes minutes to judge, so the first signs are shown at once.
+	if len(c.defects) <= 3 {
+		fmt.Printf("%6.1f s  DEFECT: %.300s\n", record.Now().Seconds(), c.defects[len(c.defects)-1])
+	}
 }
 
 // send makes one try, at any ingress and by either protocol.

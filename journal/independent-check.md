@@ -2,7 +2,7 @@
 
 [`checks/independent`](../checks/independent) was written from the documents, `--help` and a running cluster, by someone who
 read none of the Rust and used none of Skylark's own drivers. `checks/independent/run` repeats the part on one host.
-A second such reader extended it as the documents grew, and made the [last check](#the-last-check).
+Two more such readers extended it as the documents grew.
 
 ## The promises, and how each is judged
 
@@ -21,15 +21,23 @@ A second such reader extended it as the documents grew, and made the [last check
 | Former members' disks do not count | {A, B, C} becomes {A, D, E}. The first three come back alone, A with an old disk, and nothing gets past that shard, with the coordinator up or dead. |
 | Relays, splits and a coordinator that has moved change no answer | All of these rules. After a split, a key's shard may change only along its line of descent. |
 | Planned changes lose no work | No checkout that meets a SIGTERM, rebalance, drain, undrain, rolling restart or split is rolled back or unresolved, and each command succeeds. |
+| Trunks change no answer, and go around a dead or paused node | All of these rules. Every shard serves within 3.5 s of killing or pausing the nodes that pass most on. |
+| `write_budget` | By its own counters, no node makes over a tenth more writes a second, over 5 s. |
+| How long things stall | Every shard serves within 0.3 s of a leader's death, and 3.5 s of a pause, a cut or a full disk. A request that needs a stopped shard is answered in 7.5 s, and one to a machine that has been cut off for 2.5 s in 1.2 s. |
+| One replica down and a second restarted | Nothing gets past that shard until the first returns, empty, or until an override. With sound disks the override loses nothing. |
+| A coordinator that has moved is found | With its founders off and no request sent, every shard has caught up 15 s after a restart. |
+| A gateway that refuses connections | Twelve seconds of it leave no charge unresolved. |
+| Backup and restore | The backup rolls nothing back. After a restore, all that was answered before it still holds, every checkout is sent again, none is charged twice, and the books match. Only those that called outside since may differ from their charge. |
+| Files and commands | Modes 600 and 700; no secret or token in a log or on a command line; exit codes 0, 2 and 4; a link without a handshake is closed; `cluster.json` goes when `up` does; settings and TLS may change on resuming. |
 | Conduct | No node exits unasked. Errors are problem+json; the only 5xx is 503 with `Retry-After`. |
-| Rules without faults | 252 cases of validation, limits, statuses, both tokens, repeats and amounts, over both protocols; 1,000 streams on a connection; `up` restarts a node and rewrites its pid, stops all on SIGTERM, and resumes. |
+| Rules without faults | 278 cases of validation, limits, statuses, both tokens, repeats and amounts, over both protocols; 1,000 streams on a connection; `up` restarts a node and rewrites its pid, stops all on SIGTERM, and resumes. |
 
-The judge's test doctors an honest record in 37 ways, and each breaks the rule that it should.
+The judge's test doctors an honest record in 42 ways, and each breaks the rule that it should.
 
-**Promised in the documents, and not checked here:** the 15 ms target and the failover times; seven days of retention;
-new machines; backup and restore; the override; full disks; wrong clocks;
-timers, signals, children and patches; the console, metrics and traces; the bound on a node's links; file modes, and the limits on connections
-and time in `security.md`.
+**Promised in the documents, and not checked here:** the 15 ms target and the other measured figures; seven days of retention;
+an override with a bad disk; a backup that meets a failover, and a restore on several machines; the 1,024 calls in doubt; timers, signals,
+children and patches, which Skylark does not use; what the console, metrics, traces and recovery reports say; the bound on a
+node's links; and the other limits on connections and time in `security.md`.
 
 ## Faults
 
@@ -38,7 +46,17 @@ everything; pausing payment and checkout leaders past their replacement, and a l
 both ways and one way, with clients and the gateway still reaching it; empty, old and corrupt disks on one machine, the
 first two also with everything killed or with the only other witness dead; a gateway that is slow, fails and hangs up.
 Later additions: former members; crashes, pauses and cuts with `--direct-links 4`; crashes and a cut just after `grow`; and a
-restart with the coordinator's founders switched off.
+restart with the coordinator's founders switched off. Then: most of the above with `--trunks` and `--write-budget`, on ten nodes or more a
+machine and once with TLS; a paused machine; a full disk; overrides; a new machine; and a restore.
+
+## Can the check fail?
+
+- **`founders` could not.** It passed on `d8c5571`, the commit before the fix that it is for. The load's requests seem to carry word of the
+  coordinator, which had moved to the ingresses. It now restarts the cluster once more with no client about. On `d8c5571` the other
+  services' shards then have no leader 15 s later, nor after another minute under load. With the fix it passes.
+- **The rule that at most one machine refuses everything could not, on one host.** It told machines apart by the ingress's address, and
+  there they all have 127.0.0.1. The harness now finds the process behind each port.
+- `stalls` fails on a build without the [early refusal](cut-off.md): 2,648 requests were over the limit, most at 5.1 s.
 
 ## The last check
 

@@ -137,3 +137,15 @@ Both were read by someone who did not write them, and not run again by that read
   is always lost. **As strict:** no assertion or workload changed, and it still checks that the release was made twice.
 - **The independent check's `founders` scenario** is new. It changes no other scenario's limits or workload, though its batch now has
   five clusters instead of four. It can fail, but has not been tried on a build from before the fix that it is for.
+
+## The independent check, a third time
+
+These are as their author describes them. No second reader has seen them.
+
+| change | why |
+|---|---|
+| `founders` restarts a second time, with no client | It [passed on the build before its fix](independent-check.md#can-the-check-fail). Its first restart is unchanged. |
+| An ingress's machine is found from its process | On one host, the rule about machines that refuse everything saw one machine. |
+| In the new `stalls`, `repairs` and `backup`, planned changes now come first, or have a scenario of their own | In their first run, the first two failed on three checkouts whose clients had left. An earlier crash had hit them, the gateway had heard of them over 20 s before the planned change, and their ends were first seen in the audit. The judge is unchanged. |
+| The audit first reads the checkouts that have not been seen to end | Millions take over the minute that is allowed for ending. The minute is unchanged. |
+| A run that several processes share gives a listing five minutes, not 30 s | Each reads the lines of all. A single process keeps its limit. |

@@ -77,7 +77,7 @@ impl Leader {
         let writes = vec![Write::Remember { position: step.position, memory }];
         let (tag, slot) = (trail.tag.clone(), next_hop(&chain).slot);
         let record = Record { tag, origin: Some(origin(trail)), writes, slot, ..Record::default() };
-        let intent = self.act(record, 0, || Action::Intent { step, handler, input: chain.input.clone() }, context);
+        let intent = self.act(record, || Action::Intent { step, handler, input: chain.input.clone() }, context);
         self.wait(trail.tag.clone().with(self.point()), trail.announced, Then::Call { step, intent }, context);
         self.calls.open.insert(step, Call { chain, intent: Some(intent), called: None, unclear_answers: 0 });
     }

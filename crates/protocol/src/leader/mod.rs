@@ -5,11 +5,11 @@
 //! - [`effects`] makes outside calls, once, behind the barrier.
 //! - [`runs`] drives this shard's workflows, [`sending`] sends their chains, and [`replay`] rebuilds their [`progress`].
 //! - [`alarms`], [`children`] and [`orders`] bring them time, other workflows, and signals.
-//! - [`requests`] answers clients, as many as [`admission`] allows, and [`listing`] and [`timeline`] answer operators.
+//! - [`requests`] answers clients, as many as [`admission`] allows, which goes by the [`round_trip`].
+//! - [`listing`] and [`timeline`] answer operators.
 //! - [`verdicts`] settles and discards, going by [`hearsay`], and [`floors`] and [`retention`] forget.
 //! - [`split`] gives half of the shard's keys to a new shard, or takes them, and [`backup`] copies them all, by the [`batch`].
-//! - [`open_entry`] gathers what they all log, until [`pace`] says that it is due.
-//! - [`tracing`] describes workflows' actions to the simulator.
+//! - [`open_entry`] gathers what they all log, and [`tracing`] describes workflows' actions to the simulator.
 //!
 //! All of it is dropped when the incarnation ends.
 
@@ -26,11 +26,11 @@ mod listing;
 mod notices;
 mod open_entry;
 mod orders;
-mod pace;
 mod progress;
 mod replay;
 mod requests;
 mod retention;
+mod round_trip;
 mod runs;
 mod sending;
 mod split;
@@ -48,11 +48,11 @@ use bytes::Bytes;
 
 pub use self::split::SplitMessage;
 use self::{
-    backup::Backup, effects::Calls, floors::Floors, open_entry::OpenEntry, pace::Pace, retention::Retention,
+    backup::Backup, effects::Calls, floors::Floors, open_entry::OpenEntry, retention::Retention, round_trip::RoundTrip,
     runs::Runs, split::Split, timeline::Timeline, verdicts::Sweeps, versions::Versions, waiting::Then,
 };
 use crate::{
-    Action, Incarnation, Micros, NodeId, Point, Response, ShardId, ShardRequest, Trace, Unavailable, codec,
+    Action, Incarnation, NodeId, Point, Response, ShardId, ShardRequest, Trace, Unavailable, codec,
     context::Context,
     ledger::{Item, Ledger, Record, Write},
     log::EntryId,
@@ -68,7 +68,7 @@ pub struct Leader {
     shard: ShardId,
     incarnation: Incarnation,
     open: OpenEntry,
-    pub pace: Pace,
+    pub round_trip: RoundTrip,
     /// Kept for its capacity.
     scratch: Vec<u8>,
     versions: Versions,
@@ -100,7 +100,7 @@ impl Leader {
             split: Split::new(&ledger, context),
             ledger,
             open: OpenEntry::default(),
-            pace: Pace::default(),
+            round_trip: RoundTrip::default(),
             scratch: vec![],
             versions,
             barrier: Barrier::default(),
@@ -216,7 +216,7 @@ impl Leader {
 
     /// A point that only the shard's true leader can make durable, for an answer that writes nothing.
     fn fresh_point(&mut self, context: &Context) -> Point {
-        self.open.hurry(self.pace.due(0, context.now));
+        self.open.hurry(context.now);
         self.point()
     }
 
@@ -225,10 +225,9 @@ impl Leader {
         self.ledger.apply(item, self.point(), context);
     }
 
-    /// Logs an action, and gives its number. Its result has `hops` to go before a barrier waits for it.
-    fn act(&mut self, mut record: Record, hops: usize, action: impl FnOnce() -> Action, context: &mut Context) -> u64 {
-        let (point, number) = (self.point(), self.ledger.head.next_number);
-        self.open.hurry(self.pace.due(hops, context.now));
+    /// Logs an action, and gives its number.
+    fn act(&mut self, mut record: Record, action: impl FnOnce() -> Action, context: &mut Context) -> u64 {
+        let (point, number) = (self.fresh_point(context), self.ledger.head.next_number);
         record.tag.retain(|other| !other.shares_incarnation_with(&point));
         self.versions.insert(number, &record);
         self.timeline.acted(number, point.index, &record, context);
@@ -245,13 +244,12 @@ impl Leader {
     pub fn note(&mut self, key: Bytes, value: Bytes, context: &mut Context) {
         let after = self.versions.writers(&key).and_then(|writers| writers.numbers.last().copied());
         let writes = vec![Write::Set { key, value: Some(value) }];
-        let record = Record { after: after.into_iter().collect(), writes, ..Record::default() };
-        self.act(record, 0, || Action::Note, context);
+        self.act(Record { after: after.into_iter().collect(), writes, ..Record::default() }, || Action::Note, context);
     }
 
-    /// When the open entry should be sealed, if someone waits for it.
-    pub fn seal_due(&self) -> Option<Micros> {
-        self.open.due()
+    /// Whether someone waits for the open entry.
+    pub fn wants_seal(&self) -> bool {
+        self.open.is_urgent()
     }
 
     pub fn has_open_items(&self) -> bool {

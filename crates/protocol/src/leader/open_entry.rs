@@ -20,8 +20,8 @@ const FULL_BYTES: usize = 256 << 10;
 pub struct OpenEntry {
     items: Vec<u8>,
     opened: Option<Micros>,
-    /// When it should be sealed, if someone waits for it.
-    due: Option<Micros>,
+    /// Since when someone has been waiting for this entry.
+    awaited: Option<Micros>,
     /// Sealed entries that are awaited and not committed, and since when.
     unsaved: VecDeque<(u64, Micros)>,
 }
@@ -32,8 +32,8 @@ impl OpenEntry {
         codec::append(item, &mut self.items);
     }
 
-    pub fn hurry(&mut self, due: Micros) {
-        self.due = Some(self.due.map_or(due, |earlier| earlier.min(due)));
+    pub fn hurry(&mut self, now: Micros) {
+        self.awaited.get_or_insert(now);
     }
 
     pub fn tick(&mut self, now: Micros) {
@@ -42,22 +42,22 @@ impl OpenEntry {
         }
     }
 
-    pub fn due(&self) -> Option<Micros> {
-        self.due
+    pub fn is_urgent(&self) -> bool {
+        self.awaited.is_some()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.items.is_empty() && self.due.is_none()
+        self.items.is_empty() && !self.is_urgent()
     }
 
     /// Whether more work should wait for the next entry. It never waits behind one that nobody is going to seal.
     pub fn is_full(&self) -> bool {
-        self.due.is_some() && self.items.len() >= FULL_BYTES
+        self.is_urgent() && self.items.len() >= FULL_BYTES
     }
 
     pub fn seal(&mut self, index: u64) -> Bytes {
         self.opened = None;
-        self.unsaved.extend(self.due.take().map(|since| (index, since)));
+        self.unsaved.extend(self.awaited.take().map(|since| (index, since)));
         let items = Bytes::copy_from_slice(&self.items);
         self.items.clear();
         items
@@ -67,8 +67,8 @@ impl OpenEntry {
         while self.unsaved.pop_front_if(|(unsaved, _)| *unsaved <= index).is_some() {}
     }
 
-    /// The age of the oldest unsaved point, not counting the time that it was held on purpose.
+    /// The age of the oldest unsaved point.
     pub fn unsaved_for(&self, now: Micros) -> Micros {
-        self.unsaved.front().map(|&(_, since)| since).or(self.due).map_or(0, |since| now.saturating_sub(since))
+        self.unsaved.front().map(|&(_, since)| since).or(self.awaited).map_or(0, |since| now - since)
     }
 }

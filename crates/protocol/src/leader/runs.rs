@@ -6,10 +6,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::{
-    Leader, Then, admission::Admission, pace::hops_to_barrier, progress::Progress, steps::origin,
-    tracing::trace_advance,
-};
+use super::{Leader, Then, admission::Admission, progress::Progress, steps::origin, tracing::trace_advance};
 use crate::{
     Event, Micros, Occurrence, Point, Response, RunId, StepId, WallTime, codec,
     context::Context,
@@ -118,11 +115,8 @@ impl Leader {
         if run.progress.accept(trail.position, &result) {
             // How long a child takes says nothing about the cluster.
             if !context.application.is_workflow(result.last) {
-                self.runs.admission.chain_returned(
-                    trail.time_taken(context.now),
-                    self.pace.quickest.unwrap_or(0),
-                    &context.settings,
-                );
+                let took = trail.time_taken(context.now);
+                self.runs.admission.chain_returned(took, self.round_trip.quickest(), &context.settings);
             }
             run.discarded |= trail.discarded;
             run.progress.tag.merge(&trail.tag);
@@ -161,10 +155,8 @@ impl Leader {
             }
         }
         let after = progress.newest.into_iter().collect();
-        let unsent = progress.sent.iter().filter(|sent| sent.due == 0);
-        let hops = unsent.map(|sent| hops_to_barrier(sent.command.hops.iter(), context)).min().unwrap_or(0);
         let record = Record { tag: progress.tag.clone(), after, origin: Some(origin), writes, slot: 0 };
-        let number = self.act(record, hops, || action.expect("it was made for the trace"), context);
+        let number = self.act(record, || action.expect("it was made for the trace"), context);
         self.run(id).progress.newest = Some(number);
         self.carry_on(id, context);
     }

@@ -2,7 +2,6 @@
 
 use super::{
     Leader, MOST_WAITING, Then,
-    pace::hops_to_barrier,
     transaction::{Footprint, Patience, Transaction},
 };
 use crate::{
@@ -109,10 +108,8 @@ impl Leader {
         writes.push(Write::Remember { position: step.position, memory });
         let (tag, slot) = (chain.trail.tag.clone(), next_hop(chain).slot);
         let record = Record { tag, after: used, origin: Some(origin(&chain.trail)), writes, slot };
-        let hops = if outcome.is_ok() { hops_to_barrier(chain.ahead.iter().rev().skip(1), context) } else { 0 };
         self.act(
             record,
-            hops,
             || Action::Step { step, handler, slot, transcript: transcript.expect("it was made for the trace") },
             context,
         );

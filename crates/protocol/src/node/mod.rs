@@ -207,16 +207,19 @@ impl Node {
 
     /// Entries are sealed when a flush is about to start anyway, or when it is time to start one for them.
     fn seal_if_due(&mut self) -> bool {
-        let now = self.context.now;
-        let slot = if self.flushes.has_waiting() { self.flushes.next_start() } else { self.flushes.next_seal() };
-        now >= slot && self.replicas.values_mut().fold(false, |any, replica| replica.seal_if_due(now) | any)
+        let due = if self.flushes.has_waiting() { self.flushes.next_start() } else { self.flushes.next_seal() };
+        let is_due = self.context.now >= due && self.replicas.values().any(Replica::wants_seal);
+        if is_due {
+            self.replicas.values_mut().filter(|replica| replica.wants_seal()).for_each(Replica::seal);
+        }
+        is_due
     }
 
     fn deadline(&self) -> Micros {
-        let flush = match (self.flushes.has_waiting(), self.replicas.values().filter_map(Replica::seal_due).min()) {
+        let flush = match (self.flushes.has_waiting(), self.replicas.values().any(Replica::wants_seal)) {
             (true, _) => self.flushes.next_start(),
-            (false, Some(due)) => self.flushes.next_seal().max(due),
-            (false, None) => Micros::MAX,
+            (false, true) => self.flushes.next_seal(),
+            (false, false) => Micros::MAX,
         };
         self.replicas.values().map(Replica::deadline).fold(self.next_tick.min(flush), Micros::min)
     }

@@ -151,7 +151,7 @@ impl Replica {
         match message {
             ReplicaMessage::Raft(message) if self.rejoin.is_trusted => {
                 if let (RaftKind::HeartbeatResponse, Some(leader)) = (message.kind, self.leader()) {
-                    leader.pace.heartbeat_answered(context.now);
+                    leader.round_trip.heartbeat_answered(context.now);
                 }
                 if self.consensus.step(from, message, context.now) {
                     self.heard_leader = context.now;
@@ -196,23 +196,13 @@ impl Replica {
         self.trim_memory_log(context);
     }
 
-    /// When the open entry should be sealed, if someone waits for it.
-    pub fn seal_due(&self) -> Option<Micros> {
-        self.leading.as_ref()?.seal_due()
-    }
-
-    /// Says whether it was due.
-    pub fn seal_if_due(&mut self, now: Micros) -> bool {
-        let Some(leader) = self.leader().filter(|leader| leader.seal_due().is_some_and(|due| due <= now)) else {
-            return false;
-        };
-        leader.pace.sealed(now);
-        self.seal();
-        true
+    /// Whether someone waits for the open entry.
+    pub fn wants_seal(&self) -> bool {
+        self.leading.as_ref().is_some_and(|leader| leader.wants_seal())
     }
 
     /// Proposes the leader's open entry, which gets the index that its actions were promised.
-    fn seal(&mut self) {
+    pub fn seal(&mut self) {
         if let Some(leader) = self.leading.as_mut().filter(|leader| leader.has_open_items()) {
             let (id, items) = leader.seal();
             assert_eq!(self.consensus.propose(Payload::Items(items)), id, "something took a reserved index");

@@ -23,7 +23,7 @@ impl Replica {
     pub(super) fn send_thriftily(&mut self, to: NodeId, message: ReplicaMessage, context: &mut Context) {
         let kind = if let ReplicaMessage::Raft(raft) = &message { Some(raft.kind) } else { None };
         if let (Some(RaftKind::Heartbeat), Some(leader)) = (kind, self.leader()) {
-            leader.pace.sent_heartbeat(context.now);
+            leader.round_trip.sent_heartbeat(context.now);
         }
         if kind == Some(RaftKind::Append) && Some(to) == self.slower_follower(context) {
             // A quiet shard has nothing to batch, and is better off with whichever follower is first.

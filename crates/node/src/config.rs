@@ -33,7 +33,7 @@ pub struct Network {
     pub direct_links: usize,
     /// Whether all nodes of two machines share one link instead.
     pub trunks: bool,
-    /// The most writes a second to other machines, apart from those between a shard's replicas.
+    /// The most writes a second to other machines, apart from replication and questions to every node.
     pub write_budget: Option<u64>,
 }
 

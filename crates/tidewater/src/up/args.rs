@@ -42,7 +42,7 @@ pub struct UpArgs {
     /// Whether all nodes of two machines share one link, and so its packets [default: false]
     #[arg(long, num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
     pub trunks: Option<bool>,
-    /// The most writes a second from a node to other machines. Past it, messages wait and share one [default: no limit]
+    /// A node's writes a second to other machines, apart from replication. Past it, messages share one [default: no limit]
     #[arg(long, value_parser = value_parser!(u64).range(Tuning::WRITE_BUDGET))]
     pub write_budget: Option<u64>,
     /// Make each step wait for its own flush before its result moves on

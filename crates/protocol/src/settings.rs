@@ -33,6 +33,8 @@ pub struct Settings {
     pub retention: Micros,
     /// Whether a few workflows a second are timed, for their timelines.
     pub timelines: bool,
+    /// Whether the host holds messages back to share packets. Chains then take long even on a quick network.
+    pub holds_messages: bool,
     /// Whether to report every action as an [`Event`](crate::Event).
     pub trace: bool,
 }
@@ -51,6 +53,7 @@ impl Default for Settings {
             chunk_bytes: 512 << 10,
             retention: 7 * 24 * 3_600 * SECOND,
             timelines: true,
+            holds_messages: false,
             trace: false,
         }
     }

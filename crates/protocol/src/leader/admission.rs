@@ -45,7 +45,10 @@ fn scale(settings: &Settings) -> usize {
 impl Admission {
     /// `took` leaves out the time spent in outside calls, which says nothing about the cluster.
     pub fn chain_returned(&mut self, took: Micros, quickest_round_trip: Micros, settings: &Settings) {
-        let allowance = (ROUND_TRIPS_ALLOWED * quickest_round_trip).clamp(LEAST_ALLOWANCE, MOST_ALLOWANCE);
+        let allowance = match settings.holds_messages {
+            true => MOST_ALLOWANCE,
+            false => (ROUND_TRIPS_ALLOWED * quickest_round_trip).clamp(LEAST_ALLOWANCE, MOST_ALLOWANCE),
+        };
         let is_late = took > 2 * flush_time(settings) + allowance;
         *if is_late { &mut self.late } else { &mut self.prompt } += 1;
     }
@@ -109,6 +112,17 @@ mod tests {
 
         after_ticks_on(MILLISECOND, &mut admission, 20, &[250]);
         assert!(admission.is_full(1_000, 0, &settings));
+    }
+
+    #[test]
+    fn the_wait_for_a_shared_packet_closes_no_window_on_a_quick_network() {
+        let (mut admission, settings) =
+            (Admission::default(), Settings { holds_messages: true, ..Settings::default() });
+        for _ in 0..40 {
+            admission.chain_returned(90 * MILLISECOND, 50, &settings);
+            admission.tick();
+        }
+        assert!(!admission.is_full(1_000, 0, &settings));
     }
 
     #[test]

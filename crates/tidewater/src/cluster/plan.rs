@@ -134,6 +134,7 @@ impl Tuning {
             retention: self.retention_hours.map_or(default.retention, |count| count * 3_600 * SECOND),
             speculate: !self.no_speculation,
             timelines: !self.no_timelines,
+            holds_messages: self.write_budget.is_some(),
             ..default
         }
     }

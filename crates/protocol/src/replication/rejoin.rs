@@ -27,10 +27,10 @@ pub struct Rejoin {
     /// When a leader last answered this untrusted replica.
     helped: Option<Micros>,
     /// The leader's side.
-    admissions: BTreeMap<NodeId, Admission>,
+    admissions: BTreeMap<NodeId, Admitted>,
 }
 
-struct Admission {
+struct Admitted {
     boot: u64,
     /// The entry that the replica must hold.
     entry: EntryId,
@@ -47,7 +47,7 @@ impl Rejoin {
     }
 
     pub fn admit_voter(&mut self, voter: NodeId, boot: u64, entry: EntryId, now: Micros) {
-        self.admissions.insert(voter, Admission { boot, entry, has_voted: true, reported: now });
+        self.admissions.insert(voter, Admitted { boot, entry, has_voted: true, reported: now });
     }
 
     pub fn note_help(&mut self, now: Micros) {
@@ -110,7 +110,7 @@ impl Replica {
             Some(admission) => (admission.entry, admission.has_voted),
             None => (self.append_empty_entry(), false),
         };
-        self.rejoin.admissions.insert(from, Admission { boot: report.boot, entry, has_voted, reported: context.now });
+        self.rejoin.admissions.insert(from, Admitted { boot: report.boot, entry, has_voted, reported: context.now });
         let is_proved = has_voted || entry.index <= self.consensus.commit();
         self.consensus.set_aside(from, is_proved);
         if self.lacks_quorum(context) {

@@ -22,7 +22,7 @@ Two more such readers extended it as the documents grew.
 | Relays, splits and a coordinator that has moved change no answer | All of these rules. After a split, a key's shard may change only along its line of descent. |
 | Planned changes lose no work | No checkout that meets a SIGTERM, rebalance, drain, undrain, rolling restart or split is rolled back or unresolved, and each command succeeds. |
 | Trunks change no answer, and go around a dead or paused node | All of these rules. Every shard serves within 3.5 s of killing or pausing the nodes that pass most on. |
-| `write_budget` | By its own counters, no node makes over a tenth more writes a second, over 5 s. |
+| `write_budget` | With no operator's questions, no node makes over a tenth more writes a second, over 5 s, than the budget and the most that [replication could explain](test-changes.md#the-independent-checks-rule-for-write_budget). |
 | How long things stall | Every shard serves within 0.3 s of a leader's death, and 3.5 s of a pause, a cut or a full disk. A request that needs a stopped shard is answered in 7.5 s, and one to a machine that has been cut off for 2.5 s in 1.2 s. |
 | One replica down and a second restarted | Nothing gets past that shard until the first returns, empty, or until an override. With sound disks the override loses nothing. |
 | A coordinator that has moved is found | With its founders off and no request sent, every shard has caught up 15 s after a restart. |

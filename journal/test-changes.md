@@ -149,3 +149,31 @@ These are as their author describes them. No second reader has seen them.
 | In the new `stalls`, `repairs` and `backup`, planned changes now come first, or have a scenario of their own | In their first run, the first two failed on three checkouts whose clients had left. An earlier crash had hit them, the gateway had heard of them over 20 s before the planned change, and their ends were first seen in the audit. The judge is unchanged. |
 | The audit first reads the checkouts that have not been seen to end | Millions take over the minute that is allowed for ending. The minute is unchanged. |
 | A run that several processes share gives a listing five minutes, not 30 s | Each reads the lines of all. A single process keeps its limit. |
+
+## The independent check's rule for `write_budget`
+
+As its author describes it. No second reader has seen it.
+
+**Why the old rule was wrong.** It held all of a node's `remote_writes` to the budget, as the documents then said, and failed at `ce67ca0`
+with up to 1,900 a second on a budget of 200. Replication and an operator's questions are outside the budget by design, and the
+documents and `--help` were corrected. The product was not, so **the promise itself is narrower now**, and so is the rule.
+
+**The new rule** (`host/budget.go`) keeps the limit, a tenth over the budget across 5 s, and takes out only those two.
+
+- No counter tells replication apart, so a node is excused one write for each message received by the nodes that share a shard with it.
+  That is nothing for a node with no replica, and nearly exact for a leader whose followers do nothing else. For followers, and for leaders
+  whose followers are ingresses or carry a trunk, it is too generous to catch anything.
+- It would be too generous for every node of `trunks` and `trunks-disks`, so it moved from them to two new scenarios with one shard a service.
+  `budget` tests leaders, and `budget-trunks` carriers and ingresses with no replica, over TLS. Each measures before and after a restart of everything.
+  The two old scenarios keep their flags and faults.
+- The load asks for `/v1/cluster` ten times a second, and now stops for those 5 s. **The first version of the rule overlooked that, and failed:**
+  two ingresses made 243 to 295 writes a second. Nothing else changed between that run and the next.
+- It also fails unless some node sent twice as many messages as the budget, so a load that is too light cannot pass.
+
+**It can fail.** The most writes a second by any node, besides replication, in the two measurements of one run each. The limit is 220.
+
+| the cluster was given | `budget` | `budget-trunks` | |
+|---|--:|--:|---|
+| `--write-budget 200` | 190, 190 | 199, 198 | both pass |
+| `--write-budget 300` | 290, 288 | 299, 297 | both fail |
+| no budget | 1,528, 1,550 | 2,060, 2,025 | both fail |

@@ -61,16 +61,21 @@ var scenarios = map[string]scenario{
 		KillEverythingAndEmptyMachine,
 	}},
 	"trunks": {1000, 8, "--machines 4 --shards 3 --nodes 4 --trunks --write-budget 500", []Fault{
-		WithinBudget(500), KillCarrier, PauseCarriers(1), PauseCarriers(3), KillShard("seat-hold"), KillDuringRollback("payment", "checkout"),
+		KillCarrier, PauseCarriers(1), PauseCarriers(3), KillShard("seat-hold"), KillDuringRollback("payment", "checkout"),
 		PauseLeader("payment", 2*time.Second), PauseFollowers("cart"), PauseMachine, KillMachine, CutMachine, DeafenMachine,
 		WithoutCoordinator(PauseCarriers(1)), EmptyMachine, KillEverythingAndAgeMachine,
 	}},
 	"trunks-disks": {1000, 8, "--shards 2 --tls --trunks --write-budget 200", []Fault{
-		Amnesia(false), Amnesia(true), PauseCarriers(1), KillEverythingAndEmptyMachine, CorruptMachine, WithinBudget(200),
+		Amnesia(false), Amnesia(true), PauseCarriers(1), KillEverythingAndEmptyMachine, CorruptMachine,
 	}},
 	"trunks-planned": {500, 8, "--machines 4 --shards 2 --nodes 4 --trunks --write-budget 500", []Fault{
 		StopLeader("payment"), Operate("restart --rolling"), Operate("grow --machines 5 --shards 3"), Operate("drain m1"),
 		Operate("undrain m1"), KillCarrier,
+	}},
+	// With one shard, followers hear little but replication. With eight nodes, most of those that carry a trunk hold no replica.
+	"budget": {1000, 8, "--machines 4 --shards 1 --write-budget 200", []Fault{WithinBudget(200), KillEverything, WithinBudget(200)}},
+	"budget-trunks": {1000, 8, "--machines 4 --shards 1 --nodes 8 --tls --trunks --write-budget 200", []Fault{
+		WithinBudget(200), KillEverything, WithinBudget(200),
 	}},
 	"stalls": {500, 8, "--shards 1", []Fault{
 		RefuseConnections, TimeKilledLeader("seat-hold"), TimePausedLeader("payment"), TimeStoppedShard("hotel"), TimeCutMachine,

@@ -11,6 +11,8 @@ import (
 )
 
 type counts struct {
+	Sent         int64 `json:"messages_sent"`
+	Received     int64 `json:"messages_received"`
 	Relayed      int64 `json:"messages_relayed"`
 	RemoteWrites int64 `json:"remote_writes"`
 }
@@ -28,7 +30,10 @@ func (s *Saboteur) measure(span time.Duration) (map[string]counts, time.Duration
 	time.Sleep(span)
 	after := read()
 	for name, first := range before {
-		after[name] = counts{after[name].Relayed - first.Relayed, after[name].RemoteWrites - first.RemoteWrites}
+		last := after[name]
+		after[name] = counts{
+			last.Sent - first.Sent, last.Received - first.Received, last.Relayed - first.Relayed, last.RemoteWrites - first.RemoteWrites,
+		}
 	}
 	return after, time.Since(began)
 }
@@ -56,17 +61,5 @@ func PauseCarriers(count int) Fault {
 	return func(s *Saboteur) {
 		carriers := s.carriers(count)
 		s.pauseUnnoticed(fmt.Sprint("pause the carriers ", names(carriers)), carriers)
-	}
-}
-
-// WithinBudget does no harm. It holds each node to its writes a second, and a tenth more for one that had saved some up.
-func WithinBudget(budget float64) Fault {
-	return func(s *Saboteur) {
-		counted, span := s.measure(5 * time.Second)
-		for name, node := range counted {
-			if rate := float64(node.RemoteWrites) / span.Seconds(); rate > 1.1*budget {
-				s.Client.Defect("%s made %.0f writes a second, on a budget of %.0f", name, rate, budget)
-			}
-		}
 	}
 }

@@ -140,7 +140,7 @@ Both were read by someone who did not write them, and not run again by that read
 
 ## The independent check, a third time
 
-These are as their author describes them. No second reader has seen them.
+The first table is their author's account. The second is by a second reader, who read the code and ran none of it.
 
 | change | why |
 |---|---|
@@ -150,9 +150,21 @@ These are as their author describes them. No second reader has seen them.
 | The audit first reads the checkouts that have not been seen to end | Millions take over the minute that is allowed for ending. The minute is unchanged. |
 | A run that several processes share gives a listing five minutes, not 30 s | Each reads the lines of all. A single process keeps its limit. |
 
+| change | verdict |
+|---|---|
+| `founders` restarts again | **Stricter.** It only adds a fault and a way to fail. |
+| An ingress's machine | **Stricter.** The rule could not fail on one host, and now can. |
+| Planned changes come first | **The judge is as strict; the schedules are narrower than first tried.** They were reordered after they failed. The reason holds: the judge blames a planned change for any rollback of a checkout not yet seen to end, and nothing polls one whose client has left. No older scenario changed. But none of the three now makes a planned change after a crash. Polling those checkouts would have kept that. |
+| The audit's order | **Stricter.** A checkout that is first read after the minute passes if it has ended by then, so reading the doubtful ones first leaves them less time. |
+| Five minutes for a listing | **Looser, only in the new shared runs.** No promise limits a listing's time, and every line is still judged by its own part. |
+| After a restore, a charge need not match its checkout (not listed above) | **New, and as loose as [the promise](../docs/backup.md#limits).** It applies only to a first call after the backup began. A second charge still fails, as a doctored record shows. |
+| `rules` resumes with other settings and TLS (not listed above) | **A harder case in place of an easier one,** with the same assertions. It no longer resumes with the same flags. |
+
+No other limit, rate or fault of an older scenario changed.
+
 ## The independent check's rule for `write_budget`
 
-As its author describes it. No second reader has seen it.
+As its author describes it, with a second reader's verdict at the end.
 
 **Why the old rule was wrong.** It held all of a node's `remote_writes` to the budget, as the documents then said, and failed at `ce67ca0`
 with up to 1,900 a second on a budget of 200. Replication and an operator's questions are outside the budget by design, and the
@@ -177,3 +189,21 @@ documents and `--help` were corrected. The product was not, so **the promise its
 | `--write-budget 200` | 190, 190 | 199, 198 | both pass |
 | `--write-budget 300` | 290, 288 | 299, 297 | both fail |
 | no budget | 1,528, 1,550 | 2,060, 2,025 | both fail |
+
+**Weaker than the old rule, and as strict as the narrower promise for the nodes that it can see.** The second reader read the code and ran
+none of it. The workload was changed twice after a failure: the scenarios, and the pause in views. Each takes out only what the node
+exempts, which is messages between replicas and questions to every node, with their answers. The limit and the span are unchanged, the
+excuse is a true upper bound, and the control at 300 shows that it is tight. What is lost: nothing checks the budget on a follower, on a
+carrier that holds a replica, or with several shards a service, which is how a real cluster runs. Nor does anything bound a node's writes
+in all. A counter of the writes that spent the budget would close the first gap.
+
+## The tests of admission and pacing
+
+Read by a second reader, who did not run them. They changed with the design, and none is a fault test.
+
+| change | verdict |
+|---|---|
+| Admission's tests state the network's round trip, where they used to teach it through chains | **The same times and assertions, for a narrower claim.** A slow network is now one with slow heartbeats. Where chains are slow and the nearer follower is quick, the window used to adapt and now closes, and no test covers that. The test of a shard's own queue is now easy to pass, since nothing is learned from chains. |
+| The two tests of pacing are gone | **So is pacing.** The one about a stall has a stricter successor in `round_trip.rs`. That no longer feeds in the second follower's answer, which must be ignored. |
+
+No other Rust test lost an assertion or had a limit changed at that time. The deliberate breaks only followed renamed code.

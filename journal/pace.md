@@ -1,33 +1,34 @@
 # When to seal an entry
 
-A leader used to seal its open entry as soon as anyone waited for it and a flush could start. On one host that is right. On
-[real machines](real-machines.md), where each packet is dear, `--flush-depth 4` beat 16: half the flushes, a fifth fewer
-messages, and a lower p50. Fewer, fuller entries won, even though each waited longer for its flush.
+A leader seals its open entry as soon as anyone waits for it and a flush can start. We tried waiting longer, and took it out.
 
-## The choice
+On [real machines](real-machines.md), where each packet is dear, `--flush-depth 4` seemed to beat 16: half the flushes, a fifth
+fewer messages, and a lower p50. So we guessed that fewer, fuller entries would win even if each waited for its flush.
 
 | option | |
 |---|---|
 | Lower the depth everywhere. | Every action waits, the last before a barrier too. On one host, depth 4 costs 1.6 ms. |
 | Wait a fixed time for company. | Not built. No one time suits both loopback and a round trip of 3 ms. |
-| Wait only for time that the chain has to spare. | Chosen, in `b797b30`: [`pace.rs`](../crates/protocol/src/leader/pace.rs). |
+| Wait only for time that the chain has to spare. | Built in `b797b30`. `116afa4` is the last commit that has it. |
 
 A barrier opens when the last of its chain's entries commits. An early step's entry is saved while the chain is still
-travelling, so it can start late and delay nobody. The leader times its heartbeats to the nearer follower, and takes half of
-that as a hop. An action may wait for half the time of the hops ahead of it, less one for its notice. No entry follows another
-within a hop's time, and none is held for over 4 ms. With a round trip of 2 ms, a step seven hops from its barrier waits 3 ms.
-On loopback the waits are next to nothing, so there is nothing to set.
+travelling, so it could start late and delay nobody. The leader took half the round trip to its nearer follower as a hop. An action
+could wait for half the time of the hops ahead of it, 4 ms at most, and no entry followed another within a hop's time.
 
 ## What it gave
 
-Single runs of 20 to 60 s on 10 machines, at 3,750 a second. Counts are for each checkout, and times are p50s in milliseconds.
+Runs in turn on the same machines, at 375 checkouts a second for each. Counts are for each checkout, and times are p50s in
+milliseconds. The ratio is to the floor that was timed in the same run.
 
-| build | depth | flushes | messages | writes | CPU, ms | floor | to the gateway | ratio |
-|---|--:|--:|--:|--:|--:|--:|--:|--:|
-| without, shortly after `abb012f` | 16 | 11.5 | 45 | 35.5 | 3.3 | 33.6 | 38.2 | 1.14 |
-| without | 4 | 5.3 | 36 | 32.7 | 2.7 | 24.6 | 29.0 | 1.18 |
-| with, about `fa9ceee` | 4 | 5.5 | 33.6 | 31.6 | 2.7 | 20.0 | 23.8 | 1.19 |
+| | pacing | messages | CPU | to the gateway | ratio |
+|---|---|--:|--:|--:|--:|
+| 10 machines, depth 16, 10 s | with | 31.6, 34.4, 34.8 | 3.08, 3.21, 3.17 | 34.4, 28.2, 27.6 | 1.16, 1.16, 1.15 |
+| | without | 40.7, 42.8, 42.3 | 3.35, 3.40, 3.46 | 31.6, 25.3, 27.2 | 1.13, 1.10, 1.13 |
+| 20 machines, depth 4, 8 s | with | 30.9, 31.6 | 2.71, 2.60 | 35.9, 35.7 | 1.22, 1.25 |
+| | without | 35.5, 35.1 | 2.78, 2.70 | 36.7, 38.6 | 1.19, 1.25 |
 
-**This does not show a gain.** At depth 4 there were no fewer flushes, which is what pacing should save, and the p50 fell no
-more than the floor did. Other changes lie between the builds, so the 7% fewer messages may be theirs. Flushes at that depth are
-already 2 ms apart, which leaves pacing little to do. It is meant for the default of 16, and we have no such run on real machines.
+Pushed to their limit, the 20 machines answered 164,500 a second with it and 177,900 without, in one run each.
+
+It did save a tenth to a fifth of the messages. But the network was no quicker for that, and the wait was not free: the last step
+before a barrier also waited for its hop's time. Latency is what we are after, so it went. The first comparison had misled us
+because the floor fell between its two runs by as much as the p50 did.

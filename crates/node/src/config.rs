@@ -33,7 +33,7 @@ pub struct Network {
     pub direct_links: usize,
     /// Whether all nodes of two machines share one link instead.
     pub trunks: bool,
-    /// The most writes a second to other machines, apart from replication and questions to every node.
+    /// The most writes a second to other machines, apart from those whose delay would be taken for a failure.
     pub write_budget: Option<u64>,
 }
 

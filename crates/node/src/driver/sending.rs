@@ -37,7 +37,8 @@ impl Post<Message> for Wire<'_> {
     fn post(&mut self, to: NodeId, envelope: Envelope<Message>) {
         match envelope {
             Envelope::Relayed { .. } => self.counters.messages_relayed += 1,
-            Envelope::Exempt(_) => self.links.hurry(to),
+            // Whoever waits for these takes their delay for a failure.
+            Envelope::Exempt(_) | Envelope::Probe | Envelope::Alive => self.links.hurry(to),
             _ => {}
         }
         self.links.send(to, &Frame::Envelope(envelope), self.counters);

@@ -4,6 +4,8 @@
 //! What counts as late depends on the network. On a slow one every chain takes long, and refusing work would not help.
 //! It must not depend on the load, or the shard that expected least would make room for all the others, and starve.
 
+use std::cmp::Ordering;
+
 use crate::{MILLISECOND, Micros, Settings};
 
 /// With an 8 ms flush. The widest rides out a hiccup of a tenth of a second at full speed.
@@ -22,14 +24,17 @@ const ROUND_TRIPS_ALLOWED: Micros = 400;
 
 pub struct Admission {
     window: usize,
-    /// Chains that came back since the last tick.
+    /// Chains were late even through the narrowest window, so the cause is no queue of this shard's.
+    is_patient: bool,
+    /// Chains that came back since the last tick: in the usual allowance, in the most, and later.
     prompt: usize,
+    slow: usize,
     late: usize,
 }
 
 impl Default for Admission {
     fn default() -> Admission {
-        Admission { window: WIDEST, prompt: 0, late: 0 }
+        Admission { window: WIDEST, is_patient: false, prompt: 0, slow: 0, late: 0 }
     }
 }
 
@@ -45,22 +50,28 @@ fn scale(settings: &Settings) -> usize {
 impl Admission {
     /// `took` leaves out the time spent in outside calls, which says nothing about the cluster.
     pub fn chain_returned(&mut self, took: Micros, quickest_round_trip: Micros, settings: &Settings) {
-        let allowance = match settings.holds_messages {
-            true => MOST_ALLOWANCE,
-            false => (ROUND_TRIPS_ALLOWED * quickest_round_trip).clamp(LEAST_ALLOWANCE, MOST_ALLOWANCE),
-        };
-        let is_late = took > 2 * flush_time(settings) + allowance;
-        *if is_late { &mut self.late } else { &mut self.prompt } += 1;
+        let usual = (ROUND_TRIPS_ALLOWED * quickest_round_trip).clamp(LEAST_ALLOWANCE, MOST_ALLOWANCE);
+        match took.saturating_sub(2 * flush_time(settings)) {
+            spent if spent <= usual => self.prompt += 1,
+            spent if spent <= MOST_ALLOWANCE && (self.is_patient || settings.holds_messages) => self.slow += 1,
+            _ => self.late += 1,
+        }
     }
 
     /// One slow shard delays only some chains. It is the majority that tells of overload.
     pub fn tick(&mut self) {
-        let window = match self.late.cmp(&self.prompt) {
-            std::cmp::Ordering::Greater => self.window - self.window / 6,
-            std::cmp::Ordering::Less => self.window + self.window / 10,
-            std::cmp::Ordering::Equal => self.window,
+        let Admission { window, is_patient, prompt, slow, late } = *self;
+        let is_patient = match prompt.cmp(&(slow + late)) {
+            Ordering::Less => is_patient || window == NARROWEST,
+            Ordering::Greater => false,
+            Ordering::Equal => is_patient,
         };
-        *self = Admission { window: window.clamp(NARROWEST, WIDEST), ..Admission::default() };
+        let window = match late.cmp(&(prompt + slow)) {
+            Ordering::Greater => window - window / 6,
+            Ordering::Less => window + window / 10,
+            Ordering::Equal => window,
+        };
+        *self = Admission { window: window.clamp(NARROWEST, WIDEST), is_patient, ..Admission::default() };
     }
 
     /// A child is work that was admitted with its parent. It has room to spare, or parents could fill every place.
@@ -112,6 +123,17 @@ mod tests {
 
         after_ticks_on(MILLISECOND, &mut admission, 20, &[250]);
         assert!(admission.is_full(1_000, 0, &settings));
+    }
+
+    #[test]
+    fn chains_that_are_slow_though_the_followers_are_near_close_the_window_only_for_a_moment() {
+        let (mut admission, settings) = (Admission::default(), Settings::default());
+        after_ticks(&mut admission, 60, &[90]);
+        assert!(!admission.is_full(1_000, 0, &settings));
+
+        after_ticks(&mut admission, 1, &[10]);
+        after_ticks(&mut admission, 10, &[90]);
+        assert!(admission.is_full(1_000, 0, &settings), "once they have been quick again, that is late again");
     }
 
     #[test]

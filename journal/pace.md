@@ -22,8 +22,8 @@ milliseconds. The ratio is to the floor that was timed in the same run.
 
 | | pacing | messages | CPU | to the gateway | ratio |
 |---|---|--:|--:|--:|--:|
-| 10 machines, depth 16, 10 s | with | 31.6, 34.4, 34.8 | 3.08, 3.21, 3.17 | 34.4, 28.2, 27.6 | 1.16, 1.16, 1.15 |
-| | without | 40.7, 42.8, 42.3 | 3.35, 3.40, 3.46 | 31.6, 25.3, 27.2 | 1.13, 1.10, 1.13 |
+| 10 machines, depth 16, 10 s | with | 31.6, 34.4, 34.8 | 3.08, 3.21, 3.17 | 34.4, 28.2, 27.6 | 1.21, 1.16, 1.17 |
+| | without | 40.7, 42.8, 42.3 | 3.35, 3.40, 3.46 | 31.6, 25.3, 27.2 | 1.16, 1.12, 1.13 |
 | 20 machines, depth 4, 8 s | with | 30.9, 31.6 | 2.71, 2.60 | 35.9, 35.7 | 1.22, 1.25 |
 | | without | 35.5, 35.1 | 2.78, 2.70 | 36.7, 38.6 | 1.19, 1.25 |
 

@@ -42,6 +42,7 @@ the build of the time; [docs/performance.md](../docs/performance.md) has the pre
 | [http-clients](http-clients.md) | Whether HTTP is the ceiling |
 | [many-instances](many-instances.md) | Hundreds of instances on one host |
 | [real-machines](real-machines.md) | What a real network taught |
+| [packets](packets.md) | Trunks and a write budget, for throughput on many machines |
 | [comparison](comparison.md) | Giving Restate and DBOS their best case |
 
 ## Operating

@@ -46,7 +46,7 @@ The simulator counts each node's work, at a fixed rate for each instance. Bytes 
 
 | option | verdict |
 |---|---|
-| A relay on each machine | Not built. It adds two hops, a process that all of a machine depends on, and links that still follow the number of machines. |
+| A relay on each machine | Not built at first: it adds two hops, and links still follow the number of machines. Later built as [trunks](packets.md). |
 | Close the least used link | Not built. Traffic is spread evenly over the peers, so most messages would wait for a handshake. |
 | Two hops on a grid, past a limit | Built. Links grow with the square root. [scaling.md](../docs/scaling.md#connections) has its cost. |
 

@@ -15,7 +15,7 @@ the relay suffers from those as much as we do: each packet passes two single thr
 | `--flush-depth 4` | 36 | 32.7 | 2.7 | 24.6 | 29.0 | 1.18 |
 
 On 6 machines, too, depth 4 gave 21.9 ms against 26.6. The hosts' other work changed between these runs, so only the counts
-are sure. We used 4 from then on, and it led to [pacing](pace.md).
+are sure. We used 4 from then on, and it led to [pacing](pace.md), which did not pay.
 
 Few machines batch well: 6 of them carried 30,000 a second at a p50 of 35.8 ms, with 5 writes a checkout. The 80 needed 34.
 
@@ -23,10 +23,15 @@ Few machines batch well: 6 of them carried 30,000 a second at a p50 of 35.8 ms, 
 
 **Admission took a slow network for overload.** A chain was late after 56 ms, a figure from one host. When 6 machines lost 40%
 of their time to their hosts, chains took 60 to 100 ms. The windows closed, which sped nothing up, and 70% of 10,000 a second
-were refused. Now a shard learns the usual time outside flushes, and allows six times that, from 40 to 180 ms. It learns only
-while its window is not what holds work back, or it would get used to its own queue. On one host the limit is as it was.
-Afterwards, 10 machines took 50,000 a second at a p50 of 76 ms and refused none. A wider least window was the other choice; it
-would let 40 shards on one host queue for seconds.
+were refused.
+A wider least window was one choice; it would let 40 shards on one host queue for seconds. Instead each shard
+learned the usual time outside flushes, and allowed six times that. Then 10 machines took 50,000 a second and refused none.
+
+**Learning from the load starved one shard.** At 60,000 a second, four of five checkout shards refused nothing and the fifth refused
+56%. All share the services' queues, so the one that had learned the shortest time gave way for all the others, and it learned
+nothing more while its window held work back. Now the allowance follows the network's quickest round trip, which no load changes, and
+is the same 180 ms for all on a slow network. The same machines then took 70,000 a second and refused 0.4%. A shard whose followers are
+near may still have slow chains, so one that is late even through its narrowest window also gets the 180 ms.
 
 **A partition slowed the next failover.** Followers stretch their timeout to twice the longest silence that ended well. Ten
 seconds behind a partition counted as one, and when another machine was destroyed 15 s later, seven shards took 1.6 to 2.1 s
@@ -58,8 +63,6 @@ nothing. They went on for 3 s. Now a reply that is 300 ms overdue makes them loo
 - A request that is already on its way to a machine that dies is a miss. A client could send it again elsewhere, but the
   generator would then hide the fault.
 - One election was split three times, and took 1.4 s.
-- We did not make messages to different nodes of one machine share a packet. That is what the highest throughput needs on such a
-  network. Even then, the most popular hotel has an eighth of all checkouts, so one leader would stop it near 400,000 a second.
 
 ## Not yet run
 

@@ -1,0 +1,51 @@
+# When packets run out
+
+Pushed until they refused work, 10 machines answered 68,700 checkouts a second and 80 answered 113,000: a fifth of what growing
+in step would give. The machines' cores were half idle, and the threads of their tunnels were not. Among 5 shards of each service a
+checkout took 4 writes, and among 40 it took 14. A node's messages share a write only if they are for the same peer in the same
+turn, and with eight times the peers they seldom are. The queue then builds in the network, where nothing can be joined any more.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Fewer shards on the same machines | It is the [sizing guide](../docs/scaling.md#sizing)'s advice, but the job asks for 400 instances. |
+| Relays on [the grid](many-instances.md#links) | Not tried for this. A machine would have 190 links instead of 280, and each message would cross the network twice. |
+| Nagle's algorithm | Not built. It holds a link for a round trip, so the network would have to be 50 ms slow before 280 links fitted. |
+| [Pacing entries](pace.md) | Built and removed. |
+| A **write budget** for each node | Built. Past it, peers wait their turn, and all that has gathered for one leaves in one write. |
+| **Trunks:** one link for each two machines | Built. 79 links a machine instead of 280, busy both ways, so acknowledgements ride along. |
+
+They are meant to work together. A budget alone makes each hop wait for a turn among all of a node's peers. Trunks alone leave
+batching to chance. We had once turned down a relay on each machine, as a process that the whole machine would depend on. Here each node
+is the porter for a fifth of the other machines, and a silent one is gone around as a silent relay is.
+
+The budget is a number that the operator sets. We did not build one that follows the round trip: on these machines that swings
+threefold with the hosts' other work, and every swing would have cost latency for nothing.
+
+## What they gave
+
+Checkouts answered a second, in thousands, with 11,000 offered for each machine. Single runs of 4 s, at `5b4583b` or within a few commits
+of it, with even traffic, a generator for each checkout shard, and answers checked but not the books. In brackets, writes to other
+machines for each checkout.
+
+| machines | neither | budget of 1,000 | trunks | trunks, and a budget of 1,000 or 700 |
+|--:|--:|--:|--:|--:|
+| 10 | 87 (1.3) | 96 (0.7) | | 88 (0.7) |
+| 20 | 165 (2.4) | 165 (0.9) | 165 (1.4) | 169 (0.7) |
+
+**At these sizes they gave nothing.** They cut the writes as meant, and the bare relay's eleven hops fell from 61 ms to about 40. But
+packets are not yet the limit: the slowest machine is. Every chain passes eight machines, so it meets that one's queue often, and
+that machine's own shard refuses half of its work. So both are off by default.
+
+## Wrong guesses
+
+- **That the generators were innocent.** The 113,000 came from 8 of them, each also a gateway with a packet each way for every charge.
+  With 5 instead of 2, the 10 machines went from 68,700 to 87,000, though traffic was also more even.
+- **That the bound on speculation was the brake.** At the limit, an entry takes about as long to commit as the 25 ms after which a leader
+  stops taking work. With 100 ms instead, 20 machines fell from 178,000 to 136,000. The pauses had been making batches. With trunks
+  and a budget to do that, they rose from 172,000 to 189,000. We left it, since a longer bound also widens each rollback.
+- **That a budget needs no other change.** Its waits made chains look late, so admission refused work that would have fitted. A node
+  with a budget now gives chains the longest allowance.
+- **That only replication must skip the budget.** With 400 nodes the questions behind `/v1/cluster` missed their deadline, and `up`
+  never saw the cluster ready. A late probe would likewise make a healthy porter look dead.

@@ -2,7 +2,7 @@
 
 [`checks/independent`](../checks/independent) was written from the documents, `--help` and a running cluster, by someone who
 read none of the Rust and used none of Skylark's own drivers. `checks/independent/run` repeats the part on one host.
-Two more such readers extended it as the documents grew.
+Three more such readers extended it as the documents grew.
 
 ## The promises, and how each is judged
 
@@ -56,9 +56,52 @@ machine and once with TLS; a paused machine; a full disk; overrides; a new machi
   services' shards then have no leader 15 s later, nor after another minute under load. With the fix it passes.
 - **The rule that at most one machine refuses everything could not, on one host.** It told machines apart by the ingress's address, and
   there they all have 127.0.0.1. The harness now finds the process behind each port.
+- `budget` and `budget-trunks` fail [with no budget, and with one half as large again](test-changes.md#the-independent-checks-rule-for-write_budget).
 - `stalls` fails on a build without the [early refusal](cut-off.md): 2,648 requests were over the limit, most at 5.1 s.
 
 ## The last check
+
+At `9293ab6`, each run once. **No promise was broken.** One scenario failed through an error in the harness, described below.
+
+**On one host** of 32 cores, with data in memory-backed files. `rules` passed too, and so did the restore after `backup`.
+
+| scenario | offered a second | faults | checkouts | requests | charges | rolled back | begun without a quorum | unresolved by node faults |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `crashes` | 1,000 | 19 | 67,312 | 178,144 | 57,550 | 37 | 6,985 | 8 |
+| `disks` | 1,000 | 9 | 34,321 | 98,940 | 29,228 | 3 | 8,894 | 27 |
+| `corruption` | 500 | 4 | 11,313 | 31,449 | 9,604 | 1 | 742 | 7 |
+| `silences` | 1,000 | 11 | 68,500 | 179,591 | 58,729 | 0 | 1,812 | 22 |
+| `replacement` | 500 | 6 | 19,232 | 51,232 | 16,434 | 0 | 736 | 6 |
+| `slow-flush` | 200 | 7 | 6,671 | 19,322 | 5,624 | 123 | 887 | 32 |
+| `no-speculation` | 300 | 4 | 7,248 | 21,346 | 6,195 | 0 | 1,041 | 1 |
+| `former-members` | 500 | 12 | 23,289 | 65,237 | 19,837 | 8 | 5,694 | 13 |
+| `founders` | 500 | 5 | 6,801 | 24,176 | 5,742 | 0 | 737 | 0 |
+| `relays` | 500 | 9 | 24,639 | 66,130 | 20,977 | 2 | 1,668 | 9 |
+| `planned` | 500 | 7 | 13,472 | 34,093 | 11,479 | 0 | 0 | 0 |
+| `splits` | 500 | 8 | 17,333 | 51,774 | 14,676 | 0 | 1,406 | 8 |
+| `trunks` | 1,000 | 18 | 97,050 | 254,919 | 83,019 | 7 | 4,716 | 54 |
+| `trunks-disks` | 1,000 | 8 | 36,734 | 101,533 | 31,305 | 0 | 7,440 | 26 |
+| `trunks-planned` | 500 | 6 | 16,082 | 40,563 | 13,702 | 0 | 0 | 0 |
+| `stalls` | 500 | 6 | 25,342 | 78,569 | 21,589 | 3 | 4,120 | 4 |
+| `repairs` | 500 | 10 | 25,240 | 67,263 | 21,573 | 0 | 4,027 | 12 |
+| `new-machine` | 500 | 3 | 9,757 | 26,863 | 8,342 | 0 | 731 | 5 |
+| `backup` | 1,000 | 2 | 9,962 | 26,404 | 8,517 | 0 | 0 | 5 |
+| `budget` | 1,000 | 1 | 21,815 | 60,573 | 18,654 | 0 | 1,480 | 0 |
+| `budget-trunks` | 1,000 | 1 | 21,863 | 58,966 | 18,732 | 0 | 1,466 | 0 |
+| `peak-crashes` | 30,000 | 7 | 791,282 | 2,124,785 | 674,110 | 372 | 37,238 | 217 |
+| `peak-silences` | 30,000 | 6 | 783,930 | 2,162,411 | 664,162 | 72 | 0 | 1,879 |
+| `peak-backlog` | 6,000 | 4 | 124,039 | 400,733 | 105,616 | 14 | 6,007 | 40 |
+| `peak-trunks` | 30,000 | 5 | 850,267 | 2,269,032 | 723,456 | 37 | 15,333 | 228 |
+| all | | 178 | 3,113,494 | 8,494,048 | 2,648,852 | 679 | 113,160 | 2,603 |
+
+- **`former-members` failed as it ran:** "more than one machine refused every request". Those two were the machines whose ingresses the scenario
+  had itself killed, and the other three served throughout. [The rule was corrected](test-changes.md#an-ingress-that-the-check-had-killed), and the same record then passes.
+- The best seconds of the three runs at 30,000 saw 31,114, 27,436 and 32,453 checkouts begin and end. With a machine cut off, the checkouts of
+  the cut's first second had all ended within 6.2 s.
+- `peak-silences` left 0.24% unresolved, within the 1% but three times as many as in the check before. `slow-flush` left 0.48%.
+- On a budget of 200, the busiest node made at least 192 writes a second besides replication without trunks, and 199 with them.
+
+## The check before
 
 At `e714ac19547f51af22a66913679a3365cde98a17`, each run once. **No promise was broken.**
 
@@ -147,7 +190,7 @@ of 126,703 unresolved.
 
 ## Found
 
-All in the first check.
+The first three in the first check.
 
 1. **A checkout that had been reported ended read as `running` again**, after all replicas of its `checkout` shard
    were killed. That breaks promise 1. It showed 15 times, in four of six scenarios, at `144fef4`. Fixed by `7a42304`,
@@ -160,7 +203,9 @@ All in the first check.
    nothing logged. A short run at a high rate could still pass 1% in one failover.
 3. **After a power loss, `up` warns that the gateway has changed** when it has not, and gives the old one as an empty
    string: in 10 of 13 restarts in the first run. Its note of the gateway seems not to be synced. Fixed by `411dc4f`, and not
-   seen in the last check's power losses.
+   seen in later power losses.
+4. **The documents called `write_budget` the most writes a second, and it is not.** At `ce67ca0`, nodes made up to 1,900 on a budget of 200.
+   Replication, an operator's questions and probes are outside it by design, so the documents were corrected, and not the code.
 
 One thing in the harness was eased after its first run. Clients retried at a random ingress, so a few could meet a cut-off
 one, which takes five seconds to refuse, many times running. No check failed, but a cut took up to 35 s to judge. They now

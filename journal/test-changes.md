@@ -207,3 +207,17 @@ Read by a second reader, who did not run them. They changed with the design, and
 | The two tests of pacing are gone | **So is pacing.** The one about a stall has a stricter successor in `round_trip.rs`. That no longer feeds in the second follower's answer, which must be ignored. |
 
 No other Rust test lost an assertion or had a limit changed at that time. The deliberate breaks only followed renamed code.
+
+## An ingress that the check had killed
+
+As its author describes it. No second reader has seen it.
+
+**What failed.** At `9293ab6`, `former-members` broke the rule that at most one machine refuses every request during a fault. The scenario kills
+`checkout-1`, leaves it dead until it is replaced, and then kills `checkout-2`. Both are ingresses, and theirs were the two machines: 609 and 1,195
+requests, none with an answer. The other three machines answered 2,726 of 2,756. No system could have passed. The rule had only just become able to
+tell machines apart on one host.
+
+**The change.** A fault now names the machines whose ingress is still dead from an earlier one (`Gone`), and the rule leaves those out. Only that one
+fault of that one scenario names any. A live ingress that refused everything beside the newly killed one still fails it. No limit, timing or load changed.
+
+**The failed run's own record** was judged again, with `m2` entered by hand as gone in that fault. It passes; without that entry it still fails.

@@ -20,13 +20,17 @@ func FormerMembers(role string, isCoordinatorDead bool) Fault {
 		first := s.named(shard.Replicas...)
 		stayer, leavers := first[:1], first[1:]
 		s.crash("kill a replica of "+shard.Name+" and copy its disk", stayer, false, 0, func() { copyDisks(stayer) })
+		var gone []string
 		for _, leaver := range leavers {
 			if !s.AwaitHealth() {
 				return
 			}
 			kill([]*Node{leaver})
 			s.excused = append(s.excused, leaver)
-			s.hold(record.Fault{Name: "kill " + leaver.Name + " until it is replaced", Dead: []string{leaver.Name}, Tolerated: true}, 2*time.Second)
+			s.hold(record.Fault{Name: "kill " + leaver.Name + " until it is replaced", Dead: []string{leaver.Name}, Gone: gone, Tolerated: true}, 2*time.Second)
+			if leaver.Role == "checkout" {
+				gone = append(gone, leaver.Machine)
+			}
 		}
 		if !s.AwaitHealth() {
 			return

@@ -63,7 +63,7 @@ func (t *trial) checkIngresses(fault record.Fault) {
 	tries, hasServed := map[string]int{}, map[string]bool{}
 	for _, checkout := range t.Checkouts {
 		for _, e := range checkout.Exchanges {
-			if fault.Tolerated && e.Sent > fault.From && e.Answered < fault.Until {
+			if fault.Tolerated && e.Sent > fault.From && e.Answered < fault.Until && !slices.Contains(fault.Gone, e.Machine) {
 				tries[e.Machine]++
 				hasServed[e.Machine] = hasServed[e.Machine] || e.Reply != nil
 			}

@@ -137,6 +137,7 @@ type Fault struct {
 	Name        string
 	From, Until Time
 	Dead        []string // nodes
+	Gone        []string // machines whose ingress is still dead from an earlier fault
 	Unavailable []string // shards that can make nothing durable
 	Tolerated   bool     // service must go on meanwhile
 	Silences    bool     // an ingress may be unable to answer at all

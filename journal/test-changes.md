@@ -210,7 +210,7 @@ No other Rust test lost an assertion or had a limit changed at that time. The de
 
 ## An ingress that the check had killed
 
-As its author describes it. No second reader has seen it.
+As its author describes it, with a second reader's verdict at the end.
 
 **What failed.** At `9293ab6`, `former-members` broke the rule that at most one machine refuses every request during a fault. The scenario kills
 `checkout-1`, leaves it dead until it is replaced, and then kills `checkout-2`. Both are ingresses, and theirs were the two machines: 609 and 1,195
@@ -221,3 +221,18 @@ tell machines apart on one host.
 fault of that one scenario names any. A live ingress that refused everything beside the newly killed one still fails it. No limit, timing or load changed.
 
 **The failed run's own record** was judged again, with `m2` entered by hand as gone in that fault. It passes; without that entry it still fails.
+
+**The test was at fault, and the new rule is as strict for live machines.** A second reader read the change and the logs, and counted the
+record's requests with a script of their own. They ran neither the scenario nor the judge.
+
+- **Both ingresses were dead.** `m2` last answered at 34.05 s and `m3` at 37.65 s, just before each kill, and the logs show neither process
+  booting until the next fault. Their 1,804 requests got no HTTP status, and failed in 0.2 ms at the median and 16 ms at most.
+- **The [early refusal](cut-off.md) played no part.** It is a 503 after 0.6 s, and none of the run's 65,237 checkout requests got a 503.
+  The three live machines gave each of their answers within 51 ms. Their 30 requests without one ended within 20 ms, which fits the clients
+  that hang up on purpose.
+- **No live machine gains an excuse.** `Gone` comes from the harness's own kills, not from the cluster's word, and lasts only until those nodes
+  are started again. The newly killed ingress still uses up the allowance of one, so any live machine that refused everything would fail the rule.
+
+What is not shown: the verdict rests on the record edited by hand, so it does not cover the lines that fill in `Gone`, and no test of the judge
+uses it. Older than this change: the rule allows any one machine, not the faulty one by name. Where a fault kills no ingress, as in this
+scenario's first four replacements, one live machine could refuse everything unnoticed. None did in this run.

@@ -10,7 +10,24 @@ The tag `baseline` is the first commit that did the whole job, before any work o
 Each commit used its own build and its own default layout, in turn, on an otherwise idle virtual machine with 32 AMD EPYC
 cores. *Stolen* is the time for which its cores waited for the physical host. Times are in milliseconds.
 
-## The final code, `6eed95d`
+## The final code, `9293ab6`, on a contended host
+
+| commit | stolen | gateway p50 | p99 | p99.9 | reply p99 | CPU a checkout | refused |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| baseline | 113 s | 25.05 | miss | miss | miss | 0.698 | 316,150 |
+| `9293ab6` | 40 s | 10.81 | 22.32 | 29.65 | 37.12 | 0.602 | 0 |
+| baseline | 455 s | 49.73 | miss | miss | miss | 0.572 | 158,990 |
+| `9293ab6` | 535 s | 31.26 | miss | miss | miss | 0.483 | 134,146 |
+| baseline | 359 s | 44.06 | 100.22 | 173.69 | 168.57 | 0.552 | 1,021 |
+| `9293ab6` | 356 s | 22.13 | 64.03 | 119.94 | 96.77 | 0.506 | 481 |
+
+Every run misses the latency targets, and in one the final code refused 7% of the checkouts. In the last two pairs the physical
+host took four to six cores' worth of time, far more than in any other set. The final code is ahead in each pair, and the last
+pair lost equal time. The set was run once. It cannot show whether the final code is as fast as `6eed95d` on a quiet host: its
+first run has a p99 of 22.3 with 40 s stolen, where `6eed95d` had 16.5 with 34 s. CPU a checkout falls as more is stolen, so the
+0.483 and 0.506 are no gain. The largest node had 301 to 302 MB, against the baseline's 936, 550 and 210.
+
+## Earlier, `6eed95d`
 
 | commit | stolen | gateway p50 | p99 | p99.9 | reply p99 | CPU a checkout | refused |
 |---|--:|--:|--:|--:|--:|--:|--:|
@@ -24,9 +41,9 @@ cores. *Stolen* is the time for which its cores waited for the physical host. Ti
 The p99 is under 15 ms in two runs of three. All three just miss the 25 ms for the reply and the 0.6 ms of CPU. The largest
 node had 269 to 300 MB, against 181 and 185 in the baseline's runs that kept up.
 
-## On a contended host, `2ff6338`
+## Earlier, `2ff6338`, on a contended host
 
-This set came first, on another machine of the same kind. Its code lacks only the last fix, to how a node finds the coordinator.
+This set ran on another machine of the same kind. Its code differs from `6eed95d` by one fix, to how a node finds the coordinator.
 
 | commit | stolen | gateway p50 | p99 | p99.9 | reply p99 | CPU a checkout | refused |
 |---|--:|--:|--:|--:|--:|--:|--:|
@@ -39,7 +56,7 @@ This set came first, on another machine of the same kind. Its code lacks only th
 
 Every run misses the latency targets. The baseline lost more time in each pair, so this set may overstate the gain.
 
-## Earlier, `f3f9f9d`
+## Earliest, `f3f9f9d`
 
 | commit | stolen | gateway p50 | p99 | p99.9 | reply p99 | CPU a checkout | refused |
 |---|--:|--:|--:|--:|--:|--:|--:|
@@ -50,9 +67,9 @@ Every run misses the latency targets. The baseline lost more time in each pair, 
 | baseline | 16 s | 14.31 | 29.33 | 131.33 | 48.83 | 0.632 | 0 |
 | `f3f9f9d` | 2 s | 10.44 | 14.35 | 18.83 | 25.42 | 0.655 | 0 |
 
-Between this commit and the final one, CPU fell by about 8% and the p99 did not move, though the two were not run in turn.
+Between this commit and `6eed95d`, CPU fell by about 8% and the p99 did not move, though the two were not run in turn.
 
-Every answer was right in all eighteen runs. At 2,000 a second, shortly before the tag, `skylark demo` gave a p50 of 9.3 ms, and
+Every answer was right in all twenty-four runs. At 2,000 a second, shortly before the tag, `skylark demo` gave a p50 of 9.3 ms, and
 78.8 ms without speculation.
 
 The baseline has bugs that were found later: see `model-checks.md`, `simulation.md` and `independent-check.md`.

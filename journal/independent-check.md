@@ -61,7 +61,8 @@ machine and once with TLS; a paused machine; a full disk; overrides; a new machi
 
 ## The last check
 
-At `9293ab6`, each run once. **No promise was broken.** One scenario failed through an error in the harness, described below.
+At `9293ab6`, each run once. **One run on real machines failed, and the fault is not mended:** with a machine cut off at peak load, six checkouts
+were refused for as long as the cut lasted. No answer, charge or book was wrong in any run. One scenario on one host failed through an error in the harness.
 
 **On one host** of 32 cores, with data in memory-backed files. `rules` passed too, and so did the restore after `backup`.
 
@@ -96,10 +97,41 @@ At `9293ab6`, each run once. **No promise was broken.** One scenario failed thro
 
 - **`former-members` failed as it ran:** "more than one machine refused every request". Those two were the machines whose ingresses the scenario
   had itself killed, and the other three served throughout. [The rule was corrected](test-changes.md#an-ingress-that-the-check-had-killed), and the same record then passes.
+  So did one run with the corrected harness, on a machine of 8 cores (23,123 checkouts).
 - The best seconds of the three runs at 30,000 saw 31,114, 27,436 and 32,453 checkouts begin and end. With a machine cut off, the checkouts of
   the cut's first second had all ended within 6.2 s.
 - `peak-silences` left 0.24% unresolved, within the 1% but three times as many as in the check before. `slow-flush` left 0.48%.
 - On a budget of 200, the busiest node made at least 192 writes a second besides replication without trunks, and 199 with them.
+
+**On six virtual machines** of 8 cores, with TLS, real disks, the 8 ms delay, `flush_depth = 4` and three shards a service. Four more held the clients and
+the gateways, and each judged its own quarter. Both runs were offered 30,000 a second for about 150 s, and both took all of it before the first fault.
+
+| cluster | faults | checkouts | requests | charges | rolled back | begun without a quorum | unresolved by node faults | verdict |
+|---|---|--:|--:|--:|--:|--:|--:|---|
+| three domains, three nodes a service | 6 power losses, 2 partitions, 1 pause, a wrong clock | 3,782,930 | 11,883,157 | 3,200,151 | 2,075 | 51,998 | 2,948 | passed |
+| six domains, six nodes a service, `trunks`, `write_budget = 1000`, `replace_after_s = 5` | 4 power losses, 3 partitions, 1 pause | 2,966,904 | 13,919,920 | 2,515,460 | 146 | 0 | 514 | **failed** |
+
+- **Three domains.** One domain lost power. One machine was off for 33 s, while the rest took the full rate, and a second lost power as it came back. All
+  were cut apart, and then lost power. One domain was cut off, and then left alone with one that had old disks. A machine was paused while another's clock was
+  an hour ahead. All lost power, and one came back empty.
+- **Six domains.** One lost power. One was cut off for 33 s. One was off until it had been replaced; then all lost power, and one came back with old disks.
+  Two were cut from four, one was cut off one way, one was paused, and one came back empty.
+- Every shard had caught up about 17 s after each of the two mends that involved old disks, and within 10 s of the others. In the first of those two, no new
+  checkout began for most of that time.
+
+**The failure** is of the rule that checkouts from a tolerated fault's first second end while it lasts. Three of the four judges found it.
+
+- The machine that was cut off led `checkout/2`, which had a new leader at once. Of some 35,700 checkouts that began around the cut in those three quarters,
+  99% ended within 5 s. Six, all of `checkout/2`, got only 503s for the whole 33 s, in over 30 tries each that went round all six ingresses. None had been
+  acknowledged. They ended after 36 to 79 s, by when later faults had come.
+- It looks like overload that feeds on its own retries. The five connected machines refused about 1% of requests before the cut, 30% five seconds into it and
+  75% at its end. In the five seconds after the mend they refused about 90%, and clients began under 4,000 checkouts a second at the worst. The backlog
+  never cleared in the remaining 100 s, though faults kept coming. The busiest machines were near 80% of their CPU towards the end.
+- **The cause is not known.** One run cannot tell trunks, the budget, the rebuilding of replicas after 5 s and plain lack of capacity apart. The cluster with
+  default links had no lone cut as long as this, so it is not cleared either. `peak-trunks` and `peak-silences` passed the same rule on one host.
+- To repeat it: that cluster, `remote` from four clients at 7,500 a second each, and the leader of a `checkout` shard cut from the other machines, but not from clients, for 33 s.
+
+The machines' power loss still keeps writes that went around the page cache, so it tests the log's syncs only weakly.
 
 ## The check before
 
@@ -206,6 +238,8 @@ The first three in the first check.
    seen in later power losses.
 4. **The documents called `write_budget` the most writes a second, and it is not.** At `ce67ca0`, nodes made up to 1,900 on a budget of 200.
    Replication, an operator's questions and probes are outside it by design, so the documents were corrected, and not the code.
+5. **With a machine cut off at peak load, refusals grew until a few checkouts never got through**, on real machines with trunks and a budget, at `9293ab6`.
+   [Not mended.](#the-last-check)
 
 One thing in the harness was eased after its first run. Clients retried at a random ingress, so a few could meet a cut-off
 one, which takes five seconds to refuse, many times running. No check failed, but a cut took up to 35 s to judge. They now

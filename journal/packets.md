@@ -38,6 +38,12 @@ machines for each checkout.
 packets are not yet the limit: the slowest machine is. Every chain passes eight machines, so it meets that one's queue often, and
 that machine's own shard refuses half of its work. So both are off by default.
 
+We could not get 80 machines again, so we put their 400 instances on 10, where the tunnels' threads are over 90% busy. The best of three
+rates was 8,200 a second with neither, 14,700 with a budget of 500, 16,500 with trunks and 16,200 with both, and
+[scaling.md](../docs/scaling.md#when-packets-run-out) has the table. A budget alone had three times the latency of trunks. This flatters
+trunks, since each carries eight times the nodes that it would on 80 machines. For the same reason the budget adds nothing to them
+here. We keep it because on 80 a trunk has too little traffic to batch by chance, but that is reasoning.
+
 ## Wrong guesses
 
 - **That the generators were innocent.** The 113,000 came from 8 of them, each also a gateway with a packet each way for every charge.

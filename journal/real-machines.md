@@ -1,6 +1,6 @@
 # On real machines
 
-One host hides the network, and a fault there is never silent. So we ran on 6, 10 and 80 virtual machines of 8 cores.
+One host hides the network, and a fault there is never silent. So we ran on 6, 10, 20 and 80 virtual machines of 8 cores.
 [docs/scaling.md](../docs/scaling.md#real-machines) has the results. This is what the runs taught.
 
 ## Where the time goes
@@ -64,11 +64,16 @@ nothing. They went on for 3 s. Now a reply that is 300 ms overdue makes them loo
   generator would then hide the fault.
 - One election was split three times, and took 1.4 s.
 
+## The final code, on 10 machines
+
+Two runs without faults had no election. The power cut to two of three replicas stalled shards for 5.3 to 6.4 s, which is about as long as the
+machines were off. One election was needless: `hotel/2`, none of whose replicas was cut off,
+lost its leader for 0.38 s at the moment that the cut was healed. We do not know why. Rebuilding a destroyed machine's replicas made
+the cluster refuse 497 checkouts in one second.
+
 ## Not yet run
 
-We meant to repeat everything on `6eed95d`, but asked for 10 machines twice and for 6 once, and got none. These are open:
+We asked for 80 machines seven more times over an hour and a half, and were offered 27 at most. These are open:
 
 - Whether the four needless elections on 80 machines are gone. Their cause is inferred from their times.
-- Whether longer ballots shorten the stall after two of three replicas restart.
-- Whether fewer, busier links lift the highest throughput on 80 from 0.21 times in step towards 0.8. There are two ways to try,
-  and neither needs new code: `--direct-links 0`, and 12 or 16 shards of each service instead of 40.
+- Whether [trunks and a write budget](packets.md) lift the highest throughput on 80 from 0.21 times in step towards 0.8.

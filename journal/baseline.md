@@ -24,8 +24,30 @@ cores. *Stolen* is the time for which its cores waited for the physical host. Ti
 Every run misses the latency targets, and in one the final code refused 7% of the checkouts. In the last two pairs the physical
 host took four to six cores' worth of time, far more than in any other set. The final code is ahead in each pair, and the last
 pair lost equal time. The set was run once. It cannot show whether the final code is as fast as `6eed95d` on a quiet host: its
-first run has a p99 of 22.3 with 40 s stolen, where `6eed95d` had 16.5 with 34 s. CPU a checkout falls as more is stolen, so the
-0.483 and 0.506 are no gain. The largest node had 301 to 302 MB, against the baseline's 936, 550 and 210.
+first run has a p99 of 22.3 with 40 s stolen, where `6eed95d` had 16.5 with 34 s. The next section runs the two in turn.
+CPU a checkout falls as more is stolen, so the 0.483 and 0.506 are no gain. The largest node had 301 to 302 MB, against the
+baseline's 936, 550 and 210.
+
+## The final code beside `6eed95d`
+
+Run once, afterwards, on a fresh machine of the same kind, to see whether the late changes cost speed.
+
+| commit | stolen | gateway p50 | p99 | p99.9 | reply p99 | CPU a checkout | refused |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `6eed95d` | 19 s | 10.82 | 16.51 | 22.59 | 28.70 | 0.609 | 0 |
+| `9293ab6` | 8 s | 10.71 | 14.84 | 18.46 | 26.09 | 0.608 | 0 |
+| `6eed95d` | 35 s | 10.99 | 17.55 | 22.45 | 29.89 | 0.604 | 0 |
+| `9293ab6` | 98 s | 11.74 | 21.86 | 27.38 | 36.09 | 0.578 | 0 |
+| `6eed95d` | 86 s | 11.73 | 19.45 | 26.32 | 32.67 | 0.582 | 0 |
+| `9293ab6` | 42 s | 11.07 | 17.18 | 21.28 | 29.44 | 0.599 | 0 |
+| `6eed95d` | 21 s | 10.86 | 15.81 | 19.49 | 27.50 | 0.605 | 0 |
+| `9293ab6` | 134 s | 12.49 | 23.89 | 31.02 | 39.17 | 0.564 | 0 |
+
+The final code's median p99 is worse, 19.5 against 17.0, and just above the range of `6eed95d`. It also lost more time, a median
+of 70 s against 28, and in each pair the run that lost less was the faster. At like losses the two are alike: 17.2 with 42 s
+stolen against 17.6 with 35 s, and 14.8 with 8 s against 14.9 with 11 s in the set below. So we see no sign of a regression,
+but four pairs on so uneven a host cannot rule out a small one. Only one run has a p99 under 15 ms, and all eight miss the
+25 ms for the reply. The largest node had 269 to 302 MB.
 
 ## Earlier, `6eed95d`
 
@@ -69,7 +91,7 @@ Every run misses the latency targets. The baseline lost more time in each pair, 
 
 Between this commit and `6eed95d`, CPU fell by about 8% and the p99 did not move, though the two were not run in turn.
 
-Every answer was right in all twenty-four runs. At 2,000 a second, shortly before the tag, `skylark demo` gave a p50 of 9.3 ms, and
+Every answer was right in all thirty-two runs. At 2,000 a second, shortly before the tag, `skylark demo` gave a p50 of 9.3 ms, and
 78.8 ms without speculation.
 
 The baseline has bugs that were found later: see `model-checks.md`, `simulation.md` and `independent-check.md`.

@@ -22,6 +22,10 @@ const MOST_ALLOWANCE: Micros = 180 * MILLISECOND;
 /// Between the two, in the network's quickest round trips: 0.1 ms gives the least, and 0.45 ms the most.
 const ROUND_TRIPS_ALLOWED: Micros = 400;
 
+/// How long a refused client tries to earn a place beyond the window. It can earn a thousand.
+const WAIT_FOR_A_PLACE: Micros = 16 * MILLISECOND;
+const LONGEST_COUNTED_WAIT: Micros = 16_000 * MILLISECOND;
+
 pub struct Admission {
     window: usize,
     /// Chains were late even through the narrowest window, so the cause is no queue of this shard's.
@@ -79,8 +83,11 @@ impl Admission {
         live < 2 * MOST_LIVE_RUNS
     }
 
-    pub fn is_full(&self, live: usize, stalled: usize, settings: &Settings) -> bool {
-        live >= MOST_LIVE_RUNS || live.saturating_sub(stalled) >= self.window * scale(settings)
+    /// For a client that has been trying for `waited`. Those who have waited longest fill the shard past the window,
+    /// which keeps newcomers out until their own turn comes.
+    pub fn is_full_after(&self, waited: Micros, live: usize, stalled: usize, settings: &Settings) -> bool {
+        let earned = (waited.min(LONGEST_COUNTED_WAIT) / WAIT_FOR_A_PLACE) as usize;
+        live >= MOST_LIVE_RUNS || live.saturating_sub(stalled) >= (self.window + earned) * scale(settings)
     }
 }
 
@@ -105,35 +112,35 @@ mod tests {
     fn the_window_closes_while_most_chains_are_late_and_opens_again_after() {
         let (mut admission, settings) = (Admission::default(), Settings::default());
         after_ticks(&mut admission, 20, &[10, 10, 500]);
-        assert!(!admission.is_full(1_000, 0, &settings), "one slow shard must not turn the others' work away");
+        assert!(!admission.is_full_after(0, 1_000, 0, &settings), "one slow shard must not turn the others' work away");
 
         after_ticks(&mut admission, 20, &[10, 500, 500]);
-        assert!(admission.is_full(1_000, 0, &settings));
-        assert!(!admission.is_full(1_000, 950, &settings), "stalled runs take no room");
+        assert!(admission.is_full_after(0, 1_000, 0, &settings));
+        assert!(!admission.is_full_after(0, 1_000, 950, &settings), "stalled runs take no room");
 
         after_ticks(&mut admission, 40, &[10]);
-        assert!(!admission.is_full(1_000, 0, &settings));
+        assert!(!admission.is_full_after(0, 1_000, 0, &settings));
     }
 
     #[test]
     fn a_network_that_is_always_slow_closes_no_window_but_overload_on_it_still_does() {
         let (mut admission, settings) = (Admission::default(), Settings::default());
         after_ticks_on(MILLISECOND, &mut admission, 40, &[90]);
-        assert!(!admission.is_full(1_000, 0, &settings));
+        assert!(!admission.is_full_after(0, 1_000, 0, &settings));
 
         after_ticks_on(MILLISECOND, &mut admission, 20, &[250]);
-        assert!(admission.is_full(1_000, 0, &settings));
+        assert!(admission.is_full_after(0, 1_000, 0, &settings));
     }
 
     #[test]
     fn chains_that_are_slow_though_the_followers_are_near_close_the_window_only_for_a_moment() {
         let (mut admission, settings) = (Admission::default(), Settings::default());
         after_ticks(&mut admission, 60, &[90]);
-        assert!(!admission.is_full(1_000, 0, &settings));
+        assert!(!admission.is_full_after(0, 1_000, 0, &settings));
 
         after_ticks(&mut admission, 1, &[10]);
         after_ticks(&mut admission, 10, &[90]);
-        assert!(admission.is_full(1_000, 0, &settings), "once they have been quick again, that is late again");
+        assert!(admission.is_full_after(0, 1_000, 0, &settings), "once they have been quick again, that is late again");
     }
 
     #[test]
@@ -144,7 +151,7 @@ mod tests {
             admission.chain_returned(90 * MILLISECOND, 50, &settings);
             admission.tick();
         }
-        assert!(!admission.is_full(1_000, 0, &settings));
+        assert!(!admission.is_full_after(0, 1_000, 0, &settings));
     }
 
     #[test]
@@ -153,6 +160,6 @@ mod tests {
         after_ticks(&mut admission, 200, &[10]);
         after_ticks(&mut admission, 200, &[50]);
         after_ticks(&mut admission, 10, &[70]);
-        assert!(admission.is_full(1_000, 0, &settings));
+        assert!(admission.is_full_after(0, 1_000, 0, &settings));
     }
 }

@@ -5,7 +5,8 @@
 //! - [`effects`] makes outside calls, once, behind the barrier.
 //! - [`runs`] drives this shard's workflows, [`sending`] sends their chains, and [`replay`] rebuilds their [`progress`].
 //! - [`alarms`], [`children`] and [`orders`] bring them time, other workflows, and signals.
-//! - [`requests`] answers clients, as many as [`admission`] allows, which goes by the [`round_trip`].
+//! - [`requests`] answers clients, as many as [`admission`] allows, which goes by the [`round_trip`] and lets in
+//!   first those who were [`turned_away`] longest.
 //! - [`listing`] and [`timeline`] answer operators.
 //! - [`verdicts`] settles and discards, going by [`hearsay`], and [`floors`] and [`retention`] forget.
 //! - [`split`] gives half of the shard's keys to a new shard, or takes them, and [`backup`] copies them all, by the [`batch`].
@@ -38,6 +39,7 @@ mod steps;
 mod timeline;
 mod tracing;
 mod transaction;
+mod turned_away;
 mod verdicts;
 mod versions;
 mod waiting;
@@ -200,6 +202,7 @@ impl Leader {
         self.ask_for_floors(context);
         self.send_overdue_chains(context);
         self.runs.admission.tick();
+        self.runs.turned_away.tick(context.now);
         self.runs.alarms_rung = 0;
         self.timeline.tick();
         self.expire_endings(context);

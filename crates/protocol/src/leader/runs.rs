@@ -6,7 +6,10 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::{Leader, Then, admission::Admission, progress::Progress, steps::origin, tracing::trace_advance};
+use super::{
+    Leader, Then, admission::Admission, progress::Progress, steps::origin, tracing::trace_advance,
+    turned_away::TurnedAway,
+};
 use crate::{
     Event, Micros, Occurrence, Point, Response, RunId, StepId, WallTime, codec,
     context::Context,
@@ -30,6 +33,7 @@ pub struct Runs {
     pub alarms: BTreeSet<(WallTime, RunId)>,
     pub alarms_rung: usize,
     pub admission: Admission,
+    pub turned_away: TurnedAway,
 }
 
 pub struct Run {

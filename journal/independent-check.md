@@ -61,7 +61,43 @@ machine and once with TLS; a paused machine; a full disk; overrides; a new machi
 
 ## The last check
 
-At `9293ab6`, each run once. **One run on real machines failed, and the fault is not mended:** with a machine cut off at peak load, six checkouts
+At `985482e`, where a full shard admits first the clients that have been trying longest. The two runs on six virtual machines were repeated, each once,
+with the same clusters, plans, rate and limits as [in the check before](#the-check-before). **Both passed, by all four judges.** The scenarios on one host were not repeated.
+
+**The failure did not come back, but this does not prove it mended.** The overload behind it did not form in this cut, so the new order of admission had
+little to do there. One run each way cannot tell the change from chance.
+
+| cluster | checkouts | requests | 503 or no answer | charges | rolled back | begun without a quorum | unresolved by node faults | verdict |
+|---|--:|--:|--:|--:|--:|--:|--:|---|
+| six domains, trunks and a budget | 4,660,294 | 14,847,846 | 20% (46% before) | 3,929,370 | 359 | 0 | 580 | passed |
+| three domains | 2,926,775 | 12,531,130 | 41% (20% before) | 2,477,315 | 3,585 | 0 | 1,181 | passed |
+
+**Six domains.** The 33 s cut, in steps of 5 s; the last step takes in the mend. Figures are thousands.
+
+| | | | | | | | |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| begun a second, at `9293ab6` | 30.0 | 29.7 | 30.3 | 29.8 | 27.6 | 27.2 | 16.8 |
+| begun a second, now | 30.0 | 30.0 | 30.0 | 30.0 | 30.0 | 30.5 | 29.5 |
+| waiting, at `9293ab6` | 29 | 38 | 54 | 73 | 72 | 76 | 80 |
+| waiting, now | 15 | 13 | 13 | 13 | 19 | 17 | 5 |
+
+- By their own `/metrics`, the five connected machines had refused 0.2% of requests from the start to 16 s into the cut. They refused none of 695,420 in the next
+  15 s, and the four that were read refused none in the 5 s around the mend. Before, it was 75% at the cut's end and about 90% after it.
+- Every checkout from the cut's first second ended while it lasted. How long the slowest took is not known, since a run that passes keeps no record.
+- Later faults still brought overload: 30% to 62% of requests were refused in the 35 s after everything lost power, which took in the cut of two from four.
+  Twice the cluster had not caught up when the next step came, 15 s after a mend: after that cut, and after the pause. The other mends took up to about 10 s.
+
+**Three domains did worse than before, though within every rule.** A backlog began with the first domain's power loss, and had not cleared when one machine went off for 33 s.
+It reached the clients' limit of 80,000, the rate fell to 23,100 a second, and 17,000 or more waited throughout. Before, the same stretch took the full rate with about 5,000 waiting.
+Whether the change, the machines or the earlier start is the cause is not known. The checkouts from that fault's first second all ended while it lasted, so the rule did hold under overload here.
+Every shard had caught up within 10 s of each mend. No checkout began on a shard without a quorum, so the rule for those was not tried.
+
+**What differed.** The machines were new, and the runs came in the other order. The plans began sooner after the load: the cut came at 16 s and not 21 s, and the
+33 s power loss at 17 s and not 44 s. `/metrics` was read 17 times in the run with six domains. The same machine was cut off, but nothing kept shows that it led `checkout/2` at the time.
+
+## The check before
+
+At `9293ab6`, each run once. **One run on real machines failed:** with a machine cut off at peak load, six checkouts
 were refused for as long as the cut lasted. No answer, charge or book was wrong in any run. One scenario on one host failed through an error in the harness.
 
 **On one host** of 32 cores, with data in memory-backed files. `rules` passed too, and so did the restore after `backup`.
@@ -133,7 +169,7 @@ the gateways, and each judged its own quarter. Both runs were offered 30,000 a s
 
 The machines' power loss still keeps writes that went around the page cache, so it tests the log's syncs only weakly.
 
-## The check before
+## The check at `e714ac1`
 
 At `e714ac19547f51af22a66913679a3365cde98a17`, each run once. **No promise was broken.**
 
@@ -239,7 +275,7 @@ The first three in the first check.
 4. **The documents called `write_budget` the most writes a second, and it is not.** At `ce67ca0`, nodes made up to 1,900 on a budget of 200.
    Replication, an operator's questions and probes are outside it by design, so the documents were corrected, and not the code.
 5. **With a machine cut off at peak load, refusals grew until a few checkouts never got through**, on real machines with trunks and a budget, at `9293ab6`.
-   [Not mended.](#the-last-check)
+   `985482e` is meant to mend it. [The same run then passed](#the-last-check), once, but without the overload, so the mend is not proven.
 
 One thing in the harness was eased after its first run. Clients retried at a random ingress, so a few could meet a cut-off
 one, which takes five seconds to refuse, many times running. No check failed, but a cut took up to 35 s to judge. They now

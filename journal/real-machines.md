@@ -73,7 +73,7 @@ the cluster refuse 497 checkouts in one second.
 
 ## Not yet run
 
-We asked for 80 machines seven more times over an hour and a half, and were offered 27 at most. These are open:
+We asked for 80 machines eight more times over an hour and a half, and were offered 27 at most. These are open:
 
 - Whether the four needless elections on 80 machines are gone. Their cause is inferred from their times.
 - Whether [trunks and a write budget](packets.md) lift the highest throughput on 80 from 0.21 times in step towards 0.8.

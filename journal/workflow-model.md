@@ -45,3 +45,9 @@ One such run ended with 7,587 of 360,862 payments unresolved, through needless e
 
 The window now narrows while most chains come back late, leaving out time spent in outside calls. A single slow shard
 delays only a minority, and a slow gateway none.
+
+A full shard used to refuse whoever came next, so each retry was a new lottery. The [independent check](independent-check.md) cut one of six
+machines off for 33 s, the other five could carry only about four fifths of the load, and six of 35,700 checkouts were refused thirty times
+running. That is about what chance gives when three requests in four are refused. We could have queued the requests, but a queue holds a
+connection for each, and its work is stale by the time it is run. Instead the leader remembers when it first refused an id, and each
+16 ms of trying earns a place beyond the window. The oldest then fill the shard, and newcomers wait their turn outside. It adds no capacity.

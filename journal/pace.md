@@ -9,7 +9,7 @@ fewer messages, and a lower p50. So we guessed that fewer, fuller entries would 
 |---|---|
 | Lower the depth everywhere. | Every action waits, the last before a barrier too. On one host, depth 4 costs 1.6 ms. |
 | Wait a fixed time for company. | Not built. No one time suits both loopback and a round trip of 3 ms. |
-| Wait only for time that the chain has to spare. | Built in `b797b30`. `116afa4` is the last commit that has it. |
+| Wait only for time that the chain has to spare. | Built in `b797b30`. `c276be4` is the last commit that has it. |
 
 A barrier opens when the last of its chain's entries commits. An early step's entry is saved while the chain is still
 travelling, so it could start late and delay nobody. The leader took half the round trip to its nearer follower as a hop. An action

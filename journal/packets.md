@@ -25,7 +25,7 @@ threefold with the hosts' other work, and every swing would have cost latency fo
 
 ## What they gave
 
-Checkouts answered a second, in thousands, with 11,000 offered for each machine. Single runs of 4 s, at `5b4583b` or within a few commits
+Checkouts answered a second, in thousands, with 11,000 offered for each machine. Single runs of 4 s, at `b500ae3` or within a few commits
 of it, with even traffic, a generator for each checkout shard, and answers checked but not the books. In brackets, writes to other
 machines for each checkout.
 

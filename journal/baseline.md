@@ -10,7 +10,25 @@ The tag `baseline` is the first commit that did the whole job, before any work o
 Each commit used its own build and its own default layout, in turn, on an otherwise idle virtual machine with 32 AMD EPYC
 cores. *Stolen* is the time for which its cores waited for the physical host. Times are in milliseconds.
 
-## The final code, `9293ab6`, on a contended host
+## The final code
+
+The last commit that changes the product is `985482e`. These runs are of `e1984ec`, which adds only a test. The set was run once.
+
+| commit | stolen | gateway p50 | p99 | p99.9 | reply p99 | CPU a checkout | refused |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| baseline | 28 s | 16.80 | miss | miss | miss | 0.775 | 401,382 |
+| `e1984ec` | 12 s | 10.78 | 15.22 | 18.75 | 26.66 | 0.608 | 0 |
+| baseline | 62 s | 15.40 | 26.06 | 41.05 | 42.37 | 0.614 | 0 |
+| `e1984ec` | 8 s | 10.75 | 15.14 | 19.57 | 26.30 | 0.610 | 0 |
+| baseline | 6 s | 13.49 | 20.50 | 31.60 | 34.34 | 0.634 | 0 |
+| `e1984ec` | 11 s | 10.70 | 14.84 | 19.10 | 26.11 | 0.604 | 0 |
+
+The final code refused nothing and kept its p99.9 under 25 ms. Its p99 is under 15 ms in only one run of three, and all three
+just miss the 25 ms for the reply and the 0.6 ms of CPU. It is ahead in each pair, but the baseline lost more time in the first
+two, so the last is the fairest: a p99 of 14.8 against 20.5. The largest node had 269 to 302 MB, against 173 and 170 in the
+baseline's runs that kept up, and 985 in the other.
+
+## Earlier, `9293ab6`, on a contended host
 
 | commit | stolen | gateway p50 | p99 | p99.9 | reply p99 | CPU a checkout | refused |
 |---|--:|--:|--:|--:|--:|--:|--:|
@@ -21,14 +39,14 @@ cores. *Stolen* is the time for which its cores waited for the physical host. Ti
 | baseline | 359 s | 44.06 | 100.22 | 173.69 | 168.57 | 0.552 | 1,021 |
 | `9293ab6` | 356 s | 22.13 | 64.03 | 119.94 | 96.77 | 0.506 | 481 |
 
-Every run misses the latency targets, and in one the final code refused 7% of the checkouts. In the last two pairs the physical
-host took four to six cores' worth of time, far more than in any other set. The final code is ahead in each pair, and the last
-pair lost equal time. The set was run once. It cannot show whether the final code is as fast as `6eed95d` on a quiet host: its
+Every run misses the latency targets, and in one `9293ab6` refused 7% of the checkouts. In the last two pairs the physical
+host took four to six cores' worth of time, far more than in any other set. `9293ab6` is ahead in each pair, and the last
+pair lost equal time. The set was run once. It cannot show whether `9293ab6` is as fast as `6eed95d` on a quiet host: its
 first run has a p99 of 22.3 with 40 s stolen, where `6eed95d` had 16.5 with 34 s. The next section runs the two in turn.
 CPU a checkout falls as more is stolen, so the 0.483 and 0.506 are no gain. The largest node had 301 to 302 MB, against the
 baseline's 936, 550 and 210.
 
-## The final code beside `6eed95d`
+## Earlier, `9293ab6` beside `6eed95d`
 
 Run once, afterwards, on a fresh machine of the same kind, to see whether the late changes cost speed.
 
@@ -43,7 +61,7 @@ Run once, afterwards, on a fresh machine of the same kind, to see whether the la
 | `6eed95d` | 21 s | 10.86 | 15.81 | 19.49 | 27.50 | 0.605 | 0 |
 | `9293ab6` | 134 s | 12.49 | 23.89 | 31.02 | 39.17 | 0.564 | 0 |
 
-The final code's median p99 is worse, 19.5 against 17.0, and just above the range of `6eed95d`. It also lost more time, a median
+The median p99 of `9293ab6` is worse, 19.5 against 17.0, and just above the range of `6eed95d`. It also lost more time, a median
 of 70 s against 28, and in each pair the run that lost less was the faster. At like losses the two are alike: 17.2 with 42 s
 stolen against 17.6 with 35 s, and 14.8 with 8 s against 14.9 with 11 s in the set below. So we see no sign of a regression,
 but four pairs on so uneven a host cannot rule out a small one. Only one run has a p99 under 15 ms, and all eight miss the
@@ -91,7 +109,7 @@ Every run misses the latency targets. The baseline lost more time in each pair, 
 
 Between this commit and `6eed95d`, CPU fell by about 8% and the p99 did not move, though the two were not run in turn.
 
-Every answer was right in all thirty-two runs. At 2,000 a second, shortly before the tag, `skylark demo` gave a p50 of 9.3 ms, and
+Every answer was right in all thirty-eight runs. At 2,000 a second, shortly before the tag, `skylark demo` gave a p50 of 9.3 ms, and
 78.8 ms without speculation.
 
 The baseline has bugs that were found later: see `model-checks.md`, `simulation.md` and `independent-check.md`.

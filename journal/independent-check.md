@@ -62,7 +62,8 @@ machine and once with TLS; a paused machine; a full disk; overrides; a new machi
 ## The last check
 
 At `985482e`, where a full shard admits first the clients that have been trying longest. The two runs on six virtual machines were repeated, each once,
-with the same clusters, plans, rate and limits as [in the check before](#the-check-before). **Both passed, by all four judges.** The scenarios on one host were not repeated.
+with the same clusters, plans, rate and limits as [in the check before](#the-check-before). **Both passed, by all four judges.** So did all 26 scenarios on one host (178 faults, 3,058,371 checkouts),
+which the author of the change ran with the harness as it stood.
 
 **The failure did not come back, but this does not prove it mended.** The overload behind it did not form in this cut, so the new order of admission had
 little to do there. One run each way cannot tell the change from chance.
@@ -86,6 +87,9 @@ little to do there. One run each way cannot tell the change from chance.
 - Every checkout from the cut's first second ended while it lasted. How long the slowest took is not known, since a run that passes keeps no record.
 - Later faults still brought overload: 30% to 62% of requests were refused in the 35 s after everything lost power, which took in the cut of two from four.
   Twice the cluster had not caught up when the next step came, 15 s after a mend: after that cut, and after the pause. The other mends took up to about 10 s.
+
+**On one host, the change costs no throughput in an overload.** `taskset -c 0-9 ./run peak-silences` can carry under half of its load. Run in turn, `9293ab6`
+got through 546,941 and 466,004 checkouts, and `985482e` 476,582 and 531,431. All four passed, so this does not bring the failure back either.
 
 **Three domains did worse than before, though within every rule.** A backlog began with the first domain's power loss, and had not cleared when one machine went off for 33 s.
 It reached the clients' limit of 80,000, the rate fell to 23,100 a second, and 17,000 or more waited throughout. Before, the same stretch took the full rate with about 5,000 waiting.

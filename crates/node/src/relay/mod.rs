@@ -1,4 +1,5 @@
 //! A bound on a node's links: past a limit of direct peers, messages go by way of another node, on the [`grid`].
+//! With [`trunks`], all messages between two machines go by way of their porters instead.
 //!
 //! A pair of nodes keeps to one way for as long as it works, so news still arrives ahead of what relies on it. When the
 //! way changes, messages may be lost or overtaken, just as when a link is dialled anew. A relay is believed about who

@@ -212,6 +212,7 @@ impl<'host> Driver<'host> {
         for asker in askers {
             let counters = Frame::Counters(Box::new(self.host.counters.snapshot()));
             self.links.send(asker, &counters, &mut self.host.counters);
+            self.links.hurry(asker);
         }
         Ok(())
     }

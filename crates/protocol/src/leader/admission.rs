@@ -48,16 +48,16 @@ fn flush_time(settings: &Settings) -> Micros {
 }
 
 fn scale(settings: &Settings) -> usize {
-    (flush_time(settings) / (8 * MILLISECOND)).max(1) as usize
+    ((flush_time(settings) / (8 * MILLISECOND)).max(1) * settings.stretch()) as usize
 }
 
 impl Admission {
     /// `took` leaves out the time spent in outside calls, which says nothing about the cluster.
     pub fn chain_returned(&mut self, took: Micros, quickest_round_trip: Micros, settings: &Settings) {
         let usual = (ROUND_TRIPS_ALLOWED * quickest_round_trip).clamp(LEAST_ALLOWANCE, MOST_ALLOWANCE);
-        match took.saturating_sub(2 * flush_time(settings)) {
+        match took.saturating_sub(2 * flush_time(settings)) / settings.stretch() {
             spent if spent <= usual => self.prompt += 1,
-            spent if spent <= MOST_ALLOWANCE && (self.is_patient || settings.holds_messages) => self.slow += 1,
+            spent if spent <= MOST_ALLOWANCE && self.is_patient => self.slow += 1,
             _ => self.late += 1,
         }
     }

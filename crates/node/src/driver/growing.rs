@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidewater_protocol::{Input, Micros};
 
 use super::{Driver, Fault, Frame};
-use crate::{Shape, relay::Trunks};
+use crate::Shape;
 
 impl Driver<'_> {
     /// The shape is saved first, because from now on the node's disk may name its new shards and nodes.
@@ -26,6 +26,7 @@ impl Driver<'_> {
             "the cluster has grown"
         );
         let layout = Arc::new(shape.layout.clone());
+        self.relay.grow(&shape.machines());
         self.host.shapes.add(shape);
         self.tell_links_the_shape();
         self.node.handle(now, Input::Grow(layout));
@@ -34,10 +35,6 @@ impl Driver<'_> {
 
     pub(super) fn tell_links_the_shape(&mut self) {
         let shape = self.host.shapes.newest();
-        self.relay.grow(shape.places.len());
-        if self.host.config.network.trunks {
-            self.relay.use_trunks(Trunks::between(shape.places.iter().map(|place| &*place.machine)));
-        }
         if shape.layout.edition > 0 {
             self.links.grow(shape, &Frame::Shape(Box::new(shape.clone())));
         }

@@ -113,7 +113,7 @@ impl<'host> Driver<'host> {
         } else {
             keep_memory_small();
         }
-        let relay = Relay::new(config.id, addresses.len(), config.network.direct_links);
+        let relay = Relay::new(config.id, &config.network, &shape.machines());
         let links = Links::new(config.id, config.key.clone(), addresses, listener, host.poller.registry()?)?;
         let links = links.within(Budget::of(config.network.write_budget));
         host.mailbox.open_for(Some(host.life()));

@@ -1,10 +1,11 @@
-//! A bound on a node's links: past a limit of direct peers, messages go by way of another node, on the [`grid`].
+//! A bound on a node's links: past a limit of [`direct_peers`], messages go by way of another node, on the [`grid`].
 //! With [`trunks`], all messages between two machines go by way of their porters instead.
 //!
 //! A pair of nodes keeps to one way for as long as it works, so news still arrives ahead of what relies on it. When the
 //! way changes, messages may be lost or overtaken, just as when a link is dialled anew. A relay is believed about who
 //! sent what, because it has proved the same key as any sender would.
 
+mod direct_peers;
 mod grid;
 #[cfg(test)]
 mod tests;
@@ -13,15 +14,13 @@ mod trunks;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{MILLISECOND, Micros, NodeId, SECOND};
 
-use self::grid::Grid;
-pub use self::trunks::Trunks;
-use crate::links::IDLE_AFTER;
+use self::{direct_peers::DirectPeers, trunks::Trunks};
+use crate::Network;
 
 /// A relay that has been silent for this long is probed, and one that then takes as long again is avoided.
 const PATIENCE: Micros = 200 * MILLISECOND;
 /// How long a peer is reached directly after a relay has failed to reach it.
 const DETOUR: Micros = 10 * SECOND;
-const TIDY_EVERY: Micros = 10 * SECOND;
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub enum Envelope<T> {
@@ -66,62 +65,56 @@ pub trait Post<T> {
 
 #[derive(Clone, Copy, Default)]
 struct Peer {
-    /// When it last used its place among the direct peers, if it has one.
-    placed: Option<Micros>,
-    /// It keeps its place all the same, or this node would go on to dial one full peer after another.
-    is_full: bool,
     detour_until: Micros,
     next_probe: Micros,
     /// From then on it is no use as a relay, unless it is heard from.
     silent_from: Option<Micros>,
 }
 
+/// How a node keeps its links few.
+enum Scheme {
+    Grid(DirectPeers),
+    Trunks(Trunks),
+}
+
 pub struct Relay {
     own: NodeId,
-    limit: usize,
-    grid: Grid,
-    trunks: Option<Trunks>,
+    scheme: Scheme,
     peers: Vec<Peer>,
-    placed: usize,
-    next_tidy: Micros,
 }
 
 impl Relay {
-    pub fn new(own: NodeId, nodes: usize, limit: usize) -> Relay {
-        Relay {
-            own,
-            limit,
-            grid: Grid::of(nodes),
-            trunks: None,
-            peers: vec![Peer::default(); nodes],
-            placed: 0,
-            next_tidy: 0,
+    /// `machines` has the name of each node's machine.
+    pub fn new(own: NodeId, network: &Network, machines: &[&str]) -> Relay {
+        let scheme = match network.trunks {
+            true => Scheme::Trunks(Trunks::between(machines)),
+            false => Scheme::Grid(DirectPeers::new(own, machines.len(), network.direct_links)),
+        };
+        Relay { own, scheme, peers: vec![Peer::default(); machines.len()] }
+    }
+
+    pub fn grow(&mut self, machines: &[&str]) {
+        match &mut self.scheme {
+            Scheme::Grid(direct) => direct.grow(machines.len()),
+            Scheme::Trunks(trunks) => *trunks = Trunks::between(machines),
         }
-    }
-
-    pub fn grow(&mut self, nodes: usize) {
-        self.grid = Grid::of(nodes);
-        self.peers.resize(nodes, Peer::default());
-    }
-
-    pub fn use_trunks(&mut self, trunks: Trunks) {
-        self.trunks = Some(trunks);
+        self.peers.resize(machines.len(), Peer::default());
     }
 
     pub fn send<T>(&mut self, now: Micros, to: NodeId, message: T, links: &mut impl Post<T>) {
-        if let Some(trunks) = &self.trunks {
-            return match trunks.porter(self.own, to).filter(|_| now >= self.peer(to).detour_until) {
-                Some(porter) if porter == self.own => self.carry(now, self.own, to, message, links),
-                Some(porter) if self.is_fit_to_relay(now, porter, links) => {
-                    links.post(porter, Envelope::Onward { to, message });
-                }
-                _ => links.post(to, Envelope::Direct(message)),
-            };
-        }
-        let is_direct = self.admits(now, to) && !self.peer(to).is_full || now < self.peer(to).detour_until;
-        let mut corners = self.grid.corners(self.own, to).filter(|_| !is_direct);
-        match corners.find(|&corner| self.is_fit_to_relay(now, corner, links)) {
-            Some(corner) => links.post(corner, Envelope::Onward { to, message }),
+        let (own, may_relay) = (self.own, now >= self.peer(to).detour_until);
+        let relay = match &mut self.scheme {
+            Scheme::Grid(direct) => direct
+                .way_around(now, to)
+                .filter(|_| may_relay)
+                .and_then(|grid| grid.corners(own, to).find(|&corner| self.is_fit_to_relay(now, corner, links))),
+            Scheme::Trunks(trunks) => trunks
+                .porter(own, to)
+                .filter(|&porter| may_relay && (porter == own || self.is_fit_to_relay(now, porter, links))),
+        };
+        match relay {
+            Some(relay) if relay == own => self.carry(now, own, to, message, links),
+            Some(relay) => links.post(relay, Envelope::Onward { to, message }),
             None => links.post(to, Envelope::Direct(message)),
         }
     }
@@ -138,7 +131,9 @@ impl Relay {
         match envelope {
             Envelope::Exempt(message) => return Some((peer, message)),
             Envelope::Direct(message) => {
-                if !self.admits(now, peer) {
+                if let Scheme::Grid(direct) = &mut self.scheme
+                    && !direct.admits(now, peer)
+                {
                     links.post(peer, Envelope::Full);
                 }
                 return Some((peer, message));
@@ -159,11 +154,14 @@ impl Relay {
                 links.post(to, Envelope::Direct(message));
             }
             Envelope::Probe => links.post(peer, Envelope::Alive),
-            Envelope::Full if self.peer(peer).placed.is_some() && !self.peer(peer).is_full => {
-                self.peer(peer).is_full = true;
-                links.hang_up(peer);
+            Envelope::Alive => {}
+            Envelope::Full => {
+                if let Scheme::Grid(direct) = &mut self.scheme
+                    && direct.note_full(peer)
+                {
+                    links.hang_up(peer);
+                }
             }
-            Envelope::Alive | Envelope::Full => {}
         }
         None
     }
@@ -174,7 +172,8 @@ impl Relay {
 
     /// Takes a message over the trunk, if there is one that works and that does not end at its node anyway.
     fn carry<T>(&mut self, now: Micros, from: NodeId, to: NodeId, message: T, links: &mut impl Post<T>) {
-        match self.trunks.as_ref().and_then(|trunks| trunks.porter(to, self.own)) {
+        let Scheme::Trunks(trunks) = &self.scheme else { return self.hand_over(from, to, message, links) };
+        match trunks.porter(to, self.own) {
             Some(porter) if porter != to && self.is_fit_to_relay(now, porter, links) => {
                 links.post(porter, Envelope::Carried { from, to, message });
             }
@@ -191,32 +190,6 @@ impl Relay {
             links.post(from, Envelope::Returned { to, message });
         } else {
             links.post(to, Envelope::Relayed { from, message });
-        }
-    }
-
-    /// Whether the peer may have a link of its own. It is given a place if it needs one, and there is one.
-    fn admits(&mut self, now: Micros, peer: NodeId) -> bool {
-        if self.trunks.is_some() || self.peers.len() <= self.limit || self.grid.are_in_line(self.own, peer) {
-            self.peer(peer).is_full = false;
-            return true;
-        }
-        self.free_idle_places(now);
-        let is_new = self.peer(peer).placed.is_none();
-        if is_new && self.placed >= self.limit {
-            return false;
-        }
-        self.placed += usize::from(is_new);
-        self.peer(peer).placed = Some(now);
-        true
-    }
-
-    fn free_idle_places(&mut self, now: Micros) {
-        if now >= self.next_tidy {
-            self.next_tidy = now + TIDY_EVERY;
-            for peer in self.peers.iter_mut().filter(|peer| peer.placed.is_some_and(|used| now - used > IDLE_AFTER)) {
-                (peer.placed, peer.is_full) = (None, false);
-                self.placed -= 1;
-            }
         }
     }
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use super::*;
+use crate::links::IDLE_AFTER;
 
 const NODES: u16 = 100;
 const LIMIT: usize = 4;
@@ -47,14 +48,16 @@ struct Cluster {
 
 impl Cluster {
     fn with_limit(limit: usize) -> Cluster {
-        let relays = (0..NODES).map(|node| Relay::new(NodeId(node), NODES.into(), limit)).collect();
-        Cluster { relays, network: Network::default(), now: 0 }
+        Cluster::of(&crate::Network { direct_links: limit, trunks: false, write_budget: None })
     }
 
     fn with_trunks() -> Cluster {
-        let mut cluster = Cluster::with_limit(0);
-        cluster.relays.iter_mut().for_each(|relay| relay.use_trunks(trunks()));
-        cluster
+        Cluster::of(&crate::Network { direct_links: 0, trunks: true, write_budget: None })
+    }
+
+    fn of(settings: &crate::Network) -> Cluster {
+        let relays = (0..NODES).map(|node| with_machines(|machines| Relay::new(NodeId(node), settings, machines)));
+        Cluster { relays: relays.collect(), network: Network::default(), now: 0 }
     }
 
     /// Says whether all of the messages arrived, in order and under their sender's name.
@@ -88,13 +91,14 @@ fn machine_of(node: NodeId) -> u16 {
     node.0 % 20
 }
 
-fn trunks() -> Trunks {
+fn with_machines<T>(make: impl FnOnce(&[&str]) -> T) -> T {
     let names: Vec<String> = (0..NODES).map(|node| machine_of(NodeId(node)).to_string()).collect();
-    Trunks::between(names.iter().map(String::as_str))
+    make(&names.iter().map(String::as_str).collect::<Vec<_>>())
 }
 
 fn porters() -> [NodeId; 2] {
-    let porters = [trunks().porter(ANN, BOB).unwrap(), trunks().porter(BOB, ANN).unwrap()];
+    let trunks = with_machines(Trunks::between);
+    let porters = [trunks.porter(ANN, BOB).unwrap(), trunks.porter(BOB, ANN).unwrap()];
     assert!(!porters.contains(&ANN) && !porters.contains(&BOB));
     porters
 }
@@ -186,7 +190,7 @@ fn what_the_far_porter_cannot_hand_over_comes_back_and_goes_straight_there() {
 
 #[test]
 fn an_envelope_that_names_a_stranger_or_its_own_receiver_is_dropped() {
-    let (mut relay, mut network) = (Relay::new(ANN, NODES.into(), 0), Network::default());
+    let (mut relay, mut network) = (Cluster::with_limit(0).relays.remove(ANN.0.into()), Network::default());
     for node in [ANN, NodeId(NODES)] {
         assert_eq!(relay.open(0, BOB, Envelope::Relayed { from: node, message: 1 }, &mut network), None);
         assert_eq!(relay.open(0, BOB, Envelope::Onward { to: node, message: 1 }, &mut network), None);

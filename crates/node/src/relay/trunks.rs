@@ -16,9 +16,9 @@ pub struct Trunks {
 
 impl Trunks {
     /// Takes the name of each node's machine.
-    pub fn between<'a>(machines: impl Iterator<Item = &'a str>) -> Trunks {
+    pub fn between(machines: &[&str]) -> Trunks {
         let (mut trunks, mut numbers) = (Trunks::default(), FxHashMap::default());
-        for (node, name) in machines.enumerate() {
+        for (node, name) in machines.iter().enumerate() {
             let machine = *numbers.entry(name).or_insert(trunks.porters.len());
             trunks.porters.resize_with(numbers.len(), Vec::new);
             trunks.porters[machine].extend((node >= REPLICAS).then_some(NodeId(node as u16)));

@@ -5,8 +5,7 @@
 //! - [`effects`] makes outside calls, once, behind the barrier.
 //! - [`runs`] drives this shard's workflows, [`sending`] sends their chains, and [`replay`] rebuilds their [`progress`].
 //! - [`alarms`], [`children`] and [`orders`] bring them time, other workflows, and signals.
-//! - [`requests`] answers clients, as many as [`admission`] allows, which goes by the [`round_trip`] and lets in
-//!   first those who were [`turned_away`] longest.
+//! - [`requests`] answers clients, as many as [`admission`] allows.
 //! - [`listing`] and [`timeline`] answer operators.
 //! - [`verdicts`] settles and discards, going by [`hearsay`], and [`floors`] and [`retention`] forget.
 //! - [`split`] gives half of the shard's keys to a new shard, or takes them, and [`backup`] copies them all, by the [`batch`].
@@ -31,7 +30,6 @@ mod progress;
 mod replay;
 mod requests;
 mod retention;
-mod round_trip;
 mod runs;
 mod sending;
 mod split;
@@ -39,7 +37,6 @@ mod steps;
 mod timeline;
 mod tracing;
 mod transaction;
-mod turned_away;
 mod verdicts;
 mod versions;
 mod waiting;
@@ -50,7 +47,7 @@ use bytes::Bytes;
 
 pub use self::split::SplitMessage;
 use self::{
-    backup::Backup, effects::Calls, floors::Floors, open_entry::OpenEntry, retention::Retention, round_trip::RoundTrip,
+    admission::RoundTrip, backup::Backup, effects::Calls, floors::Floors, open_entry::OpenEntry, retention::Retention,
     runs::Runs, split::Split, timeline::Timeline, verdicts::Sweeps, versions::Versions, waiting::Then,
 };
 use crate::{

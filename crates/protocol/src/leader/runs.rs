@@ -7,8 +7,11 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::{
-    Leader, Then, admission::Admission, progress::Progress, steps::origin, tracing::trace_advance,
-    turned_away::TurnedAway,
+    Leader, Then,
+    admission::{Admission, TurnedAway},
+    progress::Progress,
+    steps::origin,
+    tracing::trace_advance,
 };
 use crate::{
     Event, Micros, Occurrence, Point, Response, RunId, StepId, WallTime, codec,

@@ -1,11 +1,16 @@
 //! How many workflows a shard lets move at once. Past what the cluster can do, more would only queue, time out and be
 //! sent again, until nothing else got done. So the window shrinks while most chains come back late.
 //!
-//! What counts as late depends on the network. On a slow one every chain takes long, and refusing work would not help.
+//! What counts as late depends on the [`round_trip`]. On a slow network every chain takes long, and refusing work would not help.
 //! It must not depend on the load, or the shard that expected least would make room for all the others, and starve.
+//! A full shard lets in first those who were [`turned_away`] longest.
+
+mod round_trip;
+mod turned_away;
 
 use std::cmp::Ordering;
 
+pub use self::{round_trip::RoundTrip, turned_away::TurnedAway};
 use crate::{MILLISECOND, Micros, Settings};
 
 /// With an 8 ms flush. The widest rides out a hiccup of a tenth of a second at full speed.
@@ -152,6 +157,22 @@ mod tests {
             admission.tick();
         }
         assert!(!admission.is_full_after(0, 1_000, 0, &settings));
+    }
+
+    #[test]
+    fn held_messages_may_take_half_a_second_on_a_slow_network_but_overload_there_still_closes_the_window() {
+        let (mut admission, settings) =
+            (Admission::default(), Settings { holds_messages: true, ..Settings::default() });
+        let mut is_full_after_chains_of = |took: Micros| {
+            for _ in 0..40 {
+                admission.chain_returned(took * MILLISECOND, MILLISECOND, &settings);
+                admission.tick();
+            }
+            admission.is_full_after(0, 10_000, 0, &settings)
+        };
+        assert!(!is_full_after_chains_of(500), "20,000 a second for half a second are 10,000 at once");
+        assert!(is_full_after_chains_of(600));
+        assert!(settings.resend_after() > 600 * MILLISECOND, "chains must count as late before they count as lost");
     }
 
     #[test]

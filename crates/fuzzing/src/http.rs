@@ -6,7 +6,7 @@ use tidewater::{
     Layout, ServicePlan,
     http::{Api, Ingress, Request, Response, Routes, Token},
 };
-use tidewater_node::{Shape, fuzzing};
+use tidewater_node::{Place, Shape, fuzzing};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, DuplexStream},
     runtime::{Builder, Runtime},
@@ -46,7 +46,10 @@ static SERVER: LazyLock<Server> = LazyLock::new(|| {
     let mut services = skylark::layout::plan_for_this_host();
     services.push(ServicePlan { name: "desk".into(), shards: 1, nodes: 3, beside: None });
     let layout = Layout::plan(&["a", "b", "c"].map(String::from), &services).expect("the layout is sound");
-    let node = fuzzing::node_that_is_down(Shape { layout, places: vec![] });
+    let place =
+        |machine: &String| Place { machine: machine.clone(), listen: ([127, 0, 0, 1], 1).into(), ingress: None };
+    let places = layout.nodes.iter().map(|node| place(&layout.machines[node.machine])).collect();
+    let node = fuzzing::node_that_is_down(Shape { layout, places });
     let routes = |it: Ingress| Both(skylark::api::Api(it.clone()), Api::default().workflow(&ERRAND).routes(it));
     let service = tidewater::answerer(node, Token::new("o", "c"), routes);
     Box::new(move |connection| Box::pin(fuzzing::serve(connection, service.clone())))
@@ -84,6 +87,11 @@ fn http2((method, path, body): (&str, &str, &str)) -> Vec<u8> {
 
 /// An input is understood if the server says anything at all.
 pub fn decode(input: &[u8]) -> bool {
+    !start_of_answer(input).is_empty()
+}
+
+/// Up to the end of an HTTP/1.1 status code.
+fn start_of_answer(input: &[u8]) -> Vec<u8> {
     let (mut client, connection) = tokio::io::duplex(1 << 20);
     let talk = async move {
         client.write_all(input).await.ok();
@@ -92,7 +100,18 @@ pub fn decode(input: &[u8]) -> bool {
             tokio::task::yield_now().await;
         }
         client.shutdown().await.ok();
-        client.read(&mut [0]).await.is_ok_and(|count| count > 0)
+        let mut start = [0; "HTTP/1.1 200".len()];
+        let count = client.read(&mut start).await.unwrap_or(0);
+        start[..count].to_vec()
     };
     RUNTIME.block_on(async { tokio::join!(SERVER(connection), talk).1 })
+}
+
+/// A seed with a stale route or body is answered too, but its mutations would never get past the refusal.
+#[test]
+fn every_seed_gets_as_far_as_the_node() {
+    for request in REQUESTS {
+        let answers = [false, true].map(|is_chunked| start_of_answer(&http1(request, is_chunked)));
+        assert_eq!(answers.map(|it| String::from_utf8(it).unwrap()), ["HTTP/1.1 503"; 2], "{request:?}");
+    }
 }

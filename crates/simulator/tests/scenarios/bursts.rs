@@ -73,4 +73,5 @@ fn a_full_shard_lets_in_a_client_that_has_been_trying_ahead_of_a_newcomer() {
 
     stage.resume(leader);
     assert!(stage.await_end(second_try).0.is_ok());
+    stage.heal_and_check_every_promise();
 }

@@ -124,5 +124,7 @@ fn a_leader_that_dies_or_stops_closes_one_flush_of_calls_and_one_that_goes_deaf_
         let followers = stage.followers(BETA);
         stage.set_links(&followers, &[leader], Link::Cut);
     });
-    assert!((1..=10).contains(&killed.max(paused)) && deaf <= 27, "{killed}, {paused} and {deaf}");
+    let is_in_range =
+        [(killed, 10), (paused, 10), (deaf, 27)].iter().all(|&(closed, most)| (1..=most).contains(&closed));
+    assert!(is_in_range, "{killed}, {paused} and {deaf}");
 }

@@ -1,6 +1,7 @@
 //! Executions that a careless design gets wrong, staged one step at a time on the production code.
 //!
-//! Each ends by healing the cluster and running every promise's checker. Set `TIDEWATER_TRACE=events` to watch one.
+//! Each ends by healing the cluster and running every promise's checker, unless an override has given up saved work.
+//! Set `TIDEWATER_TRACE=events` to watch one.
 
 mod ballots;
 mod bursts;

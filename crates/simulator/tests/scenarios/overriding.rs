@@ -1,4 +1,4 @@
-//! The operator's override. It may lose acknowledged work, so these stories cannot end with the promises' checkers.
+//! The operator's override. It may lose acknowledged work, and the stories in which it does skip the promises' checkers.
 
 use tidewater_protocol::{Event, MILLISECOND, NodeId, Request, SECOND, Settings};
 use tidewater_simulator::{DiskCopy, Link, generated::Operation::*};

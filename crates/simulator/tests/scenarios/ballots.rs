@@ -55,7 +55,7 @@ fn a_replica_that_has_granted_a_ballot_stands_in_no_election_until_it_hears_from
 
 #[test]
 fn a_voter_is_not_removed_while_it_could_still_elect_a_leader_among_the_old_three() {
-    let mut stage = Stage::with(Settings { replace_after: SECOND, ..Settings::default() });
+    let mut stage = Stage::quick_to_replace();
     let (a, followers, everyone) = (stage.leader_of(ALPHA), stage.followers(ALPHA), stage.nodes());
     let (b, c) = (followers[0], followers[1]);
 

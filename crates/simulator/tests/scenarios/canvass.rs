@@ -1,21 +1,11 @@
 //! Former members of the coordinator's own shard, which has no register.
 
-use tidewater_protocol::{NodeId, Request, Response, SECOND, Settings, ShardId, ShardRequest};
+use tidewater_protocol::{NodeId, Request, Response, SECOND, ShardId, ShardRequest};
 use tidewater_simulator::{DiskCopy, generated::Operation::*};
 
 use crate::stage::*;
 
 const COORDINATOR: ShardId = ShardId::COORDINATOR;
-
-fn stage() -> Stage {
-    Stage::with(Settings { replace_after: SECOND, ..Settings::default() })
-}
-
-fn lose_for_good(stage: &mut Stage, shard: ShardId, node: NodeId) {
-    stage.crash(node);
-    stage.until(|cluster| !cluster.members(shard).contains(&node));
-    stage.run_for(2 * SECOND);
-}
 
 fn restart_empty(stage: &mut Stage, node: NodeId) {
     stage.replace_disk(node, DiskCopy::default());
@@ -24,11 +14,11 @@ fn restart_empty(stage: &mut Stage, node: NodeId) {
 
 #[test]
 fn blank_machines_in_the_founders_places_do_not_found_a_second_cluster() {
-    let mut stage = stage();
+    let mut stage = Stage::quick_to_replace();
     let mut founders = vec![];
     for shard in [COORDINATOR, ALPHA] {
         for founder in stage.members(shard) {
-            lose_for_good(&mut stage, shard, founder);
+            stage.lose_for_good(shard, founder);
             founders.push(founder);
         }
     }
@@ -46,14 +36,14 @@ fn blank_machines_in_the_founders_places_do_not_found_a_second_cluster() {
 
 #[test]
 fn old_members_hear_from_the_newcomer_though_a_power_loss_made_everyone_else_forget_the_move() {
-    let mut stage = stage();
+    let mut stage = Stage::quick_to_replace();
     let (aged, followers) = (stage.leader_of(COORDINATOR), stage.followers(COORDINATOR));
     let (behind, old_disk) = (followers[0], stage.copy_disk(aged));
     let removed = followers[1];
     let former_disk = stage.copy_disk(removed);
-    lose_for_good(&mut stage, COORDINATOR, behind);
+    stage.lose_for_good(COORDINATOR, behind);
     let newcomer = *stage.members(COORDINATOR).last().unwrap();
-    lose_for_good(&mut stage, COORDINATOR, removed);
+    stage.lose_for_good(COORDINATOR, removed);
     let (reigns, witness) = (stage.reigns_of(COORDINATOR), *stage.members(COORDINATOR).last().unwrap());
 
     // Of the present three, one gets an old disk, one stays down, and one is late.

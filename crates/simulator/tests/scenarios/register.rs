@@ -1,13 +1,9 @@
 //! Former members, whose disks may hold anything, and the coordinator's register that keeps them out.
 
-use tidewater_protocol::{Message, NodeId, SECOND, Settings, ShardId, message::LeaderMessage};
+use tidewater_protocol::{Message, NodeId, SECOND, ShardId, message::LeaderMessage};
 use tidewater_simulator::{DiskCopy, Link, generated::Operation::*};
 
 use crate::stage::*;
-
-fn stage() -> Stage {
-    Stage::with(Settings { replace_after: SECOND, ..Settings::default() })
-}
 
 /// {A, B, C} becomes {A, C, D} while B is down, and saves something. Then all go down, and A and C get old disks.
 fn move_on_and_forget_it(stage: &mut Stage) -> [NodeId; 3] {
@@ -27,7 +23,7 @@ fn move_on_and_forget_it(stage: &mut Stage) -> [NodeId; 3] {
 
 #[test]
 fn old_members_that_hear_from_nobody_else_do_not_restart_their_shard() {
-    let mut stage = stage();
+    let mut stage = Stage::quick_to_replace();
     let (old, everyone) = (move_on_and_forget_it(&mut stage), stage.nodes());
     stage.set_links_between(&old, &everyone, Link::Cut);
     stage.set_links_between(&old, &old, Link::Open);
@@ -40,7 +36,7 @@ fn old_members_that_hear_from_nobody_else_do_not_restart_their_shard() {
 
 #[test]
 fn the_register_remembers_a_move_through_a_power_loss_of_every_node_that_knew_of_it() {
-    let mut stage = stage();
+    let mut stage = Stage::quick_to_replace();
     let old = move_on_and_forget_it(&mut stage);
     stage.nodes().into_iter().for_each(|node| stage.crash(node));
     stage.replace_disk(old[1], DiskCopy::default());
@@ -53,7 +49,7 @@ fn the_register_remembers_a_move_through_a_power_loss_of_every_node_that_knew_of
 
 #[test]
 fn a_voter_is_not_removed_until_its_successor_is_in_the_register() {
-    let mut stage = stage();
+    let mut stage = Stage::quick_to_replace();
     let gone = stage.followers(ALPHA)[0];
     stage.lose_messages(|message| matches!(message, Message::ForLeader { message: LeaderMessage::Register(_), .. }));
     stage.crash(gone);
@@ -80,12 +76,9 @@ fn a_shard_that_lost_power_waits_for_the_coordinator_but_a_failover_does_not() {
 
 #[test]
 fn after_a_power_loss_the_nodes_find_a_coordinator_whose_founders_are_all_gone() {
-    let mut stage = stage();
-    let founders = stage.members(ShardId::COORDINATOR);
-    for founder in &founders {
-        stage.crash(*founder);
-        stage.until(|cluster| !cluster.members(ShardId::COORDINATOR).contains(founder));
-        stage.run_for(2 * SECOND);
+    let mut stage = Stage::quick_to_replace();
+    for founder in stage.members(ShardId::COORDINATOR) {
+        stage.lose_for_good(ShardId::COORDINATOR, founder);
     }
 
     for shard in [HOME, ALPHA, BETA, GAMMA] {

@@ -1,6 +1,6 @@
 //! Disks that lose, tear or go back in time.
 
-use tidewater_protocol::{Event, MILLISECOND, SECOND, Settings};
+use tidewater_protocol::{Event, MILLISECOND, SECOND};
 use tidewater_simulator::{DiskCopy, Link, generated::Operation::*};
 
 use crate::stage::*;
@@ -35,7 +35,7 @@ fn a_replica_that_acknowledged_an_entry_and_came_back_empty_helps_elect_nobody()
 
 #[test]
 fn members_of_long_ago_cannot_restart_a_shard_that_has_moved_on() {
-    let mut stage = Stage::with(Settings { replace_after: SECOND, ..Settings::default() });
+    let mut stage = Stage::quick_to_replace();
     let (a, first_followers) = (stage.leader_of(ALPHA), stage.followers(ALPHA));
     let old_disk = stage.copy_disk(a);
 

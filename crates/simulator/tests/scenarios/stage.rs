@@ -43,6 +43,11 @@ impl Stage {
         Stage::with(Settings::default())
     }
 
+    /// A replica that is gone for a second is replaced.
+    pub fn quick_to_replace() -> Stage {
+        Stage::with(Settings { replace_after: SECOND, ..Settings::default() })
+    }
+
     /// Each service has six nodes on six machines, of which three are spare.
     pub fn with(settings: Settings) -> Stage {
         let machines: Vec<String> = (0..6).map(|number| format!("m{number}")).collect();
@@ -133,6 +138,14 @@ impl Stage {
         self.members(shard).into_iter().for_each(|node| self.crash(node));
         self.unstall_disks(shard);
         self.members(shard).into_iter().for_each(|node| self.restart(node));
+    }
+
+    /// Crashes a replica, and waits until another has settled into its place.
+    #[track_caller]
+    pub fn lose_for_good(&mut self, shard: ShardId, node: NodeId) {
+        self.crash(node);
+        self.until(|cluster| !cluster.members(shard).contains(&node));
+        self.run_for(2 * SECOND);
     }
 
     pub fn set_link(&mut self, from: ShardId, to: ShardId, link: Link) {

@@ -26,6 +26,8 @@ async fn no_checkout_is_lost_or_rolled_back_while_every_service_splits() {
     assert!(load.wait().unwrap().success());
     let report: Value = serde_json::from_slice(&std::fs::read(report).unwrap()).unwrap();
     let counts = &report["counts"];
+    // A field that is missing reads as null too.
+    assert!(counts["confirmed"].as_u64() > Some(0) && counts["failed"].is_object(), "{counts}");
     assert_eq!((&counts["rewound"], &counts["failed"]["payment_unresolved"]), (&0.into(), &Value::Null), "{counts}");
 
     let afterwards = command(&cluster, "load --rate 100 --warm-up 0 --seconds 1").status().unwrap();

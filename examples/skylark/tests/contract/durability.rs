@@ -4,7 +4,6 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use nix::{sys::signal::kill, unistd::Pid};
 use serde_json::{Value, json};
-use skylark::gateway::fake::CallKind;
 
 use crate::{
     SERVICES,
@@ -71,7 +70,7 @@ async fn a_cluster_resumes_with_its_outcomes_and_finishes_what_it_acknowledged()
     assert_ne!(api.checkout("fresh", &order(json!({}))).await["booking"], first["booking"]);
     assert_eq!([api.held("flights/f").await, api.points("t").await], [6, 700]);
     for id in ["first", "in-doubt"] {
-        assert_eq!(cluster.gateway_calls(id).iter().filter(|call| call.kind == CallKind::Charge).count(), 1, "{id}");
+        assert_eq!(cluster.charges(id), 1, "{id}");
     }
 }
 
@@ -102,7 +101,7 @@ async fn every_shard_has_three_replicas_on_three_machines() {
 
 #[tokio::test]
 async fn resuming_with_another_gateway_warns_once() {
-    let mut cluster = crate::harness::Cluster::start(&[]).await;
+    let mut cluster = Cluster::start(&[]).await;
     let another = ["--gateway", "http://127.0.0.1:9"];
     let greeting = cluster.greeting_on_resuming(&another);
     assert!(greeting.contains("warning") && greeting.contains(another[1]), "{greeting}");

@@ -2,27 +2,23 @@
 
 use futures_util::future::join_all;
 use serde_json::{Value, json};
-use skylark::gateway::{ChargeStatus, fake::CallKind};
+use skylark::gateway::ChargeStatus;
 
 use crate::{
     harness::{Cluster, eventually},
     open_shop, order,
 };
 
-fn charges(cluster: &Cluster, id: &str) -> usize {
-    cluster.gateway_calls(id).iter().filter(|call| call.kind == CallKind::Charge).count()
-}
-
 /// Makes every call suffer `fault` until the charge has arrived, and then mends the gateway.
 async fn checkout_through(cluster: &Cluster, fault: &str) -> Value {
     cluster.set_gateway_faults(json!([{"fault": fault, "probability": 1}])).await;
     let accepted = cluster.api.begin_checkout(fault, &order(json!({"traveler": fault}))).await;
     assert_eq!(accepted.json(202), json!({"id": fault, "status": "running"}));
-    eventually("the charge arrives", async || (charges(cluster, fault) > 0).then_some(())).await;
+    eventually("the charge arrives", async || (cluster.charges(fault) > 0).then_some(())).await;
     assert_eq!(cluster.api.get(&format!("/v1/checkouts/{fault}")).await.json(200)["status"], "running");
     cluster.set_gateway_faults(json!([])).await;
     let outcome = cluster.api.outcome(fault).await;
-    assert_eq!(charges(cluster, fault), 1, "{fault}");
+    assert_eq!(cluster.charges(fault), 1, "{fault}");
     outcome
 }
 
@@ -48,7 +44,7 @@ async fn under_a_mix_of_faults_every_outcome_agrees_with_the_gateway() {
     let rules = faults.as_array().unwrap().iter().map(|fault| json!({"fault": fault, "probability": 0.1}));
     cluster.set_gateway_faults(rules.collect()).await;
 
-    let confirmed = join_all((0..200).map(async |number| {
+    let outcomes = join_all((0..200).map(async |number| {
         let (id, card) = (format!("k{number}"), if number % 5 == 0 { "decline-1" } else { "c" });
         let outcome = cluster.api.checkout(&id, &order(json!({"card": card, "points": 0}))).await;
         let expected = match cluster.gateway_calls(&id).iter().find_map(|call| call.answer).unwrap() {
@@ -57,11 +53,14 @@ async fn under_a_mix_of_faults_every_outcome_agrees_with_the_gateway() {
             ChargeStatus::Closed => json!(["failed", "payment_unresolved"]),
         };
         assert_eq!(json!([outcome["status"], outcome["reason"]]), expected, "{id}");
-        (id, outcome["status"] == "confirmed")
+        (id, outcome)
     }))
     .await;
 
-    assert!(confirmed.iter().all(|(id, _)| charges(&cluster, id) == 1));
-    let bookings = confirmed.iter().filter(|(_, confirmed)| *confirmed).count();
+    assert!(outcomes.iter().all(|(id, _)| cluster.charges(id) == 1));
+    let count = |field: &str, value: &str| outcomes.iter().filter(|(_, outcome)| outcome[field] == value).count();
+    let bookings = count("status", "confirmed");
+    assert!(bookings > 0 && count("reason", "declined") > 0, "the gateway decided nothing");
+    assert!(count("reason", "payment_unresolved") > 0, "no fault struck");
     assert_eq!(cluster.api.held("flights/f").await, 2 * bookings);
 }

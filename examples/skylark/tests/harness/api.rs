@@ -115,7 +115,7 @@ impl Reply {
         .await
     }
 
-    pub async fn first_to(request: RequestBuilder) -> Reply {
+    async fn first_to(request: RequestBuilder) -> Reply {
         let response = request.send().await.unwrap();
         let (status, version, headers) = (response.status().as_u16(), response.version(), response.headers().clone());
         Reply { status, version, headers, text: response.text().await.unwrap() }

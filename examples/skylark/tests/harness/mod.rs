@@ -16,7 +16,7 @@ use nix::{
     unistd::Pid,
 };
 use serde_json::Value;
-use skylark::gateway::fake::{Call, read_log};
+use skylark::gateway::fake::{Call, CallKind, read_log};
 use tempfile::TempDir;
 use tidewater::ClusterInfo;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -108,6 +108,11 @@ impl Cluster {
         let log = self.published("gateway_log");
         read_log(log.as_ref(), |call| calls.extend((call.checkout == checkout).then_some(call))).unwrap();
         calls
+    }
+
+    /// How many of those calls are charges.
+    pub fn charges(&self, checkout: &str) -> usize {
+        self.gateway_calls(checkout).iter().filter(|call| call.kind == CallKind::Charge).count()
     }
 
     pub async fn set_gateway_faults(&self, rules: Value) {

@@ -127,6 +127,7 @@ fn lose_and_restore(seed: u64) -> bool {
 
     new.ask_all(&story.sent.values().map(|(request, _)| request.clone()).collect::<Vec<_>>());
     let endings = story.endings(&mut new);
+    assert!(endings.keys().eq(story.sent.keys()), "a checkout that was sent again is still unknown");
     audit_books(&mut new, &endings).unwrap();
     let mut charged = BTreeSet::new();
     for charge in story.travelers.gateway.charges.lock().iter() {

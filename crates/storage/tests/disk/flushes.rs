@@ -1,3 +1,5 @@
+//! Flushes: their order, their delay, trimming, and a write that fails.
+
 use std::{
     fs,
     time::{Duration, Instant},
@@ -57,7 +59,7 @@ fn a_node_that_stops_during_the_delay_loses_the_flush() {
 
 #[cfg(target_os = "linux")]
 #[test]
-fn on_tmpfs_the_host_writes_small_flushes_itself_and_a_thread_writes_large_ones() {
+fn on_tmpfs_flushes_that_the_host_writes_itself_and_large_ones_between_them_come_back_in_order() {
     let folder = tempfile::tempdir_in("/dev/shm").unwrap();
     let mut host = Host::with(DiskConfig { flush_delay: Duration::from_millis(2), ..config(folder.path()) }).unwrap();
     host.disk.allow_inline_flushes();

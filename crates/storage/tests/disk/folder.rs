@@ -1,3 +1,5 @@
+//! Opening a data folder that is new, in use, another's or damaged.
+
 use std::{fs, path::Path};
 
 use tempfile::{TempDir, tempdir};

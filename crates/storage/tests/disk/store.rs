@@ -1,3 +1,5 @@
+//! The settled store: checkpoints, installs, merges and damage.
+
 use std::{
     collections::BTreeMap,
     path::{Path, PathBuf},

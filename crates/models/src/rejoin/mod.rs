@@ -138,7 +138,7 @@ impl Model for Rejoin {
             properties.push(Property::sometimes(
                 "the newcomer leads, and the old replica has retired",
                 |_, group: &Group| {
-                    group.replicas[Members::LEAVING].is_retired && group.replicas[3].role == Role::Leader
+                    group.replicas[Members::LEAVING].is_retired && group.replicas[Members::JOINING].role == Role::Leader
                 },
             ));
         }

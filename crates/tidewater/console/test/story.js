@@ -50,9 +50,11 @@ async function signIn(token) {
 
 async function onlyTheOperatorGetsIn() {
   await page.goto(`${cluster.info.ingress.at(-1)}/console`);
-  await signIn("a guess");
-  await shows("#trouble", /not the operator's token/);
-  assert.deepEqual(await all(".shard"), []);
+  for (const wrong of ["a guess", cluster.info.client_token]) {
+    await signIn(wrong);
+    await shows("#trouble", /not the operator's token/);
+    assert.deepEqual(await all(".shard"), []);
+  }
   await signIn(cluster.info.token);
 }
 

@@ -38,12 +38,6 @@ export const sum = (numbers) => numbers.reduce((total, number) => total + number
 
 export const serviceOf = (shard) => shard.slice(0, shard.lastIndexOf("/"));
 
-export function groupBy(items, keyOf) {
-  const groups = new Map();
-  for (const item of items) groups.set(keyOf(item), [...(groups.get(keyOf(item)) ?? []), item]);
-  return groups;
-}
-
 /** Round numbers from zero until `most` is covered, in at most this many steps. */
 export function ticks(most, steps) {
   const least = Math.max(most, 1) / steps;

@@ -2,7 +2,7 @@
 // had acted on another shard's result.
 
 import { get } from "./api.js";
-import { byId, canvas, count, groupBy, html, legend, note, serviceOf, sum, svg, whole } from "./draw.js";
+import { byId, canvas, count, html, legend, note, serviceOf, sum, svg, whole } from "./draw.js";
 
 const MOST_LISTED = 100;
 const [HEAD, BODY] = [54, 290];
@@ -77,7 +77,7 @@ function columnsOf({ touched, untouched }) {
   const shards = [...touched, ...untouched.map((shard) => ({ shard }))];
   shards.sort((one, other) => one.shard.localeCompare(other.shard, "en", { numeric: true }));
   const rank = ([service]) => services.indexOf(service);
-  return [...groupBy(shards, (it) => serviceOf(it.shard))].sort((one, other) => rank(one) - rank(other));
+  return [...Map.groupBy(shards, (it) => serviceOf(it.shard))].sort((one, other) => rank(one) - rank(other));
 }
 
 function head(service, shards, x) {

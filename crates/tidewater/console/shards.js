@@ -1,6 +1,6 @@
 // Every shard as one bar, grouped once by service and once by the machine that leads it.
 
-import { byId, count, groupBy, html, serviceOf } from "./draw.js";
+import { byId, count, html, serviceOf } from "./draw.js";
 
 /** A bar is full at this many unsaved entries: the usual number of flushes in flight. */
 const FULL_WINDOW = 16;
@@ -10,12 +10,12 @@ const FEW_MACHINES = 12;
 export function showShards({ shards }, { layout }, counters) {
   const machineOf = new Map(layout.nodes.map((node) => [node.name, layout.machines[node.machine]]));
   const silent = layout.nodes.map((node) => node.name).filter((name) => !counters[name]);
-  const services = [...groupBy(shards, (shard) => serviceOf(shard.name))];
+  const services = [...Map.groupBy(shards, (shard) => serviceOf(shard.name))];
   byId("shards").style.setProperty("--widest", Math.max(...services.map(([, its]) => its.length)));
   byId("shards").replaceChildren(...services.flatMap(([name, its]) => [html("span", {}, name), bars(its, machineOf)]));
 
-  const led = groupBy(shards, (shard) => machineOf.get(shard.leader));
-  const silentOn = groupBy(silent, (node) => machineOf.get(node));
+  const led = Map.groupBy(shards, (shard) => machineOf.get(shard.leader));
+  const silentOn = Map.groupBy(silent, (node) => machineOf.get(node));
   const tile = (name) => machine(name, led.get(name) ?? [], silentOn.get(name) ?? [], machineOf);
   byId("machines").classList.toggle("few", layout.machines.length <= FEW_MACHINES);
   byId("machines").replaceChildren(...layout.machines.map(tile));

@@ -70,7 +70,7 @@ function row({ what, shard, ran_ms, durable_ms, passed_barrier_ms, discarded_ms 
   const unsaved = Math.max(0, x(durable_ms ?? discarded_ms ?? ran_ms) - x(ran_ms));
   return svg(
     "g",
-    { class: "action" },
+    {},
     svg("title", {}, moments.map(([, ms, , words]) => `${words} at ${ms.toFixed(2)} ms`).join("\n")),
     svg("text", { class: "strong", x: 0, y: y + 4 }, what),
     svg("text", { x: LABELS - 12, y: y + 4, "text-anchor": "end" }, shard),

@@ -1,6 +1,6 @@
 // Live rate and latency, from the growth of the ingresses' counters; and where the time goes, from the timelines.
 
-import { byId, canvas, groupBy, html, legend, note, sum, svg, ticks, whole } from "./draw.js";
+import { byId, canvas, html, legend, note, sum, svg, ticks, whole } from "./draw.js";
 
 const SPAN_SECONDS = 60;
 const boundsMs = (await (await fetch("latency-bounds.json")).json()).map((micros) => micros / 1000);
@@ -71,7 +71,7 @@ function plot(id, fields, words, now) {
 export function showStages({ courses: [course] }) {
   byId("stages-of").textContent = course ? `${course.workflow}, mean of ${course.samples}` : "";
   if (!course) return byId("stages").replaceChildren(note("No timed workflow has ended lately."));
-  const legs = [...groupBy(course.stages, (stage) => stage.until)];
+  const legs = [...Map.groupBy(course.stages, (stage) => stage.until)];
   const length = (stages) => sum(stages.map((stage) => stage.mean_ms));
   const longest = Math.max(...legs.map(([, stages]) => length(stages)));
   const part = ({ stage, mean_ms, p99_ms }) => {

@@ -46,7 +46,7 @@ impl Leader {
                 Purpose::Start | Purpose::Cancel => Ok(Bytes::new()),
             };
             self.hand_on(chain, outcome, context);
-        } else if self.runs.admission.has_room_for_child(self.runs.live.len()) {
+        } else if self.has_room_for_child() {
             let is_in_doubt = is_listed || chain.trail.is_in_doubt;
             let run = self.start_run(Start { key, input, is_in_doubt }, Some(&chain), context);
             self.serve_parent(run, chain, purpose, context);

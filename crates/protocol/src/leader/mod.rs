@@ -47,8 +47,18 @@ use bytes::Bytes;
 
 pub use self::split::SplitMessage;
 use self::{
-    admission::RoundTrip, backup::Backup, effects::Calls, floors::Floors, open_entry::OpenEntry, retention::Retention,
-    runs::Runs, split::Split, timeline::Timeline, verdicts::Sweeps, versions::Versions, waiting::Then,
+    admission::{Admission, RoundTrip},
+    backup::Backup,
+    effects::Calls,
+    floors::Floors,
+    open_entry::OpenEntry,
+    retention::Retention,
+    runs::Runs,
+    split::Split,
+    timeline::Timeline,
+    verdicts::Sweeps,
+    versions::Versions,
+    waiting::Then,
 };
 use crate::{
     Action, Incarnation, NodeId, Point, Response, ShardId, ShardRequest, Trace, Unavailable, codec,
@@ -79,6 +89,7 @@ pub struct Leader {
     pub is_draining: bool,
     calls: Calls,
     runs: Runs,
+    admission: Admission,
     sweeps: Sweeps,
     floors: Floors,
     retention: Retention,
@@ -109,6 +120,7 @@ impl Leader {
             calls: Calls::default(),
             backup: Backup::default(),
             runs: Runs::default(),
+            admission: Admission::default(),
             sweeps: Sweeps::default(),
             floors: Floors::default(),
             timeline: Timeline::default(),
@@ -198,8 +210,7 @@ impl Leader {
         self.sweep_if_due(context);
         self.ask_for_floors(context);
         self.send_overdue_chains(context);
-        self.runs.admission.tick();
-        self.runs.turned_away.tick(context.now);
+        self.tend_admission(context);
         self.runs.alarms_rung = 0;
         self.timeline.tick();
         self.expire_endings(context);

@@ -59,14 +59,13 @@ impl Progress {
         Ok(())
     }
 
-    /// Gives the code a result, if it is one that the code is waiting for.
-    pub fn accept(&mut self, position: u32, result: &ChainResult) -> bool {
+    /// Gives the code a result, if it is one that the code is waiting for. Returns the chain that it answers.
+    pub fn accept(&mut self, position: u32, result: &ChainResult) -> Option<Sent> {
         let awaited = self.sent.iter().position(|sent| sent.position == position && sent.command.could_give(result));
-        let (Some(awaited), Some(execution)) = (awaited, &mut self.execution) else { return false };
-        self.sent.remove(awaited);
+        let (awaited, execution) = (awaited?, self.execution.as_mut()?);
         self.lines += 1;
         execution.deliver(position, result.clone());
-        true
+        Some(self.sent.remove(awaited))
     }
 
     /// Gives the code an occurrence, and says whether it fits the code.

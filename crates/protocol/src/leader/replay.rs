@@ -66,7 +66,7 @@ impl Leader {
                     Err(format!("its journal has {occurrence} at line {}, but its code does not", progress.lines))
                 }
                 _ if progress.execution.is_none() => Ok(()),
-                Write::Journal { position, result } if !progress.accept(position, &result) => {
+                Write::Journal { position, result } if progress.accept(position, &result).is_none() => {
                     let step = context.application.name_of(result.last);
                     Err(format!("its journal has `{step}` in the chain at step {position}, but its code does not"))
                 }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use super::{Leader, Then, runs::Runs, transaction::Patience, versions::written_key};
+use super::{Leader, Then, transaction::Patience, versions::written_key};
 use crate::{
     HandlerId, Response, RunId, ShardRequest, Trace, Unavailable, Until,
     application::{KEY_BYTES, table_prefix},
@@ -88,20 +88,15 @@ impl Leader {
                 context.respond(client, Response::Ended { outcome, rollbacks });
             }
             (None, None) => self.vouch(client, Response::NotFound, context),
-            (None, Some(_)) if !self.admits(&key, context) => {
-                context.respond(client, Response::Unavailable(Unavailable::Overloaded));
-            }
             (None, Some(input)) => {
-                let run = self.start_run(Start { key, input, is_in_doubt }, None, context);
+                let start = Start { key, input, is_in_doubt };
+                if !self.admits(&start, context) {
+                    return context.respond(client, Response::Unavailable(Unavailable::Overloaded));
+                }
+                let run = self.start_run(start, None, context);
                 self.join(client, run, until, context);
             }
         }
-    }
-
-    fn admits(&mut self, key: &[u8], context: &Context) -> bool {
-        let Runs { admission, turned_away, live, stalled, .. } = &mut self.runs;
-        let is_full = |waited| admission.is_full_after(waited, live.len(), *stalled, &context.settings);
-        !is_full(0) || !is_full(turned_away.note(key, context.now))
     }
 
     /// An earlier leader may have reported an end that this one has yet to settle, so it must not say "running".

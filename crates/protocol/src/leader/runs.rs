@@ -6,13 +6,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::{
-    Leader, Then,
-    admission::{Admission, TurnedAway},
-    progress::Progress,
-    steps::origin,
-    tracing::trace_advance,
-};
+use super::{Leader, Then, progress::Progress, steps::origin, tracing::trace_advance};
 use crate::{
     Event, Micros, Occurrence, Point, Response, RunId, StepId, WallTime, codec,
     context::Context,
@@ -35,8 +29,6 @@ pub struct Runs {
     /// When runs have a wish to be granted, and how many were since the last tick.
     pub alarms: BTreeSet<(WallTime, RunId)>,
     pub alarms_rung: usize,
-    pub admission: Admission,
-    pub turned_away: TurnedAway,
 }
 
 pub struct Run {
@@ -119,15 +111,14 @@ impl Leader {
             return self.refuse_orphan(&trail, lost, context);
         }
         let Some(run) = self.runs.live.get_mut(&trail.run) else { return };
-        if run.progress.accept(trail.position, &result) {
-            // How long a child takes says nothing about the cluster.
-            if !context.application.is_workflow(result.last) {
-                let took = trail.time_taken(context.now);
-                self.runs.admission.chain_returned(took, self.round_trip.quickest(), &context.settings);
-            }
+        if let Some(sent) = run.progress.accept(trail.position, &result) {
             run.discarded |= trail.discarded;
             run.progress.tag.merge(&trail.tag);
             run.progress.unannounced |= !trail.announced || trail.listener != self.shard;
+            // How long a child takes says nothing about the cluster.
+            if !context.application.is_workflow(result.last) {
+                self.time_chain(&sent.command, trail.time_taken(context.now), context);
+            }
             let origin = Origin { attempt: trail.attempt, listener: self.shard, ..origin(&trail) };
             self.advance(origin, Some(Write::Journal { position: trail.position, result }), context);
         }

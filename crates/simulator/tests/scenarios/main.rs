@@ -4,6 +4,7 @@
 //! Set `TIDEWATER_TRACE=events` to watch one.
 
 mod ballots;
+mod bottlenecks;
 mod bursts;
 mod canvass;
 mod cut_off;

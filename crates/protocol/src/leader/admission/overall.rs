@@ -1,0 +1,133 @@
+//! The window for all of a shard's workflows. One slow shard delays only some chains, so this goes by the majority.
+//!
+//! What counts as late depends on the network. On a slow one every chain takes long, and refusing work would not help.
+//! It must not depend on the load, or the shard that expected least would make room for all the others, and starve.
+
+use std::cmp::Ordering;
+
+use super::window::{MOST_ALLOWANCE, Window, spent_of};
+use crate::{MILLISECOND, Micros, Settings};
+
+/// A chain may always spend this long outside flushes before it is late.
+const LEAST_ALLOWANCE: Micros = 40 * MILLISECOND;
+/// In the network's quickest round trips: 0.1 ms gives the least allowance, and 0.45 ms the most.
+const ROUND_TRIPS_ALLOWED: Micros = 400;
+
+#[derive(Default)]
+pub struct Overall {
+    window: Window,
+    /// Chains were late even through the narrowest window, so the cause is no queue of this shard's.
+    is_patient: bool,
+    /// Chains that came back since the last tick: in the usual allowance, and later.
+    prompt: usize,
+    slow: usize,
+}
+
+impl Overall {
+    pub fn chain_returned(&mut self, took: Micros, quickest_round_trip: Micros, settings: &Settings) {
+        let usual = (ROUND_TRIPS_ALLOWED * quickest_round_trip).clamp(LEAST_ALLOWANCE, MOST_ALLOWANCE);
+        let spent = spent_of(took, settings);
+        *if spent <= usual { &mut self.prompt } else { &mut self.slow } += 1;
+        self.window.chain_returned(spent > if self.is_patient { MOST_ALLOWANCE } else { usual });
+    }
+
+    pub fn tick(&mut self) {
+        self.is_patient = match self.prompt.cmp(&self.slow) {
+            Ordering::Less => self.is_patient || self.window.is_narrowest(),
+            Ordering::Greater => false,
+            Ordering::Equal => self.is_patient,
+        };
+        (self.prompt, self.slow) = (0, 0);
+        self.window.tick();
+    }
+
+    pub fn is_full_after(&self, waited: Micros, moving: usize, settings: &Settings) -> bool {
+        self.window.is_full_after(waited, moving, settings)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn after_ticks(overall: &mut Overall, ticks: usize, chains: &[Micros]) {
+        after_ticks_on(50, overall, ticks, chains);
+    }
+
+    fn after_ticks_on(round_trip: Micros, overall: &mut Overall, ticks: usize, chains: &[Micros]) {
+        for _ in 0..ticks {
+            for took in chains {
+                overall.chain_returned(took * MILLISECOND, round_trip, &Settings::default());
+            }
+            overall.tick();
+        }
+    }
+
+    #[test]
+    fn the_window_closes_while_most_chains_are_late_and_opens_again_after() {
+        let (mut overall, settings) = (Overall::default(), Settings::default());
+        after_ticks(&mut overall, 20, &[10, 10, 500]);
+        assert!(!overall.is_full_after(0, 1_000, &settings), "one slow shard must not turn the others' work away");
+
+        after_ticks(&mut overall, 20, &[10, 500, 500]);
+        assert!(overall.is_full_after(0, 1_000, &settings));
+
+        after_ticks(&mut overall, 40, &[10]);
+        assert!(!overall.is_full_after(0, 1_000, &settings));
+    }
+
+    #[test]
+    fn a_network_that_is_always_slow_closes_no_window_but_overload_on_it_still_does() {
+        let (mut overall, settings) = (Overall::default(), Settings::default());
+        after_ticks_on(MILLISECOND, &mut overall, 40, &[90]);
+        assert!(!overall.is_full_after(0, 1_000, &settings));
+
+        after_ticks_on(MILLISECOND, &mut overall, 20, &[250]);
+        assert!(overall.is_full_after(0, 1_000, &settings));
+    }
+
+    #[test]
+    fn chains_that_are_slow_though_the_followers_are_near_close_the_window_only_for_a_moment() {
+        let (mut overall, settings) = (Overall::default(), Settings::default());
+        after_ticks(&mut overall, 60, &[90]);
+        assert!(!overall.is_full_after(0, 1_000, &settings));
+
+        after_ticks(&mut overall, 1, &[10]);
+        after_ticks(&mut overall, 10, &[90]);
+        assert!(overall.is_full_after(0, 1_000, &settings), "once they have been quick again, that is late again");
+    }
+
+    #[test]
+    fn the_wait_for_a_shared_packet_closes_no_window_on_a_quick_network() {
+        let (mut overall, settings) = (Overall::default(), Settings { holds_messages: true, ..Settings::default() });
+        for _ in 0..40 {
+            overall.chain_returned(90 * MILLISECOND, 50, &settings);
+            overall.tick();
+        }
+        assert!(!overall.is_full_after(0, 1_000, &settings));
+    }
+
+    #[test]
+    fn held_messages_may_take_half_a_second_on_a_slow_network_but_overload_there_still_closes_the_window() {
+        let (mut overall, settings) = (Overall::default(), Settings { holds_messages: true, ..Settings::default() });
+        let mut is_full_after_chains_of = |took: Micros| {
+            for _ in 0..40 {
+                overall.chain_returned(took * MILLISECOND, MILLISECOND, &settings);
+                overall.tick();
+            }
+            overall.is_full_after(0, 10_000, &settings)
+        };
+        assert!(!is_full_after_chains_of(500), "20,000 a second for half a second are 10,000 at once");
+        assert!(is_full_after_chains_of(600));
+        assert!(settings.resend_after() > 600 * MILLISECOND, "chains must count as late before they count as lost");
+    }
+
+    #[test]
+    fn a_queue_of_the_shards_own_making_is_not_taken_for_a_slow_network() {
+        let (mut overall, settings) = (Overall::default(), Settings::default());
+        after_ticks(&mut overall, 200, &[10]);
+        after_ticks(&mut overall, 200, &[50]);
+        after_ticks(&mut overall, 10, &[70]);
+        assert!(overall.is_full_after(0, 1_000, &settings));
+    }
+}

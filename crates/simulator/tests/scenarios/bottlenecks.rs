@@ -1,0 +1,67 @@
+//! One shard cannot keep up, or has stopped, while the others are well.
+
+use tidewater_protocol::{MILLISECOND, ShardId, Unavailable};
+use tidewater_simulator::{Link, Response, Ticket};
+
+use crate::stage::*;
+
+fn is_refused(stage: &Stage, ticket: Ticket) -> bool {
+    stage.response(ticket) == Some(&Response::Unavailable(Unavailable::Overloaded))
+}
+
+fn start_many(stage: &mut Stage, count: usize, shard: ShardId) -> Vec<Ticket> {
+    let now = stage.now();
+    (0..count).map(|number| stage.start(&format!("{shard:?} {now} {number}"), [step(shard, [])])).collect()
+}
+
+/// For a quarter of a second, nothing reaches alpha, and then all that has queued. Gives the last workflows bound for
+/// alpha and for beta.
+fn one_slow_round(stage: &mut Stage) -> (Vec<Ticket>, Vec<Ticket>) {
+    stage.set_link(HOME, ALPHA, Link::Held);
+    start_many(stage, 150, ALPHA);
+    let mut for_beta = vec![];
+    for _ in 0..5 {
+        for_beta = start_many(stage, 200, BETA);
+        stage.run_for(50 * MILLISECOND);
+    }
+    let for_alpha = start_many(stage, 1, ALPHA);
+    stage.run_for(A_MOMENT);
+    stage.set_link(HOME, ALPHA, Link::Open);
+    stage.run_for(A_MOMENT);
+    (for_alpha, for_beta)
+}
+
+#[test]
+fn only_the_workflows_bound_for_a_shard_that_keeps_being_late_are_refused_and_only_until_it_has_caught_up() {
+    let mut stage = Stage::new();
+    let (for_alpha, _) = one_slow_round(&mut stage);
+    assert!(!is_refused(&stage, for_alpha[0]), "one hiccup is no overload");
+
+    (0..20).for_each(|_| _ = one_slow_round(&mut stage));
+    let (for_alpha, for_beta) = one_slow_round(&mut stage);
+    assert!(is_refused(&stage, for_alpha[0]));
+    for_beta.into_iter().for_each(|workflow| assert!(stage.await_end(workflow).0.is_ok()));
+
+    stage.run_for(100 * MILLISECOND);
+    let afterwards = start_many(&mut stage, 1, ALPHA);
+    assert!(stage.await_end(afterwards[0]).0.is_ok());
+    stage.heal_and_check_every_promise();
+}
+
+#[test]
+fn workflows_that_wait_for_a_stopped_shard_take_no_room_from_others_or_from_more_of_their_kind() {
+    let mut stage = Stage::new();
+    stage.set_link(HOME, ALPHA, Link::Cut);
+    let mut waiting = vec![];
+    // Between them, more than the widest window holds.
+    for _ in 0..5 {
+        waiting.extend(start_many(&mut stage, 1_000, ALPHA));
+        stage.run_for(200 * MILLISECOND);
+    }
+    let for_beta = start_many(&mut stage, 1, BETA);
+    assert!(stage.await_end(for_beta[0]).0.is_ok());
+
+    stage.set_link(HOME, ALPHA, Link::Open);
+    waiting.into_iter().for_each(|workflow| assert!(stage.await_end(workflow).0.is_ok()));
+    stage.heal_and_check_every_promise();
+}

@@ -117,7 +117,8 @@ impl Leader {
             run.progress.unannounced |= !trail.announced || trail.listener != self.shard;
             // How long a child takes says nothing about the cluster.
             if !context.application.is_workflow(result.last) {
-                self.time_chain(&sent.command, trail.time_taken(context.now), context);
+                let visited = sent.command.hops.len().min(result.succeeded as usize + 1);
+                self.time_chain(&sent.command.hops[..visited], trail.time_taken(context.now), context);
             }
             let origin = Origin { attempt: trail.attempt, listener: self.shard, ..origin(&trail) };
             self.advance(origin, Some(Write::Journal { position: trail.position, result }), context);

@@ -1,6 +1,6 @@
 //! One shard cannot keep up, or has stopped, while the others are well.
 
-use tidewater_protocol::{MILLISECOND, ShardId, Unavailable};
+use tidewater_protocol::{MILLISECOND, SECOND, ShardId, Unavailable};
 use tidewater_simulator::{Link, Response, Ticket};
 
 use crate::stage::*;
@@ -63,5 +63,26 @@ fn workflows_that_wait_for_a_stopped_shard_take_no_room_from_others_or_from_more
 
     stage.set_link(HOME, ALPHA, Link::Open);
     waiting.into_iter().for_each(|workflow| assert!(stage.await_end(workflow).0.is_ok()));
+    stage.heal_and_check_every_promise();
+}
+
+#[test]
+fn a_long_outage_of_one_shard_leaves_room_for_the_workflows_that_do_not_need_it() {
+    let mut stage = Stage::new();
+    stage.set_link(HOME, ALPHA, Link::Cut);
+    // Between them, more than a shard keeps at once.
+    for _ in 0..60 {
+        start_many(&mut stage, 1_000, ALPHA);
+        stage.run_for(100 * MILLISECOND);
+    }
+    stage.run_for(6 * SECOND);
+    let (for_alpha, for_beta) = (start_many(&mut stage, 1, ALPHA), start_many(&mut stage, 1, BETA));
+    assert!(stage.await_end(for_beta[0]).0.is_ok());
+    assert!(is_refused(&stage, for_alpha[0]));
+
+    stage.set_link(HOME, ALPHA, Link::Open);
+    stage.run_for(10 * SECOND);
+    let afterwards = start_many(&mut stage, 1, ALPHA);
+    assert!(stage.await_end(afterwards[0]).0.is_ok());
     stage.heal_and_check_every_promise();
 }

@@ -3,7 +3,7 @@
 //! One overloaded shard delays too few of all chains to close the overall window. Its queue would grow until every
 //! client of it timed out, and its work would all be for nobody. So only the workflows that are bound for it are refused.
 //!
-//! A dead shard sends nothing back, and gets no window: its workflows wait, and end soon after it has a new leader.
+//! A stopped shard sends nothing back, and gets no window: its workflows wait, and end soon after it has a new leader.
 
 use rustc_hash::FxHashMap;
 
@@ -44,16 +44,19 @@ impl Bottlenecks {
         self.0.values().any(|bottleneck| bottleneck.window.is_full_after(0, chains, settings))
     }
 
-    /// For each chain that is under way, after each tick.
-    pub fn count(&mut self, route: &[ShardId]) {
-        for shard in route {
-            self.0.get_mut(shard).into_iter().for_each(|bottleneck| bottleneck.under_way += 1);
+    /// After each tick. `bound_for` names a shard once for each chain that needs it.
+    pub fn count(&mut self, bound_for: impl Iterator<Item = ShardId>) {
+        for shard in bound_for {
+            self.0.entry(shard).and_modify(|bottleneck| bottleneck.under_way += 1);
         }
     }
 
-    /// The shards that have no room for a client that has been trying for `waited`.
-    pub fn full_after(&self, waited: Micros, settings: &Settings) -> impl Iterator<Item = ShardId> {
-        let full = self.0.iter().filter(move |(_, it)| it.window.is_full_after(waited, it.under_way, settings));
-        full.map(|(&shard, _)| shard)
+    pub fn is_any_full(&self, settings: &Settings) -> bool {
+        self.0.keys().any(|&shard| self.is_full_after(0, shard, settings))
+    }
+
+    /// For a client that has been trying for `waited`.
+    pub fn is_full_after(&self, waited: Micros, shard: ShardId, settings: &Settings) -> bool {
+        self.0.get(&shard).is_some_and(|it| it.window.is_full_after(waited, it.under_way, settings))
     }
 }

@@ -2,62 +2,49 @@
 //! again, until nothing else got done.
 //!
 //! A workflow needs room in the [`overall`] [`window`], and in that of any of the [`bottlenecks`] that it is bound for.
-//! Those who were [`turned_away`] longest get in first. What counts as late goes by the [`round_trip`].
+//! In long [`outages`] it must not need a shard that has stopped. Those who were [`turned_away`] longest get in first.
+//! What counts as late goes by the [`round_trip`].
 
 mod bottlenecks;
+mod outages;
 mod overall;
 mod round_trip;
 mod turned_away;
 mod window;
 
+use std::cell::LazyCell;
+
 use smallvec::SmallVec;
 
 pub use self::round_trip::RoundTrip;
-use self::{bottlenecks::Bottlenecks, overall::Overall, turned_away::TurnedAway};
-use super::{Leader, progress::Progress};
-use crate::{Micros, ShardId, application::Command, context::Context, ledger::Start};
+use self::{bottlenecks::Bottlenecks, outages::Outages, overall::Overall, turned_away::TurnedAway};
+use super::{Leader, progress::Progress, runs::Runs};
+use crate::{Micros, ShardId, context::Context, ledger::Start, message::Hop};
 
-/// Runs that wait for a dead shard or a slow outside cost only memory, and have a limit of their own.
+/// Runs that wait for a stopped shard or a slow outside cost only memory, and have a limit of their own.
 const MOST_LIVE_RUNS: usize = 50_000;
 
 #[derive(Default)]
 pub struct Admission {
     overall: Overall,
     bottlenecks: Bottlenecks,
-    /// Whether any bottleneck was full at the last tick.
-    is_choked: bool,
+    outages: Outages,
+    /// Whether any shard was closed to newcomers at the last tick. If not, it does not matter where they are bound.
+    is_selective: bool,
     turned_away: TurnedAway,
-}
-
-/// Each shard that a chain passes, once.
-fn route_of(command: &Command, context: &Context) -> SmallVec<[ShardId; 10]> {
-    let mut route: SmallVec<[_; 10]> = command.hops.iter().map(|&hop| context.routed(hop).shard).collect();
-    route.sort_unstable();
-    route.dedup();
-    route
-}
-
-/// Runs a workflow's code up to its first wait, without sending or logging anything, to see where it would go.
-fn first_stops(start: &Start, context: &Context) -> Vec<ShardId> {
-    let execution = context.application.begin(start.workflow(), start.id(), start.input.clone(), &context.layout);
-    let mut trial = Progress { execution, ..Progress::default() };
-    // Code that fails here will fail again in earnest, and be reported then.
-    _ = trial.advance(&context.application);
-    trial.sent.iter().flat_map(|sent| route_of(&sent.command, context)).collect()
 }
 
 impl Leader {
     pub(super) fn admits(&mut self, start: &Start, context: &Context) -> bool {
         let (live, stalled, settings) = (self.runs.live.len(), self.runs.stalled, &context.settings);
-        let Admission { overall, bottlenecks, is_choked, turned_away } = &mut self.admission;
-        let mut stops = None;
-        let mut is_full_after = |waited| {
+        let Admission { overall, bottlenecks, outages, is_selective, turned_away } = &mut self.admission;
+        let stops = LazyCell::new(|| first_stops(start, context));
+        let is_closed =
+            |shard, waited| outages.stopped().contains(shard) || bottlenecks.is_full_after(waited, *shard, settings);
+        let is_full_after = |waited| {
             live >= MOST_LIVE_RUNS
                 || overall.is_full_after(waited, live.saturating_sub(stalled), settings)
-                || *is_choked && {
-                    let stops = stops.get_or_insert_with(|| first_stops(start, context));
-                    bottlenecks.full_after(waited, settings).any(|shard| stops.contains(&shard))
-                }
+                || (*is_selective && stops.iter().any(|shard| is_closed(shard, waited)))
         };
         !is_full_after(0) || !is_full_after(turned_away.note(&start.key, context.now))
     }
@@ -68,23 +55,51 @@ impl Leader {
     }
 
     /// `took` leaves out the time spent in outside calls, which says nothing about the cluster.
-    pub(super) fn time_chain(&mut self, command: &Command, took: Micros, context: &Context) {
-        let Admission { overall, bottlenecks, .. } = &mut self.admission;
+    pub(super) fn time_chain(&mut self, visited: &[Hop], took: Micros, context: &Context) {
+        let Admission { overall, bottlenecks, outages, .. } = &mut self.admission;
+        let route = route_of(visited, context);
         overall.chain_returned(took, self.round_trip.quickest(), &context.settings);
-        bottlenecks.chain_returned(&route_of(command, context), took, context.now, &context.settings);
+        bottlenecks.chain_returned(&route, took, context.now, &context.settings);
+        outages.chain_returned(&route, context.now);
     }
 
     pub(super) fn tend_admission(&mut self, context: &Context) {
-        let Admission { overall, bottlenecks, is_choked, turned_away } = &mut self.admission;
+        let Admission { overall, bottlenecks, outages, is_selective, turned_away } = &mut self.admission;
+        let (now, settings) = (context.now, &context.settings);
         overall.tick();
-        turned_away.tick(context.now);
-        bottlenecks.tick(context.now, &context.settings);
-        if bottlenecks.could_be_filled_by(self.runs.live.len(), &context.settings) {
-            let under_way = self.runs.live.values().flat_map(|run| &run.progress.sent);
-            // A child may take days, without being in anybody's way.
-            let of_steps = under_way.filter(|sent| !context.application.is_workflow(sent.command.hops[0].handler));
-            of_steps.for_each(|sent| bottlenecks.count(&route_of(&sent.command, context)));
+        turned_away.tick(now);
+        bottlenecks.tick(now, settings);
+        if bottlenecks.could_be_filled_by(self.runs.live.len(), settings) {
+            bottlenecks.count(bound_for(&self.runs, context));
         }
-        *is_choked = bottlenecks.full_after(0, &context.settings).next().is_some();
+        if self.runs.stalled >= MOST_LIVE_RUNS / 2 {
+            outages.review(bound_for(&self.runs, context), now);
+        } else {
+            outages.forget();
+        }
+        *is_selective = bottlenecks.is_any_full(settings) || !outages.stopped().is_empty();
     }
+}
+
+/// Each shard that these hops pass, once.
+fn route_of(hops: &[Hop], context: &Context) -> SmallVec<[ShardId; 10]> {
+    let mut route: SmallVec<[_; 10]> = hops.iter().map(|&hop| context.routed(hop).shard).collect();
+    route.sort_unstable();
+    route.dedup();
+    route
+}
+
+/// The routes of all chains that are under way. Children are left out: one may take days, and be in nobody's way.
+fn bound_for(runs: &Runs, context: &Context) -> impl Iterator<Item = ShardId> {
+    let chains = runs.live.values().flat_map(|run| &run.progress.sent).map(|sent| &sent.command.hops);
+    chains.filter(|hops| !context.application.is_workflow(hops[0].handler)).flat_map(|hops| route_of(hops, context))
+}
+
+/// Runs a workflow's code up to its first wait, without sending or logging anything, to see where it would go.
+fn first_stops(start: &Start, context: &Context) -> Vec<ShardId> {
+    let execution = context.application.begin(start.workflow(), start.id(), start.input.clone(), &context.layout);
+    let mut trial = Progress { execution, ..Progress::default() };
+    // Code that fails here will fail again in earnest, and be reported then.
+    _ = trial.advance(&context.application);
+    trial.sent.iter().flat_map(|sent| route_of(&sent.command.hops, context)).collect()
 }

@@ -126,6 +126,7 @@ intent with the same input. Nor can another step's intent any longer vouch that 
 - **A node could spin for ever inside one turn** (seed 1951 of `reshaping`, 1 in 2,000). A request waited for a run's end,
   which had settled while the run's own waiter was still at the barrier, so it was released at once and waited again.
   Such a request now finishes the run. A sweep of seeds shows this only by never ending, so give sweeps a time limit.
+  The seed was kept as a test until it passed with the fix undone. `scenarios/endings.rs` now stages a poll and an order, and both fail without it.
 - A split cannot splice two attempts, as snapshots once did. Batches carry their attempt and number, a new attempt purges
   the last one's rows first, and rows are read live while their changes are watched, not from a checkpoint.
 

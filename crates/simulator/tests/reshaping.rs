@@ -147,9 +147,3 @@ fn every_promise_holds_when_faults_strike_in_the_middle_of_splits() {
         assert!(coverage.count(rare) > 0, "no seed reached `{rare}`");
     }
 }
-
-/// This seed once spun for ever. It tells that story only until a change to the protocol shifts the dice.
-#[test]
-fn a_request_about_a_run_whose_end_settled_ahead_of_its_barrier_is_answered() {
-    assert_eq!(tidewater_simulator::simulate::<Reshaped<Generated>>(1951, narration()).violations, []);
-}

@@ -9,6 +9,7 @@ mod bursts;
 mod canvass;
 mod cut_off;
 mod effects;
+mod endings;
 mod fates;
 mod overriding;
 mod register;

@@ -83,9 +83,10 @@ No hole was found.
 | X→Y→X | 3 | no | 4,371,802 | ignored |
 | X→Z, and Z on the same key | 3 | no | 3,909,697 | ignored |
 
-X→Y→Z with three crashes did not finish in five minutes. Seven variants must fail, and each did within 4,000 states: no
+X→Y→Z with three crashes did not finish in five minutes. Eight variants must fail. Seven did within 4,000 states: no
 `after`, a notice that vouches for earlier incarnations, tags that are not transitive, untracked reads, tracking by
-shard, telling only the latest cut, and settling an action before its own point is durable.
+shard, telling only the latest cut, and settling an action before its own point is durable. The eighth never runs a
+discarded step again, and was found stuck after about 14,000.
 
 Left out: escrow, floors, workflows' journals and replay, outside calls, shard splits, several actions in one entry, and
 a deposed leader that acts on messages sent after its successor took over.

@@ -1,6 +1,6 @@
 //! Rollback is exact through any two crashes, and is not without any one of its safeguards.
 
-use tidewater_models::rollback::{EXPOSED_STAYS, Event, Flaw, IN_ORDER, NO_FEWER, NO_MORE, Rollback};
+use tidewater_models::rollback::{EXPOSED_STAYS, Event, FINISHES, Flaw, IN_ORDER, NO_FEWER, NO_MORE, Rollback};
 
 const X: usize = 0;
 const Y: usize = 1;
@@ -74,6 +74,12 @@ fn forgetting_an_older_cut_discards_durable_work_after_a_second_crash() {
 #[test]
 fn settling_an_unsaved_action_releases_it_to_a_repeated_step() {
     Rollback { answers_repeats: true, ..READER }.refute(Flaw::SettleUnsaved, EXPOSED_STAYS);
+}
+
+#[test]
+fn a_discarded_step_that_cannot_run_again_leaves_its_chain_stuck() {
+    let events = READER.refute(Flaw::DiscardKeepsStep, FINISHES);
+    assert!(events.iter().any(|(_, event)| matches!(event, Event::Crash { .. })));
 }
 
 #[test]

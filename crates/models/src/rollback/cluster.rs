@@ -168,6 +168,9 @@ impl Rollback {
         if shard.fates.of(tag) == Fate::Lost || shard.undecided().any(|(_, it)| it.step == message.step) {
             return;
         }
+        if self.has(Flaw::DiscardKeepsStep) && shard.discarded().any(|it| it.step == message.step) {
+            return;
+        }
         let next = StepId { position: message.step.position + 1, ..message.step };
         let memory = shard.settled().map(|(_, record)| *record).find(|record| record.step == message.step);
         if memory.is_some() && !self.answers_repeats {

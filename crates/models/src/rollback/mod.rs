@@ -47,6 +47,8 @@ pub enum Flaw {
     OnlyLatestCut,
     /// An action settles once its tag is durable, though its own point is not.
     SettleUnsaved,
+    /// A step whose action was discarded still counts as under way, so it is dropped when it comes again.
+    DiscardKeepsStep,
 }
 
 impl Rollback {

@@ -86,3 +86,27 @@ fn a_long_outage_of_one_shard_leaves_room_for_the_workflows_that_do_not_need_it(
     assert!(stage.await_end(afterwards[0]).0.is_ok());
     stage.heal_and_check_every_promise();
 }
+
+#[test]
+fn a_well_shard_is_not_blamed_for_the_workflows_that_have_passed_it_and_wait_for_a_stopped_one() {
+    let mut stage = Stage::new();
+    stage.set_link(BETA, ALPHA, Link::Cut);
+    for wave in 0..60 {
+        (0..500).for_each(|number| _ = stage.start(&format!("w{wave}-{number}"), [step(BETA, []), step(ALPHA, [])]));
+        start_many(&mut stage, 10, BETA);
+        stage.run_for(100 * MILLISECOND);
+    }
+    stage.run_for(6 * SECOND);
+
+    // Beta has been idle for seconds, and now it has a hiccup too.
+    stage.set_link(HOME, BETA, Link::Held);
+    let late = start_many(&mut stage, 10, BETA);
+    stage.run_for(250 * MILLISECOND);
+    stage.set_link(HOME, BETA, Link::Open);
+    late.into_iter().for_each(|workflow| assert!(stage.await_end(workflow).0.is_ok()));
+    stage.run_for(100 * MILLISECOND);
+
+    let afterwards = start_many(&mut stage, 1, BETA);
+    assert!(stage.await_end(afterwards[0]).0.is_ok());
+    stage.heal_and_check_every_promise();
+}

@@ -13,7 +13,7 @@ use crate::{Micros, Settings, ShardId};
 #[derive(Default)]
 struct Bottleneck {
     window: Window,
-    /// Chains that pass through it and have not come back, as of the last count.
+    /// Chains that are bound for it, as of the last count.
     under_way: usize,
     last_return: Micros,
 }

@@ -18,7 +18,7 @@ use smallvec::SmallVec;
 
 pub use self::round_trip::RoundTrip;
 use self::{bottlenecks::Bottlenecks, outages::Outages, overall::Overall, turned_away::TurnedAway};
-use super::{Leader, progress::Progress, runs::Runs};
+use super::{Leader, progress::Progress, runs::Run};
 use crate::{Micros, ShardId, context::Context, ledger::Start, message::Hop};
 
 /// Runs that wait for a stopped shard or a slow outside cost only memory, and have a limit of their own.
@@ -36,14 +36,14 @@ pub struct Admission {
 
 impl Leader {
     pub(super) fn admits(&mut self, start: &Start, context: &Context) -> bool {
-        let (live, stalled, settings) = (self.runs.live.len(), self.runs.stalled, &context.settings);
+        let (live, moving, settings) = (self.runs.live.len(), self.runs.moving_count(), &context.settings);
         let Admission { overall, bottlenecks, outages, is_selective, turned_away } = &mut self.admission;
         let stops = LazyCell::new(|| first_stops(start, context));
         let is_closed =
             |shard, waited| outages.stopped().contains(shard) || bottlenecks.is_full_after(waited, *shard, settings);
         let is_full_after = |waited| {
             live >= MOST_LIVE_RUNS
-                || overall.is_full_after(waited, live.saturating_sub(stalled), settings)
+                || overall.is_full_after(waited, moving, settings)
                 || (*is_selective && stops.iter().any(|shard| is_closed(shard, waited)))
         };
         !is_full_after(0) || !is_full_after(turned_away.note(&start.key, context.now))
@@ -69,11 +69,12 @@ impl Leader {
         overall.tick();
         turned_away.tick(now);
         bottlenecks.tick(now, settings);
-        if bottlenecks.could_be_filled_by(self.runs.live.len(), settings) {
-            bottlenecks.count(bound_for(&self.runs, context));
+        // Stalled runs may wait for any shard on their routes, so they take no room in any window.
+        if bottlenecks.could_be_filled_by(self.runs.moving_count(), settings) {
+            bottlenecks.count(bound_for(self.runs.moving(), context).map(|(shard, _)| shard));
         }
         if self.runs.stalled >= MOST_LIVE_RUNS / 2 {
-            outages.review(bound_for(&self.runs, context), now);
+            outages.review(bound_for(self.runs.live.values().map(Box::as_ref), context), now);
         } else {
             outages.forget();
         }
@@ -89,10 +90,12 @@ fn route_of(hops: &[Hop], context: &Context) -> SmallVec<[ShardId; 10]> {
     route
 }
 
-/// The routes of all chains that are under way. Children are left out: one may take days, and be in nobody's way.
-fn bound_for(runs: &Runs, context: &Context) -> impl Iterator<Item = ShardId> {
-    let chains = runs.live.values().flat_map(|run| &run.progress.sent).map(|sent| &sent.command.hops);
-    chains.filter(|hops| !context.application.is_workflow(hops[0].handler)).flat_map(|hops| route_of(hops, context))
+/// Each shard on the route of each chain of these runs, and when that run began. Children are left out: one may take
+/// days, and be in nobody's way.
+fn bound_for<'a>(runs: impl Iterator<Item = &'a Run>, context: &Context) -> impl Iterator<Item = (ShardId, Micros)> {
+    let chains = runs.flat_map(|run| run.progress.sent.iter().map(|sent| (&sent.command.hops, run.since)));
+    let of_steps = chains.filter(|(hops, _)| !context.application.is_workflow(hops[0].handler));
+    of_steps.flat_map(|(hops, since)| route_of(hops, context).into_iter().map(move |shard| (shard, since)))
 }
 
 /// Runs a workflow's code up to its first wait, without sending or logging anything, to see where it would go.

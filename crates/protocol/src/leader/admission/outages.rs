@@ -4,9 +4,9 @@ use rustc_hash::FxHashMap;
 
 use crate::{Micros, SECOND, ShardId};
 
-/// A shard has stopped if this many chains are bound for it, and none has come back from it for this long.
+/// A shard has stopped if this many chains have set out for it since the last came back from it. Older ones may be
+/// waiting for another shard, and counting them would shut out the very chains that could show that.
 const LEAST_WAITING: usize = 1_000;
-const LEAST_SILENCE: Micros = 2 * SECOND;
 /// A review visits every run.
 const REVIEW_EVERY: Micros = SECOND;
 
@@ -23,15 +23,17 @@ impl Outages {
         self.stopped.retain(|shard| !route.contains(shard));
     }
 
-    /// `bound_for` names a shard once for each chain that needs it.
-    pub fn review(&mut self, bound_for: impl Iterator<Item = ShardId>, now: Micros) {
+    /// `bound_for` names a shard once for each chain that needs it, with the time at which that chain's run began.
+    pub fn review(&mut self, bound_for: impl Iterator<Item = (ShardId, Micros)>, now: Micros) {
         if now < self.next_review {
             return;
         }
         let mut waiting = FxHashMap::<ShardId, usize>::default();
-        bound_for.for_each(|shard| *waiting.entry(shard).or_default() += 1);
-        let is_silent = |shard: &ShardId| self.last_return.get(shard).is_none_or(|last| now - last >= LEAST_SILENCE);
-        waiting.retain(|shard, chains| *chains >= LEAST_WAITING && is_silent(shard));
+        for (shard, since) in bound_for {
+            let is_newer = self.last_return.get(&shard).is_none_or(|&last| since > last);
+            *waiting.entry(shard).or_default() += usize::from(is_newer);
+        }
+        waiting.retain(|_, chains| *chains >= LEAST_WAITING);
         (self.stopped, self.next_review) = (waiting.into_keys().collect(), now + REVIEW_EVERY);
     }
 

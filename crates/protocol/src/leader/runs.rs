@@ -1,9 +1,6 @@
 //! Driving the workflows whose home is this shard: journal a result, run the code, and wait for its end.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Bound,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -32,18 +29,6 @@ pub struct Runs {
     /// When runs have a wish to be granted, and how many were since the last tick.
     pub alarms: BTreeSet<(WallTime, RunId)>,
     pub alarms_rung: usize,
-}
-
-impl Runs {
-    /// Those that have not stalled.
-    pub fn moving(&self) -> impl Iterator<Item = &Run> {
-        let first = self.stalled_through.map_or(Bound::Unbounded, Bound::Excluded);
-        self.live.range((first, Bound::Unbounded)).map(|(_, run)| &**run)
-    }
-
-    pub fn moving_count(&self) -> usize {
-        self.live.len().saturating_sub(self.stalled)
-    }
 }
 
 pub struct Run {

@@ -36,14 +36,14 @@ pub struct Admission {
 
 impl Leader {
     pub(super) fn admits(&mut self, start: &Start, context: &Context) -> bool {
-        let (live, moving, settings) = (self.runs.live.len(), self.runs.moving_count(), &context.settings);
+        let (live, stalled, settings) = (self.runs.live.len(), self.runs.stalled, &context.settings);
         let Admission { overall, bottlenecks, outages, is_selective, turned_away } = &mut self.admission;
         let stops = LazyCell::new(|| first_stops(start, context));
         let is_closed =
             |shard, waited| outages.stopped().contains(shard) || bottlenecks.is_full_after(waited, *shard, settings);
         let is_full_after = |waited| {
             live >= MOST_LIVE_RUNS
-                || overall.is_full_after(waited, moving, settings)
+                || overall.is_full_after(waited, live.saturating_sub(stalled), settings)
                 || (*is_selective && stops.iter().any(|shard| is_closed(shard, waited)))
         };
         !is_full_after(0) || !is_full_after(turned_away.note(&start.key, context.now))
@@ -69,12 +69,14 @@ impl Leader {
         overall.tick();
         turned_away.tick(now);
         bottlenecks.tick(now, settings);
-        // Stalled runs may wait for any shard on their routes, so they take no room in any window.
-        if bottlenecks.could_be_filled_by(self.runs.moving_count(), settings) {
-            bottlenecks.count(bound_for(self.runs.moving(), context).map(|(shard, _)| shard));
+        let runs = self.runs.live.values().map(Box::as_ref);
+        if bottlenecks.could_be_filled_by(runs.len(), settings) {
+            // Older runs may be waiting for some other shard that has stopped, and would keep the window shut for good.
+            let recent = runs.clone().rev().take_while(|run| now - run.since < 4 * settings.resend_after());
+            bottlenecks.count(bound_for(recent, context).map(|(shard, _)| shard));
         }
         if self.runs.stalled >= MOST_LIVE_RUNS / 2 {
-            outages.review(bound_for(self.runs.live.values().map(Box::as_ref), context), now);
+            outages.review(bound_for(runs, context), now);
         } else {
             outages.forget();
         }

@@ -43,6 +43,7 @@ the build of the time; [docs/performance.md](../docs/performance.md) has the pre
 | [many-instances](many-instances.md) | Hundreds of instances on one host |
 | [real-machines](real-machines.md) | What a real network taught |
 | [packets](packets.md) | Trunks and a write budget, for throughput on many machines |
+| [admission](admission.md) | Whom to refuse when one shard is slow or has stopped |
 | [comparison](comparison.md) | Giving Restate and DBOS their best case |
 
 ## Operating

@@ -38,11 +38,32 @@ machines for each checkout.
 packets are not yet the limit: the slowest machine is. Every chain passes eight machines, so it meets that one's queue often, and
 that machine's own shard refuses half of its work. So both are off by default.
 
-We could not get 80 machines again, so we put their 400 instances on 10, where the tunnels' threads are over 90% busy. The best of three
-rates was 8,200 a second with neither, 14,700 with a budget of 500, 16,500 with trunks and 16,200 with both, and
-[scaling.md](../docs/scaling.md#when-packets-run-out) has the table. A budget alone had three times the latency of trunks. This flatters
-trunks, since each carries eight times the nodes that it would on 80 machines. For the same reason the budget adds nothing to them
-here. We keep it because on 80 a trunk has too little traffic to batch by chance, but that is reasoning.
+With 80 machines' 400 instances on 10, the tunnels' threads are over 90% busy. The best of three
+rates was 8,200 a second with neither, 14,700 with a budget of 500, 16,500 with trunks and 16,200 with both. There each trunk carries eight times
+its share of nodes, which batches by itself. We kept the budget on the reasoning that on 80 it would not.
+
+## On 80 machines
+
+Runs of 4 s, in thousands a second. The first three rows are of `985482e`, and the rest of that build with some limits changed.
+
+| settings | offered | answered | the worst served of 40 generators, against the best |
+|---|--:|--:|--:|
+| neither | 200, 500 | 154, 191 | 11%, 5% |
+| trunks, and a budget of 1,500 | 300, 600 | 292, 466 | 31%, 4% |
+| trunks, and a budget of 700 | 600, 880 | 427, 430 | 4%, 3% |
+| trunks and 1,200; late after 0.5 s, with windows and the waits to ask and send again to match | 880 | 717 | 43% |
+| the same, and speculation bounded at 100 ms | 600, 880 | 584, 732 | 56%, 55% |
+| the same without a budget | 880 | 389 | 7% |
+
+At 466 the machines were still 40% idle, and the median chain took just the 0.2 s after which it counted as late. A shard on a machine that was a little slower
+saw every chain late, and shrank its window to nothing. Held messages only pay when many are under way, so **the limit on waiting was the limit on throughput.**
+
+So a node with a budget now takes all those limits three times over (`Settings::stretch`), in place of a special case in admission. The price is that a lost message is sent again
+after 0.77 s, not 0.27. In the fault runs that did not show, since a change of leader sends chains again at once. The longer bound on speculation gave
+2%, and stays out. Runs of 12 s of the result gave 721 and 612; we do not know why the second was lower.
+
+Both settings stay off by default. At 30,000 a second they add 4 ms to the p50 and a quarter to the CPU, and that rate is the main job. Turning them on only under load
+would serve both, but a pair of nodes would then change ways often, and each change may reorder or lose messages. We did not build it.
 
 ## Wrong guesses
 
@@ -51,7 +72,7 @@ here. We keep it because on 80 a trunk has too little traffic to batch by chance
 - **That the bound on speculation was the brake.** At the limit, an entry takes about as long to commit as the 25 ms after which a leader
   stops taking work. With 100 ms instead, 20 machines fell from 178,000 to 136,000. The pauses had been making batches. With trunks
   and a budget to do that, they rose from 172,000 to 189,000. We left it, since a longer bound also widens each rollback.
-- **That a budget needs no other change.** Its waits made chains look late, so admission refused work that would have fitted. A node
-  with a budget now gives chains the longest allowance.
+- **That a budget needs no other change.** Its waits made chains look late, so admission refused work that would have fitted. We first
+  gave such chains the longest allowance, and 80 machines showed that even that was too short.
 - **That only replication must skip the budget.** With 400 nodes the questions behind `/v1/cluster` missed their deadline, and `up`
   never saw the cluster ready. A late probe would likewise make a healthy porter look dead.

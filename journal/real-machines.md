@@ -64,16 +64,19 @@ nothing. They went on for 3 s. Now a reply that is 300 ms overdue makes them loo
   generator would then hide the fault.
 - One election was split three times, and took 1.4 s.
 
-## The final code, on 10 machines
+## After those fixes
 
-Two runs without faults had no election. The power cut to two of three replicas stalled shards for 5.3 to 6.4 s, which is about as long as the
+**On 10 machines,** two runs without faults had no election. The power cut to two of three replicas stalled shards for 5.3 to 6.4 s, which is about as long as the
 machines were off. One election was needless: `hotel/2`, none of whose replicas was cut off,
 lost its leader for 0.38 s at the moment that the cut was healed. We do not know why. Rebuilding a destroyed machine's replicas made
 the cluster refuse 497 checkouts in one second.
 
-## Not yet run
+**On 80 machines,** four runs of two minutes had no needless election, by the nodes' logs: two without faults and two with. The power cut that had rewound
+42,880 checkouts rewound 21 and 31. Past the limit, with the default settings, two payment shards still changed leader as the load began.
 
-We asked for 80 machines eight more times over an hour and a half, and were offered 27 at most. These are open:
-
-- Whether the four needless elections on 80 machines are gone. Their cause is inferred from their times.
-- Whether [trunks and a write budget](packets.md) lift the highest throughput on 80 from 0.21 times in step towards 0.8.
+- Throughput is in [packets.md](packets.md#on-80-machines), and what one popular hotel did to it in [admission.md](admission.md).
+- **Eight clusters of ten, side by side, make a fairer base than one.** They ranged from 84,000 to 108,000 a second, which is more than the margin of the target.
+- The load report named new leaders for 160 shards in a run that had none. Their replicas had not answered its first look in time, so they showed as never led. It now allows for that.
+- A recovery report gave 1.05 s for a stall of 8 s, because the new leader counts from its own restart. The table of faults goes by the logs there.
+- One start of a fresh cluster left 60 shards without a leader. We had wiped its machines one after another while the rest still ran the cluster before, under the same
+  id, so those shards had probably lost all their disks, as far as anyone could tell. The logs were not kept. Of some twenty other starts, none failed.

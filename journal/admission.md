@@ -1,0 +1,61 @@
+# Whom to refuse
+
+A shard that runs workflows keeps a window of how many may move at once. It shrinks while most chains come back late.
+[real-machines.md](real-machines.md#what-broke) tells how "late" came to follow the network. This page is about what one
+window for everything cannot see: trouble on a single shard.
+
+## One shard past its limit
+
+On 80 machines the most popular hotel has an eighth of the traffic. Offered 300,000 checkouts a second, its shard's queue grew until
+6% of all clients timed out. Offered 600,000, a run of 16 s had not ended after 70. Most chains were still quick, so no window closed.
+
+To bring that about on one host, we pinned the leader of `seat-hold/0` to a core with eleven busy loops, and sent it 10,500 of 30,000 a second:
+
+    skylark up --dir DIR --shards 4 --machines 8 --flush-ms 8
+    taskset -pc 31 PID        # of seat-hold-0, after starting the loops on core 31
+    skylark load --dir DIR --rate 30000 --hot-share 0.35 --seconds 14 --warm-up 4 --answers-only
+
+| option | that shard's checkouts answered, a second | a refusal takes, p99 | p99 of the others |
+|---|--:|--:|--:|
+| One window, `58f8ac0` | 45 | 5,149 ms | 268 ms |
+| A window for each shard, counting every chain that is bound for it, `e147bc8` | 3,086, 3,759, 3,202, 3,170 | 4 to 5 | 17 |
+| The same, leaving out runs that are 0.27 s old, `e717aac` | 2,331, 2,359 | 7 to 10, and some time out | 25 to 28 |
+| **The same, leaving out runs that are 1.1 s old** | 2,218, 3,048, 3,135 | 5 to 7 | 17 to 22 |
+
+One more run of the last is left out, since the lead moved to a node that was not pinned. With one window, a run of 40 s missed 491,000
+of 1.2 million, over a tenth of the other shards' among them.
+
+Not built: having the slow shard say that it is slow. Its queue is in sockets and in other nodes' outboxes, where it cannot see how long a message has waited.
+The home cannot see which shard on a route was slow either. But every other shard is also on the routes of many quick chains, so its window stays open.
+
+A request does not say where it is bound. So while any shard is closed, the home runs the workflow's code up to its first wait, and throws that away.
+It is the same code that a replay runs again. Later chains are not held back, since a workflow that has begun must end.
+
+## One shard that has stopped
+
+The guarantees said that only the workflows that need a stopped shard wait for it. That was true for 25 s. They filled their homes' 50,000 places,
+and then everything was refused. No test had kept a shard down for that long at full load. With the three replicas of `seat-hold/0` paused for 45 s, at 30,000 a second:
+
+| | missed, of 1.3 million that did not need it |
+|---|--:|
+| `58f8ac0` | 546,627 |
+| From 25,000 waiting, refuse those bound for a shard that has been silent for 2 s | 263,040 |
+| **The same, but for a shard that has been sent 1,000 chains since it last returned one** | 25,953, 27,831, 31,848 |
+
+Nearly all that are left fall in the three seconds after the shard returns, while 75,000 chains are worked off. Until then the others' p99
+is about 35 ms instead of 11, and in the worst tenths of a second 300, because the waiting chains are sent again every two seconds, through the shards ahead of the stopped one.
+
+A stopped shard does not get a window like a slow one's. A failover takes a tenth of a second, and those who wait for it should not be refused.
+
+## Wrong guesses
+
+- **That a refusal ends when its cause does.** In two runs of three, one home refused everything until the outage was over. A hiccup had narrowed
+  the window of `cart`, which the 25,000 waiting chains also pass. So it was full, nothing new went through, and nothing came back to widen it.
+  Two seconds later every shard looked silent. A rule that shuts off its own evidence needs that evidence to age: both now count only recent runs.
+  The first staged tests passed all the same, and only the run under load showed it.
+- **That stalled runs should take no room here either,** as in the overall window. Then the slow shard's own queue is not seen. That is the third row above.
+
+## What is left
+
+- Each home lets over a hundred chains a second through to a slow shard. With enough homes, that alone overloads it.
+- A well shard that no other chain passes, while a thousand pile up behind it, is taken for stopped until the outage ends.

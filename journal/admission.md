@@ -55,7 +55,11 @@ A stopped shard does not get a window like a slow one's. A failover takes a tent
   The first staged tests passed all the same, and only the run under load showed it.
 - **That stalled runs should take no room here either,** as in the overall window. Then the slow shard's own queue is not seen. That is the third row above.
 
+- **That this had ended the matter.** A second reader showed two more ways in: a pause in the other traffic, and a new leader at the home, which has seen
+  no chain come back at all. Now one workflow a second goes through for each combination of stopped shards, and a well shard is cleared by the first that returns.
+
 ## What is left
 
 - Each home lets over a hundred chains a second through to a slow shard. With enough homes, that alone overloads it.
-- A well shard that no other chain passes, while a thousand pile up behind it, is taken for stopped until the outage ends.
+- A shard that is slow without any queue, by 0.2 s or more, is taken for overloaded. Each home then keeps 128 chains under way to it, and refuses the rest.
+- The scouts wait too, so after some seven hours of one outage the homes are full, and refuse everything.

@@ -31,6 +31,17 @@ fn one_slow_round(stage: &mut Stage) -> (Vec<Ticket>, Vec<Ticket>) {
     (for_alpha, for_beta)
 }
 
+/// Leaves tens of thousands waiting for alpha, after their step on beta. Some that need only beta come between them.
+fn pile_up_behind_beta(stage: &mut Stage, only_for_beta: usize) {
+    stage.set_link(BETA, ALPHA, Link::Cut);
+    for wave in 0..60 {
+        (0..500).for_each(|number| _ = stage.start(&format!("w{wave}-{number}"), [step(BETA, []), step(ALPHA, [])]));
+        start_many(stage, only_for_beta, BETA);
+        stage.run_for(100 * MILLISECOND);
+    }
+    stage.run_for(6 * SECOND);
+}
+
 #[test]
 fn only_the_workflows_bound_for_a_shard_that_keeps_being_late_are_refused_and_only_until_it_has_caught_up() {
     let mut stage = Stage::new();
@@ -76,9 +87,9 @@ fn a_long_outage_of_one_shard_leaves_room_for_the_workflows_that_do_not_need_it(
         stage.run_for(100 * MILLISECOND);
     }
     stage.run_for(6 * SECOND);
-    let (for_alpha, for_beta) = (start_many(&mut stage, 1, ALPHA), start_many(&mut stage, 1, BETA));
+    let (for_alpha, for_beta) = (start_many(&mut stage, 100, ALPHA), start_many(&mut stage, 1, BETA));
     assert!(stage.await_end(for_beta[0]).0.is_ok());
-    assert!(is_refused(&stage, for_alpha[0]));
+    assert_eq!(for_alpha.iter().filter(|&&workflow| is_refused(&stage, workflow)).count(), 99, "all but a scout");
 
     stage.set_link(HOME, ALPHA, Link::Open);
     stage.run_for(10 * SECOND);
@@ -90,13 +101,7 @@ fn a_long_outage_of_one_shard_leaves_room_for_the_workflows_that_do_not_need_it(
 #[test]
 fn a_well_shard_is_not_blamed_for_the_workflows_that_have_passed_it_and_wait_for_a_stopped_one() {
     let mut stage = Stage::new();
-    stage.set_link(BETA, ALPHA, Link::Cut);
-    for wave in 0..60 {
-        (0..500).for_each(|number| _ = stage.start(&format!("w{wave}-{number}"), [step(BETA, []), step(ALPHA, [])]));
-        start_many(&mut stage, 10, BETA);
-        stage.run_for(100 * MILLISECOND);
-    }
-    stage.run_for(6 * SECOND);
+    pile_up_behind_beta(&mut stage, 10);
 
     // Beta has been idle for seconds, and now it has a hiccup too.
     stage.set_link(HOME, BETA, Link::Held);
@@ -108,5 +113,28 @@ fn a_well_shard_is_not_blamed_for_the_workflows_that_have_passed_it_and_wait_for
 
     let afterwards = start_many(&mut stage, 1, BETA);
     assert!(stage.await_end(afterwards[0]).0.is_ok());
+    stage.heal_and_check_every_promise();
+}
+
+#[test]
+fn a_well_shard_that_only_doomed_chains_have_passed_is_cleared_by_the_first_workflow_that_needs_it_alone() {
+    let mut stage = Stage::new();
+    let serves_beta = |stage: &mut Stage| {
+        let now = stage.now();
+        (0..100).for_each(|number| _ = stage.start(&format!("{now} {number}"), [step(BETA, []), step(ALPHA, [])]));
+        for count in [1, 100] {
+            let for_beta = start_many(stage, count, BETA);
+            for_beta.into_iter().for_each(|workflow| assert!(stage.await_end(workflow).0.is_ok()));
+        }
+    };
+    pile_up_behind_beta(&mut stage, 0);
+    serves_beta(&mut stage);
+
+    // A new leader has seen no chain come back from anywhere.
+    let leader = stage.leader_of(HOME);
+    stage.crash(leader);
+    stage.await_new_leader(HOME);
+    stage.run_for(1_500 * MILLISECOND);
+    serves_beta(&mut stage);
     stage.heal_and_check_every_promise();
 }

@@ -29,24 +29,24 @@ pub struct Admission {
     overall: Overall,
     bottlenecks: Bottlenecks,
     outages: Outages,
-    /// Whether any shard was closed to newcomers at the last tick. If not, it does not matter where they are bound.
-    is_selective: bool,
+    /// As of the last tick. It spares each request a search.
+    has_full_bottleneck: bool,
     turned_away: TurnedAway,
 }
 
 impl Leader {
     pub(super) fn admits(&mut self, start: &Start, context: &Context) -> bool {
         let (live, stalled, settings) = (self.runs.live.len(), self.runs.stalled, &context.settings);
-        let Admission { overall, bottlenecks, outages, is_selective, turned_away } = &mut self.admission;
+        let Admission { overall, bottlenecks, outages, has_full_bottleneck, turned_away } = &mut self.admission;
         let stops = LazyCell::new(|| first_stops(start, context));
-        let is_closed =
-            |shard, waited| outages.stopped().contains(shard) || bottlenecks.is_full_after(waited, *shard, settings);
         let is_full_after = |waited| {
             live >= MOST_LIVE_RUNS
                 || overall.is_full_after(waited, live.saturating_sub(stalled), settings)
-                || (*is_selective && stops.iter().any(|shard| is_closed(shard, waited)))
+                || (*has_full_bottleneck
+                    && stops.iter().any(|&shard| bottlenecks.is_full_after(waited, shard, settings)))
         };
-        !is_full_after(0) || !is_full_after(turned_away.note(&start.key, context.now))
+        let has_room = !is_full_after(0) || !is_full_after(turned_away.note(&start.key, context.now));
+        has_room && (!outages.is_any() || outages.lets_through(&stops))
     }
 
     /// A child is work that was admitted with its parent. It has room to spare, or parents could fill every place.
@@ -64,7 +64,7 @@ impl Leader {
     }
 
     pub(super) fn tend_admission(&mut self, context: &Context) {
-        let Admission { overall, bottlenecks, outages, is_selective, turned_away } = &mut self.admission;
+        let Admission { overall, bottlenecks, outages, has_full_bottleneck, turned_away } = &mut self.admission;
         let (now, settings) = (context.now, &context.settings);
         overall.tick();
         turned_away.tick(now);
@@ -80,7 +80,7 @@ impl Leader {
         } else {
             outages.forget();
         }
-        *is_selective = bottlenecks.is_any_full(settings) || !outages.stopped().is_empty();
+        *has_full_bottleneck = bottlenecks.is_any_full(settings);
     }
 }
 

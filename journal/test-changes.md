@@ -237,3 +237,16 @@ record's requests with a script of their own. They ran neither the scenario nor 
 What is not shown: the verdict rests on the record edited by hand, so it does not cover the lines that fill in `Gone`, and no test of the judge
 uses it. Older than this change: the rule allows any one machine, not the faulty one by name. Where a fault kills no ingress, as in this
 scenario's first four replacements, one live machine could refuse everything unnoticed. None did in this run.
+
+## The seed that spun, and other late changes
+
+Judged by a second reader, who ran the first two with the product broken on purpose, and only read the rest.
+
+| change | verdict |
+|---|---|
+| Seed 1951 gave way to `scenarios/endings.rs` | **Stricter.** The story is staged, so it does not depend on the dice, and it covers an order as well as a poll. Both pass, and with the fix undone both fail on the time limit, where the seed would have hung. |
+| "Stalled runs take no room" left admission's unit tests | **As strict.** The subtraction moved to the caller. With it undone, the story in `scenarios/bottlenecks.rs` about workflows that wait for a stopped shard fails. |
+| `failed_over_since` takes incarnation 0 for 1 | **Stricter for the chaos checker, a little looser for the load report.** The checker uses the list only to excuse rollbacks, and it can only get shorter. A real failover reaches 2 or more, and still counts. But a shard that is silent in the last look, with no later leader known, no longer counts against a benchmark's limit of no elections. |
+| The load generator looks for leaders less often while none changes, down to once a second | **As strict, but counts from before and after do not compare.** Nothing is excused, and latency still runs from the scheduled send. A missing or new checkout leader brings the pause back to 50 ms at the next look. After a long spell of doubts that look may be a second away, so a fault under overload can show more misses. Without overload, the fewer looks spare the cluster a little. |
+| New assertions in `bursts.rs`, `effects.rs`, and Skylark's growth, restore and flaky gateway tests | **Stricter.** None was dropped, and no upper limit moved. `effects.rs` now wants each of its three faults to close a call, not just one of the first two. |
+| `Stage::quick_to_replace` and `Stage::lose_for_good` | **The same.** They have the settings, steps and waits of the copies that they replace. |

@@ -12,7 +12,23 @@ cores. *Stolen* is the time for which its cores waited for the physical host. Ti
 
 ## The final code
 
-The last commit that changes the product is `985482e`. These runs are of `e1984ec`, which adds only a test. The set was run once.
+The last commit that changes the product is `b705095`. The set was run once.
+
+| commit | stolen | gateway p50 | p99 | p99.9 | reply p99 | CPU a checkout | refused |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| baseline | 9 s | 58.37 | miss | miss | miss | 0.884 | 589,513 |
+| `b705095` | 7 s | 10.72 | 14.73 | 18.67 | 25.93 | 0.609 | 0 |
+| baseline | 17 s | 14.65 | 23.65 | 37.44 | 39.30 | 0.633 | 0 |
+| `b705095` | 41 s | 11.10 | 17.82 | 25.05 | 30.80 | 0.598 | 0 |
+| baseline | 7 s | 14.15 | 22.13 | 34.17 | 37.28 | 0.633 | 0 |
+| `b705095` | 2 s | 10.62 | 14.49 | 18.48 | 25.66 | 0.606 | 0 |
+
+The p99 is under 15 ms in two runs of three; the third lost most time to the physical host. All three miss the 25 ms for the reply, and two
+just miss the 0.6 ms of CPU. The largest node had 270 to 302 MB, against 191 and 178 in the baseline's runs that kept up, and 1,015 in the other.
+
+## Earlier, `985482e`
+
+These runs are of `e1984ec`, which adds only a test.
 
 | commit | stolen | gateway p50 | p99 | p99.9 | reply p99 | CPU a checkout | refused |
 |---|--:|--:|--:|--:|--:|--:|--:|
@@ -23,7 +39,7 @@ The last commit that changes the product is `985482e`. These runs are of `e1984e
 | baseline | 6 s | 13.49 | 20.50 | 31.60 | 34.34 | 0.634 | 0 |
 | `e1984ec` | 11 s | 10.70 | 14.84 | 19.10 | 26.11 | 0.604 | 0 |
 
-The final code refused nothing and kept its p99.9 under 25 ms. Its p99 is under 15 ms in only one run of three, and all three
+It refused nothing and kept its p99.9 under 25 ms. Its p99 is under 15 ms in only one run of three, and all three
 just miss the 25 ms for the reply and the 0.6 ms of CPU. It is ahead in each pair, but the baseline lost more time in the first
 two, so the last is the fairest: a p99 of 14.8 against 20.5. The largest node had 269 to 302 MB, against 173 and 170 in the
 baseline's runs that kept up, and 985 in the other.
@@ -109,7 +125,7 @@ Every run misses the latency targets. The baseline lost more time in each pair, 
 
 Between this commit and `6eed95d`, CPU fell by about 8% and the p99 did not move, though the two were not run in turn.
 
-Every answer was right in all thirty-eight runs. At 2,000 a second, shortly before the tag, `skylark demo` gave a p50 of 9.3 ms, and
+Every answer was right in all forty-four runs. At 2,000 a second, shortly before the tag, `skylark demo` gave a p50 of 9.3 ms, and
 78.8 ms without speculation.
 
 The baseline has bugs that were found later: see `model-checks.md`, `simulation.md` and `independent-check.md`.

@@ -60,6 +60,23 @@ fn only_the_workflows_bound_for_a_shard_that_keeps_being_late_are_refused_and_on
 }
 
 #[test]
+fn the_few_workflows_that_avoid_a_late_shard_go_on_though_most_do_not_and_all_pass_the_same_shard_first() {
+    let mut stage = Stage::new();
+    let mut last_few = vec![];
+    for round in 0..30 {
+        stage.set_link(BETA, ALPHA, Link::Held);
+        (0..300).for_each(|number| _ = stage.start(&format!("w{round}-{number}"), [step(BETA, []), step(ALPHA, [])]));
+        stage.run_for(150 * MILLISECOND);
+        last_few = start_many(&mut stage, 20, BETA);
+        stage.run_for(100 * MILLISECOND);
+        stage.set_link(BETA, ALPHA, Link::Open);
+        stage.run_for(100 * MILLISECOND);
+    }
+    last_few.into_iter().for_each(|workflow| assert!(stage.await_end(workflow).0.is_ok()));
+    stage.heal_and_check_every_promise();
+}
+
+#[test]
 fn workflows_that_wait_for_a_stopped_shard_take_no_room_from_others_or_from_more_of_their_kind() {
     let mut stage = Stage::new();
     stage.set_link(HOME, ALPHA, Link::Cut);

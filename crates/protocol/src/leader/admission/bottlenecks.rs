@@ -1,20 +1,24 @@
-//! A window for each shard through which most chains come back late.
+//! A window of its own for each shard that has been found to make chains slow.
 //!
-//! One overloaded shard delays too few of all chains to close the overall window. Its queue would grow until every
-//! client of it timed out, and its work would all be for nobody. So only the workflows that are bound for it are refused.
+//! The overall window would answer one overloaded shard badly. If few chains pass it, its queue would grow until all its
+//! clients timed out. If most do, the workflows that do not need it would be refused too.
 //!
 //! A stopped shard sends nothing back, and gets no window: its workflows wait, and end soon after it has a new leader.
 
 use rustc_hash::FxHashMap;
 
 use super::window::{MOST_ALLOWANCE, Window, spent_of};
-use crate::{Micros, Settings, ShardId};
+use crate::{Micros, SECOND, Settings, ShardId};
 
-#[derive(Default)]
+/// How long a bottleneck outlasts the suspicion of it, unless its window is holding work back.
+const LINGER: Micros = SECOND;
+
 struct Bottleneck {
     window: Window,
     /// Chains that are bound for it, as of the last count.
     under_way: usize,
+    first_suspected: Micros,
+    last_suspected: Micros,
     last_return: Micros,
 }
 
@@ -22,20 +26,31 @@ struct Bottleneck {
 pub struct Bottlenecks(FxHashMap<ShardId, Bottleneck>);
 
 impl Bottlenecks {
-    /// Nothing tells which shard on the route was slow. But the others are also on the routes of many quick chains.
-    pub fn chain_returned(&mut self, route: &[ShardId], took: Micros, now: Micros, settings: &Settings) {
+    pub fn suspect(&mut self, shard: ShardId, now: Micros) {
+        // In the time that suspicion takes to form, a window would have closed this far.
+        let window = Window::half_open();
+        let new = Bottleneck { window, under_way: 0, first_suspected: now, last_suspected: now, last_return: now };
+        self.0.entry(shard).or_insert(new).last_suspected = now;
+    }
+
+    /// Says whether a bottleneck answers for this chain. Of several, the oldest does: the others may be bystanders.
+    pub fn chain_returned(&mut self, route: &[ShardId], took: Micros, now: Micros, settings: &Settings) -> bool {
+        let oldest = route.iter().filter_map(|shard| self.0.get(shard)).map(|it| it.first_suspected).min();
+        let Some(oldest) = oldest else { return false };
         for &shard in route {
-            let bottleneck = self.0.entry(shard).or_default();
-            bottleneck.window.chain_returned(spent_of(took, settings) > MOST_ALLOWANCE);
-            bottleneck.last_return = now;
+            self.0.entry(shard).and_modify(|it| {
+                it.window.chain_returned(it.first_suspected == oldest && spent_of(took, settings) > MOST_ALLOWANCE);
+                it.last_return = now;
+            });
         }
+        true
     }
 
     pub fn tick(&mut self, now: Micros, settings: &Settings) {
-        self.0.retain(|_, Bottleneck { window, under_way, last_return }| {
+        self.0.retain(|_, Bottleneck { window, under_way, last_suspected, last_return, .. }| {
             window.tick();
             *under_way = 0;
-            !window.is_widest() && now - *last_return < settings.request_timeout()
+            (!window.is_widest() || now - *last_suspected < LINGER) && now - *last_return < settings.request_timeout()
         });
     }
 

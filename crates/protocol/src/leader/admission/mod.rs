@@ -1,14 +1,15 @@
 //! Which new workflows a shard takes on. Past what the cluster can do, more would only queue, time out and be sent
 //! again, until nothing else got done.
 //!
-//! A workflow needs room in the [`overall`] [`window`], and in that of any of the [`bottlenecks`] that it is bound for.
-//! In long [`outages`] it must not need a shard that has stopped. Those who were [`turned_away`] longest get in first.
-//! What counts as late goes by the [`round_trip`].
+//! A workflow needs room in the [`overall`] [`window`], and in that of any of the [`bottlenecks`] that it is bound for,
+//! which come from the [`suspects`]. In long [`outages`] it must not need a shard that has stopped. Those who were
+//! [`turned_away`] longest get in first. What counts as late goes by the [`round_trip`].
 
 mod bottlenecks;
 mod outages;
 mod overall;
 mod round_trip;
+mod suspects;
 mod turned_away;
 mod window;
 
@@ -17,7 +18,13 @@ use std::cell::LazyCell;
 use smallvec::SmallVec;
 
 pub use self::round_trip::RoundTrip;
-use self::{bottlenecks::Bottlenecks, outages::Outages, overall::Overall, turned_away::TurnedAway};
+use self::{
+    bottlenecks::Bottlenecks,
+    outages::Outages,
+    overall::{Overall, is_prompt},
+    suspects::Suspects,
+    turned_away::TurnedAway,
+};
 use super::{Leader, progress::Progress, runs::Run};
 use crate::{Micros, ShardId, context::Context, ledger::Start, message::Hop};
 
@@ -27,6 +34,7 @@ const MOST_LIVE_RUNS: usize = 50_000;
 #[derive(Default)]
 pub struct Admission {
     overall: Overall,
+    suspects: Suspects,
     bottlenecks: Bottlenecks,
     outages: Outages,
     /// As of the last tick. It spares each request a search.
@@ -37,7 +45,7 @@ pub struct Admission {
 impl Leader {
     pub(super) fn admits(&mut self, start: &Start, context: &Context) -> bool {
         let (live, stalled, settings) = (self.runs.live.len(), self.runs.stalled, &context.settings);
-        let Admission { overall, bottlenecks, outages, has_full_bottleneck, turned_away } = &mut self.admission;
+        let Admission { overall, bottlenecks, outages, has_full_bottleneck, turned_away, .. } = &mut self.admission;
         let stops = LazyCell::new(|| first_stops(start, context));
         let is_full_after = |waited| {
             live >= MOST_LIVE_RUNS
@@ -56,18 +64,22 @@ impl Leader {
 
     /// `took` leaves out the time spent in outside calls, which says nothing about the cluster.
     pub(super) fn time_chain(&mut self, visited: &[Hop], took: Micros, context: &Context) {
-        let Admission { overall, bottlenecks, outages, .. } = &mut self.admission;
-        let route = route_of(visited, context);
-        overall.chain_returned(took, self.round_trip.quickest(), &context.settings);
-        bottlenecks.chain_returned(&route, took, context.now, &context.settings);
+        let Admission { overall, suspects, bottlenecks, outages, .. } = &mut self.admission;
+        let (route, round_trip, settings) = (route_of(visited, context), self.round_trip.quickest(), &context.settings);
+        suspects.chain_returned(&route, is_prompt(took, round_trip, settings));
+        if !bottlenecks.chain_returned(&route, took, context.now, settings) {
+            overall.chain_returned(took, round_trip, settings);
+        }
         outages.chain_returned(&route, context.now);
     }
 
     pub(super) fn tend_admission(&mut self, context: &Context) {
-        let Admission { overall, bottlenecks, outages, has_full_bottleneck, turned_away } = &mut self.admission;
+        let Admission { overall, suspects, bottlenecks, outages, has_full_bottleneck, turned_away } =
+            &mut self.admission;
         let (now, settings) = (context.now, &context.settings);
         overall.tick();
         turned_away.tick(now);
+        suspects.review(now).into_iter().for_each(|shard| bottlenecks.suspect(shard, now));
         bottlenecks.tick(now, settings);
         let runs = self.runs.live.values().map(Box::as_ref);
         if bottlenecks.could_be_filled_by(runs.len(), settings) {

@@ -1,4 +1,4 @@
-//! The window for all of a shard's workflows. One slow shard delays only some chains, so this goes by the majority.
+//! The window for all of a shard's workflows. It goes by the majority of the chains that no bottleneck answers for.
 //!
 //! What counts as late depends on the network. On a slow one every chain takes long, and refusing work would not help.
 //! It must not depend on the load, or the shard that expected least would make room for all the others, and starve.
@@ -23,12 +23,19 @@ pub struct Overall {
     slow: usize,
 }
 
+pub fn is_prompt(took: Micros, quickest_round_trip: Micros, settings: &Settings) -> bool {
+    spent_of(took, settings) <= (ROUND_TRIPS_ALLOWED * quickest_round_trip).clamp(LEAST_ALLOWANCE, MOST_ALLOWANCE)
+}
+
 impl Overall {
     pub fn chain_returned(&mut self, took: Micros, quickest_round_trip: Micros, settings: &Settings) {
-        let usual = (ROUND_TRIPS_ALLOWED * quickest_round_trip).clamp(LEAST_ALLOWANCE, MOST_ALLOWANCE);
-        let spent = spent_of(took, settings);
-        *if spent <= usual { &mut self.prompt } else { &mut self.slow } += 1;
-        self.window.chain_returned(spent > if self.is_patient { MOST_ALLOWANCE } else { usual });
+        let is_prompt = is_prompt(took, quickest_round_trip, settings);
+        *if is_prompt { &mut self.prompt } else { &mut self.slow } += 1;
+        self.window.chain_returned(if self.is_patient {
+            spent_of(took, settings) > MOST_ALLOWANCE
+        } else {
+            !is_prompt
+        });
     }
 
     pub fn tick(&mut self) {

@@ -39,6 +39,10 @@ pub fn spent_of(took: Micros, settings: &Settings) -> Micros {
 }
 
 impl Window {
+    pub fn half_open() -> Window {
+        Window { size: WIDEST / 2, ..Window::default() }
+    }
+
     pub fn chain_returned(&mut self, is_late: bool) {
         *if is_late { &mut self.late } else { &mut self.in_time } += 1;
     }

@@ -61,16 +61,16 @@ var scenarios = map[string]scenario{
 		KillEverythingAndEmptyMachine,
 	}},
 	"trunks": {1000, 8, "--machines 4 --shards 3 --nodes 4 --trunks --write-budget 500", []Fault{
-		KillCarrier, PauseCarriers(1), PauseCarriers(3), KillShard("seat-hold"), KillDuringRollback("payment", "checkout"),
+		KillPorter, PausePorters(1), PausePorters(3), KillShard("seat-hold"), KillDuringRollback("payment", "checkout"),
 		PauseLeader("payment", 2*time.Second), PauseFollowers("cart"), PauseMachine, KillMachine, CutMachine, DeafenMachine,
-		WithoutCoordinator(PauseCarriers(1)), EmptyMachine, KillEverythingAndAgeMachine,
+		WithoutCoordinator(PausePorters(1)), EmptyMachine, KillEverythingAndAgeMachine,
 	}},
 	"trunks-disks": {1000, 8, "--shards 2 --tls --trunks --write-budget 200", []Fault{
-		Amnesia(false), Amnesia(true), PauseCarriers(1), KillEverythingAndEmptyMachine, CorruptMachine,
+		Amnesia(false), Amnesia(true), PausePorters(1), KillEverythingAndEmptyMachine, CorruptMachine,
 	}},
 	"trunks-planned": {500, 8, "--machines 4 --shards 2 --nodes 4 --trunks --write-budget 500", []Fault{
 		StopLeader("payment"), Operate("restart --rolling"), Operate("grow --machines 5 --shards 3"), Operate("drain m1"),
-		Operate("undrain m1"), KillCarrier,
+		Operate("undrain m1"), KillPorter,
 	}},
 	// With one shard, followers hear little but replication. With eight nodes, most of those that carry a trunk hold no replica.
 	"budget": {1000, 8, "--machines 4 --shards 1 --write-budget 200", []Fault{WithinBudget(200), KillEverything, WithinBudget(200)}},
@@ -87,7 +87,7 @@ var scenarios = map[string]scenario{
 	"new-machine": {500, 8, "--shards 1", []Fault{Operate("grow --machines 4"), KillMachine, KillEverythingAndEmptyMachine}},
 	"backup":      {1000, 8, "--shards 2", []Fault{Backup, KillMachine}},
 	"peak-trunks": {30_000, 8, "--shards 2 --trunks --write-budget 2000", []Fault{
-		KillCarrier, PauseCarriers(1), CutMachine, KillEverythingAndAgeMachine,
+		KillPorter, PausePorters(1), CutMachine, KillEverythingAndAgeMachine,
 	}},
 	"peak-backlog": {6000, 8, "--shards 2", []Fault{KillMachine, BehindSlowGateway(KillEverything), KillMachine}},
 	"peak-crashes": {30_000, 8, ownProcesses, []Fault{

@@ -38,8 +38,8 @@ func (s *Saboteur) measure(span time.Duration) (map[string]counts, time.Duration
 	return after, time.Since(began)
 }
 
-// carriers gives the nodes that pass most messages on for others, all on one machine and none of them an ingress.
-func (s *Saboteur) carriers(count int) []*Node {
+// porters gives the nodes that pass most messages on for others, all on one machine and none of them an ingress.
+func (s *Saboteur) porters(count int) []*Node {
 	counted, _ := s.measure(500 * time.Millisecond)
 	nodes := s.where(func(n *Node) bool { return n.Role != "checkout" })
 	slices.SortFunc(nodes, func(a, b *Node) int { return cmp.Compare(counted[b.Name].Relayed, counted[a.Name].Relayed) })
@@ -50,16 +50,16 @@ func (s *Saboteur) carriers(count int) []*Node {
 	return slices.DeleteFunc(nodes, func(n *Node) bool { return n.Machine != busiest.Machine })[:count]
 }
 
-func KillCarrier(s *Saboteur) {
-	carrier := s.carriers(1)
-	kill(carrier)
-	s.hold(record.Fault{Name: "kill the carrier " + carrier[0].Name, Dead: names(carrier), Tolerated: true, Stall: silentStall}, silentStall)
-	s.start(carrier)
+func KillPorter(s *Saboteur) {
+	porter := s.porters(1)
+	kill(porter)
+	s.hold(record.Fault{Name: "kill the porter " + porter[0].Name, Dead: names(porter), Tolerated: true, Stall: silentStall}, silentStall)
+	s.start(porter)
 }
 
-func PauseCarriers(count int) Fault {
+func PausePorters(count int) Fault {
 	return func(s *Saboteur) {
-		carriers := s.carriers(count)
-		s.pauseUnnoticed(fmt.Sprint("pause the carriers ", names(carriers)), carriers)
+		porters := s.porters(count)
+		s.pauseUnnoticed(fmt.Sprint("pause the porters ", names(porters)), porters)
 	}
 }

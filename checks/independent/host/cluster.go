@@ -8,6 +8,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -109,6 +111,21 @@ func (c *Cluster) where(matches func(*Node) bool) (nodes []*Node) {
 func (c *Cluster) start(nodes []*Node) {
 	for _, node := range nodes {
 		node.Pid = c.spawn(node.Name, node.Command).Process.Pid
+	}
+}
+
+// watchLogs gives a test of whether any of the nodes, once started by the check, has logged the pattern from now on.
+func (c *Cluster) watchLogs(nodes []*Node, pattern string) func() bool {
+	read := func(node *Node) []byte {
+		text, _ := os.ReadFile(filepath.Join(c.folder, node.Name+".out"))
+		return text
+	}
+	wanted, seen := regexp.MustCompile(pattern), map[*Node]int{}
+	for _, node := range nodes {
+		seen[node] = len(read(node))
+	}
+	return func() bool {
+		return slices.ContainsFunc(nodes, func(node *Node) bool { return wanted.Match(read(node)[seen[node]:]) })
 	}
 }
 

@@ -52,7 +52,11 @@ func EmptyMachine(s *Saboteur) {
 
 func CorruptMachine(s *Saboteur) {
 	machine := s.machines("payment")[0]
+	hasMetDamage := s.watchLogs(machine, `(?i)(WARN|ERROR).*(checksum|damaged|corrupt\b|corrupted)`)
 	s.crash("kill a machine and corrupt its disks", machine, true, 2*time.Second, func() { corruptDisks(machine) })
+	if !within(10*time.Second, hasMetDamage) {
+		s.Client.Defect("no node of %s logged the damage to its disk", machine[0].Machine)
+	}
 }
 
 func KillEverythingAndEmptyMachine(s *Saboteur) {

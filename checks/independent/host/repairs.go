@@ -26,8 +26,12 @@ func FillDisk(role string) Fault {
 		}
 		s.operate("rebalance")
 		ballast := filepath.Join(node[0].Data, "ballast")
+		hasMetDamage := s.watchLogs(node, "(?i)no space left")
 		exec.Command("cp", "/dev/zero", ballast).Run()
 		s.hold(record.Fault{Name: "fill the disk of " + node[0].Name, Tolerated: true, Stall: silentStall}, 6*time.Second)
+		if !hasMetDamage() {
+			s.Client.Defect("%s did not log that its disk was full", node[0].Name)
+		}
 		must(os.Remove(ballast))
 	}
 }

@@ -88,11 +88,11 @@ func (s *Saboteur) withoutQuorum(absent []*Node) (shards []string) {
 }
 
 func (s *Saboteur) anyShard(role string) record.Shard {
-	for {
-		if shard := s.shards[rand.N(len(s.shards))]; strings.HasPrefix(shard.Name, role+"/") {
-			return shard
-		}
+	shards := slices.DeleteFunc(slices.Clone(s.shards), func(shard record.Shard) bool { return !strings.HasPrefix(shard.Name, role+"/") })
+	if len(shards) == 0 {
+		panic("no shard has the role " + role)
 	}
+	return shards[rand.N(len(shards))]
 }
 
 func (s *Saboteur) named(wanted ...string) []*Node {

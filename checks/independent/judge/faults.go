@@ -110,18 +110,32 @@ func (t *trial) checkRollbacks() {
 	}
 }
 
-// Views may lag by a second.
+// Views may lag by a second. Where none is early or late enough, the shard's lowest or highest incarnation stands in.
 func (t *trial) mayHaveChangedLeader(name string, from, until record.Time) bool {
-	before, after := int64(-1), int64(record.Never)
+	const none = int64(record.Never)
+	before, after, lowest, highest := -none, none, none, -none
 	for _, view := range t.Views {
 		for _, shard := range view.Shards {
-			if shard.Name == name && view.Answered < from-time.Second {
+			if shard.Name != name {
+				continue
+			}
+			lowest, highest = min(lowest, shard.Incarnation), max(highest, shard.Incarnation)
+			if view.Answered < from-time.Second {
 				before = max(before, shard.Incarnation)
 			}
-			if shard.Name == name && view.Sent > until+time.Second && shard.CaughtUp {
+			if view.Sent > until+time.Second && shard.CaughtUp {
 				after = min(after, shard.Incarnation)
 			}
 		}
 	}
-	return before != after
+	if parent, wasSplitOff := t.parents[name]; wasSplitOff && before == -none {
+		return !t.isAbsentAfter(name, until+time.Second) || t.mayHaveChangedLeader(parent, from, until)
+	}
+	return lowest != none && max(before, lowest) != min(after, highest)
+}
+
+func (t *trial) isAbsentAfter(name string, at record.Time) bool {
+	return slices.ContainsFunc(t.Views, func(view record.View) bool {
+		return view.Sent > at && !slices.ContainsFunc(view.Shards, func(shard record.Shard) bool { return shard.Name == name })
+	})
 }

@@ -14,6 +14,10 @@ func (t *trial) checkStall(fault record.Fault) {
 	if fault.Stall == 0 {
 		return
 	}
+	if len(t.Views) == 0 {
+		t.fail(ShortStalls, "no view names the shards that must serve during %q", fault.Name)
+		return
+	}
 	served := map[string]bool{}
 	for _, s := range t.stories {
 		if s.began >= fault.From && s.ended <= fault.From+fault.Stall {

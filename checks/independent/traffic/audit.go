@@ -33,6 +33,7 @@ func (l *Load) Audit(gateway *Gateway) *record.Record {
 	inParallel(l.spenders(), 1000, func(traveler string) {
 		l.noteBalance(traveler, l.client.insist(request{method: "GET", path: "/v1/travelers/" + traveler}))
 	})
+	l.watchCluster()
 	l.client.awaitOtherParts()
 	inParallel(services, len(services), l.readBook)
 	r.Gateway, r.Defects = gateway.log(), l.client.defects

@@ -16,6 +16,9 @@ type scenario struct {
 // With six nodes for two shards, killing one shard spares the other, so bystanders exist.
 const ownProcesses = "--shards 2 --nodes checkout=6,seat-hold=6,hotel=6,payment=6"
 
+// One workflow shard takes all that wait, and either hotel shard can be harmed alone.
+const twoHotels = "--shards checkout=1,hotel=2 --nodes hotel=6"
+
 // Planned changes come before other faults: a checkout whose client left is seen to end only in the audit,
 // so the judge would blame a later change for what an earlier crash did to it.
 var scenarios = map[string]scenario{
@@ -78,8 +81,10 @@ var scenarios = map[string]scenario{
 		WithinBudget(200), KillEverything, WithinBudget(200),
 	}},
 	"stalls": {500, 8, "--shards 1", []Fault{
-		RefuseConnections, TimeKilledLeader("seat-hold"), TimePausedLeader("payment"), TimeStoppedShard("hotel"), TimeCutMachine,
+		RefuseConnections, TimeKilledLeader("seat-hold"), TimePausedLeader("payment"), TimeStoppedShard("hotel"),
+		TimeCutMachine(600 * time.Millisecond),
 	}},
+	"stalls-budget": {500, 8, "--shards 1 --write-budget 500", []Fault{TimeCutMachine(1600 * time.Millisecond)}},
 	"repairs": {500, 8, "--shards 1", []Fault{
 		FillDisk("seat-hold"), ReturnEmpty("payment"), Override("payment"), KillLeader("payment"), Override("checkout"),
 		KillLeader("checkout"), KillMachine,
@@ -89,7 +94,9 @@ var scenarios = map[string]scenario{
 	"peak-trunks": {30_000, 8, "--shards 2 --trunks --write-budget 2000", []Fault{
 		KillPorter, PausePorters(1), CutMachine, KillEverythingAndAgeMachine,
 	}},
-	"peak-backlog": {6000, 8, "--shards 2", []Fault{KillMachine, BehindSlowGateway(KillEverything), KillMachine}},
+	"peak-outage":     {300, 8, twoHotels, []Fault{SwampStoppedShard}},
+	"peak-bottleneck": {300, 8, twoHotels + " --election-ms 5000", []Fault{SwampSlowShard}},
+	"peak-backlog":    {6000, 8, "--shards 2", []Fault{KillMachine, BehindSlowGateway(KillEverything), KillMachine}},
 	"peak-crashes": {30_000, 8, ownProcesses, []Fault{
 		KillShard("seat-hold"), KillDuringRollback("payment", "checkout"), KillMachine, KillShard("coordinator"), KillEverything,
 	}},

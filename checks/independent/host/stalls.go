@@ -14,7 +14,7 @@ const (
 	silentStall  = 3500 * time.Millisecond // six times 500 ms
 	stoppedWait  = 7500 * time.Millisecond // "about five seconds"
 	cutOffNotice = 2500 * time.Millisecond
-	cutOffWait   = 1200 * time.Millisecond // 0.6 s
+	cutOffRoom   = 600 * time.Millisecond
 )
 
 func TimeKilledLeader(role string) Fault {
@@ -51,11 +51,14 @@ func TimeStoppedShard(role string) Fault {
 	}
 }
 
-func TimeCutMachine(s *Saboteur) {
-	machine := s.machines("checkout")[0]
-	defer cut(machine, true)()
-	s.hold(record.Fault{Name: "cut a machine off", Stall: silentStall}, cutOffNotice)
-	s.hold(record.Fault{Name: "keep it cut off", Tolerated: true, Deadline: cutOffWait, Ingress: machine[0].Machine}, 4*time.Second)
+// TimeCutMachine takes the time after which the documents say that such a machine refuses.
+func TimeCutMachine(wait time.Duration) Fault {
+	return func(s *Saboteur) {
+		machine := s.machines("checkout")[0]
+		defer cut(machine, true)()
+		s.hold(record.Fault{Name: "cut a machine off", Stall: silentStall}, cutOffNotice)
+		s.hold(record.Fault{Name: "keep it cut off", Tolerated: true, Deadline: wait + cutOffRoom, Ingress: machine[0].Machine}, 4*time.Second)
+	}
 }
 
 // RefuseConnections shuts the gateway's door for less than the 20 s that Skylark tries it, so no charge may be in doubt.

@@ -23,6 +23,7 @@ func (t *trial) checkFaults() {
 		t.checkIngresses(fault)
 		t.checkStall(fault)
 		t.checkDeadline(fault)
+		t.checkOthersGoOn(fault)
 	}
 	for _, checkout := range t.Checkouts {
 		for _, e := range checkout.Exchanges {

@@ -23,6 +23,7 @@ const (
 	KeepsServing Rule = "contract: service goes on"
 	HonestHealth Rule = "contract: caught_up"
 	ShortStalls  Rule = "guarantees: what stalls, and for how long"
+	OthersGoOn   Rule = "guarantees: one shard's trouble spares the others"
 	CalmChanges  Rule = "growing: planned changes lose no work"
 	FewInDoubt   Rule = "contract: at most 1% unresolved"
 	Conduct      Rule = "contract: form of replies, and nodes' conduct"

@@ -128,6 +128,11 @@ func TestEachDoctoredRecordBreaksItsRule(t *testing.T) {
 		}},
 		{"a shard stops for too long", ShortStalls, func() { r.Faults = []Fault{{From: 1700 * ms, Until: 4000 * ms, Stall: 300 * ms}} }},
 		{"a refusal comes late", ShortStalls, func() { r.Faults = []Fault{{From: 1700 * ms, Until: 4000 * ms, Deadline: 15 * ms}} }},
+		{"another shard's overload gets a checkout refused", OthersGoOn, func() {
+			r.Faults = []Fault{{From: 1000 * ms, Until: 8000 * ms, Swamped: "hotel/1"}}
+			r.Checkouts[0].Exchanges = append(ada, Exchange{Sent: 1500 * ms, Answered: 1501 * ms, Status: 503})
+		}},
+		{"a swamped shard refuses nothing", ShortStalls, func() { r.Faults = []Fault{{From: 1000 * ms, Until: 8000 * ms, Swamped: "hotel/1"}} }},
 		{"a booking code is another part's", RightAnswer, func() { r.OtherBookings = []string{"X"} }},
 		{"a restore sends a charge again", ChargedOnce, func() { r.Backup, r.Gateway["a"] = ms, append(r.Gateway["a"], r.Gateway["a"][0]) }},
 		{"a restore forgets a charge from before the backup", NeverUndone, func() { r.Backup, r.Gateway["ghost"] = 4000*ms, r.Gateway["a"] }},

@@ -54,6 +54,39 @@ func (t *trial) checkDeadline(fault record.Fault) {
 	}
 }
 
+// checkOthersGoOn demands that a checkout which went all the way without the swamped shard was neither refused nor kept
+// for the five seconds that those which need it wait. It also demands signs that the shard was swamped.
+func (t *trial) checkOthersGoOn(fault record.Fault) {
+	if fault.Swamped == "" {
+		return
+	}
+	const patience, atOnce, fairTrial = 5 * time.Second, time.Second, 500
+	isRefusal := func(e record.Exchange) bool {
+		return e.Status == 503 && e.Order != record.Poll && e.Sent > fault.From && e.Answered < fault.Until
+	}
+	others, refusals := 0, 0
+	for _, s := range t.stories {
+		if s.Abandoned || !s.isConfirmed() || slices.Contains(s.outcome.Shards, fault.Swamped) || s.began < fault.From || s.began+patience > fault.Until {
+			continue
+		}
+		others++
+		if slices.ContainsFunc(s.Exchanges, isRefusal) || s.ended-s.began > patience {
+			t.fail(OthersGoOn, "%s did not need %s, yet was refused or kept: from %v to %v, in %d requests", s.ID, fault.Swamped, s.began, s.ended, len(s.Exchanges))
+		}
+		t.Counts["longest ms beside a swamped shard"] = max(t.Counts["longest ms beside a swamped shard"], int((s.ended - s.began).Milliseconds()))
+	}
+	for _, checkout := range t.Checkouts {
+		if slices.ContainsFunc(checkout.Exchanges, func(e record.Exchange) bool { return isRefusal(e) && e.Answered-e.Sent < atOnce }) {
+			refusals++
+		}
+	}
+	t.Counts["begun beside a swamped shard"] += others
+	t.Counts["refused at once"] += refusals
+	if others < fairTrial || refusals < fairTrial {
+		t.fail(ShortStalls, "during %q, only %d checkouts did without the shard, and %d were refused at once", fault.Name, others, refusals)
+	}
+}
+
 // countRates shows what rate a run really reached.
 func (t *trial) countRates() {
 	const name = "most begun and ended in one second"

@@ -145,6 +145,7 @@ type Fault struct {
 	Stall       Time     // if set, every shard must serve a new checkout within this time
 	Deadline    Time     // if set, every request to Ingress must be answered within this time
 	Ingress     string   // a machine, or empty for all
+	Swamped     string   // a shard that is sent more than it can take, which must cost the other checkouts nothing
 }
 
 func (r *Record) Save(path string) error {

@@ -15,7 +15,12 @@ func (t *trial) checkFaults() {
 		for _, s := range t.stories {
 			t.checkNothingEscapes(fault, s)
 			t.checkNothingIsLost(fault, s)
-			if fault.Tolerated && !s.Abandoned && s.began < fault.From+time.Second && s.ended > fault.Until {
+			if !fault.Tolerated || s.Abandoned || s.began >= fault.From+time.Second {
+				continue
+			}
+			const slowest = "most ms into a tolerated fault that its first checkouts ended"
+			t.Counts[slowest] = max(t.Counts[slowest], int((s.ended - fault.From).Milliseconds()))
+			if s.ended > fault.Until {
 				t.fail(KeepsServing, "%s began at %v and outlasted %q, from %v to %v", s.ID, s.began, fault.Name, fault.From, fault.Until)
 			}
 		}

@@ -27,7 +27,8 @@ fn one_slow_round(stage: &mut Stage) -> (Vec<Ticket>, Vec<Ticket>) {
     let for_alpha = start_many(stage, 1, ALPHA);
     stage.run_for(A_MOMENT);
     stage.set_link(HOME, ALPHA, Link::Open);
-    stage.run_for(A_MOMENT);
+    // Until the queue has been worked off, or the next round's would be refused and there would be none.
+    stage.run_for(100 * MILLISECOND);
     (for_alpha, for_beta)
 }
 
@@ -53,7 +54,6 @@ fn only_the_workflows_bound_for_a_shard_that_keeps_being_late_are_refused_and_on
     assert!(is_refused(&stage, for_alpha[0]));
     for_beta.into_iter().for_each(|workflow| assert!(stage.await_end(workflow).0.is_ok()));
 
-    stage.run_for(100 * MILLISECOND);
     let afterwards = start_many(&mut stage, 1, ALPHA);
     assert!(stage.await_end(afterwards[0]).0.is_ok());
     stage.heal_and_check_every_promise();

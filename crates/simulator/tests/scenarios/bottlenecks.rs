@@ -61,6 +61,15 @@ fn only_the_workflows_bound_for_a_shard_that_keeps_being_late_are_refused_and_on
 
 #[test]
 fn the_few_workflows_that_avoid_a_late_shard_go_on_though_most_do_not_and_all_pass_the_same_shard_first() {
+    a_few_that_need_only_beta_get_past_a_queue_at_alpha(0);
+}
+
+#[test]
+fn the_shard_before_a_late_one_is_not_held_back_though_most_prompt_chains_pass_neither() {
+    a_few_that_need_only_beta_get_past_a_queue_at_alpha(200);
+}
+
+fn a_few_that_need_only_beta_get_past_a_queue_at_alpha(elsewhere: usize) {
     let mut stage = Stage::new();
     let mut last_few = vec![];
     for round in 0..30 {
@@ -68,6 +77,7 @@ fn the_few_workflows_that_avoid_a_late_shard_go_on_though_most_do_not_and_all_pa
         (0..300).for_each(|number| _ = stage.start(&format!("w{round}-{number}"), [step(BETA, []), step(ALPHA, [])]));
         stage.run_for(150 * MILLISECOND);
         last_few = start_many(&mut stage, 20, BETA);
+        start_many(&mut stage, elsewhere, HOME);
         stage.run_for(100 * MILLISECOND);
         stage.set_link(BETA, ALPHA, Link::Open);
         stage.run_for(100 * MILLISECOND);

@@ -7,7 +7,7 @@
 
 use rustc_hash::FxHashMap;
 
-use super::window::{MOST_ALLOWANCE, Window, spent_of};
+use super::{suspects::Suspects, window::Window};
 use crate::{Micros, SECOND, Settings, ShardId};
 
 /// How long a bottleneck outlasts the suspicion of it, unless its window is holding work back.
@@ -17,7 +17,6 @@ struct Bottleneck {
     window: Window,
     /// Chains that are bound for it, as of the last count.
     under_way: usize,
-    first_suspected: Micros,
     last_suspected: Micros,
     last_return: Micros,
 }
@@ -29,17 +28,18 @@ impl Bottlenecks {
     pub fn suspect(&mut self, shard: ShardId, now: Micros) {
         // In the time that suspicion takes to form, a window would have closed this far.
         let window = Window::half_open();
-        let new = Bottleneck { window, under_way: 0, first_suspected: now, last_suspected: now, last_return: now };
+        let new = Bottleneck { window, under_way: 0, last_suspected: now, last_return: now };
         self.0.entry(shard).or_insert(new).last_suspected = now;
     }
 
-    /// Says whether a bottleneck answers for this chain. Of several, the oldest does: the others may be bystanders.
-    pub fn chain_returned(&mut self, route: &[ShardId], took: Micros, now: Micros, settings: &Settings) -> bool {
-        let oldest = route.iter().filter_map(|shard| self.0.get(shard)).map(|it| it.first_suspected).min();
-        let Some(oldest) = oldest else { return false };
+    /// Says whether a bottleneck answers for this chain. Of several, the least prompt does: the others may only
+    /// be on the way to it.
+    pub fn chain_returned(&mut self, route: &[ShardId], is_late: bool, suspects: &Suspects, now: Micros) -> bool {
+        let passed = route.iter().filter(|shard| self.0.contains_key(shard));
+        let Some(least) = passed.map(|&shard| suspects.promptness(shard)).min() else { return false };
         for &shard in route {
             self.0.entry(shard).and_modify(|it| {
-                it.window.chain_returned(it.first_suspected == oldest && spent_of(took, settings) > MOST_ALLOWANCE);
+                it.window.chain_returned(is_late && suspects.promptness(shard) == least);
                 it.last_return = now;
             });
         }

@@ -24,6 +24,7 @@ use self::{
     overall::{Overall, is_prompt},
     suspects::Suspects,
     turned_away::TurnedAway,
+    window::is_late_on_any_network,
 };
 use super::{Leader, progress::Progress, runs::Run};
 use crate::{Micros, ShardId, context::Context, ledger::Start, message::Hop};
@@ -67,7 +68,7 @@ impl Leader {
         let Admission { overall, suspects, bottlenecks, outages, .. } = &mut self.admission;
         let (route, round_trip, settings) = (route_of(visited, context), self.round_trip.quickest(), &context.settings);
         suspects.chain_returned(&route, is_prompt(took, round_trip, settings));
-        if !bottlenecks.chain_returned(&route, took, context.now, settings) {
+        if !bottlenecks.chain_returned(&route, is_late_on_any_network(took, settings), suspects, context.now) {
             overall.chain_returned(took, round_trip, settings);
         }
         outages.chain_returned(&route, context.now);

@@ -1,5 +1,7 @@
 //! The shards that have stopped, once so many runs wait that more would leave no room for those that could end.
 
+use std::collections::BTreeSet;
+
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{Micros, SECOND, ShardId};
@@ -16,7 +18,7 @@ pub struct Outages {
     last_return: FxHashMap<ShardId, Micros>,
     stopped: Vec<ShardId>,
     /// For each workflow that was let through since the last review, the stopped shards that it needed.
-    scouted: FxHashSet<Vec<ShardId>>,
+    scouted: FxHashSet<BTreeSet<ShardId>>,
     next_review: Micros,
 }
 
@@ -52,7 +54,7 @@ impl Outages {
     /// A well shard looks stopped too if only chains for a stopped one have passed it, and only a chain that comes
     /// back can clear it. So the first workflow to need each combination of them goes ahead, as a scout.
     pub fn lets_through(&mut self, stops: &[ShardId]) -> bool {
-        let needed: Vec<ShardId> = stops.iter().copied().filter(|shard| self.stopped.contains(shard)).collect();
+        let needed: BTreeSet<ShardId> = stops.iter().copied().filter(|shard| self.stopped.contains(shard)).collect();
         needed.is_empty() || (self.scouted.len() < MOST_SCOUTS_A_REVIEW && self.scouted.insert(needed))
     }
 }

@@ -5,7 +5,7 @@
 
 use std::cmp::Ordering;
 
-use super::window::{MOST_ALLOWANCE, Window, spent_of};
+use super::window::{MOST_ALLOWANCE, Window, is_late_on_any_network, spent_of};
 use crate::{MILLISECOND, Micros, Settings};
 
 /// A chain may always spend this long outside flushes before it is late.
@@ -31,11 +31,7 @@ impl Overall {
     pub fn chain_returned(&mut self, took: Micros, quickest_round_trip: Micros, settings: &Settings) {
         let is_prompt = is_prompt(took, quickest_round_trip, settings);
         *if is_prompt { &mut self.prompt } else { &mut self.slow } += 1;
-        self.window.chain_returned(if self.is_patient {
-            spent_of(took, settings) > MOST_ALLOWANCE
-        } else {
-            !is_prompt
-        });
+        self.window.chain_returned(if self.is_patient { is_late_on_any_network(took, settings) } else { !is_prompt });
     }
 
     pub fn tick(&mut self) {

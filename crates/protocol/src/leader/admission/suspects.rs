@@ -39,6 +39,11 @@ impl Suspects {
         route.iter().for_each(|&shard| self.through.entry(shard).or_default().add(is_prompt));
     }
 
+    /// How many in a thousand of the recent chains through this shard were prompt.
+    pub fn promptness(&self, shard: ShardId) -> usize {
+        self.through.get(&shard).map_or(0, |chains| 1_000 * chains.prompt / (chains.prompt + chains.slow))
+    }
+
     /// Names each shard whose share of the prompt chains is under a quarter of its share of the slow ones.
     pub fn review(&mut self, now: Micros) -> Vec<ShardId> {
         if now < self.next_review {

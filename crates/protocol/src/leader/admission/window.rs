@@ -38,6 +38,10 @@ pub fn spent_of(took: Micros, settings: &Settings) -> Micros {
     took.saturating_sub(2 * flush_time(settings)) / settings.stretch()
 }
 
+pub fn is_late_on_any_network(took: Micros, settings: &Settings) -> bool {
+    spent_of(took, settings) > MOST_ALLOWANCE
+}
+
 impl Window {
     pub fn half_open() -> Window {
         Window { size: WIDEST / 2, ..Window::default() }

@@ -250,3 +250,20 @@ Judged by a second reader, who ran the first two with the product broken on purp
 | The load generator looks for leaders less often while none changes, down to once a second | **As strict, but counts from before and after do not compare.** Nothing is excused, and latency still runs from the scheduled send. A missing or new checkout leader brings the pause back to 50 ms at the next look. After a long spell of doubts that look may be a second away, so a fault under overload can show more misses. Without overload, the fewer looks spare the cluster a little. |
 | New assertions in `bursts.rs`, `effects.rs`, and Skylark's growth, restore and flaky gateway tests | **Stricter.** None was dropped, and no upper limit moved. `effects.rs` now wants each of its three faults to close a call, not just one of the first two. |
 | `Stage::quick_to_replace` and `Stage::lose_for_good` | **The same.** They have the settings, steps and waits of the copies that they replace. |
+
+## The story of a late shard
+
+At `51218bc`, each round of the first story in `scenarios/bottlenecks.rs` came to end with 100 ms for alpha's queue to drain, where it had 2 ms.
+
+**The test was at fault, and the new story is as strict.** A second reader counted the refusals in 40 rounds of each story, with admission as it
+was at `b705095` and as it is now.
+
+- **The old story passed by parity.** Once the window bound, the next round's 150 starts were refused, since the last round's had not come back.
+  So no queue formed, and the one start that the story looks at got in. That happened in about every other round. The story looks at round 22.
+  The window used to bind in round 20, and now does in round 17.
+- **The new one does not depend on the round.** That start is refused in every round from 17 to 40, and from 20 with the earlier admission.
+  None of the 150 is refused, nor any for beta. No assertion changed, and alpha has 100 ms to catch up before the last start, where it had 102.
+- **It fails when it should,** each time at the assertion meant for it: with a bottleneck refusing nothing, with it refusing whatever the route,
+  and with its count of chains never cleared.
+
+What is not shown: neither story has a third shard with prompt work beside chains that pass both a well shard and the late one.

@@ -20,13 +20,27 @@ To bring that about on one host, we pinned the leader of `seat-hold/0` to a core
 | One window, `58f8ac0` | 45 | 5,149 ms | 268 ms |
 | A window for each shard, counting every chain that is bound for it, `e147bc8` | 3,086, 3,759, 3,202, 3,170 | 4 to 5 | 17 |
 | The same, leaving out runs that are 0.27 s old, `e717aac` | 2,331, 2,359 | 7 to 10, and some time out | 25 to 28 |
-| **The same, leaving out runs that are 1.1 s old** | 2,218, 3,048, 3,135 | 5 to 7 | 17 to 22 |
+| The same, leaving out runs that are 1.1 s old, `7a0475b` | 2,218, 3,048, 3,135 | 5 to 7 | 17 to 22 |
+| **The same, but only for suspects,** `6b95f3e` | 3,451 | 4 | 17 |
 
-One more run of the last is left out, since the lead moved to a node that was not pinned. With one window, a run of 40 s missed 491,000
+One more run of each of the last two is left out, since the lead moved to a node that was not pinned. With one window, a run of 40 s missed 491,000
 of 1.2 million, over a tenth of the other shards' among them.
 
 Not built: having the slow shard say that it is slow. Its queue is in sockets and in other nodes' outboxes, where it cannot see how long a message has waited.
-The home cannot see which shard on a route was slow either. But every other shard is also on the routes of many quick chains, so its window stays open.
+
+## Which shard is it?
+
+The home cannot see which shard on a route was slow either. At first every shard had a window, which went by the majority of the chains through it. The
+[independent check](independent-check.md#the-last-check) broke that: it flooded the slow shard until nearly all chains passed it. Then the majority was late everywhere,
+and 565 of 998 checkouts that did not need that shard were refused.
+
+What marks the slow shard is not that late chains pass it, but that prompt ones do not. So a shard is a *suspect* if its share of the prompt chains is
+under a quarter of its share of the slow ones. Only suspects get windows, and their chains no longer count in the overall one. A shard that all chains pass
+is never a suspect, and in a general overload none is. Of two suspects on a route, the less prompt is blamed; blaming the older held back a shard that was only on the way.
+
+We thought of going by each shard's quickest chain. But one quick chain would clear a shard whose queue drains for a moment, so we did not build it.
+
+Offered 120,000 a second for 6 s, in turn, the build before all this refused 192,000 and 152,000, and `6b95f3e` 180,000 and 137,000. So it costs nothing in a general overload.
 
 A request does not say where it is bound. So while any shard is closed, the home runs the workflow's code up to its first wait, and throws that away.
 It is the same code that a replay runs again. Later chains are not held back, since a workflow that has begun must end.
@@ -61,5 +75,6 @@ A stopped shard does not get a window like a slow one's. A failover takes a tent
 ## What is left
 
 - Each home lets over a hundred chains a second through to a slow shard. With enough homes, that alone overloads it.
-- A shard that is slow without any queue, by 0.2 s or more, is taken for overloaded. Each home then keeps 128 chains under way to it, and refuses the rest.
+- A shard that is slower than the rest by 0.2 s or more, without any queue, is taken for overloaded. Each home then keeps 128 chains under way to it, and refuses the rest.
+- A suspect's window closes only past 0.18 s. Until then its chains take room in the overall window, and enough of them can keep others out.
 - The scouts wait too, so after some seven hours of one outage the homes are full, and refuse everything.

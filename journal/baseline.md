@@ -10,9 +10,7 @@ The tag `baseline` is the first commit that did the whole job, before any work o
 Each commit used its own build and its own default layout, in turn, on an otherwise idle virtual machine with 32 AMD EPYC
 cores. *Stolen* is the time for which its cores waited for the physical host. Times are in milliseconds.
 
-## The final code
-
-The last commit that changes the product is `b705095`. The set was run once.
+## Earlier, `b705095`
 
 | commit | stolen | gateway p50 | p99 | p99.9 | reply p99 | CPU a checkout | refused |
 |---|--:|--:|--:|--:|--:|--:|--:|

@@ -10,6 +10,23 @@ The tag `baseline` is the first commit that did the whole job, before any work o
 Each commit used its own build and its own default layout, in turn, on an otherwise idle virtual machine with 32 AMD EPYC
 cores. *Stolen* is the time for which its cores waited for the physical host. Times are in milliseconds.
 
+## The final code
+
+The last commit that changes the product is `96ce5d5`. The set was run once.
+
+| commit | stolen | gateway p50 | p99 | p99.9 | reply p99 | CPU a checkout | refused |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| baseline | 13 s | 16.43 | miss | miss | miss | 0.727 | 295,248 |
+| `96ce5d5` | 6 s | 10.67 | 14.64 | 19.58 | 25.74 | 0.609 | 0 |
+| baseline | 7 s | 13.76 | 23.18 | 62.94 | 38.88 | 0.636 | 0 |
+| `96ce5d5` | 6 s | 10.74 | 14.67 | 19.07 | 26.02 | 0.612 | 0 |
+| baseline | 19 s | 14.75 | 24.80 | 65.44 | 41.05 | 0.635 | 0 |
+| `96ce5d5` | 3 s | 10.68 | 14.57 | 18.16 | 25.79 | 0.609 | 0 |
+
+The p99 is under 15 ms in all three runs. That is no gain over the sets below: nothing on a checkout's path got quicker, and these runs lost less
+time to the physical host. All three just miss the 25 ms for the reply and the 0.6 ms of CPU. The largest node had 301 MB, against 186 and 184 in the
+baseline's runs that kept up, and 949 in the other.
+
 ## Earlier, `b705095`
 
 | commit | stolen | gateway p50 | p99 | p99.9 | reply p99 | CPU a checkout | refused |
@@ -123,7 +140,7 @@ Every run misses the latency targets. The baseline lost more time in each pair, 
 
 Between this commit and `6eed95d`, CPU fell by about 8% and the p99 did not move, though the two were not run in turn.
 
-Every answer was right in all forty-four runs. At 2,000 a second, shortly before the tag, `skylark demo` gave a p50 of 9.3 ms, and
+Every answer was right in all fifty runs. At 2,000 a second, shortly before the tag, `skylark demo` gave a p50 of 9.3 ms, and
 78.8 ms without speculation.
 
 The baseline has bugs that were found later: see `model-checks.md`, `simulation.md` and `independent-check.md`.

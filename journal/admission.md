@@ -31,7 +31,7 @@ Not built: having the slow shard say that it is slow. Its queue is in sockets an
 ## Which shard is it?
 
 The home cannot see which shard on a route was slow either. At first every shard had a window, which went by the majority of the chains through it. The
-[independent check](independent-check.md#the-last-check) broke that: it flooded the slow shard until nearly all chains passed it. Then the majority was late everywhere,
+[independent check](independent-check.md#found) broke that: it flooded the slow shard until nearly all chains passed it. Then the majority was late everywhere,
 and 565 of 998 checkouts that did not need that shard were refused.
 
 What marks the slow shard is not that late chains pass it, but that prompt ones do not. So a shard is a *suspect* if its share of the prompt chains is

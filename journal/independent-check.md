@@ -2,7 +2,7 @@
 
 [`checks/independent`](../checks/independent) was written from the documents, `--help` and a running cluster, by someone who
 read none of the Rust and used none of Skylark's own drivers. `checks/independent/run` repeats the part on one host.
-Three more such readers extended it as the documents grew.
+More such readers extended it as the documents grew, and repeated it after fixes.
 
 ## The promises, and how each is judged
 
@@ -23,7 +23,9 @@ Three more such readers extended it as the documents grew.
 | Planned changes lose no work | No checkout that meets a SIGTERM, rebalance, drain, undrain, rolling restart or split is rolled back or unresolved, and each command succeeds. |
 | Trunks change no answer, and go around a dead or paused node | All of these rules. Every shard serves within 3.5 s of killing or pausing the nodes that pass most on. |
 | `write_budget` | With no operator's questions, no node makes over a tenth more writes a second, over 5 s, than the budget and the most that [replication could explain](test-changes.md#the-independent-checks-rule-for-write_budget). |
-| How long things stall | Every shard serves within 0.3 s of a leader's death, and 3.5 s of a pause, a cut or a full disk. A request that needs a stopped shard is answered in 7.5 s, and one to a machine that has been cut off for 2.5 s in 1.2 s. |
+| How long things stall | Every shard serves within 0.3 s of a leader's death, and 3.5 s of a pause, a cut or a full disk. A request that needs a stopped shard is answered in 7.5 s, and one to a machine that has been cut off for 2.5 s in 1.2 s, or 2.2 s with a `write_budget` (`stalls-budget`). |
+| A stopped shard spares the others | `peak-outage` sends a dead shard 100,000 checkouts in 25 s. No confirmed checkout that does without it is refused, or takes over 5 s. There must be 500 such, and 500 others refused at once. |
+| So does an overloaded one | `peak-bottleneck` lets a leader run a fortieth of the time, and sends it 10,000 a second. After 2 s, the same rule holds for 15 s. |
 | One replica down and a second restarted | Nothing gets past that shard until the first returns, empty, or until an override. With sound disks the override loses nothing. |
 | A coordinator that has moved is found | With its founders off and no request sent, every shard has caught up 15 s after a restart. |
 | A gateway that refuses connections | Twelve seconds of it leave no charge unresolved. |
@@ -32,12 +34,13 @@ Three more such readers extended it as the documents grew.
 | Conduct | No node exits unasked. Errors are problem+json; the only 5xx is 503 with `Retry-After`. |
 | Rules without faults | 278 cases of validation, limits, statuses, both tokens, repeats and amounts, over both protocols; 1,000 streams on a connection; `up` restarts a node and rewrites its pid, stops all on SIGTERM, and resumes. |
 
-The judge's test doctors an honest record in 42 ways, and each breaks the rule that it should.
+The judge's test doctors an honest record in 47 ways, and each breaks the rule that it should.
 
 **Promised in the documents, and not checked here:** the 15 ms target and the other measured figures; seven days of retention;
 an override with a bad disk; a backup that meets a failover, and a restore on several machines; the 1,024 calls in doubt; timers, signals,
 children and patches, which Skylark does not use; what the console, metrics, traces and recovery reports say; the bound on a
-node's links; and the other limits on connections and time in `security.md`.
+node's links; the other limits on connections and time in `security.md`; the exact limits of 25,000 and 50,000 waiting, the one a second that is still
+let in, and refusals while a backlog drains. The two promises about sparing other shards are checked on one host only.
 
 ## Faults
 
@@ -47,7 +50,7 @@ both ways and one way, with clients and the gateway still reaching it; empty, ol
 first two also with everything killed or with the only other witness dead; a gateway that is slow, fails and hangs up.
 Later additions: former members; crashes, pauses and cuts with `--direct-links 4`; crashes and a cut just after `grow`; and a
 restart with the coordinator's founders switched off. Then: most of the above with `--trunks` and `--write-budget`, on ten nodes or more a
-machine and once with TLS; a paused machine; a full disk; overrides; a new machine; and a restore.
+machine and once with TLS; a paused machine; a full disk; overrides; a new machine; and a restore. Last: a flood at a dead shard, and at a slowed one.
 
 ## Can the check fail?
 
@@ -58,207 +61,119 @@ machine and once with TLS; a paused machine; a full disk; overrides; a new machi
   there they all have 127.0.0.1. The harness now finds the process behind each port.
 - `budget` and `budget-trunks` fail [with no budget, and with one half as large again](test-changes.md#the-independent-checks-rule-for-write_budget).
 - `stalls` fails on a build without the [early refusal](cut-off.md): 2,648 requests were over the limit, most at 5.1 s.
+- `peak-outage` and `peak-bottleneck` fail on the build before admission went by shard: 759 of 1,936 and 367 of 970 other checkouts were refused or kept.
+  `peak-bottleneck` was tuned on that build only.
+- **Four weak spots were closed.** A rollback before the first view of the cluster, or after the last, was always excused. The rule on stalls passed if there was no view.
+  Nothing showed that a node had met its corrupt or full disk; now it must log that. A scenario that named a role with no shard hung; now it fails.
 
 ## The last check
 
-At `985482e`, where a full shard admits first the clients that have been trying longest. The two runs on six virtual machines were repeated, each once,
-with the same clusters, plans, rate and limits as [in the check before](#the-check-before). **Both passed, by all four judges.** So did all 26 scenarios on one host (178 faults, 3,058,371 checkouts),
-which the author of the change ran with the harness as it stood.
+At `96ce5d5`, each run once, with the harness as it stood. **No promise was broken.** One of the three runs on six machines was made only at `6b95f3e`,
+the build just before. The last fix, a small one to admission, came while they ran, and the machine time allowed covered repeating two.
 
-**The failure did not come back, but this does not prove it mended.** The overload behind it did not form in this cut, so the new order of admission had
-little to do there. One run each way cannot tell the change from chance.
+**On one host**, on 30 cores, with data in memory-backed files. All 29 scenarios passed: these, and `rules`.
 
-| cluster | checkouts | requests | 503 or no answer | charges | rolled back | begun without a quorum | unresolved by node faults | verdict |
-|---|--:|--:|--:|--:|--:|--:|--:|---|
-| six domains, trunks and a budget | 4,660,294 | 14,847,846 | 20% (46% before) | 3,929,370 | 359 | 0 | 580 | passed |
-| three domains | 2,926,775 | 12,531,130 | 41% (20% before) | 2,477,315 | 3,585 | 0 | 1,181 | passed |
+| scenario | offered a second | faults | checkouts | requests | charges | rolled back | begun without a quorum | unresolved by node faults |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `crashes` | 1,000 | 19 | 67,707 | 178,651 | 57,888 | 42 | 6,346 | 12 |
+| `disks` | 1,000 | 9 | 34,540 | 98,833 | 29,355 | 1 | 8,912 | 18 |
+| `corruption` | 500 | 4 | 11,006 | 30,567 | 9,297 | 0 | 730 | 7 |
+| `silences` | 1,000 | 11 | 68,741 | 180,334 | 58,766 | 0 | 2,500 | 22 |
+| `replacement` | 500 | 6 | 19,034 | 50,447 | 16,117 | 0 | 733 | 3 |
+| `slow-flush` | 200 | 7 | 6,464 | 18,422 | 5,489 | 92 | 756 | 48 |
+| `no-speculation` | 300 | 4 | 7,470 | 22,177 | 6,390 | 0 | 1,035 | 3 |
+| `former-members` | 500 | 12 | 23,186 | 64,977 | 19,708 | 9 | 5,678 | 8 |
+| `founders` | 500 | 5 | 6,681 | 23,877 | 5,717 | 0 | 737 | 0 |
+| `relays` | 500 | 9 | 24,339 | 65,264 | 20,776 | 0 | 1,940 | 8 |
+| `planned` | 500 | 7 | 13,473 | 33,970 | 11,497 | 0 | 0 | 0 |
+| `splits` | 500 | 8 | 18,992 | 58,543 | 16,151 | 0 | 1,391 | 8 |
+| `trunks` | 1,000 | 18 | 99,148 | 260,637 | 84,931 | 13 | 4,770 | 47 |
+| `trunks-disks` | 1,000 | 8 | 36,795 | 101,568 | 31,396 | 2 | 7,434 | 27 |
+| `trunks-planned` | 500 | 6 | 16,066 | 40,456 | 13,770 | 0 | 0 | 0 |
+| `stalls` | 500 | 6 | 25,318 | 79,151 | 21,549 | 3 | 4,045 | 3 |
+| `stalls-budget` | 500 | 2 | 6,189 | 16,993 | 5,247 | 0 | 0 | 2 |
+| `repairs` | 500 | 10 | 25,351 | 67,440 | 21,645 | 0 | 4,055 | 14 |
+| `new-machine` | 500 | 3 | 9,812 | 26,968 | 8,345 | 0 | 733 | 1 |
+| `backup` | 1,000 | 2 | 9,903 | 26,131 | 8,479 | 0 | 0 | 6 |
+| `budget` | 1,000 | 1 | 21,651 | 59,720 | 18,479 | 0 | 1,471 | 0 |
+| `budget-trunks` | 1,000 | 1 | 21,873 | 58,457 | 18,584 | 0 | 1,474 | 0 |
+| `peak-crashes` | 30,000 | 7 | 781,908 | 2,091,699 | 664,843 | 337 | 38,991 | 144 |
+| `peak-silences` | 30,000 | 6 | 749,453 | 2,030,662 | 636,651 | 30 | 0 | 593 |
+| `peak-backlog` | 6,000 | 4 | 124,311 | 409,864 | 105,612 | 7 | 5,246 | 52 |
+| `peak-trunks` | 30,000 | 5 | 867,094 | 2,313,247 | 736,632 | 14 | 15,888 | 1,413 |
+| `peak-outage` | 300 | 1 | 108,711 | 287,217 | 32,981 | 2 | 29,414 | 0 |
+| `peak-bottleneck` | 300 | 2 | 176,299 | 361,312 | 64,444 | 0 | 0 | 0 |
+| all | | 183 | 3,381,515 | 9,057,584 | 2,730,739 | 552 | 144,279 | 2,439 |
 
-**Six domains.** The 33 s cut, in steps of 5 s; the last step takes in the mend. Figures are thousands.
+- **`peak-bottleneck`, which failed in the check before, passed.** None of 962 checkouts beside the slow shard was refused, and the slowest took 40 ms.
+  The fix's author had run this scenario once, on `6b95f3e`, so it was not new to the fix.
+- In `peak-outage`, none of 1,947 was refused, and the slowest took 52 ms. The rates of these two leave out the floods.
+- The best seconds of the three runs at 30,000 saw 30,652, 28,399 and 27,961 checkouts begin and end. `slow-flush` left most unresolved, 0.74%.
 
-| | | | | | | | |
-|---|--:|--:|--:|--:|--:|--:|--:|
-| begun a second, at `9293ab6` | 30.0 | 29.7 | 30.3 | 29.8 | 27.6 | 27.2 | 16.8 |
-| begun a second, now | 30.0 | 30.0 | 30.0 | 30.0 | 30.0 | 30.5 | 29.5 |
-| waiting, at `9293ab6` | 29 | 38 | 54 | 73 | 72 | 76 | 80 |
-| waiting, now | 15 | 13 | 13 | 13 | 19 | 17 | 5 |
+**On six virtual machines** of 8 cores, with TLS, real disks, the 8 ms delay, `flush_depth = 4` and three shards a service. Four more held the clients and
+the gateways, and each judged its own quarter. New clients stay away while 80,000 wait.
 
-- By their own `/metrics`, the five connected machines had refused 0.2% of requests from the start to 16 s into the cut. They refused none of 695,420 in the next
-  15 s, and the four that were read refused none in the 5 s around the mend. Before, it was 75% at the cut's end and about 90% after it.
-- Every checkout from the cut's first second ended while it lasted. How long the slowest took is not known, since a run that passes keeps no record.
-- Later faults still brought overload: 30% to 62% of requests were refused in the 35 s after everything lost power, which took in the cut of two from four.
-  Twice the cluster had not caught up when the next step came, 15 s after a mend: after that cut, and after the pause. The other mends took up to about 10 s.
+- **Three domains,** at 30,000 a second. One domain lost power. One machine was off for 33 s, and a second lost power as it came back. All were cut apart, and then
+  lost power. One domain was cut off, and then left alone with one that had old disks. A machine was paused while another's clock was an hour ahead. All lost power, and one came back empty.
+- **Six domains,** at 30,000, with `trunks`, `write_budget = 1000` and `replace_after_s = 5`. One lost power. One was cut off for 33 s. One was off until it had been replaced; then
+  all lost power, and one came back with old disks. Two were cut from four, one was cut off one way, one was paused, and one came back empty.
+- **Overload.** The same as far as the end of the long cut, at 50,000, which is more than the cluster can take.
 
-**On one host, the change costs no throughput in an overload.** `taskset -c 0-9 ./run peak-silences` can carry under half of its load. Run in turn, `9293ab6`
-got through 546,941 and 466,004 checkouts, and `985482e` 476,582 and 531,431. All four passed, so this does not bring the failure back either.
+| run | build | checkouts | requests | 503 or no answer | charges | rolled back | begun without a quorum | unresolved by node faults | slowest from the long fault's first second | verdict |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| three domains | `96ce5d5` | 2,824,234 | 10,190,280 | 31% | 2,394,034 | 1,234 | 62,209 | 2,947 | 10.5 s | passed |
+| overload | `96ce5d5` | 1,490,722 | 7,611,170 | 50% | 1,260,887 | 37 | 0 | 22 | 24.6 s | passed |
+| three domains | `6b95f3e` | 2,699,026 | 10,048,305 | 33% | 2,285,918 | 2,574 | 60,419 | 1,237 | 17.9 s | passed |
+| six domains | `6b95f3e` | 3,880,622 | 13,620,084 | 27% | 3,276,314 | 86 | 0 | 311 | 11.2 s | passed |
+| overload | `6b95f3e` | 2,175,265 | 8,663,259 | 37% | 1,839,382 | 11 | 0 | 66 | 14.6 s | passed |
 
-**Three domains did worse than before, though within every rule.** A backlog began with the first domain's power loss, and had not cleared when one machine went off for 33 s.
-It reached the clients' limit of 80,000, the rate fell to 23,100 a second, and 17,000 or more waited throughout. Before, the same stretch took the full rate with about 5,000 waiting.
-Whether the change, the machines or the earlier start is the cause is not known. The checkouts from that fault's first second all ended while it lasted, so the rule did hold under overload here.
-Every shard had caught up within 10 s of each mend. No checkout began on a shard without a quorum, so the rule for those was not tried.
+- **The overload run got through 31% fewer checkouts on the last build,** and its slowest used 24.6 s of the 32 s allowed. It ran on other machines, and was
+  already slower before the first fault. One run each cannot tell the build from the machines.
+- In both overload runs the machine that was cut off led `checkout/2`, as in [finding 5](#found), and over 75,000 waited throughout the cut. The other five refused 49% to 61% of
+  requests meanwhile, and up to 71% after the mend. At `6b95f3e` it was 22% to 46%, and 64%.
+- **A cluster near its limit falls far behind after a fault.** At 30,000 a second, the backlog reached the clients' limit in every run, by about the time that everything first lost power, and came back with later faults.
+  With three domains at `6b95f3e`, 50,000 were waiting before the first fault. At `96ce5d5` the same stretch, and the 33 s without a machine, had 3,400 to 7,000.
+- Every shard had caught up within 15 s of each mend. The slowest were after old disks with three domains (14.7 s), and after the pause with six (14.1 s).
 
-**What differed.** The machines were new, and the runs came in the other order. The plans began sooner after the load: the cut came at 16 s and not 21 s, and the
-33 s power loss at 17 s and not 44 s. `/metrics` was read 17 times in the run with six domains. The same machine was cut off, but nothing kept shows that it led `checkout/2` at the time.
+The machines' power loss keeps writes that went around the page cache, as the log's do, so it tests the log's syncs only weakly.
+`splits` strikes just after `grow` begins, and nothing outside shows which step of a split it hits.
 
 ## The check before
 
-At `9293ab6`, each run once. **One run on real machines failed:** with a machine cut off at peak load, six checkouts
-were refused for as long as the cut lasted. No answer, charge or book was wrong in any run. One scenario on one host failed through an error in the harness.
+At `b705095`, each run once. **`peak-bottleneck` failed** ([finding 6](#found)). The other 28 scenarios on one host passed. In all there were 183 faults,
+3,376,674 checkouts, 9,062,156 requests and 2,699,024 charges, and no wrong answer, charge or book. In `peak-outage` none of 1,938 others was refused, and the slowest took 57 ms.
 
-**On one host** of 32 cores, with data in memory-backed files. `rules` passed too, and so did the restore after `backup`.
+| on six machines | checkouts | requests | 503 or no answer | charges | rolled back | unresolved by node faults | verdict |
+|---|--:|--:|--:|--:|--:|--:|---|
+| three domains | 2,502,533 | 9,576,366 | 35% | 2,125,153 | 2,756 | 1,678 | passed |
+| six domains | 4,440,335 | 14,162,078 | 21% | 3,751,025 | 314 | 763 | passed |
+| overload | 2,205,338 | 8,231,194 | 32% | 1,865,537 | 1,702 | 33 | passed |
 
-| scenario | offered a second | faults | checkouts | requests | charges | rolled back | begun without a quorum | unresolved by node faults |
-|---|--:|--:|--:|--:|--:|--:|--:|--:|
-| `crashes` | 1,000 | 19 | 67,312 | 178,144 | 57,550 | 37 | 6,985 | 8 |
-| `disks` | 1,000 | 9 | 34,321 | 98,940 | 29,228 | 3 | 8,894 | 27 |
-| `corruption` | 500 | 4 | 11,313 | 31,449 | 9,604 | 1 | 742 | 7 |
-| `silences` | 1,000 | 11 | 68,500 | 179,591 | 58,729 | 0 | 1,812 | 22 |
-| `replacement` | 500 | 6 | 19,232 | 51,232 | 16,434 | 0 | 736 | 6 |
-| `slow-flush` | 200 | 7 | 6,671 | 19,322 | 5,624 | 123 | 887 | 32 |
-| `no-speculation` | 300 | 4 | 7,248 | 21,346 | 6,195 | 0 | 1,041 | 1 |
-| `former-members` | 500 | 12 | 23,289 | 65,237 | 19,837 | 8 | 5,694 | 13 |
-| `founders` | 500 | 5 | 6,801 | 24,176 | 5,742 | 0 | 737 | 0 |
-| `relays` | 500 | 9 | 24,639 | 66,130 | 20,977 | 2 | 1,668 | 9 |
-| `planned` | 500 | 7 | 13,472 | 34,093 | 11,479 | 0 | 0 | 0 |
-| `splits` | 500 | 8 | 17,333 | 51,774 | 14,676 | 0 | 1,406 | 8 |
-| `trunks` | 1,000 | 18 | 97,050 | 254,919 | 83,019 | 7 | 4,716 | 54 |
-| `trunks-disks` | 1,000 | 8 | 36,734 | 101,533 | 31,305 | 0 | 7,440 | 26 |
-| `trunks-planned` | 500 | 6 | 16,082 | 40,563 | 13,702 | 0 | 0 | 0 |
-| `stalls` | 500 | 6 | 25,342 | 78,569 | 21,589 | 3 | 4,120 | 4 |
-| `repairs` | 500 | 10 | 25,240 | 67,263 | 21,573 | 0 | 4,027 | 12 |
-| `new-machine` | 500 | 3 | 9,757 | 26,863 | 8,342 | 0 | 731 | 5 |
-| `backup` | 1,000 | 2 | 9,962 | 26,404 | 8,517 | 0 | 0 | 5 |
-| `budget` | 1,000 | 1 | 21,815 | 60,573 | 18,654 | 0 | 1,480 | 0 |
-| `budget-trunks` | 1,000 | 1 | 21,863 | 58,966 | 18,732 | 0 | 1,466 | 0 |
-| `peak-crashes` | 30,000 | 7 | 791,282 | 2,124,785 | 674,110 | 372 | 37,238 | 217 |
-| `peak-silences` | 30,000 | 6 | 783,930 | 2,162,411 | 664,162 | 72 | 0 | 1,879 |
-| `peak-backlog` | 6,000 | 4 | 124,039 | 400,733 | 105,616 | 14 | 6,007 | 40 |
-| `peak-trunks` | 30,000 | 5 | 850,267 | 2,269,032 | 723,456 | 37 | 15,333 | 228 |
-| all | | 178 | 3,113,494 | 8,494,048 | 2,648,852 | 679 | 113,160 | 2,603 |
+- The overload held for the whole cut: 80,000 waited, and 40% to 43% of requests were refused, 62% just after the mend. The machine that was cut off
+  led `checkout/2`. Every checkout from the cut's first second ended within 15.7 s.
+- With six domains, the cluster had not caught up 15 s after the one-way cut was mended. It had 11 s after the next mend.
 
-- **`former-members` failed as it ran:** "more than one machine refused every request". Those two were the machines whose ingresses the scenario
-  had itself killed, and the other three served throughout. [The rule was corrected](test-changes.md#an-ingress-that-the-check-had-killed), and the same record then passes.
-  So did one run with the corrected harness, on a machine of 8 cores (23,123 checkouts).
-- The best seconds of the three runs at 30,000 saw 31,114, 27,436 and 32,453 checkouts begin and end. With a machine cut off, the checkouts of
-  the cut's first second had all ended within 6.2 s.
-- `peak-silences` left 0.24% unresolved, within the 1% but three times as many as in the check before. `slow-flush` left 0.48%.
-- On a budget of 200, the busiest node made at least 192 writes a second besides replication without trunks, and 199 with them.
+## Earlier checks
 
-**On six virtual machines** of 8 cores, with TLS, real disks, the 8 ms delay, `flush_depth = 4` and three shards a service. Four more held the clients and
-the gateways, and each judged its own quarter. Both runs were offered 30,000 a second for about 150 s, and both took all of it before the first fault.
+No answer, charge or book was wrong in any, but for finding 1. The counts are of checkouts.
 
-| cluster | faults | checkouts | requests | charges | rolled back | begun without a quorum | unresolved by node faults | verdict |
-|---|---|--:|--:|--:|--:|--:|--:|---|
-| three domains, three nodes a service | 6 power losses, 2 partitions, 1 pause, a wrong clock | 3,782,930 | 11,883,157 | 3,200,151 | 2,075 | 51,998 | 2,948 | passed |
-| six domains, six nodes a service, `trunks`, `write_budget = 1000`, `replace_after_s = 5` | 4 power losses, 3 partitions, 1 pause | 2,966,904 | 13,919,920 | 2,515,460 | 146 | 0 | 514 | **failed** |
+| build | on one host | on virtual machines |
+|---|---|---|
+| `985482e` | 26 scenarios passed (178 faults, 3,058,371), run by the change's author. | Six domains (4,660,294) and three (2,926,775) passed. |
+| `9293ab6` | 25 passed, and **`former-members` failed** through an error in the harness (178 faults, 3,113,494). | Three domains passed (3,782,930). **Six failed** (2,966,904): finding 5. |
+| `e714ac1` | 16 passed (117 faults, 2,031,697). The builds just before passed what was run of them. | At 6,000 a second, three machines passed (710,239), and five (684,602). |
+| `411dc4f` | 11 passed (77 faults, 1,867,124). `peak-backlog` left 45 of 126,703 unresolved. | |
+| `6b4c599` | 10 passed. **`peak-backlog` failed**, with 12,221 of 127,106 unresolved: finding 2. | |
+| `db06b25` | | Three machines of 4 cores, judged without the faults' times, passed at 2,000 a second (329,999). **At 6,000 they failed**, with 16,779 of 563,927 unresolved: finding 2. |
 
-- **Three domains.** One domain lost power. One machine was off for 33 s, while the rest took the full rate, and a second lost power as it came back. All
-  were cut apart, and then lost power. One domain was cut off, and then left alone with one that had old disks. A machine was paused while another's clock was
-  an hour ahead. All lost power, and one came back empty.
-- **Six domains.** One lost power. One was cut off for 33 s. One was off until it had been replaced; then all lost power, and one came back with old disks.
-  Two were cut from four, one was cut off one way, one was paused, and one came back empty.
-- Every shard had caught up about 17 s after each of the two mends that involved old disks, and within 10 s of the others. In the first of those two, no new
-  checkout began for most of that time.
-
-**The failure** is of the rule that checkouts from a tolerated fault's first second end while it lasts. Three of the four judges found it.
-
-- The machine that was cut off led `checkout/2`, which had a new leader at once. Of some 35,700 checkouts that began around the cut in those three quarters,
-  99% ended within 5 s. Six, all of `checkout/2`, got only 503s for the whole 33 s, in over 30 tries each that went round all six ingresses. None had been
-  acknowledged. They ended after 36 to 79 s, by when later faults had come.
-- It looks like overload that feeds on its own retries. The five connected machines refused about 1% of requests before the cut, 30% five seconds into it and
-  75% at its end. In the five seconds after the mend they refused about 90%, and clients began under 4,000 checkouts a second at the worst. The backlog
-  never cleared in the remaining 100 s, though faults kept coming. The busiest machines were near 80% of their CPU towards the end.
-- **The cause is not known.** One run cannot tell trunks, the budget, the rebuilding of replicas after 5 s and plain lack of capacity apart. The cluster with
-  default links had no lone cut as long as this, so it is not cleared either. `peak-trunks` and `peak-silences` passed the same rule on one host.
-- To repeat it: that cluster, `remote` from four clients at 7,500 a second each, and the leader of a `checkout` shard cut from the other machines, but not from clients, for 33 s.
-
-The machines' power loss still keeps writes that went around the page cache, so it tests the log's syncs only weakly.
-
-## The check at `e714ac1`
-
-At `e714ac19547f51af22a66913679a3365cde98a17`, each run once. **No promise was broken.**
-
-**On one host** of 32 cores, with data in memory-backed files. `rules` passed too.
-
-| scenario | offered a second | faults | checkouts | requests | charges | rolled back | begun without a quorum | unresolved by node faults |
-|---|--:|--:|--:|--:|--:|--:|--:|--:|
-| `crashes` | 1,000 | 19 | 67,502 | 178,047 | 57,820 | 48 | 7,092 | 9 |
-| `disks` | 1,000 | 9 | 34,274 | 99,135 | 29,170 | 2 | 8,907 | 24 |
-| `corruption` | 500 | 4 | 11,257 | 31,405 | 9,593 | 0 | 738 | 7 |
-| `silences` | 1,000 | 11 | 92,373 | 245,471 | 78,808 | 1 | 2,482 | 32 |
-| `replacement` | 500 | 6 | 22,881 | 60,786 | 19,407 | 0 | 737 | 7 |
-| `slow-flush` | 200 | 7 | 6,279 | 18,076 | 5,317 | 128 | 894 | 45 |
-| `no-speculation` | 300 | 4 | 9,558 | 28,027 | 8,090 | 0 | 1,035 | 0 |
-| `former-members` | 500 | 12 | 23,192 | 65,384 | 19,849 | 8 | 5,717 | 11 |
-| `founders` | 500 | 4 | 4,934 | 16,446 | 4,251 | 0 | 734 | 0 |
-| `relays` | 500 | 9 | 32,007 | 85,535 | 27,317 | 2 | 1,675 | 10 |
-| `planned` | 500 | 7 | 13,265 | 33,565 | 11,394 | 0 | 0 | 0 |
-| `splits` | 500 | 8 | 20,314 | 58,118 | 17,299 | 1 | 1,403 | 14 |
-| `peak-crashes` | 30,000 | 7 | 763,450 | 2,048,568 | 650,084 | 319 | 37,627 | 225 |
-| `peak-silences` | 30,000 | 6 | 801,611 | 2,169,494 | 681,542 | 28 | 0 | 640 |
-| `peak-backlog` | 6,000 | 4 | 128,800 | 416,296 | 109,766 | 3 | 6,095 | 41 |
-| all | | 117 | 2,031,697 | 5,554,353 | 1,729,707 | 540 | 75,136 | 1,065 |
-
-The best seconds of the two runs at 30,000 saw 33,693 and 28,651 checkouts begin and end.
-
-**On virtual machines** of 8 cores, with TLS, real disks and the 8 ms delay, and one more for the clients and the gateway.
-Each run was offered 6,000 a second. The judge knew when the long faults were in force.
-
-| machines | faults | checkouts | requests | charges | rolled back | begun without a quorum | unresolved by node faults |
-|---|---|--:|--:|--:|--:|--:|--:|
-| 3 | 7 power losses, 2 partitions, 1 pause | 710,239 | 2,109,801 | 601,321 | 2,057 | 16,710 | 265 |
-| 5, with `direct_links = 8` and `replace_after_s = 5` | 6 power losses, 2 partitions, 1 pause | 684,602 | 2,041,612 | 580,320 | 118 | 6,946 | 433 |
-
-- **Three machines.** One was off for 36 s, and a second lost power as it came back. All were cut apart, and then lost power.
-  One was cut off for 36 s, and then left alone with one that had old disks. All lost power, and one came back empty.
-- **Five machines.** Two were off until they had been replaced, and came back with only a third, on old disks. Two were cut
-  from three, one was cut off one way, one came back empty, and all lost power.
-- Every shard had caught up within about 5 s of each mend.
-
-The builds just before passed too: the three machines at `6eed95d` (727,439 checkouts), all but the two scenarios at 30,000 at
-`6eed95d` on hosts of 8 cores, and all but `founders` on one host at either `2ff6338` or `6eed95d`. That program was replaced just as
-the run began.
-
-**What this leaves open.**
-
-- The real machines were not at peak load, and their power loss keeps writes that went around the page cache, as the log's do.
-  So it tests the syncs of the store and of small files better than those of the log.
-- At 30,000 a second, the checkouts from a cut's first second took up to 27 s to end, of the 40 s allowed (32 s in the
-  run before). [That has since been mended.](cut-off.md) New clients stay away while 20,000 wait, so in `peak-silences` none began while the quorum was gone.
-- `splits` strikes just after `grow` begins. Nothing outside shows which step of a split it hits.
-
-## Earlier counts
-
-On one shared host of 32 cores, with data in memory-backed files, at `6b4c599`:
-
-| scenario | offered a second | faults | checkouts | requests | charges | rolled back | begun without a quorum | unresolved by node faults | promises |
-|---|---|---|---|---|---|---|---|---|---|
-| `crashes` | 1,000 | 19 | 67,299 | 177,204 | 57,451 | 42 | 6,368 | 9 | kept |
-| `disks` | 1,000 | 9 | 34,211 | 98,177 | 29,136 | 3 | 8,887 | 13 | kept |
-| `corruption` | 500 | 4 | 11,133 | 30,907 | 9,440 | 1 | 735 | 5 | kept |
-| `silences` | 1,000 | 11 | 92,150 | 244,575 | 78,760 | 1 | 1,825 | 32 | kept |
-| `replacement` | 500 | 6 | 23,172 | 61,559 | 19,852 | 1 | 737 | 4 | kept |
-| `slow-flush` | 200 | 7 | 5,879 | 17,173 | 4,973 | 140 | 770 | 52 | kept |
-| `no-speculation` | 300 | 4 | 9,607 | 28,195 | 8,137 | 0 | 1,041 | 5 | kept |
-| `peak-crashes` | 30,000 | 7 | 772,362 | 2,188,883 | 654,812 | 384 | 37,794 | 542 | kept |
-| `peak-silences` | 30,000 | 6 | 752,719 | 2,126,638 | 637,537 | 7 | 0 | 2,035 | kept |
-| `peak-backlog` | 6,000 | 4 | 127,106 | 408,827 | 96,044 | 13 | 6,268 | **12,221** | **over 1%** |
-
-`rules` passed. New clients stay away while 20,000 are waiting, so an outage at peak sheds load. The best seconds of the two
-runs at 30,000 saw 31,315 and 27,785 checkouts begin and end.
-
-On three virtual machines of 4 cores, with TLS and real disks, and a fourth for the clients and the gateway, at `db06b25`.
-A power loss there drops unsynced writes. The judge did not know the faults' times, so it left out the rules that need them.
-
-| offered a second | faults | checkouts | charges | rolled back | unresolved | promises |
-|---|---|---|---|---|---|---|
-| 2,000 | 7 power losses (one machine; a second during recovery; all, once with a machine then wiped), 2 partitions | 329,999 | 278,719 | 1 | 68 | kept |
-| 6,000 | 5 power losses (the same kinds, the first just after the cluster was made), 2 partitions | 563,927 | 460,729 | 29 | **16,779** | **over 1%** |
-
-### Again, after the fixes
-
-The whole one-host check was repeated, unchanged, at `411dc4f3a78cab04c98ca4df197fbd545458b20f`, and every scenario passed:
-77 faults, 1,867,124 checkouts, 5,155,910 requests, 1,588,436 charges and 1,077 checkouts rolled back. `peak-backlog` left 45
-of 126,703 unresolved.
+- **At `985482e`** no overload formed in the long cut, so that pass said little about finding 5. Twice six domains had not caught up 15 s after a mend.
+  Three domains did worse than at `9293ab6`, for no known reason: 41% of requests were refused or unanswered, against 20%. On one host, in four
+  overloaded runs in turn, the change cost no throughput.
+- **At `9293ab6`**, `former-members` reported that "more than one machine refused every request". Those were the two whose ingresses it had itself killed.
+  [The rule was corrected](test-changes.md#an-ingress-that-the-check-had-killed). The same record then passes, and so did one more run.
+  On the machines, catching up after old disks took about 17 s, and once no checkout began for most of that time.
+- **At `e714ac1`**, at 30,000 a second, the checkouts from a cut's first second took up to 27 s to end, of the 40 s allowed (32 s in the run before).
+  [That has since been mended.](cut-off.md)
 
 ## Found
 
@@ -278,8 +193,13 @@ The first three in the first check.
    seen in later power losses.
 4. **The documents called `write_budget` the most writes a second, and it is not.** At `ce67ca0`, nodes made up to 1,900 on a budget of 200.
    Replication, an operator's questions and probes are outside it by design, so the documents were corrected, and not the code.
-5. **With a machine cut off at peak load, refusals grew until a few checkouts never got through**, on real machines with trunks and a budget, at `9293ab6`.
-   `985482e` is meant to mend it. [The same run then passed](#the-last-check), once, but without the overload, so the mend is not proven.
+5. **With a machine cut off at peak load, refusals grew until a few checkouts never got through**, on six domains at `9293ab6`. The machine led `checkout/2`.
+   Of some 35,700 checkouts begun around the cut, six got only 503s for the whole 33 s, and ended after 36 to 79 s. The other machines refused 1% of requests
+   before the cut, 75% at its end and about 90% after it, and the backlog never cleared. Since `985482e`, a full shard admits first the clients that have been trying longest.
+   The overload run has now passed on three later builds, once each. That supports the fix, though none of them reached 75% refused, and that run was never tried on `9293ab6`.
+6. **One overloaded shard got other checkouts refused**, at `b705095`. `hotel/1`'s leader was slowed and sent 10,000 a second, beside 300 of ordinary traffic.
+   Of 998 checkouts that never touch it, 565 were refused: none in the first 3 s, then 74% to 91%. By the author's account, most chains passed the slow shard, so the
+   window for all of them closed. [Fixed](admission.md#which-shard-is-it) by `6b95f3e` and `96ce5d5`, and not seen in the last check.
 
 One thing in the harness was eased after its first run. Clients retried at a random ingress, so a few could meet a cut-off
 one, which takes five seconds to refuse, many times running. No check failed, but a cut took up to 35 s to judge. They now

@@ -68,8 +68,8 @@ machine and once with TLS; a paused machine; a full disk; overrides; a new machi
 
 ## The last check
 
-At `96ce5d5`, each run once, with the harness as it stood. **No promise was broken.** One of the three runs on six machines was made only at `6b95f3e`,
-the build just before. The last fix, a small one to admission, came while they ran, and the machine time allowed covered repeating two.
+At `96ce5d5`, with the harness as it stood. **No promise was broken.** The runs on six machines were also made at `6b95f3e`, before the last fix,
+a small one to admission. Each was run once a build, but for the overload run, which was repeated to compare the two.
 
 **On one host**, on 30 cores, with data in memory-backed files. All 29 scenarios passed: these, and `rules`.
 
@@ -122,17 +122,23 @@ the gateways, and each judged its own quarter. New clients stay away while 80,00
 | run | build | checkouts | requests | 503 or no answer | charges | rolled back | begun without a quorum | unresolved by node faults | slowest from the long fault's first second | verdict |
 |---|---|--:|--:|--:|--:|--:|--:|--:|--:|---|
 | three domains | `96ce5d5` | 2,824,234 | 10,190,280 | 31% | 2,394,034 | 1,234 | 62,209 | 2,947 | 10.5 s | passed |
+| six domains* | `96ce5d5` | 3,841,594 | 11,928,370 | 18% | 3,246,192 | 262 | 0 | 669 | 10.6 s | passed |
 | overload | `96ce5d5` | 1,490,722 | 7,611,170 | 50% | 1,260,887 | 37 | 0 | 22 | 24.6 s | passed |
+| overload* | `96ce5d5` | 2,061,458 | 8,337,885 | 37% | 1,742,713 | 29 | 0 | 2 | 19.7 s | passed |
 | three domains | `6b95f3e` | 2,699,026 | 10,048,305 | 33% | 2,285,918 | 2,574 | 60,419 | 1,237 | 17.9 s | passed |
 | six domains | `6b95f3e` | 3,880,622 | 13,620,084 | 27% | 3,276,314 | 86 | 0 | 311 | 11.2 s | passed |
 | overload | `6b95f3e` | 2,175,265 | 8,663,259 | 37% | 1,839,382 | 11 | 0 | 66 | 14.6 s | passed |
+| overload* | `6b95f3e` | 2,113,648 | 8,822,961 | 39% | 1,787,961 | 16 | 0 | 44 | 17.6 s | passed |
 
-- **The overload run got through 31% fewer checkouts on the last build,** and its slowest used 24.6 s of the 32 s allowed. It ran on other machines, and was
-  already slower before the first fault. One run each cannot tell the build from the machines.
-- In both overload runs the machine that was cut off led `checkout/2`, as in [finding 5](#found), and over 75,000 waited throughout the cut. The other five refused 49% to 61% of
+\* Made later, all three on one set of machines.
+
+- **The first overload run on the last build got through 31% fewer checkouts** than at `6b95f3e`, on other machines, and its slowest used 24.6 s of the 32 s allowed.
+  **On the same machines the gap was 2.5%,** with `6b95f3e` run first. The last build's run was 5 s shorter, as it caught up sooner, and the clients' median seconds add up to 30,404 begun
+  against 30,573. That points to the machines and not the build, on one pair of runs. The last build's slowest was the slower in both pairs.
+- In the first two overload runs the machine that was cut off led `checkout/2`, as in [finding 5](#found), and over 75,000 waited throughout the cut. The other five refused 49% to 61% of
   requests meanwhile, and up to 71% after the mend. At `6b95f3e` it was 22% to 46%, and 64%.
 - **A cluster near its limit falls far behind after a fault.** At 30,000 a second, the backlog reached the clients' limit in every run, by about the time that everything first lost power, and came back with later faults.
-  With three domains at `6b95f3e`, 50,000 were waiting before the first fault. At `96ce5d5` the same stretch, and the 33 s without a machine, had 3,400 to 7,000.
+  With three domains at `6b95f3e`, 50,000 were waiting before the first fault. With three at `96ce5d5`, the same stretch, and the 33 s without a machine, had 3,400 to 7,000.
 - Every shard had caught up within 15 s of each mend. The slowest were after old disks with three domains (14.7 s), and after the pause with six (14.1 s).
 
 The machines' power loss keeps writes that went around the page cache, as the log's do, so it tests the log's syncs only weakly.

@@ -38,6 +38,9 @@ What marks the slow shard is not that late chains pass it, but that prompt ones 
 under a quarter of its share of the slow ones. Only suspects get windows, and their chains no longer count in the overall one. A shard that all chains pass
 is never a suspect, and in a general overload none is. Of two suspects on a route, the less prompt is blamed; blaming the older held back a shard that was only on the way.
 
+A suspect's window starts half open. We did that when a staged story began to fail, guessing that suspicion formed too slowly. The story itself
+[was at fault](test-changes.md#the-story-of-a-late-shard). The head start stayed, and its own effect under load was never measured.
+
 We thought of going by each shard's quickest chain. But one quick chain would clear a shard whose queue drains for a moment, so we did not build it.
 
 Offered 120,000 a second for 6 s, in turn, the build before all this refused 192,000 and 152,000, and `6b95f3e` 180,000 and 137,000. So it costs nothing in a general overload.

@@ -266,4 +266,11 @@ was at `b705095` and as it is now.
 - **It fails when it should,** each time at the assertion meant for it: with a bottleneck refusing nothing, with it refusing whatever the route,
   and with its count of chains never cleared.
 
-What is not shown: neither story has a third shard with prompt work beside chains that pass both a well shard and the late one.
+What is not shown: neither story has a third shard with prompt work beside chains that pass both a well shard and the late one. That case was a bug, and
+`96ce5d5` added a story for it.
+
+## Four gaps in the independent check
+
+The author of the product's change read `ab36148`, which they did not write, and ran nothing for this. **It is stricter.** With views before and after a
+rollback, the rule is the same. Without one, it used to excuse the rollback, and now does so only if the incarnation changed or a split was under way. The
+rest adds checks. No limit, workload or seed changed, and `stalls` keeps its 1.2 s, now written as 0.6 s and 0.6 s of room.

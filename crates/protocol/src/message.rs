@@ -14,6 +14,11 @@ pub use crate::{
     speculation::{Standing, Tag},
 };
 
+/// No link carries a longer encoded message, whether it is real or simulated. Whatever can grow must go in pieces.
+pub const MAX_MESSAGE_BYTES: usize = 96 << 20;
+/// While this much waits to go to one peer, a link drops whatever else is sent there.
+pub const BACKLOG_BYTES: usize = 32 << 20;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
     /// For the shard's leader. A follower passes it on once, and names the `sender`.

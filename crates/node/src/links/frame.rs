@@ -1,11 +1,10 @@
 //! What follows the handshake on a link: frames, each a little-endian 32-bit length and an encoded value.
 
 use serde::{Serialize, de::DeserializeOwned};
-use tidewater_protocol::codec;
+use tidewater_protocol::{codec, message::MAX_MESSAGE_BYTES};
 
 use super::Broken;
 
-pub const MAX_FRAME_BYTES: usize = 96 << 20;
 const HEADER_BYTES: usize = 4;
 
 /// An empty frame says that the link is being closed for idleness, not because its node has died.
@@ -18,7 +17,7 @@ pub fn append(value: &impl Serialize, bytes: &mut Vec<u8>) -> bool {
     bytes.extend_from_slice(&[0; HEADER_BYTES]);
     codec::append(value, bytes);
     let length = bytes.len() - start - HEADER_BYTES;
-    if length > MAX_FRAME_BYTES {
+    if length > MAX_MESSAGE_BYTES {
         bytes.truncate(start);
         return false;
     }
@@ -32,7 +31,7 @@ pub fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<Option<T>, Broken>
     let length = u32::from_le_bytes(*header) as usize;
     if *header == GOODBYE {
         return Err(Broken::Idle);
-    } else if length > MAX_FRAME_BYTES {
+    } else if length > MAX_MESSAGE_BYTES {
         return Err(Broken::Garbled);
     }
     let Some((frame, rest)) = rest.split_at_checked(length) else { return Ok(None) };

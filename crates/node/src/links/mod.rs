@@ -27,15 +27,16 @@ use mio::{
 use peer::Peer;
 use serde::{Serialize, de::DeserializeOwned};
 use slab::Slab;
-use tidewater_protocol::{MILLISECOND, Micros, NodeId, SECOND};
+use tidewater_protocol::{
+    MILLISECOND, Micros, NodeId, SECOND, codec,
+    message::{BACKLOG_BYTES, MAX_MESSAGE_BYTES},
+};
 
 use crate::{ClusterKey, Counters, Shape, poller::Ready, socket};
 
 const LISTENER: Token = Token(usize::MAX - 1);
 /// One read takes at most this, so that a flood on one link cannot starve the others.
 const READ_BYTES: usize = 512 << 10;
-/// While this much waits for a peer, whatever else is sent to it is dropped.
-const BACKLOG_BYTES: usize = 32 << 20;
 /// Connections beyond two for each node, which only a stranger would make.
 const SPARE_LINKS: usize = 256;
 
@@ -130,10 +131,20 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
         let Some(peer) = self.peers.get_mut(usize::from(to.0)) else { return };
         let queued = peer.outbox.len();
         let unsent = peer.sending_on.map_or(0, |id| self.links[id].unsent_bytes());
-        if queued + unsent >= BACKLOG_BYTES || !frame::append(value, &mut peer.outbox) {
+        let address = self.addresses[usize::from(to.0)];
+        if queued + unsent >= BACKLOG_BYTES {
+            if !std::mem::replace(&mut peer.is_backlogged, true) {
+                tracing::warn!(peer = %address, "dropping messages, since {BACKLOG_BYTES} bytes already wait for this peer");
+            }
+            counters.messages_dropped += 1;
+            return;
+        } else if !frame::append(value, &mut peer.outbox) {
+            let bytes = codec::size(value);
+            tracing::error!(peer = %address, bytes, "dropped a message of over {MAX_MESSAGE_BYTES} bytes; please report this bug");
             counters.messages_dropped += 1;
             return;
         }
+        peer.is_backlogged &= queued + unsent > 0;
         counters.messages_sent += 1;
         counters.bytes_sent += (peer.outbox.len() - queued) as u64;
         if queued == 0 && !self.to_write.contains(&to) {

@@ -16,6 +16,8 @@ pub struct Peer {
     /// Whole frames, not yet given to a link.
     pub outbox: Vec<u8>,
     pub is_hurried: bool,
+    /// Messages have been dropped since its backlog was last empty, and the log has said so.
+    pub is_backlogged: bool,
     /// The open link that frames go out on.
     pub sending_on: Option<LinkId>,
     pub dialling: Option<LinkId>,

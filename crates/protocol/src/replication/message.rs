@@ -1,11 +1,10 @@
 //! What the replicas of one shard send one another.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::Registration;
+use super::{Registration, chunks::Contents};
 use crate::{
-    Incarnation, Layout, NodeId, Row,
+    Incarnation, Layout, NodeId,
     log::{Entry, EntryId, Members},
 };
 
@@ -133,9 +132,7 @@ pub struct Chunk {
     /// Of the checkpoint that it is a part of.
     pub index: u64,
     pub number: u64,
-    pub rows: Vec<Row>,
-    /// With the last chunk.
-    pub head: Option<Bytes>,
+    pub contents: Contents,
 }
 
 impl ReplicaMessage {

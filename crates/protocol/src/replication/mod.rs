@@ -6,13 +6,14 @@
 //! - [`disk_record`] is what a replica adds to its node's [`flush_queue`], and [`message`] what it sends to the others.
 //! - [`rejoin`] keeps a restarted replica out of every quorum until it has caught up, and [`ballot`] restarts a group
 //!   that has too few trusted replicas left. [`overriding`] lets an operator waive its unanimity.
-//! - [`checkpoint`] saves the ledger, and [`snapshot`] copies it to a replica that is far behind.
+//! - [`checkpoint`] saves the ledger, and [`snapshot`] copies it, in [`chunks`], to a replica that is far behind.
 //! - [`moves`] changes who the replicas are, and who leads. [`register`] has the coordinator remember it,
 //!   and a [`canvass`] of all nodes stands in for that in the coordinator's own shard.
 
 mod ballot;
 mod canvass;
 mod checkpoint;
+mod chunks;
 mod consensus;
 mod disk_record;
 mod flush_queue;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewater_protocol::{
     Input, Layout, MILLISECOND, Message, Micros, NodeId, SECOND, codec,
-    message::{RaftKind, ReplicaMessage},
+    message::{BACKLOG_BYTES, MAX_MESSAGE_BYTES, RaftKind, ReplicaMessage},
 };
 
 use super::{Cluster, Due};
@@ -37,6 +37,8 @@ pub(super) struct Packet {
 pub(super) struct Wire {
     link: Link,
     held: Vec<Packet>,
+    /// Of the packets that are under way or held.
+    backlog_bytes: usize,
     last_arrival: Micros,
 }
 
@@ -96,10 +98,17 @@ impl Cluster {
             _ => {}
         }
         let (bytes, layout) = (codec::encode(message), self.host(from).layout.clone());
+        // A real link would drop it, and again each time that it is sent.
+        assert!(bytes.len() <= MAX_MESSAGE_BYTES, "no link carries a message of {} bytes", bytes.len());
+        if self.wire(from, to).backlog_bytes >= BACKLOG_BYTES {
+            return self.coverage.mark("message dropped from a full link");
+        }
+        self.wire(from, to).backlog_bytes += bytes.len();
         self.count_message([from, to], bytes.len());
         if self.dice.chance(self.conditions.repeats) {
             let at = self.now + self.dice.magnitude(100..=LATEST_STRAGGLER);
             self.last_straggler = self.last_straggler.max(at);
+            self.wire(from, to).backlog_bytes += bytes.len();
             self.agenda.add(at, Due::Arrival(Packet { from, to, bytes: bytes.clone(), layout: layout.clone() }));
         }
         let mut at = self.now + self.conditions.latency + self.dice.within(0..=self.conditions.jitter);
@@ -116,9 +125,13 @@ impl Cluster {
 
     pub(super) fn arrive(&mut self, packet: Packet) {
         let Packet { from, to, .. } = packet;
-        match self.wire(from, to).link {
+        let wire = self.wire(from, to);
+        if wire.link != Link::Held {
+            wire.backlog_bytes -= packet.bytes.len();
+        }
+        match wire.link {
             Link::Cut => {}
-            Link::Held => self.wire(from, to).held.push(packet),
+            Link::Held => wire.held.push(packet),
             Link::Open => {
                 let message = codec::decode(&packet.bytes).expect("a message decodes as it was encoded");
                 self.narrate_message(from, to, &message);

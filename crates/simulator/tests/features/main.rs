@@ -4,6 +4,7 @@ mod backup;
 mod children;
 mod counting;
 mod errands;
+mod large_state;
 mod stage;
 mod time;
 mod upgrades;

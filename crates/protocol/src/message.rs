@@ -204,9 +204,7 @@ impl Message {
             Message::AskHearsay(shards) => shards.iter().all(shard),
             Message::News(news) => news.iter().all(|standing| standing.fits(layout)),
             Message::Locate(sought) => shard(sought),
-            Message::Inspected { replicas, .. } => {
-                replicas.iter().all(|replica| shard(&replica.shard) && replica.members.fits(layout))
-            }
+            Message::Inspected { replicas, .. } => replicas.iter().all(|replica| replica.fits(layout)),
             Message::StatusReply(reply) => reply.standings.iter().all(|standing| standing.fits(layout)),
             Message::Response { .. }
             | Message::Inspect { .. }

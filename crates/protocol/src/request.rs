@@ -196,8 +196,12 @@ pub struct ShardStatus {
     pub leader: Option<NodeId>,
     pub incarnation: Incarnation,
     pub replicas: Vec<NodeId>,
-    /// Every replica is up and may vote.
+    /// Every replica is up, may vote, and holds all that was committed a second ago.
     pub caught_up: bool,
+    /// The nodes that keep it from being caught up.
+    pub waiting_for: Vec<NodeId>,
+    /// For how long its leader has had something to commit and has committed nothing, if that is over a second or so.
+    pub stalled_for: Option<Micros>,
     /// Log entries that the leader has acted on and that are not durable yet.
     pub unsaved_entries: u64,
     /// Actions that are neither settled nor discarded yet.

@@ -26,6 +26,7 @@ export function showShards({ shards }, { layout }, counters) {
     [silent.length, "silent node"],
     [shards.filter((shard) => !shard.leader).length, "leaderless shard"],
     [shards.filter((shard) => shard.leader && !shard.caught_up).length, "degraded shard"],
+    [shards.filter((shard) => shard.stalled_ms).length, "stalled shard"],
   ];
   return troubles.filter(([number]) => number > 0).map(([number, noun]) => count(number, noun));
 }
@@ -38,7 +39,7 @@ function machine(name, shards, silent, machineOf) {
 
 function bars(shards, machineOf) {
   const bar = (shard) => {
-    const state = !shard.leader ? "leaderless" : shard.caught_up ? "" : "behind";
+    const state = !shard.leader ? "leaderless" : shard.caught_up && !shard.stalled_ms ? "" : "behind";
     // The root keeps a window of one entry visible.
     const height = `${100 * Math.sqrt(Math.min(1, shard.unsaved_entries / FULL_WINDOW))}%`;
     const onmouseover = (event) => {

@@ -54,6 +54,15 @@ impl Inspection {
         let members = leader.map_or(&standing.members, |(_, it)| &it.members);
         let may_vote =
             |voter: &NodeId, term| replicas.iter().any(|(node, it)| node == voter && it.is_trusted && it.term == term);
+        let waiting_for: Vec<NodeId> = match leader {
+            Some((_, it)) => members
+                .voters
+                .iter()
+                .copied()
+                .filter(|voter| !may_vote(voter, it.term) || it.behind.contains(voter))
+                .collect(),
+            None => vec![],
+        };
         // A first leader is no news, so only the replicas may know that there has been one.
         let last_known = standing.incarnation.max(replicas.iter().any(|(_, it)| it.term > 0).into());
         ShardStatus {
@@ -61,11 +70,10 @@ impl Inspection {
             leader: leader.map(|(node, _)| *node),
             incarnation: leader.map_or(last_known, |(_, it)| it.term),
             replicas: members.voters.clone(),
-            caught_up: leader.is_some_and(|(_, it)| {
-                it.filling.is_none()
-                    && members.leaving.is_none()
-                    && members.voters.iter().all(|voter| may_vote(voter, it.term))
-            }),
+            caught_up: waiting_for.is_empty()
+                && leader.is_some_and(|(_, it)| it.filling.is_none() && members.leaving.is_none()),
+            waiting_for,
+            stalled_for: leader.and_then(|(_, it)| it.stalled_for),
             unsaved_entries: leader.map_or(0, |(_, it)| it.unsaved_entries),
             undecided_actions: leader.map_or(0, |(_, it)| it.undecided_actions),
             filling: leader.and_then(|(_, it)| it.filling),

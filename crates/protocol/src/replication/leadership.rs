@@ -29,6 +29,7 @@ impl Replica {
     pub(super) fn lead(&mut self, context: &mut Context) {
         let ledger = self.following.take().expect("there is no leader to hold it");
         self.led = self.consensus.term();
+        self.commit_history = Default::default();
         context.report(Event::Leading { shard: self.shard, incarnation: self.led });
         if let Some(&(incarnation, index)) = ledger.head.cuts.last() {
             let cut = Point { shard: self.shard, incarnation, index };

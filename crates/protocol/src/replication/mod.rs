@@ -1,7 +1,8 @@
 //! One replica of one shard: a Raft log, the ledger that it adds up to, and a leader while it has the role.
 //!
 //! - [`consensus`] is the only module that knows the Raft library.
-//! - [`leadership`] begins and ends an incarnation, and [`status`] says how the replica stands.
+//! - [`leadership`] begins and ends an incarnation, and [`status`] says how the replica stands, from its
+//!   [`commit_history`].
 //! - [`reserve`] batches what the slower follower is sent.
 //! - [`disk_record`] is what a replica adds to its node's [`flush_queue`], and [`message`] what it sends to the others.
 //! - [`rejoin`] keeps a restarted replica out of every quorum until it has caught up, and [`ballot`] restarts a group
@@ -14,6 +15,7 @@ mod ballot;
 mod canvass;
 mod checkpoint;
 mod chunks;
+mod commit_history;
 mod consensus;
 mod disk_record;
 mod flush_queue;
@@ -39,6 +41,7 @@ pub use status::ReplicaStatus;
 use self::{
     ballot::Ballots,
     checkpoint::Checkpoints,
+    commit_history::CommitHistory,
     consensus::{Consensus, Deed},
     moves::Moves,
     register::Register,
@@ -81,6 +84,7 @@ pub struct Replica {
     snapshots: Snapshots,
     moves: Moves,
     reserve: Reserve,
+    commit_history: CommitHistory,
 }
 
 impl Replica {
@@ -106,6 +110,7 @@ impl Replica {
             leading: None,
             led: 0,
             reserve: Reserve::default(),
+            commit_history: CommitHistory::default(),
             heard_leader: context.now,
             rejoin: Rejoin::default(),
             ballots: Ballots::default(),
@@ -195,6 +200,7 @@ impl Replica {
         self.tend_snapshots(context);
         self.tend_moves(context);
         self.trim_memory_log(context);
+        self.sample_commits(context.now);
     }
 
     /// Whether someone waits for the open entry.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Replica;
-use crate::{Incarnation, ShardId, context::Context, log::Members};
+use crate::{Incarnation, Layout, Micros, NodeId, SECOND, ShardId, context::Context, log::Members};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReplicaStatus {
@@ -15,12 +15,34 @@ pub struct ReplicaStatus {
     pub unsaved_entries: u64,
     pub undecided_actions: u64,
     pub filling: Option<u64>,
+    /// From a leader: the voters whose disks are not known to hold all that was committed a second ago.
+    pub behind: Vec<NodeId>,
+    pub stalled_for: Option<Micros>,
+}
+
+impl ReplicaStatus {
+    pub(crate) fn fits(&self, layout: &Layout) -> bool {
+        layout.has_shard(self.shard)
+            && self.members.fits(layout)
+            && self.behind.iter().all(|&node| layout.has_node(node))
+    }
 }
 
 impl Replica {
+    pub(super) fn sample_commits(&mut self, now: Micros) {
+        if self.is_leading() {
+            let has_uncommitted = self.wants_seal() || self.consensus.last().index > self.consensus.commit();
+            self.commit_history.sample(now, self.consensus.commit(), has_uncommitted);
+        }
+    }
+
     pub fn status(&self, context: &Context) -> Option<ReplicaStatus> {
         let filling = self.leading.as_ref().filter(|leader| !leader.ledger.is_serving(context));
         let undecided = self.leading.as_ref().map_or(0, |leader| leader.ledger.head.undecided.len());
+        let commit = self.consensus.commit();
+        let due = self.commit_history.a_second_ago(context.now).unwrap_or(commit);
+        let is_behind = |&voter: &NodeId| self.is_leading() && self.consensus.matched(voter) < due;
+        let stuck_for = self.commit_history.stuck_for(context.now, commit);
         (!self.is_dormant()).then(|| ReplicaStatus {
             shard: self.shard,
             is_trusted: self.rejoin.is_trusted,
@@ -30,6 +52,8 @@ impl Replica {
             unsaved_entries: self.consensus.last().index - self.consensus.commit(),
             undecided_actions: undecided as u64,
             filling: filling.map(|leader| leader.ledger.head.share.rows),
+            behind: self.consensus.members().voters.iter().copied().filter(is_behind).collect(),
+            stalled_for: (self.is_leading() && stuck_for > SECOND + 4 * context.settings.flush).then_some(stuck_for),
         })
     }
 }

@@ -4,6 +4,7 @@
 
 mod agenda;
 mod backup;
+mod catching_up;
 mod clients;
 mod conditions;
 mod disk;

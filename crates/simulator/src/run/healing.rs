@@ -68,7 +68,10 @@ impl Cluster {
         let is_calm = |shard: &ShardStatus| {
             shard.leader.is_some() && shard.caught_up && shard.undecided_actions + shard.unsaved_entries == 0
         };
-        shards.iter().find(|shard| !is_calm(shard)).map(|shard| format!("a shard is not calm: {shard:?}"))
+        match shards.iter().find(|shard| !is_calm(shard)) {
+            Some(shard) => Some(format!("a shard is not calm: {shard:?}")),
+            None => self.replica_behind().map(|(shard, node)| format!("{node:?} lacks commits of {shard:?}")),
+        }
     }
 
     fn scan_all_tables(&mut self) -> Result<(), Violation> {

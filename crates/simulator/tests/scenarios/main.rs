@@ -7,6 +7,7 @@ mod ballots;
 mod bottlenecks;
 mod bursts;
 mod canvass;
+mod catching_up;
 mod cut_off;
 mod effects;
 mod endings;

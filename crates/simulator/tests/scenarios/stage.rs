@@ -7,7 +7,7 @@ use std::{
 
 use tidewater_protocol::{
     Action, Event, Layout, MILLISECOND, Micros, NodeId, Outcome, Point, Request, SECOND, ServicePlan, Settings,
-    ShardId, Trace, Until,
+    ShardId, ShardStatus, Trace, Until,
 };
 use tidewater_simulator::{
     Blueprint, Cluster, Conditions, Link, Response, Ticket, check,
@@ -77,6 +77,15 @@ impl Stage {
 
     pub fn ask(&mut self, request: Request) -> Ticket {
         self.cluster.submit(self.ingress, request)
+    }
+
+    /// What an operator would be told of the shard now.
+    #[track_caller]
+    pub fn status(&mut self, shard: ShardId) -> ShardStatus {
+        let ticket = self.ask(Request::Inspect);
+        self.until(|cluster| cluster.response(ticket).is_some());
+        let Some(Response::Cluster(shards)) = self.response(ticket) else { panic!("the cluster was not inspected") };
+        shards[usize::from(shard.0)].clone()
     }
 
     /// Waits for the workflow's outcome, and its count of rollbacks.

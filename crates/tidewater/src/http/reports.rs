@@ -34,8 +34,14 @@ pub struct ShardReport {
     pub incarnation: u64,
     /// The nodes that hold it.
     pub replicas: Vec<String>,
-    /// Whether every replica is up and may vote.
+    /// Whether every replica is up, may vote, and holds all that was committed a second ago.
     pub caught_up: bool,
+    /// The nodes that keep it from being caught up.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub waiting_for: Vec<String>,
+    /// For how long its leader has had something to commit and has committed nothing, if that is over a second or so.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stalled_ms: Option<u64>,
     /// Log entries that the leader has acted on and that are not durable yet.
     pub unsaved_entries: u64,
     /// Actions that are neither settled nor discarded yet.
@@ -84,9 +90,9 @@ pub struct CountersReport {
 }
 
 impl ClusterReport {
-    /// The shards that have no leader, or are not caught up.
+    /// The shards that have no leader, are not caught up, or commit nothing.
     pub fn unhealthy(&self) -> impl Iterator<Item = &ShardReport> {
-        self.shards.iter().filter(|shard| shard.leader.is_none() || !shard.caught_up)
+        self.shards.iter().filter(|shard| shard.leader.is_none() || !shard.caught_up || shard.stalled_ms.is_some())
     }
 }
 
@@ -99,6 +105,8 @@ impl ShardReport {
             incarnation: status.incarnation,
             replicas: status.replicas.iter().map(name).collect(),
             caught_up: status.caught_up,
+            waiting_for: status.waiting_for.iter().map(name).collect(),
+            stalled_ms: status.stalled_for.map(|micros| micros / 1_000),
             unsaved_entries: status.unsaved_entries,
             undecided_actions: status.undecided_actions,
             split_from: layout.parent(status.shard).map(|(parent, _)| layout.shard(parent).name.clone()),

@@ -8,6 +8,7 @@ pub fn status(report: &ClusterReport) -> String {
     let rows = report.shards.iter().map(|shard| {
         let state = match (&shard.leader, shard.caught_up) {
             (None, _) => "NO LEADER",
+            (Some(_), _) if shard.stalled_ms.is_some() => "COMMITS NOTHING",
             (Some(_), _) if shard.filling_rows.is_some() => "FILLING",
             (Some(_), false) => "NOT CAUGHT UP",
             (Some(_), true) => "ok",
@@ -22,7 +23,9 @@ pub fn status(report: &ClusterReport) -> String {
             shard.replicas.join(" "),
         ]
     });
-    table(["shard", "state", "leader", "incarnation", "unsaved", "undecided", "replicas"], rows)
+    let shards = table(["shard", "state", "leader", "incarnation", "unsaved", "undecided", "replicas"], rows);
+    let waiting = report.shards.iter().filter(|shard| !shard.waiting_for.is_empty());
+    waiting.fold(shards, |text, shard| format!("{text}\n{} waits for {}.", shard.name, shard.waiting_for.join(", ")))
 }
 
 pub fn recoveries(report: &RecoveriesReport) -> String {

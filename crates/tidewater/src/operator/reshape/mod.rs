@@ -152,6 +152,7 @@ impl Session {
 fn unreadiness(shard: &ShardReport) -> Option<String> {
     match shard {
         ShardReport { leader: None, .. } => Some("has no leader".into()),
+        ShardReport { stalled_ms: Some(_), .. } => Some("commits nothing".into()),
         ShardReport { filling_rows: Some(rows), .. } => Some(format!("has got {rows} rows from its parent")),
         ShardReport { caught_up: false, .. } => Some("is catching up".into()),
         _ => None,

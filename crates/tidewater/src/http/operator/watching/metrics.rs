@@ -43,9 +43,10 @@ const NODE_GAUGES: [Metric<Counters>; 3] = [
     ("open_links", "Connections with other nodes", |it| it.open_links as f64),
 ];
 
-const SHARD_GAUGES: [Metric<ShardStatus>; 5] = [
+const SHARD_GAUGES: [Metric<ShardStatus>; 6] = [
     ("shard_has_leader", "Whether a leader serves the shard", |it| it.leader.is_some().into()),
-    ("shard_caught_up", "Whether every replica is up and may vote", |it| it.caught_up.into()),
+    ("shard_caught_up", "Whether every replica is up, may vote and holds the log", |it| it.caught_up.into()),
+    ("shard_stalled_seconds", "For how long work has waited with no commit", |it| seconds(it.stalled_for.unwrap_or(0))),
     ("shard_incarnation", "Rises with each new leader", |it| it.incarnation as f64),
     ("shard_unsaved_entries", "Log entries acted on and not yet durable", |it| it.unsaved_entries as f64),
     ("shard_undecided_actions", "Actions neither settled nor discarded", |it| it.undecided_actions as f64),

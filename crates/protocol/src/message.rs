@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use crate::{HandlerId, Layout, Micros, NodeId, Outcome, Point, Response, RunId, ShardId, ShardRequest, Slot, StepId};
 pub use crate::{
     coordinator::{Status, StatusReply},
-    leader::SplitMessage,
+    leader::{SplitMessage, Unsupported},
     ledger::Floor,
     log::{Entry, EntryId, Members, Payload},
     replication::{Order, RaftKind, RaftMessage, Registration, ReplicaMessage, ReplicaStatus},
@@ -73,6 +73,8 @@ pub enum LeaderMessage {
         attempt: u8,
         lost: Point,
     },
+    /// To a workflow whose step the sender's build cannot carry out.
+    Unsupported(Unsupported),
     /// Asks for a notice once this point is durable, or for the cut if its incarnation has ended.
     Watch(Point),
     AskFloor {
@@ -229,6 +231,7 @@ impl LeaderMessage {
             }
             LeaderMessage::Return(back) => trail_fits(&back.trail),
             LeaderMessage::Rewind { lost, .. } => layout.has_shard(lost.shard),
+            LeaderMessage::Unsupported(refusal) => layout.has_shard(refusal.by),
             LeaderMessage::Watch(point) => point.shard == to,
             LeaderMessage::AskFloor { asker } => layout.has_shard(*asker),
             LeaderMessage::Floor(floor) => layout.has_shard(floor.below.home),

@@ -28,6 +28,11 @@ pub trait Workload {
     /// Its outsides must answer without waiting. The simulator delays and loses their calls and answers.
     fn application(&self) -> Application;
 
+    /// A later build with the same services. Nodes then restart into either, and workflows may pause meanwhile.
+    fn next_build(&self) -> Option<Application> {
+        None
+    }
+
     /// Requests that are answered, one after another, before any other is sent.
     fn preparations(&mut self, _dice: &mut Dice, _layout: &Layout) -> Vec<Request> {
         vec![]

@@ -4,8 +4,13 @@ use std::{marker::PhantomData, pin::Pin};
 
 use bytes::Bytes;
 
-use super::{Effect, Failure, Flow, Handler, Value, compensation::Undos, failure::decode};
-use crate::{HandlerId, message::Hop};
+use super::{
+    Effect, Failure, Flow, Handler, Value,
+    compensation::Undos,
+    failure::decode,
+    route::{Route, Target},
+};
+use crate::HandlerId;
 
 /// A [`Handler`] or an [`Effect`].
 pub trait Step {
@@ -42,35 +47,38 @@ impl<Input: Value, Answer: Value, Output: Value> Step for Effect<Input, Answer, 
 pub struct Chain<First, Last> {
     flow: Flow,
     input: Bytes,
-    hops: Vec<Hop>,
+    route: Route,
+    last: Option<Target>,
     /// Each undo, with the number of the step that it undoes.
-    undos: Vec<(usize, Hop)>,
+    undos: Vec<(usize, Target)>,
     types: PhantomData<fn(First) -> Last>,
 }
 
 impl<First: Value, Last: Value> Chain<First, Last> {
     pub(super) fn new(flow: Flow, input: Bytes) -> Self {
-        Chain { flow, input, hops: Vec::with_capacity(10), undos: vec![], types: PhantomData }
+        Chain { flow, input, route: Route::with_capacity(10), last: None, undos: vec![], types: PhantomData }
     }
 
     /// Adds a step, on the shard that owns `key`. Its input is the output of the step before.
     pub fn then<Next: Step<Input = Last>>(mut self, step: &Next, key: &str) -> Chain<First, Next::Output> {
         let (service, handler) = step.address();
-        self.hops.push(self.flow.hop(service, handler, key));
-        Chain { flow: self.flow, input: self.input, hops: self.hops, undos: self.undos, types: PhantomData }
+        let target = self.flow.target(service, handler, key);
+        self.route.push(target);
+        let Chain { flow, input, route, undos, .. } = self;
+        Chain { flow, input, route, last: Some(target), undos, types: PhantomData }
     }
 
     /// Says how to undo the step just added. If that step succeeds, [`Flow::compensate`] later runs `undo` on the same
     /// shard, with the chain's first input.
     pub fn undo_with(mut self, undo: &Handler<First, ()>) -> Self {
-        let step = self.hops.len().checked_sub(1).expect("`undo_with` follows the step that it undoes");
-        let hop = self.hops[step];
+        let mut target = self.last.expect("`undo_with` follows the step that it undoes");
         assert!(
-            self.flow.serves(hop.shard, undo.service),
+            self.flow.serves(target.hop.shard, undo.service),
             "`{}` must be in the service whose step it undoes",
             undo.name
         );
-        self.undos.push((step, Hop { handler: undo.id, ..hop }));
+        target.hop.handler = undo.id;
+        self.undos.push((self.route.hops.len() - 1, target));
         self
     }
 }
@@ -80,13 +88,13 @@ impl<First: Value, Last: Value> IntoFuture for Chain<First, Last> {
     type IntoFuture = Pin<Box<dyn Future<Output = Self::Output>>>;
 
     fn into_future(self) -> Self::IntoFuture {
-        let Chain { flow, input, hops, undos, .. } = self;
+        let Chain { flow, input, route, undos, .. } = self;
         Box::pin(async move {
-            if hops.is_empty() {
+            if route.hops.is_empty() {
                 return decode(&input);
             }
             flow.check_cancelled()?;
-            let position = flow.send(hops, input.clone());
+            let position = flow.send(route, input.clone());
             decode(&flow.result_owing(Undos { position, input, undos }).await.outcome?)
         })
     }

@@ -7,8 +7,8 @@ use std::{future::poll_fn, task::Poll};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Failure, Flow, Value, Workflow, failure::decode};
-use crate::{Outcome, codec, message::Hop};
+use super::{Failure, Flow, Value, Workflow, failure::decode, route::Target};
+use crate::{Outcome, codec};
 
 /// The input of a step that is a workflow. Whatever its purpose, it first starts the child unless that exists, so the
 /// order in which two of these arrive does not matter.
@@ -31,13 +31,13 @@ pub enum Purpose {
 /// A child whose parent waits for it. If the parent stops waiting, the child is cancelled.
 struct Awaited<'a> {
     flow: &'a Flow,
-    to_cancel: Option<(Hop, ChildStep)>,
+    to_cancel: Option<(Target, ChildStep)>,
 }
 
 impl Awaited<'_> {
     fn cancel(&mut self) {
-        if let Some((hop, step)) = self.to_cancel.take() {
-            self.flow.send(vec![hop], codec::encode(&ChildStep { purpose: Purpose::Cancel, ..step }));
+        if let Some((target, step)) = self.to_cancel.take() {
+            self.flow.send(target, codec::encode(&ChildStep { purpose: Purpose::Cancel, ..step }));
         }
     }
 }
@@ -58,10 +58,10 @@ impl Flow {
         input: &Input,
     ) -> Result<Output, Failure> {
         self.check_cancelled()?;
-        let hop = self.hop(workflow.service, workflow.id, id);
+        let target = self.target(workflow.service, workflow.id, id);
         let step = ChildStep { id: id.into(), input: codec::encode(input), purpose: Purpose::AwaitEnd };
-        let position = self.send(vec![hop], codec::encode(&step));
-        let mut awaited = Awaited { flow: self, to_cancel: Some((hop, step)) };
+        let position = self.send(target, codec::encode(&step));
+        let mut awaited = Awaited { flow: self, to_cancel: Some((target, step)) };
         let outcome: Outcome = poll_fn(|context| {
             let Poll::Ready(result) = self.poll_result(position, context) else {
                 self.check_cancelled().unwrap_or_else(|_| awaited.cancel());
@@ -83,7 +83,7 @@ impl Flow {
     ) -> Result<(), Failure> {
         self.check_cancelled()?;
         let step = ChildStep { id: id.into(), input: codec::encode(input), purpose: Purpose::Start };
-        let position = self.send(vec![self.hop(workflow.service, workflow.id, id)], codec::encode(&step));
+        let position = self.send(self.target(workflow.service, workflow.id, id), codec::encode(&step));
         self.result(position).await.outcome.map(drop)
     }
 }

@@ -2,15 +2,12 @@
 
 use bytes::Bytes;
 
-use super::{Failure, Flow, Step};
-use crate::{
-    codec,
-    message::{ChainResult, Hop},
-};
+use super::{Failure, Flow, Step, route::Target};
+use crate::{codec, message::ChainResult};
 
 #[derive(Default)]
 pub(super) struct Debts {
-    owed: Vec<(Hop, Bytes)>,
+    owed: Vec<(Target, Bytes)>,
     /// Chains that nobody waits for any more. What they owe is known only once they are back.
     abandoned: Vec<Undos>,
 }
@@ -20,7 +17,7 @@ pub(super) struct Debts {
 pub(super) struct Undos {
     pub position: u32,
     pub input: Bytes,
-    pub undos: Vec<(usize, Hop)>,
+    pub undos: Vec<(usize, Target)>,
 }
 
 struct UnderWay<'a>(&'a Flow, Undos);
@@ -41,7 +38,7 @@ impl Flow {
             self.result_owing(undos).await;
         }
         let owed = std::mem::take(&mut self.exchange().debts.owed);
-        let sent: Vec<u32> = owed.into_iter().rev().map(|(undo, input)| self.send(vec![undo], input)).collect();
+        let sent: Vec<u32> = owed.into_iter().rev().map(|(undo, input)| self.send(undo, input)).collect();
         let mut all = Ok(());
         for position in sent {
             all = all.and(self.result(position).await.outcome.map(drop));
@@ -52,7 +49,7 @@ impl Flow {
     /// Adds any step, even an effect, to what [`compensate`](Self::compensate) will run.
     pub fn undo_with<S: Step>(&self, step: &S, key: &str, input: &S::Input) {
         let (service, handler) = step.address();
-        let undo = (self.hop(service, handler, key), codec::encode(input));
+        let undo = (self.target(service, handler, key), codec::encode(input));
         self.exchange().debts.owed.push(undo);
     }
 

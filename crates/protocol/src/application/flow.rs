@@ -13,7 +13,12 @@ use std::{
 use bytes::Bytes;
 
 use super::{
-    Chain, Failure, Occurrence, Step, Value, compensation::Debts, handler::address, inbox::Inbox, patch::Patches,
+    Chain, Failure, Occurrence, Step, Value,
+    compensation::Debts,
+    handler::address,
+    inbox::Inbox,
+    patch::Patches,
+    route::{Route, Target},
 };
 use crate::{
     HandlerId, Layout, Outcome, ShardId, codec,
@@ -51,6 +56,8 @@ pub(super) struct Exchange {
 #[derive(Clone, Debug)]
 pub(crate) struct Command {
     pub hops: Vec<Hop>,
+    /// Of the steps' handlers and keys.
+    pub digest: u64,
     pub input: Bytes,
 }
 
@@ -87,9 +94,9 @@ impl Flow {
         self.shared.exchange.borrow_mut()
     }
 
-    pub(super) fn hop(&self, service: &str, handler: HandlerId, key: &str) -> Hop {
+    pub(super) fn target(&self, service: &str, handler: HandlerId, key: &str) -> Target {
         let (shard, slot) = address(&self.shared.layout, service, key);
-        Hop { handler, shard, slot }
+        Target::new(Hop { handler, shard, slot }, key)
     }
 
     pub(super) fn serves(&self, shard: ShardId, service: &str) -> bool {
@@ -97,11 +104,12 @@ impl Flow {
     }
 
     /// Sends at once, whether or not the result is awaited, and gives the chain's position.
-    pub(super) fn send(&self, hops: Vec<Hop>, input: Bytes) -> u32 {
+    pub(super) fn send(&self, route: impl Into<Route>, input: Bytes) -> u32 {
+        let Route { hops, digest } = route.into();
         let mut exchange = self.exchange();
         let position = exchange.next_position;
         exchange.next_position += hops.len() as u32;
-        exchange.commands.push((position, Command { hops, input }));
+        exchange.commands.push((position, Command { hops, digest, input }));
         position
     }
 

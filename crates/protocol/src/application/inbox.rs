@@ -45,8 +45,11 @@ pub enum Occurrence {
     Cancelled {
         by: Option<StepId>,
     },
-    /// The code took the new side of this patch.
-    Patched(String),
+    /// The code took the new side of this patch. Once it is retired, code that does not know it has that side too.
+    Patched {
+        name: String,
+        is_retired: bool,
+    },
 }
 
 #[derive(Default)]
@@ -86,7 +89,7 @@ impl Inbox {
                 self.is_cancelled = true;
                 self.wake(|_| true);
             }
-            Occurrence::Patched(_) => {}
+            Occurrence::Patched { .. } => {}
         }
         true
     }
@@ -175,7 +178,7 @@ impl fmt::Display for Occurrence {
             Occurrence::Granted { wish, .. } => wish.fmt(formatter),
             Occurrence::Signal { name, id, .. } => write!(formatter, "signal `{name}` with id `{id}`"),
             Occurrence::Cancelled { .. } => write!(formatter, "cancellation"),
-            Occurrence::Patched(name) => write!(formatter, "patch `{name}`"),
+            Occurrence::Patched { name, .. } => write!(formatter, "patch `{name}`"),
         }
     }
 }

@@ -1,23 +1,57 @@
 //! Changing a workflow's code while runs are in flight.
+//!
+//! A change goes through four builds: without the patch, with `patched`, with `retire_patch`, and without again. Each
+//! must be able to take over a run from its neighbours, so the journal has two kinds of mark.
 
 use std::collections::BTreeMap;
 
-use super::Flow;
+use super::{Flow, Occurrence};
 
 #[derive(Default)]
 pub(crate) struct Patches {
-    /// The code is going over ground that it, or older code, has covered before.
-    pub is_replaying: bool,
-    /// In the journal, and not yet asked about by the code.
-    pub journaled: Vec<String>,
-    /// Taken for the first time, and not yet journaled.
-    pub fresh: Vec<String>,
+    is_replaying: bool,
+    /// In the journal, and not yet asked about by the code. Each says whether the code has to ask.
+    journaled: Vec<(String, bool)>,
+    /// Met for the first time, and not yet journaled.
+    fresh: Vec<Occurrence>,
     answers: BTreeMap<&'static str, bool>,
 }
 
 impl Patches {
-    fn claim(&mut self, name: &str) -> bool {
-        self.journaled.extract_if(.., |journaled| journaled == name).count() > 0
+    /// The code is about to go over ground that it, or other code, has covered before.
+    pub fn begin_replay<'a>(&mut self, journal: impl Iterator<Item = &'a Occurrence>) {
+        self.is_replaying = true;
+        self.journaled.extend(journal.filter_map(|line| match line {
+            Occurrence::Patched { name, is_retired } => Some((name.clone(), !is_retired)),
+            _ => None,
+        }));
+    }
+
+    pub fn is_replaying(&self) -> bool {
+        self.is_replaying
+    }
+
+    /// Fails if the run took the new side of a patch that this code may be too old to have.
+    pub fn end_replay(&mut self) -> Result<(), String> {
+        self.is_replaying = false;
+        match self.journaled.iter().find(|(_, is_required)| *is_required) {
+            Some((name, _)) => Err(format!("its journal has patch `{name}`, but its code does not")),
+            None => Ok(()),
+        }
+    }
+
+    /// The lines that the journal lacks.
+    pub fn take_fresh(&mut self) -> Vec<Occurrence> {
+        std::mem::take(&mut self.fresh)
+    }
+
+    fn is_on_new_side(&mut self, name: &'static str, is_retired: bool) -> bool {
+        *self.answers.entry(name).or_insert_with(|| {
+            let is_journaled = self.journaled.extract_if(.., |(journaled, _)| journaled == name).count() > 0;
+            let is_fresh = !is_journaled && !self.is_replaying;
+            self.fresh.extend(is_fresh.then(|| Occurrence::Patched { name: name.into(), is_retired }));
+            is_journaled || is_fresh
+        })
     }
 }
 
@@ -25,19 +59,12 @@ impl Flow {
     /// Whether to take the new side of a change. It is false only for a run that got this far under code without the
     /// change, and it stays the same for the whole run.
     pub fn patched(&self, name: &'static str) -> bool {
-        let patches = &mut self.exchange().patches;
-        if !patches.answers.contains_key(name) {
-            let is_journaled = patches.claim(name);
-            let is_fresh = !is_journaled && !patches.is_replaying;
-            patches.fresh.extend(is_fresh.then(|| name.into()));
-            patches.answers.insert(name, is_journaled || is_fresh);
-        }
-        patches.answers[name]
+        self.exchange().patches.is_on_new_side(name, false)
     }
 
-    /// Stands where [`patched`](Self::patched) stood, once the old side is gone, until the runs that recorded the
-    /// patch have ended too.
+    /// Stands where [`patched`](Self::patched) stood, once the old side is gone, until the runs that met `patched`
+    /// have ended too. A build that still has `patched` takes such a run down the new side.
     pub fn retire_patch(&self, name: &'static str) {
-        self.exchange().patches.claim(name);
+        self.exchange().patches.is_on_new_side(name, true);
     }
 }

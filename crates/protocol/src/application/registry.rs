@@ -8,6 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use super::{
     Effect, Execution, Failure, Flow, Handler, Idempotent, Outside, State, Unclear, Value, Workflow, failure::decode,
@@ -21,6 +22,16 @@ type RunStep = Box<dyn Fn(&mut State, &[u8], &[u8]) -> Outcome + Send + Sync>;
 type CallOutside = Box<dyn Fn(OutsideCall) -> OutsideFuture + Send + Sync>;
 type BeginWorkflow = Box<dyn Fn(Flow, Bytes) -> WorkflowFuture + Send + Sync>;
 
+/// How a build carries out a step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[doc(hidden)]
+pub enum StepKind {
+    Handler,
+    AtMostOnce,
+    Idempotent,
+    Workflow,
+}
+
 enum Code {
     Handler(RunStep),
     Effect(RunStep, CallOutside),
@@ -30,6 +41,7 @@ enum Code {
 struct Registered {
     service: &'static str,
     name: &'static str,
+    kind: StepKind,
     code: Code,
 }
 
@@ -50,7 +62,7 @@ impl Application {
     pub fn handler<Input: Value, Output: Value>(self, handler: &Handler<Input, Output>) -> Self {
         let run = handler.run;
         let run: RunStep = Box::new(move |state, input, _| Ok(codec::encode(&run(state, decode(input)?)?)));
-        self.register(handler.service, handler.name, Code::Handler(run))
+        self.register(handler.service, handler.name, StepKind::Handler, Code::Handler(run))
     }
 
     /// An effect whose call is made at most once.
@@ -60,7 +72,7 @@ impl Application {
         outside: impl Outside<Input, Answer>,
     ) -> Self {
         let outside = Arc::new(outside);
-        self.register_effect(effect, move |call, input| {
+        self.register_effect(effect, StepKind::AtMostOnce, move |call, input| {
             let outside = outside.clone();
             async move {
                 match call.kind {
@@ -78,7 +90,7 @@ impl Application {
         outside: impl Idempotent<Input, Answer>,
     ) -> Self {
         let outside = Arc::new(outside);
-        self.register_effect(effect, move |call, input| {
+        self.register_effect(effect, StepKind::Idempotent, move |call, input| {
             let outside = outside.clone();
             async move { outside.call(call.idempotency_key(), input).await }
         })
@@ -87,6 +99,7 @@ impl Application {
     fn register_effect<Input: Value + Send, Answer: Value, Output: Value, Calling>(
         self,
         effect: &Effect<Input, Answer, Output>,
+        kind: StepKind,
         outside: impl Fn(OutsideCall, Input) -> Calling + Send + Sync + 'static,
     ) -> Self
     where
@@ -99,7 +112,7 @@ impl Application {
             let calling = codec::decode(&call.input).ok().map(|input| outside(call, input));
             Box::pin(async move { calling?.await.ok().map(|answer| codec::encode(&answer)) })
         });
-        self.register(effect.service, effect.name, Code::Effect(run, call))
+        self.register(effect.service, effect.name, kind, Code::Effect(run, call))
     }
 
     /// Gives a workflow its code: an `async fn(Flow, Input) -> Result<Output, Failure>`.
@@ -120,11 +133,12 @@ impl Application {
                 Ok(codec::encode(&result?))
             })
         });
-        self.register(workflow.service, workflow.name, Code::Workflow(begin))
+        self.register(workflow.service, workflow.name, StepKind::Workflow, Code::Workflow(begin))
     }
 
-    fn register(mut self, service: &'static str, name: &'static str, code: Code) -> Self {
-        if let Some(other) = self.registered.insert(HandlerId::of(service, name), Registered { service, name, code }) {
+    fn register(mut self, service: &'static str, name: &'static str, kind: StepKind, code: Code) -> Self {
+        let registered = Registered { service, name, kind, code };
+        if let Some(other) = self.registered.insert(HandlerId::of(service, name), registered) {
             panic!("`{service}/{name}` has the same id as `{}/{}`; rename one", other.service, other.name);
         }
         if !self.services.contains(&service) {
@@ -166,6 +180,11 @@ impl Application {
 
     fn code(&self, id: HandlerId) -> Option<&Code> {
         self.registered.get(&id).map(|found| &found.code)
+    }
+
+    /// `None` if this build lacks it.
+    pub(crate) fn kind_of(&self, id: HandlerId) -> Option<StepKind> {
+        self.registered.get(&id).map(|found| found.kind)
     }
 
     pub(crate) fn is_effect(&self, id: HandlerId) -> bool {

@@ -15,6 +15,7 @@ use super::{
 };
 use crate::{
     Action, MILLISECOND, Micros, Output, OutsideCall, OutsideKind, Slots, StepId,
+    application::StepKind,
     context::Context,
     ledger::{Memory, Record, Write},
     message::Handoff,
@@ -67,13 +68,13 @@ impl Leader {
         }
     }
 
-    pub(super) fn intend(&mut self, chain: Box<Handoff>, context: &mut Context) {
+    pub(super) fn intend(&mut self, chain: Box<Handoff>, kind: StepKind, context: &mut Context) {
         if !self.calls.has_room(context) {
             let is_kept = self.calls.backlog.len() < MOST_WAITING;
             return self.calls.backlog.extend(is_kept.then_some(chain));
         }
         let (step, handler, trail) = (chain.step(), next_hop(&chain).handler, &chain.trail);
-        let memory = Memory::Intent { handler, input: chain.input.clone() };
+        let memory = Memory::Intent { handler, kind, input: chain.input.clone() };
         let writes = vec![Write::Remember { position: step.position, memory }];
         let (tag, slot) = (trail.tag.clone(), next_hop(&chain).slot);
         let record = Record { tag, origin: Some(origin(trail)), writes, slot, ..Record::default() };

@@ -61,9 +61,9 @@ impl Leader {
 
 fn summarise(run: &Run, context: &Context) -> RunReport {
     let progress = &run.progress;
-    let state = match (&progress.ending, &progress.paused) {
+    let state = match (&progress.ending, progress.why_paused()) {
         (Some(ending), _) => RunState::Ended { failure: ending.outcome.clone().err() },
-        (None, Some(why)) => RunState::Paused { why: why.clone() },
+        (None, Some(why)) => RunState::Paused { why: why.into() },
         (None, None) => {
             const SHOWN: usize = 20;
             let name = |hop: &Hop| context.application.name_of(hop.handler);

@@ -1,6 +1,7 @@
 //! One incarnation of a shard: it runs actions against memory and passes their results on before they are saved.
 //!
-//! - [`steps`] carries out one step of a chain, through a [`transaction`] over [`versions`] and [`escrow`].
+//! - [`steps`] carries out one step of a chain, through a [`transaction`] over [`versions`] and [`escrow`],
+//!   unless this build finds it [`unsupported`].
 //! - [`waiting`] is all that waits at the barrier, and [`notices`] opens other shards' barriers.
 //! - [`effects`] makes outside calls, once, behind the barrier.
 //! - [`runs`] drives this shard's workflows, [`sending`] sends their chains, and [`replay`] rebuilds their [`progress`].
@@ -37,6 +38,7 @@ mod steps;
 mod timeline;
 mod tracing;
 mod transaction;
+mod unsupported;
 mod verdicts;
 mod versions;
 mod waiting;
@@ -45,7 +47,6 @@ use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 
-pub use self::split::SplitMessage;
 use self::{
     admission::{Admission, RoundTrip},
     backup::Backup,
@@ -60,6 +61,7 @@ use self::{
     versions::Versions,
     waiting::Then,
 };
+pub use self::{split::SplitMessage, unsupported::Unsupported};
 use crate::{
     Action, Incarnation, NodeId, Point, Response, ShardId, ShardRequest, Trace, Unavailable, codec,
     context::Context,
@@ -140,6 +142,7 @@ impl Leader {
         match message {
             LeaderMessage::Watch(point) => self.answer_watch(from, point, context),
             LeaderMessage::Rewind { run, attempt, lost } => self.rewind(run, attempt, lost, context),
+            LeaderMessage::Unsupported(refusal) => self.note_unsupported(refusal, context),
             LeaderMessage::AskFloor { asker } => self.tell_floor(asker, context),
             // It may pass a run that is still live in its own shard's capture. Floors are sent again.
             LeaderMessage::Floor(_) if self.backup.is_holding() => {}

@@ -75,7 +75,8 @@ impl Leader {
                     return refuse(&format!("it paused again: {why}"));
                 }
             }
-            RunOrder::Abandon if progress.paused.is_some() => {
+            RunOrder::Abandon if progress.why_paused().is_some() => {
+                (progress.execution, progress.sent) = (None, vec![]);
                 progress.returned = Some(Err(Failure::cancelled()));
                 let origin = self.own_origin(id);
                 self.advance(origin, None, context);

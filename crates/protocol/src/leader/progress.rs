@@ -1,9 +1,10 @@
 //! All of a run that follows from its journal, and is rebuilt when the journal is rolled back.
 
+use super::unsupported::Obstacle;
 use crate::{
     Application, Micros, Outcome,
     application::{Command, Execution, Occurrence},
-    ledger::{Course, Ending},
+    ledger::{Course, Ending, Write},
     message::ChainResult,
     speculation::Tag,
 };
@@ -19,7 +20,7 @@ pub struct Progress {
     /// Whether some point in the tag will not reach this shard as a notice unless it asks.
     pub unannounced: bool,
     pub sent: Vec<Sent>,
-    /// The chains that the code has asked for, and in a replay, those that the journal says it did.
+    /// The steps that the code has asked for, and those that the journal says it did.
     pub course: Course,
     pub journaled_course: Course,
     pub lines: u32,
@@ -38,6 +39,7 @@ pub struct Sent {
     pub resends: u8,
     /// Zero until it is first sent.
     pub due: Micros,
+    pub obstacle: Option<Box<Obstacle>>,
 }
 
 impl Progress {
@@ -48,15 +50,41 @@ impl Progress {
             self.returned = Some(outcome);
         }
         for (position, command) in execution.take_commands() {
-            self.course.add(&command.hops);
-            if self.course.strays_from(self.journaled_course) {
+            self.course.add(command.hops.len(), command.digest);
+            if execution.patches().is_replaying() && self.course.strays_from(self.journaled_course) {
                 let steps: Vec<_> = command.hops.iter().map(|hop| application.name_of(hop.handler)).collect();
                 let steps = steps.join("`, `");
-                return Err(format!("its code asks for `{steps}` at step {position}, but first took another course"));
+                return Err(format!(
+                    "its code asks for `{steps}` at step {position}, but up to there its journal has other steps or keys"
+                ));
             }
-            self.sent.push(Sent { position, command, tag: self.tag.clone(), resends: 0, due: 0 });
+            self.sent.push(Sent { position, command, tag: self.tag.clone(), resends: 0, due: 0, obstacle: None });
         }
         Ok(())
+    }
+
+    /// Adds to an action's writes what a replay must know of the code's latest run.
+    pub fn record_course(&mut self, writes: &mut Vec<Write>) {
+        let mut course = self.journaled_course;
+        if let Some(execution) = &self.execution {
+            writes.extend(execution.patches().take_fresh().into_iter().map(|patch| Write::Occurred(Box::new(patch))));
+            course = self.course;
+        } else {
+            course.lines_not_run += 1;
+        }
+        if std::mem::replace(&mut self.journaled_course, course) != course {
+            writes.push(Write::Asked(course));
+        }
+    }
+
+    /// Makes the chains from this position on depend on the newest action, which is the one that journals them. Were it
+    /// lost while they were not, other code could use their positions again.
+    pub fn tag_chains_from(&mut self, position: u32) {
+        self.sent.iter_mut().filter(|sent| sent.position >= position).for_each(|sent| sent.tag = self.tag.clone());
+    }
+
+    pub fn why_paused(&self) -> Option<&str> {
+        self.paused.as_deref().or_else(|| self.sent.iter().find_map(|sent| Some(sent.obstacle.as_ref()?.why())))
     }
 
     /// Gives the code a result, if it is one that the code is waiting for. Returns the chain that it answers.

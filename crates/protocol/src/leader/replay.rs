@@ -1,10 +1,13 @@
 //! Rebuilding workflows from their journals: all of them in a new leader, and the rewound ones after a rollback.
+//!
+//! The code may not be the code that wrote the journal. It must ask for the very same steps, with the same keys, and
+//! for no more. The run is then as if this code had run it from the start. Otherwise it is paused.
 
 use std::collections::BTreeMap;
 
 use super::{Leader, progress::Progress, runs::Run};
 use crate::{
-    Occurrence, RunId, codec,
+    Application, RunId, codec,
     context::Context,
     ledger::{SavedRun, Write},
     speculation::Tag,
@@ -47,38 +50,22 @@ impl Leader {
 
     fn replay(&mut self, id: RunId, journal: Vec<Line>, context: &mut Context) {
         self.begin(id, context);
-        self.run(id).progress.expect(&journal);
         let has_ended = matches!(journal.last(), Some((Write::End(_), _)));
+        let mut replay = Replay::new(&journal, &mut self.run(id).progress);
         for (write, undecided) in journal {
             let progress = &mut self.run(id).progress;
             if let Some((number, tag)) = undecided {
                 (progress.newest, progress.tag, progress.unannounced) = (Some(number), tag, true);
             }
-            let replayed = match write {
-                Write::End(ending) => {
-                    progress.ending = context.store.check(codec::decode(&ending));
-                    Ok(())
-                }
-                _ if has_ended => Ok(()),
-                Write::Asked(_) => Ok(()),
-                Write::Occurred(occurrence) if matches!(*occurrence, Occurrence::Patched(_)) => Ok(()),
-                Write::Occurred(occurrence) if !progress.witness(&occurrence) => {
-                    Err(format!("its journal has {occurrence} at line {}, but its code does not", progress.lines))
-                }
-                _ if progress.execution.is_none() => Ok(()),
-                Write::Journal { position, result } if progress.accept(position, &result).is_none() => {
-                    let step = context.application.name_of(result.last);
-                    Err(format!("its journal has `{step}` in the chain at step {position}, but its code does not"))
-                }
-                _ => progress.advance(&context.application),
-            };
-            replayed.unwrap_or_else(|why| self.pause(id, why, context));
+            if let Write::End(ending) = write {
+                progress.ending = context.store.check(codec::decode(&ending));
+            } else if !has_ended && let Err(why) = replay.feed(write, progress, &context.application) {
+                self.pause(id, why, context);
+            }
         }
-        if !has_ended && let Err(why) = self.run(id).progress.check_replayed() {
-            self.pause(id, why, context);
-        }
-        if self.run(id).progress.is_finished() {
-            // Mended code has got further on this journal than the code that wrote it.
+        let progress = &self.run(id).progress;
+        if !has_ended && progress.execution.is_some() && progress.journaled_course.lines_not_run > 0 {
+            // Mended code has got past a pause. What it asks for is journaled before any of that is sent.
             let origin = self.own_origin(id);
             self.advance(origin, None, context);
         } else {
@@ -87,33 +74,63 @@ impl Leader {
     }
 }
 
-impl Progress {
+/// One pass of the code over a journal.
+struct Replay {
+    /// How many more lines earlier code has got through.
+    lines_run: usize,
+    /// How many steps the journal has asked for so far.
+    steps: u32,
+}
+
+impl Replay {
     /// Takes from the journal what must be known before the code runs.
-    fn expect(&mut self, journal: &[Line]) {
-        let Some(mut patches) = self.execution.as_ref().map(|execution| execution.patches()) else { return };
-        patches.is_replaying = true;
-        for (write, _) in journal {
-            if let Write::Asked(course) = write {
-                self.journaled_course = *course;
-            } else if let Write::Occurred(occurrence) = write
-                && let Occurrence::Patched(name) = &**occurrence
-            {
-                patches.journaled.push(name.clone());
-            }
+    fn new(journal: &[Line], progress: &mut Progress) -> Replay {
+        let writes = journal.iter().map(|(write, _)| write);
+        let course =
+            writes.clone().rev().find_map(|it| if let Write::Asked(course) = it { Some(*course) } else { None });
+        progress.journaled_course = course.unwrap_or_default();
+        let lines = writes.clone().filter(|write| write.wakes_code()).count();
+        let lines_run = lines.saturating_sub(progress.journaled_course.lines_not_run as usize);
+        if let Some(execution) = progress.execution.as_ref().filter(|_| lines_run > 0) {
+            let occurrences = writes.filter_map(|it| if let Write::Occurred(it) = it { Some(&**it) } else { None });
+            execution.patches().begin_replay(occurrences);
         }
+        Replay { lines_run, steps: 0 }
     }
 
-    /// The code has seen the whole journal, and must have done all that the journal says it did.
-    fn check_replayed(&mut self) -> Result<(), String> {
-        let Some(mut patches) = self.execution.as_ref().map(|execution| execution.patches()) else { return Ok(()) };
-        patches.is_replaying = false;
-        if let Some(name) = patches.journaled.first() {
-            return Err(format!("its journal has patch `{name}`, but its code does not"));
+    /// An error says why the code does not fit.
+    fn feed(&mut self, write: Write, progress: &mut Progress, application: &Application) -> Result<(), String> {
+        match write {
+            Write::Asked(course) => {
+                progress.tag_chains_from(std::mem::replace(&mut self.steps, course.steps));
+                return Ok(());
+            }
+            _ if !write.wakes_code() => return Ok(()),
+            Write::Occurred(occurrence) if !progress.witness(&occurrence) => {
+                return Err(format!("its journal has {occurrence} at line {}, but its code does not", progress.lines));
+            }
+            _ if progress.execution.is_none() => return Ok(()),
+            Write::Journal { position, result } if progress.accept(position, &result).is_none() => {
+                let step = application.name_of(result.last);
+                return Err(format!("its journal has `{step}` in the chain at step {position}, but its code does not"));
+            }
+            _ => progress.advance(application)?,
         }
-        let (asked, journaled) = (self.course.chains, self.journaled_course.chains);
-        if asked < journaled {
-            return Err(format!("it had sent {journaled} chains of steps, but its code now sends only {asked}"));
-        }
+        let was_the_last = self.lines_run == 1;
+        self.lines_run = self.lines_run.saturating_sub(1);
+        if was_the_last { check_caught_up(progress) } else { Ok(()) }
+    }
+}
+
+/// The code has seen all that earlier code saw, and must stand where that stood.
+fn check_caught_up(progress: &Progress) -> Result<(), String> {
+    progress.execution.iter().try_for_each(|execution| execution.patches().end_replay())?;
+    let (asked, journaled) = (progress.course.steps, progress.journaled_course.steps);
+    if asked < journaled {
+        Err(format!("it had asked for {journaled} steps, but its code now asks for only {asked}"))
+    } else if progress.is_finished() {
+        Err("its code now ends at a place where it first waited".into())
+    } else {
         Ok(())
     }
 }

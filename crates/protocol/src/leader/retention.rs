@@ -1,13 +1,14 @@
 //! Forgetting workflows that ended long ago.
 //!
 //! An ending is what keeps an id from running twice, so no wall clock may decide this: one that jumped would forget
-//! everything. A shard counts its own age instead, from its leaders' monotonic clocks, and that can only run slow.
+//! everything. A monotonic clock can jump too, as when a virtual machine is moved. So a shard counts its own age, tick
+//! by tick, and no tick counts for much more than its usual length.
 
 use bytes::Bytes;
 
 use super::Leader;
 use crate::{
-    Micros, SECOND, codec,
+    MILLISECOND, Micros, SECOND, codec,
     context::Context,
     ledger::{Aging, Item, Start, key_after},
 };
@@ -15,14 +16,17 @@ use crate::{
 /// The most age that a change of leader loses.
 const LOG_INTERVAL: Micros = 60 * SECOND;
 
+/// The most age that passes between two ticks, and so the most that a jump of the clock can add.
+const LONGEST_TICK: Micros = 200 * MILLISECOND;
+
 /// A tick looks at this many endings, and a few more for each run started since the last, so that it keeps up.
 const LEAST_ROWS: u64 = 64;
 const ROWS_FOR_A_RUN: u64 = 4;
 
 pub struct Retention {
-    /// The shard's age when this leader took over, and when that was.
-    inherited: Micros,
-    since: Micros,
+    /// The shard's age at the last tick, and when that was.
+    counted: Micros,
+    ticked: Micros,
     /// How far this leader has got, which may be ahead of the log.
     aging: Aging,
     next_log: Micros,
@@ -31,12 +35,17 @@ pub struct Retention {
 
 impl Retention {
     pub fn new(aging: &Aging, context: &Context) -> Retention {
-        let (since, next_log) = (context.now, context.now + log_interval(context));
-        Retention { inherited: aging.age, since, aging: aging.clone(), next_log, runs_started: 0 }
+        let (ticked, next_log) = (context.now, context.now + log_interval(context));
+        Retention { counted: aging.age, ticked, aging: aging.clone(), next_log, runs_started: 0 }
     }
 
     pub fn age(&self, context: &Context) -> Micros {
-        self.inherited + (context.now - self.since)
+        self.counted + (context.now - self.ticked).min(LONGEST_TICK)
+    }
+
+    fn tick(&mut self, context: &Context) -> Micros {
+        (self.counted, self.ticked) = (self.age(context), context.now);
+        self.counted
     }
 
     /// The age to mark an ending with, in seconds, rounded up.
@@ -53,7 +62,7 @@ impl Leader {
     pub(super) fn expire_endings(&mut self, context: &mut Context) {
         let started = self.next_run().serial;
         let new_runs = started - std::mem::replace(&mut self.retention.runs_started, started);
-        let age = self.retention.age(context);
+        let age = self.retention.tick(context);
         let horizon = age.checked_sub(context.settings.retention).filter(|_| age >= self.retention.aging.next_pass);
         let service = context.layout.service_of(self.shard);
         let is_log_due = context.now >= self.retention.next_log;

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use super::{Leader, Then, progress::Progress, steps::origin, tracing::trace_advance};
 use crate::{
-    Event, Micros, Occurrence, Point, Response, RunId, StepId, WallTime, codec,
+    Event, Micros, Point, Response, RunId, StepId, WallTime, codec,
     context::Context,
     ledger::{Ending, Origin, Record, Start, Write},
     message::{ClientId, Handoff, Return},
@@ -125,13 +125,15 @@ impl Leader {
         }
     }
 
-    /// One action of a run: the code goes on from what it has just been given, and that is logged.
+    /// One action of a run: the code goes on from what it has just been given, if anything, and that is logged.
     pub(super) fn advance(&mut self, origin: Origin, cause: Option<Write>, context: &mut Context) {
         let (id, point, ended_at) = (origin.run, self.point(), self.retention.stamp(context));
         let progress = &mut self.run(id).progress;
         context.fates.prune(&mut progress.tag);
         progress.tag.add(point);
-        if let Err(why) = progress.advance(&context.application) {
+        if cause.is_none() {
+            progress.tag_chains_from(progress.journaled_course.steps);
+        } else if let Err(why) = progress.advance(&context.application) {
             self.pause(id, why, context);
         }
 
@@ -145,13 +147,8 @@ impl Leader {
             let (input_digest, rollbacks) = (Ending::digest(&start.input), discarded.count_ones());
             let ending = Ending { ended_at, input_digest, outcome, rollbacks };
             writes.push(Write::End(codec::encode(progress.ending.insert(ending))));
-        } else if let Some(execution) = &progress.execution {
-            let patches = std::mem::take(&mut execution.patches().fresh);
-            writes.extend(patches.into_iter().map(|name| Write::Occurred(Box::new(Occurrence::Patched(name)))));
-            if progress.journaled_course != progress.course {
-                progress.journaled_course = progress.course;
-                writes.push(Write::Asked(progress.course));
-            }
+        } else {
+            progress.record_course(&mut writes);
         }
         let after = progress.newest.into_iter().collect();
         let record = Record { tag: progress.tag.clone(), after, origin: Some(origin), writes, slot: 0 };

@@ -26,6 +26,7 @@ impl Leader {
             if !wanted(sent) {
                 continue;
             }
+            sent.obstacle.take_if(|obstacle| obstacle.note_resend());
             // A child may take days, and answers unasked when it ends.
             let is_long_child = sent.resends > 3 && context.application.is_workflow(sent.command.hops[0].handler);
             let pause = context.settings.resend_after() << sent.resends.min(if is_long_child { 7 } else { 3 });

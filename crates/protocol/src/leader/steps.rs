@@ -6,6 +6,7 @@ use super::{
 };
 use crate::{
     Action, Failure, HandlerId, Outcome, Point, ShardId, State, StepId, Transcript,
+    application::StepKind,
     context::Context,
     ledger::{Floor, Memory, Origin, Record, Write},
     message::{ChainResult, Handoff, Hop, LeaderMessage, Return, Trail},
@@ -42,26 +43,27 @@ impl Leader {
             let tag = self.ledger.head.undecided[number].full_tag();
             return self.park(chain, tag, waits, context);
         }
-        match self.ledger.head.memories.get(&step).cloned() {
-            Some(Memory::Done { handler: remembered, outcome }) if remembered == handler => {
+        match (self.ledger.head.memories.get(&step).cloned(), context.application.kind_of(handler)) {
+            (Some(Memory::Done { handler: remembered, outcome }), _) if remembered == handler => {
                 self.hand_on(chain, outcome, context);
             }
-            Some(Memory::Intent { handler: remembered, input }) if remembered == handler => {
+            (Some(Memory::Intent { handler: remembered, kind: began, input }), Some(kind))
+                if (remembered, began) == (handler, kind) =>
+            {
                 self.take_over_call(chain, input, context);
             }
-            Some(_) => {
-                let why = format!("step {} was another one when it first ran", step.position);
-                self.hand_on(chain, Err(Failure::defect(why)), context);
-            }
-            None if context.application.is_workflow(handler) => self.run_child(chain, context),
-            None if context.application.is_effect(handler) => self.intend(chain, context),
-            None => match self.execute(handler, Some(step), (&chain.input, &[]), patience(waits), context) {
-                (_, Footprint { wait_for: Some(tag), .. }) => self.park(chain, tag, waits + 1, context),
-                (outcome, footprint) => {
-                    self.log_step(&mut chain, &outcome, footprint, context);
-                    self.hand_on(chain, outcome, context);
+            (Some(_), _) | (None, None) => self.refuse_unsupported(&chain, context),
+            (None, Some(StepKind::Workflow)) => self.run_child(chain, context),
+            (None, Some(kind @ (StepKind::AtMostOnce | StepKind::Idempotent))) => self.intend(chain, kind, context),
+            (None, Some(StepKind::Handler)) => {
+                match self.execute(handler, Some(step), (&chain.input, &[]), patience(waits), context) {
+                    (_, Footprint { wait_for: Some(tag), .. }) => self.park(chain, tag, waits + 1, context),
+                    (outcome, footprint) => {
+                        self.log_step(&mut chain, &outcome, footprint, context);
+                        self.hand_on(chain, outcome, context);
+                    }
                 }
-            },
+            }
         }
     }
 

@@ -1,27 +1,30 @@
-//! A digest of the steps that a run has asked for.
+//! A digest of the steps that a run has asked for, with their keys.
 //!
-//! A journal holds results alone. Without this, changed code could put another step in the place of one that is still
-//! under way, and the first would never be heard of again.
+//! A service remembers a step by its position, and only on the shard that it was sent to. So a position must never go
+//! anywhere else, whatever code replays the run. Results alone cannot ensure that: a step under way has none.
 
 use serde::{Deserialize, Serialize};
-
-use crate::message::Hop;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Course {
-    pub chains: u32,
+    /// How many were asked for, which is also the position of the next.
+    pub steps: u32,
     #[serde(with = "postcard::fixint::le")]
-    digest: u32,
+    digest: u64,
+    /// The lines at the journal's end that no code has got through, because the run was paused. Only on these may a
+    /// replay ask for more steps, or end.
+    pub lines_not_run: u32,
 }
 
 impl Course {
-    pub fn add(&mut self, hops: &[Hop]) {
-        let mix = |digest: u32, word: u32| (digest ^ word).wrapping_mul(0x9e37_79b1).rotate_left(13);
-        self.digest = hops.iter().map(|hop| hop.handler.0).fold(mix(self.digest, hops.len() as u32), mix);
-        self.chains += 1;
+    pub fn add(&mut self, steps: usize, route: u64) {
+        self.digest = xxh3_64_with_seed(&route.to_le_bytes(), self.digest);
+        self.steps += steps as u32;
     }
 
+    /// Whether it can no longer turn out to be the journaled one.
     pub fn strays_from(self, journaled: Course) -> bool {
-        self.chains == journaled.chains && self.digest != journaled.digest
+        self.steps >= journaled.steps && (self.steps, self.digest) != (journaled.steps, journaled.digest)
     }
 }

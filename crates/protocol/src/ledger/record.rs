@@ -6,7 +6,8 @@ use smallvec::SmallVec;
 
 use super::{Course, Floor, ShareChange};
 use crate::{
-    HandlerId, Micros, Occurrence, Outcome, RunId, SECOND, ShardId, Slot, codec, message::ChainResult, speculation::Tag,
+    HandlerId, Micros, Occurrence, Outcome, RunId, SECOND, ShardId, Slot, application::StepKind, codec,
+    message::ChainResult, speculation::Tag,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,7 +54,7 @@ impl Record {
     pub fn advances_run(&self) -> bool {
         matches!(
             self.writes.first(),
-            Some(Write::Start(_) | Write::Journal { .. } | Write::Occurred(_) | Write::End(_))
+            Some(Write::Start(_) | Write::Journal { .. } | Write::Occurred(_) | Write::Asked(_) | Write::End(_))
         )
     }
 }
@@ -110,6 +111,14 @@ pub enum Write {
 }
 
 impl Write {
+    /// Whether a workflow's code runs after being given it.
+    pub fn wakes_code(&self) -> bool {
+        match self {
+            Write::Occurred(occurrence) => !matches!(**occurrence, Occurrence::Patched { .. }),
+            write => matches!(write, Write::Start(_) | Write::Journal { .. }),
+        }
+    }
+
     /// About how many bytes of a handler's own it holds.
     pub fn size(&self) -> usize {
         match self {
@@ -127,6 +136,8 @@ pub enum Memory {
     /// An outside call may have been made.
     Intent {
         handler: HandlerId,
+        /// A build that has the effect as another kind would not know how to finish the call safely.
+        kind: StepKind,
         input: Bytes,
     },
     Done {

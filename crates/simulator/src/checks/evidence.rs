@@ -21,6 +21,7 @@ pub(super) type ActId = usize;
 pub(super) struct Evidence<'a> {
     pub history: &'a History,
     pub layout: &'a Layout,
+    pub has_mixed_builds: bool,
     pub logs: Logs,
     pub acts: Vec<Act<'a>>,
     /// Requests in the order in which they were sent.
@@ -70,13 +71,13 @@ pub(super) struct Exchange<'a> {
 }
 
 impl<'a> Evidence<'a> {
-    pub fn gather(history: &'a History, layout: &'a Layout) -> Evidence<'a> {
+    pub fn gather(history: &'a History, layout: &'a Layout, has_mixed_builds: bool) -> Evidence<'a> {
         let logs = Logs::gather(history);
         let mut acts = gather_acts(history, layout, &logs);
         trace_lineages(&mut acts, &logs);
         let exchanges = gather_exchanges(history);
         let exposures = find_exposures(history, &acts, &exchanges);
-        Evidence { history, layout, logs, acts, exchanges, exposures }
+        Evidence { history, layout, has_mixed_builds, logs, acts, exchanges, exposures }
     }
 
     pub fn settled(&self) -> impl Iterator<Item = &Act<'a>> {

@@ -7,7 +7,8 @@ use super::{demand, evidence::Evidence};
 use crate::{Moment, Observation};
 
 pub(super) fn check(evidence: &Evidence) -> Result<(), String> {
-    if let Some((_, paused)) = evidence.history.events(0).find(|(_, event)| matches!(event, Event::Paused { .. })) {
+    let paused = evidence.history.events(0).find(|(_, event)| matches!(event, Event::Paused { .. }));
+    if let Some((_, paused)) = paused.filter(|_| !evidence.has_mixed_builds) {
         return Err(format!("a workflow cannot go on: {paused:?}"));
     }
     check_steps(evidence)?;

@@ -84,7 +84,12 @@ const CHECKERS: [(Promise, Checker); 8] = [
 /// Checks the history so far, and adds what it shows to the cluster's coverage. Actions that are still undecided get
 /// the benefit of the doubt, so let the cluster [come to rest](Cluster::come_to_rest) first.
 pub fn check(cluster: &mut Cluster) -> Vec<Violation> {
-    let evidence = Evidence::gather(cluster.history(), cluster.layout());
+    check_history(cluster, false)
+}
+
+/// Only with mixed builds has a workflow any excuse to pause.
+pub(crate) fn check_history(cluster: &mut Cluster, has_mixed_builds: bool) -> Vec<Violation> {
+    let evidence = Evidence::gather(cluster.history(), cluster.layout(), has_mixed_builds);
     let violations = CHECKERS.iter().filter_map(|(promise, check)| Some(promise.broken(check(&evidence).err()?)));
     let (violations, covered) = (violations.collect(), tally::tally(&evidence));
     cluster.coverage.merge(&covered);

@@ -105,6 +105,10 @@ impl<W: Workload> Run<W> {
             Fault::JumpClock => {
                 let jump = self.dice.magnitude(MILLISECOND..=3600 * SECOND);
                 self.cluster.jump_clock(victim, jump);
+                if jump.is_multiple_of(3) {
+                    self.cluster.coverage.mark("clock jumped past the retention");
+                    self.cluster.jump_clock(victim, 2 * self.cluster.settings().retention);
+                }
                 // A timer is late by as much as clocks are wrong, so these must stay well within the healing's patience.
                 let shift = (jump % (4 * SECOND)) as i64;
                 self.cluster.shift_wall_clock(victim, if jump.is_multiple_of(2) { shift } else { -shift });

@@ -17,6 +17,7 @@ impl<W: Workload> Run<W> {
             self.plans.add(at, plan);
         }
         self.cluster.mend_everything();
+        self.finish_upgrade()?;
         self.follow_plans(self.workload.longest_sleep().as_micros() as u64);
 
         let deadline = self.cluster.now() + PATIENCE;
@@ -47,7 +48,7 @@ impl Cluster {
         Ok(endings)
     }
 
-    fn await_calm(&mut self) -> Result<(), Violation> {
+    pub(super) fn await_calm(&mut self) -> Result<(), Violation> {
         let deadline = self.now() + PATIENCE;
         while let Some(unrest) = self.unrest() {
             if self.now() > deadline {

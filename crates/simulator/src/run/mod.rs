@@ -6,6 +6,7 @@ mod faults;
 mod healing;
 mod reshaping;
 mod shape;
+mod upgrading;
 
 use std::{
     collections::BTreeMap,
@@ -22,8 +23,8 @@ use self::{
     reshaping::Change,
 };
 use crate::{
-    Cluster, Coverage, Dice, Moment, Narration, Observation, Promise, Ticket, Violation, Workload, check,
-    cluster::Agenda,
+    Cluster, Coverage, Dice, Moment, Narration, Observation, Promise, Ticket, Violation, Workload,
+    checks::check_history, cluster::Agenda,
 };
 
 /// What came of one seed.
@@ -45,7 +46,7 @@ pub fn simulate<W: Workload>(seed: u64, narration: Narration) -> Report {
         run.storm();
         run.heal()
     }));
-    let mut violations = check(&mut run.cluster);
+    let mut violations = check_history(&mut run.cluster, run.workload.next_build().is_some());
     let last_straw = ending.unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         Err(Promise::OnlyTimeIsLost.broken(format!("a panic: {}", text.unwrap_or("no message"))))
@@ -77,6 +78,7 @@ struct Run<W> {
     is_siege: bool,
     /// How many more stages of splits are to be met with work and faults.
     ambushes: u64,
+    is_mixing_builds: bool,
 }
 
 enum Plan {
@@ -86,6 +88,7 @@ enum Plan {
     FollowUp(Sequel),
     Restart(NodeId),
     Change(Change),
+    Redeploy,
 }
 
 impl<W: Workload> Run<W> {
@@ -105,6 +108,7 @@ impl<W: Workload> Run<W> {
             unanswered: BTreeMap::new(),
             bad_disks: BadDisks::default(),
             ambushes: 0,
+            is_mixing_builds: false,
             seen: 0,
             cluster,
             workload,
@@ -144,6 +148,7 @@ impl<W: Workload> Run<W> {
         if W::IS_RESHAPED {
             self.plan_changes(burst + SECOND);
         }
+        self.plan_upgrades(burst + SECOND);
         self.follow_plans(burst + SECOND);
         self.ambushes = 0;
     }
@@ -156,7 +161,7 @@ impl<W: Workload> Run<W> {
         let end = self.cluster.now() + span;
         while self.cluster.now() < end {
             let (next, seen) = (self.plans.next_time().unwrap_or(end).min(end), self.seen);
-            self.cluster.run_until(next - self.cluster.now(), |cluster| cluster.history().len() > seen);
+            self.cluster.run_until(next.saturating_sub(self.cluster.now()), |cluster| cluster.history().len() > seen);
             self.react();
             if let Some((_, plan)) = self.plans.take_due(self.cluster.now()) {
                 self.carry_out(plan);
@@ -175,6 +180,7 @@ impl<W: Workload> Run<W> {
             Plan::FollowUp(sequel) => self.follow_up(sequel),
             Plan::Restart(node) => self.restart(node),
             Plan::Change(change) => self.change(change),
+            Plan::Redeploy => self.redeploy(),
         }
     }
 
@@ -182,6 +188,7 @@ impl<W: Workload> Run<W> {
         if !self.cluster.is_up(node) && self.dice.chance(self.bad_disk_chance) {
             self.bad_disks.spoil(&mut self.cluster, &mut self.dice, node);
         }
+        self.draw_build();
         self.cluster.restart(node);
         if !self.cluster.is_up(node) {
             self.plan(300 * MILLISECOND, Plan::Restart(node));

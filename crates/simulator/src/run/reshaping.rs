@@ -21,6 +21,10 @@ impl<W: Workload> Workload for Reshaped<W> {
         self.0.application()
     }
 
+    fn next_build(&self) -> Option<Application> {
+        self.0.next_build()
+    }
+
     fn preparations(&mut self, dice: &mut Dice, layout: &Layout) -> Vec<Request> {
         self.0.preparations(dice, layout)
     }

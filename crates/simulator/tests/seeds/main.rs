@@ -1,5 +1,7 @@
 //! Random applications through random faults.
 
+mod releases;
+
 use tidewater_simulator::{Narration, generated::Generated, simulate, sweep};
 
 #[test]
@@ -21,6 +23,21 @@ fn generated_applications_keep_every_promise() {
         "old disk",
         "empty disk",
         "corrupt log",
+        "clock jumped past the retention",
+    ];
+    for rare in rare_paths {
+        assert!(coverage.count(rare) > 0, "no seed reached `{rare}`");
+    }
+}
+
+#[test]
+fn mixed_builds_keep_every_promise() {
+    let Some(coverage) = sweep::<releases::Releases>(0..60) else { return };
+    let rare_paths = [
+        "paused by the build before a patch",
+        "paused for a missing handler",
+        "paused for want of a patch",
+        "upgrade taken back",
     ];
     for rare in rare_paths {
         assert!(coverage.count(rare) > 0, "no seed reached `{rare}`");

@@ -1,0 +1,43 @@
+//! Where a chain goes, and a digest of that for replay to compare.
+
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::message::Hop;
+
+/// One step, with a hash of its whole key. A hop alone cannot tell apart two keys that share a slot.
+#[derive(Clone, Copy)]
+pub(super) struct Target {
+    pub hop: Hop,
+    key: u64,
+}
+
+impl Target {
+    pub fn new(hop: Hop, key: &str) -> Target {
+        Target { hop, key: xxh3_64(key.as_bytes()) }
+    }
+}
+
+pub(super) struct Route {
+    pub hops: Vec<Hop>,
+    /// Of each step's handler and key, in order.
+    pub digest: u64,
+}
+
+impl Route {
+    pub fn with_capacity(steps: usize) -> Route {
+        Route { hops: Vec::with_capacity(steps), digest: 0 }
+    }
+
+    pub fn push(&mut self, Target { hop, key }: Target) {
+        self.digest = xxh3_64_with_seed(&(key ^ u64::from(hop.handler.0)).to_le_bytes(), self.digest);
+        self.hops.push(hop);
+    }
+}
+
+impl From<Target> for Route {
+    fn from(target: Target) -> Route {
+        let mut route = Route::with_capacity(1);
+        route.push(target);
+        route
+    }
+}

@@ -1,0 +1,57 @@
+//! Steps that a shard's build cannot carry out, as happens in the middle of an upgrade.
+//!
+//! Such a step has no outcome: another build may have begun it, and the next may finish it. So nothing is logged, and
+//! its workflow shows as paused and goes on sending it.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Leader, steps::next_hop};
+use crate::{
+    Event, HandlerId, RunId, ShardId,
+    context::Context,
+    message::{Handoff, LeaderMessage},
+};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Unsupported {
+    run: RunId,
+    /// Of the chain's first step.
+    position: u32,
+    handler: HandlerId,
+    pub by: ShardId,
+}
+
+/// Why a chain is getting nowhere.
+pub struct Obstacle {
+    why: String,
+    was_sent_again: bool,
+}
+
+impl Obstacle {
+    pub fn why(&self) -> &str {
+        &self.why
+    }
+
+    /// Called as the chain is sent again. Says whether the copy before went unrefused, so that the obstacle is gone.
+    pub fn note_resend(&mut self) -> bool {
+        std::mem::replace(&mut self.was_sent_again, true)
+    }
+}
+
+impl Leader {
+    pub(super) fn refuse_unsupported(&self, chain: &Handoff, context: &mut Context) {
+        let (run, position, handler) = (chain.trail.run, chain.trail.position, next_hop(chain).handler);
+        let refusal = Unsupported { run, position, handler, by: self.shard };
+        context.send_to_leader(run.home, LeaderMessage::Unsupported(refusal));
+    }
+
+    pub(super) fn note_unsupported(&mut self, refusal: Unsupported, context: &mut Context) {
+        let Some(run) = self.runs.live.get_mut(&refusal.run) else { return };
+        let Some(sent) = run.progress.sent.iter_mut().find(|sent| sent.position == refusal.position) else { return };
+        let (shard, step) = (&context.layout.shard(refusal.by).name, context.application.name_of(refusal.handler));
+        let why = format!("the build that leads {shard} lacks `{step}`, or has it as another kind of step than began");
+        if sent.obstacle.replace(Box::new(Obstacle { why: why.clone(), was_sent_again: false })).is_none() {
+            context.report(Event::Paused { run: refusal.run, id: run.start.id().into(), why });
+        }
+    }
+}

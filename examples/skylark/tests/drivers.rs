@@ -51,14 +51,27 @@ async fn cluster_with_two_gateways() -> (Cluster, [SocketAddr; 2]) {
 #[tokio::test]
 async fn a_load_run_fails_if_the_gateway_never_saw_its_charges() {
     let cluster = Cluster::start(&["--shards", "1"]).await;
-    finish(start(cluster.dir(), &format!("load --dir . {BRIEFLY} --scarce --any-ingress")), true);
-    finish(start(cluster.dir(), &format!("load --dir . {BRIEFLY} --scarce --any-ingress --http1")), true);
+    finish(start(cluster.dir(), &format!("load --dir . {BRIEFLY} --scarce")), true);
+    finish(start(cluster.dir(), &format!("load --dir . {BRIEFLY} --scarce --http1")), true);
 
     let (copy, mut info) = (TempDir::new().unwrap(), cluster.info());
     info.extra["gateway_log"] = "/dev/null".into();
     fs::write(copy.path().join(ClusterInfo::FILE_NAME), serde_json::to_vec(&info).unwrap()).unwrap();
     let said = finish(start(copy.path(), &format!("load --dir . {BRIEFLY}")), false);
     assert!(said.contains("the gateway's log agrees with each outcome"), "{said}");
+}
+
+#[tokio::test]
+async fn stock_sells_out_while_clients_read_and_retry_and_every_answer_is_right() {
+    let cluster = Cluster::start(&["--shards", "2"]).await;
+    let load = "load --dir . --rate 500 --seconds 3 --sell-out --trouble-share 0 --follow-up-share 1 --summary";
+    let said = finish(start(cluster.dir(), &format!("{load} --json report.json")), true);
+    assert!(said.trim_end().ends_with("check=ok"), "{said}");
+
+    let report = read_json(&cluster.dir().join("report.json"));
+    assert!(report["follow_ups"]["sent"].as_u64() > report["follow_ups"]["missed"].as_u64(), "{said}");
+    assert!(report["counts"]["failed"]["declined"].as_u64() > Some(0), "{said}");
+    assert!(["SoldOut", "NoRoom", "NoCar"].iter().any(|reason| said.contains(reason)), "{said}");
 }
 
 #[tokio::test]

@@ -17,8 +17,11 @@ fn command(cluster: &Cluster, words: &str) -> Command {
 async fn no_checkout_is_lost_or_rolled_back_while_every_service_splits() {
     let cluster = Cluster::start(&["--shards", "1"]).await;
     let report = cluster.dir().join("report.json");
-    let mut load =
-        command(&cluster, "load --rate 100 --warm-up 0 --seconds 10").arg("--json").arg(&report).spawn().unwrap();
+    let mut load = command(&cluster, "load --gentle --rate 100 --warm-up 0 --seconds 10")
+        .arg("--json")
+        .arg(&report)
+        .spawn()
+        .unwrap();
     let log = cluster.info().extra["gateway_log"].as_str().unwrap().to_owned();
     eventually("checkouts are charged", async || (std::fs::metadata(&log).ok()?.len() > 10_000).then_some(())).await;
 
@@ -30,6 +33,6 @@ async fn no_checkout_is_lost_or_rolled_back_while_every_service_splits() {
     assert!(counts["confirmed"].as_u64() > Some(0) && counts["failed"].is_object(), "{counts}");
     assert_eq!((&counts["rewound"], &counts["failed"]["payment_unresolved"]), (&0.into(), &Value::Null), "{counts}");
 
-    let afterwards = command(&cluster, "load --rate 100 --warm-up 0 --seconds 1").status().unwrap();
+    let afterwards = command(&cluster, "load --gentle --rate 100 --warm-up 0 --seconds 1").status().unwrap();
     assert!(afterwards.success(), "a generator that never saw the old shape must agree with the new one");
 }

@@ -67,7 +67,7 @@ async function everyShardAndMachineIsOnShow() {
 }
 
 async function loadShowsAsRateLatencyAndUnsavedWindows() {
-  cluster.run("load", `--rate=${rate}`, "--seconds=300", "--hot-share=0.6");
+  cluster.run("load", "--gentle", `--rate=${rate}`, "--seconds=300", "--hot-share=0.6");
   await eventually("the rate is near that of the load", async () => {
     const shown = parseInt((await textOf("#rate-now")).replaceAll(",", ""));
     return Math.abs(shown - rate) < rate / 5;

@@ -1,6 +1,6 @@
 //! `skylark gateway`: the fake gateway as a process of its own.
 
-use std::{net::SocketAddr, path::PathBuf, sync::Arc, thread::available_parallelism};
+use std::{net::SocketAddr, num::NonZeroUsize, path::PathBuf, sync::Arc, thread::available_parallelism};
 
 use anyhow::Context;
 
@@ -14,10 +14,14 @@ pub struct Arguments {
     /// The file that gets a JSON line for every call. The gateway stands by the answers already in it
     #[arg(long)]
     log: PathBuf,
+    /// Threads that answer [default: one for each eight cores, up to four]
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
 }
 
-pub fn run(Arguments { listen, log }: Arguments) -> anyhow::Result<()> {
-    let threads = available_parallelism().map_or(1, |cores| cores.get().div_ceil(8).min(4));
+pub fn run(Arguments { listen, log, threads }: Arguments) -> anyhow::Result<()> {
+    let usual = available_parallelism().map_or(1, |cores| cores.get().div_ceil(8).min(4));
+    let threads = threads.map_or(usual, usize::from);
     if threads > 1 {
         tidewater::keep_memory_warm();
     }

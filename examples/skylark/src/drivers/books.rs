@@ -53,7 +53,7 @@ impl Books<'_> {
         let spenders = stream::iter(spenders).map(Ok);
         spenders
             .try_for_each_concurrent(AT_ONCE, async |traveler| {
-                let path = format!("/v1/travelers/{}", self.workload.traveler_name(traveler));
+                let path = self.workload.traveler_path(traveler);
                 take(Evidence::Balance { traveler, points: client.fetch::<Reading>(&path).await?.value });
                 Ok(())
             })

@@ -56,7 +56,7 @@ impl Demo {
     /// Gives the latency to the gateway.
     async fn steady(&self, arguments: &[&str]) -> Result<Percentiles> {
         let cluster = self.start(arguments).await?;
-        let report = Run::prepare(&cluster.target, Plan::new(self.rate, self.length)).await?.measure().await?;
+        let report = Run::prepare(&cluster.target, Plan::new(self.rate, self.length).gentle()).await?.measure().await?;
         let to_gateway = report.to_gateway.all.percentiles();
         println!("   {:<20}{}", "milliseconds", Percentiles::HEADING);
         println!("   {:<20}{to_gateway}", "request to gateway");
@@ -66,12 +66,12 @@ impl Demo {
     }
 
     async fn crash(&self) -> Result<()> {
-        let hot_share = Mix::default().hot_share.max(1.0 / self.seat_hold_shards as f64);
+        let hot_share = Mix::gentle().hot_share.max(1.0 / self.seat_hold_shards as f64);
         let flush = flush_that_loses_work(self.rate * hot_share);
         println!("   To be sure of catching some unsaved at this load, a flush now takes {flush} ms.");
         let arguments = [format!("--flush-ms={flush}"), crash::separate_replicas(self.seat_hold_shards)];
         let mut cluster = self.start(&arguments.each_ref().map(String::as_str)).await?;
-        let plan = Plan::new(self.rate, self.length);
+        let plan = Plan::new(self.rate, self.length).gentle();
         let (report, crash) = crash::run_through_crash(&mut cluster, plan, Victims::AllReplicas).await?;
         show_crash(&report, &crash);
         ensure!(report.counts.rewound > 0, "the crash should have lost work, but nothing was rolled back");

@@ -14,6 +14,10 @@ pub fn seconds(text: &str) -> Result<Duration, &'static str> {
     seconds.map(Duration::from_secs_f64).ok_or("give 0 to 86400 seconds")
 }
 
+pub fn share(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|share| (0.0..=1.0).contains(share)).ok_or("give a number from 0 to 1")
+}
+
 pub fn run_name(text: &str) -> Result<String, &'static str> {
     // A card's name starts with the run's, and these two have a meaning there.
     let is_reserved = ["fraud", "decline"].contains(&text);

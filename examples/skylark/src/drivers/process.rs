@@ -81,7 +81,20 @@ pub fn megabytes(pid: u32, field: &str) -> Option<u64> {
     Some(status_field(pid, field)?.parse::<u64>().ok()? / 1024)
 }
 
-pub fn has_argument(pid: u32, wanted: &OsStr) -> bool {
+/// Since this host started, for all its cores together. Zero where the system does not say.
+pub fn stolen_seconds() -> f64 {
+    let stat = fs::read_to_string("/proc/stat").unwrap_or_default();
+    let ticks = stat.split_whitespace().nth(8).and_then(|ticks| ticks.parse::<f64>().ok());
+    ticks.unwrap_or(0.0) / rustix::param::clock_ticks_per_second() as f64
+}
+
+/// Whether the process was given all of this command's arguments.
+pub fn runs(pid: u32, command: &[String]) -> bool {
+    let given = fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+    command.iter().skip(1).all(|word| given.split(|&byte| byte == 0).any(|argument| argument == word.as_bytes()))
+}
+
+fn has_argument(pid: u32, wanted: &OsStr) -> bool {
     let arguments = fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
     arguments.split(|&byte| byte == 0 || byte == b'=').any(|argument| argument == wanted.as_bytes())
 }

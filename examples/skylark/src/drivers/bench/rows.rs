@@ -34,8 +34,10 @@ pub enum Row {
     NoSpeculation,
     /// No added delay: the disk under --scratch alone
     NoDelay,
-    /// A fifth of the load on one single flight, and one hotel in every checkout
+    /// Besides the hot flight, one hotel in every checkout
     HotKeys,
+    /// Flights, hotels and cars keep selling out while declined cards give them back
+    SellOut,
     /// What timelines, traces, the console, metrics and TLS cost, against a cluster with none of them
     Overhead,
     /// The hot seat-hold leader is killed
@@ -74,6 +76,7 @@ impl Row {
             Row::NoSpeculation => variant(bench, "no speculation", "--no-speculation", Limit::None).await,
             Row::NoDelay => variant(bench, "no added delay", "--flush-ms=0", Limit::None).await,
             Row::HotKeys => hot_keys(bench).await,
+            Row::SellOut => sell_out(bench).await,
             Row::Overhead => overhead::measure(bench).await,
             Row::KillLeader => crash(bench, "leader killed", Victims::Leader).await,
             Row::KillShard => crash(bench, "shard killed", Victims::AllReplicas).await,
@@ -110,10 +113,17 @@ async fn variant(bench: &mut Bench<'_>, name: &str, argument: &str, limit: Limit
 }
 
 async fn hot_keys(bench: &mut Bench<'_>) -> Result<()> {
-    let mix = Mix { single_flight: true, shared_hotel: true, ..Mix::default() };
+    let mix = Mix { shared_hotel: true, ..Mix::default() };
     let p99 = bench.steady("hot keys", &[], Plan { mix, ..bench.plan() }).await?.to_gateway.percentiles();
     bench.results.add("one hot flight, one hotel: request to gateway, p99", p99.all.p99, "ms", TARGET);
     bench.results.add("one hot flight, one hotel: the same for that flight's shard", p99.hot.p99, "ms", TARGET);
+    Ok(())
+}
+
+async fn sell_out(bench: &mut Bench<'_>) -> Result<()> {
+    let report = bench.steady("sell out", &[], Plan { mix: Mix::selling_out(), ..bench.plan() }).await?;
+    let p99 = report.to_gateway.all.percentiles().p99;
+    bench.results.add("stock that keeps selling out: request to gateway, p99", p99, "ms", Limit::Under(20.0));
     Ok(())
 }
 

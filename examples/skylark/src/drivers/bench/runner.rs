@@ -68,7 +68,7 @@ impl Bench<'_> {
 
     pub async fn crashing(&mut self, name: &str, victims: Victims) -> Result<(Report, Crash)> {
         let (mut cluster, arguments) = self.start(&[&crash::separate_replicas(self.seat_hold_shards()?)]).await?;
-        let (report, crash) = crash::run_through_crash(&mut cluster, self.plan(), victims).await?;
+        let (report, crash) = crash::run_through_crash(&mut cluster, self.plan().gentle(), victims).await?;
         self.keep(Measured { name: name.into(), arguments, report: report.clone(), crash: Some(crash.clone()) });
         Ok((report, crash))
     }

@@ -34,9 +34,10 @@ impl Trial {
     pub async fn begin(target: &Target, rate: f64, gateways: u32) -> Result<Trial> {
         let client = Client::new(&target.cluster)?;
         // Few keys and much trouble, so that checkouts meet each other, and undo their work, while the faults strike.
-        let mix = Mix { travelers: 200, hot_share: HOT_SHARE, trouble_share: 0.25, ..Mix::default() };
+        let mix = Mix { travelers: 200, hot_share: HOT_SHARE, trouble_share: 0.25, ..Mix::gentle() };
         let shards = client.shard_counts().await?;
-        let workload = Workload::new(Recipe { run: Recipe::fresh_run_name(), mix, shards, parts: gateways, items: 12 });
+        let run = Recipe::fresh_run_name();
+        let workload = Workload::new(Recipe { run, mix, shards, parts: gateways, items: 12, checkouts: 0 });
         books::stock_up(&client, &workload).await?;
         let witness = Arc::new(Witness::new(client, workload)?);
         witness.ask_until(Ask::Cluster, is_answer).await;

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use super::{
-    Audit, Evidence, Ledger, Rule, Verdict, reads,
+    Audit, Buyers, Evidence, Ledger, Read, Rule, Verdict, check_reads,
     record::{Ask, Event, Exchange, Got, Record, Time},
 };
 use crate::{
@@ -30,16 +30,16 @@ pub struct Judgement {
 
 /// When clients first knew each thing about a checkout. [`Time::MAX`] is never.
 #[derive(Clone, Copy)]
-pub(super) struct Milestones {
-    pub sent: Time,
-    pub acknowledged: Time,
-    pub ended: Time,
+struct Milestones {
+    sent: Time,
+    acknowledged: Time,
+    ended: Time,
 }
 
-pub(super) struct History<'a> {
-    pub record: &'a Record,
-    pub ledger: Ledger,
-    pub milestones: Vec<Milestones>,
+struct History<'a> {
+    record: &'a Record,
+    ledger: Ledger,
+    milestones: Vec<Milestones>,
 }
 
 pub fn judge(record: &Record) -> Judgement {
@@ -48,7 +48,7 @@ pub fn judge(record: &Record) -> Judgement {
     record.exchanges().for_each(|exchange| history.check_exchange(exchange));
     history.check_flushes_were_waited_for();
     history.check_nodes();
-    reads::check(&history);
+    history.check_reads();
     let failed_over = history.failed_over();
     history.check_rollbacks(&failed_over);
     history.check_books();
@@ -129,6 +129,16 @@ impl History<'_> {
                 }
             }
         }
+    }
+
+    fn check_reads(&self) {
+        let reads =
+            self.record.exchanges().filter_map(|&Exchange { ask, sent, ended, ref got, .. }| match (ask, got) {
+                (Ask::Item(_) | Ask::Traveler(_), &Got::Reading(value)) => Some(Read { of: ask, sent, ended, value }),
+                _ => None,
+            });
+        let lifetime = |number: usize| self.milestones[number].sent..=self.milestones[number].ended;
+        check_reads(&self.ledger, reads, lifetime, Buyers::LedgerAlone);
     }
 
     fn check_nodes(&self) {

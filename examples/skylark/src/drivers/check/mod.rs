@@ -18,3 +18,4 @@ pub use audit::{Audit, Evidence};
 pub use findings::{Findings, Rule, Verdict};
 pub use history::{Judgement, judge};
 pub use ledger::{Ending, Ledger};
+pub use reads::{Buyers, Read, check_reads};

@@ -9,7 +9,7 @@ use serde::Deserialize;
 
 use crate::drivers::client::{Call, Client};
 
-const REPORTED: [&str; 9] = [
+const REPORTED: [&str; 10] = [
     "messages_sent",
     "messages_relayed",
     "bytes_sent",
@@ -19,6 +19,7 @@ const REPORTED: [&str; 9] = [
     "flushes",
     "bytes_flushed",
     "context_switches",
+    "elections",
 ];
 
 pub const COORDINATOR: &str = "coordinator";
@@ -66,8 +67,10 @@ impl Counted {
         self.after.nodes.len()
     }
 
+    /// Leaves out what no node reported both times, which is unknown and not zero.
     pub fn totals(&self) -> BTreeMap<String, u64> {
-        REPORTED.map(|counter| (counter.into(), self.total(counter))).into()
+        let known = REPORTED.into_iter().filter(|counter| self.growth(counter).next().is_some());
+        known.map(|counter| (counter.into(), self.total(counter))).collect()
     }
 
     pub fn total(&self, counter: &str) -> u64 {
@@ -110,6 +113,11 @@ impl Counted {
         self.last("peak_memory_bytes").map(|(_, bytes)| bytes).max().unwrap_or(0) >> 20
     }
 
+    /// The sum of each node's peak.
+    pub fn total_megabytes(&self) -> u64 {
+        self.last("peak_memory_bytes").map(|(_, bytes)| bytes).sum::<u64>() >> 20
+    }
+
     fn growth(&self, counter: &str) -> impl Iterator<Item = (&str, u64)> {
         self.after.nodes.keys().filter_map(move |node| {
             let (before, after) = (self.before.get(node, counter)?, self.after.get(node, counter)?);
@@ -119,6 +127,7 @@ impl Counted {
     }
 }
 
+/// A node's name less its number: a role if the node is dedicated to one, and otherwise a name that all such share.
 fn role_of(node: &str) -> &str {
-    node.rsplit_once('-').map_or(node, |(role, _)| role)
+    node.trim_end_matches(|letter: char| letter.is_ascii_digit() || letter == '-')
 }

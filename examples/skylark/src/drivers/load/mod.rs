@@ -2,6 +2,7 @@
 
 mod counters;
 mod disturbances;
+mod follow_ups;
 mod latency;
 mod pacer;
 mod parts;
@@ -50,9 +51,13 @@ pub struct LoadArgs {
     /// Sending threads [default: one for each 20,000 checkouts a second]
     #[arg(long)]
     threads: Option<std::num::NonZeroUsize>,
-    /// Use each ingress in turn, instead of the one that leads the checkout's shard
+    /// Send each checkout to the ingress that leads its shard, instead of to any
     #[arg(long)]
-    any_ingress: bool,
+    owner_ingress: bool,
+    /// The share of clients that also retry their checkout, or read its outcome, its stock or their points
+    #[arg(long, default_value_t = run::FOLLOW_UP_SHARE, value_parser = options::share)]
+    #[arg(default_value_if("gentle", "true", "0"))]
+    follow_up_share: f64,
     /// Send over HTTP/1.1, with a connection for each request under way, instead of HTTP/2
     #[arg(long)]
     http1: bool,
@@ -62,6 +67,12 @@ pub struct LoadArgs {
     /// Also write the full report, with its time series, to this file
     #[arg(long)]
     json: Option<PathBuf>,
+    /// End with the main figures on one line
+    #[arg(long)]
+    summary: bool,
+    /// The log of a `skylark gateway` on this host, if the cluster was given that with --gateway
+    #[arg(long, value_name = "FILE", conflicts_with = "gateway_listen")]
+    gateway_log: Option<PathBuf>,
     #[command(flatten, next_help_heading = "Orders")]
     mix: Mix,
     /// Be the gateway, at this address. Start the cluster with --gateway URL,URL,... in the order of the parts
@@ -76,13 +87,17 @@ pub struct LoadArgs {
 }
 
 pub async fn load(args: LoadArgs) -> Result<()> {
-    let target = Target::attach(&args.dir, args.gateway_listen)?;
+    let target = match &args.gateway_log {
+        Some(log) => Target::sharing_gateway(&args.dir, log)?,
+        None => Target::attach(&args.dir, args.gateway_listen)?,
+    };
     let part = args.part.unwrap_or(Part::WHOLE);
     let plan = Plan {
         run: args.run.unwrap_or_else(Recipe::fresh_run_name),
         warm_up: args.warm_up,
         threads: args.threads.map(usize::from),
-        any_ingress: args.any_ingress,
+        owner_ingress: args.owner_ingress || args.mix.gentle,
+        follow_up_share: args.follow_up_share,
         http1: args.http1,
         answers_only: args.answers_only,
         mix: args.mix,
@@ -90,7 +105,11 @@ pub async fn load(args: LoadArgs) -> Result<()> {
         ..Plan::new(args.rate / f64::from(part.of), args.seconds)
     };
     let report = Run::prepare(&target, plan).await?.measure().await?;
-    present(&report, args.json.as_deref())
+    let presented = present(&report, args.json.as_deref());
+    if args.summary {
+        writeln!(std::io::stdout(), "{}", report.summary()).ok();
+    }
+    presented
 }
 
 fn present(report: &Report, json: Option<&Path>) -> Result<()> {

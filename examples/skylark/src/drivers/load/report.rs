@@ -8,6 +8,7 @@ use tidewater::http::reports::StageReport;
 
 use super::{
     disturbances::{self, Disturbance},
+    follow_ups::FollowUpCounts,
     latency::{Latencies, Percentiles},
     sender::Traffic,
     timetable::Reception,
@@ -21,7 +22,7 @@ use crate::drivers::{
 
 pub const BUCKET: Duration = Duration::from_millis(100);
 
-/// Everything but the verdict leaves out the warm-up.
+/// Everything but the verdict and the follow-ups leaves out the warm-up.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     pub recipe: Recipe,
@@ -29,6 +30,7 @@ pub struct Report {
     pub rate: f64,
     pub seconds: f64,
     pub counts: Counts,
+    pub follow_ups: FollowUpCounts,
     pub to_gateway: Split<Latencies>,
     pub to_reply: Split<Latencies>,
     pub to_refusal: Latencies,
@@ -171,6 +173,7 @@ impl Report {
         self.parts.extend(other.parts);
         self.rate += other.rate;
         self.counts.merge(other.counts);
+        self.follow_ups.add(other.follow_ups);
         self.to_gateway.merge_with(&other.to_gateway, Latencies::merge);
         self.to_reply.merge_with(&other.to_reply, Latencies::merge);
         self.to_refusal.merge(&other.to_refusal);
@@ -189,8 +192,41 @@ impl Report {
         self.verdict.merge(other.verdict);
     }
 
+    /// The main figures, as `name=value`. Latencies are to the gateway unless named otherwise.
+    pub fn summary(&self) -> String {
+        let Report { counts, usage, rate, .. } = self;
+        let time = |millis: Option<f64>| millis.map_or("miss".into(), |millis| format!("{millis:.2}"));
+        let Percentiles { p50, p99, p999, .. } = self.to_gateway.all.percentiles();
+        let [reply, late] = [&self.to_reply.all, &self.send_lag].map(|latencies| latencies.percentiles().p99);
+        let [p50, p99, p999, reply, late] = [p50, p99, p999, reply, late].map(time);
+        let [writes, messages] = ["writes", "messages_sent"].map(|counter| {
+            usage.work.get(counter).map_or("?".into(), |&total| format!("{:.1}", self.each(total as f64)))
+        });
+        let elections = usage.work.get("elections").map_or("?".into(), u64::to_string);
+        let check = match (self.verdict.is_clean(), self.answers_only) {
+            (false, _) => "WRONG",
+            (true, true) => "answers-ok",
+            (true, false) => "ok",
+        };
+        format!(
+            "rate={rate} p50={p50} p99={p99} p99.9={p999} reply_p99={reply} refused={} unanswered={} \
+             follow_ups_missed={} cpu_ms={:.3} writes={writes} messages={messages} memory_mb={} \
+             elections={elections} stolen_s={:.1} late_p99={late} check={check}",
+            counts.refused,
+            counts.unanswered,
+            self.follow_ups.missed,
+            self.node_cpu_millis(),
+            usage.all_nodes_megabytes,
+            usage.stolen_seconds,
+        )
+    }
+
+    fn each(&self, total: f64) -> f64 {
+        total / self.counts.answered().max(1) as f64
+    }
+
     fn millis_each(&self, seconds: f64) -> f64 {
-        1000.0 * seconds / self.counts.answered().max(1) as f64
+        self.each(1000.0 * seconds)
     }
 
     fn write_latencies(&self, out: &mut fmt::Formatter) -> fmt::Result {
@@ -234,13 +270,19 @@ impl Report {
         let roles =
             usage.node_seconds.iter().map(|(role, &seconds)| format!("{role} {:.3}", self.millis_each(seconds)));
         writeln!(out, "  {}", roles.collect::<Vec<_>>().join(", "))?;
-        let each = |(name, &count): (&String, &u64)| {
-            format!("{name} {:.1}", count as f64 / self.counts.answered().max(1) as f64)
-        };
-        writeln!(out, "For each checkout: {}", usage.work.iter().map(each).collect::<Vec<_>>().join(", "))?;
+        let each = |(name, &count): (&String, &u64)| format!("{name} {:.1}", self.each(count as f64));
+        writeln!(
+            out,
+            "For each checkout: {}",
+            usage.work.iter().filter(|(name, _)| *name != "elections").map(each).collect::<Vec<_>>().join(", ")
+        )?;
         let links = usage.links.iter().map(|(role, links)| format!("{role} {links}"));
         writeln!(out, "Links of the median node: {}", links.collect::<Vec<_>>().join(", "))?;
-        writeln!(out, "Largest node: {} MB", usage.peak_node_megabytes)
+        writeln!(
+            out,
+            "Largest node: {} MB, and all together {} MB",
+            usage.peak_node_megabytes, usage.all_nodes_megabytes
+        )
     }
 }
 
@@ -250,6 +292,9 @@ impl fmt::Display for Report {
         writeln!(out, "{sent} checkouts in {} s, at {} a second", self.seconds, self.rate)?;
         writeln!(out, "  {confirmed} confirmed, {} failed {failed:?}", failed.values().sum::<u64>())?;
         writeln!(out, "  {refused} refused and {unanswered} unanswered at first (misses), {rewound} rewound")?;
+        if let FollowUpCounts { sent: sent @ 1.., missed } = self.follow_ups {
+            writeln!(out, "  {sent} retries and reads besides, of which {missed} were refused or unanswered")?;
+        }
         if !self.failed_over.is_empty() {
             writeln!(out, "  new leaders for {}", self.failed_over.join(", "))?;
         }

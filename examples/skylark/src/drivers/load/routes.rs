@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use tidewater::{ClusterInfo, grown_shard_number};
+use tidewater::{ClusterInfo, NodeInfo, grown_shard_number};
 use tokio::sync::Notify;
 
 use crate::drivers::{
@@ -23,6 +23,7 @@ const MOST_PARTS: usize = 256;
 
 pub struct Routes {
     ingress_of_node: HashMap<String, usize>,
+    ingresses: usize,
     ingress_of_shard: Vec<AtomicUsize>,
     roots: usize,
     shards: AtomicUsize,
@@ -31,10 +32,11 @@ pub struct Routes {
 
 impl Routes {
     pub fn new(cluster: &ClusterInfo, roots: usize) -> Routes {
-        // On real machines the file lists only local nodes, but every ingress, in the order of the nodes' names.
-        let ingress_of_node = (0..cluster.ingress.len()).map(|number| (format!("checkout-{number}"), number)).collect();
+        let position = |node: &NodeInfo| cluster.ingress.iter().position(|url| Some(url) == node.ingress.as_ref());
+        let listed = cluster.nodes.iter().filter_map(|node| Some((node.name.clone(), position(node)?)));
         Routes {
-            ingress_of_node,
+            ingress_of_node: listed.collect(),
+            ingresses: cluster.ingress.len(),
             ingress_of_shard: (0..roots * MOST_PARTS).map(|_| UNKNOWN.into()).collect(),
             roots,
             shards: roots.into(),
@@ -60,12 +62,19 @@ impl Routes {
             if let Some((Role::Checkout, number)) = Role::of_shard(&shard.name)
                 && let Some(route) = self.ingress_of_shard.get(number)
             {
-                let ingress = shard.leader.as_ref().and_then(|leader| self.ingress_of_node.get(leader));
-                is_steady &= Some(&route.swap(*ingress.unwrap_or(&UNKNOWN), Relaxed)) == ingress;
+                let ingress = shard.leader.as_ref().and_then(|leader| self.ingress_of(leader));
+                is_steady &= Some(route.swap(ingress.unwrap_or(UNKNOWN), Relaxed)) == ingress;
                 self.shards.fetch_max(number + 1, Relaxed);
             }
         }
         is_steady
+    }
+
+    /// On real machines the file lists only local nodes, but every ingress, in the order of the nodes' numbers. A wrong
+    /// guess costs only a hop.
+    fn ingress_of(&self, node: &str) -> Option<usize> {
+        let number = || node.rsplit(|letter: char| !letter.is_ascii_digit()).next()?.parse().ok();
+        self.ingress_of_node.get(node).copied().or_else(number).filter(|&ingress| ingress < self.ingresses)
     }
 
     /// Never returns.

@@ -13,6 +13,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use super::{
     Part, Report,
     counters::Counted,
+    follow_ups::FollowUps,
     report::Tally,
     routes::Routes,
     sender::{Senders, Traffic, checkout_call, enter_answer},
@@ -21,7 +22,7 @@ use super::{
 };
 use crate::drivers::{
     books::{self, Books},
-    check::{Audit, Evidence, Ledger},
+    check::{Audit, Buyers, Evidence, Ledger, check_reads},
     client::Client,
     contract::{ClusterView, Role},
     target::Target,
@@ -31,6 +32,7 @@ use crate::gateway::fake::read_log;
 
 const RATE_FOR_A_THREAD: f64 = 20_000.0;
 const ITEMS: usize = 2_000;
+pub const FOLLOW_UP_SHARE: f64 = 0.1;
 
 /// A reply that takes this long suggests that a leader has changed.
 const OVERDUE: Duration = Duration::from_millis(300);
@@ -46,7 +48,8 @@ pub struct Plan {
     pub warm_up: Duration,
     pub length: Duration,
     pub threads: Option<usize>,
-    pub any_ingress: bool,
+    pub owner_ingress: bool,
+    pub follow_up_share: f64,
     pub http1: bool,
     /// Whether every checkout asks to be traced.
     pub traced: bool,
@@ -65,13 +68,19 @@ impl Plan {
             warm_up,
             length,
             threads: None,
-            any_ingress: false,
+            owner_ingress: false,
+            follow_up_share: FOLLOW_UP_SHARE,
             http1: false,
             traced: false,
             answers_only: false,
             mix: Mix::default(),
             part: Part::WHOLE,
         }
+    }
+
+    /// With the traffic of the fault tests, as `--gentle` gives. Their limits were set for it.
+    pub fn gentle(self) -> Plan {
+        Plan { mix: Mix::gentle(), owner_ingress: true, follow_up_share: 0.0, ..self }
     }
 
     fn measured(&self) -> Range<Duration> {
@@ -100,8 +109,10 @@ impl<'a> Run<'a> {
         }
         let client = Client::new(&target.cluster)?;
         let (run, mix, shards) = (plan.run.clone(), plan.mix.clone(), client.shard_counts().await?);
-        let routes = (!plan.any_ingress).then(|| Routes::new(&target.cluster, shards[&Role::Checkout]));
-        let workload = Arc::new(Workload::new(Recipe { run, mix, shards, parts: plan.part.of, items: ITEMS }));
+        let routes = plan.owner_ingress.then(|| Routes::new(&target.cluster, shards[&Role::Checkout]));
+        let parts = plan.part.of;
+        let checkouts = (plan.rate * f64::from(parts) * plan.measured().end.as_secs_f64()) as usize;
+        let workload = Arc::new(Workload::new(Recipe { run, mix, shards, parts, items: ITEMS, checkouts }));
         if plan.part.index == 0 {
             books::stock_up(&client, &workload).await?;
         }
@@ -110,7 +121,8 @@ impl<'a> Run<'a> {
         let view_at_start = client.view().await?;
         routes.iter().for_each(|routes| _ = routes.update(&view_at_start));
         let (send_lag, refusals) = Default::default();
-        let traffic = Arc::new(Traffic { timetable, ledger, routes, traced: plan.traced, send_lag, refusals });
+        let (follow_ups, traced) = (FollowUps::new(plan.follow_up_share, timetable.checkouts()), plan.traced);
+        let traffic = Arc::new(Traffic { timetable, ledger, follow_ups, routes, traced, send_lag, refusals });
 
         plan.part.meet(&client, &format!("{}-ready", plan.run)).await?;
         let start = Instant::now() + HEAD_START;
@@ -144,10 +156,11 @@ impl<'a> Run<'a> {
             self.resend_unanswered().await?;
         }
         self.plan.part.meet(&self.client, &format!("{}-done", self.plan.run)).await?;
+        self.check_reads();
         self.audit().await?;
         self.progress.finish_and_clear();
 
-        let Traffic { ledger, send_lag, refusals, .. } = &*self.traffic;
+        let Traffic { ledger, follow_ups, send_lag, refusals, .. } = &*self.traffic;
         let Tally { counts, to_gateway, to_reply } = self.traffic.tally(self.plan.measured());
         Ok(Report {
             recipe: ledger.workload.recipe.clone(),
@@ -155,6 +168,7 @@ impl<'a> Run<'a> {
             rate: self.plan.rate,
             seconds: self.plan.length.as_secs_f64(),
             counts,
+            follow_ups: follow_ups.counts(),
             to_gateway,
             to_reply,
             to_refusal: refusals.lock().clone(),
@@ -231,6 +245,12 @@ impl<'a> Run<'a> {
         // A checkout takes about a fiftieth of a second, so this keeps the cluster about as busy as it was.
         let at_once = books::AT_ONCE.max(self.plan.rate as usize / 50);
         unanswered.map(Ok).try_for_each_concurrent(at_once, resend).await
+    }
+
+    fn check_reads(&self) {
+        let Traffic { timetable, ledger, follow_ups, .. } = &*self.traffic;
+        let buyers = if self.plan.part == Part::WHOLE { Buyers::LedgerAlone } else { Buyers::OthersToo };
+        check_reads(ledger, follow_ups.take_reads(), |number| timetable.lifetime_micros(number), buyers);
     }
 
     async fn audit(&self) -> Result<()> {

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::{sync::Semaphore, task::JoinHandle};
 
 use super::{
+    follow_ups::{FollowUp, FollowUps, RETRY_AFTER},
     latency::Latencies,
     pacer::Pacer,
     routes::Routes,
@@ -30,7 +31,8 @@ const IN_FLIGHT: u32 = 100_000;
 pub struct Traffic {
     pub timetable: Timetable,
     pub ledger: Ledger,
-    /// Without them, each ingress is used in turn.
+    pub follow_ups: FollowUps,
+    /// Without them, each checkout goes to an ingress picked at random.
     pub routes: Option<Routes>,
     pub traced: bool,
     /// How late checkouts left, through the generator's own fault.
@@ -100,14 +102,35 @@ impl Sender {
             };
             let sender = self.clone();
             tokio::spawn(async move {
-                let answer = sender.send(ingress, call).await;
-                sender.receive(number, answer, due.elapsed());
+                sender.check_out(number, ingress, call, due).await;
                 drop(place);
             });
         }
         self.traffic.send_lag.lock().merge(&send_lag);
         room.acquire_many(IN_FLIGHT).await?.forget();
         Ok(())
+    }
+
+    async fn check_out(&self, number: usize, ingress: usize, call: Call, due: Instant) {
+        let Traffic { timetable, ledger, follow_ups, .. } = &*self.traffic;
+        let follow_up = follow_ups.draw(ledger, number);
+        // Boxed, so that the checkouts without one do not carry the room for it.
+        let follow = |follow_up| Box::pin(follow_ups.send(follow_up, number, ledger, &self.client, self.start));
+        let first = async {
+            let answer = self.send(ingress, call).await;
+            self.receive(number, answer, due.elapsed());
+        };
+        let second = async {
+            if follow_up == Some(FollowUp::RetryEarly) {
+                tokio::time::sleep(RETRY_AFTER).await;
+                follow(FollowUp::RetryEarly).await;
+            }
+        };
+        tokio::join!(first, second);
+        let was_answered = matches!(timetable.reception(number), Reception::Answered(_));
+        if let Some(later) = follow_up.filter(|&follow_up| was_answered && follow_up != FollowUp::RetryEarly) {
+            follow(later).await;
+        }
     }
 
     /// Like any client, it goes on to the next ingress when one is closed. The detour counts towards its latency.
@@ -126,7 +149,10 @@ impl Sender {
         let name = ledger.name(number);
         let leader = routes.as_ref().and_then(|routes| routes.ingress(&name));
         let call = checkout_call(ledger, number, &name);
-        (leader.unwrap_or_else(|| self.client.any_ingress()), if *traced { call.traced() } else { call })
+        (
+            leader.unwrap_or_else(|| fastrand::usize(..self.client.ingresses())),
+            if *traced { call.traced() } else { call },
+        )
     }
 
     fn receive(&self, number: usize, answer: Option<Answer>, latency: Duration) {

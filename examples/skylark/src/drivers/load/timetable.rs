@@ -2,6 +2,7 @@
 //! slow cluster cannot slow its own load.
 
 use std::{
+    ops::RangeInclusive,
     sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
@@ -82,6 +83,15 @@ impl Timetable {
             NEVER => Reception::Unanswered,
             REFUSED => Reception::Refused,
             latency => Reception::Answered(Duration::from_micros(latency.into())),
+        }
+    }
+
+    /// From when it was due until its answer came, which may be never.
+    pub fn lifetime_micros(&self, number: usize) -> RangeInclusive<u64> {
+        let due = self.slots[number].due_micros;
+        match self.reception(number) {
+            Reception::Answered(latency) => due..=due + latency.as_micros() as u64,
+            Reception::Refused | Reception::Unanswered => due..=u64::MAX,
         }
     }
 

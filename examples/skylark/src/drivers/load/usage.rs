@@ -23,6 +23,10 @@ pub struct Usage {
     pub largest_node_megabytes: Vec<u64>,
     /// The most that any node has had resident since it started.
     pub peak_node_megabytes: u64,
+    /// The most that all the nodes together had resident.
+    pub all_nodes_megabytes: u64,
+    /// For which this host's cores, all together, waited for the physical machine under them.
+    pub stolen_seconds: f64,
     /// What all the nodes together counted, wherever they run.
     pub work: BTreeMap<String, u64>,
     pub coordinator_messages: u64,
@@ -35,11 +39,13 @@ impl Usage {
     pub async fn watch(dir: &Path, gateway_log: &Path, from: Instant, until: Instant) -> Usage {
         let gateway = process::find_by_argument(gateway_log).filter(|&pid| pid != std::process::id());
         let (mut usage, mut meter, mut next) = (Usage::default(), Meter::default(), from);
+        tokio::time::sleep_until(from.into()).await;
+        let stolen_before = process::stolen_seconds();
         loop {
             tokio::time::sleep_until(next.min(until).into()).await;
             let mut nodes = ClusterInfo::read(dir).map(|cluster| cluster.nodes).unwrap_or_default();
             // The file may be a copy from another host, where the pids mean other processes.
-            nodes.retain(|node| process::has_argument(node.pid, node.name.as_ref()));
+            nodes.retain(|node| process::runs(node.pid, &node.command));
             for node in &nodes {
                 *usage.node_seconds.entry(node.role.clone()).or_default() += meter.advance(node.pid);
             }
@@ -47,11 +53,13 @@ impl Usage {
             usage.gateway_seconds += gateway.map_or(0.0, |pid| meter.advance(pid));
             meter.running = true;
 
-            let largest =
-                |field| nodes.iter().filter_map(|node| process::megabytes(node.pid, field)).max().unwrap_or(0);
-            usage.largest_node_megabytes.push(largest("VmRSS:"));
-            usage.peak_node_megabytes = usage.peak_node_megabytes.max(largest("VmHWM:"));
+            let sizes = |field| nodes.iter().filter_map(move |node| process::megabytes(node.pid, field));
+            let resident: Vec<_> = sizes("VmRSS:").collect();
+            usage.all_nodes_megabytes = usage.all_nodes_megabytes.max(resident.iter().sum());
+            usage.largest_node_megabytes.push(resident.into_iter().max().unwrap_or(0));
+            usage.peak_node_megabytes = sizes("VmHWM:").fold(usage.peak_node_megabytes, u64::max);
             if next >= until {
+                usage.stolen_seconds = process::stolen_seconds() - stolen_before;
                 return usage;
             }
             next += Duration::from_secs(1);
@@ -65,6 +73,7 @@ impl Usage {
         if !all_are_local {
             self.node_seconds = counted.cpu_seconds_by_role();
             self.peak_node_megabytes = counted.peak_megabytes();
+            self.all_nodes_megabytes = counted.total_megabytes();
         }
     }
 

@@ -3,12 +3,15 @@
 
 mod ids;
 mod inventory;
+mod mix;
 mod order;
+mod sale;
 
 use std::collections::BTreeMap;
 
 pub use ids::CheckoutId;
 pub use inventory::{Inventory, Item, ItemId, Kind};
+pub use mix::Mix;
 pub use order::{Card, Order, Seats};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use rand_distr::Zipf;
@@ -20,53 +23,10 @@ use super::contract::Role;
 
 type Random = Xoshiro256PlusPlus;
 
-/// What the orders look like.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, clap::Args)]
-pub struct Mix {
-    /// Travelers to draw from
-    #[arg(long, default_value_t = Mix::default().travelers, value_parser = clap::value_parser!(u32).range(1..))]
-    pub travelers: u32,
-    /// The exponent of the travelers' Zipf curve
-    #[arg(long, default_value_t = Mix::default().traveler_skew, value_parser = share)]
-    pub traveler_skew: f64,
-    /// The same for flights, hotels and car depots. At 1, the first hotel has an eighth of all checkouts
-    #[arg(long, default_value_t = Mix::default().item_skew, value_parser = share)]
-    pub item_skew: f64,
-    /// The share of checkouts on seat-hold/0. With few shards it is raised to an even share
-    #[arg(long, default_value_t = Mix::default().hot_share, value_parser = share)]
-    pub hot_share: f64,
-    /// Put the hot shard's share on one single flight
-    #[arg(long)]
-    pub single_flight: bool,
-    /// Book the same hotel in every checkout
-    #[arg(long)]
-    pub shared_hotel: bool,
-    /// The share of checkouts that court failure: bad cards, named seats, items that run out, too many points
-    #[arg(long, default_value_t = Mix::default().trouble_share, value_parser = share)]
-    pub trouble_share: f64,
-    /// Give every flight, hotel and car depot a life-size capacity, so that the popular ones run out
-    #[arg(long)]
-    pub scarce: bool,
-}
-
-impl Default for Mix {
-    fn default() -> Mix {
-        Mix {
-            travelers: 4_000_000,
-            traveler_skew: 0.7,
-            item_skew: 1.0,
-            hot_share: 0.2,
-            single_flight: false,
-            shared_hotel: false,
-            trouble_share: 0.02,
-            scarce: false,
-        }
-    }
-}
-
-fn share(text: &str) -> Result<f64, String> {
-    text.parse().ok().filter(|share| (0.0..=1.0).contains(share)).ok_or("give a number from 0 to 1".into())
-}
+/// How many seats an order is for, each entry as likely as the next.
+const PARTIES: [u32; 9] = [1, 1, 1, 1, 2, 2, 2, 3, 4];
+/// The most frequent travelers spend one point a time, so that few of them run out in a minute at full rate.
+const FREQUENT_TRAVELERS: u32 = 1_000;
 
 /// All that a workload follows from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -80,6 +40,8 @@ pub struct Recipe {
     pub parts: u32,
     /// Flights, and as many hotels and car depots, that the bulk of the orders choose from.
     pub items: usize,
+    /// About how many all the parts will send. Only stock that sells out is measured by it.
+    pub checkouts: usize,
 }
 
 impl Recipe {
@@ -109,8 +71,12 @@ impl Workload {
 
     pub fn order(&self, id: CheckoutId) -> Order {
         let random = &mut Random::seed_from_u64(self.seed ^ (u64::from(id.part) << 40 | id.number as u64));
-        let mut order = self.plain_order(random);
-        if random.random_bool(self.recipe.mix.trouble_share) {
+        let mix = &self.recipe.mix;
+        let mut order = self.plain_order(id, random);
+        if random.random_bool(mix.declined_share) {
+            order.card = Card::Declined;
+        }
+        if random.random_bool(mix.trouble_share) {
             self.add_trouble(&mut order, random);
         }
         order
@@ -124,6 +90,10 @@ impl Workload {
         format!("{}-t{traveler}", self.recipe.run)
     }
 
+    pub fn traveler_path(&self, traveler: u32) -> String {
+        format!("/v1/travelers/{}", self.traveler_name(traveler))
+    }
+
     pub fn card_name(&self, order: &Order) -> String {
         let prefix = match order.card {
             Card::Good => "",
@@ -133,20 +103,41 @@ impl Workload {
         format!("{prefix}{}-c{}", self.recipe.run, order.traveler)
     }
 
-    fn plain_order(&self, random: &mut Random) -> Order {
-        let mix = &self.recipe.mix;
-        let shard = self.seat_hold_shard(random);
-        let flights = if shard == 0 && mix.single_flight { Range::First } else { Range::Large };
-        let hotels = if mix.shared_hotel { Range::First } else { Range::Large };
-        Order {
-            traveler: random.sample(self.travelers) as u32,
-            card: Card::Good,
-            flight: self.inventory.flights[shard].draw(flights, random),
-            seats: Seats::Count([1, 1, 1, 1, 2, 2, 2, 3, 4][random.random_range(0..9)]),
-            hotel: Some(self.inventory.hotels.draw(hotels, random)),
-            car: Some(self.inventory.cars.draw(Range::Large, random)),
-            // Few and small, so that even a frequent traveler's balance lasts through a long run.
-            points: if random.random_bool(0.05) { random.random_range(1..=10) } else { 0 },
+    fn plain_order(&self, id: CheckoutId, random: &mut Random) -> Order {
+        let [flight, hotel, car] = match &self.inventory.sales {
+            Some(sales) => {
+                let progress = (id.number * self.recipe.parts as usize) as f64 / self.recipe.checkouts.max(1) as f64;
+                let is_hot = random.random_bool(self.recipe.mix.hot_share);
+                let flights = if is_hot { &sales.hot_flights } else { &sales.flights };
+                [flights, &sales.hotels, &sales.cars].map(|sale| sale.draw(progress, random))
+            }
+            None => {
+                let hotels = if self.recipe.mix.shared_hotel { Range::First } else { Range::Large };
+                let hotel = self.inventory.hotels.draw(hotels, random);
+                [self.flight(random), hotel, self.inventory.cars.draw(Range::Large, random)]
+            }
+        };
+        let traveler = random.sample(self.travelers) as u32;
+        let seats = Seats::Count(PARTIES[random.random_range(0..PARTIES.len())]);
+        let points = self.points(traveler, random);
+        Order { traveler, card: Card::Good, flight, seats, hotel: Some(hotel), car: Some(car), points }
+    }
+
+    fn flight(&self, random: &mut Random) -> ItemId {
+        if self.recipe.mix.gentle {
+            self.inventory.flights[self.seat_hold_shard(random)].draw(Range::Large, random)
+        } else if random.random_bool(self.recipe.mix.hot_share) {
+            self.inventory.flights[0].draw(Range::First, random)
+        } else {
+            self.inventory.draw_other_flight(random)
+        }
+    }
+
+    fn points(&self, traveler: u32, random: &mut Random) -> u32 {
+        match self.recipe.mix.gentle {
+            true if random.random_bool(0.95) => 0,
+            false if traveler <= FREQUENT_TRAVELERS => 1,
+            _ => random.random_range(1..=10),
         }
     }
 
@@ -159,7 +150,8 @@ impl Workload {
     fn add_trouble(&self, order: &mut Order, random: &mut Random) {
         let inventory = &self.inventory;
         let flights = &inventory.flights[inventory[order.flight].shard];
-        match random.random_range(0..20) {
+        // The last two leave out the hotel or the car, which makes less work.
+        match random.random_range(0..if self.recipe.mix.gentle { 20 } else { 18 }) {
             0..2 => order.card = Card::Fraudulent,
             2..5 => order.card = Card::Declined,
             5..8 => order.flight = flights.draw(Range::Small, random),
@@ -183,20 +175,62 @@ impl Workload {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::HashMap;
+
     use super::*;
+
+    const ORDERS: usize = 50_000;
 
     fn workload(mix: Mix, parts: u32) -> Workload {
         let shards = Role::ALL.into_iter().map(|role| (role, 8)).collect();
-        Workload::new(Recipe { run: "test".into(), mix, shards, parts, items: 400 })
+        Workload::new(Recipe { run: "test".into(), mix, shards, parts, items: 400, checkouts: ORDERS })
     }
 
     fn orders(workload: &Workload) -> impl Iterator<Item = Order> {
-        (0..50_000).map(|number| workload.order(CheckoutId { part: 0, number }))
+        (0..ORDERS).map(|number| workload.order(CheckoutId { part: 0, number }))
     }
 
     #[test]
-    fn a_fifth_of_the_orders_fall_on_the_hot_shard() {
+    fn one_flight_has_a_fifth_of_the_orders_and_the_next_its_share_of_the_curve() {
+        let (workload, mut counts) = (workload(Mix::default(), 1), HashMap::<_, usize>::new());
+        orders(&workload).for_each(|order| *counts.entry(order.flight).or_default() += 1);
+        let mut flights: Vec<_> = counts.into_iter().map(|(id, count)| (count, workload.inventory[id].shard)).collect();
+        flights.sort_unstable_by(|one, other| other.cmp(one));
+        assert!(matches!(flights[..2], [(9_500..10_500, 0), (5_600..6_600, 1)]), "{:?}", &flights[..2]);
+    }
+
+    #[test]
+    fn every_order_takes_points_a_room_and_a_car_and_some_are_declined() {
         let workload = workload(Mix::default(), 1);
+        assert!(orders(&workload).all(|order| order.points > 0 && order.holds().count() == 3));
+        let declined = orders(&workload).filter(|order| order.card == Card::Declined).count();
+        assert!((1_400..1_900).contains(&declined), "{declined} of 50,000");
+    }
+
+    #[test]
+    fn flights_hotels_and_cars_sell_out_in_every_tenth_of_a_run() {
+        let (workload, mut held) = (workload(Mix::selling_out(), 1), HashMap::<_, u32>::new());
+        for tenth in orders(&workload).collect::<Vec<_>>().chunks(ORDERS / 10) {
+            let (mut refusals, mut confirmed) = (BTreeMap::<_, usize>::new(), 0);
+            for order in tenth.iter().filter(|order| order.doom(&workload.inventory).is_none()) {
+                let lacks = |&(_, item, places): &(_, ItemId, u32)| {
+                    held.get(&item).unwrap_or(&0) + places > workload.inventory[item].capacity
+                };
+                if let Some((step, ..)) = order.holds().find(lacks) {
+                    *refusals.entry(step).or_default() += 1;
+                } else {
+                    order.holds().for_each(|(_, item, places)| *held.entry(item).or_default() += places);
+                    confirmed += 1;
+                }
+            }
+            assert!(refusals.len() == 3 && refusals.values().all(|&count| count > 50), "{refusals:?}");
+            assert!(confirmed > 1_000, "{confirmed}");
+        }
+    }
+
+    #[test]
+    fn a_fifth_of_the_gentle_orders_fall_on_the_hot_shard() {
+        let workload = workload(Mix::gentle(), 1);
         let on_first_shard = |order: &Order| tidewater::shard_number(&workload.inventory[order.flight].name, 8) == 0;
         let hot = orders(&workload).filter(on_first_shard).count();
         assert!((9_500..10_500).contains(&hot), "{hot} of 50,000");
@@ -204,7 +238,7 @@ mod tests {
 
     #[test]
     fn one_flight_and_one_hotel_can_take_everything() {
-        let mix = Mix { hot_share: 1.0, single_flight: true, shared_hotel: true, trouble_share: 0.0, ..Mix::default() };
+        let mix = Mix { hot_share: 1.0, shared_hotel: true, trouble_share: 0.0, ..Mix::default() };
         let workload = workload(mix, 1);
         let first = orders(&workload).next().unwrap();
         assert!(orders(&workload).all(|order| order.flight == first.flight && order.hotel == first.hotel));

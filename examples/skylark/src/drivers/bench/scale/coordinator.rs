@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use rustix::process::Signal;
 use tokio::time::interval;
 
-use super::{Size, run, run_undisturbed, usual_rate};
+use super::{Size, run, usual_rate};
 use crate::drivers::{
     bench::{figures::Limit, rows::TARGET, runner::Bench},
     client::Call,
@@ -28,12 +28,12 @@ pub async fn coordinator(bench: &mut Bench<'_>) -> Result<()> {
     let growth = usual.usage.coordinator_messages as f64 / light.usage.coordinator_messages as f64;
     bench.results.add("coordinator: its messages at ten times the rate", growth, "times", Limit::AtMost(1.1));
 
-    let (started, plan) = (size.start(bench, &[]).await?, bench.plan_for(rate, PAUSE));
+    let (started, plan) = (size.start(bench, &[]).await?, bench.plan_for(rate, PAUSE).gentle());
     let (paused, ()) = run(bench, "coordinator paused".into(), started, plan, pause).await?;
     compare(bench, "paused for 10 s", &paused, &usual);
 
     let length = bench.args.seconds;
-    let (started, plan) = (size.start(bench, &[]).await?, bench.plan_for(rate, length));
+    let (started, plan) = (size.start(bench, &[]).await?, bench.plan_for(rate, length).gentle());
     let flooding = async |cluster: &mut LocalCluster| Ok(flood(cluster, Instant::now() + length).await);
     let (flooded, answers) = run(bench, "coordinator flooded".into(), started, plan, flooding).await?;
     let answers = answers as f64 / length.as_secs_f64();
@@ -43,8 +43,8 @@ pub async fn coordinator(bench: &mut Bench<'_>) -> Result<()> {
 }
 
 async fn work_at(bench: &mut Bench<'_>, size: Size, rate: f64) -> Result<Report> {
-    let started = size.start(bench, &[]).await?;
-    let report = run_undisturbed(bench, started, size, rate).await?;
+    let (started, plan) = (size.start(bench, &[]).await?, bench.plan_for(rate, bench.args.seconds).gentle());
+    let (report, ()) = run(bench, format!("coordinator at {rate}/s"), started, plan, async |_| Ok(())).await?;
     let cores = report.usage.node_seconds.get(COORDINATOR).map(|seconds| seconds / report.seconds);
     let messages = report.usage.coordinator_messages as f64 / report.seconds;
     bench.results.add(format!("coordinator at {rate}/s: CPU of its three nodes"), cores, "cores", Limit::Under(0.1));

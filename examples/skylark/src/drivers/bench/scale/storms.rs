@@ -70,7 +70,7 @@ struct Failure {
 async fn fail_at_once(bench: &mut Bench<'_>) -> Result<()> {
     let size = Size::last(bench);
     let started = size.start(bench, &["--replace-after-s=3"]).await?;
-    let plan = bench.plan_for(usual_rate(bench), FAILURE_RUN);
+    let plan = bench.plan_for(usual_rate(bench), FAILURE_RUN).gentle();
     let strike = async |cluster: &mut LocalCluster| fail(cluster, size.machines().div_ceil(8)).await;
     let (report, failure) = run(bench, "machines fail".into(), started, plan, strike).await?;
 
@@ -116,8 +116,9 @@ async fn fail(cluster: &mut LocalCluster, machines: usize) -> Result<Failure> {
 /// spared, to report. Gives their number and their nodes.
 fn choose_victims(cluster: &LocalCluster, view: &ClusterView, wanted: usize) -> (usize, Vec<String>) {
     let machines: BTreeSet<_> = cluster.nodes().iter().map(|node| &node.machine).collect();
+    let reporter = cluster.nodes().iter().find(|node| node.ingress.as_ref() == cluster.target.cluster.ingress.first());
     let (mut chosen, mut victims) = (0, vec![]);
-    for machine in machines.into_iter().filter(|&machine| *machine != cluster.node("checkout-0").machine) {
+    for machine in machines.into_iter().filter(|&machine| reporter.is_none_or(|node| node.machine != *machine)) {
         let more = cluster.nodes().iter().filter(|node| node.machine == *machine).map(|node| node.name.clone());
         let with_it: Vec<_> = victims.iter().cloned().chain(more).collect();
         let losses = view.shards.iter().map(|shard| shard.replicas.iter().filter(|it| with_it.contains(it)).count());

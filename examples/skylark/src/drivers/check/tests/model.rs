@@ -32,9 +32,9 @@ struct Model {
 }
 
 pub fn honest_record() -> Record {
-    let mix = Mix { travelers: 20, trouble_share: 0.8, ..Mix::default() };
+    let mix = Mix { travelers: 20, trouble_share: 0.8, ..Mix::gentle() };
     let shards = Role::ALL.into_iter().map(|role| (role, 2)).collect();
-    let recipe = Recipe { run: "model".into(), mix, shards, parts: 1, items: 4 };
+    let recipe = Recipe { run: "model".into(), mix, shards, parts: 1, items: 4, checkouts: 0 };
     let (seats, held, spent, events) = Default::default();
     let mut model = Model { workload: Workload::new(recipe.clone()), seats, held, spent, events };
     model.look_at_cluster(0);

@@ -19,6 +19,7 @@ the build of the time; [docs/performance.md](../docs/performance.md) has the pre
 | [workflow-model](workflow-model.md) | Async functions, chains and floors |
 | [call-or-chain](call-or-chain.md) | Calling each step, against handing on |
 | [workflow-features](workflow-features.md) | Timers, signals, children and the rest |
+| [limits](limits.md) | What a run may send and receive, and how it is stopped |
 
 ## Replication and disks
 

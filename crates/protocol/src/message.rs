@@ -4,7 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{HandlerId, Layout, Micros, NodeId, Outcome, Point, Response, RunId, ShardId, ShardRequest, Slot, StepId};
+use crate::{
+    HandlerId, Layout, Micros, NodeId, Outcome, Point, Response, RunId, ShardId, ShardRequest, Slot, StepId, codec,
+};
 pub use crate::{
     coordinator::{Status, StatusReply},
     leader::{SplitMessage, Unsupported},
@@ -153,6 +155,17 @@ pub struct ChainResult {
     pub outcome: Outcome,
 }
 
+impl ChainResult {
+    pub(crate) fn size(&self) -> usize {
+        self.outcome.as_ref().map_or_else(|failure| failure.reason().len(), Bytes::len)
+    }
+
+    /// Keeps what compensation needs: which steps succeeded.
+    pub(crate) fn without_value(self) -> ChainResult {
+        ChainResult { outcome: self.outcome.map(|_| Bytes::new()), ..self }
+    }
+}
+
 /// Whose chain this is, and what it has gathered on its way.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Trail {
@@ -217,6 +230,16 @@ impl Message {
 }
 
 impl LeaderMessage {
+    /// How many bytes of an application's own it holds.
+    pub(crate) fn size(&self) -> usize {
+        match self {
+            LeaderMessage::Chain(chain) => chain.input.len(),
+            LeaderMessage::Return(back) => back.result.size(),
+            LeaderMessage::Request { request, .. } | LeaderMessage::Delegated { request, .. } => codec::size(request),
+            _ => 0,
+        }
+    }
+
     fn fits(&self, to: ShardId, layout: &Layout) -> bool {
         let trail_fits = |trail: &Trail| {
             let named = trail.tag.points().iter().map(|point| point.shard);

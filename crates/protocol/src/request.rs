@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     BackupStep, Beat, Failure, HandlerId, Incarnation, Layout, Micros, NodeId, RunId, ShardId, Slot, TimelineOf,
     WallTime,
+    application::{KEY_BYTES, check_size},
+    codec,
 };
 
 /// The encoded result of a handler or a workflow.
@@ -72,6 +74,21 @@ impl ShardRequest {
             | ShardRequest::Drained
             | ShardRequest::Backup(_)
             | ShardRequest::Grow { .. } => None,
+        }
+    }
+
+    /// Fails if it is too large to send or log.
+    pub(crate) fn check_size(&self) -> Result<(), Failure> {
+        match self {
+            ShardRequest::Start { id, .. } if id.len() > KEY_BYTES => {
+                Err(Failure::over_limit(format!("an id may have {KEY_BYTES} bytes at most")))
+            }
+            ShardRequest::Start { input, .. } | ShardRequest::Query { input, .. } => {
+                check_size("the input", input.len())
+            }
+            // It describes the whole cluster.
+            ShardRequest::Grow { .. } => Ok(()),
+            _ => check_size("the request", codec::size(self)),
         }
     }
 

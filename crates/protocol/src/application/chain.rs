@@ -93,8 +93,10 @@ impl<First: Value, Last: Value> IntoFuture for Chain<First, Last> {
             if route.hops.is_empty() {
                 return decode(&input);
             }
+            flow.admit_chain(route.hops.len(), undos.len(), input.len()).await;
             flow.check_cancelled()?;
             let position = flow.send(route, input.clone());
+            flow.exchange().usage.chain_left(position);
             decode(&flow.result_owing(Undos { position, input, undos }).await.outcome?)
         })
     }

@@ -60,6 +60,7 @@ impl Flow {
         self.check_cancelled()?;
         let target = self.target(workflow.service, workflow.id, id);
         let step = ChildStep { id: id.into(), input: codec::encode(input), purpose: Purpose::AwaitEnd };
+        self.admit_child(id, &step.input).await;
         let position = self.send(target, codec::encode(&step));
         let mut awaited = Awaited { flow: self, to_cancel: Some((target, step)) };
         let outcome: Outcome = poll_fn(|context| {
@@ -83,6 +84,7 @@ impl Flow {
     ) -> Result<(), Failure> {
         self.check_cancelled()?;
         let step = ChildStep { id: id.into(), input: codec::encode(input), purpose: Purpose::Start };
+        self.admit_child(id, &step.input).await;
         let position = self.send(self.target(workflow.service, workflow.id, id), codec::encode(&step));
         self.result(position).await.outcome.map(drop)
     }

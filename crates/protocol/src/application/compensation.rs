@@ -50,7 +50,10 @@ impl Flow {
     pub fn undo_with<S: Step>(&self, step: &S, key: &str, input: &S::Input) {
         let (service, handler) = step.address();
         let undo = (self.target(service, handler, key), codec::encode(input));
-        self.exchange().debts.owed.push(undo);
+        let mut exchange = self.exchange();
+        if exchange.usage.add_undo(undo.1.len()) {
+            exchange.debts.owed.push(undo);
+        }
     }
 
     /// Fails if the workflow has been cancelled. Every step, child, sleep and wait for a signal begins with this.

@@ -2,6 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+/// A reason goes into journals, endings and listings, and often quotes a value of any size.
+const REASON_BYTES: usize = 4 << 10;
+
 /// A refusal. It is remembered like any result, and stops a chain.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{reason}")]
@@ -17,12 +20,13 @@ enum Kind {
     Defect,
     Retryable,
     Cancelled,
+    OverLimit,
 }
 
 impl Failure {
-    /// A final refusal, which drops whatever the handler wrote.
+    /// A final refusal, which drops whatever the handler wrote. A reason is cut short at 4 KiB.
     pub fn new(reason: impl Into<String>) -> Failure {
-        Failure { reason: reason.into(), keeps_writes: false, kind: Kind::Terminal }
+        Failure { reason: shorten(reason.into(), REASON_BYTES), keeps_writes: false, kind: Kind::Terminal }
     }
 
     /// A refusal that may pass, so that [`Flow::retry`](super::Flow::retry) tries again.
@@ -55,6 +59,15 @@ impl Failure {
         self.kind == Kind::Cancelled
     }
 
+    /// Whether a value was too large, or a run did more than one run may.
+    pub fn is_over_limit(&self) -> bool {
+        self.kind == Kind::OverLimit
+    }
+
+    pub(crate) fn over_limit(reason: impl Into<String>) -> Failure {
+        Failure { kind: Kind::OverLimit, ..Failure::new(reason) }
+    }
+
     pub(crate) fn cancelled() -> Failure {
         Failure { kind: Kind::Cancelled, ..Failure::new("cancelled") }
     }
@@ -71,6 +84,13 @@ impl Failure {
     pub(crate) fn keeps_writes(&self) -> bool {
         self.keeps_writes
     }
+}
+
+pub(crate) fn shorten(text: String, most_bytes: usize) -> String {
+    if text.len() <= most_bytes {
+        return text;
+    }
+    format!("{}…", &text[..text.floor_char_boundary(most_bytes - '…'.len_utf8())])
 }
 
 pub(crate) fn decode<T: super::Value>(bytes: &[u8]) -> Result<T, Failure> {

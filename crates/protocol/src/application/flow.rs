@@ -17,6 +17,7 @@ use super::{
     compensation::Debts,
     handler::address,
     inbox::Inbox,
+    limits::Usage,
     patch::Patches,
     route::{Route, Target},
 };
@@ -50,6 +51,7 @@ pub(super) struct Exchange {
     pub debts: Debts,
     pub inbox: Inbox,
     pub patches: Patches,
+    pub usage: Usage,
 }
 
 /// What a workflow waits for at one position.
@@ -146,10 +148,14 @@ impl Execution {
 
     pub fn deliver(&mut self, position: u32, result: ChainResult) {
         let mut exchange = self.flow.exchange();
+        exchange.usage.add_line(result.size());
+        let next_in_turn = exchange.usage.chain_returned(position);
+        let result = if exchange.usage.drops_values() { result.without_value() } else { result };
         exchange.results.push((position, result));
         let waker = exchange.wakers.extract_if(.., |(at, _)| *at == position).next();
         drop(exchange);
         waker.into_iter().for_each(|(_, waker)| waker.wake());
+        next_in_turn.into_iter().for_each(Waker::wake);
     }
 
     /// Says whether the code could have been waiting for it.
@@ -159,7 +165,12 @@ impl Execution {
             // A wait for a child must pass this on.
             exchange.wakers.drain(..).for_each(|(_, waker)| waker.wake());
         }
+        exchange.usage.add_line(occurrence.size());
         exchange.inbox.deliver(occurrence)
+    }
+
+    pub fn usage(&self) -> Ref<'_, Usage> {
+        Ref::map(self.flow.shared.exchange.borrow(), |exchange| &exchange.usage)
     }
 
     pub fn inbox(&self) -> Ref<'_, Inbox> {

@@ -14,7 +14,7 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Failure, Flow};
+use super::{Failure, Flow, flow::Exchange};
 use crate::{StepId, WallTime};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +50,13 @@ pub enum Occurrence {
         name: String,
         is_retired: bool,
     },
+}
+
+impl Occurrence {
+    /// How many bytes of a client's own it holds.
+    pub(crate) fn size(&self) -> usize {
+        if let Occurrence::Signal { name, id, value } = self { name.len() + id.len() + value.len() } else { 0 }
+    }
 }
 
 #[derive(Default)]
@@ -144,7 +151,8 @@ impl Flow {
         take: impl Fn(&mut Inbox, Option<u64>) -> Option<T>,
     ) -> Result<T, Failure> {
         let wished = {
-            let inbox = &mut self.exchange().inbox;
+            let Exchange { inbox, usage, .. } = &mut *self.exchange();
+            usage.check_open_waits(inbox.wishes.len());
             inbox.next_number += 1;
             inbox.wishes.insert(inbox.next_number, Waiting { wish, granted: None, waker: None });
             Wished(self, inbox.next_number)

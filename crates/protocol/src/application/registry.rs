@@ -11,8 +11,8 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Effect, Execution, Failure, Flow, Handler, Idempotent, Outside, State, Unclear, Value, Workflow, failure::decode,
-    flow::WorkflowFuture,
+    Effect, Execution, Failure, Flow, Handler, Idempotent, Outside, State, Unclear, Value, Workflow, check_size,
+    failure::decode, flow::WorkflowFuture,
 };
 use crate::{HandlerId, Layout, Outcome, OutsideCall, OutsideKind, codec};
 
@@ -126,11 +126,14 @@ impl Application {
     {
         let begin: BeginWorkflow = Box::new(move |flow, input| {
             Box::pin(async move {
-                let result = code(flow.clone(), decode(&input)?).await;
-                if result.is_err() {
+                let outcome = flow.within_limits(code(flow.clone(), decode(&input)?)).await.and_then(|output| {
+                    let output = codec::encode(&output);
+                    check_size("the workflow's output", output.len()).map(|()| output)
+                });
+                if outcome.is_err() {
                     flow.compensate().await?;
                 }
-                Ok(codec::encode(&result?))
+                outcome
             })
         });
         self.register(workflow.service, workflow.name, StepKind::Workflow, Code::Workflow(begin))

@@ -11,9 +11,6 @@ use crate::{
     ledger::{Origin, Write},
 };
 
-/// Every rollback replays a whole journal, and every checkpoint saves it.
-pub const MOST_JOURNAL_LINES: u32 = 10_000;
-
 /// So that many timers for one moment do not keep the node from everything else.
 const ALARMS_IN_A_TICK: usize = 1_000;
 
@@ -45,11 +42,6 @@ impl Leader {
 
     fn grant_wish(&mut self, id: RunId, context: &mut Context) {
         let progress = &self.run(id).progress;
-        if progress.lines >= MOST_JOURNAL_LINES {
-            let why = format!("its journal has {MOST_JOURNAL_LINES} lines; `spawn` a new workflow to go on for longer");
-            self.pause(id, why, context);
-            return self.set_alarm(id);
-        }
         let due = progress.execution.as_ref().and_then(|it| it.inbox().next_due().map(|it| (it.1, it.2.clone())));
         let (number, wish) = due.expect("a run with an alarm has a wish");
         let value = if wish == Wish::Random { context.random.u64(..) } else { context.wall_time() };

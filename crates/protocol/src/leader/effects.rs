@@ -123,7 +123,7 @@ impl Leader {
     pub fn outside_answered(&mut self, ticket: u64, answer: Option<&Bytes>, context: &mut Context) {
         let Some(step) = self.calls.tickets.remove(&ticket) else { return };
         if let Some(answer) = answer {
-            return self.record_answer(step, answer.clone(), 0, context);
+            return self.pass_barrier(Then::Record { step, answer: answer.clone(), waits: 0 }, true, context);
         }
         let call = self.calls.open.get_mut(&step).expect("a call stays open until its answer is logged");
         let pause = (20 * MILLISECOND) << call.unclear_answers.min(6);

@@ -2,17 +2,22 @@
 
 use bytes::Bytes;
 
-use super::{Leader, Then, runs::Run};
+use super::{Leader, Then, batch::take_about, runs::Run};
 use crate::{
-    Cursor, Failure, JournalLine, Response, RunId, RunReport, RunState, ShardRequest, codec,
+    Cursor, Failure, JournalLine, Response, RunId, RunReport, RunState, ShardRequest,
+    application::shorten,
+    codec,
     context::Context,
     ledger::{Ending, Start, Write, key_after},
     message::{ClientId, Hop},
     speculation::Tag,
 };
 
-const PAGE_RUNS: usize = 200;
 const PAGE_BYTES: usize = 64 << 10;
+
+/// What a run waits for is shown in so many lines, of so many bytes.
+const SHOWN: usize = 20;
+const LINE_BYTES: usize = 512;
 
 impl Leader {
     pub(super) fn list_runs(&mut self, client: ClientId, from: Cursor, context: &mut Context) {
@@ -20,8 +25,8 @@ impl Leader {
         let response = match &from {
             Cursor::Live(first) => {
                 let mut live = self.runs.live.range(first.unwrap_or(RunId::first(self.shard))..);
-                let page = live.by_ref().take(PAGE_RUNS).inspect(|(_, run)| tag.merge(&run.progress.tag));
-                let runs = page.map(|(_, run)| summarise(run, context)).collect();
+                let page = live.by_ref().inspect(|(_, run)| tag.merge(&run.progress.tag));
+                let runs = take_about(PAGE_BYTES, page.map(|(_, run)| summarise(run, context)), codec::size);
                 Response::Runs { runs, next: live.next().map(|(&id, _)| Cursor::Live(Some(id))) }
             }
             Cursor::Ended(first) => self.list_endings(first, context),
@@ -65,11 +70,10 @@ fn summarise(run: &Run, context: &Context) -> RunReport {
         (Some(ending), _) => RunState::Ended { failure: ending.outcome.clone().err() },
         (None, Some(why)) => RunState::Paused { why: why.into() },
         (None, None) => {
-            const SHOWN: usize = 20;
             let name = |hop: &Hop| context.application.name_of(hop.handler);
             let chains =
                 progress.sent.iter().map(|it| it.command.hops.iter().map(name).collect::<Vec<_>>().join(" > "));
-            let mut waiting_for: Vec<String> = chains.take(SHOWN).collect();
+            let mut waiting_for: Vec<String> = chains.take(SHOWN).map(|line| shorten(line, LINE_BYTES)).collect();
             if let Some(execution) = &progress.execution {
                 waiting_for.extend(execution.inbox().open_wishes().take(SHOWN).map(|(_, wish)| wish.to_string()));
             }

@@ -28,6 +28,7 @@ mod notices;
 mod open_entry;
 mod orders;
 mod progress;
+mod queue;
 mod replay;
 mod requests;
 mod retention;
@@ -43,7 +44,7 @@ mod verdicts;
 mod versions;
 mod waiting;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 
@@ -53,6 +54,7 @@ use self::{
     effects::Calls,
     floors::Floors,
     open_entry::OpenEntry,
+    queue::Queue,
     retention::Retention,
     runs::Runs,
     split::Split,
@@ -71,7 +73,7 @@ use crate::{
     speculation::{Barrier, Fate},
 };
 
-/// Messages held while the log lags, and steps parked at the barrier, beyond which more are dropped. Senders send again.
+/// Messages in one [`Queue`], or steps parked at the barrier, beyond which more are dropped. Senders send again.
 const MOST_WAITING: usize = 50_000;
 
 pub struct Leader {
@@ -86,7 +88,7 @@ pub struct Leader {
     barrier: Barrier<Then>,
     /// Who is owed a notice when which index commits.
     watchers: BTreeSet<(u64, NodeId)>,
-    held: VecDeque<LeaderMessage>,
+    held: Queue<LeaderMessage>,
     /// It is handing over, and takes no new work.
     pub is_draining: bool,
     calls: Calls,
@@ -117,7 +119,7 @@ impl Leader {
             versions,
             barrier: Barrier::default(),
             watchers: BTreeSet::new(),
-            held: VecDeque::new(),
+            held: Queue::default(),
             is_draining: false,
             calls: Calls::default(),
             backup: Backup::default(),
@@ -152,7 +154,7 @@ impl Leader {
                 self.back_up(client, step, context)
             }
             work if self.held.is_empty() && self.takes_work(context) => self.work_on(work, context),
-            work if self.held.len() < MOST_WAITING => self.held.push_back(work),
+            work if self.held.has_room() => self.held.push(work.size(), work),
             LeaderMessage::Request { client, .. } => {
                 context.respond(client, Response::Unavailable(Unavailable::Overloaded));
             }
@@ -192,7 +194,7 @@ impl Leader {
         }
         self.resume_backlog(context);
         while self.takes_work(context)
-            && let Some(work) = self.held.pop_front()
+            && let Some(work) = self.held.pop()
         {
             self.work_on(work, context);
         }

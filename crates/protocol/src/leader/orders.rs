@@ -2,7 +2,7 @@
 //!
 //! The answer waits at the barrier. If a rollback takes the order with it, the order is carried out again.
 
-use super::{Leader, Then, alarms::MOST_JOURNAL_LINES};
+use super::{Leader, Then};
 use crate::{
     Failure, HandlerId, Response, RunId, RunOrder, ShardRequest, Unavailable,
     application::{KEY_BYTES, Occurrence},
@@ -51,19 +51,19 @@ impl Leader {
         let progress = &mut self.run(id).progress;
         match order {
             RunOrder::Signal { name, id: signal_id, value } => {
-                let Some(inbox) = progress.execution.as_ref().map(|it| it.inbox()) else {
+                let Some(execution) = &progress.execution else {
                     return refuse("the workflow is paused, and takes signals again once it is mended");
                 };
-                if inbox.has_signal(&signal_id) {
+                let bytes = name.len() + signal_id.len() + value.len();
+                if execution.inbox().has_signal(&signal_id) {
                     return Response::Done;
-                } else if name.len() + signal_id.len() + value.len() > LARGEST_SIGNAL_BYTES {
+                } else if bytes > LARGEST_SIGNAL_BYTES {
                     return refuse("a signal may have 64 KiB at most");
-                } else if progress.lines >= MOST_JOURNAL_LINES {
+                } else if !execution.usage().has_room_for_line(bytes) {
                     return refuse("the workflow's journal is full");
-                } else if inbox.unread() >= MOST_UNREAD_SIGNALS {
+                } else if execution.inbox().unread() >= MOST_UNREAD_SIGNALS {
                     return Response::Unavailable(Unavailable::Overloaded);
                 }
-                drop(inbox);
                 self.occur(id, Occurrence::Signal { name, id: signal_id, value }, context);
             }
             RunOrder::Cancel if progress.can_be_cancelled() => {

@@ -131,6 +131,7 @@ impl Leader {
         let progress = &mut self.run(id).progress;
         context.fates.prune(&mut progress.tag);
         progress.tag.add(point);
+        let drops_values = progress.execution.as_ref().is_some_and(|execution| execution.usage().drops_values());
         if cause.is_none() {
             progress.tag_chains_from(progress.journaled_course.steps);
         } else if let Err(why) = progress.advance(&context.application) {
@@ -141,6 +142,12 @@ impl Leader {
         let ended = progress.is_finished();
         let action =
             context.settings.trace.then(|| trace_advance(id, start, *started_by, cause.as_ref(), progress, context));
+        let cause = match cause {
+            Some(Write::Journal { position, result }) if drops_values => {
+                Some(Write::Journal { position, result: result.without_value() })
+            }
+            cause => cause,
+        };
         // An ended run is never replayed, so its last result need not be kept.
         let mut writes: Vec<Write> = cause.into_iter().filter(|it| !ended || matches!(it, Write::Start(_))).collect();
         if let Some(outcome) = progress.returned.take_if(|_| ended) {

@@ -5,8 +5,8 @@ use super::{
     transaction::{Footprint, Patience, Transaction},
 };
 use crate::{
-    Action, Failure, HandlerId, Outcome, Point, ShardId, State, StepId, Transcript,
-    application::StepKind,
+    Action, HandlerId, Outcome, Point, ShardId, State, StepId, Transcript,
+    application::{StepKind, check_size},
     context::Context,
     ledger::{Floor, Memory, Origin, Record, Write},
     message::{ChainResult, Handoff, Hop, LeaderMessage, Return, Trail},
@@ -15,9 +15,6 @@ use crate::{
 
 /// How often a step waits for strangers' takes before it depends on them instead.
 const PATIENT_WAITS: u8 = 3;
-
-/// The most that one action may write, so that no log entry outgrows a message.
-const LARGEST_ACTION_BYTES: usize = 1 << 20;
 
 impl Leader {
     pub(super) fn run_step(&mut self, mut chain: Box<Handoff>, waits: u8, context: &mut Context) {
@@ -87,8 +84,10 @@ impl Leader {
         };
         let mut footprint = transaction.footprint;
         let written: usize = footprint.writes.iter().map(Write::size).sum();
-        if written + outcome.as_ref().map_or(0, |output| output.len()) > LARGEST_ACTION_BYTES {
-            outcome = Err(Failure::defect("a step may write and return 1 MiB at most"));
+        let returned = outcome.as_ref().map_or(0, |output| output.len());
+        if let Err(failure) = check_size("what the step writes and returns", written + returned) {
+            outcome = Err(failure);
+            footprint.transcript.iter_mut().for_each(|transcript| transcript.outcome = outcome.clone());
         }
         if outcome.as_ref().is_err_and(|failure| !failure.keeps_writes()) {
             footprint.writes.clear();

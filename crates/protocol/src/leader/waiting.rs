@@ -89,13 +89,19 @@ impl Leader {
 
     pub(super) fn pass_barrier(&mut self, then: Then, is_durable: bool, context: &mut Context) {
         match (then, is_durable) {
+            // One notice can release any number of these, and each may log a large value.
+            (then @ (Then::Step { .. } | Then::Record { .. } | Then::Ask { .. }), _) if self.open.is_full() => {
+                self.wait(self.point().into(), true, then, context);
+            }
             (Then::Step { chain, waits }, _) => self.run_step(chain, waits, context),
             (Then::Record { step, answer, waits }, _) => self.record_answer(step, answer, waits, context),
             (Then::PassOn { to, message }, true) => context.send_to_leader(to, steps::without_tag(message)),
             (Then::Call { step, intent }, _) => self.make_call(step, intent, is_durable, context),
             (Then::Finish { run, end }, true) => self.finish(run, end, context),
             (Then::Respond { client, response, .. }, true) => context.respond(client, response),
-            (Then::Respond { client, request: Some(request), .. }, false) => self.answer(client, request, context),
+            (Then::Respond { client, request: Some(request), .. }, false) => {
+                self.pass_barrier(Then::Ask { client, request }, false, context);
+            }
             (Then::Ask { client, request }, _) => self.answer(client, request, context),
             (Then::Scan { client, table, after }, true) if !self.has_unsaved_release(context) => {
                 self.answer_scan(client, &table, after, context);

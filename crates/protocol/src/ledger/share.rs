@@ -62,7 +62,8 @@ impl Piece {
             Piece::Memory(_, Memory::Intent { input: bytes, .. } | Memory::Done { outcome: Ok(bytes), .. })
             | Piece::Delegated(bytes, _) => bytes.len(),
             Piece::Floor(floor) => floor.except.len() * size_of::<RunId>(),
-            Piece::Memory(..) | Piece::Discarded(..) | Piece::Age(_) => 0,
+            Piece::Memory(_, Memory::Done { outcome: Err(failure), .. }) => failure.reason().len(),
+            Piece::Discarded(..) | Piece::Age(_) => 0,
         }
     }
 }

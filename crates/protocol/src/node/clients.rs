@@ -24,7 +24,9 @@ struct Pending {
 
 impl Clients {
     pub fn submit(&mut self, ticket: u64, shard: ShardId, request: ShardRequest, context: &mut Context) {
-        if self.pending.len() >= MOST_PENDING {
+        if let Err(failure) = request.check_size() {
+            return context.outputs.push(Output::Respond { ticket, response: Response::Answer(Err(failure)) });
+        } else if self.pending.len() >= MOST_PENDING {
             let response = Response::Unavailable(Unavailable::Overloaded);
             return context.outputs.push(Output::Respond { ticket, response });
         }

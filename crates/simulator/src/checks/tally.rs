@@ -17,6 +17,10 @@ pub(super) fn tally(evidence: &Evidence) -> Coverage {
             Observation::CalledOutside(_) => "outside resolve",
             Observation::Answered { response: Response::Unavailable(_), .. } => "retryable error",
             Observation::Answered { response: Response::Conflict, .. } => "conflict",
+            Observation::Answered { response: Response::Ended { outcome: Err(failure), .. }, .. } => match failure {
+                _ if failure.is_over_limit() => "run over a limit",
+                _ => continue,
+            },
             Observation::Reported(Event::Leading { shard, .. }) if !has_served.insert(*shard) => "failover",
             Observation::Reported(Event::SnapshotInstalled { .. }) => "snapshot installed",
             Observation::Reported(Event::MembersChanged { voters, .. }) if voters.len() > 3 => "replica added",

@@ -30,6 +30,11 @@ pub enum Errand {
     Mail,
     Patch,
     Fail,
+    /// Sends a step this many bytes, and has it return that many. Either may be too many.
+    Haul {
+        there: usize,
+        back: usize,
+    },
     Join(Box<[Errand; 2]>),
     /// The loser is a hold or a timer.
     RaceHold {
@@ -78,6 +83,7 @@ static KNOCK: Handler<(String, u32), u32> = Handler::new("desk", "knock", |state
     state.put(&KNOCKS, &key, &knocks);
     if knocks > refusals { Ok(knocks) } else { Err(Failure::retryable("not yet").keeping_writes()) }
 });
+static HAUL: Handler<(String, usize), String> = Handler::new("desk", "haul", |_, (_, back)| Ok("x".repeat(back)));
 static MAIL: Effect<String, (), ()> = Effect::new("desk", "mail", |_, _, ()| Ok(()));
 
 /// The idempotency keys under which each letter came.
@@ -93,7 +99,13 @@ impl Idempotent<String, ()> for Post {
 
 pub fn application(post: Post) -> Application {
     let workflows = Application::new().workflow(&NEAR, run).workflow(&FAR, run);
-    workflows.handler(&HOLD).handler(&RELEASE).handler(&NOTE).handler(&KNOCK).idempotent_effect(&MAIL, post)
+    workflows
+        .handler(&HOLD)
+        .handler(&RELEASE)
+        .handler(&NOTE)
+        .handler(&KNOCK)
+        .handler(&HAUL)
+        .idempotent_effect(&MAIL, post)
 }
 
 async fn run(flow: Flow, (_, errands): (u64, Vec<Errand>)) -> Result<Vec<Entry>, Failure> {
@@ -134,6 +146,9 @@ async fn run_errand(flow: &Flow, key: String, errand: Errand) -> Entries {
         Errand::Mail => return flow.call(&MAIL, &key, &key).await.map(|()| vec![Entry::Mailed(key)]),
         Errand::Patch => assert!(flow.patched("errand"), "no older code has run"),
         Errand::Fail => return Err(Failure::new("as planned")),
+        Errand::Haul { there, back } => {
+            assert_eq!(flow.call(&HAUL, &key, &("x".repeat(there), back)).await?.len(), back);
+        }
         Errand::Join(both) => {
             let branches = both.into_iter().enumerate().map(|(side, it)| boxed(flow, format!("{key}.{side}"), it));
             let diaries: Result<Vec<_>, _> = flow.join_all(branches).await.into_iter().collect();
@@ -147,7 +162,8 @@ async fn run_errand(flow: &Flow, key: String, errand: Errand) -> Entries {
         Errand::Child { errands, patience_millis, is_near } => {
             let (workflow, input) = (if is_near { &NEAR } else { &FAR }, (flow.random().await, errands));
             if let Err(failure) = flow.timeout(millis(patience_millis), flow.child(workflow, &key, &input)).await {
-                assert!(failure.is_cancelled() || failure.reason() == "as planned", "{failure}");
+                let is_foreseen = failure.is_cancelled() || failure.is_over_limit() || failure.reason() == "as planned";
+                assert!(is_foreseen, "{failure}");
                 return Err(failure);
             }
         }

@@ -5,6 +5,7 @@ mod children;
 mod counting;
 mod errands;
 mod large_state;
+mod limits;
 mod stage;
 mod time;
 mod upgrades;
@@ -21,6 +22,7 @@ fn workflows_that_use_every_feature_keep_every_promise() {
         "time or randomness undone",
         "signal undone",
         "cancellation undone",
+        "run over a limit",
     ];
     for rare in rare_paths {
         assert!(coverage.count(rare) > 0, "no seed reached `{rare}`");

@@ -1,7 +1,8 @@
 //! A small, healthy cluster for a story to play out on.
 
 use tidewater_protocol::{
-    Application, Failure, Layout, Response, RunOrder, RunReport, ServicePlan, Settings, Until, Value, Workflow,
+    Action, Application, Event, Failure, HandlerId, Layout, Point, Response, RunOrder, RunReport, ServicePlan,
+    Settings, Trace, Until, Value, Workflow,
 };
 use tidewater_simulator::{Blueprint, Cluster, Conditions, codec, narration};
 
@@ -16,6 +17,15 @@ pub fn start(application: Application, settings: Settings) -> Cluster {
 pub fn cut_power(cluster: &mut Cluster) {
     cluster.nodes().into_iter().for_each(|node| cluster.crash(node));
     cluster.nodes().into_iter().for_each(|node| cluster.restart(node));
+}
+
+/// Where each run of this handler was logged.
+pub fn points_of(cluster: &Cluster, sought: HandlerId) -> Vec<Point> {
+    let point = |(_, event): (_, &Event)| {
+        let Event::Trace(Trace::Acted { point, action, .. }) = event else { return None };
+        matches!(**action, Action::Step { handler, .. } if handler == sought).then_some(*point)
+    };
+    cluster.history().events(0).filter_map(point).collect()
 }
 
 /// One workflow, by its id.

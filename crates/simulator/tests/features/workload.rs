@@ -26,7 +26,11 @@ fn draw_errand(dice: &mut Dice, depth: u32) -> Errand {
         4 => Errand::Knock { refusals: dice.within(0..=3) as u32 },
         5 => Errand::Listen { millis: 500 + millis },
         6 => Errand::Mail,
-        7 => Errand::Patch,
+        7 if dice.chance(0.6) => Errand::Patch,
+        7 => {
+            let [there, back] = [(); 2].map(|()| dice.pick(&[0, 0, 30_000, 300_000, 1_000_000, 1_100_000]));
+            Errand::Haul { there, back }
+        }
         8 if dice.chance(0.5) => Errand::Fail,
         8 | 9 => Errand::RaceHold { millis },
         10 | 11 => Errand::Join(Box::new([(); 2].map(|()| draw_errand(dice, depth + 1)))),

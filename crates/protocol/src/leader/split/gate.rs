@@ -3,7 +3,7 @@
 use crate::{
     Response, ShardId, ShardRequest, Slot, Unavailable,
     context::Context,
-    leader::{Leader, MOST_WAITING, steps::next_hop},
+    leader::{Leader, steps::next_hop},
     ledger::Start,
     message::{ClientId, Handoff, LeaderMessage},
 };
@@ -69,7 +69,7 @@ impl Leader {
 
     fn keep_waiting(&mut self, work: LeaderMessage, context: &mut Context) {
         match work {
-            work if self.split.waiting.len() < MOST_WAITING => self.split.waiting.push(work),
+            work if self.split.waiting.has_room() => self.split.waiting.push(work.size(), work),
             LeaderMessage::Request { client, .. } => {
                 context.respond(client, Response::Unavailable(Unavailable::Overloaded));
             }
@@ -80,6 +80,6 @@ impl Leader {
     /// Opens all the slots that the shard owns now, and lets the waiting work try again.
     pub(super) fn reopen(&mut self, context: &Context) {
         self.split.open = self.ledger.slots(context);
-        self.held.extend(self.split.waiting.drain(..));
+        self.held.append(&mut self.split.waiting);
     }
 }

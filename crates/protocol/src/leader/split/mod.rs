@@ -13,7 +13,7 @@ mod taking;
 use serde::{Deserialize, Serialize};
 
 use self::giving::Giving;
-use super::Leader;
+use super::{Leader, queue::Queue};
 use crate::{
     Event, Layout, Message, Micros, Point, ShardId, Slots, SplitStage,
     context::Context,
@@ -56,7 +56,7 @@ pub struct Split {
     /// The slots whose work runs here now: those that the shard owns, less any that are frozen.
     open: Slots,
     /// Work for slots that are frozen, or that have not come yet.
-    waiting: Vec<LeaderMessage>,
+    waiting: Queue<LeaderMessage>,
     giving: Option<Box<Giving>>,
     attempts: u64,
     /// The index of the last release, until it is durable and announced.
@@ -69,7 +69,7 @@ impl Split {
     pub fn new(ledger: &Ledger, context: &Context) -> Split {
         // An earlier leader may have died before it told anyone.
         let released_at = (ledger.head.share.depth > 0).then_some(ledger.head.last.index);
-        let (open, waiting) = (ledger.slots(context), vec![]);
+        let (open, waiting) = (ledger.slots(context), Queue::default());
         Split { open, waiting, giving: None, attempts: 0, released_at, next_want: 0, purging: None }
     }
 }

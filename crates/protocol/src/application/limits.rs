@@ -1,0 +1,176 @@
+//! How much one run may send and receive, and how it is stopped when it wants more.
+//!
+//! Code cannot catch a breach, as it can a failed step: a loop that ignored the failure would never give up the thread.
+//! Nothing more is sent, the code is dropped, and the run undoes its steps and fails. All of this follows from the
+//! journal, so a replay stops at the same place.
+
+use std::{
+    future::{pending, poll_fn},
+    pin::pin,
+    task::{Poll, Waker},
+};
+
+use smallvec::SmallVec;
+
+use super::{Failure, Flow};
+
+/// Any input or output, and all that one step writes and returns. It keeps each message and log entry small.
+pub const VALUE_BYTES: usize = 1 << 20;
+
+/// Every rollback replays a whole journal, and every checkpoint saves it.
+const JOURNAL_LINES: usize = 10_000;
+const JOURNAL_BYTES: usize = 16 << 20;
+
+/// Inputs stay in memory until they are answered, and those of undos until the run ends.
+const SENT_BYTES: usize = 64 << 20;
+
+const CHAIN_STEPS: usize = 100;
+
+/// A service remembers each result until the run is over, and a result's size is known only once it is back. So a wide
+/// fan-out goes a part at a time, and can be stopped part of the way.
+const CHAINS_UNDER_WAY: usize = 128;
+
+/// Fails if this is too large to log or send.
+pub(crate) fn check_size(what: &str, bytes: usize) -> Result<(), Failure> {
+    if bytes <= VALUE_BYTES {
+        return Ok(());
+    }
+    Err(Failure::over_limit(format!("{what} has {bytes} bytes, and may have {} MiB at most", VALUE_BYTES >> 20)))
+}
+
+/// What one run has used so far.
+#[derive(Default)]
+pub(crate) struct Usage {
+    lines: usize,
+    journal_bytes: usize,
+    /// Chains, children and undos. Each will take a line.
+    requests: usize,
+    sent_bytes: usize,
+    /// The positions of the chains that are not back yet.
+    under_way: SmallVec<[u32; 4]>,
+    waiting_for_turn: Vec<Waker>,
+    breach: Option<Failure>,
+    is_code_gone: bool,
+}
+
+impl Usage {
+    pub fn has_room_for_line(&self, bytes: usize) -> bool {
+        self.lines < JOURNAL_LINES && self.journal_bytes + bytes <= JOURNAL_BYTES
+    }
+
+    /// Whether the values of further results should be left out: there is no room for them, and no code to read them.
+    pub fn drops_values(&self) -> bool {
+        self.is_code_gone && self.breach.is_some()
+    }
+
+    pub(super) fn add_line(&mut self, bytes: usize) {
+        if !self.has_room_for_line(bytes) {
+            self.exceed(format!("a journal may have {JOURNAL_LINES} lines and {} MiB", JOURNAL_BYTES >> 20));
+        }
+        self.lines += 1;
+        self.journal_bytes += bytes;
+    }
+
+    pub(super) fn check_open_waits(&mut self, waits: usize) {
+        if waits > JOURNAL_LINES {
+            self.exceed(format!("a run may wait for {JOURNAL_LINES} timers and signals"));
+        }
+    }
+
+    /// Says whether the undo can be kept. Undos have as much room again, since their steps have already happened.
+    pub(super) fn add_undo(&mut self, bytes: usize) -> bool {
+        self.add_requests("the input of an undo, which cannot be run,", 1, bytes);
+        bytes <= VALUE_BYTES && self.requests <= 2 * JOURNAL_LINES && self.sent_bytes <= 2 * SENT_BYTES
+    }
+
+    fn add_requests(&mut self, what: &str, count: usize, bytes_each: usize) {
+        if let Err(failure) = check_size(what, bytes_each) {
+            self.breach.get_or_insert(failure);
+            return;
+        }
+        self.requests += count;
+        self.sent_bytes += count * bytes_each;
+        if self.requests > JOURNAL_LINES || self.sent_bytes > SENT_BYTES {
+            let mebibytes = SENT_BYTES >> 20;
+            self.exceed(format!(
+                "a run may have {JOURNAL_LINES} chains, children and undos, with {mebibytes} MiB of input"
+            ));
+        }
+    }
+
+    pub(super) fn chain_left(&mut self, position: u32) {
+        self.under_way.push(position);
+    }
+
+    /// Gives the wakers of the chains that may go now. Waking them for every result would take quadratic time.
+    pub(super) fn chain_returned(&mut self, position: u32) -> Vec<Waker> {
+        self.under_way.retain(|other| *other != position);
+        if self.under_way.len() <= CHAINS_UNDER_WAY / 2 { std::mem::take(&mut self.waiting_for_turn) } else { vec![] }
+    }
+
+    fn exceed(&mut self, limit: String) {
+        let reason = || format!("{limit} at most; divide the work among workflows, or `spawn` one to go on");
+        self.breach.get_or_insert_with(|| Failure::over_limit(reason()));
+    }
+
+    /// The code first sees the chains that are under way come back, since it may name their undos only then. But it
+    /// cannot be given results without end.
+    fn must_stop(&self) -> bool {
+        self.breach.is_some() && (self.under_way.is_empty() || self.journal_bytes > 2 * JOURNAL_BYTES)
+    }
+}
+
+impl Flow {
+    /// Runs a workflow's code until it returns, or has gone past a limit.
+    pub(super) async fn within_limits<T>(&self, code: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
+        let mut code = pin!(code);
+        let result = poll_fn(|context| {
+            let polled = code.as_mut().poll(context);
+            let usage = &self.exchange().usage;
+            match &usage.breach {
+                Some(breach) if polled.is_ready() || usage.must_stop() => Poll::Ready(Err(breach.clone())),
+                _ => polled,
+            }
+        })
+        .await;
+        self.exchange().usage.is_code_gone = true;
+        result
+    }
+
+    /// Waits until a chain may be sent, which after a breach is never.
+    pub(super) async fn admit_chain(&self, steps: usize, undos: usize, input_bytes: usize) {
+        poll_fn(|context| {
+            let usage = &mut self.exchange().usage;
+            if usage.under_way.len() < CHAINS_UNDER_WAY {
+                return Poll::Ready(());
+            }
+            if !usage.waiting_for_turn.last().is_some_and(|last| last.will_wake(context.waker())) {
+                usage.waiting_for_turn.push(context.waker().clone());
+            }
+            Poll::Pending
+        })
+        .await;
+        if steps > CHAIN_STEPS {
+            self.exchange().usage.exceed(format!("a chain may have {CHAIN_STEPS} steps"));
+        }
+        self.admit("the input of a step", 1 + undos, input_bytes).await;
+    }
+
+    /// Likewise for a child. Any number may be under way, since they may be waiting for one another.
+    pub(super) async fn admit_child(&self, id: &str, input: &[u8]) {
+        self.admit("the input of a child", 1, id.len() + input.len()).await;
+    }
+
+    async fn admit(&self, what: &str, count: usize, bytes_each: usize) {
+        let is_refused = {
+            let usage = &mut self.exchange().usage;
+            if usage.breach.is_none() {
+                usage.add_requests(what, count, bytes_each);
+            }
+            usage.breach.is_some()
+        };
+        if is_refused {
+            pending().await
+        }
+    }
+}

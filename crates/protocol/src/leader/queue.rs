@@ -1,0 +1,49 @@
+//! Work that waits its turn in memory. What finds no room is dropped, and its sender sends it again.
+
+use std::collections::VecDeque;
+
+use super::MOST_WAITING;
+
+const MOST_BYTES: usize = 64 << 20;
+
+pub struct Queue<T> {
+    /// Each with its size.
+    items: VecDeque<(usize, T)>,
+    bytes: usize,
+}
+
+impl<T> Default for Queue<T> {
+    fn default() -> Self {
+        Queue { items: VecDeque::new(), bytes: 0 }
+    }
+}
+
+impl<T> Queue<T> {
+    pub fn is_empty(&self) -> bool {
+        self.items.is_empty()
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.items.len() < MOST_WAITING && self.bytes < MOST_BYTES
+    }
+
+    pub fn push(&mut self, bytes: usize, item: T) {
+        self.bytes += bytes;
+        self.items.push_back((bytes, item));
+    }
+
+    pub fn append(&mut self, other: &mut Queue<T>) {
+        self.bytes += std::mem::take(&mut other.bytes);
+        self.items.append(&mut other.items);
+    }
+
+    pub fn pop(&mut self) -> Option<T> {
+        self.pop_if(|_| true)
+    }
+
+    pub fn pop_if(&mut self, is_wanted: impl FnOnce(&T) -> bool) -> Option<T> {
+        let (bytes, item) = self.items.pop_front_if(|(_, item)| is_wanted(item))?;
+        self.bytes -= bytes;
+        Some(item)
+    }
+}

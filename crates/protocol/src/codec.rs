@@ -1,4 +1,4 @@
-//! The one binary encoding of messages, log records and application values.
+//! The compact encoding of the runtime's own messages and log records. An application's values have [`crate::value`].
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};

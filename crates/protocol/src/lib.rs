@@ -13,6 +13,7 @@
 //! - `log` has the entries, and `layout` says where shards and keys are.
 //!
 //! All of them share one `context`, and speak in [`message`]s. `host`, `request` and `event` are what else goes in and out.
+//! `codec` encodes all of those, and [`value`] the application's own values inside them.
 //! Beside them, `itinerary` leads a scan through the shards, `backup` copies them all, `tallies` and `timeline` keep figures
 //! for operators, and `trace` tells the simulator what happened.
 //!
@@ -44,10 +45,11 @@ mod speculation;
 mod tallies;
 mod timeline;
 mod trace;
+pub mod value;
 
 pub use application::{
     Application, Chain, ChildStep, Counter, Effect, Either, Failure, Flow, Handler, Idempotent, Occurrence, Outside,
-    Pool, Purpose, Retry, Signal, State, Step, Table, Transcript, Unclear, Use, Value, Wish, Workflow, table_and_key,
+    Pool, Purpose, Retry, Signal, State, Step, Table, Transcript, Unclear, Use, Wish, Workflow, table_and_key,
 };
 pub use backup::*;
 pub use changed_rows::ChangedRows;
@@ -63,3 +65,4 @@ pub use settings::*;
 pub use speculation::Point;
 pub use timeline::*;
 pub use trace::*;
+pub use value::Value;

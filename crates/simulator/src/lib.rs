@@ -29,5 +29,5 @@ pub use dice::Dice;
 pub use history::{History, Moment, Observation, Sighting, Ticket};
 pub use run::{Report, Reshaped, simulate};
 pub use sweep::{narration, sweep};
-pub use tidewater_protocol::{Request, Response, codec};
+pub use tidewater_protocol::{Request, Response, value};
 pub use workload::{Endings, Workload};

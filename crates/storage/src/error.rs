@@ -11,8 +11,8 @@ pub enum OpenError {
     #[error("{folder} belongs to node {found:?}, not {expected:?}: give this node its own folder, or an empty one")]
     OtherNode { folder: PathBuf, found: String, expected: String },
     #[error(
-        "{folder} is in format {found} and this build reads format {expected}: run the build that wrote it, \
-         or give this node an empty folder and let it catch up"
+        "{folder} is in format {found} and this build reads format {expected}: run the build that wrote it. \
+         Or, if the other nodes already run this build, give this one an empty folder and let it catch up"
     )]
     OtherFormat { folder: PathBuf, found: u32, expected: u32 },
     #[error("{folder} cannot be a data folder ({source}): check the path and its permissions")]

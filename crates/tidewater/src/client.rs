@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_node::{Counters, Handle};
 use tidewater_protocol::{
     Failure, Handler, Itinerary, Layout, Outcome, Recovery, Request, Response, ShardId, ShardRequest, ShardStatus,
-    Signal, Table, Unavailable, Until, Value, Workflow, codec,
+    Signal, Table, Unavailable, Until, Value, Workflow, value,
 };
 
 use crate::telemetry::Tracer;
@@ -55,7 +55,7 @@ pub enum ClientError {
     /// No workflow has this id.
     #[error("no such workflow has been started under this id")]
     NotFound,
-    /// A query's handler said no, or a workflow cannot take an order.
+    /// A query's handler said no, a workflow cannot take an order, or the value given cannot be encoded.
     #[error(transparent)]
     Refused(Failure),
     /// The answer could not be decoded.
@@ -89,9 +89,10 @@ impl Client {
         input: &Input,
         until: Until,
     ) -> impl Future<Output = Result<Progress<Output>, ClientError>> + Send + use<'_, Input, Output> {
-        let request = workflow.start(self.layout(), id, input, until);
+        let request = workflow.try_start(self.layout(), id, input, until);
         let (service, name) = (workflow.service(), workflow.name());
         async move {
+            let request = request.map_err(ClientError::Refused)?;
             match self.tracer.as_ref().and_then(Tracer::sample) {
                 // Boxed, so that the few that are traced do not make every request's future larger.
                 Some(trace) => progress(Box::pin(trace.start(self, format!("{service}/{name}"), request)).await?),
@@ -122,7 +123,8 @@ impl Client {
         signal_id: &str,
         value: &V,
     ) -> impl Future<Output = Result<Delivery, ClientError>> + Send + use<'_, Input, Output, V> {
-        self.deliver(workflow.signal(self.layout(), id, signal, signal_id, value))
+        let request = workflow.try_signal(self.layout(), id, signal, signal_id, value);
+        async move { self.deliver(request.map_err(ClientError::Refused)?).await }
     }
 
     /// Fails the workflow's waits and all its later steps, so that it compensates and ends.
@@ -141,8 +143,9 @@ impl Client {
         key: &str,
         input: &Input,
     ) -> impl Future<Output = Result<Output, ClientError>> + Send + use<'_, Input, Output> {
-        let request = handler.query(self.layout(), key, input);
+        let request = handler.try_query(self.layout(), key, input);
         async move {
+            let request = request.map_err(ClientError::Refused)?;
             let Response::Answer(outcome) = self.ask(request).await? else { return Err(ClientError::Mismatch) };
             decode_outcome(outcome)?.map_err(ClientError::Refused)
         }
@@ -243,5 +246,5 @@ fn decode_outcome<Output: Value>(outcome: Outcome) -> Result<Result<Output, Fail
 }
 
 fn decode<V: Value>(bytes: &[u8]) -> Result<V, ClientError> {
-    codec::decode(bytes).map_err(|_| ClientError::Mismatch)
+    value::decode(bytes).map_err(|_| ClientError::Mismatch)
 }

@@ -78,8 +78,14 @@ pub enum Error {
     #[error("nothing has changed for a long time ({0}); see those nodes' logs, and then run the command again")]
     Stalled(String),
     /// This file of a backup failed its checks.
-    #[error("{0} is damaged, or was written by another build; restore from another copy of the backup")]
+    #[error("{0} is damaged; restore from another copy of the backup")]
     DamagedBackup(PathBuf),
+    /// The backup was taken by a build that stores things differently.
+    #[error(
+        "the backup in {folder} is in format {found} and this build reads format {expected}; restore it with the \
+         build that took it"
+    )]
+    OtherBackupFormat { folder: PathBuf, found: u32, expected: u32 },
     /// A backup is whole, but cannot be restored as asked.
     #[error(transparent)]
     Restore(#[from] RestoreError),

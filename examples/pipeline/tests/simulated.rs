@@ -7,7 +7,7 @@ use pipeline::{
     totals::{self, Total},
 };
 use tidewater::{Application, Layout, Until};
-use tidewater_simulator::{Cluster, Dice, Endings, Promise, Request, Violation, Workload, codec, sweep};
+use tidewater_simulator::{Cluster, Dice, Endings, Promise, Request, Violation, Workload, sweep, value};
 
 /// Each event, under its place here as its id.
 struct Sensors(Vec<Event>);
@@ -34,7 +34,7 @@ impl Workload for Sensors {
     /// The totals are those of the published events, taken in the order of the offsets that their publishers were told.
     fn audit(&self, cluster: &mut Cluster, endings: &Endings) -> Result<(), Violation> {
         let broken = |what| Err(Promise::ApplicationRule.broken(what));
-        let offset = |id: usize| codec::decode::<u64>(endings.get(&id.to_string())?.as_ref().ok()?).ok();
+        let offset = |id: usize| value::decode::<u64>(endings.get(&id.to_string())?.as_ref().ok()?).ok();
         let mut published: Vec<_> = self.0.iter().enumerate().filter_map(|(id, it)| Some((offset(id)?, it))).collect();
         published.sort_by_key(|(offset, _)| *offset);
         let mut expected = BTreeMap::<String, Total>::new();

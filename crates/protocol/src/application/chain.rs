@@ -2,15 +2,13 @@
 
 use std::{marker::PhantomData, pin::Pin};
 
-use bytes::Bytes;
-
 use super::{
     Effect, Failure, Flow, Handler, Value,
     compensation::Undos,
     failure::decode,
     route::{Route, Target},
 };
-use crate::HandlerId;
+use crate::{HandlerId, Outcome};
 
 /// A [`Handler`] or an [`Effect`].
 pub trait Step {
@@ -46,7 +44,8 @@ impl<Input: Value, Answer: Value, Output: Value> Step for Effect<Input, Answer, 
 #[must_use = "a chain runs only when it is awaited"]
 pub struct Chain<First, Last> {
     flow: Flow,
-    input: Bytes,
+    /// A failure if it could not be encoded.
+    input: Outcome,
     route: Route,
     last: Option<Target>,
     /// Each undo, with the number of the step that it undoes.
@@ -55,7 +54,7 @@ pub struct Chain<First, Last> {
 }
 
 impl<First: Value, Last: Value> Chain<First, Last> {
-    pub(super) fn new(flow: Flow, input: Bytes) -> Self {
+    pub(super) fn new(flow: Flow, input: Outcome) -> Self {
         Chain { flow, input, route: Route::with_capacity(10), last: None, undos: vec![], types: PhantomData }
     }
 
@@ -90,6 +89,7 @@ impl<First: Value, Last: Value> IntoFuture for Chain<First, Last> {
     fn into_future(self) -> Self::IntoFuture {
         let Chain { flow, input, route, undos, .. } = self;
         Box::pin(async move {
+            let input = input?;
             if route.hops.is_empty() {
                 return decode(&input);
             }

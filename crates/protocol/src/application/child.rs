@@ -7,7 +7,11 @@ use std::{future::poll_fn, task::Poll};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Failure, Flow, Value, Workflow, failure::decode, route::Target};
+use super::{
+    Failure, Flow, Value, Workflow,
+    failure::{decode, encode},
+    route::Target,
+};
 use crate::{Outcome, codec};
 
 /// The input of a step that is a workflow. Whatever its purpose, it first starts the child unless that exists, so the
@@ -18,6 +22,8 @@ pub struct ChildStep {
     pub id: String,
     pub input: Bytes,
     pub purpose: Purpose,
+    /// In a cancellation, the position of the step that waited for the child.
+    pub awaited_at: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,7 +43,7 @@ struct Awaited<'a> {
 impl Awaited<'_> {
     fn cancel(&mut self) {
         if let Some((target, step)) = self.to_cancel.take() {
-            self.flow.send(target, codec::encode(&ChildStep { purpose: Purpose::Cancel, ..step }));
+            self.flow.send(target, codec::encode(&step));
         }
     }
 }
@@ -59,10 +65,11 @@ impl Flow {
     ) -> Result<Output, Failure> {
         self.check_cancelled()?;
         let target = self.target(workflow.service, workflow.id, id);
-        let step = ChildStep { id: id.into(), input: codec::encode(input), purpose: Purpose::AwaitEnd };
+        let step = ChildStep { id: id.into(), input: encode(input)?, purpose: Purpose::AwaitEnd, awaited_at: None };
         self.admit_child(id, &step.input).await;
         let position = self.send(target, codec::encode(&step));
-        let mut awaited = Awaited { flow: self, to_cancel: Some((target, step)) };
+        let cancel = ChildStep { purpose: Purpose::Cancel, awaited_at: Some(position), ..step };
+        let mut awaited = Awaited { flow: self, to_cancel: Some((target, cancel)) };
         let outcome: Outcome = poll_fn(|context| {
             let Poll::Ready(result) = self.poll_result(position, context) else {
                 self.check_cancelled().unwrap_or_else(|_| awaited.cancel());
@@ -83,7 +90,7 @@ impl Flow {
         input: &Input,
     ) -> Result<(), Failure> {
         self.check_cancelled()?;
-        let step = ChildStep { id: id.into(), input: codec::encode(input), purpose: Purpose::Start };
+        let step = ChildStep { id: id.into(), input: encode(input)?, purpose: Purpose::Start, awaited_at: None };
         self.admit_child(id, &step.input).await;
         let position = self.send(self.target(workflow.service, workflow.id, id), codec::encode(&step));
         self.result(position).await.outcome.map(drop)

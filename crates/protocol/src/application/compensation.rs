@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use super::{Failure, Flow, Step, route::Target};
-use crate::{codec, message::ChainResult};
+use crate::{message::ChainResult, value};
 
 #[derive(Default)]
 pub(super) struct Debts {
@@ -46,10 +46,12 @@ impl Flow {
         all
     }
 
-    /// Adds any step, even an effect, to what [`compensate`](Self::compensate) will run.
+    /// Adds any step, even an effect, to what [`compensate`](Self::compensate) will run. An input that cannot be
+    /// encoded pauses the run, since failing it would leave the step with no undo.
     pub fn undo_with<S: Step>(&self, step: &S, key: &str, input: &S::Input) {
         let (service, handler) = step.address();
-        let undo = (self.target(service, handler, key), codec::encode(input));
+        let input = value::encode(input).unwrap_or_else(|error| panic!("{error}"));
+        let undo = (self.target(service, handler, key), input);
         let mut exchange = self.exchange();
         if exchange.usage.add_undo(undo.1.len()) {
             exchange.debts.owed.push(undo);

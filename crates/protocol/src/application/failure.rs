@@ -1,6 +1,9 @@
 //! How a handler or a workflow says no.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+
+use crate::{Value, value};
 
 /// A reason goes into journals, endings and listings, and often quotes a value of any size.
 const REASON_BYTES: usize = 4 << 10;
@@ -44,7 +47,8 @@ impl Failure {
         &self.reason
     }
 
-    /// Whether the code is at fault: it panicked, or was given a value of another type.
+    /// Whether the code is at fault: it panicked, was given a value of another type, or made one that cannot be
+    /// encoded.
     pub fn is_defect(&self) -> bool {
         self.kind == Kind::Defect
     }
@@ -93,7 +97,10 @@ pub(crate) fn shorten(text: String, most_bytes: usize) -> String {
     format!("{}…", &text[..text.floor_char_boundary(most_bytes - '…'.len_utf8())])
 }
 
-pub(crate) fn decode<T: super::Value>(bytes: &[u8]) -> Result<T, Failure> {
-    crate::codec::decode(bytes)
-        .map_err(|error| Failure::defect(format!("not a value of type {}: {error}", std::any::type_name::<T>())))
+pub(crate) fn encode<T: Value>(value: &T) -> Result<Bytes, Failure> {
+    value::encode(value).map_err(|error| Failure::defect(error.to_string()))
+}
+
+pub(crate) fn decode<T: Value>(bytes: &[u8]) -> Result<T, Failure> {
+    value::decode(bytes).map_err(|error| Failure::defect(error.to_string()))
 }

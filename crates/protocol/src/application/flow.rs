@@ -15,6 +15,7 @@ use bytes::Bytes;
 use super::{
     Chain, Failure, Occurrence, Step, Value,
     compensation::Debts,
+    failure::encode,
     handler::address,
     inbox::Inbox,
     limits::Usage,
@@ -22,7 +23,7 @@ use super::{
     route::{Route, Target},
 };
 use crate::{
-    HandlerId, Layout, Outcome, ShardId, codec,
+    HandlerId, Layout, Outcome, ShardId,
     message::{ChainResult, Hop},
 };
 
@@ -89,7 +90,7 @@ impl Flow {
 
     /// Begins a chain of steps. It takes half the hops of calling each in turn.
     pub fn chain<Input: Value>(&self, input: &Input) -> Chain<Input, Input> {
-        Chain::new(self.clone(), codec::encode(input))
+        Chain::new(self.clone(), encode(input))
     }
 
     pub(super) fn exchange(&self) -> RefMut<'_, Exchange> {

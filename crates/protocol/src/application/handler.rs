@@ -1,7 +1,7 @@
 //! A service's typed operations.
 
-use super::{Failure, State, Value};
-use crate::{HandlerId, Layout, Request, ShardId, ShardRequest, Slot, codec};
+use super::{Failure, State, Value, failure::encode};
+use crate::{HandlerId, Layout, Request, ShardId, ShardRequest, Slot};
 
 /// One operation of a service. It runs atomically on the shard that owns the key it is sent to.
 ///
@@ -40,9 +40,14 @@ impl<Input: Value, Output: Value> Handler<Input, Output> {
     }
 
     /// The request that runs this handler as a read, from outside any workflow.
-    pub fn query(&self, layout: &Layout, key: &str, input: &Input) -> Request {
+    pub fn try_query(&self, layout: &Layout, key: &str, input: &Input) -> Result<Request, Failure> {
         let (shard, slot) = address(layout, self.service, key);
-        Request::Shard(shard, ShardRequest::Query { handler: self.id, slot, input: codec::encode(input) })
+        Ok(Request::Shard(shard, ShardRequest::Query { handler: self.id, slot, input: encode(input)? }))
+    }
+
+    /// [`try_query`](Self::try_query) for tests: it panics if the input cannot be encoded.
+    pub fn query(&self, layout: &Layout, key: &str, input: &Input) -> Request {
+        self.try_query(layout, key, input).expect("the input can be encoded")
     }
 }
 

@@ -40,10 +40,4 @@ pub use state::{Counter, Pool, State, Table, table_and_key};
 pub use transcript::{Transcript, Use};
 pub use workflow::Workflow;
 
-/// Anything that can be an input, an output or a stored value.
-///
-/// The encoding is compact and does not describe itself, so serde's `untagged`, `flatten` and
-/// `skip_serializing_if` do not work in it.
-pub trait Value: serde::Serialize + serde::de::DeserializeOwned + 'static {}
-
-impl<T: serde::Serialize + serde::de::DeserializeOwned + 'static> Value for T {}
+use crate::Value;

@@ -1,6 +1,7 @@
 //! An application's code, gathered under ids with its types erased.
 
 use std::{
+    future::ready,
     panic::{AssertUnwindSafe, catch_unwind},
     pin::Pin,
     sync::Arc,
@@ -12,15 +13,17 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Effect, Execution, Failure, Flow, Handler, Idempotent, Outside, State, Unclear, Value, Workflow, check_size,
-    failure::decode, flow::WorkflowFuture,
+    failure::{decode, encode},
+    flow::WorkflowFuture,
 };
-use crate::{HandlerId, Layout, Outcome, OutsideCall, OutsideKind, codec};
+use crate::{HandlerId, Layout, Outcome, OutsideCall, OutsideKind, value};
 
 type OutsideFuture = Pin<Box<dyn Future<Output = Option<Bytes>> + Send>>;
 /// Takes the step's input and, for an effect, the outside's answer.
 type RunStep = Box<dyn Fn(&mut State, &[u8], &[u8]) -> Outcome + Send + Sync>;
 type CallOutside = Box<dyn Fn(OutsideCall) -> OutsideFuture + Send + Sync>;
 type BeginWorkflow = Box<dyn Fn(Flow, Bytes) -> WorkflowFuture + Send + Sync>;
+type SameInput = fn(&[u8], &[u8]) -> bool;
 
 /// How a build carries out a step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,7 +38,7 @@ pub enum StepKind {
 enum Code {
     Handler(RunStep),
     Effect(RunStep, CallOutside),
-    Workflow(BeginWorkflow),
+    Workflow(BeginWorkflow, SameInput),
 }
 
 struct Registered {
@@ -61,7 +64,7 @@ impl Application {
     /// Adds a handler, and with it its service.
     pub fn handler<Input: Value, Output: Value>(self, handler: &Handler<Input, Output>) -> Self {
         let run = handler.run;
-        let run: RunStep = Box::new(move |state, input, _| Ok(codec::encode(&run(state, decode(input)?)?)));
+        let run: RunStep = Box::new(move |state, input, _| encode(&run(state, decode(input)?)?));
         self.register(handler.service, handler.name, StepKind::Handler, Code::Handler(run))
     }
 
@@ -107,10 +110,14 @@ impl Application {
     {
         let record = effect.record;
         let run: RunStep =
-            Box::new(move |state, input, answer| Ok(codec::encode(&record(state, decode(input)?, decode(answer)?)?)));
+            Box::new(move |state, input, answer| encode(&record(state, decode(input)?, decode_answer(answer)?)?));
         let call: CallOutside = Box::new(move |call| {
-            let calling = codec::decode(&call.input).ok().map(|input| outside(call, input));
-            Box::pin(async move { calling?.await.ok().map(|answer| codec::encode(&answer)) })
+            let calling = match decode(&call.input) {
+                Ok(input) => outside(call, input),
+                // A first call that is not made can fail. One that may have been made waits for a build that reads it.
+                Err(why) => return Box::pin(ready((call.kind == OutsideKind::Call).then(|| no_answer(why)))),
+            };
+            Box::pin(async move { calling.await.ok().map(|answer| encode(&answer).unwrap_or_else(no_answer)) })
         });
         self.register(effect.service, effect.name, kind, Code::Effect(run, call))
     }
@@ -127,7 +134,7 @@ impl Application {
         let begin: BeginWorkflow = Box::new(move |flow, input| {
             Box::pin(async move {
                 let outcome = flow.within_limits(code(flow.clone(), decode(&input)?)).await.and_then(|output| {
-                    let output = codec::encode(&output);
+                    let output = encode(&output)?;
                     check_size("the workflow's output", output.len()).map(|()| output)
                 });
                 if outcome.is_err() {
@@ -136,7 +143,8 @@ impl Application {
                 outcome
             })
         });
-        self.register(workflow.service, workflow.name, StepKind::Workflow, Code::Workflow(begin))
+        let code = Code::Workflow(begin, value::same_as::<Input>);
+        self.register(workflow.service, workflow.name, StepKind::Workflow, code)
     }
 
     fn register(mut self, service: &'static str, name: &'static str, kind: StepKind, code: Code) -> Self {
@@ -157,7 +165,7 @@ impl Application {
 
     /// Whether any workflow has its home in this service.
     pub fn runs_workflows(&self, service: &str) -> bool {
-        self.registered.values().any(|found| found.service == service && matches!(found.code, Code::Workflow(_)))
+        self.registered.values().any(|found| found.service == service && matches!(found.code, Code::Workflow(..)))
     }
 
     pub(crate) fn workflows_of(&self, service: &str) -> Vec<String> {
@@ -177,7 +185,7 @@ impl Application {
     pub fn call_outside(&self, call: OutsideCall) -> impl Future<Output = Option<Bytes>> + Send + use<> {
         match self.code(call.effect) {
             Some(Code::Effect(_, outside)) => outside(call),
-            _ => Box::pin(std::future::ready(None)),
+            _ => Box::pin(ready(None)),
         }
     }
 
@@ -195,7 +203,7 @@ impl Application {
     }
 
     pub(crate) fn is_workflow(&self, id: HandlerId) -> bool {
-        matches!(self.code(id), Some(Code::Workflow(_)))
+        matches!(self.code(id), Some(Code::Workflow(..)))
     }
 
     pub(crate) fn run_step(&self, id: HandlerId, state: &mut State, input: &[u8], answer: &[u8]) -> Outcome {
@@ -206,8 +214,32 @@ impl Application {
             .unwrap_or_else(|panic| Err(Failure::from_panic(&*panic)))
     }
 
+    /// Whether the workflow's code would be given the same by both inputs.
+    pub(crate) fn is_same_input(&self, workflow: HandlerId, left: &[u8], right: &[u8]) -> bool {
+        let same = match self.code(workflow) {
+            Some(Code::Workflow(_, same)) => *same,
+            _ => value::same,
+        };
+        catch_unwind(|| same(left, right)).unwrap_or(false)
+    }
+
     pub(crate) fn begin(&self, workflow: HandlerId, id: &str, input: Bytes, layout: &Arc<Layout>) -> Option<Execution> {
-        let Code::Workflow(begin) = self.code(workflow)? else { return None };
+        let Code::Workflow(begin, _) = self.code(workflow)? else { return None };
         Some(Execution::new(id, layout.clone(), |flow| begin(flow, input)))
+    }
+}
+
+/// No encoded value begins with this byte.
+const NO_ANSWER: u8 = 0xff;
+
+/// Stands for the outside's answer, and fails the step.
+fn no_answer(why: Failure) -> Bytes {
+    [&[NO_ANSWER], why.reason().as_bytes()].concat().into()
+}
+
+fn decode_answer<Answer: Value>(answer: &[u8]) -> Result<Answer, Failure> {
+    match answer {
+        [NO_ANSWER, why @ ..] => Err(Failure::defect(String::from_utf8_lossy(why))),
+        _ => decode(answer),
     }
 }

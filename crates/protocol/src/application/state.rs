@@ -5,7 +5,7 @@ use std::marker::PhantomData;
 use bytes::Bytes;
 
 use super::Value;
-use crate::{StepId, codec};
+use crate::{StepId, value};
 
 /// Values by key. An action that reads or writes a key depends on the action that last wrote it.
 pub struct Table<V> {
@@ -77,12 +77,13 @@ impl State<'_> {
     /// Reads a row. If it is not settled yet, this action comes to depend on whoever wrote it.
     pub fn get<V: Value>(&mut self, table: &Table<V>, key: &str) -> Option<V> {
         let bytes = self.access.get(&row_key(table.name, Kind::Table, key))?;
-        Some(codec::decode(&bytes).unwrap_or_else(|error| panic!("`{}` holds another type: {error}", table.name)))
+        Some(value::decode(&bytes).unwrap_or_else(|error| panic!("a row of `{}` is {error}", table.name)))
     }
 
     /// Writes a row, in place of any that has this key.
     pub fn put<V: Value>(&mut self, table: &Table<V>, key: &str, value: &V) {
-        self.access.set(row_key(table.name, Kind::Table, key), Some(codec::encode(value)));
+        let row = value::encode(value).unwrap_or_else(|error| panic!("cannot write to `{}`: {error}", table.name));
+        self.access.set(row_key(table.name, Kind::Table, key), Some(row));
     }
 
     /// Removes a row, if there is one.

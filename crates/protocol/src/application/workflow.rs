@@ -2,8 +2,8 @@
 
 use std::marker::PhantomData;
 
-use super::{Signal, Value, handler::address};
-use crate::{HandlerId, Layout, Request, RunOrder, ShardRequest, Until, codec};
+use super::{Failure, Signal, Value, failure::encode, handler::address};
+use crate::{HandlerId, Layout, Request, RunOrder, ShardRequest, Until};
 
 /// Names a workflow, and the service whose shards run it. [`Application::workflow`](super::Application::workflow)
 /// gives it its code.
@@ -29,9 +29,14 @@ impl<Input: Value, Output: Value> Workflow<Input, Output> {
     }
 
     /// The request that starts this workflow under `id`, or joins the one that has that id and an equal input.
+    pub fn try_start(&self, layout: &Layout, id: &str, input: &Input, until: Until) -> Result<Request, Failure> {
+        let request = ShardRequest::Start { workflow: self.id, id: id.into(), input: encode(input)?, until };
+        Ok(self.about(layout, id, request))
+    }
+
+    /// [`try_start`](Self::try_start) for tests: it panics if the input cannot be encoded.
     pub fn start(&self, layout: &Layout, id: &str, input: &Input, until: Until) -> Request {
-        let request = ShardRequest::Start { workflow: self.id, id: id.into(), input: codec::encode(input), until };
-        self.about(layout, id, request)
+        self.try_start(layout, id, input, until).expect("the input can be encoded")
     }
 
     /// The request that polls, or waits for, the workflow with this id.
@@ -40,6 +45,19 @@ impl<Input: Value, Output: Value> Workflow<Input, Output> {
     }
 
     /// The request that sends the workflow with this id a signal, unless it has had one with this `signal_id`.
+    pub fn try_signal<V: Value>(
+        &self,
+        layout: &Layout,
+        id: &str,
+        signal: &Signal<V>,
+        signal_id: &str,
+        value: &V,
+    ) -> Result<Request, Failure> {
+        let (name, value) = (signal.name().into(), encode(value)?);
+        Ok(self.order(layout, id, RunOrder::Signal { name, id: signal_id.into(), value }))
+    }
+
+    /// [`try_signal`](Self::try_signal) for tests: it panics if the value cannot be encoded.
     pub fn signal<V: Value>(
         &self,
         layout: &Layout,
@@ -48,8 +66,7 @@ impl<Input: Value, Output: Value> Workflow<Input, Output> {
         signal_id: &str,
         value: &V,
     ) -> Request {
-        let (name, value) = (signal.name().into(), codec::encode(value));
-        self.order(layout, id, RunOrder::Signal { name, id: signal_id.into(), value })
+        self.try_signal(layout, id, signal, signal_id, value).expect("the value can be encoded")
     }
 
     /// The request that cancels the run with this id.

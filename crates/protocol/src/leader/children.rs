@@ -7,11 +7,11 @@ use bytes::Bytes;
 
 use super::{Leader, steps::next_hop};
 use crate::{
-    Failure, Outcome, RunId,
+    Failure, Outcome, RunId, StepId,
     application::{ChildStep, KEY_BYTES, Occurrence, Purpose},
     codec,
     context::Context,
-    ledger::{Ending, Start},
+    ledger::Start,
     message::Handoff,
     speculation::Tag,
 };
@@ -22,33 +22,41 @@ const MOST_PARENTS: usize = 64;
 impl Leader {
     pub(super) fn run_child(&mut self, chain: Box<Handoff>, context: &mut Context) {
         let step = codec::decode::<ChildStep>(&chain.input).ok().filter(|step| step.id.len() <= KEY_BYTES);
-        let Some(ChildStep { id, input, purpose }) = step else {
+        let Some(ChildStep { id, input, purpose, awaited_at }) = step else {
             let why = format!("a child's id may have {KEY_BYTES} bytes at most");
             return self.hand_on(chain, Err(Failure::defect(why)), context);
         };
-        let key = Start::key(next_hop(&chain).handler, &id);
+        let workflow = next_hop(&chain).handler;
+        let key = Start::key(workflow, &id);
         if let Some(&delegate) = self.ledger.head.share.delegated.get(&key) {
             return self.delegate_child(chain, delegate, context);
         }
         let conflict = || Err(Failure::new(format!("the id `{id}` belongs to a workflow with another input")));
+        let asker = Some(StepId { position: awaited_at.unwrap_or(chain.step().position), ..chain.step() });
+        // Like any step, the one that started a child gets the same outcome whatever input a replay gives it.
+        let application = context.application.clone();
+        let is_meant =
+            |parent, started_with: &[u8]| parent == asker || application.is_same_input(workflow, &input, started_with);
         if let Some(&run) = self.runs.by_key.get(&key) {
+            let start = &self.run(run).start;
+            let is_meant = is_meant(start.parent, &start.input);
             return match self.doubt_about_start(run) {
                 Some(doubt) => self.park(chain, doubt, 0, context),
-                None if self.run(run).start.input != input => self.answer_parent(run, chain, conflict(), context),
+                None if !is_meant => self.answer_parent(run, chain, conflict(), context),
                 None => self.serve_parent(run, chain, purpose, context),
             };
         }
-        let (ending, is_listed) = self.past_of(&key, context);
-        if let Some(ending) = ending {
+        let (ended, is_listed) = self.past_of(&key, context);
+        if let Some(ended) = ended {
             let outcome = match purpose {
-                _ if ending.input_digest != Ending::digest(&input) => conflict(),
-                Purpose::AwaitEnd => ending.outcome,
+                _ if !is_meant(ended.parent, &ended.input) => conflict(),
+                Purpose::AwaitEnd => ended.ending.outcome,
                 Purpose::Start | Purpose::Cancel => Ok(Bytes::new()),
             };
             self.hand_on(chain, outcome, context);
         } else if self.has_room_for_child() {
             let is_in_doubt = is_listed || chain.trail.is_in_doubt;
-            let run = self.start_run(Start { key, input, is_in_doubt }, Some(&chain), context);
+            let run = self.start_run(Start { key, input, parent: asker, is_in_doubt }, Some(&chain), context);
             self.serve_parent(run, chain, purpose, context);
         }
     }

@@ -42,7 +42,12 @@ impl Leader {
         let report = |(key, value): (Bytes, Bytes)| {
             let ending: Ending = context.store.check(codec::decode(&value))?;
             let state = RunState::Ended { failure: ending.outcome.err() };
-            Some(report(&Start { key, input: Bytes::new(), is_in_doubt: false }, state, ending.rollbacks, context))
+            Some(report(
+                &Start { key, input: Bytes::new(), parent: None, is_in_doubt: false },
+                state,
+                ending.rollbacks,
+                context,
+            ))
         };
         let endings = rows.into_iter().filter(|(_, row)| !Ending::is_doubt(row));
         Response::Runs { runs: endings.filter_map(report).collect(), next }

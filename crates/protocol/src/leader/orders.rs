@@ -7,7 +7,7 @@ use crate::{
     Failure, HandlerId, Response, RunId, RunOrder, ShardRequest, Unavailable,
     application::{KEY_BYTES, Occurrence},
     context::Context,
-    ledger::{Ending, Start},
+    ledger::{EndedRun, Ending, Start},
     message::ClientId,
 };
 
@@ -28,7 +28,7 @@ impl Leader {
         let key = Start::key(workflow, &id);
         let Some(run) = self.unfinished_run(&key, context) else {
             return match self.past_of(&key, context).0 {
-                Some(Ending { outcome, rollbacks, .. }) => {
+                Some(EndedRun { ending: Ending { outcome, rollbacks, .. }, .. }) => {
                     context.respond(client, Response::Ended { outcome, rollbacks });
                 }
                 None => self.vouch(client, Response::NotFound, context),

@@ -8,7 +8,7 @@ use crate::{
     application::{KEY_BYTES, table_prefix},
     codec,
     context::Context,
-    ledger::{Ending, Start, key_after},
+    ledger::{EndedRun, Ending, Start, key_after},
     message::ClientId,
     speculation::Tag,
 };
@@ -75,21 +75,23 @@ impl Leader {
                 return self.wait(doubt, false, Then::Ask { client, request }, context);
             }
             return match input {
-                Some(input) if input != self.run(run).start.input => self.vouch(client, Response::Conflict, context),
+                Some(input) if !context.application.is_same_input(workflow, &input, &self.run(run).start.input) => {
+                    self.vouch(client, Response::Conflict, context);
+                }
                 _ => self.join(client, run, until, context),
             };
         }
-        let (ending, is_in_doubt) = self.past_of(&key, context);
-        match (ending, input) {
-            (Some(ending), Some(input)) if ending.input_digest != Ending::digest(&input) => {
+        let (ended, is_in_doubt) = self.past_of(&key, context);
+        match (ended, input) {
+            (Some(ended), Some(input)) if !context.application.is_same_input(workflow, &input, &ended.input) => {
                 context.respond(client, Response::Conflict);
             }
-            (Some(Ending { outcome, rollbacks, .. }), _) => {
+            (Some(EndedRun { ending: Ending { outcome, rollbacks, .. }, .. }), _) => {
                 context.respond(client, Response::Ended { outcome, rollbacks });
             }
             (None, None) => self.vouch(client, Response::NotFound, context),
             (None, Some(input)) => {
-                let start = Start { key, input, is_in_doubt };
+                let start = Start { key, input, parent: None, is_in_doubt };
                 if !self.admits(&start, context) {
                     return context.respond(client, Response::Unavailable(Unavailable::Overloaded));
                 }
@@ -106,7 +108,7 @@ impl Leader {
     }
 
     /// How the workflow with this key ended, and whether a restore has put its id in doubt instead.
-    pub(super) fn past_of(&self, key: &[u8], context: &mut Context) -> (Option<Ending>, bool) {
+    pub(super) fn past_of(&self, key: &[u8], context: &mut Context) -> (Option<EndedRun>, bool) {
         match self.ledger.rows.get_once(key, context) {
             Some(row) if Ending::is_doubt(&row) => (None, true),
             row => (row.and_then(|row| context.store.check(codec::decode(&row))), false),

@@ -151,8 +151,7 @@ impl Leader {
         // An ended run is never replayed, so its last result need not be kept.
         let mut writes: Vec<Write> = cause.into_iter().filter(|it| !ended || matches!(it, Write::Start(_))).collect();
         if let Some(outcome) = progress.returned.take_if(|_| ended) {
-            let (input_digest, rollbacks) = (Ending::digest(&start.input), discarded.count_ones());
-            let ending = Ending { ended_at, input_digest, outcome, rollbacks };
+            let ending = Ending { ended_at, outcome, rollbacks: discarded.count_ones() };
             writes.push(Write::End(codec::encode(progress.ending.insert(ending))));
         } else {
             progress.record_course(&mut writes);

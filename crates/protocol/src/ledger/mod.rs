@@ -22,7 +22,7 @@ use bytes::Bytes;
 pub use course::Course;
 pub use floor::Floor;
 use numbered::Numbered;
-pub use record::{Aging, Ending, Item, Items, Memory, Origin, Record, Start, Write};
+pub use record::{Aging, EndedRun, Ending, Item, Items, Memory, Origin, Record, Start, Write};
 pub use rows::{Rows, Taken, Walk, is_in, key_after, labelled};
 use serde::{Deserialize, Serialize};
 pub use share::{Attempt, Piece, Share, ShareChange};
@@ -187,7 +187,8 @@ impl Ledger {
                     let ended = self.head.runs.remove(&run()).expect("a start settles first");
                     self.head.discarded.remove(&run());
                     let slot = self.label_for(ended.start.id(), context);
-                    self.rows.set(ended.start.key, Some(ending), slot);
+                    let row = EndedRun::row(&ending, &ended.start);
+                    self.rows.set(ended.start.key, Some(row), slot);
                 }
             }
         }

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use super::{Course, Floor, ShareChange};
 use crate::{
-    HandlerId, Micros, Occurrence, Outcome, RunId, SECOND, ShardId, Slot, application::StepKind, codec,
+    HandlerId, Micros, Occurrence, Outcome, RunId, SECOND, ShardId, Slot, StepId, application::StepKind, codec,
     message::ChainResult, speculation::Tag,
 };
 
@@ -151,6 +151,8 @@ pub struct Start {
     /// The workflow and the client's id for it: the key under which its ending will be kept.
     pub key: Bytes,
     pub input: Bytes,
+    /// The step that started it, if it is a child.
+    pub parent: Option<StepId>,
     /// The cluster that this one was restored from may have made its outside calls already.
     pub is_in_doubt: bool,
 }
@@ -176,13 +178,11 @@ impl Start {
     }
 }
 
-/// What is kept of a workflow that has ended.
+/// How a workflow ended.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ending {
     /// The shard's age in seconds. It comes first, so that it can be decoded alone.
     pub ended_at: u32,
-    /// It only ever tells two inputs under one id apart.
-    pub input_digest: [u8; 8],
     pub outcome: Outcome,
     pub rollbacks: u32,
 }
@@ -194,12 +194,24 @@ impl Ending {
         codec::encode(&(age.div_ceil(SECOND) as u32))
     }
 
-    /// An ending's digest alone is longer.
     pub fn is_doubt(row: &[u8]) -> bool {
-        row.len() < 8
+        codec::decode_all::<u32>(row).nth(1).is_none()
     }
+}
 
-    pub fn digest(input: &[u8]) -> [u8; 8] {
-        xxhash_rust::xxh3::xxh3_64(input).to_le_bytes()
+/// The row that is kept of a workflow that has ended.
+#[derive(Deserialize)]
+pub struct EndedRun {
+    /// It comes first, so that it can be decoded alone.
+    pub ending: Ending,
+    /// Whole, because a digest could not be compared with a retry from a build that has added a field.
+    pub input: Bytes,
+    pub parent: Option<StepId>,
+}
+
+impl EndedRun {
+    /// From the encoded ending, and the start that the log has already, so that no input is logged twice.
+    pub fn row(ending: &[u8], start: &Start) -> Bytes {
+        [ending, &codec::encode(&(&start.input, start.parent))].concat().into()
     }
 }

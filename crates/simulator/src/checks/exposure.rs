@@ -1,7 +1,7 @@
 //! The moments at which work showed outside the cluster: replies, and outside calls.
 
 use rustc_hash::FxHashMap;
-use tidewater_protocol::{Action, Cause, Occurrence, Request, Response, RunOrder, ShardRequest};
+use tidewater_protocol::{Action, Cause, Occurrence, Request, Response, RunOrder, ShardRequest, value};
 
 use super::{
     evidence::{Act, ActId, Exchange, Work},
@@ -75,7 +75,7 @@ fn is_the_start_shown(act: &Act, request: &ShardRequest, response: &Response) ->
     let Some(Action::Advance { cause, .. }) = act.action() else { return false };
     let Some(started) = cause.first_input() else { return false };
     match request {
-        ShardRequest::Start { input, .. } => (input == started) != (*response == Response::Conflict),
+        ShardRequest::Start { input, .. } => value::same(input, started) != (*response == Response::Conflict),
         _ => true,
     }
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use tidewater_protocol::{Action, Cause, ChildStep, Occurrence, Outcome, Purpose, RunId, ShardId, StepId, Use};
+use tidewater_protocol::{Action, Cause, ChildStep, Occurrence, Outcome, Purpose, RunId, ShardId, StepId, Use, value};
 
 use super::{
     evidence::{Act, ActId, Verdict},
@@ -105,8 +105,8 @@ fn held(earlier: &Act, now: &Act) -> Held {
     }
 }
 
-fn makers<T: PartialEq>(made: Option<&Vec<(ActId, &T)>>, sought: &T) -> Source {
-    made.into_iter().flatten().filter(|(_, value)| *value == sought).map(|(act, _)| *act).collect()
+fn makers<T>(made: Option<&Vec<(ActId, &T)>>, is_sought: impl Fn(&T) -> bool) -> Source {
+    made.into_iter().flatten().filter(|(_, value)| is_sought(value)).map(|(act, _)| *act).collect()
 }
 
 impl<'a> Past<'a> {
@@ -136,11 +136,14 @@ impl<'a> Past<'a> {
         }
     }
 
+    /// A replay encodes its inputs afresh, so their maps and sets may come in another order.
     fn trace_message(&self, act: &Act, acts: &[Act], lineage: &mut Lineage) {
         match act.action() {
             Some(Action::Advance { cause: Cause::Start { .. }, .. } | Action::Note) | None => {}
             Some(Action::Advance { id, cause: Cause::Adoption { by, input }, .. }) => {
-                lineage.sources.push(self.askers(*by, acts, |child| (&child.id, &child.input) == (id, input)));
+                lineage
+                    .sources
+                    .push(self.askers(*by, acts, |child| child.id == *id && value::same(&child.input, input)));
             }
             Some(Action::Advance { run, id, cause, .. }) => {
                 let mut journal = self.journals.get(run).into_iter().flatten().copied();
@@ -156,10 +159,12 @@ impl<'a> Past<'a> {
                     _ => {}
                 }
             }
-            Some(Action::Intent { step, input, .. }) => lineage.sources.push(makers(self.inputs.get(step), input)),
+            Some(Action::Intent { step, input, .. }) => {
+                lineage.sources.push(makers(self.inputs.get(step), |made| value::same(made, input)))
+            }
             Some(Action::Step { step, transcript, .. }) => {
                 let made = if transcript.answer.is_empty() { &self.inputs } else { &self.intents };
-                lineage.sources.push(makers(made.get(step), &transcript.input));
+                lineage.sources.push(makers(made.get(step), |made| value::same(made, &transcript.input)));
             }
         }
     }
@@ -176,12 +181,13 @@ impl<'a> Past<'a> {
     /// A result comes from a handler, or from a child's end. A child's receipt rests on its start, and may rest on
     /// all that it has done since.
     fn trace_result(&self, step: StepId, outcome: &Outcome, acts: &[Act], lineage: &mut Lineage) {
-        let mut source = makers(self.outcomes.get(&step), outcome);
+        let mut source = makers(self.outcomes.get(&step), |made| made == outcome);
         for child in self.children.get(&step).into_iter().flatten() {
             for &line in self.workflows.get(child.id.as_str()).into_iter().flatten() {
                 let Some(Action::Advance { cause, ending, .. }) = acts[line].action() else { continue };
                 let started_with = cause.first_input();
-                let is_conflict = outcome.is_err() && started_with.is_some_and(|input| *input != child.input);
+                let is_conflict =
+                    outcome.is_err() && started_with.is_some_and(|input| !value::same(input, &child.input));
                 let is_receipt = is_conflict || child.purpose != Purpose::AwaitEnd;
                 let gave_it = if is_receipt { started_with.is_some() } else { ending.as_ref() == Some(outcome) };
                 source.extend(gave_it.then_some(line));

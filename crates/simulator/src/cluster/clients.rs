@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use tidewater_protocol::{
     Failure, Handler, Input, MILLISECOND, Micros, NodeId, Request, Response, SECOND, ShardId, ShardRequest, Table,
-    Unavailable, Value, codec,
+    Unavailable, Value, value,
 };
 
 use super::Cluster;
@@ -69,7 +69,7 @@ impl Cluster {
         input: &In,
     ) -> Result<Result<Out, Failure>, Violation> {
         match self.insist(&handler.query(&self.layout, key, input))? {
-            Response::Answer(outcome) => Ok(outcome.map(|it| codec::decode(&it).expect("a handler has one type"))),
+            Response::Answer(outcome) => Ok(outcome.map(|it| value::decode(&it).expect("a handler has one type"))),
             other => Err(Promise::OnlyTimeIsLost.broken(format!("a query was answered with {other:?}"))),
         }
     }
@@ -78,7 +78,7 @@ impl Cluster {
     pub fn table<V: Value>(&mut self, service: &str, table: &Table<V>) -> Result<BTreeMap<String, V>, Violation> {
         let mut all = BTreeMap::new();
         for shard in self.layout.service(service).expect("the application has this service").shards.clone() {
-            let decode = |(key, value): (String, Bytes)| (key, codec::decode(&value).expect("a table has one type"));
+            let decode = |(key, value): (String, Bytes)| (key, value::decode(&value).expect("a table has one type"));
             all.extend(self.scan(shard, table.name())?.into_iter().map(decode));
         }
         Ok(all)

@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, Mutex, MutexGuard},
 };
 
-use tidewater_protocol::{Action, Event, Outside, Trace, Unclear, codec};
+use tidewater_protocol::{Action, Event, Outside, Trace, Unclear, value};
 
 use super::Baton;
 use crate::{History, Promise, Violation};
@@ -46,7 +46,7 @@ impl Witness {
         for (_, event) in history.events(0) {
             if let Event::Trace(Trace::Acted { action, .. }) = event
                 && let Action::Step { transcript, .. } = &**action
-                && let (Ok(baton), Ok(answer)) = (codec::decode(&transcript.input), codec::decode(&transcript.answer))
+                && let (Ok(baton), Ok(answer)) = (value::decode(&transcript.input), value::decode(&transcript.answer))
                 && files.get(&name(baton)).map(|file| file.was_taken) != Some(answer)
             {
                 return Err(Promise::FinishesOnce.broken(format!("the outside never gave this answer: {event:?}")));

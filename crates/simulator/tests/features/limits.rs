@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use tidewater_protocol::{
     Application, Cursor, Effect, Failure, Flow, Handler, Idempotent, MILLISECOND, Request, Response, SECOND, Settings,
-    ShardId, ShardRequest, Table, Unclear, Until, Workflow,
+    ShardId, ShardRequest, Table, Unclear, Until, Workflow, codec,
 };
-use tidewater_simulator::{Cluster, check, codec};
+use tidewater_simulator::{Cluster, check};
 
 use crate::stage::{self, Role};
 

@@ -9,6 +9,7 @@ mod limits;
 mod stage;
 mod time;
 mod upgrades;
+mod values;
 mod workload;
 
 use tidewater_simulator::{Reshaped, sweep};

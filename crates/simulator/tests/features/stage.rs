@@ -4,7 +4,7 @@ use tidewater_protocol::{
     Action, Application, Event, Failure, HandlerId, Layout, Point, Response, RunOrder, RunReport, ServicePlan,
     Settings, Trace, Until, Value, Workflow,
 };
-use tidewater_simulator::{Blueprint, Cluster, Conditions, codec, narration};
+use tidewater_simulator::{Blueprint, Cluster, Conditions, narration, value};
 
 pub fn start(application: Application, settings: Settings) -> Cluster {
     let plan = |name: &&str| ServicePlan { name: name.to_string(), shards: 1, nodes: 3, beside: None };
@@ -51,7 +51,7 @@ impl<Input: Value, Output: Value> Role<Input, Output> {
 
     pub fn result(&self, cluster: &mut Cluster) -> Result<Output, Failure> {
         match cluster.insist(&self.0.look(cluster.layout(), self.1, Until::Ended)).unwrap() {
-            Response::Ended { outcome, .. } => outcome.map(|bytes| codec::decode(&bytes).unwrap()),
+            Response::Ended { outcome, .. } => outcome.map(|bytes| value::decode(&bytes).unwrap()),
             other => panic!("{} has not ended: {other:?}", self.1),
         }
     }

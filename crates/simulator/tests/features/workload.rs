@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_protocol::{Application, Cursor, Layout, RunOrder, ShardRequest, Until};
-use tidewater_simulator::{Cluster, Dice, Endings, Promise, Request, Violation, Workload, codec};
+use tidewater_simulator::{Cluster, Dice, Endings, Promise, Request, Violation, Workload, value};
 
 use crate::errands::{self, Entry, Errand, HOLDS, NEAR, NOTES, Post, WORD};
 
@@ -80,7 +80,7 @@ impl Workload for Errands {
         let broken = |what: String| Err(Promise::NoOrphanSurvives.broken(what));
         for (id, diary) in endings.iter().filter_map(|(id, outcome)| Some((id, outcome.as_ref().ok()?))) {
             let mut heard = BTreeSet::new();
-            for entry in codec::decode::<Vec<Entry>>(diary).unwrap() {
+            for entry in value::decode::<Vec<Entry>>(diary).unwrap() {
                 let is_true = match &entry {
                     Entry::Held(key) => holds.remove(key).is_some(),
                     Entry::Noted(key, number) => notes.get(key) == Some(number),

@@ -37,6 +37,12 @@ pub fn a_damaged_backup_an_unknown_workflow_and_a_used_folder_are_refused() {
         new.run(&restore).ends_with(1, &format!("{name} is damaged"));
         fs::write(&path, sound).unwrap();
     }
+    let manifest = Path::new(&backup).join("manifest.json");
+    let sound = fs::read(&manifest).unwrap();
+    fs::write(&manifest, r#"{"format": 1, "checksum": "", "backup": {}}"#).unwrap();
+    new.run(&restore).ends_with(1, "is in format 1 and this build reads format");
+    fs::write(&manifest, sound).unwrap();
+
     fs::write(&ids, "").unwrap();
     new.run(&format!("restore --from {backup}")).ends_with(2, "--in-doubt");
     new.run(&format!("restore --from {backup} --in-doubt orders/odrer={ids}")).ends_with(1, "choose from orders/order");

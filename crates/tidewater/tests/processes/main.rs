@@ -47,6 +47,7 @@ fn main() -> ExitCode {
         mistakes::a_second_up_or_a_second_copy_of_a_node_is_refused,
         mistakes::resuming_in_another_shape_or_on_a_taken_port_is_refused,
         mistakes::a_data_folder_from_another_cluster_stops_the_start,
+        mistakes::a_data_folder_in_an_earlier_format_stops_the_start_and_is_left_alone,
         mistakes::a_cluster_file_is_never_overwritten_and_its_secret_must_be_private,
         mistakes::operator_routes_need_the_token_and_answer_mistakes_as_problems,
         mistakes::a_stalled_shard_is_overridden_only_with_consent,

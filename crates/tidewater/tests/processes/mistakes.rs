@@ -67,6 +67,24 @@ pub fn a_data_folder_from_another_cluster_stops_the_start() {
     up.ends_with(1, "belongs to cluster");
 }
 
+pub fn a_data_folder_in_an_earlier_format_stops_the_start_and_is_left_alone() {
+    let site = Site::new();
+    let (up, info) = site.up("");
+    assert_eq!(ask(&info, "PUT", "/orders/first"), "sent");
+    up.stop(SIGTERM);
+    let identities = info.nodes.iter().map(|node| node.data.join("identity"));
+    let identities: Vec<_> = identities.map(|path| (fs::read(&path).unwrap(), path)).collect();
+
+    // In format 2, values were encoded by position.
+    let earlier = format!("format 2\n{:016x}\n", xxhash_rust::xxh3::xxh3_64(b"format 2\n"));
+    identities.iter().for_each(|(_, path)| fs::write(path, &earlier).unwrap());
+    site.run("up").ends_with(1, "is in format 2 and this build reads format");
+
+    identities.iter().for_each(|(current, path)| fs::write(path, current).unwrap());
+    let (_up, info) = site.up("");
+    assert_eq!(ask(&info, "GET", "/taken"), r#"["first"]"#);
+}
+
 pub fn a_cluster_file_is_never_overwritten_and_its_secret_must_be_private() {
     let site = Site::new();
     let (file, secret) = (site.beside("cluster.toml"), site.beside("cluster.secret"));

@@ -13,7 +13,7 @@ use skylark::{
     workflows::checkout::Ending,
 };
 use tidewater::{Handler, Table, Value};
-use tidewater_simulator::{Cluster, Endings, Promise, Response, Violation, codec};
+use tidewater_simulator::{Cluster, Endings, Promise, Response, Violation, value};
 
 use crate::{
     gateway::Gateway,
@@ -31,7 +31,7 @@ pub fn audit_books(cluster: &mut Cluster, endings: &Endings) -> Result<Checkouts
     let mut checkouts = Checkouts::new();
     for (id, outcome) in endings.iter().filter(|(id, _)| id.starts_with("checkout")) {
         let bytes = outcome.as_ref().map_err(|defect| Promise::FinishesOnce.broken(format!("{id}: {defect}")))?;
-        let ending: Ending = codec::decode(bytes).expect("a checkout's outcome is an ending");
+        let ending: Ending = value::decode(bytes).expect("a checkout's outcome is an ending");
         cluster.coverage.mark(if ending.result.is_ok() { "checkout confirmed" } else { "checkout failed" });
         checkouts.insert(id.clone(), ending);
     }
@@ -122,7 +122,7 @@ impl Books<'_> {
         let mut found = BTreeMap::new();
         for shard in self.cluster.layout().service(service).expect("Skylark has this service").shards.clone() {
             let rows = self.cluster.scan(shard, table.name())?.into_iter();
-            found.extend(rows.map(|(id, bytes)| (id, fact(codec::decode(&bytes).expect("a record decodes")))));
+            found.extend(rows.map(|(id, bytes)| (id, fact(value::decode(&bytes).expect("a record decodes")))));
         }
         for (id, ending) in self.checkouts {
             agree(&format!("{service}'s record of {id}"), found.remove(id), due(ending))?;
@@ -133,7 +133,7 @@ impl Books<'_> {
 
 fn read<Output: Value>(cluster: &mut Cluster, handler: &Handler<Id, Output>, id: &Id) -> Result<Output, Violation> {
     match cluster.insist(&handler.query(cluster.layout(), id, id))? {
-        Response::Answer(Ok(bytes)) => Ok(codec::decode(&bytes).expect("a query's answer decodes")),
+        Response::Answer(Ok(bytes)) => Ok(value::decode(&bytes).expect("a query's answer decodes")),
         other => Err(Promise::NoOrphanSurvives.broken(format!("reading {id} gave {other:?}"))),
     }
 }

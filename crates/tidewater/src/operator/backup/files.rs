@@ -11,7 +11,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::IgnoredAny};
 use tidewater_protocol::{Capture, ShardId, codec};
 
 use crate::{Error, cluster::Shape};
@@ -61,8 +61,14 @@ impl Manifest {
     /// Checks every file of the backup.
     pub fn read(folder: &Path) -> Result<Manifest, Error> {
         let path = folder.join(MANIFEST);
-        let sealed = serde_json::from_slice::<Sealed<Manifest>>(&fs::read(&path).map_err(Error::file(&path))?);
-        let sealed = sealed.ok().filter(|it| it.format == FORMAT && it.checksum == it.backup.checksum());
+        let json = fs::read(&path).map_err(Error::file(&path))?;
+        if let Ok(Sealed::<IgnoredAny> { format: found, .. }) = serde_json::from_slice(&json)
+            && found != FORMAT
+        {
+            return Err(Error::OtherBackupFormat { folder: folder.into(), found, expected: FORMAT });
+        }
+        let sealed = serde_json::from_slice::<Sealed<Manifest>>(&json);
+        let sealed = sealed.ok().filter(|it| it.checksum == it.backup.checksum());
         let manifest = sealed.ok_or(Error::DamagedBackup(path))?.backup;
         manifest.shards.iter().try_for_each(|shard| shard.check(folder))?;
         Ok(manifest)

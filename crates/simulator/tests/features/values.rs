@@ -1,0 +1,236 @@
+//! An application's values keep their meaning, and are compared by it.
+
+use std::{
+    collections::{HashMap, HashSet},
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+};
+
+use serde::{Deserialize, Serialize};
+use tidewater_protocol::{
+    Application, Effect, Either, Failure, Flow, Handler, Layout, Outside, Response, SECOND, Settings, Signal, Table,
+    Unclear, Until, Value, Workflow,
+};
+use tidewater_simulator::{Cluster, Dice, Endings, Promise, Request, Violation, Workload, sweep};
+
+use crate::stage::{self, Role};
+
+static GO: Signal<()> = Signal::new("go");
+
+async fn wait<Input>(flow: Flow, _: Input) -> Result<(), Failure> {
+    flow.signal(&GO).await
+}
+
+fn go<Input: Value>(cluster: &mut Cluster, run: &Role<Input, ()>) {
+    assert_eq!(cluster.insist(&run.0.signal(cluster.layout(), run.1, &GO, "1", &())), Ok(Response::Done));
+}
+
+#[derive(Serialize, Deserialize)]
+struct Cart {
+    amounts: HashMap<String, u32>,
+    coupons: HashSet<u32>,
+    stops: Vec<u32>,
+}
+
+/// Each time in another order.
+fn cart(stops: [u32; 2]) -> Cart {
+    let amounts = (0..8).map(|number| (format!("item{number}"), number)).collect();
+    Cart { amounts, coupons: (0..8).collect(), stops: stops.into() }
+}
+
+static BUY: Workflow<Cart, ()> = Workflow::new("shop", "buy");
+
+#[test]
+fn a_retry_joins_its_run_whatever_the_order_of_its_maps_and_sets_but_not_of_its_lists() {
+    let mut cluster = stage::start(Application::new().workflow(&BUY, wait), Settings::default());
+    let buy = Role(BUY, "one");
+    for _ in 0..5 {
+        assert_eq!(buy.start(&mut cluster, &cart([1, 2])), Response::Running);
+    }
+    assert_eq!(buy.start(&mut cluster, &cart([2, 1])), Response::Conflict);
+
+    go(&mut cluster, &buy);
+    buy.result(&mut cluster).unwrap();
+    stage::cut_power(&mut cluster);
+    assert!(matches!(buy.start(&mut cluster, &cart([1, 2])), Response::Ended { .. }));
+    assert_eq!(buy.start(&mut cluster, &cart([2, 1])), Response::Conflict);
+}
+
+#[derive(Serialize, Deserialize)]
+struct OldLine {
+    quantity: u8,
+}
+
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+struct NewLine {
+    coupon: Option<u8>,
+    quantity: u8,
+    gift: u8,
+}
+
+#[test]
+fn a_build_that_adds_fields_reads_the_old_rows_and_knows_the_old_requests() {
+    static OLD: Workflow<OldLine, ()> = Workflow::new("shop", "add");
+    static NEW: Workflow<NewLine, ()> = Workflow::new("shop", "add");
+    static SAVE: Handler<OldLine, ()> = Handler::new("shop", "save", |state, line| {
+        state.put(&Table::new("lines"), "one", &line);
+        Ok(())
+    });
+    let old =
+        Application::new().handler(&SAVE).workflow(&OLD, |flow, line| flow.call(&SAVE, "one", &line).into_future());
+    let mut cluster = stage::start(old, Settings::default());
+    Role(OLD, "one").start(&mut cluster, &OldLine { quantity: 3 });
+    Role(OLD, "one").result(&mut cluster).unwrap();
+
+    cluster.deploy(Application::new().workflow(&NEW, wait));
+    stage::cut_power(&mut cluster);
+    let same = NewLine { quantity: 3, ..NewLine::default() };
+    assert_eq!(cluster.table("shop", &Table::<NewLine>::new("lines")).unwrap()["one"], same);
+    assert!(matches!(Role(NEW, "one").start(&mut cluster, &same), Response::Ended { .. }));
+    assert_eq!(Role(NEW, "one").start(&mut cluster, &NewLine { gift: 1, ..same }), Response::Conflict);
+}
+
+static PARENT: Workflow<(), ()> = Workflow::new("parents", "parent");
+static CHILD: Workflow<u32, ()> = Workflow::new("children", "child");
+
+/// Its child's input is another in every replay, as one that follows a map's order would be.
+async fn fickle_parent(flow: Flow, (): ()) -> Result<(), Failure> {
+    static REPLAYS: AtomicU32 = AtomicU32::new(0);
+    let input = REPLAYS.fetch_add(1, Relaxed);
+    match flow.race(flow.child(&CHILD, "child", &input), flow.signal(&GO)).await {
+        Either::Left(result) | Either::Right(result) => result,
+    }
+}
+
+fn family() -> (Cluster, Role<(), ()>, Role<u32, ()>) {
+    let application = Application::new().workflow(&PARENT, fickle_parent).workflow(&CHILD, wait);
+    let (mut cluster, parent) = (stage::start(application, Settings::default()), Role(PARENT, "parent"));
+    parent.start(&mut cluster, &());
+    cluster.run_for(SECOND);
+    (cluster, parent, Role(CHILD, "child"))
+}
+
+#[test]
+fn a_replayed_parent_finds_its_own_child_and_a_stranger_with_another_input_does_not() {
+    let (mut cluster, parent, child) = family();
+    stage::cut_power(&mut cluster);
+    let stranger = Role(PARENT, "stranger");
+    stranger.start(&mut cluster, &());
+    assert!(stranger.result(&mut cluster).unwrap_err().reason().contains("another input"));
+
+    go(&mut cluster, &child);
+    assert_eq!(parent.result(&mut cluster), Ok(()));
+}
+
+#[test]
+fn a_replayed_parent_finds_a_child_that_ended_while_it_was_down() {
+    let (mut cluster, parent, child) = family();
+    let parents = cluster.members(cluster.layout().service("parents").unwrap().shards[0]);
+    parents.iter().for_each(|&node| cluster.crash(node));
+    go(&mut cluster, &child);
+    child.result(&mut cluster).unwrap();
+    cluster.mend_everything();
+    assert_eq!(parent.result(&mut cluster), Ok(()));
+}
+
+#[test]
+fn a_replayed_parent_can_cancel_its_child() {
+    let (mut cluster, parent, child) = family();
+    stage::cut_power(&mut cluster);
+    go(&mut cluster, &parent);
+    assert!(child.result(&mut cluster).unwrap_err().is_cancelled());
+}
+
+#[derive(Serialize, Deserialize)]
+enum Awkward {
+    Fine,
+    #[serde(skip_serializing)]
+    Unwritable,
+    #[serde(skip_deserializing)]
+    Unreadable,
+}
+
+struct AwkwardOutside;
+
+impl Outside<Awkward, Awkward> for AwkwardOutside {
+    async fn call(&self, _: Awkward) -> Result<Awkward, Unclear> {
+        Ok(Awkward::Unwritable)
+    }
+
+    async fn resolve(&self, _: Awkward) -> Result<Awkward, Unclear> {
+        Err(Unclear)
+    }
+}
+
+#[test]
+fn a_value_that_cannot_be_encoded_or_decoded_fails_its_run_with_the_reason() {
+    use Awkward::*;
+    static TRY: Workflow<(), Awkward> = Workflow::new("shop", "try");
+    static OTHER: Workflow<Awkward, Awkward> = Workflow::new("shop", "other");
+    static RETURN: Handler<Awkward, Awkward> = Handler::new("shop", "return", |_, _| Ok(Unwritable));
+    static WRITE: Handler<(), Awkward> = Handler::new("shop", "write", |state, ()| {
+        state.put(&Table::new("rows"), "", &Unwritable);
+        Ok(Fine)
+    });
+    static CALL: Effect<Awkward, Awkward, Awkward> = Effect::new("shop", "call", |_, _, _| Ok(Fine));
+    let application = Application::new().handler(&RETURN).handler(&WRITE).effect(&CALL, AwkwardOutside);
+    let application = application.workflow(&TRY, |flow, ()| async move {
+        match flow.id() {
+            "step's input" => flow.call(&RETURN, "", &Unwritable).await,
+            "step's output" => flow.call(&RETURN, "", &Fine).await,
+            "row" => flow.call(&WRITE, "", &()).await,
+            "child's input" => flow.child(&OTHER, "", &Unwritable).await,
+            "outside's answer" => flow.call(&CALL, "", &Fine).await,
+            "outside's input" => flow.call(&CALL, "", &Unreadable).await,
+            _ => Ok(Unwritable),
+        }
+    });
+    let mut cluster = stage::start(application, Settings::default());
+    let mut fails_with = |id, words| {
+        Role(TRY, id).start(&mut cluster, &());
+        let failure = Role(TRY, id).result(&mut cluster).err().unwrap();
+        assert!(failure.is_defect() && failure.reason().contains(words), "{id}: {failure}");
+    };
+    for id in ["step's input", "step's output", "row", "child's input", "outside's answer", "output"] {
+        fails_with(id, "Awkward cannot be encoded: the enum variant Awkward::Unwritable cannot be serialized");
+    }
+    fails_with("outside's input", "Awkward: unknown variant `Unreadable`");
+    assert!(OTHER.try_start(cluster.layout(), "", &Unwritable, Until::Ended).unwrap_err().is_defect());
+}
+
+/// Clients send each cart three times.
+struct Shoppers(usize);
+
+impl Workload for Shoppers {
+    fn new(_: &mut Dice) -> Shoppers {
+        Shoppers(0)
+    }
+
+    fn application(&self) -> Application {
+        static SHIP: Workflow<Cart, ()> = Workflow::new("depot", "ship");
+        static PACK: Handler<Cart, Cart> = Handler::new("packing", "pack", |_, cart| Ok(cart));
+        let buy = |flow: Flow, cart| async move {
+            let packed = flow.call(&PACK, flow.id(), &cart).await?;
+            flow.child(&SHIP, &format!("{}-parcel", flow.id()), &packed).await
+        };
+        let ship = |flow: Flow, cart| async move { flow.call(&PACK, flow.id(), &cart).await.map(drop) };
+        Application::new().workflow(&BUY, buy).workflow(&SHIP, ship).handler(&PACK)
+    }
+
+    fn next_request(&mut self, _: &mut Dice, layout: &Layout) -> Request {
+        self.0 += 1;
+        BUY.start(layout, &(self.0 / 3).to_string(), &cart([1, 2]), Until::Ended)
+    }
+
+    fn audit(&self, _: &mut Cluster, endings: &Endings) -> Result<(), Violation> {
+        match endings.iter().find(|(_, outcome)| outcome.is_err()) {
+            Some(failed) => Err(Promise::ApplicationRule.broken(format!("{failed:?}"))),
+            None => Ok(()),
+        }
+    }
+}
+
+#[test]
+fn workflows_that_pass_maps_and_sets_keep_every_promise() {
+    sweep::<Shoppers>(0..30);
+}

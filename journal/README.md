@@ -27,6 +27,7 @@ the build of the time; [docs/performance.md](../docs/performance.md) has the pre
 |---|---|
 | [replication-library](replication-library.md) | Which Raft, and how much of it |
 | [rejoining](rejoining.md) | Coming back with an old or an empty disk |
+| [catching-up](catching-up.md) | Snapshots of any size, and what `caught_up` means |
 | [cut-off](cut-off.md) | A machine that only its clients can reach |
 | [flush](flush.md) | The log's files, and overlapping flushes |
 | [pace](pace.md) | When to seal an entry |

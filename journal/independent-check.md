@@ -27,7 +27,7 @@ More such readers extended it as the documents grew, and repeated it after fixes
 | A stopped shard spares the others | `peak-outage` sends a dead shard 100,000 checkouts in 25 s. No confirmed checkout that does without it is refused, or takes over 5 s. There must be 500 such, and 500 others refused at once. |
 | So does an overloaded one | `peak-bottleneck` lets a leader run a fortieth of the time, and sends it 10,000 a second. After 2 s, the same rule holds for 15 s. |
 | One replica down and a second restarted | Nothing gets past that shard until the first returns, empty, or until an override. With sound disks the override loses nothing. |
-| A coordinator that has moved is found | With its founders off and no request sent, every shard has caught up 15 s after a restart. |
+| A coordinator that has moved is found | With its founders decommissioned and off, and no request sent, every shard has caught up 15 s after a restart. |
 | A gateway that refuses connections | Twelve seconds of it leave no charge unresolved. |
 | Backup and restore | The backup rolls nothing back. After a restore, all that was answered before it still holds, every checkout is sent again, none is charged twice, and the books match. Only those that called outside since may differ from their charge. |
 | Files and commands | Modes 600 and 700; no secret or token in a log or on a command line; exit codes 0, 2 and 4; a link without a handshake is closed; `cluster.json` goes when `up` does; settings and TLS may change on resuming. |

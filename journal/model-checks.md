@@ -39,7 +39,7 @@ of a candidate makes two leaders in 22 steps.
 | 3 | 3 | any | 0 | 2 | none | 843,754 | default |
 | replacement | 2 | 2 | 0 | 1 | none | 4,671,897 | default |
 | replacement, with the register | 2 | 1 | 0 | 2, at once if one has left | none | 4,170,757 | default |
-| replacement, with a canvass | 2 | 1 | 0 | 2, at once if one has left | none | 6,109,731 | default |
+| the coordinator's replacement, with the newcomer silent | 2 | 1 | 0 | 2, at once if one has left | none | 2,952,242 | default |
 | 3 | 3 | any | 1 | 2 | none | 8,802,019 | ignored |
 | 3 | 3 | any | 1 | 1 | any, and leaders flush late | 19,366,810 | ignored |
 | 3 | 4 | 3 | 0 | 2 | none | 6,819,145 | ignored |
@@ -53,9 +53,10 @@ show nothing: a replacement over three terms (stopped at 200 s and 7 GB with two
 with any number), and a replacement with a write and any restarts.
 
 Seven variants must fail, and do: the three fixes undone, trust at the commit index, trust before the fresh entry
-commits, a majority ballot, and no tombstone. So must an eighth, with two bad disks at once. With nobody to ask, as when a
-canvass goes unanswered, a removed replica's lost tombstone counts as a bad disk for good. With the register or an answer
-that disk is free, and two more variants of each must fail: a witness that is not heard, and an answer that outlives a voter. The register itself is
+commits, a majority ballot, and no tombstone. So must an eighth, with two bad disks at once. With nobody to ask, a removed
+replica's lost tombstone counts as a bad disk for good. With the register that disk is free, and two more variants must fail: a register
+that is not heard, and an answer that outlives a voter. In the coordinator's own shard it is free because all who stay hold the move
+before a voter leaves, and the variant without that must fail. The register itself is
 taken never to forget. The two ignored rows with no witness were searched before a learner could call a ballot.
 
 Left out: founding, the override, snapshots, handovers, pre-votes, a second replacement, torn writes, and the Raft

@@ -77,13 +77,33 @@ would find acknowledged work gone. The simulator staged that, and a ballot of fo
 | Always hear from every node. | Safe, but one node that is dead for good would turn each power loss into an override. |
 
 **Chosen: a canvass.** The caller asks every node for the furthest commit that it knows, during the lives of all the voters,
-and does not stand if one is beyond its log. The model shows that this is enough if the newcomer answers. With two empty
-voters, which is a founding or beyond the promise, it waits for every node. Otherwise it gives the silent 3 s.
+and does not stand if one is beyond its log. Any disk that knows of a move stops former members.
 
-**What is left** is a race, but one that needs two bad disks and also silence from all who know. We see no way to close it
-without waiting for the dead: three former members that hear nobody look exactly like a cluster that never moved and has lost
-its other machines. A node with no replica of the coordinator forgets the move when it restarts. Saving it there would add
-witnesses, and we have not done that. Random runs still spare the coordinator's former members a second bad disk.
+### Whose silence can be ignored
+
+**Problem.** The first canvass gave the silent 3 s. We wrote that the race could not be closed without waiting for the dead.
+A review had the witness come 4 s late, and former members restarted the coordinator.
+
+| option | why, or why not |
+|---|---|
+| Wait for every node. | Safe, but one dead machine would turn a power loss into an override. |
+| Save the move on every node, and hear from most. | It needs a budget of bad disks for the whole cluster, and a cluster that has left half of its machines still never restarts. |
+| Hear from all machines but one. | Not enough alone. {A, B, C} becomes {A, B, D} while B sleeps; A and C get old disks, and D is the dead machine. The model finds it in 17 steps. |
+| **That, and remove a voter only once all three that stay hold the move.** | Chosen. They are on three machines; one may be silent and one bad, and the third answers. |
+
+Each half had been rejected above, for a gap that the other closes. With three nodes the voters are everyone, and the canvass
+adds nothing. Three things came with it:
+
+- If one of those that stay is dead, the move cannot end. After `replace_after` the dead one is removed instead, which is as safe.
+  If that would put two voters on one machine, there are four until it returns.
+- Two disks that are bad one after the other could both be bad when they answer, as in a ballot. So there are two rounds, and a node
+  counts only if it answers both in one life.
+- We had forgotten machines that are retired. Three old ones switched off made every power loss wait, and two fault tests said so.
+  Ignoring *drained* nodes would not be safe: an old disk does not know that they were undrained since. Only a fact that
+  never changes can be read from an old disk. So `decommission` is final, and is an entry in the coordinator's own list of members.
+
+Random runs now give the coordinator's former members any disks, like every other shard's. The model has one move, and so shows
+the second half; the canvass itself, which matters from the second move on, has only the argument and the scenarios.
 
 ## Noticing a dead leader
 

@@ -7,7 +7,7 @@ not make it, against the promise that the test guards.
 
 After seed 5359 the budget was narrowed to one bad disk in every group that a shard had ever had. That was **weaker**, and
 the guarantees said so. The protocol has since been fixed ([rejoining.md](rejoining.md#former-members)), and the budget is
-again one bad disk among the present voters. Only the coordinator's own shard still counts its past groups.
+again one bad disk among the present voters. The coordinator's own shard was the last to count its past groups, and no longer does.
 
 ## Healing, clocks and the count of rollbacks
 

@@ -52,12 +52,12 @@ func FormerMembers(role string, isCoordinatorDead bool) Fault {
 	}
 }
 
-// WithoutFounders drains and switches off the machines on which the coordinator began, and then restarts all the rest.
+// WithoutFounders decommissions and switches off the machines on which the coordinator began, and then restarts all the rest.
 func WithoutFounders(s *Saboteur) {
 	var retired []*Node
 	coordinator := s.anyShard("coordinator")
 	for _, founder := range s.named(coordinator.Replicas...) {
-		Operate("drain " + founder.Machine)(s)
+		Operate("decommission " + founder.Machine)(s)
 		retired = append(retired, s.where(func(n *Node) bool { return n.Machine == founder.Machine })...)
 	}
 	kill(retired)

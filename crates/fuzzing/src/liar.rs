@@ -31,7 +31,7 @@ fn payload(version: EntryId, dice: &mut Rng) -> Payload {
     dice.shuffle(&mut voters);
     let joining = voters.pop().filter(|_| dice.bool());
     voters.truncate(dice.usize(1..5));
-    Payload::Members(Box::new(Members { version, voters, joining, leaving: None }))
+    Payload::Members(Box::new(Members { version, voters, joining, leaving: None, decommissioned: vec![] }))
 }
 
 fn lie(truth: EntryId, dice: &mut Rng) -> RaftMessage {

@@ -18,7 +18,7 @@ const TWO_BAD_DISKS: Rejoin = Rejoin { terms: 3, writes: 0, bad_disks: 2, ..SMAL
 const REPLACEMENT: Rejoin = Rejoin { replaces: true, writes: 0, candidacies: Some(2), ..SMALL };
 const PAST_GROUP: Rejoin =
     Rejoin { witness: Some(Witness::Register), bad_disks: 2, candidacies: Some(1), ..REPLACEMENT };
-const PAST_COORDINATOR: Rejoin = Rejoin { witness: Some(Witness::Newcomer), ..PAST_GROUP };
+const PAST_COORDINATOR: Rejoin = Rejoin { witness: Some(Witness::Survivors), ..PAST_GROUP };
 
 #[test]
 fn replicas_may_restart_at_any_moment_with_their_votes_forgotten() {
@@ -85,10 +85,9 @@ fn old_members_restart_the_shard_unless_the_register_was_read_during_all_their_l
 }
 
 #[test]
-fn the_coordinators_former_members_are_harmless_only_if_the_newcomer_answers_their_canvass() {
+fn the_coordinators_former_members_are_harmless_with_the_newcomer_silent_only_if_every_survivor_holds_the_move() {
     PAST_COORDINATOR.verify();
-    PAST_COORDINATOR.refute(Flaw::WitnessUnheard, COMMITS_LAST);
-    PAST_COORDINATOR.refute(Flaw::AnswerForAnyLife, COMMITS_LAST);
+    PAST_COORDINATOR.refute(Flaw::SurvivorLeftBehind, COMMITS_LAST);
 }
 
 #[test]

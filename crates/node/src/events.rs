@@ -14,6 +14,14 @@ pub fn record(event: Event, layout: &Layout, counters: &mut Counters) {
         }
         Event::Deposed { shard, incarnation } => info!(shard = name(shard), incarnation, "no longer leading"),
         Event::Trusted { shard } => info!(shard = name(shard), "caught up, and may vote"),
+        Event::Waiting { shard, nodes } => {
+            let waiting_for: Vec<_> = nodes.iter().map(|&node| &layout.node(node).name).collect();
+            error!(
+                shard = name(shard),
+                ?waiting_for,
+                "no leader until these nodes answer; if they never will, see `override --help`"
+            );
+        }
         Event::SnapshotInstalled { shard, index } => info!(shard = name(shard), index, "installed a snapshot"),
         Event::MembersChanged { shard, voters, .. } => {
             let voters: Vec<_> = voters.iter().map(|&node| &layout.node(node).name).collect();

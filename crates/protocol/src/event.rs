@@ -17,6 +17,11 @@ pub enum Event {
     Trusted {
         shard: ShardId,
     },
+    /// A replica has had no leader for some seconds, and cannot restart its shard without these nodes. It repeats.
+    Waiting {
+        shard: ShardId,
+        nodes: Vec<NodeId>,
+    },
     SnapshotInstalled {
         shard: ShardId,
         index: u64,

@@ -54,13 +54,14 @@ pub enum Message {
         replicas: Vec<ReplicaStatus>,
     },
     StatusReply(StatusReply),
-    /// Asks what the node knows of the coordinator's shard, before these lives of its voters hold a ballot.
+    /// Asks what the node knows of the coordinator's shard, before its voters hold a ballot.
     Canvass {
-        lives: u64,
+        round: u64,
     },
     /// The furthest entry of that shard that the sender knows to be committed.
     Canvassed {
-        lives: u64,
+        round: u64,
+        boot: u64,
         committed: EntryId,
     },
 }

@@ -46,8 +46,11 @@ pub enum ShardRequest {
     /// For the coordinator. Answers `Recoveries`.
     Recoveries,
     /// For the coordinator: moves all replicas off these nodes, or lets them come back.
-    /// Answers `Done` once the wish is saved.
+    /// Answers `Done` once the wish is saved, or `Conflict` if a node that is to come back has been decommissioned.
     Drain { nodes: Vec<NodeId>, drained: bool },
+    /// For the coordinator: drains these nodes for good, so that its restart never waits for them.
+    /// Answers `Done` once that is so, and until then `Running`, after which it must be sent again.
+    Decommission { nodes: Vec<NodeId> },
     /// For the coordinator. Answers `Drained`.
     Drained,
     /// For the coordinator: proposes the host's description of the layout's next edition. The first proposal for an
@@ -72,6 +75,7 @@ impl ShardRequest {
             | ShardRequest::Recoveries
             | ShardRequest::Drain { .. }
             | ShardRequest::Drained
+            | ShardRequest::Decommission { .. }
             | ShardRequest::Backup(_)
             | ShardRequest::Grow { .. } => None,
         }
@@ -215,7 +219,7 @@ pub struct ShardStatus {
     pub replicas: Vec<NodeId>,
     /// Every replica is up, may vote, and holds all that was committed a second ago.
     pub caught_up: bool,
-    /// The nodes that keep it from being caught up.
+    /// The nodes that keep it from being caught up or, if it has no leader, from restarting.
     pub waiting_for: Vec<NodeId>,
     /// For how long its leader has had something to commit and has committed nothing, if that is over a second or so.
     pub stalled_for: Option<Micros>,

@@ -63,7 +63,7 @@ pub enum Error {
     #[error("no ingress gave an answer ({0}); check that the cluster is up, and try again")]
     Unreachable(String),
     /// `status` found this many shards in trouble.
-    #[error("{0} of the cluster's shards have no leader or are not caught up")]
+    #[error("{0} of the cluster's shards have no leader, are not caught up, or commit nothing")]
     Unhealthy(usize),
     /// The command cannot be carried out as given, for this reason.
     #[error("{0}")]

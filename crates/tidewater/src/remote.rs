@@ -66,7 +66,10 @@ impl Remote {
         for ingress in &self.ingresses {
             failure = match self.send(&method, &format!("{ingress}{path}"), body) {
                 Ok((status, body)) if status.is_success() => return Ok(body),
-                Ok((http::StatusCode::NOT_FOUND | http::StatusCode::UNPROCESSABLE_ENTITY, body)) => {
+                Ok((
+                    http::StatusCode::NOT_FOUND | http::StatusCode::CONFLICT | http::StatusCode::UNPROCESSABLE_ENTITY,
+                    body,
+                )) => {
                     let body = String::from_utf8_lossy(&body);
                     let problem: serde_json::Value = serde_json::from_str(&body).unwrap_or_default();
                     return Err(Error::Refused(problem["detail"].as_str().unwrap_or(&body).into()));

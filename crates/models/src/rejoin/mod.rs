@@ -46,8 +46,9 @@ pub struct Rejoin {
 pub enum Witness {
     /// The coordinator's, which is written before a voter is removed.
     Register,
-    /// In the coordinator's own shard, the newcomer's log, as it answers a canvass. That disk too may go bad.
-    Newcomer,
+    /// In the coordinator's own shard, the three that stay, which all hold the move before a voter is removed. A canvass
+    /// may miss one machine, and the worst one to miss is the newcomer's. So here it tells nothing that the voters do not.
+    Survivors,
 }
 
 /// A safeguard removed, or an assumption broken.
@@ -67,6 +68,8 @@ pub enum Flaw {
     WitnessUnheard,
     /// The witness's answer is good for the caller's life, whoever else has restarted since.
     AnswerForAnyLife,
+    /// The coordinator's old voter is removed once a quorum holds the move.
+    SurvivorLeftBehind,
     TwoBadDisksAtOnce,
 }
 

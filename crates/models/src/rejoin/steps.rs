@@ -87,6 +87,15 @@ impl Rejoin {
         }
     }
 
+    /// A bad disk may have acknowledged the move before it went bad.
+    fn awaits_a_survivor(&self, group: &Group) -> bool {
+        let has_held =
+            |id: Id| group.replicas[id].log.newest_members() >= Members::CONFIRMED || group.bad_disks.has(id);
+        self.witness == Some(Witness::Survivors)
+            && !self.has(Flaw::SurvivorLeftBehind)
+            && ![0, 1, Members::JOINING].into_iter().all(has_held)
+    }
+
     fn is_admitted(&self, group: &Group, id: Id) -> bool {
         let replica = &group.replicas[id];
         let Some((_, reign)) = group.reigns().find(|(term, _)| *term == replica.term) else { return false };
@@ -155,7 +164,8 @@ impl Rejoin {
                 (reign.acknowledged[id].max(reign.commit) < log.length()).then(|| offer(Step::Flush));
                 (reign.members < newest && is_committed).then(|| offer(Step::ApplyChange));
                 let would_leave = newest == Members::CONFIRMED && id == Members::LEAVING;
-                (is_serving && may_change && !would_leave).then(|| offer(Step::ProposeChange));
+                let must_wait = newest == Members::CONFIRMED && self.awaits_a_survivor(group);
+                (is_serving && may_change && !would_leave && !must_wait).then(|| offer(Step::ProposeChange));
             }
         }
     }
@@ -230,10 +240,6 @@ impl Rejoin {
         }
         if !self.leaders_flush_late && group.replicas[id].role == Role::Leader {
             group.acknowledge(id);
-        }
-        if self.witness == Some(Witness::Newcomer) {
-            let knows = group.replicas[Members::JOINING].log.newest_members() >= Members::CONFIRMED;
-            group.restarted_since_witnessed = knows.then(|| group.restarted_since_witnessed.unwrap_or_default());
         }
     }
 

@@ -17,7 +17,7 @@ use crate::{
     Incarnation, Message, NodeId, Response, ShardId, ShardRequest, codec,
     context::Context,
     leader::Leader,
-    message::{ClientId, LeaderMessage, Registration, ReplicaMessage},
+    message::{ClientId, LeaderMessage, Order, Registration, ReplicaMessage},
     speculation::Standing,
     tallies::{Tally, TallyId},
 };
@@ -120,7 +120,17 @@ impl Coordinator {
     }
 
     pub fn answer(&mut self, client: ClientId, request: ShardRequest, leader: &mut Leader, context: &mut Context) {
+        let decommissioned = &context.fates.standing(ShardId::COORDINATOR).members.decommissioned;
+        let is_gone = |node| decommissioned.contains(node);
         let response = match request {
+            ShardRequest::Drain { ref nodes, drained: false } if nodes.iter().any(is_gone) => Response::Conflict,
+            ShardRequest::Decommission { ref nodes } if nodes.iter().all(is_gone) => Response::Done,
+            ShardRequest::Decommission { nodes } if nodes.iter().all(|&node| context.layout.has_node(node)) => {
+                self.health.drained.extend(&nodes);
+                Self::note(Note::Drained(self.health.drained.clone()), leader, context);
+                context.send_to_leader(ShardId::COORDINATOR, LeaderMessage::Order(Order::Decommission(nodes)));
+                Response::Running
+            }
             ShardRequest::Recoveries => Response::Recoveries(recoveries::summarise(&self.tallies, &context.fates)),
             ShardRequest::Drain { nodes, drained } if nodes.iter().all(|&node| context.layout.has_node(node)) => {
                 self.health.drained.retain(|other| !nodes.contains(other));

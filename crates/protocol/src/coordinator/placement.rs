@@ -53,6 +53,8 @@ impl Health {
             return vec![];
         }
         self.next_round = context.now + STATUS_INTERVAL;
+        // One may have been undrained while its decommissioning was on its way to the log.
+        self.drained.extend(&context.fates.standing(ShardId::COORDINATOR).members.decommissioned);
         self.pulses.resize(context.layout.nodes.len(), Pulse::default());
         for pulse in &mut self.pulses {
             (pulse.silent_for, pulse.alive_for) =

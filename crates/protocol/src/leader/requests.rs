@@ -47,6 +47,7 @@ impl Leader {
             ShardRequest::Recoveries
             | ShardRequest::Drain { .. }
             | ShardRequest::Drained
+            | ShardRequest::Decommission { .. }
             | ShardRequest::Backup(_)
             | ShardRequest::Grow { .. } => context.respond(client, Response::NotFound),
         }

@@ -14,12 +14,15 @@ pub struct Members {
     pub voters: Vec<NodeId>,
     pub joining: Option<NodeId>,
     pub leaving: Option<NodeId>,
+    /// In the coordinator's shard: nodes that will never be members again, so that a canvass need not hear from them.
+    /// The list only grows, so it is true however old the disk that it is read from.
+    pub decommissioned: Vec<NodeId>,
 }
 
 impl Members {
     pub(crate) fn founding(layout: &Layout, shard: ShardId) -> Members {
         let voters = layout.shard(shard).founders.clone();
-        Members { version: EntryId::default(), voters, joining: None, leaving: None }
+        Members { version: EntryId::default(), voters, joining: None, leaving: None, decommissioned: vec![] }
     }
 
     pub(crate) fn all(&self) -> impl Iterator<Item = NodeId> {
@@ -37,7 +40,11 @@ impl Members {
     pub(crate) fn fits(&self, layout: &Layout) -> bool {
         let is_repeated = |(place, node)| self.all().take(place).any(|earlier| earlier == node);
         (REPLICAS..=REPLICAS + 1).contains(&self.voters.len())
-            && self.all().chain(self.leaving).all(|node| layout.has_node(node))
+            && self
+                .all()
+                .chain(self.leaving)
+                .chain(self.decommissioned.iter().copied())
+                .all(|node| layout.has_node(node))
             && !self.all().enumerate().any(is_repeated)
     }
 }

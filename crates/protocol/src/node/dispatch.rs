@@ -42,12 +42,12 @@ impl Node {
                     inspection.hear(from, round, replicas);
                 }
             }
-            Message::Canvass { lives } => {
-                Canvass::answer(from, lives, self.replicas.get(&ShardId::COORDINATOR), context)
+            Message::Canvass { round } => {
+                Canvass::answer(from, round, self.replicas.get(&ShardId::COORDINATOR), context)
             }
-            Message::Canvassed { lives, committed } => {
+            Message::Canvassed { round, boot, committed } => {
                 if let Some(replica) = self.replicas.get_mut(&ShardId::COORDINATOR) {
-                    replica.count_answer(from, lives, committed, context);
+                    replica.count_answer(from, round, boot, committed, context);
                 }
             }
             Message::StatusReply(reply) => {
@@ -72,7 +72,7 @@ impl Node {
         };
         let from = sender.unwrap_or(from);
         match message {
-            LeaderMessage::Order(order) => replica.into_iter().for_each(|replica| replica.obey(order, context)),
+            LeaderMessage::Order(order) => replica.into_iter().for_each(|replica| replica.obey(order.clone(), context)),
             LeaderMessage::Status(status) => {
                 self.with_coordinator(|coordinator, leader, context| coordinator.hear(from, status, leader, context));
                 self.spread_cuts();

@@ -59,9 +59,9 @@ impl Inspection {
                 .voters
                 .iter()
                 .copied()
-                .filter(|voter| !may_vote(voter, it.term) || it.behind.contains(voter))
+                .filter(|voter| !may_vote(voter, it.term) || it.waiting_for.contains(voter))
                 .collect(),
-            None => vec![],
+            None => Vec::from_iter(replicas.iter().flat_map(|(_, it)| it.waiting_for.clone()).collect::<BTreeSet<_>>()),
         };
         // A first leader is no news, so only the replicas may know that there has been one.
         let last_known = standing.incarnation.max(replicas.iter().any(|(_, it)| it.term > 0).into());

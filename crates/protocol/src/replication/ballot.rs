@@ -15,7 +15,9 @@ use super::{
     message::{Ballot, Grant, Report},
     overriding::OVERRIDE_TERMS,
 };
-use crate::{Incarnation, Micros, NodeId, ShardId, context::Context};
+use crate::{Event, Incarnation, Micros, NodeId, SECOND, ShardId, context::Context};
+
+const WARNING_INTERVAL: Micros = 5 * SECOND;
 
 #[derive(Default)]
 pub struct Ballots {
@@ -24,6 +26,8 @@ pub struct Ballots {
     /// The coordinator has never heard of a leader of this shard.
     may_found: bool,
     pub overridden_until: Micros,
+    /// When the log was last told whom this replica waits for.
+    warned: Micros,
 }
 
 struct OpenBallot {
@@ -99,14 +103,31 @@ impl Replica {
 
     /// Says whether someone other than this replica and these `others` has vouched for them, and asks if not.
     fn are_still_members(&mut self, others: &[NodeId], context: &mut Context) -> bool {
-        let reports = others.iter().map(|voter| &self.ballots.reports[voter].0);
-        let lives = reports.clone().map(|report| report.boot).fold(self.boot, u64::wrapping_add);
+        let lives = others.iter().map(|voter| self.ballots.reports[voter].0.boot).fold(self.boot, u64::wrapping_add);
         if self.shard != ShardId::COORDINATOR {
             return self.consult_register(lives, context);
         }
-        let logs = reports.map(|report| report.last).chain([self.consensus.last()]);
-        let empty_voters = logs.filter(|last| last.index == 0).count();
-        self.canvass(lives, empty_voters, context)
+        self.canvass.allows(lives, &self.consensus, context)
+    }
+
+    /// The nodes without which this replica, if it has no leader, sees no way to one.
+    pub(super) fn awaited(&self, context: &Context) -> Vec<NodeId> {
+        if self.has_leader(context) {
+            return vec![];
+        }
+        let mut missing = self.consensus.newest_members().voters;
+        missing.retain(|&voter| voter != context.id && self.ballots.recent_reporters(context).all(|it| it != voter));
+        if missing.is_empty() { self.canvass.awaited(&context.layout) } else { missing }
+    }
+
+    pub(super) fn warn_if_waiting(&mut self, context: &mut Context) {
+        if context.now >= self.heard_leader.max(self.ballots.warned) + WARNING_INTERVAL
+            && let nodes = self.awaited(context)
+            && !nodes.is_empty()
+        {
+            self.ballots.warned = context.now;
+            context.report(Event::Waiting { shard: self.shard, nodes });
+        }
     }
 
     /// Anyone whom some log makes a voter may hold the best log, and then all the others wait for it.

@@ -1,66 +1,123 @@
 //! What stands in for the register in the coordinator's own shard: before a ballot, its caller asks every node.
 //!
-//! If the coordinator has moved on, some good disk among its present members holds a commit that the former members
-//! lack. But nobody knows which nodes those are, and a node may be dead for good. So a ballot that may well be an honest
-//! restart waits for the silent only a while. One with two empty voters cannot be that, and waits for every node.
+//! A voter of that shard is removed only once the three that stay all hold a commit that the former members lack. Those
+//! three are on different machines, and only one of their disks may be bad. So if the coordinator has moved on, and
+//! every machine but one answers, some answer shows it. With more machines silent the caller waits, however long.
+//! Nodes that an operator has decommissioned can never be among the three, and are not asked.
+//!
+//! One bad disk at a time could still be two among answers given at different times. So a node counts only if it
+//! answers in a life that began before the present round of questions: all that count were alive at one moment.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
-use super::Replica;
-use crate::{Message, Micros, NodeId, SECOND, ShardId, context::Context, log::EntryId};
-
-/// Long enough for a link whose first try hung to be dialled again.
-const PATIENCE: Micros = 3 * SECOND;
+use super::{Replica, consensus::Consensus};
+use crate::{Layout, Message, Micros, NodeId, ShardId, context::Context, log::EntryId};
 
 #[derive(Default)]
 pub struct Canvass {
-    /// The lives of the voters, as for the register. Answers count only for those that they repeat.
-    lives: u64,
-    answered: BTreeSet<NodeId>,
-    /// Counted in rounds of questions, so that a pause of the caller makes nobody look dead.
-    waited: Micros,
-    next_round: Micros,
+    /// A digest of the voters' boot ids, as for the register. The round began after all those lives had.
+    lives: Option<u64>,
+    /// Random. Answers count only if they repeat it.
+    round: u64,
+    /// Each node's boot id, as it answered in this round and as it last did before.
+    boots: BTreeMap<NodeId, u64>,
+    earlier_boots: BTreeMap<NodeId, u64>,
+    ask_again: Micros,
+    /// As far as the caller knew when it last asked.
+    decommissioned: Vec<NodeId>,
     /// The furthest commit that anyone has told of.
     committed: EntryId,
 }
 
 impl Canvass {
     /// Any node answers, with or without a `replica` of the coordinator's shard.
-    pub fn answer(from: NodeId, lives: u64, replica: Option<&Replica>, context: &mut Context) {
+    pub fn answer(from: NodeId, round: u64, replica: Option<&Replica>, context: &mut Context) {
         let heard_of = context.fates.standing(ShardId::COORDINATOR).members.version;
         let committed = replica.map_or(heard_of, |replica| replica.furthest_commit().max(heard_of));
-        context.send(from, Message::Canvassed { lives, committed });
+        context.send(from, Message::Canvassed { round, boot: context.boot, committed });
     }
-}
 
-impl Replica {
-    /// Says whether the ballot may be called, and asks those that have not answered if not.
-    pub(super) fn canvass(&mut self, lives: u64, empty_voters: usize, context: &mut Context) -> bool {
-        let canvass = &mut self.canvass;
-        if canvass.committed > self.consensus.last() {
+    fn hear(&mut self, from: NodeId, round: u64, boot: u64, committed: EntryId) {
+        self.committed = self.committed.max(committed);
+        self.boots.extend((round == self.round).then_some((from, boot)));
+    }
+
+    fn begin_round(&mut self, round: u64) {
+        self.earlier_boots.append(&mut self.boots);
+        (self.round, self.ask_again) = (round, 0);
+    }
+
+    fn asked(&self, layout: &Layout) -> impl Iterator<Item = NodeId> {
+        layout.node_ids().filter(|node| !self.decommissioned.contains(node))
+    }
+
+    fn silent(&self, layout: &Layout) -> impl Iterator<Item = NodeId> {
+        self.asked(layout).filter(|node| !self.boots.contains_key(node))
+    }
+
+    fn has_heard_enough(&self, layout: &Layout) -> bool {
+        let counts =
+            |node: &NodeId| self.boots.get(node).is_some_and(|boot| self.earlier_boots.get(node) == Some(boot));
+        share_a_machine(self.asked(layout).filter(|node| !counts(node)), layout)
+    }
+
+    /// The nodes whose silence holds up a ballot.
+    pub(super) fn awaited(&self, layout: &Layout) -> Vec<NodeId> {
+        self.silent(layout).filter(|_| self.lives.is_some() && !self.has_heard_enough(layout)).collect()
+    }
+
+    /// Says whether the replica with this log may call a ballot of these lives, and asks around if not.
+    pub(super) fn allows(&mut self, lives: u64, log: &Consensus, context: &mut Context) -> bool {
+        self.decommissioned.clone_from(&log.members().decommissioned);
+        let layout = context.layout.clone();
+        let is_same_ballot = self.lives.replace(lives) == Some(lives);
+        if self.committed > log.last() {
+            self.lives = None;
             return false;
-        } else if canvass.lives != lives {
-            *canvass = Canvass { lives, committed: canvass.committed, ..Canvass::default() };
-        }
-        if canvass.answered.len() == context.layout.nodes.len() || (canvass.waited > PATIENCE && empty_voters < 2) {
+        } else if is_same_ballot && self.has_heard_enough(&layout) {
             return true;
+        } else if !is_same_ballot || share_a_machine(self.silent(&layout), &layout) {
+            self.begin_round(context.random.u64(..));
         }
-        if context.now >= canvass.next_round {
-            let pause = 2 * context.settings.tick();
-            (canvass.next_round, canvass.waited) = (context.now + pause, canvass.waited + pause);
-            let silent: Vec<_> = context.layout.node_ids().filter(|node| !canvass.answered.contains(node)).collect();
-            silent.into_iter().for_each(|node| context.send(node, Message::Canvass { lives }));
+        if context.now >= self.ask_again {
+            self.ask_again = context.now + 2 * context.settings.tick();
+            self.silent(&layout).for_each(|node| context.send(node, Message::Canvass { round: self.round }));
         }
         false
     }
+}
 
-    pub fn count_answer(&mut self, from: NodeId, lives: u64, committed: EntryId, context: &mut Context) {
-        self.canvass.committed = self.canvass.committed.max(committed);
-        self.canvass.answered.extend((lives == self.canvass.lives).then_some(from));
+pub(super) fn share_a_machine(nodes: impl IntoIterator<Item = NodeId>, layout: &Layout) -> bool {
+    let mut machines = nodes.into_iter().map(|node| &layout.node(node).machine);
+    machines.next().is_none_or(|first| machines.all(|machine| machine == first))
+}
+
+impl Replica {
+    pub fn count_answer(&mut self, from: NodeId, round: u64, boot: u64, committed: EntryId, context: &mut Context) {
+        self.canvass.hear(from, round, boot, committed);
         self.call_ballot_if_due(context);
     }
 
     fn furthest_commit(&self) -> EntryId {
-        self.consensus.log().id_at(self.consensus.applicable()).max(self.moves.removal()).unwrap_or_default()
+        self.consensus.last_committed().max(self.moves.removal().unwrap_or_default())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_restarted_between_two_rounds_counts_as_silent_until_a_third() {
+        let layout = Layout::plan(&["a", "b", "c"].map(String::from), &[]).unwrap();
+        let mut canvass = Canvass::default();
+        let mut is_enough = |round, boots: [u64; 2]| {
+            canvass.begin_round(round);
+            layout.node_ids().zip(boots).for_each(|(node, boot)| canvass.hear(node, round, boot, EntryId::default()));
+            canvass.has_heard_enough(&layout)
+        };
+        assert!(!is_enough(1, [10, 20]));
+        assert!(!is_enough(2, [10, 21]));
+        assert!(is_enough(3, [10, 21]));
     }
 }

@@ -197,6 +197,7 @@ impl Replica {
         self.leading.iter_mut().for_each(|leader| leader.tick(context));
         self.report_if_leaderless(context);
         self.call_ballot_if_due(context);
+        self.warn_if_waiting(context);
         self.tend_snapshots(context);
         self.tend_moves(context);
         self.trim_memory_log(context);

@@ -2,15 +2,17 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{EntryId, Members, Payload, Replica, ReplicaMessage, checkpoint::Asked, rejoin::Rejoin};
+use super::{
+    EntryId, Members, Payload, Replica, ReplicaMessage, canvass::share_a_machine, checkpoint::Asked, rejoin::Rejoin,
+};
 use crate::{
-    Event, Layout, Micros, NodeId, REPLICAS, SECOND, StoreChange, codec,
+    Event, Layout, Micros, NodeId, REPLICAS, SECOND, ShardId, StoreChange, codec,
     context::Context,
     ledger::{Head, Presence},
 };
 
 /// From the coordinator, or an operator, to a shard's leader.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Order {
     /// Applies only to the members of this version.
     Replace {
@@ -21,12 +23,16 @@ pub enum Order {
     HandOver {
         to: NodeId,
     },
+    /// These nodes are never to be members again. It applies only once none of them is one.
+    Decommission(Vec<NodeId>),
 }
 
 impl Order {
     pub(crate) fn fits(&self, layout: &Layout) -> bool {
-        let (Order::Replace { joining: node, .. } | Order::HandOver { to: node }) = self;
-        layout.has_node(*node)
+        match self {
+            Order::Replace { joining: node, .. } | Order::HandOver { to: node } => layout.has_node(*node),
+            Order::Decommission(nodes) => nodes.iter().all(|&node| layout.has_node(node)),
+        }
     }
 }
 
@@ -34,8 +40,8 @@ pub struct Moves {
     presence: Presence,
     /// To whom leadership is to pass, and when that is given up.
     handover: Option<(NodeId, Micros)>,
-    /// An entry that this leader appended while there were four voters.
-    confirmation: Option<EntryId>,
+    /// An entry that this leader appended while there were four voters, and when.
+    confirmation: Option<(EntryId, Micros)>,
 }
 
 impl Moves {
@@ -58,18 +64,26 @@ impl Moves {
 
 impl Replica {
     pub fn obey(&mut self, order: Order, context: &mut Context) {
-        let members = self.consensus.members().clone();
+        let mut members = self.consensus.members().clone();
         match order {
             Order::Replace { version, leaving, joining } => {
                 let is_apt = members.version == version && members.voters.len() == REPLICAS;
-                if is_apt && members.voters.contains(&leaving) && !members.includes(joining) {
+                let may_join = !members.includes(joining) && !members.decommissioned.contains(&joining);
+                if is_apt && members.voters.contains(&leaving) && may_join {
                     self.change_members(Members { joining: Some(joining), leaving: Some(leaving), ..members });
                 }
             }
             Order::HandOver { to } if members.voters.contains(&to) && members.leaving.is_none() => {
                 self.begin_handover(to, context);
             }
-            Order::HandOver { .. } => {}
+            Order::Decommission(nodes)
+                if members.leaving.is_none() && !nodes.iter().any(|&it| members.includes(it)) =>
+            {
+                members.decommissioned.retain(|node| !nodes.contains(node));
+                members.decommissioned.extend(nodes);
+                self.change_members(members);
+            }
+            Order::HandOver { .. } | Order::Decommission(_) => {}
         }
     }
 
@@ -107,9 +121,11 @@ impl Replica {
                 let successor = members.voters.iter().rfind(|&&voter| self.keeps_up(voter, context));
                 successor.into_iter().for_each(|&successor| self.begin_handover(successor, context));
             }
-            (None, Some(leaving)) if self.confirm_promotion() && self.register_members(context) => {
-                members.voters.retain(|&voter| voter != leaving);
-                self.change_members(Members { leaving: None, ..members });
+            (None, Some(leaving)) if self.confirm_promotion(context.now) && self.register_members(context) => {
+                if let Some(removed) = self.voter_to_remove(leaving, context) {
+                    members.voters.retain(|&voter| voter != removed);
+                    self.change_members(Members { leaving: None, ..members });
+                }
             }
             _ => {}
         }
@@ -137,12 +153,31 @@ impl Replica {
     ///
     /// Until then, two of the old three may not know of the fourth, and can elect a leader alone. One of them may be the
     /// replica that is leaving, which a ballot would not ask once its removal is in the log.
-    fn confirm_promotion(&mut self) -> bool {
+    fn confirm_promotion(&mut self, now: Micros) -> bool {
         let (term, promotion) = (self.consensus.term(), self.consensus.members().version);
-        let known = self.moves.confirmation.filter(|&entry| entry.term == term && entry > promotion);
-        let entry = known.unwrap_or_else(|| self.append_empty_entry());
-        self.moves.confirmation = Some(entry);
+        let known = self.moves.confirmation.filter(|&(entry, _)| entry.term == term && entry > promotion);
+        let (entry, appended) = known.unwrap_or_else(|| (self.append_empty_entry(), now));
+        self.moves.confirmation = Some((entry, appended));
         entry.index <= self.consensus.commit()
+    }
+
+    /// Which of four voters may go, once the promotion is confirmed.
+    ///
+    /// The [`canvass`](super::canvass) needs all three of the coordinator's that stay to hold the confirmation, which tells
+    /// them that the promotion has committed. If one of them seems dead for good, it goes instead.
+    fn voter_to_remove(&self, leaving: NodeId, context: &Context) -> Option<NodeId> {
+        let staying = self.consensus.members().voters.iter().copied().filter(|&voter| voter != leaving);
+        if self.shard == ShardId::COORDINATOR
+            && let Some((confirmation, appended)) = self.moves.confirmation
+            && let Some(absent) = staying.clone().find(|&voter| self.consensus.matched(voter) < confirmation.index)
+        {
+            // The confirmation has committed, so the other three hold it. Two of them may be on one machine, though.
+            let are_apart =
+                staying.filter(|&it| it != absent).all(|it| !share_a_machine([it, leaving], &context.layout));
+            let is_dead = absent != context.id && context.now - appended >= context.settings.replace_after;
+            return (are_apart && is_dead).then_some(absent);
+        }
+        Some(leaving)
     }
 
     /// Only a trusted replica answers Raft, so this says that too.

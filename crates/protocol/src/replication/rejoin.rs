@@ -191,6 +191,7 @@ impl Replica {
             self.rejoin.is_trusted = true;
             self.consensus.forgo_vote();
             self.ballots.forget_reports();
+            self.canvass = Default::default();
             context.report(Event::Trusted { shard: self.shard });
             self.acknowledge_log();
         }

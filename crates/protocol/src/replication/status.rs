@@ -16,7 +16,8 @@ pub struct ReplicaStatus {
     pub undecided_actions: u64,
     pub filling: Option<u64>,
     /// From a leader: the voters whose disks are not known to hold all that was committed a second ago.
-    pub behind: Vec<NodeId>,
+    /// From a replica with no leader: the nodes that it must hear from.
+    pub waiting_for: Vec<NodeId>,
     pub stalled_for: Option<Micros>,
 }
 
@@ -24,7 +25,7 @@ impl ReplicaStatus {
     pub(crate) fn fits(&self, layout: &Layout) -> bool {
         layout.has_shard(self.shard)
             && self.members.fits(layout)
-            && self.behind.iter().all(|&node| layout.has_node(node))
+            && self.waiting_for.iter().all(|&node| layout.has_node(node))
     }
 }
 
@@ -41,7 +42,7 @@ impl Replica {
         let undecided = self.leading.as_ref().map_or(0, |leader| leader.ledger.head.undecided.len());
         let commit = self.consensus.commit();
         let due = self.commit_history.a_second_ago(context.now).unwrap_or(commit);
-        let is_behind = |&voter: &NodeId| self.is_leading() && self.consensus.matched(voter) < due;
+        let is_behind = |&voter: &NodeId| self.consensus.matched(voter) < due;
         let stuck_for = self.commit_history.stuck_for(context.now, commit);
         (!self.is_dormant()).then(|| ReplicaStatus {
             shard: self.shard,
@@ -52,7 +53,10 @@ impl Replica {
             unsaved_entries: self.consensus.last().index - self.consensus.commit(),
             undecided_actions: undecided as u64,
             filling: filling.map(|leader| leader.ledger.head.share.rows),
-            behind: self.consensus.members().voters.iter().copied().filter(is_behind).collect(),
+            waiting_for: match self.is_leading() {
+                true => self.consensus.members().voters.iter().copied().filter(is_behind).collect(),
+                false => self.awaited(context),
+            },
             stalled_for: (self.is_leading() && stuck_for > SECOND + 4 * context.settings.flush).then_some(stuck_for),
         })
     }

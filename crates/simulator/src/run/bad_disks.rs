@@ -1,6 +1,6 @@
 //! Old, empty and corrupt disks, within what the design promises to survive: one in a replica group at a time.
 //!
-//! Former members' disks are fair game, except in the coordinator's own shard: a partition can outlast its canvass.
+//! Former members' disks are fair game.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,8 +11,6 @@ use crate::{Cluster, Dice, DiskCopy};
 #[derive(Default)]
 pub(super) struct BadDisks {
     backups: BTreeMap<NodeId, DiskCopy>,
-    /// Every set of voters that the coordinator has had since its founders. An old disk can bring any of them back.
-    later_coordinators: BTreeSet<Vec<NodeId>>,
     /// Replicas that got a bad disk, and have been neither trusted nor retired since.
     unhealed: BTreeSet<(ShardId, NodeId)>,
 }
@@ -27,9 +25,7 @@ impl BadDisks {
 
     /// Spoils the disk of a node that is down, unless another in one of its groups is still bad.
     pub fn spoil(&mut self, cluster: &mut Cluster, dice: &mut Dice, node: NodeId) {
-        let founders = &cluster.layout().shard(ShardId::COORDINATOR).founders;
-        let past = self.later_coordinators.iter().chain([founders]).map(|it| (ShardId::COORDINATOR, it.clone()));
-        let groups = cluster.layout().shard_ids().map(|shard| (shard, cluster.members(shard))).chain(past);
+        let groups = cluster.layout().shard_ids().map(|shard| (shard, cluster.members(shard)));
         let is_bad = |shard, member| member != node && self.unhealed.contains(&(shard, member));
         if groups
             .filter(|(_, voters)| voters.contains(&node))
@@ -52,12 +48,8 @@ impl BadDisks {
     }
 
     pub fn notice(&mut self, node: NodeId, event: &Event) {
-        match event {
-            Event::Trusted { shard } | Event::Retired { shard } => drop(self.unhealed.remove(&(*shard, node))),
-            Event::MembersChanged { shard: ShardId::COORDINATOR, voters, .. } => {
-                self.later_coordinators.insert(voters.clone());
-            }
-            _ => {}
+        if let Event::Trusted { shard } | Event::Retired { shard } = event {
+            self.unhealed.remove(&(*shard, node));
         }
     }
 }

@@ -77,9 +77,11 @@ fn a_shard_that_lost_power_waits_for_the_coordinator_but_a_failover_does_not() {
 #[test]
 fn after_a_power_loss_the_nodes_find_a_coordinator_whose_founders_are_all_gone() {
     let mut stage = Stage::quick_to_replace();
-    for founder in stage.members(ShardId::COORDINATOR) {
+    let founders = stage.members(ShardId::COORDINATOR);
+    for &founder in &founders {
         stage.lose_for_good(ShardId::COORDINATOR, founder);
     }
+    stage.decommission(founders);
 
     for shard in [HOME, ALPHA, BETA, GAMMA] {
         stage.run_for(5 * SECOND);

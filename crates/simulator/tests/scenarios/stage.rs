@@ -7,7 +7,7 @@ use std::{
 
 use tidewater_protocol::{
     Action, Event, Layout, MILLISECOND, Micros, NodeId, Outcome, Point, Request, SECOND, ServicePlan, Settings,
-    ShardId, ShardStatus, Trace, Until,
+    ShardId, ShardRequest, ShardStatus, Trace, Until,
 };
 use tidewater_simulator::{
     Blueprint, Cluster, Conditions, Link, Response, Ticket, check,
@@ -155,6 +155,13 @@ impl Stage {
         self.crash(node);
         self.until(|cluster| !cluster.members(shard).contains(&node));
         self.run_for(2 * SECOND);
+    }
+
+    #[track_caller]
+    pub fn decommission(&mut self, nodes: Vec<NodeId>) {
+        let request = Request::Shard(ShardId::COORDINATOR, ShardRequest::Decommission { nodes });
+        let is_done = (0..100).any(|_| self.insist(&request) == Ok(Response::Done));
+        assert!(is_done, "the story cannot go on");
     }
 
     pub fn set_link(&mut self, from: ShardId, to: ShardId, link: Link) {

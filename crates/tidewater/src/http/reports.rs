@@ -36,7 +36,7 @@ pub struct ShardReport {
     pub replicas: Vec<String>,
     /// Whether every replica is up, may vote, and holds all that was committed a second ago.
     pub caught_up: bool,
-    /// The nodes that keep it from being caught up.
+    /// The nodes that keep it from being caught up or, if it has no leader, from restarting.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub waiting_for: Vec<String>,
     /// For how long its leader has had something to commit and has committed nothing, if that is over a second or so.

@@ -29,7 +29,11 @@ an old one. An override restarts the shard from the better log of the two replic
 
 Whatever only the missing replica and a bad disk held is then lost for good, even if it was acknowledged: workflows may
 vanish, other shards may keep the effects of lost steps, and an outside call may be made a second time. If the missing
-replica can be brought back, do that instead: it loses nothing.";
+replica can be brought back, do that instead: it loses nothing.
+
+The coordinator's shard also waits while more than one machine is silent, since it may have moved to them. An override
+then loses nothing, provided that the replicas that answer are the ones that it last had. Afterwards, `decommission`
+the machines that are gone for good.";
 
 /// Flatten this into the application's subcommands.
 #[derive(Clone, Debug, clap::Subcommand)]

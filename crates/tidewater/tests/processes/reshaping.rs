@@ -132,6 +132,8 @@ pub fn a_machine_is_added_and_another_drained_under_load() {
 
     site.run("drain m0").ends_with(0, "draining m0: 5 of 5");
     assert_eq!(replicas_on(&info, "m0"), 0);
+    site.run("decommission m0").ends_with(0, "decommissioning m0: 1 of 1");
+    site.run("undrain m0").ends_with(1, "it was decommissioned");
     crowd.disperse();
 }
 

@@ -92,6 +92,15 @@ pub fn conf_change(from: &Members, to: &Members) -> ConfChangeV2 {
     ConfChangeV2 { changes: added.chain(removed).chain(learners).collect(), ..Default::default() }
 }
 
+/// The library only checks this one, and would take one with no changes for the end of a joint change.
+pub fn proposal(from: &Members, to: &Members) -> ConfChangeV2 {
+    let mut proposal = conf_change(from, to);
+    if proposal.changes.is_empty() {
+        proposal.changes.push(ConfChangeSingle::default());
+    }
+    proposal
+}
+
 /// The log, as the library reads it.
 pub struct Storage {
     pub log: Log,

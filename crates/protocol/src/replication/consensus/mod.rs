@@ -12,7 +12,7 @@ pub use ready::Deed;
 
 use self::{
     election::Timers,
-    library::{Storage, conf_change, node_id, raft_id, to_raft_message},
+    library::{Storage, node_id, proposal, raft_id, to_raft_message},
     ready::Unflushed,
 };
 use super::{
@@ -107,6 +107,11 @@ impl Consensus {
         self.raw.raft.raft_log.committed
     }
 
+    pub fn last_committed(&self) -> EntryId {
+        let (index, term) = self.raw.raft.raft_log.commit_info();
+        EntryId { term, index }
+    }
+
     /// For an entry that this log holds and that is known, from elsewhere, to be committed.
     pub fn commit_to(&mut self, index: u64) {
         self.raw.raft.raft_log.commit_to(index);
@@ -198,7 +203,7 @@ impl Consensus {
         let proposed = match payload {
             Payload::Items(items) => self.raw.propose(vec![], items.into()),
             Payload::Members(members) => {
-                self.raw.propose_conf_change(codec::encode(&members).into(), conf_change(&self.members, &members))
+                self.raw.propose_conf_change(codec::encode(&members).into(), proposal(&self.members, &members))
             }
         };
         proposed.expect("only a leader that is not handing over proposes");

@@ -13,7 +13,7 @@ use tidewater_protocol::{NodeId, Request, Response, ShardRequest, codec};
 
 use super::Operator;
 use crate::{
-    ClientError,
+    Client, ClientError,
     cluster::{Proposal, Shape},
     http::{Ingress, Problem},
 };
@@ -34,6 +34,7 @@ pub fn routes() -> Router<Ingress> {
         .route(DRAINED, get(drained))
         .route("/v1/machines/{name}/drain", post(|operator, name| drain(operator, name, true)))
         .route("/v1/machines/{name}/undrain", post(|operator, name| drain(operator, name, false)))
+        .route("/v1/machines/{name}/decommission", post(decommission))
         .route(REBALANCE, post(rebalance))
         .route(RESTART, post(restart))
 }
@@ -67,14 +68,32 @@ async fn drain(
     machine: Result<Path<String>, PathRejection>,
     drained: bool,
 ) -> Result<Json<()>, Problem> {
-    let nodes = client.node().shape().nodes_on(&machine?.0);
-    if nodes.is_empty() {
-        return Err(Problem::not_found("there is no such machine"));
-    }
+    let nodes = nodes_on(&client, &machine?.0)?;
     match client.ask_coordinator(ShardRequest::Drain { nodes, drained }).await? {
         Response::Done => Ok(Json(())),
+        Response::Conflict => {
+            Err(Problem::new(StatusCode::CONFLICT, "it was decommissioned; `grow` adds a new machine"))
+        }
         _ => Err(mismatch()),
     }
+}
+
+/// Answers whether it is done. Until then it must be sent again.
+async fn decommission(
+    Operator(client): Operator,
+    machine: Result<Path<String>, PathRejection>,
+) -> Result<Json<bool>, Problem> {
+    let nodes = nodes_on(&client, &machine?.0)?;
+    match client.ask_coordinator(ShardRequest::Decommission { nodes }).await? {
+        Response::Done => Ok(Json(true)),
+        Response::Running => Ok(Json(false)),
+        _ => Err(mismatch()),
+    }
+}
+
+fn nodes_on(client: &Client, machine: &str) -> Result<Vec<NodeId>, Problem> {
+    let nodes = client.node().shape().nodes_on(machine);
+    if nodes.is_empty() { Err(Problem::not_found("there is no such machine")) } else { Ok(nodes) }
 }
 
 async fn rebalance(Operator(client): Operator) -> Result<Json<()>, Problem> {

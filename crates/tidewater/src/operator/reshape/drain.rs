@@ -1,4 +1,4 @@
-//! `drain` and `undrain`.
+//! `drain`, `undrain` and `decommission`.
 
 use std::collections::BTreeSet;
 
@@ -23,6 +23,14 @@ impl Session {
                 (&shard.name, left.map(|node| format!("still has a replica on {node}")).or_else(|| unreadiness(shard)))
             });
             Ok(obstacles.collect())
+        })
+    }
+
+    pub(super) fn decommission(&self, machine: &String) -> Result<(), Error> {
+        self.drain(machine)?;
+        self.wait_until(&format!("decommissioning {machine}"), || {
+            let is_done: bool = self.remote.post(&format!("/v1/machines/{machine}/decommission"))?;
+            Ok([(machine, (!is_done).then(|| "is not struck off yet".into()))].into_iter().collect())
         })
     }
 

@@ -43,6 +43,12 @@ pub enum ReshapeCommand {
         #[command(flatten)]
         watch: Watch,
     },
+    /// Drain a machine for good, so that no restart of the cluster waits for it. This cannot be undone
+    Decommission {
+        machine: String,
+        #[command(flatten)]
+        watch: Watch,
+    },
     /// Bring every leader and replica to its preferred node
     Rebalance(Watch),
     /// Restart nodes without losing work, on whichever build is now installed where they were started from
@@ -84,6 +90,7 @@ impl ReshapeCommand {
             Self::Grow { wish, watch } => Session::open(watch)?.grow(&wish),
             Self::Drain { machine, watch } => Session::open(watch)?.drain(&machine),
             Self::Undrain { machine, watch } => Session::open(watch)?.undrain(&machine),
+            Self::Decommission { machine, watch } => Session::open(watch)?.decommission(&machine),
             Self::Rebalance(watch) => Session::open(watch)?.rebalance(),
             Self::Restart { machine, watch, .. } => Session::open(watch)?.restart(machine.as_deref()),
         }

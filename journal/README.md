@@ -20,6 +20,7 @@ the build of the time; [docs/performance.md](../docs/performance.md) has the pre
 | [call-or-chain](call-or-chain.md) | Calling each step, against handing on |
 | [workflow-features](workflow-features.md) | Timers, signals, children and the rest |
 | [limits](limits.md) | What a run may send and receive, and how it is stopped |
+| [dead-outside](dead-outside.md) | Room for each effect, giving up, and killing a run |
 
 ## Replication and disks
 

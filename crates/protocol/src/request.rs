@@ -114,8 +114,8 @@ pub enum RunOrder {
     Cancel,
     /// Replays a paused workflow.
     Resume,
-    /// Ends a paused workflow as cancelled, and undoes nothing.
-    Abandon,
+    /// Ends a workflow in any state, and undoes nothing. Answers `Ended`, with a failure that says what is left.
+    Kill,
     /// Answers `Runs`, with this one and its journal.
     Describe,
 }

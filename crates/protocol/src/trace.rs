@@ -80,7 +80,7 @@ pub enum Cause {
         position: u32,
         outcome: Outcome,
     },
-    /// New code found the journal complete, or an operator abandoned the run.
+    /// New code found the journal complete, or an operator killed the run.
     Replay,
 }
 

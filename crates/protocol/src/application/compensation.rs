@@ -3,13 +3,19 @@
 use bytes::Bytes;
 
 use super::{Failure, Flow, Step, route::Target};
-use crate::{message::ChainResult, value};
+use crate::{HandlerId, message::ChainResult, value};
 
 #[derive(Default)]
 pub(super) struct Debts {
     owed: Vec<(Target, Bytes)>,
     /// Chains that nobody waits for any more. What they owe is known only once they are back.
     abandoned: Vec<Undos>,
+}
+
+impl Debts {
+    pub fn owed(&self) -> impl Iterator<Item = HandlerId> {
+        self.owed.iter().map(|(undo, _)| undo.hop.handler)
+    }
 }
 
 /// The undos of the chain at one position, each with the number of the step that it undoes.

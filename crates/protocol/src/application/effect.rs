@@ -1,7 +1,9 @@
 //! Calls to the world outside, which cannot be rolled back.
 
+use std::time::Duration;
+
 use super::{Failure, State, Value};
-use crate::HandlerId;
+use crate::{HandlerId, Micros};
 
 /// A step that calls outside, only when everything it depends on is durable: at most once with an [`Outside`], or
 /// until it is answered with an [`Idempotent`] one.
@@ -49,4 +51,36 @@ pub trait Idempotent<Input, Answer>: Send + Sync + 'static {
     /// Runs, with the same key and input, until it gives an answer. It must give up after a bounded time. No other
     /// step in the cluster's life has this key.
     fn call(&self, key: String, input: Input) -> impl Future<Output = Result<Answer, Unclear>> + Send;
+
+    /// After this many unclear answers, the step fails [in doubt](Failure::is_in_doubt). A new leader counts afresh.
+    fn attempts(&self) -> Option<u32> {
+        None
+    }
+
+    /// No attempt begins later than this after the step reached its shard, and the step fails instead. One that is
+    /// under way is waited for. A new leader starts the time again.
+    fn deadline(&self) -> Option<Duration> {
+        None
+    }
+}
+
+/// When an effect gives up on its outside. By default it never does.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct CallLimits {
+    attempts: Option<u32>,
+    deadline: Option<Duration>,
+}
+
+impl CallLimits {
+    pub fn of<Input, Answer>(outside: &impl Idempotent<Input, Answer>) -> CallLimits {
+        CallLimits { attempts: outside.attempts(), deadline: outside.deadline() }
+    }
+
+    pub fn is_late(self, since: Micros, now: Micros) -> bool {
+        self.deadline.is_some_and(|deadline| Duration::from_micros(now - since) > deadline)
+    }
+
+    pub fn allows_more_than(self, attempts: u32) -> bool {
+        self.attempts.is_none_or(|most| attempts < most)
+    }
 }

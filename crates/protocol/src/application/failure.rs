@@ -24,6 +24,8 @@ enum Kind {
     Retryable,
     Cancelled,
     OverLimit,
+    InDoubt,
+    Killed,
 }
 
 impl Failure {
@@ -66,6 +68,24 @@ impl Failure {
     /// Whether a value was too large, or a run did more than one run may.
     pub fn is_over_limit(&self) -> bool {
         self.kind == Kind::OverLimit
+    }
+
+    /// Whether an effect gave up on an outside that may have acted all the same.
+    pub fn is_in_doubt(&self) -> bool {
+        self.kind == Kind::InDoubt
+    }
+
+    /// Whether an operator killed the workflow, or a child of it. The reason says what was left behind.
+    pub fn is_killed(&self) -> bool {
+        self.kind == Kind::Killed
+    }
+
+    pub(crate) fn in_doubt(reason: impl Into<String>) -> Failure {
+        Failure { kind: Kind::InDoubt, ..Failure::new(reason) }
+    }
+
+    pub(crate) fn killed(reason: impl Into<String>) -> Failure {
+        Failure { kind: Kind::Killed, ..Failure::new(reason) }
     }
 
     pub(crate) fn over_limit(reason: impl Into<String>) -> Failure {

@@ -170,6 +170,10 @@ impl Execution {
         exchange.inbox.deliver(occurrence)
     }
 
+    pub fn owed_undos(&self) -> Vec<HandlerId> {
+        self.flow.exchange().debts.owed().collect()
+    }
+
     pub fn usage(&self) -> Ref<'_, Usage> {
         Ref::map(self.flow.shared.exchange.borrow(), |exchange| &exchange.usage)
     }

@@ -12,7 +12,8 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Effect, Execution, Failure, Flow, Handler, Idempotent, Outside, State, Unclear, Value, Workflow, check_size,
+    CallLimits, Effect, Execution, Failure, Flow, Handler, Idempotent, Outside, State, Unclear, Value, Workflow,
+    check_size,
     failure::{decode, encode},
     flow::WorkflowFuture,
 };
@@ -53,6 +54,7 @@ struct Registered {
 pub struct Application {
     registered: FxHashMap<HandlerId, Registered>,
     services: Vec<&'static str>,
+    call_limits: FxHashMap<HandlerId, CallLimits>,
 }
 
 impl Application {
@@ -86,12 +88,13 @@ impl Application {
         })
     }
 
-    /// An effect whose call is made again, under one key, until it is answered.
+    /// An effect whose call is made again, under one key, until it is answered or its outside says to give up.
     pub fn idempotent_effect<Input: Value + Send, Answer: Value, Output: Value>(
-        self,
+        mut self,
         effect: &Effect<Input, Answer, Output>,
         outside: impl Idempotent<Input, Answer>,
     ) -> Self {
+        self.call_limits.insert(effect.id, CallLimits::of(&outside));
         let outside = Arc::new(outside);
         self.register_effect(effect, StepKind::Idempotent, move |call, input| {
             let outside = outside.clone();
@@ -200,6 +203,10 @@ impl Application {
 
     pub(crate) fn is_effect(&self, id: HandlerId) -> bool {
         matches!(self.code(id), Some(Code::Effect(..)))
+    }
+
+    pub(crate) fn call_limits(&self, effect: HandlerId) -> CallLimits {
+        self.call_limits.get(&effect).copied().unwrap_or_default()
     }
 
     pub(crate) fn is_workflow(&self, id: HandlerId) -> bool {

@@ -3,18 +3,19 @@
 //! Only the incarnation that logged an intent may make its call, and it does so from the barrier alone. Every other
 //! path leads to `resolve`, and so does any run that a restore has put in doubt.
 
-use std::collections::VecDeque;
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use super::{
-    Leader, MOST_WAITING, Then,
+    Leader, Then,
+    rooms::Rooms,
     steps::{listener, next_hop, origin, patience},
     transaction::Footprint,
 };
 use crate::{
-    Action, MILLISECOND, Micros, Output, OutsideCall, OutsideKind, Slots, StepId,
+    Action, Failure, MILLISECOND, Micros, Outcome, Output, OutsideCall, OutsideKind, RunId, Slots, StepId,
     application::StepKind,
     context::Context,
     ledger::{Memory, Record, Write},
@@ -22,17 +23,13 @@ use crate::{
     speculation::Tag,
 };
 
-/// Any open call may be left in doubt by a failover, so a backlog must wait before its intents are logged, not after.
-const MOST_OPEN_CALLS: usize = 1_024;
-
 #[derive(Default)]
 pub struct Calls {
     open: FxHashMap<StepId, Call>,
     tickets: FxHashMap<u64, StepId>,
     /// Calls whose outcome is unclear, and when to ask about them.
     unclear: Vec<(Micros, StepId)>,
-    /// Steps that found no room for their calls. Nothing of them is logged yet.
-    backlog: VecDeque<Box<Handoff>>,
+    rooms: Rooms,
     /// The longest that an answered call has taken, since a split last began.
     pub longest: Micros,
 }
@@ -41,9 +38,24 @@ struct Call {
     chain: Box<Handoff>,
     /// The action that logged the intent, if this incarnation did.
     intent: Option<u64>,
+    /// When the step reached this leader.
+    since: Micros,
     /// When the outside was first called.
     called: Option<Micros>,
     unclear_answers: u32,
+}
+
+impl Call {
+    fn reason_to_give_up(&self, context: &Context) -> Option<Failure> {
+        let (effect, attempts) = (next_hop(&self.chain).handler, self.unclear_answers);
+        let limits = context.application.call_limits(effect);
+        (!limits.allows_more_than(attempts) || limits.is_late(self.since, context.now)).then(|| {
+            let effect = context.application.name_of(effect);
+            Failure::in_doubt(format!(
+                "`{effect}` got no clear answer in {attempts} attempts, and gave up; the outside may have acted"
+            ))
+        })
+    }
 }
 
 impl Calls {
@@ -51,9 +63,23 @@ impl Calls {
         self.open.is_empty()
     }
 
-    /// A call stays open for at least a flush, so a very slow disk needs more of them.
-    fn has_room(&self, context: &Context) -> bool {
-        self.open.len() < MOST_OPEN_CALLS * (context.settings.flush / (100 * MILLISECOND)).max(1) as usize
+    fn begin(&mut self, since: Micros, chain: Box<Handoff>, intent: Option<u64>) {
+        self.rooms.enter(next_hop(&chain).handler);
+        let call = Call { chain, intent, since, called: None, unclear_answers: 0 };
+        // After a rollback, the step's earlier call may not have left the barrier yet.
+        if let Some(earlier) = self.open.insert(call.chain.step(), call) {
+            self.rooms.leave(next_hop(&earlier.chain).handler);
+        }
+    }
+
+    fn end(&mut self, step: StepId) -> Call {
+        let call = self.open.remove(&step).expect("a call ends once");
+        self.rooms.leave(next_hop(&call.chain).handler);
+        call
+    }
+
+    pub fn waiting_runs(&self) -> BTreeSet<RunId> {
+        self.rooms.waiting_runs()
     }
 
     pub fn any_on(&self, slots: Slots) -> bool {
@@ -63,24 +89,30 @@ impl Calls {
 
 impl Leader {
     pub(super) fn resume_backlog(&mut self, context: &mut Context) {
-        while !self.calls.backlog.is_empty() && self.calls.has_room(context) && self.takes_work(context) {
-            self.calls.backlog.pop_front().into_iter().for_each(|chain| self.run_step(chain, 0, context));
+        while self.takes_work(context)
+            && let Some((since, chain)) = self.calls.rooms.next_due(context)
+        {
+            self.run_step_since(since, chain, 0, context);
         }
     }
 
-    pub(super) fn intend(&mut self, chain: Box<Handoff>, kind: StepKind, context: &mut Context) {
-        if !self.calls.has_room(context) {
-            let is_kept = self.calls.backlog.len() < MOST_WAITING;
-            return self.calls.backlog.extend(is_kept.then_some(chain));
-        }
+    pub(super) fn intend(&mut self, since: Micros, chain: Box<Handoff>, kind: StepKind, context: &mut Context) {
         let (step, handler, trail) = (chain.step(), next_hop(&chain).handler, &chain.trail);
+        if context.application.call_limits(handler).is_late(since, context.now) {
+            let why =
+                format!("`{}` passed its deadline, waiting behind other calls", context.application.name_of(handler));
+            let failure = if trail.is_in_doubt { Failure::in_doubt(why) } else { Failure::retryable(why) };
+            return self.refuse_step(chain, failure, context);
+        } else if self.calls.rooms.is_full(handler, context) {
+            return self.calls.rooms.queue(since, chain);
+        }
         let memory = Memory::Intent { handler, kind, input: chain.input.clone() };
         let writes = vec![Write::Remember { position: step.position, memory }];
         let (tag, slot) = (trail.tag.clone(), next_hop(&chain).slot);
         let record = Record { tag, origin: Some(origin(trail)), writes, slot, ..Record::default() };
         let intent = self.act(record, || Action::Intent { step, handler, input: chain.input.clone() }, context);
         self.wait(trail.tag.clone().with(self.point()), trail.announced, Then::Call { step, intent }, context);
-        self.calls.open.insert(step, Call { chain, intent: Some(intent), called: None, unclear_answers: 0 });
+        self.calls.begin(since, chain, Some(intent));
     }
 
     pub(super) fn make_call(&mut self, step: StepId, intent: u64, is_durable: bool, context: &mut Context) {
@@ -94,7 +126,7 @@ impl Leader {
             self.timeline.passed_barrier(step.run, intent, context);
             self.call_outside(step, kind, context);
         } else {
-            self.calls.open.remove(&step);
+            self.calls.end(step);
         }
     }
 
@@ -106,11 +138,15 @@ impl Leader {
         }
         chain.input = intended;
         chain.trail.announced = false;
-        self.calls.open.insert(step, Call { chain, intent: None, called: None, unclear_answers: 0 });
+        self.calls.begin(context.now, chain, None);
         self.call_outside(step, OutsideKind::Resolve, context);
     }
 
     fn call_outside(&mut self, step: StepId, kind: OutsideKind, context: &mut Context) {
+        if self.ledger.head.is_over(step.run) {
+            // It was killed, and nobody wants the answer.
+            return drop(self.calls.end(step));
+        }
         let Call { chain, called, .. } = self.calls.open.get_mut(&step).expect("the call is open");
         called.get_or_insert(context.now);
         let ticket = context.new_ticket();
@@ -132,30 +168,49 @@ impl Leader {
     }
 
     pub(super) fn resolve_unclear_calls(&mut self, context: &mut Context) {
-        let due: Vec<_> = self.calls.unclear.extract_if(.., |(at, _)| *at <= context.now).collect();
-        due.into_iter().for_each(|(_, step)| self.call_outside(step, OutsideKind::Resolve, context));
+        for (at, step) in std::mem::take(&mut self.calls.unclear) {
+            if let Some(failure) = self.calls.open[&step].reason_to_give_up(context) {
+                let (call, outcome) = (self.calls.end(step), Err(failure));
+                let footprint = Footprint::of_refusal(&call.chain.input, &outcome, context);
+                self.conclude(call, outcome, footprint, context);
+            } else if at <= context.now {
+                self.call_outside(step, OutsideKind::Resolve, context);
+            } else {
+                self.calls.unclear.push((at, step));
+            }
+        }
     }
 
     pub(super) fn record_answer(&mut self, step: StepId, answer: Bytes, waits: u8, context: &mut Context) {
-        let mut call = self.calls.open.remove(&step).expect("a call stays open until its answer is logged");
-        let chain = &mut call.chain;
-        match self.execute(next_hop(chain).handler, Some(step), (&chain.input, &answer), patience(waits), context) {
+        let chain = &self.calls.open.get(&step).expect("a call stays open until its answer is logged").chain;
+        let (handler, input) = (next_hop(chain).handler, chain.input.clone());
+        match self.execute(handler, Some(step), (&input, &answer), patience(waits), context) {
             (_, Footprint { wait_for: Some(tag), .. }) => {
-                self.calls.open.insert(step, call);
                 self.wait(tag, false, Then::Record { step, answer, waits: waits.saturating_add(1) }, context);
             }
             (outcome, footprint) => {
-                // The answer belongs to the settled intent, not to whichever message came asking for it.
-                let asker = std::mem::take(&mut chain.trail.tag);
-                let outside = call.called.map_or(0, |called| context.now - called);
-                self.calls.longest = self.calls.longest.max(outside);
-                chain.trail.stopwatch = chain.trail.stopwatch.wrapping_add(outside as u32);
-                chain.trail.previous = self.shard;
-                chain.trail.listener = listener(&chain.ahead[..chain.ahead.len() - 1], step.run.home, context);
-                self.log_step(chain, &outcome, footprint, context);
-                chain.trail.tag.merge(&asker);
-                self.hand_on(call.chain, outcome, context);
+                let call = self.calls.end(step);
+                self.conclude(call, outcome, footprint, context);
             }
         }
+    }
+
+    fn conclude(
+        &mut self,
+        Call { mut chain, called, .. }: Call,
+        outcome: Outcome,
+        made: Footprint,
+        context: &mut Context,
+    ) {
+        // The outcome belongs to the settled intent, not to whichever message came asking for it.
+        let asker = std::mem::take(&mut chain.trail.tag);
+        let outside = called.map_or(0, |called| context.now - called);
+        self.calls.longest = self.calls.longest.max(outside);
+        chain.trail.stopwatch = chain.trail.stopwatch.wrapping_add(outside as u32);
+        chain.trail.previous = self.shard;
+        chain.trail.listener = listener(&chain.ahead[..chain.ahead.len() - 1], chain.trail.run.home, context);
+        self.log_step(&mut chain, &outcome, made, context);
+        chain.trail.tag.merge(&asker);
+        self.hand_on(chain, outcome, context);
     }
 }

@@ -56,11 +56,14 @@ impl Leader {
         }
         self.floors.last_look = context.now;
         let before = std::mem::take(&mut self.floors.oldest);
+        // A step that waits for room has no memory yet. If its run is killed, it must not make its call hours later.
+        let waiting = self.calls.waiting_runs();
         for home in context.layout.shard_ids() {
             let first = RunId::first(home);
             let remembered = head.memories.range(StepId { run: first, position: 0 }..).next().map(|(step, _)| step.run);
             let discarded = head.discarded.range(first..).next().map(|(run, _)| *run);
-            let Some(oldest) = remembered.into_iter().chain(discarded).filter(|run| run.home == home).min() else {
+            let runs = [remembered, discarded, waiting.range(first..).next().copied()];
+            let Some(oldest) = runs.into_iter().flatten().filter(|run| run.home == home).min() else {
                 continue;
             };
             self.floors.oldest.insert(home, oldest);

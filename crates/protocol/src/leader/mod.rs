@@ -3,9 +3,9 @@
 //! - [`steps`] carries out one step of a chain, through a [`transaction`] over [`versions`] and [`escrow`],
 //!   unless this build finds it [`unsupported`].
 //! - [`waiting`] is all that waits at the barrier, and [`notices`] opens other shards' barriers.
-//! - [`effects`] makes outside calls, once, behind the barrier.
+//! - [`effects`] makes outside calls, once, behind the barrier, as far as their [`rooms`] allow.
 //! - [`runs`] drives this shard's workflows, [`sending`] sends their chains, and [`replay`] rebuilds their [`progress`].
-//! - [`alarms`], [`children`] and [`orders`] bring them time, other workflows, and signals.
+//! - [`alarms`], [`children`] and [`orders`] bring them time, other workflows, and signals. [`killing`] ends them by force.
 //! - [`requests`] answers clients, as many as [`admission`] allows.
 //! - [`listing`] and [`timeline`] answer operators.
 //! - [`verdicts`] settles and discards, going by [`hearsay`], and [`floors`] and [`retention`] forget.
@@ -23,6 +23,7 @@ mod effects;
 mod escrow;
 mod floors;
 mod hearsay;
+mod killing;
 mod listing;
 mod notices;
 mod open_entry;
@@ -32,6 +33,7 @@ mod queue;
 mod replay;
 mod requests;
 mod retention;
+mod rooms;
 mod runs;
 mod sending;
 mod split;

@@ -1,4 +1,4 @@
-//! What a client can do to a running workflow: signal it, cancel it, resume it.
+//! What a client can do to a running workflow: signal it, cancel it, resume it, kill it.
 //!
 //! The answer waits at the barrier. If a rollback takes the order with it, the order is carried out again.
 
@@ -75,13 +75,11 @@ impl Leader {
                     return refuse(&format!("it paused again: {why}"));
                 }
             }
-            RunOrder::Abandon if progress.why_paused().is_some() => {
-                (progress.execution, progress.sent) = (None, vec![]);
-                progress.returned = Some(Err(Failure::cancelled()));
-                let origin = self.own_origin(id);
-                self.advance(origin, None, context);
+            RunOrder::Kill => {
+                self.kill(id, context);
+                let Ending { outcome, rollbacks, .. } = self.run(id).progress.ending.clone().expect("it was killed");
+                return Response::Ended { outcome, rollbacks };
             }
-            RunOrder::Abandon => return refuse("only a paused workflow can be abandoned; cancel this one"),
             RunOrder::Cancel | RunOrder::Resume => {}
             RunOrder::Describe => return Response::Runs { runs: vec![self.describe_run(id, context)], next: None },
         }

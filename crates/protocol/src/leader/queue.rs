@@ -23,6 +23,10 @@ impl<T> Queue<T> {
         self.items.is_empty()
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        self.items.iter().map(|(_, item)| item)
+    }
+
     pub fn has_room(&self) -> bool {
         self.items.len() < MOST_WAITING && self.bytes < MOST_BYTES
     }

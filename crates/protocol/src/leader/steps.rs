@@ -5,7 +5,7 @@ use super::{
     transaction::{Footprint, Patience, Transaction},
 };
 use crate::{
-    Action, HandlerId, Outcome, Point, ShardId, State, StepId, Transcript,
+    Action, Failure, HandlerId, Micros, Outcome, Point, ShardId, State, StepId, Transcript,
     application::{StepKind, check_size},
     context::Context,
     ledger::{Floor, Memory, Origin, Record, Write},
@@ -17,7 +17,12 @@ use crate::{
 const PATIENT_WAITS: u8 = 3;
 
 impl Leader {
-    pub(super) fn run_step(&mut self, mut chain: Box<Handoff>, waits: u8, context: &mut Context) {
+    pub(super) fn run_step(&mut self, chain: Box<Handoff>, waits: u8, context: &mut Context) {
+        self.run_step_since(context.now, chain, waits, context);
+    }
+
+    /// `since` is when the step reached this shard, from which an effect's deadline counts.
+    pub(super) fn run_step_since(&mut self, since: Micros, mut chain: Box<Handoff>, waits: u8, context: &mut Context) {
         let (step, handler) = (chain.step(), next_hop(&chain).handler);
         if let Fate::Lost(lost) = context.fates.prune(&mut chain.trail.tag) {
             return match chain.done {
@@ -51,7 +56,9 @@ impl Leader {
             }
             (Some(_), _) | (None, None) => self.refuse_unsupported(&chain, context),
             (None, Some(StepKind::Workflow)) => self.run_child(chain, context),
-            (None, Some(kind @ (StepKind::AtMostOnce | StepKind::Idempotent))) => self.intend(chain, kind, context),
+            (None, Some(kind @ (StepKind::AtMostOnce | StepKind::Idempotent))) => {
+                self.intend(since, chain, kind, context)
+            }
             (None, Some(StepKind::Handler)) => {
                 match self.execute(handler, Some(step), (&chain.input, &[]), patience(waits), context) {
                     (_, Footprint { wait_for: Some(tag), .. }) => self.park(chain, tag, waits + 1, context),
@@ -116,6 +123,15 @@ impl Leader {
         );
         chain.trail.tag.add(self.point());
         self.announce(self.point().index, chain.trail.listener, context);
+    }
+
+    /// Fails a step that has not run. That is remembered, or a late copy might run it after its workflow was told so.
+    pub(super) fn refuse_step(&mut self, mut chain: Box<Handoff>, failure: Failure, context: &mut Context) {
+        let outcome = Err(failure);
+        let footprint = Footprint::of_refusal(&chain.input, &outcome, context);
+        self.log_step(&mut chain, &outcome, footprint, context);
+        chain.trail.announced = false;
+        self.hand_on(chain, outcome, context);
     }
 
     pub(super) fn hand_on(&mut self, mut chain: Box<Handoff>, outcome: Outcome, context: &mut Context) {

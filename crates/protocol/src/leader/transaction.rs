@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 
 use super::versions::{Versions, Writers};
 use crate::{
-    Transcript,
+    Outcome, Transcript,
     application::Access,
     context::Context,
     ledger::{Ledger, Write},
@@ -37,6 +37,15 @@ pub struct Footprint {
     pub wait_for: Option<Tag>,
     /// Only while tracing.
     pub transcript: Option<Box<Transcript>>,
+}
+
+impl Footprint {
+    /// For a step that fails without its handler having run.
+    pub fn of_refusal(input: &Bytes, outcome: &Outcome, context: &Context) -> Footprint {
+        let transcript =
+            || Transcript { uses: vec![], outcome: outcome.clone(), input: input.clone(), answer: Bytes::new() };
+        Footprint { transcript: context.settings.trace.then(transcript).map(Box::new), ..Footprint::default() }
+    }
 }
 
 pub struct Transaction<'a> {

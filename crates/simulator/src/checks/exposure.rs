@@ -1,7 +1,7 @@
 //! The moments at which work showed outside the cluster: replies, and outside calls.
 
 use rustc_hash::FxHashMap;
-use tidewater_protocol::{Action, Cause, Occurrence, Request, Response, RunOrder, ShardRequest, value};
+use tidewater_protocol::{Action, Cause, Occurrence, Outcome, Request, Response, RunOrder, ShardRequest, value};
 
 use super::{
     evidence::{Act, ActId, Exchange, Work},
@@ -41,9 +41,12 @@ pub(super) fn find_exposures(history: &History, acts: &[Act], exchanges: &[Excha
                 let advances = by_workflow.get(id.as_str()).map_or(&[][..], Vec::as_slice);
                 expose(moment, advances, &|act| is_the_start_shown(act, request, response));
                 if let Response::Ended { outcome, .. } = response {
-                    let is_its_end = |act: &Act| matches!(act.action(), Some(Action::Advance { ending: Some(ending), .. }) if ending == outcome);
-                    expose(moment, advances, &is_its_end);
+                    expose(moment, advances, &|act| ends_with(act, outcome));
                 }
+            }
+            (ShardRequest::Order { id, .. }, Response::Ended { outcome, .. }) => {
+                let advances = by_workflow.get(id.as_str()).map_or(&[][..], Vec::as_slice);
+                expose(moment, advances, &|act| ends_with(act, outcome));
             }
             (ShardRequest::Order { id, order, .. }, Response::Done) if *order != RunOrder::Resume => {
                 let advances = by_workflow.get(id.as_str()).map_or(&[][..], Vec::as_slice);
@@ -80,13 +83,15 @@ fn is_the_start_shown(act: &Act, request: &ShardRequest, response: &Response) ->
     }
 }
 
+fn ends_with(act: &Act, outcome: &Outcome) -> bool {
+    matches!(act.action(), Some(Action::Advance { ending: Some(ending), .. }) if ending == outcome)
+}
+
 fn carries_out(act: &Act, order: &RunOrder) -> bool {
     let Some(Action::Advance { cause, .. }) = act.action() else { return false };
     match (order, cause) {
         (RunOrder::Signal { id, .. }, Cause::Occurrence(Occurrence::Signal { id: taken, .. })) => id == taken,
-        (RunOrder::Cancel, Cause::Occurrence(Occurrence::Cancelled { .. })) | (RunOrder::Abandon, Cause::Replay) => {
-            true
-        }
+        (RunOrder::Cancel, Cause::Occurrence(Occurrence::Cancelled { .. })) => true,
         _ => false,
     }
 }

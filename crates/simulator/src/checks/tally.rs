@@ -19,6 +19,8 @@ pub(super) fn tally(evidence: &Evidence) -> Coverage {
             Observation::Answered { response: Response::Conflict, .. } => "conflict",
             Observation::Answered { response: Response::Ended { outcome: Err(failure), .. }, .. } => match failure {
                 _ if failure.is_over_limit() => "run over a limit",
+                _ if failure.is_killed() => "run killed",
+                _ if failure.is_in_doubt() => "effect gave up",
                 _ => continue,
             },
             Observation::Reported(Event::Leading { shard, .. }) if !has_served.insert(*shard) => "failover",

@@ -7,7 +7,7 @@ mod interpreter;
 mod outside;
 mod script;
 
-use tidewater_protocol::{Application, Layout, Request, ShardRequest, Until};
+use tidewater_protocol::{Application, Layout, Request, RunOrder, ShardRequest, Until};
 
 use self::author::Author;
 pub use self::{
@@ -21,11 +21,13 @@ pub struct Generated {
     author: Author,
     witness: Witness,
     started: usize,
+    kill_chance: f64,
 }
 
 impl Workload for Generated {
     fn new(dice: &mut Dice) -> Generated {
-        Generated { author: Author::new(dice), witness: Witness::default(), started: 0 }
+        let (author, kill_chance) = (Author::new(dice), dice.pick(&[0.0, 0.0, 0.1]));
+        Generated { author, witness: Witness::default(), started: 0, kill_chance }
     }
 
     fn splittable(dice: &mut Dice) -> Generated {
@@ -44,6 +46,8 @@ impl Workload for Generated {
         } else if dice.chance(0.03) {
             let shard = dice.pick(&layout.services[self.author.services].shards);
             return Request::Shard(shard, ShardRequest::Scan { table: VALUES.name().into(), after: None });
+        } else if dice.chance(self.kill_chance) {
+            return WORKFLOW.order(layout, &format!("w{}", self.started.saturating_sub(dice.below(3))), RunOrder::Kill);
         }
         // Now and then an id is used again, with another script.
         self.started += usize::from(!dice.chance(0.02));

@@ -95,6 +95,10 @@ impl Idempotent<String, ()> for Post {
         self.0.lock().unwrap().entry(letter).or_default().insert(key);
         Ok(())
     }
+
+    fn attempts(&self) -> Option<u32> {
+        Some(2)
+    }
 }
 
 pub fn application(post: Post) -> Application {
@@ -162,7 +166,11 @@ async fn run_errand(flow: &Flow, key: String, errand: Errand) -> Entries {
         Errand::Child { errands, patience_millis, is_near } => {
             let (workflow, input) = (if is_near { &NEAR } else { &FAR }, (flow.random().await, errands));
             if let Err(failure) = flow.timeout(millis(patience_millis), flow.child(workflow, &key, &input)).await {
-                let is_foreseen = failure.is_cancelled() || failure.is_over_limit() || failure.reason() == "as planned";
+                let is_foreseen = failure.is_cancelled()
+                    || failure.is_over_limit()
+                    || failure.is_killed()
+                    || failure.is_in_doubt()
+                    || failure.reason() == "as planned";
                 assert!(is_foreseen, "{failure}");
                 return Err(failure);
             }

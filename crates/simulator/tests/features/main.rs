@@ -3,6 +3,7 @@
 mod backup;
 mod children;
 mod counting;
+mod dead_outside;
 mod errands;
 mod large_state;
 mod limits;
@@ -24,6 +25,8 @@ fn workflows_that_use_every_feature_keep_every_promise() {
         "signal undone",
         "cancellation undone",
         "run over a limit",
+        "run killed",
+        "effect gave up",
     ];
     for rare in rare_paths {
         assert!(coverage.count(rare) > 0, "no seed reached `{rare}`");

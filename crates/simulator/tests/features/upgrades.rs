@@ -102,7 +102,7 @@ fn swapping_a_step_that_is_still_under_way_pauses_the_run_until_the_code_is_mend
 }
 
 #[test]
-fn a_paused_run_can_be_resumed_or_abandoned() {
+fn a_paused_run_can_be_resumed_or_killed() {
     static IS_BROKEN: AtomicBool = AtomicBool::new(true);
     async fn fragile(flow: Flow, (): ()) -> Result<String, Failure> {
         assert!(!IS_BROKEN.load(Relaxed), "a setting is missing");
@@ -114,8 +114,8 @@ fn a_paused_run_can_be_resumed_or_abandoned() {
     dropped.start(&mut cluster, &());
     assert_eq!(why_paused(&mut cluster, &kept), "panicked: a setting is missing");
 
-    assert_eq!(dropped.order(&mut cluster, RunOrder::Abandon), Response::Done);
-    assert!(dropped.result(&mut cluster).unwrap_err().is_cancelled());
+    dropped.order(&mut cluster, RunOrder::Kill);
+    assert!(dropped.result(&mut cluster).is_err_and(|it| it.is_killed() && it.reason().contains("It was paused")));
     IS_BROKEN.store(false, Relaxed);
     assert_eq!(kept.order(&mut cluster, RunOrder::Resume), Response::Done);
     assert_eq!(sign(&mut cluster, &kept), "posted");
@@ -227,8 +227,8 @@ fn a_step_waits_for_a_build_that_has_its_handler() {
     dropped.start(&mut cluster, &());
     cluster.run_for(10 * SECOND);
     assert!(why_paused(&mut cluster, &kept).contains("depot/0 lacks `depot/drive`"));
-    assert_eq!(dropped.order(&mut cluster, RunOrder::Abandon), Response::Done);
-    assert!(dropped.result(&mut cluster).unwrap_err().is_cancelled());
+    dropped.order(&mut cluster, RunOrder::Kill);
+    assert!(dropped.result(&mut cluster).unwrap_err().is_killed());
 
     restart(&mut cluster, DEPOT);
     assert_eq!(sign(&mut cluster, &kept), "driven");

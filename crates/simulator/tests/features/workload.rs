@@ -62,6 +62,7 @@ impl Workload for Errands {
                 let word = dice.within(0..=2);
                 NEAR.signal(layout, &recent, &WORD, &word.to_string(), &word)
             }
+            3 if dice.chance(0.2) => NEAR.order(layout, &recent, RunOrder::Kill),
             3 => NEAR.order(layout, &recent, RunOrder::Cancel),
             4 if dice.chance(0.5) => NEAR.order(layout, &recent, RunOrder::Describe),
             4 => Request::Shard(dice.pick(&layout.services[1].shards), ShardRequest::List(Cursor::Live(None))),
@@ -95,6 +96,10 @@ impl Workload for Errands {
         if let Some(twice) = letters.iter().find(|(_, keys)| keys.len() > 1) {
             return broken(format!("a letter came under two keys: {twice:?}"));
         }
+        // The parent of a killed run fails with its reason, but undoes its own steps.
+        let was_killed =
+            |id: &str| endings[id].as_ref().is_err_and(|it| it.reason().starts_with(&format!("`{id}` was killed")));
+        holds.retain(|key, ()| !was_killed(key.rsplit_once(':').unwrap().0));
         if holds.is_empty() { Ok(()) } else { broken(format!("never released: {holds:?}")) }
     }
 }

@@ -12,6 +12,7 @@ fn generated_applications_keep_every_promise() {
         "action discarded for another run's loss",
         "action discarded again after a failover",
         "outside resolve",
+        "run killed",
         "checkpoint",
         "log segment trimmed",
         "snapshot installed",

@@ -47,7 +47,7 @@ pub enum OperatorCommand {
     /// The commands that explain a recovery or a latency
     #[command(flatten)]
     Watch(WatchCommand),
-    /// List, show, cancel or resume workflows
+    /// List, show, cancel, resume or kill workflows
     #[command(subcommand)]
     Workflows(WorkflowCommand),
     /// Restart a stalled shard without its missing replica, at the risk of losing acknowledged work

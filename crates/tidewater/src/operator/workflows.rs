@@ -20,8 +20,8 @@ pub enum WorkflowCommand {
     Cancel(One),
     /// Replay a paused workflow. Starting a mended build does this by itself
     Resume(One),
-    /// End a paused workflow as cancelled, without undoing any of its steps
-    Abandon(One),
+    /// End a workflow in any state, undoing nothing, and say what is left undone or in doubt. Try `cancel` first
+    Kill(One),
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -62,7 +62,7 @@ impl WorkflowCommand {
             Self::Timeline(one) => one.target.show(&format!("{}/timeline", one.path()), tables::timeline).map(drop),
             Self::Cancel(one) => one.order("cancel", "It is cancelled, and ends once its steps are undone."),
             Self::Resume(one) => one.order("resume", "It is running."),
-            Self::Abandon(one) => one.order("abandon", "It has ended, and nothing was undone."),
+            Self::Kill(one) => one.kill(),
         }
     }
 }
@@ -92,6 +92,15 @@ impl One {
         let [service, name, id] = [&self.workflow.0, &self.workflow.1, &self.id]
             .map(|segment| utf8_percent_encode(segment, NON_ALPHANUMERIC));
         format!("/v1/runs/{service}/{name}/{id}")
+    }
+
+    fn kill(&self) -> Result<(), Error> {
+        let report: WorkflowReport = self.target.remote()?.post(&format!("{}/kill", self.path()))?;
+        self.target.print(&report, |report| match &report.reason {
+            Some(reason) => format!("It has failed: {reason}"),
+            None => format!("It had already ended, as {}.", report.state),
+        });
+        Ok(())
     }
 
     fn order(&self, order: &str, done: &str) -> Result<(), Error> {

@@ -106,13 +106,25 @@ fn an_operator_finds_a_waiting_workflow_and_cancels_it() {
     assert_eq!(shown["journal"][0]["what"], "accounts/debit");
     assert_eq!(shown["waiting_for"][0], "signal `approval`");
     assert_eq!(bank.operate("workflows list").1[0]["id"], "may/rent");
-    assert_eq!(bank.operate("workflows abandon bank/transfer may/rent").0, 1, "it is not paused");
     assert_eq!(bank.operate("workflows cancel bank/transfer june").0, 1, "there is none");
 
     assert_eq!(bank.operate("workflows cancel bank/transfer may/rent"), (0, json!({"delivery": "durable"})));
     eventually("it has ended", || bank.operate("workflows list --state cancelled").1.get(0).cloned());
     assert_eq!(bank.operate("workflows list --ended").1.as_array().unwrap().len(), 3);
     assert_eq!(moved(&bank), (0, 0));
+}
+
+#[test]
+fn an_operator_who_kills_a_workflow_is_told_what_was_not_undone() {
+    let bank = bank_with_accounts("--shards 1");
+    bank.ask("PUT", &format!("{TRANSFERS}/rent?wait=false"), pay(2_000));
+    eventually("it is debited", || bank.operate("workflows show bank/transfer rent").1["journal"].get(0).cloned());
+
+    let (code, killed) = bank.operate("workflows kill bank/transfer rent");
+    assert_eq!((code, &killed["state"]), (0, &json!("failed")));
+    assert!(killed["reason"].as_str().unwrap().contains("Undos not run (1): `accounts/"), "{killed}");
+    assert_eq!(bank.operate("workflows kill bank/transfer rent").1, killed, "a retry is told the same");
+    assert_eq!(bank.operate("workflows kill bank/transfer june").0, 1, "there is none");
 }
 
 #[test]

@@ -28,7 +28,7 @@ pub struct WorkflowsReport {
     pub next: Option<String>,
 }
 
-/// `GET /v1/runs/{service}/{name}/{id}`
+/// `GET /v1/runs/{service}/{name}/{id}`, and `POST /v1/runs/{service}/{name}/{id}/kill`
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WorkflowReport {
     /// Its service and name, such as `orders/place`.
@@ -47,7 +47,7 @@ pub struct WorkflowReport {
     pub journal: Vec<JournalLine>,
 }
 
-/// `POST /v1/runs/{service}/{name}/{id}/{cancel, resume or abandon}`
+/// `POST /v1/runs/{service}/{name}/{id}/{cancel or resume}`
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OrderReport {
     /// Whether the order came in time.
@@ -65,6 +65,7 @@ pub(super) fn routes() -> Router<Ingress> {
     Router::new()
         .route("/v1/runs", get(list))
         .route("/v1/runs/{service}/{name}/{id}", get(show))
+        .route("/v1/runs/{service}/{name}/{id}/kill", post(kill))
         .route("/v1/runs/{service}/{name}/{id}/{order}", post(give_order))
 }
 
@@ -87,12 +88,19 @@ async fn list(
     Ok(Json(WorkflowsReport { workflows: runs.into_iter().map(WorkflowReport::from).collect(), next }))
 }
 
-async fn show(
-    Operator(client): Operator,
-    path: Result<Path<(String, String, String)>, PathRejection>,
-) -> Result<Json<WorkflowReport>, Problem> {
+type RunPath = Result<Path<(String, String, String)>, PathRejection>;
+
+async fn show(Operator(client): Operator, path: RunPath) -> Result<Json<WorkflowReport>, Problem> {
+    report_after(RunOrder::Describe, client, path).await
+}
+
+async fn kill(Operator(client): Operator, path: RunPath) -> Result<Json<WorkflowReport>, Problem> {
+    report_after(RunOrder::Kill, client, path).await
+}
+
+async fn report_after(order: RunOrder, client: Client, path: RunPath) -> Result<Json<WorkflowReport>, Problem> {
     let Path((service, name, id)) = path?;
-    let run = match client.ask(request(&client, &service, &name, &id, RunOrder::Describe)?).await? {
+    let run = match client.ask(request(&client, &service, &name, &id, order)?).await? {
         Response::Runs { mut runs, .. } => runs.pop().ok_or(ClientError::Mismatch)?,
         Response::Ended { outcome, rollbacks } => {
             let state = RunState::Ended { failure: outcome.err() };
@@ -111,8 +119,7 @@ async fn give_order(
     let order = match order.as_str() {
         "cancel" => RunOrder::Cancel,
         "resume" => RunOrder::Resume,
-        "abandon" => RunOrder::Abandon,
-        _ => return Err(Problem::not_found("the orders are `cancel`, `resume` and `abandon`")),
+        _ => return Err(Problem::not_found("the orders are `cancel`, `resume` and `kill`")),
     };
     Ok(Json(OrderReport { delivery: client.deliver(request(&client, &service, &name, &id, order)?).await? }))
 }

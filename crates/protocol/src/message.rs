@@ -14,6 +14,7 @@ pub use crate::{
     log::{Entry, EntryId, Members, Payload},
     replication::{Order, RaftKind, RaftMessage, Registration, ReplicaMessage, ReplicaStatus},
     speculation::{Standing, Tag},
+    tallies::ActionCount,
 };
 
 /// No link carries a longer encoded message, whether it is real or simulated. Whatever can grow must go in pieces.
@@ -176,6 +177,8 @@ pub struct Trail {
     pub tag: Tag,
     /// The shard that sent it on last.
     pub previous: ShardId,
+    /// That shard's, for the report on its recovery.
+    pub action_count: ActionCount,
     /// The shard whose barrier comes next: that of the next effect, or else the workflow's.
     pub listener: ShardId,
     /// Whether every point in the tag will reach the listener as a notice, unasked.

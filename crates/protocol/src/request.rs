@@ -239,7 +239,7 @@ pub struct Recovery {
     pub incarnation: Incarnation,
     /// Its last durable index.
     pub cut: u64,
-    /// Lost actions whose result had reached a survivor. The others left no trace anywhere.
+    /// Lost actions, up to the last message of that incarnation that reached a survivor. Later ones left no trace.
     pub actions_lost: u64,
     /// Actions discarded because they used the lost work, on each shard that had any.
     pub actions_discarded: Vec<(ShardId, u64)>,
@@ -250,6 +250,7 @@ pub struct Recovery {
     pub homes_rewound: Vec<(ShardId, u64)>,
     /// When the next leader began to serve.
     pub ended: Option<WallTime>,
-    /// From when the next leader last heard the old one, or from its own start, until it served.
+    /// From when the shard was last seen at work until then. If the next leader has restarted since, it is the
+    /// coordinator's figure, which is up to a second too long. `None` if both have.
     pub took: Option<Micros>,
 }

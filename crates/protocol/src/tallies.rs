@@ -1,7 +1,11 @@
 //! What each recovery has cost one node's leaders. The coordinator adds these parts up.
+//!
+//! Lost actions are not added up, since one can leave many orphans, on many shards. A shard numbers its actions, so it is
+//! enough to know how far the old leader had got, and from where the next went on.
 
 use std::collections::BTreeMap;
 
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{Incarnation, Micros, Point, ShardId, WallTime};
@@ -18,7 +22,10 @@ pub struct TallyId {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
-    pub lost: u64,
+    /// How many actions the shard had done in all, by the last that the reporter heard from this incarnation.
+    pub reached: u64,
+    /// How many of them the next leader found.
+    pub kept: Option<u64>,
     pub discarded: u64,
     pub rewound: u64,
     pub took: Option<Micros>,
@@ -29,7 +36,8 @@ impl Tally {
     /// Counts only grow, so reports may come twice or out of order. Says whether anything changed.
     pub fn raise_to(&mut self, other: Tally) -> bool {
         let raised = Tally {
-            lost: self.lost.max(other.lost),
+            reached: self.reached.max(other.reached),
+            kept: self.kept.or(other.kept),
             discarded: self.discarded.max(other.discarded),
             rewound: self.rewound.max(other.rewound),
             took: self.took.or(other.took),
@@ -39,15 +47,36 @@ impl Tally {
     }
 }
 
+/// How far a leader had got when it sent a message.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ActionCount {
+    pub incarnation: Incarnation,
+    pub actions: u64,
+}
+
 /// One node's tallies, each with the number of its last change.
 #[derive(Default)]
 pub struct Tallies {
     kept: BTreeMap<TallyId, (Tally, u64)>,
     changes: u64,
     confirmed: u64,
+    /// The highest count that has come from each incarnation.
+    heard: FxHashMap<(ShardId, Incarnation), u64>,
 }
 
 impl Tallies {
+    pub fn hear(&mut self, shard: ShardId, count: ActionCount) {
+        let heard = self.heard.entry((shard, count.incarnation)).or_default();
+        *heard = count.actions.max(*heard);
+    }
+
+    /// Reports how far this point's incarnation was heard to get, if this node heard from it at all.
+    pub fn note_loss(&mut self, lost: Point, reporter: (ShardId, Incarnation)) {
+        if let Some(&heard) = self.heard.get(&(lost.shard, lost.incarnation)) {
+            self.of(lost, reporter).reached = heard;
+        }
+    }
+
     pub fn of(&mut self, lost: Point, reporter: (ShardId, Incarnation)) -> &mut Tally {
         self.after(reporter.0, lost, reporter)
     }

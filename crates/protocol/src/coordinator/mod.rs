@@ -12,7 +12,7 @@ use bytes::Bytes;
 pub use reporter::{Reporter, Status, StatusReply};
 use serde::{Deserialize, Serialize};
 
-use self::{placement::Health, reporter::Bookmark};
+use self::{placement::Health, recoveries::Sightings, reporter::Bookmark};
 use crate::{
     Incarnation, Message, NodeId, Response, ShardId, ShardRequest, codec,
     context::Context,
@@ -35,6 +35,7 @@ pub struct Coordinator {
     pub incarnation: Incarnation,
     health: Health,
     tallies: BTreeMap<TallyId, Tally>,
+    sightings: Sightings,
     /// The newest edition of the layout that was proposed, and the proposal that won it.
     grown: (u32, Bytes),
     /// The edition of the standings that has been noted.
@@ -53,7 +54,14 @@ impl Coordinator {
                 None => {}
             }
         }
-        Coordinator { incarnation: leader.incarnation(), health, tallies, grown, noted: 0 }
+        Coordinator {
+            incarnation: leader.incarnation(),
+            health,
+            tallies,
+            sightings: Sightings::default(),
+            grown,
+            noted: 0,
+        }
     }
 
     fn note(note: Note, leader: &mut Leader, context: &mut Context) {
@@ -106,10 +114,11 @@ impl Coordinator {
         let reply = Message::StatusReply(reply);
         for (id, tally) in status.tallies {
             let held = self.tallies.entry(id).or_default();
-            if held.raise_to(tally) {
+            if held.raise_to(self.sightings.time(id, tally, context.now)) {
                 Self::note(Note::Tally(id, *held), leader, context);
             }
         }
+        self.sightings.note(&status.served, context.now);
         if is_binding { leader.send_once_saved(from, reply, context) } else { context.send(from, reply) }
     }
 

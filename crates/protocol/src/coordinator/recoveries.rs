@@ -3,26 +3,56 @@
 use std::collections::BTreeMap;
 
 use crate::{
-    Recovery,
+    Incarnation, Micros, Recovery, ShardId,
     speculation::Fates,
     tallies::{Tally, TallyId},
 };
 
-pub(super) fn summarise(tallies: &BTreeMap<TallyId, Tally>, fates: &Fates) -> Vec<Recovery> {
-    let tallies: Vec<_> = tallies.iter().collect();
-    let recoveries =
-        tallies.chunk_by(|(one, _), (next, _)| (one.shard, one.incarnation) == (next.shard, next.incarnation));
-    recoveries.map(|parts| add_up(parts, fates)).collect()
+/// When each shard was last at work, as its leaders have told. It times the recoveries that no replica saw from the start.
+#[derive(Default)]
+pub(super) struct Sightings(BTreeMap<ShardId, (Incarnation, Micros)>);
+
+impl Sightings {
+    pub fn note(&mut self, served: &[(ShardId, Incarnation, Micros)], now: Micros) {
+        for &(shard, incarnation, ago) in served {
+            let last = self.0.entry(shard).or_default();
+            *last = (incarnation, now.saturating_sub(ago)).max(*last);
+        }
+    }
+
+    pub fn time(&self, id: TallyId, tally: Tally, now: Micros) -> Tally {
+        let before = self.0.get(&id.shard).filter(|(seen, _)| tally.ended.is_some() && *seen <= id.incarnation);
+        Tally { took: tally.took.or(before.map(|(_, at)| now - at)), ..tally }
+    }
 }
 
-fn add_up(parts: &[(&TallyId, &Tally)], fates: &Fates) -> Recovery {
+pub(super) fn summarise(tallies: &BTreeMap<TallyId, Tally>, fates: &Fates) -> Vec<Recovery> {
+    let parts: Vec<_> = tallies.iter().collect();
+    let recoveries =
+        parts.chunk_by(|(one, _), (next, _)| (one.shard, one.incarnation) == (next.shard, next.incarnation));
+    recoveries.map(|parts| add_up(parts, count_lost(parts, tallies), fates)).collect()
+}
+
+fn count_lost(parts: &[(&TallyId, &Tally)], all: &BTreeMap<TallyId, Tally>) -> u64 {
+    let first = parts[0].0;
+    // If the next leader never reported, a later one's count will do. It is no lower, so no action counts falsely.
+    let kept = all.range(first..).take_while(|(id, _)| id.shard == first.shard).find_map(|(_, tally)| tally.kept);
+    // Any orphan shows that one was lost, even if whoever heard the count has died since.
+    let lost = |tally: &Tally| {
+        let counted = kept.map_or(0, |kept| tally.reached.saturating_sub(kept));
+        counted.max(u64::from(tally.reached > 0 || tally.discarded > 0 || tally.rewound > 0))
+    };
+    parts.iter().map(|(_, tally)| lost(tally)).max().unwrap_or(0)
+}
+
+fn add_up(parts: &[(&TallyId, &Tally)], actions_lost: u64, fates: &Fates) -> Recovery {
     let TallyId { shard, incarnation, .. } = *parts[0].0;
     let edges = totals(parts.iter().map(|(id, tally)| ((id.previous, id.reporter.0), tally.discarded)));
     Recovery {
         shard,
         incarnation,
         cut: fates.standing(shard).cuts.iter().find(|(ended, _)| *ended == incarnation).map_or(0, |cut| cut.1),
-        actions_lost: parts.iter().map(|(_, tally)| tally.lost).sum(),
+        actions_lost,
         actions_discarded: totals(parts.iter().map(|(id, tally)| (id.reporter.0, tally.discarded))),
         dependencies: edges.into_iter().map(|((from, to), actions)| (from, to, actions)).collect(),
         workflows_rewound: parts.iter().map(|(_, tally)| tally.rewound).sum(),

@@ -29,6 +29,8 @@ pub struct Status {
     pub empty: Vec<ShardId>,
     /// Of the shards that it leads.
     pub standings: Vec<Standing>,
+    /// For each of those, the incarnation that it last saw at work, and how long ago.
+    pub served: Vec<(ShardId, Incarnation, Micros)>,
     pub bookmark: Bookmark,
     pub tallies: Vec<(TallyId, Tally)>,
     /// Goes back in the reply, to say which tallies are safe.
@@ -49,7 +51,12 @@ pub struct StatusReply {
 impl Status {
     pub(crate) fn fits(&self, layout: &Layout) -> bool {
         let tallied = self.tallies.iter().flat_map(|(id, _)| [id.shard, id.reporter.0, id.previous]);
-        self.empty.iter().copied().chain(tallied).all(|shard| layout.has_shard(shard))
+        self.empty
+            .iter()
+            .copied()
+            .chain(self.served.iter().map(|it| it.0))
+            .chain(tallied)
+            .all(|shard| layout.has_shard(shard))
             && self.standings.iter().all(|standing| standing.fits(layout))
     }
 }
@@ -78,8 +85,12 @@ impl Reporter {
         self.unanswered += 1;
         let (tallies, tallied) = context.tallies.unconfirmed();
         let led = replicas.iter().filter(|(_, replica)| replica.is_leading());
-        let standings = led.map(|(&shard, _)| context.fates.standing(shard).clone()).collect();
-        let status = Status { boot: context.boot, empty, standings, bookmark: self.bookmark, tallies, tallied };
+        let standings = led.clone().map(|(&shard, _)| context.fates.standing(shard).clone()).collect();
+        let served = led.filter_map(|(&shard, replica)| {
+            replica.last_service(context.now).map(|(incarnation, ago)| (shard, incarnation, ago))
+        });
+        let served = served.collect();
+        let status = Status { boot: context.boot, empty, standings, served, bookmark: self.bookmark, tallies, tallied };
         context.send_to_leader(ShardId::COORDINATOR, LeaderMessage::Status(status));
     }
 

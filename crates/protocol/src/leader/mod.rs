@@ -71,7 +71,7 @@ use crate::{
     context::Context,
     ledger::{Item, Ledger, Record, Write},
     log::EntryId,
-    message::LeaderMessage,
+    message::{ActionCount, LeaderMessage},
     speculation::{Barrier, Fate},
 };
 
@@ -173,7 +173,10 @@ impl Leader {
             && self.ledger.rows.changes() <= 8 * context.settings.checkpoint_rows
     }
 
-    fn work_on(&mut self, work: LeaderMessage, context: &mut Context) {
+    fn work_on(&mut self, mut work: LeaderMessage, context: &mut Context) {
+        if let Some(trail) = steps::trail_of(&mut work) {
+            context.tallies.hear(trail.previous, trail.action_count);
+        }
         match work {
             LeaderMessage::Chain(chain) => self.run_step(chain, 0, context),
             LeaderMessage::Return(back) => self.take_result(*back, context),
@@ -230,6 +233,10 @@ impl Leader {
     /// The point of the open entry. Its index is reserved: the entry is sealed before anything else is proposed.
     fn point(&self) -> Point {
         Point { shard: self.shard, incarnation: self.incarnation, index: self.ledger.head.last.index + 1 }
+    }
+
+    fn action_count(&self) -> ActionCount {
+        ActionCount { incarnation: self.incarnation, actions: self.ledger.head.next_number }
     }
 
     /// A point that only the shard's true leader can make durable, for an answer that writes nothing.

@@ -20,6 +20,7 @@ use crate::{
 impl Leader {
     pub(super) fn send_chains(&mut self, id: RunId, mut wanted: impl FnMut(&mut Sent) -> bool, context: &mut Context) {
         let (home, floor, incarnation) = (self.shard, self.plain_floor(), self.incarnation);
+        let action_count = self.action_count();
         for which in 0..self.run(id).progress.sent.len() {
             let Run { start, attempt, progress, .. } = self.run(id);
             let sent = &mut progress.sent[which];
@@ -44,6 +45,7 @@ impl Leader {
                 position,
                 tag,
                 previous: home,
+                action_count,
                 listener,
                 announced,
                 is_in_doubt: start.is_in_doubt,

@@ -136,7 +136,7 @@ impl Leader {
 
     pub(super) fn hand_on(&mut self, mut chain: Box<Handoff>, outcome: Outcome, context: &mut Context) {
         let hop = chain.ahead.pop().expect("a chain on its way has a step ahead");
-        chain.trail.previous = self.shard;
+        (chain.trail.previous, chain.trail.action_count) = (self.shard, self.action_count());
         chain.done += u32::from(outcome.is_ok());
         if context.application.is_effect(hop.handler) {
             chain.trail.listener = listener(&chain.ahead, chain.trail.run.home, context);
@@ -195,7 +195,7 @@ pub(super) fn listener(ahead: &[Hop], home: ShardId, context: &Context) -> Shard
     ahead.iter().rfind(|hop| context.application.is_effect(hop.handler)).map_or(home, |hop| hop.shard)
 }
 
-fn trail_of(message: &mut LeaderMessage) -> Option<&mut Trail> {
+pub(super) fn trail_of(message: &mut LeaderMessage) -> Option<&mut Trail> {
     match message {
         LeaderMessage::Chain(chain) => Some(&mut chain.trail),
         LeaderMessage::Return(back) => Some(&mut back.trail),

@@ -158,9 +158,8 @@ impl Leader {
     ) {
         let reporter = (self.shard, self.incarnation);
         context.tallies.after(origin.previous, lost, reporter).discarded += actions;
-        let is_lost = |point: &&Point| point.shard == origin.previous && context.fates.of_point(**point).is_lost();
-        if let Some(&witnessed) = tag.points().iter().find(is_lost) {
-            context.tallies.of(witnessed, reporter).lost += 1;
+        for &point in tag.points().iter().filter(|&&point| context.fates.of_point(point).is_lost()) {
+            context.tallies.note_loss(point, reporter);
         }
         if origin.run.home == self.shard {
             self.count_rollback(origin.run, origin.attempt, lost, context);

@@ -2,7 +2,10 @@
 //! last the ledger comes back.
 
 use super::Replica;
-use crate::{Event, Incarnation, NodeId, Point, ShardId, context::Context, leader::Leader, speculation::Standing};
+use crate::{
+    Event, Incarnation, Micros, NodeId, Point, ShardId, context::Context, leader::Leader, ledger::Head, log::EntryId,
+    speculation::Standing,
+};
 
 impl Replica {
     /// Deposes the leader as soon as Raft, or news from elsewhere, says that its incarnation is over.
@@ -31,14 +34,32 @@ impl Replica {
         self.led = self.consensus.term();
         self.commit_history = Default::default();
         context.report(Event::Leading { shard: self.shard, incarnation: self.led });
-        if let Some(&(incarnation, index)) = ledger.head.cuts.last() {
-            let cut = Point { shard: self.shard, incarnation, index };
-            let (took, ended) = (context.now - self.heard_leader, context.wall_time());
-            let tally = context.tallies.of(cut, (self.shard, self.led));
-            (tally.took, tally.ended) = (Some(took), Some(ended));
-        }
+        self.tally_recovery(&ledger.head, context);
         self.proclaim(ledger.head.cuts.clone(), context);
         self.leading = Some(Box::new(Leader::new(ledger, context)));
+    }
+
+    pub(super) fn note_contact(&mut self, now: Micros) {
+        let commit = EntryId { term: self.consensus.term(), index: self.consensus.commit() };
+        if self.consensus.holds(commit) {
+            self.last_service.note_contact(commit, self.consensus.last().index, now);
+        }
+    }
+
+    /// The incarnation that this replica last saw at work, and how long ago.
+    pub fn last_service(&self, now: Micros) -> Option<(Incarnation, Micros)> {
+        self.last_service.ago(now)
+    }
+
+    /// A replica that did not see the last incarnation at work leaves the timing to the coordinator.
+    fn tally_recovery(&self, head: &Head, context: &mut Context) {
+        let Some(&(last_cut, _)) = head.cuts.last() else { return };
+        let newest_known = context.fates.standing(self.shard).incarnation;
+        let seen = self.last_service(context.now).filter(|&(seen, _)| seen >= newest_known);
+        let ended = Point { shard: self.shard, incarnation: seen.map_or(last_cut, |(seen, _)| seen), index: 0 };
+        let now = context.wall_time();
+        let tally = context.tallies.of(ended, (self.shard, self.led));
+        (tally.kept, tally.took, tally.ended) = (Some(head.next_number), seen.map(|(_, ago)| ago), Some(now));
     }
 
     /// Tells the workflows' nodes and the coordinators. Everyone else hears from them, with their next message.

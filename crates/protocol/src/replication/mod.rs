@@ -2,7 +2,7 @@
 //!
 //! - [`consensus`] is the only module that knows the Raft library.
 //! - [`leadership`] begins and ends an incarnation, and [`status`] says how the replica stands, from its
-//!   [`commit_history`].
+//!   [`commit_history`]. A recovery is timed from the [`last_service`].
 //! - [`reserve`] batches what the slower follower is sent.
 //! - [`disk_record`] is what a replica adds to its node's [`flush_queue`], and [`message`] what it sends to the others.
 //! - [`rejoin`] keeps a restarted replica out of every quorum until it has caught up, and [`ballot`] restarts a group
@@ -19,6 +19,7 @@ mod commit_history;
 mod consensus;
 mod disk_record;
 mod flush_queue;
+mod last_service;
 mod leadership;
 mod message;
 mod moves;
@@ -43,6 +44,7 @@ use self::{
     checkpoint::Checkpoints,
     commit_history::CommitHistory,
     consensus::{Consensus, Deed},
+    last_service::LastService,
     moves::Moves,
     register::Register,
     rejoin::Rejoin,
@@ -85,6 +87,7 @@ pub struct Replica {
     moves: Moves,
     reserve: Reserve,
     commit_history: CommitHistory,
+    last_service: LastService,
 }
 
 impl Replica {
@@ -111,6 +114,7 @@ impl Replica {
             led: 0,
             reserve: Reserve::default(),
             commit_history: CommitHistory::default(),
+            last_service: LastService::default(),
             heard_leader: context.now,
             rejoin: Rejoin::default(),
             ballots: Ballots::default(),
@@ -159,8 +163,13 @@ impl Replica {
                 if let (RaftKind::HeartbeatResponse, Some(leader)) = (message.kind, self.leader()) {
                     leader.round_trip.heartbeat_answered(context.now);
                 }
-                if self.consensus.step(from, message, context.now) {
+                let is_from_follower = self.is_leading() && message.term == self.led;
+                let is_from_leader = self.consensus.step(from, message, context.now);
+                if is_from_leader {
                     self.heard_leader = context.now;
+                }
+                if is_from_leader || is_from_follower {
+                    self.note_contact(context.now);
                 }
             }
             ReplicaMessage::Raft(message) => self.rejoin.overhear(from, &message),

@@ -16,7 +16,21 @@ pub(super) fn check(evidence: &Evidence) -> Result<(), String> {
             demand!(act.lineage.doomed_source(&evidence.acts).is_none(), "{act} used lost work, but was kept");
         }
     }
-    check_counts(evidence)
+    check_counts(evidence)?;
+    check_reports(evidence)
+}
+
+/// A recovery's report may miss lost actions that left no trace, but must not count any twice.
+fn check_reports(evidence: &Evidence) -> Result<(), String> {
+    for exchange in &evidence.exchanges {
+        let Some((_, Response::Recoveries(reports))) = exchange.answered else { continue };
+        for report in reports {
+            let of_it = |act: &&Act| (act.point.shard, act.point.incarnation) == (report.shard, report.incarnation);
+            let lost = evidence.acts.iter().filter(of_it).filter(|act| act.is_lost && act.action().is_some()).count();
+            demand!(report.actions_lost <= lost as u64, "{lost} actions were lost, but the report is {report:?}");
+        }
+    }
+    Ok(())
 }
 
 /// A workflow's count of rollbacks is zero if none of its work was undone, and is not if a step was discarded and

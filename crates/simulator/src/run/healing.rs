@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_protocol::{
-    Action, Event, MILLISECOND, Request, Response, ShardRequest, ShardStatus, Trace, Until, Use, table_and_key,
+    Action, Event, MILLISECOND, Request, Response, ShardId, ShardRequest, ShardStatus, Trace, Until, Use, table_and_key,
 };
 
 use super::{Plan, Run};
@@ -29,7 +29,9 @@ impl<W: Workload> Run<W> {
             self.follow_plans(100 * MILLISECOND);
         }
         let endings = self.cluster.come_to_rest()?;
-        self.workload.audit(&mut self.cluster, &endings)
+        self.workload.audit(&mut self.cluster, &endings)?;
+        // For the checkers to compare with the history.
+        self.cluster.insist(&Request::Shard(ShardId::COORDINATOR, ShardRequest::Recoveries)).map(drop)
     }
 }
 

@@ -15,6 +15,7 @@ mod fates;
 mod overriding;
 mod register;
 mod replicas;
+mod reports;
 mod rollback;
 mod splits;
 mod stage;

@@ -70,13 +70,13 @@ pub struct RecoveryReport {
     pub incarnation: u64,
     /// Its last durable index.
     pub cut: u64,
-    /// Lost actions whose result had reached a survivor.
+    /// Lost actions, as far as the survivors can tell.
     pub actions_lost: u64,
     /// Actions that had used the lost work, by the shard that ran them.
     pub actions_discarded: BTreeMap<String, u64>,
     /// Workflows that had to do steps again.
     pub workflows_rewound: u64,
-    /// How long the shard went without a leader.
+    /// How long the shard did not serve, if any node that is still up saw it stop.
     pub took_ms: Option<f64>,
     /// When the next leader began to serve.
     pub ended_unix_micros: Option<u64>,

@@ -19,6 +19,8 @@ the build of the time; [docs/performance.md](../docs/performance.md) has the pre
 | [workflow-model](workflow-model.md) | Async functions, chains and floors |
 | [call-or-chain](call-or-chain.md) | Calling each step, against handing on |
 | [workflow-features](workflow-features.md) | Timers, signals, children and the rest |
+| [upgrades](upgrades.md) | Two builds side by side, and what replay compares |
+| [retention](retention.md) | Forgetting ids without trusting a clock |
 | [limits](limits.md) | What a run may send and receive, and how it is stopped |
 | [dead-outside](dead-outside.md) | Room for each effect, giving up, and killing a run |
 
@@ -57,6 +59,7 @@ the build of the time; [docs/performance.md](../docs/performance.md) has the pre
 | [growth](growth.md) | Growing, draining and restarting under load |
 | [backup](backup.md) | A consistent backup, and a restore that charges nobody twice |
 | [observability](observability.md) | Watching a cluster without slowing it |
+| [recovery-reports](recovery-reports.md) | Counting what a failover lost, and timing it |
 | [security](security.md) | TLS, tokens and fuzzing |
 
 ## Skylark

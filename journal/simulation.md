@@ -102,6 +102,9 @@ Each break is a patch in `crates/simulator/mutations`. A sweep of 2,000 seeds st
 | trust-before-catching-up | none | 0 of 2000 |  | 1 |
 
 All 31 are caught, 8 of them by scenarios alone. CI checks only that the patches still apply (`run --check`).
+Six more came with mixed builds and long jumps of the clock. They are in [upgrades](upgrades.md), [retention](retention.md)
+and [recovery-reports](recovery-reports.md).
+
 The first round showed three gaps, since closed:
 
 - Nothing noticed that recovery did not sync, because one such disk is within the budget. A sound disk must now come

@@ -16,10 +16,10 @@ checkout, which uses none of it, was not to pay for it.
 - **A patch is recorded in the action that first asks about it**, so `patched` does not wait. Results alone could not show
   that a step still under way had been swapped for another, so each action that sends chains also logs a digest of them.
   That is 6 bytes, and an ending's age is 1 to 4. Cutting an ending's input digest from 16 bytes to 8 pays for both until a
-  shard is four and a half hours old; after that a run costs 1 or 2 bytes more.
+  shard is four and a half hours old; after that a run costs 1 or 2 bytes more. That digest proved [too weak](upgrades.md).
 - **Retention goes by the shard's own age**, added up from its leaders' monotonic clocks. By the wall clock, one machine set
   a year ahead would forget every ending, and a repeated checkout would be charged again. Finding old endings is a slow pass
-  over the store, because an index by time would cost a second row for each run.
+  over the store, because an index by time would cost a second row for each run. Monotonic clocks [jump too](retention.md).
 - **A tick no longer looks at every run.** One that outlasts the first resend moves to an agenda. Sleepers still cost
   memory, room in each checkpoint, and a place in the exceptions of each floor, so the limit of 50,000 live runs stays.
 - **Timed runs are marked by their serial number**, so no message carries a flag for the timeline.

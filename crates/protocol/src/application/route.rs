@@ -1,6 +1,6 @@
 //! Where a chain goes, and a digest of that for replay to compare.
 
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::message::Hop;
 
@@ -29,7 +29,8 @@ impl Route {
     }
 
     pub fn push(&mut self, Target { hop, key }: Target) {
-        self.digest = xxh3_64_with_seed(&(key ^ u64::from(hop.handler.0)).to_le_bytes(), self.digest);
+        self.digest =
+            (self.digest ^ key ^ u64::from(hop.handler.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
         self.hops.push(hop);
     }
 }

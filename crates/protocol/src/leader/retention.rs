@@ -4,13 +4,16 @@
 //! everything. A monotonic clock can jump too, as when a virtual machine is moved. So a shard counts its own age, tick
 //! by tick, and no tick counts for much more than its usual length.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 
 use super::Leader;
 use crate::{
     MILLISECOND, Micros, SECOND, codec,
     context::Context,
-    ledger::{Aging, Item, Start, key_after},
+    ledger::{Aging, EndedRun, Item, Start, key_after},
+    message::LeaderMessage,
 };
 
 /// The most age that a change of leader loses.
@@ -92,7 +95,22 @@ impl Leader {
         }
         let is_old = |ending: &Bytes| codec::decode::<u32>(ending).is_ok_and(|at| Micros::from(at) * SECOND <= horizon);
         // The store lags: the id may have expired already, and have been used again since.
-        let is_still_old = |key: &Bytes| self.ledger.rows.get_once(key, context).is_some_and(|it| is_old(&it));
-        rows.into_iter().filter(|(_, ending)| is_old(ending)).map(|(key, _)| key).filter(is_still_old).collect()
+        let mut is_still_old = |key: &Bytes| self.ledger.rows.get_once(key, context).is_some_and(|it| is_old(&it));
+        let old = rows.into_iter().filter(|(_, ending)| is_old(ending)).filter(|(key, _)| is_still_old(key)).collect();
+        self.spare_children_of_live_runs(old, context)
+    }
+
+    /// A parent may be paused or cut off for any time, and then send its step again, which would start the child anew.
+    fn spare_children_of_live_runs(&self, old: Vec<(Bytes, Bytes)>, context: &mut Context) -> Vec<Bytes> {
+        let (mut expired, mut homes) = (vec![], BTreeSet::new());
+        for (key, row) in old {
+            match codec::decode::<EndedRun>(&row).ok().and_then(|ended| ended.parent) {
+                Some(parent) if !self.ledger.head.is_over(parent.run) => drop(homes.insert(parent.run.home)),
+                _ => expired.push(key),
+            }
+        }
+        // The answers are for the next pass.
+        homes.into_iter().for_each(|home| context.send_to_leader(home, LeaderMessage::AskFloor { asker: self.shard }));
+        expired
     }
 }

@@ -19,6 +19,10 @@ impl LastService {
         }
     }
 
+    pub fn has_seen(&self, incarnation: Incarnation) -> bool {
+        self.seen.is_some_and(|(seen, _)| seen == incarnation)
+    }
+
     /// Which incarnation it was, and how long ago. `None` if this life of the replica has seen none.
     pub fn ago(&self, now: Micros) -> Option<(Incarnation, Micros)> {
         self.seen.map(|(incarnation, at)| (incarnation, now - at))

@@ -41,7 +41,7 @@ impl Replica {
 
     pub(super) fn note_contact(&mut self, now: Micros) {
         let commit = EntryId { term: self.consensus.term(), index: self.consensus.commit() };
-        if self.consensus.holds(commit) {
+        if self.last_service.has_seen(commit.term) || self.consensus.holds(commit) {
             self.last_service.note_contact(commit, self.consensus.last().index, now);
         }
     }

@@ -1,0 +1,62 @@
+# Two builds side by side
+
+**Problem.** An application that followed the documented recipe for a patch called a bank twice, and paid out without
+its approval. That showed on real processes, with one node a build ahead and then killed. There were five causes:
+
+- `retire_patch` journaled nothing, so the build before it took such a run for an old one.
+- Replay compared handlers and not keys. A service remembers a step only on the shard that it went to, so a changed key
+  made the step a second time elsewhere.
+- Code that asked for more steps in a replay than the journal had was let through, and those steps were sent unjournaled.
+- A build that lacked a step's handler failed the step for good.
+- A build that had an at-most-once effect as idempotent made an open call again.
+
+The simulator saw none of it, because all its nodes ran one build.
+
+## What replay compares
+
+| option | |
+|---|---|
+| Route a step by its position, not its key | A handler must run where its key's rows are. |
+| Journal each step's shard, and send it there again | Nothing happens twice, but new code gets a result from a key that it did not ask for, and undoes it under the new one. |
+| Add the shard and slot to the digest | Free, but on a service of one shard it misses one change of key in 256, and a child then starts twice. |
+| **Add a hash of the whole key** | Chosen. The digest also went from 32 bits to 64. |
+| Compare inputs too | Adding an optional field would pause every run in flight. A step that has begun keeps its first input anyway. |
+
+The rule is now that the code must ask for just the steps that the journal has, and must not end where it had waited. The
+run is then as if that code had run it from the start. There is no override: `resume` on every paused run is what an
+operator would try first, and it would pay without the approval.
+
+Mended code has to get further than the code that panicked. So the journal counts the lines at its end that no code has
+got through, and only on those may a replay ask for more. That is logged in an action of its own before it is sent. A chain
+carries the tag of the action that journaled it, even if other code asks for it a line earlier.
+
+## Retiring a patch
+
+Journaling the same mark as `patched` was the first idea. Then the line could never be deleted, since the last build pauses
+a run with a mark that it does not know. So there are two marks, as with Temporal's deprecated patches. Code with `patched`
+takes either for the new side, and code with neither call passes over the retired one.
+
+## A missing handler
+
+Failing the step was documented, with the advice to deploy handlers first. But another build may have begun that step, and a
+failed undo is never tried again. The shard now logs nothing and tells the workflow, which shows as paused and keeps sending.
+The price is that a handler which nobody registered pauses its runs, where it used to fail them.
+
+## Cost
+
+COST
+
+## Can the simulator tell?
+
+A workload may now name a next build, and every node that starts comes up in either. `tests/seeds/releases.rs` draws two
+neighbours of the recipe, or the change with no patch. On the code before this page, more than 10 of its first 24 seeds failed.
+
+| break | first failing seed | failing seeds | promises broken |
+|---|---|---|---|
+| retire-without-a-mark | 2 | 10 of 169 | its own audit: a needless pause |
+| replay-ignores-keys | 6 | 11 of 43 | 2 3 5, and its own audit |
+| replay-runs-ahead | 0 | 11 of 148 | 3 5 |
+| fail-an-unknown-step | 0 | 11 of 58 | 3 5, and its own audit |
+
+The harness first took an upgrade back if any run was still live after 8 s. In one seed of 1,500, timers were later than
+that, because of shifted wall clocks. It now goes back only for a run that is paused.

@@ -16,12 +16,23 @@ pub mod workflows;
 use gateway::{Charge, ChargeStatus};
 use services::{car, cart, confirmation, fraud, hotel, loyalty, payment, pricing, seat_hold};
 use tidewater::{Application, Outside};
-use workflows::{checkout, inventory};
+use workflows::{
+    checkout::{self, Steps},
+    inventory,
+};
 
 /// All of Skylark's code, charging cards through `gateway`.
 pub fn application(gateway: impl Outside<Charge, ChargeStatus>) -> Application {
-    Application::new()
-        .workflow(&checkout::CHECKOUT, checkout::run)
+    application_with(Steps::Chained, gateway)
+}
+
+/// The same, with a choice of how a checkout takes its steps.
+pub fn application_with(steps: Steps, gateway: impl Outside<Charge, ChargeStatus>) -> Application {
+    let application = match steps {
+        Steps::Chained => Application::new().workflow(&checkout::CHECKOUT, checkout::run_chained),
+        Steps::Awaited => Application::new().workflow(&checkout::CHECKOUT, checkout::run_awaited),
+    };
+    application
         .workflow(&inventory::PUT_STOCK, inventory::run)
         .handler(&cart::RECORD)
         .handler(&seat_hold::HOLD)

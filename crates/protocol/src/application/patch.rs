@@ -47,12 +47,20 @@ impl Patches {
 
     fn is_on_new_side(&mut self, name: &'static str, is_retired: bool) -> bool {
         *self.answers.entry(name).or_insert_with(|| {
-            let is_journaled = self.journaled.extract_if(.., |(journaled, _)| journaled == name).count() > 0;
+            let is_journaled = claim(&mut self.journaled, name);
             let is_fresh = !is_journaled && !self.is_replaying;
             self.fresh.extend(is_fresh.then(|| Occurrence::Patched { name: name.into(), is_retired }));
             is_journaled || is_fresh
         })
     }
+
+    fn was_on_new_side(&mut self, name: &'static str) -> bool {
+        *self.answers.entry(name).or_insert_with(|| claim(&mut self.journaled, name))
+    }
+}
+
+fn claim(journaled: &mut Vec<(String, bool)>, name: &str) -> bool {
+    journaled.extract_if(.., |(journaled, _)| journaled == name).count() > 0
 }
 
 impl Flow {
@@ -60,6 +68,12 @@ impl Flow {
     /// change, and it stays the same for the whole run.
     pub fn patched(&self, name: &'static str) -> bool {
         self.exchange().patches.is_on_new_side(name, false)
+    }
+
+    /// Stands where [`patched`](Self::patched) stood, to take a change back. It is true only for a run that has taken
+    /// the new side already.
+    pub fn was_patched(&self, name: &'static str) -> bool {
+        self.exchange().patches.was_on_new_side(name)
     }
 
     /// Stands where [`patched`](Self::patched) stood, once the old side is gone, until the runs that met `patched`

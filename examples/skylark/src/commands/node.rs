@@ -4,8 +4,9 @@ use tidewater::{Error, NodeArgs, run_node};
 
 use crate::{
     api::Api,
-    application,
+    application_with,
     gateway::{GatewayUrl, Gateways},
+    workflows::checkout::Steps,
 };
 
 #[derive(clap::Args)]
@@ -15,9 +16,13 @@ pub struct Arguments {
     /// The payment gateway, or several with commas between them
     #[arg(long, value_name = "URL", value_delimiter = ',', required = true)]
     gateway: Vec<GatewayUrl>,
+    /// As for `up`
+    #[arg(long)]
+    await_steps: bool,
 }
 
-pub fn run(Arguments { node, gateway }: Arguments) -> Result<(), Error> {
+pub fn run(Arguments { node, gateway, await_steps }: Arguments) -> Result<(), Error> {
     let gateways = Gateways::new(gateway, Some(node.machine_address()?));
-    run_node(&node, application(gateways), Api)
+    let steps = if await_steps { Steps::Awaited } else { Steps::Chained };
+    run_node(&node, application_with(steps, gateways), Api)
 }

@@ -20,6 +20,9 @@ pub struct Arguments {
     /// as a charge may be in doubt.
     #[arg(long, value_name = "URL", value_delimiter = ',')]
     gateway: Vec<GatewayUrl>,
+    /// Await each of a checkout's steps in the workflow, in place of one chain. The answers are the same
+    #[arg(long)]
+    await_steps: bool,
 }
 
 pub fn run(arguments: Arguments) -> Result<(), Error> {
@@ -30,6 +33,7 @@ pub fn run(arguments: Arguments) -> Result<(), Error> {
     };
     note_gateway(up.dir(), &gateway)?;
     up.add_node_arguments(["--gateway", &gateway]);
+    up.add_node_arguments(arguments.await_steps.then_some("--await-steps"));
     up.publish("gateway", gateway);
     up.run()
 }

@@ -3,11 +3,14 @@
 use futures_util::future::join_all;
 use serde_json::json;
 
-use crate::{SERVICES, open_shop, order, roles};
+use crate::{SERVICES, harness::Cluster, open_shop, order, roles};
 
 #[tokio::test]
 async fn each_refusal_names_its_reason_gives_everything_back_and_keeps_the_right_records() {
-    let cluster = open_shop(&[]).await;
+    meet_each_refusal(&open_shop(&[]).await).await;
+}
+
+pub async fn meet_each_refusal(cluster: &Cluster) {
     let api = &cluster.api;
     join_all(["flights/small", "hotels/full", "cars/full"].map(|what| api.stock(what, 1, 100))).await;
     let early_bird = json!({"traveler": "early", "seats": [7], "hotel": "full", "car": "full"});

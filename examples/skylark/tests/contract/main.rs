@@ -1,5 +1,6 @@
 //! What `docs/skylark.md` promises, checked from outside against real processes.
 
+mod awaited_steps;
 mod bad_input;
 mod checkouts;
 mod client_token;

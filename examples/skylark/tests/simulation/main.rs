@@ -1,6 +1,7 @@
 //! Skylark in the simulator: every promise, and its own books, through seeded faults.
 
 mod audit;
+mod awaited_steps;
 mod gateway;
 mod restore;
 mod scale;

@@ -32,6 +32,8 @@ pub enum Row {
     Depths,
     /// Each step waits for its own flush
     NoSpeculation,
+    /// The workflow awaits each step, in place of one chain
+    AwaitSteps,
     /// No added delay: the disk under --scratch alone
     NoDelay,
     /// Besides the hot flight, one hotel in every checkout
@@ -74,6 +76,7 @@ impl Row {
                 Ok(())
             }
             Row::NoSpeculation => variant(bench, "no speculation", "--no-speculation", Limit::None).await,
+            Row::AwaitSteps => variant(bench, "awaited steps", "--await-steps", Limit::Under(20.0)).await,
             Row::NoDelay => variant(bench, "no added delay", "--flush-ms=0", Limit::None).await,
             Row::HotKeys => hot_keys(bench).await,
             Row::SellOut => sell_out(bench).await,

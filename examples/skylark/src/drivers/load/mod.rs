@@ -48,7 +48,7 @@ pub struct LoadArgs {
     /// Seconds of the same load beforehand, which are checked but not measured
     #[arg(long, default_value = "2", value_parser = options::seconds)]
     warm_up: Duration,
-    /// Sending threads [default: one for each 20,000 checkouts a second]
+    /// Sending threads [default: one for each 10,000 checkouts a second, on all cores but one at most]
     #[arg(long)]
     threads: Option<std::num::NonZeroUsize>,
     /// Send each checkout to the ingress that leads its shard, instead of to any

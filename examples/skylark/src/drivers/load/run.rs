@@ -25,12 +25,16 @@ use crate::drivers::{
     check::{Audit, Buyers, Evidence, Ledger, check_reads},
     client::Client,
     contract::{ClusterView, Role},
+    options,
     target::Target,
     workload::{Mix, Recipe, Workload},
 };
 use crate::gateway::fake::read_log;
 
-const RATE_FOR_A_THREAD: f64 = 20_000.0;
+/// It keeps a thread about half busy, so that requests seldom queue in the generator.
+const RATE_FOR_A_THREAD: f64 = 10_000.0;
+/// From here on, the generator's page faults would show in the tail.
+const BUSY_RATE: f64 = 20_000.0;
 const ITEMS: usize = 2_000;
 pub const FOLLOW_UP_SHARE: f64 = 0.1;
 
@@ -104,7 +108,7 @@ impl<'a> Run<'a> {
     /// The timetable starts as this returns, so call [`Run::measure`] at once.
     pub async fn prepare(target: &'a Target, plan: Plan) -> Result<Run<'a>> {
         let progress = progress_bar("stocking up");
-        if plan.rate >= RATE_FOR_A_THREAD {
+        if plan.rate >= BUSY_RATE {
             tidewater::keep_memory_warm();
         }
         let client = Client::new(&target.cluster)?;
@@ -184,7 +188,9 @@ impl<'a> Run<'a> {
 
     async fn send(&self) -> Result<Usage> {
         let cluster = &self.target.cluster;
-        let threads = self.plan.threads.unwrap_or((self.plan.rate / RATE_FOR_A_THREAD).ceil() as usize);
+        // One core is left for the gateway.
+        let usual = ((self.plan.rate / RATE_FOR_A_THREAD).ceil() as usize).min(options::cores() - 1).max(1);
+        let threads = self.plan.threads.unwrap_or(usual);
         let client = |_| Ok(Client::new(cluster)?.speaking_http1(self.plan.http1));
         let clients = (0..threads).map(client).collect::<Result<_>>()?;
         let senders = Senders::start(&self.traffic, clients, self.start);

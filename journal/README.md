@@ -42,6 +42,7 @@ the build of the time; [docs/performance.md](../docs/performance.md) has the pre
 | | |
 |---|---|
 | [baseline](baseline.md) | The first build that did the whole job, beside the last |
+| [traffic](traffic.md) | Harder traffic for the benchmark, and what its generator costs |
 | [latency](latency.md) | From 21 ms to under 15 |
 | [node-loop](node-loop.md) | How a node sleeps and talks |
 | [http-clients](http-clients.md) | Whether HTTP is the ceiling |

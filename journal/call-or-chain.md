@@ -62,6 +62,7 @@ result is an action of the workflow too.
 
 Skylark uses a chain. It sends a third fewer messages and bytes, and holds 30,000/s, where calls double the median and
 refused work in three runs of six. `call` stays, as a chain of one step, for workflows that must decide between steps.
+Most people will write calls, so `skylark up --await-steps` keeps that side measurable.
 
 **A wrong guess:** we chose chains for the latency of eight fewer hops. On one host at 6,000/s those are worth only 0.4 ms
 at the median, and calls meet the target too. What a chain buys here is capacity.

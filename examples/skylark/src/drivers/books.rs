@@ -51,8 +51,9 @@ impl Books<'_> {
             .await?;
         let spenders: BTreeSet<_> = orders.filter(|order| order.points > 0).map(|order| order.traveler).collect();
         let spenders = stream::iter(spenders).map(Ok);
+        // A minute at full rate has a million of them.
         spenders
-            .try_for_each_concurrent(AT_ONCE, async |traveler| {
+            .try_for_each_concurrent(4 * AT_ONCE, async |traveler| {
                 let path = self.workload.traveler_path(traveler);
                 take(Evidence::Balance { traveler, points: client.fetch::<Reading>(&path).await?.value });
                 Ok(())

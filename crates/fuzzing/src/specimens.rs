@@ -5,8 +5,8 @@ use std::sync::{Arc, LazyLock};
 use bytes::Bytes;
 use tidewater_protocol::{
     Application, Boot, Failure, Flow, Handler, Input, Layout, MILLISECOND, Message, Micros, Node, NodeId, Output,
-    Recovered, Response, SECOND, ServicePlan, Settings, ShardId, Store, StoreChange, StoreError, StoreView, Table,
-    Until, Workflow,
+    Recovered, Response, Router, SECOND, ServicePlan, Settings, ShardId, ShardThread, Store, StoreChange, StoreError,
+    StoreView, Table, Until, Workflow,
 };
 
 const STEP: Micros = 5 * MILLISECOND;
@@ -42,10 +42,13 @@ pub fn worker() -> NodeId {
     LAYOUT.shard(ShardId(1)).founders[0]
 }
 
-pub fn boot(id: NodeId, recovered: Recovered) -> Result<Node, StoreError> {
+pub fn boot(id: NodeId, recovered: Recovered) -> Result<(Node, ShardThread), StoreError> {
     let (layout, application, store) = (LAYOUT.clone(), APPLICATION.clone(), Box::new(EmptyStore));
     let settings = Settings { checkpoint_interval: SECOND, ..Settings::default() };
-    Node::new(0, Boot { id, layout, application, settings, seed: id.0.into(), store, recovered })
+    let router = Arc::new(Router::new(&layout, id, 1));
+    let (node, mut parts) =
+        Node::recover(Boot { id, layout, router, application, settings, seed: id.0.into() }, recovered)?;
+    Ok((node, ShardThread::start(0, parts.remove(0), store)?))
 }
 
 pub fn collect() -> Specimens {
@@ -55,7 +58,7 @@ pub fn collect() -> Specimens {
 }
 
 pub struct TinyCluster {
-    nodes: Vec<Node>,
+    nodes: Vec<(Node, ShardThread)>,
     /// For the next step.
     pub inputs: Vec<(NodeId, Input)>,
     pub ended_workflows: usize,
@@ -85,10 +88,13 @@ impl TinyCluster {
             let request = ERRAND.start(&LAYOUT, &format!("id{now}"), &format!("text{}", now / STEP % 3), Until::Ended);
             self.inputs.push((worker(), Input::Request { ticket: now, request }));
         }
-        self.inputs.drain(..).for_each(|(to, input)| self.nodes[usize::from(to.0)].handle(now, input));
-        for (id, node) in LAYOUT.node_ids().zip(&mut self.nodes) {
+        for (to, input) in self.inputs.drain(..) {
+            let (node, thread) = &mut self.nodes[usize::from(to.0)];
+            node.route(now, input, |_, input| thread.handle(now, input));
+        }
+        for (id, (_, thread)) in LAYOUT.node_ids().zip(&mut self.nodes) {
             // A node that finds an entry unreadable says so, and its host would start it again.
-            node.poll(now, &mut outputs).ok();
+            thread.poll(now, &mut outputs).ok();
             let is_ending = |it: &&Output| matches!(it, Output::Respond { response: Response::Ended { .. }, .. });
             self.ended_workflows += outputs.iter().filter(is_ending).count();
             self.inputs.extend(outputs.drain(..).filter_map(|output| self.specimens.carry_out(id, output)));

@@ -1,71 +1,125 @@
-//! The thread that serves HTTP and makes outside calls. A node that does neither never starts it.
+//! The threads that serve HTTP and make outside calls.
+//!
+//! Each has a runtime of its own, so a connection's work stays on one thread, and none is woken to look for work.
 
-use std::{io, sync::Arc, thread, time::Duration};
+use std::{cell::Cell, io, sync::Arc, thread, time::Duration};
 
 use bytes::Bytes;
-use tidewater_protocol::{Application, OutsideCall, Response};
+use tidewater_protocol::{Application, Input, OutsideCall, Response, ThreadId};
 use tokio::{
     runtime,
     sync::{mpsc, oneshot},
 };
 
-use crate::{mailbox::Mailbox, poller::Bell};
+use crate::mailbox::{Letter, Mailboxes};
 
 /// An outside call that takes longer is dropped, and its outcome is unclear.
 const OUTSIDE_TIMEOUT: Duration = Duration::from_secs(30);
 
-pub enum Job {
-    Respond(oneshot::Sender<Response>, Response),
-    CallOutside { life: u64, ticket: u64, call: OutsideCall },
+thread_local! {
+    static THIS_THREAD: Cell<usize> = const { Cell::new(0) };
 }
 
+/// Where a response is awaited.
+pub struct Reply {
+    thread: usize,
+    sender: oneshot::Sender<Response>,
+}
+
+impl Reply {
+    pub fn new() -> (Reply, oneshot::Receiver<Response>) {
+        let (sender, receiver) = oneshot::channel();
+        (Reply { thread: THIS_THREAD.get(), sender }, receiver)
+    }
+}
+
+enum Job {
+    Respond(oneshot::Sender<Response>, Response),
+    CallOutside(OwedAnswer, OutsideCall),
+}
+
+/// Waking a task from another thread costs a system call, so a turn's jobs cross together. The queues are bounded by the
+/// requests and calls in flight.
+#[derive(Clone)]
 pub struct AsyncSide {
-    pub runtime: runtime::Handle,
-    /// Waking a task from another thread costs a system call, so a turn's jobs cross together. The queue is bounded by
-    /// the requests and calls in flight.
-    batches: mpsc::UnboundedSender<Vec<Job>>,
+    runtimes: Arc<[(runtime::Handle, mpsc::UnboundedSender<Vec<Job>>)]>,
+}
+
+/// One shard thread's jobs for the async side.
+pub struct Jobs {
+    side: AsyncSide,
+    batches: Vec<Vec<Job>>,
 }
 
 impl AsyncSide {
-    pub fn start(application: Arc<Application>, mailbox: Arc<Mailbox>, bell: Arc<Bell>) -> io::Result<AsyncSide> {
-        let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
-        let (batches, arriving) = mpsc::unbounded_channel();
-        runtime.spawn(mailbox.clone().ring_when_posted(bell));
-        let working = runtime.spawn(work(arriving, application, mailbox));
-        let side = AsyncSide { runtime: runtime.handle().clone(), batches };
-        thread::Builder::new().name("async".into()).spawn(move || runtime.block_on(working))?;
-        Ok(side)
+    pub fn start(threads: usize, application: &Arc<Application>) -> io::Result<AsyncSide> {
+        let start = |number| {
+            let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+            let ((batches, arriving), handle) = (mpsc::unbounded_channel(), runtime.handle().clone());
+            let working = runtime.spawn(work(arriving, application.clone()));
+            thread::Builder::new().name(format!("async-{number}")).spawn(move || {
+                THIS_THREAD.set(number);
+                runtime.block_on(working)
+            })?;
+            Ok((handle, batches))
+        };
+        Ok(AsyncSide { runtimes: (0..threads).map(start).collect::<io::Result<_>>()? })
     }
 
-    pub fn hand_over(&self, jobs: Vec<Job>) {
-        assert!(self.batches.send(jobs).is_ok(), "the async side runs as long as the process");
+    /// All but the last, if there are several. That one makes the outside calls, which share their connections.
+    pub fn for_http(&self) -> Vec<runtime::Handle> {
+        self.runtimes.iter().take((self.runtimes.len() - 1).max(1)).map(|(runtime, _)| runtime.clone()).collect()
+    }
+
+    pub fn jobs(&self) -> Jobs {
+        Jobs { side: self.clone(), batches: self.runtimes.iter().map(|_| vec![]).collect() }
     }
 }
 
-async fn work(mut batches: mpsc::UnboundedReceiver<Vec<Job>>, application: Arc<Application>, mailbox: Arc<Mailbox>) {
+impl Jobs {
+    pub fn respond(&mut self, reply: Reply, response: Response) {
+        // An application may ask from a thread of its own, or from another node's in the same process.
+        let thread = reply.thread % self.batches.len();
+        self.batches[thread].push(Job::Respond(reply.sender, response));
+    }
+
+    pub fn call_outside(&mut self, owed: OwedAnswer, call: OutsideCall) {
+        self.batches.last_mut().expect("there is a thread").push(Job::CallOutside(owed, call));
+    }
+
+    pub fn hand_over(&mut self) {
+        for (batch, (_, queue)) in self.batches.iter_mut().zip(&*self.side.runtimes).filter(|it| !it.0.is_empty()) {
+            assert!(queue.send(std::mem::take(batch)).is_ok(), "the async side runs as long as the process");
+        }
+    }
+}
+
+async fn work(mut batches: mpsc::UnboundedReceiver<Vec<Job>>, application: Arc<Application>) {
     while let Some(jobs) = batches.recv().await {
         for job in jobs {
             match job {
                 // The client may have gone.
                 Job::Respond(reply, response) => drop(reply.send(response)),
-                Job::CallOutside { life, ticket, call } => {
-                    let owed = OwedAnswer { mailbox: mailbox.clone(), life, ticket, answer: None };
-                    tokio::spawn(owed.await_from(application.call_outside(call)));
-                }
+                Job::CallOutside(owed, call) => drop(tokio::spawn(owed.await_from(application.call_outside(call)))),
             }
         }
     }
 }
 
 /// Posts its answer when dropped, so that a call that panics is answered too: as unclear.
-struct OwedAnswer {
-    mailbox: Arc<Mailbox>,
+pub struct OwedAnswer {
+    mailboxes: Mailboxes,
+    thread: ThreadId,
     life: u64,
     ticket: u64,
     answer: Option<Bytes>,
 }
 
 impl OwedAnswer {
+    pub fn new(mailboxes: Mailboxes, thread: ThreadId, life: u64, ticket: u64) -> OwedAnswer {
+        OwedAnswer { mailboxes, thread, life, ticket, answer: None }
+    }
+
     async fn await_from(mut self, call: impl Future<Output = Option<Bytes>>) {
         self.answer = tokio::time::timeout(OUTSIDE_TIMEOUT, call).await.ok().flatten();
     }
@@ -73,6 +127,7 @@ impl OwedAnswer {
 
 impl Drop for OwedAnswer {
     fn drop(&mut self) {
-        self.mailbox.post_answer(self.life, self.ticket, self.answer.take());
+        let answer = Input::OutsideAnswered { ticket: self.ticket, answer: self.answer.take() };
+        self.mailboxes.of(self.thread).post(self.life, [Letter::Input(answer)]);
     }
 }

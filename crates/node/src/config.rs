@@ -22,19 +22,9 @@ pub struct NodeConfig {
     pub data: PathBuf,
     /// Its `flush` is also the delay that the disk adds to every flush.
     pub settings: Settings,
-    pub network: Network,
+    /// How many threads run shards. `None` suits them to the cores that the node has.
+    pub threads: Option<usize>,
     pub application: Arc<Application>,
-}
-
-/// How sparing a node is with links and packets.
-#[derive(Clone, Copy)]
-pub struct Network {
-    /// How many peers get a link of their own, before the rest are reached by way of another node.
-    pub direct_links: usize,
-    /// Whether all nodes of two machines share one link instead.
-    pub trunks: bool,
-    /// The most writes a second to other machines, apart from those whose delay would be taken for a failure.
-    pub write_budget: Option<u64>,
 }
 
 /// What makes a node a member. It has no `Debug`, so that it cannot end up in a log.

@@ -1,27 +1,30 @@
 //! What a node has done since its process started.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use nix::sys::{
     resource::{UsageWho, getrusage},
     time::TimeValLike,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::Answers;
+use crate::{
+    Answers,
+    mailbox::{Mailboxes, Progress},
+};
 
-/// Plain numbers, kept by the node's own thread.
+/// Plain numbers, kept by the main thread.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {
     /// When the process started, by its wall clock.
     pub started_micros: u64,
-    /// Rounds of reading, running the protocol and writing.
+    /// Rounds of reading, running the protocol and writing, on all threads.
     pub turns: u64,
     pub requests: u64,
     pub messages_sent: u64,
     pub messages_received: u64,
     /// Not sent, because too much was already waiting for the peer.
     pub messages_dropped: u64,
-    /// Of those sent, the ones passed on for other nodes.
-    pub messages_relayed: u64,
     pub bytes_sent: u64,
     /// Of those, the tags of chains and their results.
     pub tag_bytes_sent: u64,
@@ -29,8 +32,6 @@ pub struct Counters {
     /// Socket reads and writes, each of which may carry many messages.
     pub reads: u64,
     pub writes: u64,
-    /// Of those, the ones to other machines.
-    pub remote_writes: u64,
     pub open_links: u64,
     pub flushes: u64,
     pub bytes_flushed: u64,
@@ -49,11 +50,15 @@ pub struct Counters {
 }
 
 impl Counters {
-    /// A copy, with what the operating system counts filled in.
-    pub(crate) fn snapshot(&self) -> Counters {
+    /// A copy, with what each thread and the operating system count filled in.
+    pub(crate) fn snapshot(&self, threads: &Mailboxes) -> Counters {
         const MEMORY_UNIT: u64 = if cfg!(target_os = "macos") { 1 } else { 1024 };
         let Ok(usage) = getrusage(UsageWho::RUSAGE_SELF) else { return self.clone() };
+        let sum = |count: fn(&Progress) -> &AtomicU64| threads.iter().map(|it| count(&it.progress).load(Relaxed)).sum();
         Counters {
+            turns: sum(|thread| &thread.turns),
+            requests: sum(|thread| &thread.requests),
+            outside_calls: sum(|thread| &thread.outside_calls),
             cpu_micros: (usage.user_time() + usage.system_time()).num_microseconds() as u64,
             context_switches: (usage.voluntary_context_switches() + usage.involuntary_context_switches()) as u64,
             peak_memory_bytes: usage.max_rss() as u64 * MEMORY_UNIT,

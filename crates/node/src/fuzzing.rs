@@ -1,6 +1,6 @@
 //! The ways in for `tidewater-fuzzing`, to decoders that are otherwise behind a socket.
 
-use std::{convert::Infallible, error::Error, sync::Arc};
+use std::{convert::Infallible, error::Error};
 
 use hyper::{
     Request, Response,
@@ -19,8 +19,6 @@ use crate::{
         frame,
         handshake::{Handshake, Identity},
     },
-    relay::Envelope,
-    shape::Shapes,
 };
 
 /// Takes the bytes for a stranger's half of the handshake, which must never succeed.
@@ -32,20 +30,18 @@ pub fn greet(mut bytes: &[u8]) {
 
 pub fn frame(message: Message) -> Vec<u8> {
     let mut bytes = vec![];
-    assert!(frame::append(&Frame::Envelope(Envelope::Direct(message)), &mut bytes));
+    assert!(frame::append(&Frame::Message(message), &mut bytes));
     bytes
 }
 
 /// Decodes frames of every kind, up to the first bad one.
 pub fn messages(mut bytes: &[u8]) -> Vec<Message> {
     let frames = std::iter::from_fn(|| frame::take(&mut bytes).ok().flatten());
-    frames
-        .filter_map(|frame| if let Frame::Envelope(Envelope::Direct(message)) = frame { Some(message) } else { None })
-        .collect()
+    frames.filter_map(|frame| if let Frame::Message(message) = frame { Some(message) } else { None }).collect()
 }
 
 pub fn node_that_is_down(shape: Shape) -> Handle {
-    Handle { mailbox: Arc::default(), shapes: Arc::new(Shapes::new(shape)) }
+    Handle::new(NodeId(0), shape, 1)
 }
 
 pub async fn serve<S, B>(stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static, service: S)

@@ -16,18 +16,19 @@ use hyper::{
     body::{Body, Incoming},
     service::Service,
 };
-use tidewater_protocol::Recovered;
-use tidewater_storage::{Disk, DiskConfig, OpenError};
+use tidewater_protocol::{Recovered, ThreadId};
+use tidewater_storage::{Disk, DiskConfig, OpenError, Wake};
 
 use crate::{
     Counters, Departure, Handle, NodeConfig, Place, Shape,
     async_side::AsyncSide,
     clock::{self, Clock},
+    cores::Cores,
     driver::{Driver, Fault},
     ingress::Ingress,
-    mailbox::Mailbox,
+    mailbox::Mailboxes,
     poller::{self, Poller},
-    shape::Shapes,
+    shards::Wiring,
     socket,
 };
 
@@ -53,12 +54,12 @@ pub struct Host {
     pub(crate) config: NodeConfig,
     pub(crate) clock: Clock,
     pub(crate) poller: Poller,
-    pub(crate) mailbox: Arc<Mailbox>,
+    pub(crate) handle: Handle,
+    pub(crate) cores: Cores,
     pub(crate) counters: Counters,
-    pub(crate) shapes: Arc<Shapes>,
     pub(crate) is_restarting: bool,
     serving: Option<Ingress>,
-    async_side: Option<AsyncSide>,
+    async_side: AsyncSide,
     file_limit: usize,
     // Claimed by `start`, and held until they are first used.
     listener: Option<TcpListener>,
@@ -71,19 +72,20 @@ impl Host {
     pub fn start(config: NodeConfig, shape: Shape) -> Result<Host, StartError> {
         let place = &shape.places[usize::from(config.id.0)];
         poller::sharpen_timers();
+        let cores = Cores::of(config.id, &shape, config.threads);
         let mut host = Host {
             file_limit: socket::make_room_for_files()?,
             listener: Some(listen(place.listen)?),
             ingress: place.ingress.map(listen).transpose()?,
-            shapes: Arc::new(Shapes::new(shape)),
+            handle: Handle::new(config.id, shape, cores.shard_threads),
+            async_side: AsyncSide::start(cores.async_threads, &config.application)?,
+            cores,
             is_restarting: false,
             serving: None,
             config,
             clock: Clock::start(),
             poller: Poller::new()?,
-            mailbox: Arc::default(),
             counters: Counters { started_micros: clock::wall_time(), ..Counters::default() },
-            async_side: None,
             disk: None,
         };
         host.disk = match host.open_disk() {
@@ -91,16 +93,11 @@ impl Host {
             opened => Some(opened?),
         };
         // Requests that come while the node boots wait for it, so that a restart turns none away.
-        host.mailbox.open_for(Some(host.life()));
+        host.mailboxes().open_for(Some(host.life()));
         Ok(host)
     }
 
-    pub fn handle(&mut self) -> Result<Handle, StartError> {
-        self.async_side()?;
-        Ok(Handle { mailbox: self.mailbox.clone(), shapes: self.shapes.clone() })
-    }
-
-    /// Serves HTTP, if this node is an ingress. `service` is called inside the runtime that will do so.
+    /// Serves HTTP, if this node is an ingress. `service` is called inside a runtime that will do so.
     pub fn serve_http<S, B>(&mut self, service: impl FnOnce(Handle) -> S) -> Result<(), StartError>
     where
         S: Service<Request<Incoming>, Response = Response<B>, Error = Infallible>,
@@ -109,11 +106,11 @@ impl Host {
     {
         let Some(listener) = self.ingress.take() else { return Ok(()) };
         // Clients must leave files enough for the links, the disk and outside calls.
-        let (handle, most_connections) = (self.handle()?, self.file_limit / 4 * 3);
-        let runtime = self.async_side()?.runtime.clone();
-        let _inside = runtime.enter();
+        let (most_connections, runtimes) = (self.file_limit / 4 * 3, self.async_side.for_http());
+        let first = runtimes[0].clone();
+        let _inside = first.enter();
         let (listener, tls) = (tokio::net::TcpListener::from_std(listener)?, self.config.key.tls.as_ref());
-        self.serving = Some(Ingress::open(listener, most_connections, tls, service(handle)));
+        self.serving = Some(Ingress::open(listener, runtimes, most_connections, tls, service(self.handle.clone())));
         Ok(())
     }
 
@@ -123,16 +120,12 @@ impl Host {
         while !self.is_restarting && !self.config.stop.load(Relaxed) {
             let born = Instant::now();
             // Nothing that a panic could leave half changed outlives it: the next life starts from the disk.
-            let cause = match catch_unwind(AssertUnwindSafe(|| self.live())) {
-                Ok(Ok(())) => break,
-                Ok(Err(fault)) => fault.to_string(),
-                Err(_) => "it panicked, which is a bug; please report the message above".into(),
-            };
+            let Err(cause) = catch_unwind(AssertUnwindSafe(|| self.live())).unwrap_or(Err(Fault::Panic)) else { break };
             if born.elapsed() > 2 * LONGEST_BACKOFF {
                 backoff = FIRST_BACKOFF;
             }
             tracing::error!("the node has stepped down, and will start again in {backoff:?}: {cause}");
-            self.mailbox.open_for(None);
+            self.mailboxes().open_for(None);
             self.counters.reboots += 1;
             thread::sleep(backoff);
             backoff = (2 * backoff).min(LONGEST_BACKOFF);
@@ -151,7 +144,7 @@ impl Host {
     }
 
     fn place(&self) -> &Place {
-        &self.shapes.newest().places[usize::from(self.config.id.0)]
+        &self.handle.shape().places[usize::from(self.config.id.0)]
     }
 
     pub(crate) fn close_ingress(&mut self) {
@@ -167,10 +160,19 @@ impl Host {
         self.counters.reboots
     }
 
-    pub(crate) fn async_side(&mut self) -> io::Result<&AsyncSide> {
-        let start = || AsyncSide::start(self.config.application.clone(), self.mailbox.clone(), self.poller.bell());
-        let side = self.async_side.take().map_or_else(start, Ok)?;
-        Ok(self.async_side.insert(side))
+    pub(crate) fn mailboxes(&self) -> &Mailboxes {
+        &self.handle.0.mailboxes
+    }
+
+    pub(crate) fn wiring(&self, thread: ThreadId) -> Wiring {
+        let (mailboxes, jobs) = (self.mailboxes().clone(), self.async_side.jobs());
+        Wiring { thread, life: self.life(), mailboxes, jobs, clock: self.clock }
+    }
+
+    /// Wakes the main thread.
+    pub(crate) fn waker(&self) -> Wake {
+        let bell = self.poller.bell();
+        Arc::new(move || bell.ring())
     }
 
     fn open_disk(&self) -> Result<(Disk, Recovered), StartError> {
@@ -178,12 +180,10 @@ impl Host {
         let config = DiskConfig {
             folder: data.clone(),
             cluster: key.cluster.clone(),
-            node: self.shapes.newest().layout.node(*id).name.clone(),
+            node: self.handle.shape().layout.node(*id).name.clone(),
             flush_delay: Duration::from_micros(settings.flush),
         };
-        let bell = self.poller.bell();
-        let wake: tidewater_storage::Wake = Arc::new(move || bell.ring());
-        let open = || Disk::open(config.clone(), wake.clone());
+        let open = || Disk::open(config.clone(), self.waker());
         Ok(outwait_predecessor(open, |error| matches!(error, OpenError::Locked { .. }))?)
     }
 }

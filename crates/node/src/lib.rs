@@ -1,40 +1,43 @@
 //! Runs Tidewater's protocol in a real process.
 //!
-//! One thread owns the protocol's node and its links to other nodes, and works in turns: read what is ready, let the
-//! protocol run, write once to each peer. The disk has threads of its own. HTTP and outside calls share one more, the
-//! *async side*. System calls and wake-ups cost more than anything else here, so whatever crosses a thread or a
-//! socket crosses in batches.
+//! The *main thread* has the links to other nodes and the disk, and works in turns: read what is ready, let its own
+//! shards run, write once to each peer. Where there are cores for them, further *shard threads* take the other shards.
+//! HTTP and outside calls are on the *async side*. System calls and wake-ups cost more than anything else here, so
+//! whatever crosses a thread or a socket crosses in batches.
 //!
-//! `host` is the process, and `driver` takes the turns. `links` reach other nodes and `relay` keeps them few, `ingress`
-//! serves HTTP, and `mailbox` leads from the other threads to the node's.
+//! `host` is the process, `driver` is its main thread, and `shards` is what every shard thread does. `links` reach other
+//! nodes, `ingress` serves HTTP, and each thread has a `mailbox`.
 
 mod answers;
 mod async_side;
 mod census;
 mod clock;
 mod config;
+mod cores;
 mod counters;
 mod driver;
 mod events;
 #[doc(hidden)]
 pub mod fuzzing;
+mod handle;
 mod host;
 mod ingress;
 mod links;
 mod mailbox;
 mod poller;
-mod relay;
+mod resting;
 mod shape;
+mod shards;
 mod socket;
 mod tls;
 mod warming;
 
 pub use answers::Answers;
-pub use config::{ClusterKey, Network, NodeConfig};
+pub use config::{ClusterKey, NodeConfig};
 pub use counters::Counters;
 pub use driver::Departure;
+pub use handle::Handle;
 pub use host::{Host, StartError};
-pub use mailbox::Handle;
 pub use shape::{Place, Shape};
 pub use socket::make_room_for_files;
 pub use tls::{Tls, TlsError, cryptography};

@@ -1,4 +1,4 @@
-//! The one place where the node's thread sleeps: until a socket is ready, a time has come, or its bell is rung.
+//! The one place where the main thread sleeps: until a socket is ready, a time has come, or its bell is rung.
 
 use std::{
     io,
@@ -24,7 +24,7 @@ pub struct Ready {
     pub ended: bool,
 }
 
-/// Lets other threads ask for a turn. It costs a system call only if the node's thread is asleep.
+/// Lets other threads ask for a turn. It costs a system call only if the main thread is asleep.
 pub struct Bell {
     rung: AtomicBool,
     asleep: AtomicBool,
@@ -70,24 +70,18 @@ impl Poller {
         self.bell.clone()
     }
 
-    /// Says, without sleeping, whether a socket is ready or the bell has rung.
-    pub fn peek(&mut self, ready: &mut Vec<Ready>) -> io::Result<bool> {
-        ready.clear();
-        self.wait_for_sockets(Duration::ZERO, ready)?;
-        ready.retain(|ready| ready.token != BELL);
-        Ok(self.bell.rung.swap(false, SeqCst) || !ready.is_empty())
-    }
-
-    /// Replaces the contents of `ready`. Whatever a thread left before it rang must be collected after this returns.
-    pub fn wait(&mut self, longest: Duration, ready: &mut Vec<Ready>) -> io::Result<()> {
+    /// Replaces the contents of `ready`, and says whether a socket is ready or the bell has rung. Whatever a thread left
+    /// before it rang must be collected after this returns.
+    pub fn wait(&mut self, longest: Duration, ready: &mut Vec<Ready>) -> io::Result<bool> {
         ready.clear();
         self.bell.asleep.store(!longest.is_zero(), SeqCst);
         let longest = if self.bell.rung.load(SeqCst) { Duration::ZERO } else { longest };
         let waited = self.wait_for_sockets(longest, ready);
         self.bell.asleep.store(false, SeqCst);
-        self.bell.rung.swap(false, SeqCst);
+        let has_rung = self.bell.rung.swap(false, SeqCst);
         ready.retain(|ready| ready.token != BELL);
-        waited.or_else(|error| if error.kind() == io::ErrorKind::Interrupted { Ok(()) } else { Err(error) })
+        waited.or_else(|error| if error.kind() == io::ErrorKind::Interrupted { Ok(()) } else { Err(error) })?;
+        Ok(has_rung || !ready.is_empty())
     }
 
     fn wait_for_sockets(&mut self, longest: Duration, ready: &mut Vec<Ready>) -> io::Result<()> {

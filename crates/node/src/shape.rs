@@ -37,11 +37,6 @@ impl Shape {
         all.filter(|(_, place)| place.machine == machine).map(|(node, _)| node).collect()
     }
 
-    /// The name of each node's machine.
-    pub fn machines(&self) -> Vec<&str> {
-        self.places.iter().map(|place| &*place.machine).collect()
-    }
-
     /// This layout, with the nodes that `known` lists left where it has them: a machine may have got a new host since.
     pub fn keeping(mut self, known: &[Place]) -> Shape {
         self.places.iter_mut().zip(known).for_each(|(place, known)| place.clone_from(known));
@@ -64,7 +59,7 @@ impl Shapes {
         &self.last().shape
     }
 
-    /// For the node's thread alone.
+    /// For the main thread alone.
     pub fn add(&self, shape: Shape) {
         self.last().next.get_or_init(|| Box::new(Shapes::new(shape)));
     }

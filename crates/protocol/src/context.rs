@@ -1,4 +1,4 @@
-//! What all parts of one node share: the time, what it knows of the cluster, and the way out.
+//! What all parts of one thread share: the time, what it knows of the cluster, and the way out.
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -6,9 +6,9 @@ use bytes::Bytes;
 use rustc_hash::FxHashSet;
 
 use crate::{
-    Application, Boot, Event, Layout, Message, Micros, NodeId, Output, Point, Response, SECOND, Settings, ShardId,
-    Slot, Store, StoreError, StoreView, Trace, WallTime,
-    message::{ClientId, Hop, LeaderMessage},
+    Application, Boot, Event, Input, Layout, Message, Micros, NodeId, Output, Point, Response, Router, SECOND,
+    Settings, ShardId, Slot, Store, StoreError, StoreView, ThreadId, Trace, WallTime,
+    message::{ClientId, Hop, LeaderMessage, Notice},
     speculation::{Fate, Fates, Tag},
     tallies::Tallies,
 };
@@ -24,11 +24,13 @@ struct Peer {
 
 pub struct Context {
     pub now: Micros,
-    /// Nothing has come in since the last poll, or nobody waits for this node to pass it on.
+    /// Nothing has come in since the last poll, and the replica at hand may use the time.
     pub has_time_to_spare: bool,
     /// What the wall clock is ahead of `now`, wrapping around.
     pub wall_offset: WallTime,
     pub id: NodeId,
+    pub thread: ThreadId,
+    pub router: Arc<Router>,
     pub boot: u64,
     pub layout: Arc<Layout>,
     pub application: Arc<Application>,
@@ -38,29 +40,34 @@ pub struct Context {
     pub tallies: Tallies,
     pub store: StoreReader,
     pub outputs: Vec<Output>,
-    /// Messages from this node to itself.
+    /// Messages from this thread to itself.
     pub loopback: VecDeque<Message>,
     /// Points asked about lately, so that a hundred waiters ask once.
     pub watched: FxHashSet<Point>,
     /// The process is about to stop.
     pub is_leaving: bool,
     peers: Vec<Peer>,
+    /// Those of this turn, which leave in one message for each node.
+    notices: Vec<(NodeId, Notice)>,
     next_locate: Vec<Micros>,
     tickets: u64,
 }
 
 impl Context {
-    pub fn new(now: Micros, boot: Boot) -> Context {
+    pub fn new(now: Micros, boot: Boot, thread: ThreadId, store: Box<dyn Store>) -> Context {
         Context {
             now,
-            has_time_to_spare: true,
+            has_time_to_spare: false,
             wall_offset: 0,
             id: boot.id,
+            thread,
+            router: boot.router,
+            notices: vec![],
             boot: boot.seed,
-            random: fastrand::Rng::with_seed(boot.seed),
+            random: fastrand::Rng::with_seed(boot.seed.wrapping_add(thread.0.into())),
             fates: Fates::new(&boot.layout),
             tallies: Tallies::default(),
-            store: StoreReader { store: boot.store, failure: None },
+            store: StoreReader { store, failure: None },
             outputs: vec![],
             loopback: VecDeque::new(),
             watched: FxHashSet::default(),
@@ -103,20 +110,48 @@ impl Context {
 
     /// Cuts travel ahead of whatever was decided in their light, so a retry always finds its way cleared.
     pub fn send(&mut self, to: NodeId, message: Message) {
-        if to == self.id {
-            self.loopback.push_back(message);
-        } else {
+        if to != self.id {
             self.tell_news(to);
-            self.outputs.push(Output::Send { to, message });
+            return self.outputs.push(Output::Send { to, message });
         }
+        self.router.clone().route(message, |thread, message| {
+            if thread == self.thread {
+                self.loopback.push_back(message);
+            } else {
+                self.tell_news(to);
+                self.outputs.push(Output::Local { thread, input: Input::Message { from: to, message } });
+            }
+        });
     }
 
     pub fn tell_news(&mut self, to: NodeId) {
         let told = std::mem::replace(&mut self.peers[usize::from(to.0)].told, self.fates.edition());
-        if told < self.fates.edition() && to != self.id {
-            let news: Vec<_> = self.fates.news_since(told).cloned().collect();
-            self.outputs.extend((!news.is_empty()).then(|| Output::Send { to, message: Message::News(news) }));
+        if told == self.fates.edition() {
+            return;
         }
+        let news: Vec<_> = self.fates.news_since(told).cloned().collect();
+        if !news.is_empty() {
+            self.send(to, Message::News(news));
+        }
+    }
+
+    /// Whether this thread would get what is sent to the shard on that node.
+    pub fn is_here(&self, node: NodeId, shard: ShardId) -> bool {
+        node == self.id && self.router.thread_of(shard) == self.thread
+    }
+
+    pub fn notify(&mut self, to: NodeId, notice: Notice) {
+        self.notices.push((to, notice));
+    }
+
+    pub fn send_notices(&mut self) {
+        let mut notices = std::mem::take(&mut self.notices);
+        notices.sort_by_key(|(to, _)| *to);
+        for batch in notices.chunk_by(|(one, _), (next, _)| one == next) {
+            self.send(batch[0].0, Message::Durable(batch.iter().map(|(_, notice)| *notice).collect()));
+        }
+        notices.clear();
+        self.notices = notices;
     }
 
     /// For a peer that has shown that it lacks this shard's standing, whatever it was sent before.
@@ -151,7 +186,7 @@ impl Context {
     pub fn watch(&mut self, tag: &Tag, asker: ShardId) {
         for &point in tag.points() {
             if point.shard != asker && self.fates.of_point(point) == Fate::Undecided && self.watched.insert(point) {
-                self.send_to_leader(point.shard, LeaderMessage::Watch(point));
+                self.send_to_leader(point.shard, LeaderMessage::Watch(Notice { point, listener: asker }));
             }
         }
     }
@@ -186,9 +221,10 @@ impl Context {
         (peer.told, peer.is_suspect) = (0, true);
     }
 
-    pub fn new_ticket(&mut self) -> u64 {
+    /// It ends in the shard's id, so that an answer finds its way back.
+    pub fn new_ticket(&mut self, shard: ShardId) -> u64 {
         self.tickets += 1;
-        self.tickets
+        self.tickets << u16::BITS | u64::from(shard.0)
     }
 
     pub fn report(&mut self, event: Event) {
@@ -204,6 +240,10 @@ impl Context {
     pub fn dispose(&mut self, garbage: impl Send + 'static) {
         self.outputs.push(Output::Dispose(Box::new(garbage)));
     }
+}
+
+pub fn shard_of_ticket(ticket: u64) -> ShardId {
+    ShardId(ticket as u16)
 }
 
 /// Reads the store, and keeps the first failure for the node to find before it lets any output go.

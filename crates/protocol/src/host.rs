@@ -1,13 +1,15 @@
 //! The boundary between the protocol and whatever runs it: a real process, or the simulator.
 //!
-//! The host feeds a [`Node`](crate::Node) with [`Input`]s, then polls it and carries out the [`Output`]s in order.
+//! The host has the [`Node`](crate::Node) route each [`Input`] to its threads, and keeps their order. It feeds each
+//! [`ShardThread`](crate::ShardThread) its inputs, then polls it and carries out the [`Output`]s in order.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 
 use crate::{
-    ChangedRows, Event, HandlerId, Layout, Message, NodeId, Request, Response, RunId, ShardId, StepId, WallTime,
+    ChangedRows, Event, HandlerId, Layout, Message, NodeId, Request, Response, RunId, ShardId, StepId, ThreadId,
+    WallTime,
 };
 
 #[derive(Debug)]
@@ -20,6 +22,8 @@ pub enum Input {
     Request { ticket: u64, request: Request },
     /// This flush and all before it are on disk.
     Flushed { number: u64 },
+    /// Another thread has added to the log, so a flush may be due.
+    Appended,
     /// The oldest unanswered [`Output::Store`] of this shard is on disk, and visible to reads.
     Stored { shard: ShardId },
     /// What the wall clock shows now. Give it at the start, and again now and then, since the clock may be set.
@@ -38,6 +42,11 @@ pub enum Output {
     Send {
         to: NodeId,
         message: Message,
+    },
+    /// For another thread of this node.
+    Local {
+        thread: ThreadId,
+        input: Input,
     },
     /// Start this flush now. Numbers are consecutive, and the node has already paced them.
     Flush {

@@ -1,10 +1,10 @@
 //! Tidewater's protocol, as state machines with no socket, clock, thread or ambient randomness.
 //!
-//! A real process and the simulator both drive the same [`Node`], through [`Input`] and [`Output`].
+//! A real process and the simulator both drive the same [`Node`] and its [`ShardThread`]s, through [`Input`] and [`Output`].
 //!
 //! From the top down. Each of these builds only on those below it:
 //!
-//! - `node` gives turns to its replicas.
+//! - `node` has the threads that give turns to its replicas, and `router` says which thread has which.
 //! - `coordinator` watches over all nodes.
 //! - `replication` keeps one shard's log on three nodes.
 //! - `leader` runs the `application`'s code against the ledger, ahead of the log.
@@ -40,6 +40,7 @@ mod names;
 mod node;
 mod replication;
 mod request;
+mod router;
 mod settings;
 mod speculation;
 mod tallies;
@@ -59,8 +60,9 @@ pub use itinerary::Itinerary;
 pub use layout::*;
 pub use message::Message;
 pub use names::*;
-pub use node::{Boot, Node};
+pub use node::{Boot, Node, ShardThread, ThreadBoot};
 pub use request::*;
+pub use router::{Router, ThreadId};
 pub use settings::*;
 pub use speculation::Point;
 pub use timeline::*;

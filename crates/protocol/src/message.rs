@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    HandlerId, Layout, Micros, NodeId, Outcome, Point, Response, RunId, ShardId, ShardRequest, Slot, StepId, codec,
+    HandlerId, Layout, Micros, NodeId, Outcome, Point, Response, RunId, ShardId, ShardRequest, Slot, StepId, ThreadId,
+    codec,
 };
 pub use crate::{
     coordinator::{Status, StatusReply},
@@ -35,10 +36,13 @@ pub enum Message {
         shard: ShardId,
         message: ReplicaMessage,
     },
-    /// Notices: these points, and all before them in their incarnations, are durable.
-    Durable(SmallVec<[Point; 1]>),
-    /// Asks a well-informed node for the notices that it has had from these shards.
-    AskHearsay(Vec<ShardId>),
+    Durable(SmallVec<[Notice; 2]>),
+    /// Asks the leader of a well-informed `listener` for the notices that it has had from these shards.
+    AskHearsay {
+        asker: ShardId,
+        listener: ShardId,
+        shards: Vec<ShardId>,
+    },
     /// Cuts and routes. A node sends a peer the recent ones that it has not yet told it, ahead of any other message.
     News(Vec<Standing>),
     /// Asks for this shard's standing.
@@ -50,8 +54,11 @@ pub enum Message {
     Inspect {
         round: u64,
     },
+    /// From each of the node's threads.
     Inspected {
         round: u64,
+        thread: ThreadId,
+        threads: u8,
         replicas: Vec<ReplicaStatus>,
     },
     StatusReply(StatusReply),
@@ -80,7 +87,7 @@ pub enum LeaderMessage {
     /// To a workflow whose step the sender's build cannot carry out.
     Unsupported(Unsupported),
     /// Asks for a notice once this point is durable, or for the cut if its incarnation has ended.
-    Watch(Point),
+    Watch(Notice),
     AskFloor {
         asker: ShardId,
     },
@@ -103,10 +110,19 @@ pub enum LeaderMessage {
     Register(Box<Registration>),
 }
 
+/// The point, and all before it in its incarnation, is durable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notice {
+    pub point: Point,
+    /// The shard that waits to hear it.
+    pub listener: ShardId,
+}
+
 /// One request of one life of one node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClientId {
     pub node: NodeId,
+    pub thread: ThreadId,
     #[serde(with = "postcard::fixint::le")]
     pub boot: u64,
     pub ticket: u64,
@@ -219,8 +235,8 @@ impl Message {
                 shard(to) && sender.is_none_or(|node| layout.has_node(node)) && message.fits(*to, layout)
             }
             Message::ForReplica { shard: to, message } => shard(to) && message.fits(layout),
-            Message::Durable(points) => points.iter().all(|point| shard(&point.shard)),
-            Message::AskHearsay(shards) => shards.iter().all(shard),
+            Message::Durable(notices) => notices.iter().all(|notice| shard(&notice.point.shard)),
+            Message::AskHearsay { shards, .. } => shards.iter().all(shard),
             Message::News(news) => news.iter().all(|standing| standing.fits(layout)),
             Message::Locate(sought) => shard(sought),
             Message::Inspected { replicas, .. } => replicas.iter().all(|replica| replica.fits(layout)),
@@ -259,7 +275,7 @@ impl LeaderMessage {
             LeaderMessage::Return(back) => trail_fits(&back.trail),
             LeaderMessage::Rewind { lost, .. } => layout.has_shard(lost.shard),
             LeaderMessage::Unsupported(refusal) => layout.has_shard(refusal.by),
-            LeaderMessage::Watch(point) => point.shard == to,
+            LeaderMessage::Watch(notice) => notice.point.shard == to,
             LeaderMessage::AskFloor { asker } => layout.has_shard(*asker),
             LeaderMessage::Floor(floor) => layout.has_shard(floor.below.home),
             LeaderMessage::Request { client, .. } | LeaderMessage::Delegated { client, .. } => {

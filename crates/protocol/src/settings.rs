@@ -33,8 +33,6 @@ pub struct Settings {
     pub retention: Micros,
     /// Whether a few workflows a second are timed, for their timelines.
     pub timelines: bool,
-    /// Whether the host holds messages back to share packets. Chains then take long even on a quick network.
-    pub holds_messages: bool,
     /// Whether to report every action as an [`Event`](crate::Event).
     pub trace: bool,
 }
@@ -53,7 +51,6 @@ impl Default for Settings {
             chunk_bytes: 512 << 10,
             retention: 7 * 24 * 3_600 * SECOND,
             timelines: true,
-            holds_messages: false,
             trace: false,
         }
     }
@@ -77,20 +74,14 @@ impl Settings {
         (3 * self.flush).max(self.flush + 17 * MILLISECOND)
     }
 
-    /// How many times longer than usual a message may take before it counts as late or lost. Held messages share more
-    /// packets the more of them are under way, so the usual limits would stop such a cluster well short of what it can do.
-    pub(crate) fn stretch(&self) -> u64 {
-        if self.holds_messages { 3 } else { 1 }
-    }
-
     /// How long a barrier waits for a notice before it asks.
     pub(crate) fn ask_after(&self) -> Micros {
-        (2 * self.flush + 30 * MILLISECOND) * self.stretch()
+        2 * self.flush + 30 * MILLISECOND
     }
 
     /// How long a sender first waits for an answer before it sends again.
     pub(crate) fn resend_after(&self) -> Micros {
-        250 * MILLISECOND * self.stretch() + self.flush * if self.speculate { 3 } else { 14 }
+        250 * MILLISECOND + self.flush * if self.speculate { 3 } else { 14 }
     }
 
     /// How long a client waits before it is told to try again.

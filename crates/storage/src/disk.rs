@@ -49,7 +49,7 @@ impl Disk {
     }
 
     /// Reads run on the caller's thread, and never wait for a checkpoint or a merge.
-    pub fn reader(&self) -> Box<dyn Store> {
+    pub fn reader(&self) -> Box<dyn Store + Send> {
         Box::new(self.store.reader())
     }
 

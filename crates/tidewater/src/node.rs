@@ -31,7 +31,7 @@ pub struct NodeArgs {
     /// The cluster's folder, as `up` prepared it
     #[arg(long)]
     pub dir: PathBuf,
-    /// The node to run, such as `coordinator-0`
+    /// The node to run, such as `node-0`
     #[arg(long)]
     pub name: String,
 }
@@ -78,7 +78,7 @@ pub fn run_node<R: Routes>(
         key: ClusterKey { cluster: plan.cluster, secret: secret.link_key(), tls },
         data: folder.data(&args.name),
         settings: plan.tuning.settings(),
-        network: plan.tuning.network(),
+        threads: plan.tuning.threads.map(|count| count as usize),
         application: Arc::new(application),
         save_shape: Box::new(move |shape| {
             folder.save_grown(shape).map_err(|error| io::Error::other(error.to_string()))

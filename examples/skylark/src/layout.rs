@@ -25,7 +25,7 @@ const ROLES: [(&str, Option<&str>); 10] = [
 pub fn plan(cores: usize) -> Vec<ServicePlan> {
     let plan = |(role, beside): (&str, Option<&str>)| {
         let shards = shards(role, cores);
-        ServicePlan { name: role.into(), shards, nodes: shards, beside: beside.map(Into::into) }
+        ServicePlan { name: role.into(), shards, nodes: 0, beside: beside.map(Into::into) }
     };
     ROLES.map(plan).into()
 }

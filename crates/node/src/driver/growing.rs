@@ -10,7 +10,7 @@ use crate::Shape;
 impl Driver<'_> {
     /// The shape is saved first, because from now on the node's disk may name its new shards and nodes.
     pub(super) fn adopt(&mut self, now: Micros, shape: Shape) -> Result<(), Fault> {
-        let (known, edition) = (self.host.shapes.newest(), shape.layout.edition);
+        let (known, edition) = (self.host.handle.shape(), shape.layout.edition);
         if edition <= known.layout.edition {
             return Ok(());
         } else if !shape.layout.extends(&known.layout) || shape.places.len() != shape.layout.nodes.len() {
@@ -25,24 +25,18 @@ impl Driver<'_> {
             shards = shape.layout.shards.len(),
             "the cluster has grown"
         );
-        let layout = Arc::new(shape.layout.clone());
-        self.relay.grow(&shape.machines());
-        self.host.shapes.add(shape);
+        // Every thread has it ahead of any request that is made in its light.
+        self.give(now, Input::Grow(Arc::new(shape.layout.clone())));
+        self.shards.send_letters();
+        self.host.handle.0.shapes.add(shape);
         self.tell_links_the_shape();
-        self.node.handle(now, Input::Grow(layout));
         Ok(())
     }
 
     pub(super) fn tell_links_the_shape(&mut self) {
-        let shape = self.host.shapes.newest();
+        let shape = self.host.handle.shape();
         if shape.layout.edition > 0 {
             self.links.grow(shape, &Frame::Shape(Box::new(shape.clone())));
         }
-    }
-
-    /// The coordinator's replies would reach every node within a second. This way, new nodes find them all ready.
-    pub(super) fn spread_shape(&mut self) {
-        let others = self.host.shapes.newest().layout.node_ids().filter(|&node| node != self.host.config.id);
-        others.for_each(|node| self.questions.add(node, Frame::Hello));
     }
 }

@@ -29,7 +29,7 @@ impl Driver<'_> {
     /// Does nothing to a process that has started since the order was given, so an order can be repeated.
     pub(super) fn restart(&mut self, now: Micros, node: NodeId, started: u64) {
         if node != self.host.config.id {
-            self.links.send(node, &Frame::Restart { started }, &mut self.host.counters);
+            self.send(node, &Frame::Restart { started });
         } else if started == self.host.counters.started_micros {
             self.host.is_restarting = true;
             self.begin_leaving(now);
@@ -41,7 +41,7 @@ impl Driver<'_> {
             tracing::info!("handing over, in order to stop");
             self.leaving = Some(Leaving { since: now, led: now });
             self.host.close_ingress();
-            self.node.handle(now, Input::Leave);
+            self.give(now, Input::Leave);
         }
     }
 
@@ -52,7 +52,7 @@ impl Driver<'_> {
         let now = self.host.clock.now();
         self.begin_leaving(now);
         let Some(leaving) = &mut self.leaving else { return false };
-        if !self.node.has_handed_over() {
+        if !self.host.mailboxes().iter().all(|it| it.progress.has_handed_over.load(Relaxed)) {
             leaving.led = now;
         }
         if now - leaving.since >= PATIENCE {

@@ -1,17 +1,12 @@
-//! One life of a node: the turns that carry inputs to the protocol and its outputs away, until something fails.
+//! One life of a node's main thread: the turns that serve the links and the disk, until something fails.
 
 mod growing;
 mod leaving;
-mod resting;
-mod sending;
 
 use std::{io, sync::Arc};
 
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{
-    Boot, Input, Message, Micros, Node, NodeId, Output, Recovered, Request, Response, StoreError, Unavailable,
-};
+use tidewater_protocol::{Boot, Input, Message, Micros, Node, NodeId, Output, Recovered, StoreError, ThreadId, codec};
 use tidewater_storage::{Disk, DiskError};
 use tokio::sync::oneshot;
 
@@ -19,18 +14,15 @@ pub use self::leaving::Departure;
 use self::leaving::Leaving;
 use crate::{
     Counters, Host, Shape, StartError,
-    async_side::Job,
     census::{Census, Tally},
     clock, events,
-    links::{Budget, Heard, Links},
-    mailbox::Letter,
+    links::{Heard, Links},
+    mailbox::ForMain,
     poller::Ready,
-    relay::{Envelope, Relay},
+    resting::Rests,
+    shards::Shards,
     warming::{Warming, keep_memory_small, keep_memory_warm},
 };
-
-/// Requests that may wait for their answers. More are refused at once.
-const REQUESTS_IN_FLIGHT: usize = 100_000;
 
 /// How soon the protocol hears that the wall clock has been set.
 const WALL_CLOCK_INTERVAL: Micros = 1_000_000;
@@ -38,7 +30,7 @@ const WALL_CLOCK_INTERVAL: Micros = 1_000_000;
 /// All that travels between nodes.
 #[derive(Serialize, Deserialize)]
 pub enum Frame {
-    Envelope(Envelope<Message>),
+    Message(Message),
     AskCounters,
     Counters(Box<Counters>),
     Shape(Box<Shape>),
@@ -61,29 +53,28 @@ pub enum Fault {
     Shape(io::Error),
     #[error("the operating system refused a resource: {0}")]
     System(#[from] io::Error),
+    #[error("it panicked, which is a bug; please report the message above")]
+    Panic,
 }
 
 /// Fields are dropped in this order: peers and clients hear of a failure before the disk is waited for.
 pub struct Driver<'host> {
     host: &'host mut Host,
     links: Links<Frame>,
-    relay: Relay,
-    questions: sending::Questions,
-    replies: FxHashMap<u64, oneshot::Sender<Response>>,
     census: Option<Census>,
-    rests: resting::Rests,
+    rests: Rests,
     warming: Warming,
     leaving: Option<Leaving>,
     node: Node,
+    shards: Shards,
     disk: Disk,
     wall_clock_due: Micros,
     // The rest are empty between turns, and kept for their capacity.
     ready: Vec<Ready>,
     heard: Vec<Heard<Frame>>,
-    letters: Vec<Letter>,
+    letters: Vec<ForMain>,
     inputs: Vec<Input>,
     outputs: Vec<Output>,
-    jobs: Vec<Job>,
 }
 
 impl<'host> Driver<'host> {
@@ -94,37 +85,38 @@ impl<'host> Driver<'host> {
         recovered: Recovered,
     ) -> Result<Driver<'host>, Fault> {
         disk.allow_inline_flushes();
-        let (config, shape) = (&host.config, host.shapes.newest());
+        let (config, shape, cores) = (&host.config, host.handle.shape(), host.cores);
         let boot = Boot {
             id: config.id,
             layout: Arc::new(shape.layout.clone()),
+            router: host.handle.0.router.clone(),
             application: config.application.clone(),
             settings: config.settings.clone(),
             seed: getrandom::u64().expect("the system supplies randomness"),
-            store: disk.reader(),
-            recovered,
         };
-        let node = Node::new(host.clock.now(), boot)?;
-        let addresses: Arc<[_]> = shape.places.iter().map(|place| place.listen).collect();
-        let rests = resting::Rests::new(&shape.layout, &addresses, config.id);
-        // A host with a core for each leader has memory to spare too, and its first second of load need not be slow.
-        if rests.has_spare_cores && shape.layout.node(config.id).service != 0 {
+        let (node, parts) = Node::recover(boot, recovered)?;
+        // A host with cores to spare has memory to spare too, and its first second of load need not be slow.
+        if cores.has_spare {
             keep_memory_warm();
         } else {
             keep_memory_small();
         }
-        let relay = Relay::new(config.id, &config.network, &shape.machines());
+        let addresses = shape.places.iter().map(|place| place.listen).collect();
         let links = Links::new(config.id, config.key.clone(), addresses, listener, host.poller.registry()?)?;
-        let links = links.within(Budget::of(config.network.write_budget));
-        host.mailbox.open_for(Some(host.life()));
+
+        host.mailboxes().open_for(Some(host.life()));
+        host.mailboxes().of(ThreadId::MAIN).wake_with(host.life(), host.waker());
+        let mut parts = host.handle.0.router.threads().zip(parts);
+        let (main, part) = parts.next().expect("a node has a main thread");
+        for (thread, part) in parts {
+            Shards::spawn(part, disk.reader(), host.wiring(thread), Rests::new(cores.has_spare))?;
+        }
         Ok(Driver {
+            shards: Shards::start(part, disk.reader(), host.wiring(main))?,
             host,
             links,
-            relay,
-            questions: sending::Questions::default(),
-            replies: FxHashMap::default(),
             census: None,
-            rests,
+            rests: Rests::new(cores.has_spare),
             warming: Warming::default(),
             leaving: None,
             node,
@@ -135,7 +127,6 @@ impl<'host> Driver<'host> {
             letters: vec![],
             inputs: vec![],
             outputs: vec![],
-            jobs: vec![],
         })
     }
 
@@ -153,8 +144,8 @@ impl<'host> Driver<'host> {
     /// Sleeps until `due` at the latest, does all that there is to do, and says when the next turn is due.
     fn turn(&mut self, due: Micros) -> Result<Micros, Fault> {
         let clock = self.host.clock;
-        self.rest_until(due)?;
-        self.host.counters.turns += 1;
+        let due = if self.shards.has_own_letters() { 0 } else { due };
+        self.rests.until(due, clock, |longest| self.host.poller.wait(longest, &mut self.ready))?;
 
         let now = clock.now();
         if now >= self.wall_clock_due {
@@ -163,44 +154,53 @@ impl<'host> Driver<'host> {
         }
         self.warming.watch(now, self.host.counters.bytes_flushed);
         self.disk.take_done(&mut self.inputs)?;
-        self.inputs.drain(..).for_each(|input| self.node.handle(now, input));
+        for input in self.inputs.drain(..) {
+            self.node.route(now, input, |thread, input| self.shards.deliver(thread, input));
+        }
         self.read_links(now)?;
+        // The other threads get going before this one turns to its own shards.
+        self.shards.send_letters();
         self.read_mail(now)?;
 
-        let node_due = self.node.poll(clock.now(), &mut self.outputs)?;
-        self.carry_out(now);
-        let node_due = if self.send_some_questions() { now } else { node_due };
-        if !self.jobs.is_empty() {
-            self.host.async_side()?.hand_over(std::mem::take(&mut self.jobs));
-        }
+        let shards_due = self.shards.poll(&mut self.outputs)?;
+        self.shards.send_letters();
+        let mut outputs = std::mem::take(&mut self.outputs);
+        outputs.drain(..).for_each(|output| self.carry_out(output));
+        self.outputs = outputs;
+
         let links_due = self.links.write(now, &mut self.host.counters);
         if let Some(census) = self.census.take_if(|census| census.deadline <= now) {
             census.finish();
         }
         let disk_due = self.disk.next_due().map(|instant| clock.at(instant));
         let census_due = self.census.as_ref().map(|census| census.deadline);
-        Ok(disk_due.into_iter().chain(census_due).fold(node_due.min(links_due), Micros::min))
+        Ok(disk_due.into_iter().chain(census_due).fold(shards_due.min(links_due), Micros::min))
+    }
+
+    fn give(&mut self, now: Micros, input: Input) {
+        self.node.route(now, input, |thread, input| self.shards.deliver(thread, input));
+    }
+
+    fn send(&mut self, to: NodeId, frame: &Frame) {
+        self.links.send(to, frame, &mut self.host.counters);
+    }
+
+    fn send_to_all_others(&mut self, frame: &Frame) {
+        let own = self.host.config.id;
+        self.host.handle.shape().layout.node_ids().filter(|&node| node != own).for_each(|node| self.send(node, frame));
     }
 
     fn read_links(&mut self, now: Micros) -> Result<(), Fault> {
-        let mut askers: Vec<NodeId> = vec![];
         let mut all_heard = std::mem::take(&mut self.heard);
         self.links.read(now, &self.ready, &mut self.host.counters, &mut all_heard);
         for heard in all_heard.drain(..) {
             match heard {
-                Heard::From(peer, Frame::Envelope(envelope)) => {
-                    if let Some((from, message)) = self.open(now, peer, envelope) {
-                        self.node.handle(now, Input::Message { from, message });
-                    }
-                }
-                Heard::Lost(peer) => {
-                    self.relay.link_lost(now, peer);
-                    self.node.handle(now, Input::LinkLost(peer));
-                }
+                Heard::From(from, Frame::Message(message)) => self.give(now, Input::Message { from, message }),
+                Heard::Lost(peer) => self.give(now, Input::LinkLost(peer)),
                 Heard::From(_, Frame::Shape(shape)) => self.adopt(now, *shape)?,
                 Heard::From(_, Frame::Hello) => {}
                 Heard::From(_, Frame::Restart { started }) => self.restart(now, self.host.config.id, started),
-                Heard::From(from, Frame::AskCounters) => askers.push(from),
+                Heard::From(from, Frame::AskCounters) => self.send(from, &Frame::Counters(Box::new(self.counters()))),
                 Heard::From(from, Frame::Counters(counters)) => {
                     if let Some(census) = &mut self.census {
                         census.record(from, *counters);
@@ -209,32 +209,26 @@ impl<'host> Driver<'host> {
             }
         }
         self.heard = all_heard;
-        for asker in askers {
-            let counters = Frame::Counters(Box::new(self.host.counters.snapshot()));
-            self.links.send(asker, &counters, &mut self.host.counters);
-            self.links.hurry(asker);
-        }
         Ok(())
     }
 
     fn read_mail(&mut self, now: Micros) -> Result<(), Fault> {
         let mut letters = std::mem::take(&mut self.letters);
-        self.host.mailbox.collect(&mut letters);
+        self.shards.read_mail(now, &mut letters);
         for letter in letters.drain(..) {
             match letter {
-                Letter::Request(request, reply) => self.admit(now, request, reply),
-                Letter::Census(reply) => self.join_census(now, reply),
-                Letter::Adopt(shape, reply) => {
+                ForMain::Output(output) => self.carry_out(output),
+                ForMain::Failed(fault) => return Err(fault),
+                ForMain::Census(reply) => self.join_census(now, reply),
+                ForMain::Adopt(shape, reply) => {
                     self.adopt(now, *shape)?;
-                    self.spread_shape();
+                    // The coordinator's replies would reach every node within a second. New nodes find them all ready.
+                    self.send_to_all_others(&Frame::Hello);
                     reply.send(()).ok();
                 }
-                Letter::Restart(nodes, reply) => {
+                ForMain::Restart(nodes, reply) => {
                     nodes.into_iter().for_each(|(node, started)| self.restart(now, node, started));
                     reply.send(()).ok();
-                }
-                Letter::OutsideAnswered { ticket, answer } => {
-                    self.node.handle(now, Input::OutsideAnswered { ticket, answer });
                 }
             }
         }
@@ -242,58 +236,45 @@ impl<'host> Driver<'host> {
         Ok(())
     }
 
-    fn admit(&mut self, now: Micros, request: Request, reply: oneshot::Sender<Response>) {
-        if self.replies.len() >= REQUESTS_IN_FLIGHT {
-            return self.jobs.push(Job::Respond(reply, Response::Unavailable(Unavailable::Overloaded)));
-        }
-        self.host.counters.requests += 1;
-        let ticket = self.host.counters.requests;
-        self.replies.insert(ticket, reply);
-        self.node.handle(now, Input::Request { ticket, request });
+    fn counters(&self) -> Counters {
+        self.host.counters.snapshot(self.host.mailboxes())
     }
 
     fn join_census(&mut self, now: Micros, reply: oneshot::Sender<Tally>) {
-        let Host { config, counters, shapes, .. } = &mut *self.host;
-        let layout = &shapes.newest().layout;
-        let census = self.census.get_or_insert_with(|| {
-            let others = layout.node_ids().filter(|&node| node != config.id);
-            others.for_each(|node| self.questions.add(node, Frame::AskCounters));
-            Census::begin(now, layout.nodes.len())
-        });
-        census.record(config.id, counters.snapshot());
+        if self.census.is_none() {
+            self.send_to_all_others(&Frame::AskCounters);
+        }
+        let (own, nodes) = (self.counters(), self.host.handle.shape().layout.nodes.len());
+        let census = self.census.get_or_insert_with(|| Census::begin(now, nodes));
+        census.record(self.host.config.id, own);
         census.add_asker(reply);
     }
 
-    fn carry_out(&mut self, now: Micros) {
-        let (life, mut outputs) = (self.host.life(), std::mem::take(&mut self.outputs));
-        for output in outputs.drain(..) {
-            let Host { shapes, counters, .. } = &mut *self.host;
-            match output {
-                Output::Send { to, message } => self.send(now, to, message),
-                Output::Flush { number, bytes } => {
-                    counters.flushes += 1;
-                    counters.bytes_flushed += bytes.len() as u64;
-                    self.disk.flush(number, bytes);
-                }
-                Output::TrimLog { before } => self.disk.trim_log(before),
-                Output::Store { shard, change } => self.disk.change(shard, change),
-                Output::Dispose(garbage) => self.disk.dispose(garbage),
-                Output::CallOutside { ticket, call } => {
-                    counters.outside_calls += 1;
-                    self.jobs.push(Job::CallOutside { life, ticket, call });
-                }
-                Output::Respond { ticket, response } => {
-                    self.jobs.extend(self.replies.remove(&ticket).map(|reply| Job::Respond(reply, response)));
-                }
-                Output::Event(event) => events::record(event, &shapes.newest().layout, counters),
+    fn carry_out(&mut self, output: Output) {
+        let Host { handle, counters, .. } = &mut *self.host;
+        match output {
+            Output::Send { to, message } => {
+                counters.tag_bytes_sent += message.tag().map_or(0, codec::size) as u64;
+                self.send(to, &Frame::Message(message));
+            }
+            Output::Flush { number, bytes } => {
+                counters.flushes += 1;
+                counters.bytes_flushed += bytes.len() as u64;
+                self.disk.flush(number, bytes);
+            }
+            Output::TrimLog { before } => self.disk.trim_log(before),
+            Output::Store { shard, change } => self.disk.change(shard, change),
+            Output::Dispose(garbage) => self.disk.dispose(garbage),
+            Output::Event(event) => events::record(event, &handle.shape().layout, counters),
+            Output::Local { .. } | Output::CallOutside { .. } | Output::Respond { .. } => {
+                unreachable!("each thread sees to these itself")
             }
         }
-        self.outputs = outputs;
     }
 }
 
 impl Drop for Driver<'_> {
     fn drop(&mut self) {
-        self.host.mailbox.open_for(None);
+        self.host.mailboxes().open_for(None);
     }
 }

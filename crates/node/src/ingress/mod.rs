@@ -14,7 +14,8 @@ use hyper::{
 };
 use hyper_util::server::graceful::GracefulShutdown;
 use tokio::{
-    net::TcpListener,
+    net::{TcpListener, TcpStream},
+    runtime,
     sync::{Semaphore, oneshot},
     task::JoinHandle,
     time::timeout,
@@ -33,8 +34,15 @@ pub struct Ingress {
 }
 
 impl Ingress {
-    /// Call it inside a runtime. Connections past `most_connections` wait in the kernel's queue.
-    pub fn open<S, B>(listener: TcpListener, most_connections: usize, tls: Option<&Tls>, service: S) -> Ingress
+    /// Call it inside a runtime. Connections are dealt out to the `runtimes`, and those past `most_connections` wait in
+    /// the kernel's queue.
+    pub fn open<S, B>(
+        listener: TcpListener,
+        runtimes: Vec<runtime::Handle>,
+        most_connections: usize,
+        tls: Option<&Tls>,
+        service: S,
+    ) -> Ingress
     where
         S: Service<Request<Incoming>, Response = Response<B>, Error = Infallible, Future: Send>,
         S: Clone + Send + 'static,
@@ -42,7 +50,7 @@ impl Ingress {
     {
         let ((close, closed), connections) = (oneshot::channel(), Arc::new(GracefulShutdown::new()));
         let tls = tls.map(|tls| TlsAcceptor::from(tls.ingress.clone()));
-        let accepting = tokio::spawn(serve(listener, most_connections, tls, service, connections.clone()));
+        let accepting = tokio::spawn(serve(listener, runtimes, most_connections, tls, service, connections.clone()));
         let serving = tokio::spawn(async move {
             closed.await.ok();
             accepting.abort();
@@ -64,6 +72,7 @@ impl Ingress {
 
 async fn serve<S, B>(
     listener: TcpListener,
+    runtimes: Vec<runtime::Handle>,
     most_connections: usize,
     tls: Option<TlsAcceptor>,
     service: S,
@@ -73,6 +82,7 @@ async fn serve<S, B>(
     B: Body<Data: Send, Error: Into<Box<dyn Error + Send + Sync>>> + Send + 'static,
 {
     let room = Arc::new(Semaphore::new(most_connections.min(MOST_CONNECTIONS)));
+    let mut runtimes = runtimes.iter().cycle();
     while let Ok(place) = room.clone().acquire_owned().await {
         let stream = match listener.accept().await {
             Ok((stream, _)) => stream,
@@ -82,11 +92,11 @@ async fn serve<S, B>(
                 continue;
             }
         };
-        if socket::tune_client((&stream).into()).is_err() {
-            continue;
-        }
+        let Ok(stream) = socket::tune_client((&stream).into()).and_then(|()| stream.into_std()) else { continue };
         let (tls, service, watcher) = (tls.clone(), service.clone(), connections.watcher());
-        tokio::spawn(async move {
+        runtimes.next().expect("there is a runtime").spawn(async move {
+            // Only now is it registered, with the runtime that serves it.
+            let Ok(stream) = TcpStream::from_std(stream) else { return };
             match tls {
                 None => connection::serve(stream, service, watcher).await,
                 // Boxed, so that a plain connection does not carry the room for it.

@@ -4,7 +4,6 @@
 //! node's connections follow whom it works with, not the size of the cluster.
 
 mod broken;
-mod budget;
 pub mod frame;
 pub mod handshake;
 mod link;
@@ -16,9 +15,7 @@ mod tests;
 use std::{io, net::SocketAddr, sync::Arc};
 
 use broken::Broken;
-pub use budget::Budget;
 use handshake::{Edition, Identity};
-pub use link::IDLE_AFTER;
 use link::{KEPT_BUFFER_BYTES, Link};
 use mio::{
     Interest, Registry, Token,
@@ -60,7 +57,6 @@ pub struct Links<T> {
     peers: Vec<Peer>,
     /// The peers whose outbox holds something, the longest waiting first.
     to_write: Vec<NodeId>,
-    budget: Budget,
     to_read: Vec<LinkId>,
     heard: Vec<Heard<T>>,
     scratch: Vec<u8>,
@@ -87,17 +83,12 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
             listener,
             links: Slab::new(),
             to_write: vec![],
-            budget: Budget::of(None),
             to_read: vec![],
             heard: vec![],
             scratch: vec![0; READ_BYTES],
             next_sweep: Micros::MAX,
             next_warning: 0,
         })
-    }
-
-    pub fn within(self, budget: Budget) -> Links<T> {
-        Links { budget, ..self }
     }
 
     /// From now on, a peer that is not known to have this shape is sent `preface` ahead of anything else.
@@ -152,23 +143,6 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
         }
     }
 
-    /// What is queued for this peer goes with the next [`Links::write`], whatever the budget says.
-    pub fn hurry(&mut self, peer: NodeId) {
-        self.peers.get_mut(usize::from(peer.0)).into_iter().for_each(|peer| peer.is_hurried = true);
-    }
-
-    /// Whether the last link with this peer broke, and no other has opened since.
-    pub fn is_failing(&self, peer: NodeId) -> bool {
-        self.peers.get(usize::from(peer.0)).is_some_and(|peer| peer.backoff > 0)
-    }
-
-    /// Closes the link with this peer, as if it had fallen idle.
-    pub fn hang_up(&mut self, now: Micros, peer: NodeId) {
-        if let Some(id) = self.peers[usize::from(peer.0)].sending_on {
-            self.say_goodbye(now, peer, id);
-        }
-    }
-
     /// Writes once to each peer that has something queued, and says when to read and write again at the latest.
     pub fn write(&mut self, now: Micros, counters: &mut Counters) -> Micros {
         let mut to_write = std::mem::take(&mut self.to_write);
@@ -179,14 +153,11 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
             return now;
         }
         let waiting = self.to_write.iter().map(|node| &self.peers[usize::from(node.0)]);
-        let due = |peer: &Peer| match peer.sending_on {
-            Some(_) => Some(self.budget.refilled_at()),
-            None => peer.dialling.is_none().then_some(peer.next_dial),
-        };
+        let due = |peer: &Peer| peer.dialling.is_none().then_some(peer.next_dial);
         waiting.filter_map(due).fold(self.next_sweep, Micros::min)
     }
 
-    /// Says whether the peer's outbox still waits, for a link or for the budget.
+    /// Says whether the peer's outbox still waits for a link.
     fn write_peer(&mut self, now: Micros, node: NodeId, counters: &mut Counters) -> bool {
         let peer = &mut self.peers[usize::from(node.0)];
         if peer.outbox.is_empty() {
@@ -198,13 +169,7 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
             }
             return true;
         };
-        let host = |node: NodeId| self.addresses[usize::from(node.0)].ip();
-        let is_remote = host(node) != host(self.identity.node);
-        if is_remote && !std::mem::take(&mut peer.is_hurried) && !self.budget.spend(now) {
-            return true;
-        }
         counters.writes += 1;
-        counters.remote_writes += u64::from(is_remote);
         let link = &mut self.links[id];
         if link.edition < self.identity.edition.number {
             link.edition = self.identity.edition.number;

@@ -15,14 +15,13 @@ const CROSSING: Micros = SECOND;
 pub struct Peer {
     /// Whole frames, not yet given to a link.
     pub outbox: Vec<u8>,
-    pub is_hurried: bool,
     /// Messages have been dropped since its backlog was last empty, and the log has said so.
     pub is_backlogged: bool,
     /// The open link that frames go out on.
     pub sending_on: Option<LinkId>,
     pub dialling: Option<LinkId>,
     pub next_dial: Micros,
-    pub backoff: Micros,
+    backoff: Micros,
     /// Until then, `sending_on` is not given up for a link dialled from the other end.
     keep_until: Micros,
 }

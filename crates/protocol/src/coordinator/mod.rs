@@ -110,7 +110,14 @@ impl Coordinator {
         let may_found: Vec<ShardId> = status.empty.into_iter().filter(is_new).collect();
         let is_binding = !may_found.is_empty() || !status.tallies.is_empty();
         let (standings, bookmark) = self.changes_since(status.bookmark, context);
-        let reply = StatusReply { boot: status.boot, may_found, standings, bookmark, tallied: status.tallied };
+        let reply = StatusReply {
+            boot: status.boot,
+            thread: status.thread,
+            may_found,
+            standings,
+            bookmark,
+            tallied: status.tallied,
+        };
         let reply = Message::StatusReply(reply);
         for (id, tally) in status.tallies {
             let held = self.tallies.entry(id).or_default();

@@ -116,11 +116,10 @@ impl Health {
         if let Some(leaving) = must_go {
             let candidates = layout.node_ids().filter(|&node| self.is_welcome(node) && can_replace(leaving, node));
             let unfitness = |&node: &NodeId| {
-                let service = layout.node(node).service;
                 (
                     !shard.preferred.contains(&node),
-                    service != shard.service,
-                    service == 0,
+                    !layout.is_meant_for(node, standing.shard),
+                    layout.node(node).service == Some(0),
                     loads[usize::from(node.0)].replicas,
                 )
             };

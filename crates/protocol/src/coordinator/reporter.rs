@@ -1,11 +1,9 @@
-//! Every node's side of its talk with the coordinator.
-
-use std::collections::BTreeMap;
+//! Every thread's side of its talk with the coordinator.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Incarnation, Layout, MILLISECOND, Message, Micros, NodeId, ShardId,
+    Incarnation, Layout, MILLISECOND, Message, Micros, NodeId, ShardId, ThreadId,
     context::Context,
     message::LeaderMessage,
     replication::Replica,
@@ -25,6 +23,7 @@ pub struct Bookmark {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
     pub boot: u64,
+    pub thread: ThreadId,
     /// Shards of which this node holds an empty replica.
     pub empty: Vec<ShardId>,
     /// Of the shards that it leads.
@@ -40,6 +39,7 @@ pub struct Status {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StatusReply {
     pub boot: u64,
+    pub thread: ThreadId,
     /// Those of the empty shards that have never had a leader. Empty disks alone must not found a shard.
     pub may_found: Vec<ShardId>,
     /// What changed between the status's bookmark and this one.
@@ -71,12 +71,12 @@ pub struct Reporter {
 }
 
 impl Reporter {
-    pub fn tick(&mut self, replicas: &BTreeMap<ShardId, Replica>, context: &mut Context) {
+    pub fn tick<'a>(&mut self, replicas: impl Iterator<Item = (ShardId, &'a Replica)> + Clone, context: &mut Context) {
         if context.now < self.next_status {
             return;
         }
         let empty: Vec<ShardId> =
-            replicas.iter().filter(|(_, it)| it.waits_to_be_founded()).map(|(&it, _)| it).collect();
+            replicas.clone().filter(|(_, it)| it.waits_to_be_founded()).map(|(it, _)| it).collect();
         self.next_status = context.now + STATUS_INTERVAL / if empty.is_empty() { 1 } else { 3 };
         if self.unanswered > 0 {
             context.locate(ShardId::COORDINATOR);
@@ -84,13 +84,21 @@ impl Reporter {
         self.ask_a_stranger_if_lost(context);
         self.unanswered += 1;
         let (tallies, tallied) = context.tallies.unconfirmed();
-        let led = replicas.iter().filter(|(_, replica)| replica.is_leading());
-        let standings = led.clone().map(|(&shard, _)| context.fates.standing(shard).clone()).collect();
-        let served = led.filter_map(|(&shard, replica)| {
+        let led: Vec<_> = replicas.filter(|(_, replica)| replica.is_leading()).collect();
+        let standings = led.iter().map(|&(shard, _)| context.fates.standing(shard).clone()).collect();
+        let served = led.iter().filter_map(|&(shard, replica)| {
             replica.last_service(context.now).map(|(incarnation, ago)| (shard, incarnation, ago))
         });
-        let served = served.collect();
-        let status = Status { boot: context.boot, empty, standings, served, bookmark: self.bookmark, tallies, tallied };
+        let status = Status {
+            boot: context.boot,
+            thread: context.thread,
+            empty,
+            standings,
+            served: served.collect(),
+            bookmark: self.bookmark,
+            tallies,
+            tallied,
+        };
         context.send_to_leader(ShardId::COORDINATOR, LeaderMessage::Status(status));
     }
 
@@ -104,16 +112,17 @@ impl Reporter {
         }
     }
 
-    pub fn take_reply(&mut self, reply: StatusReply, replicas: &mut BTreeMap<ShardId, Replica>, context: &mut Context) {
-        if reply.boot == context.boot {
-            (self.unanswered, self.bookmark) = (0, reply.bookmark);
-            reply.standings.into_iter().for_each(|standing| context.fates.learn_common_standing(standing));
-            // Two rounds have passed, in which the coordinator heard of these changes and told every node.
-            context.fates.retire_news(self.editions[0]);
-            self.editions = [self.editions[1], context.fates.edition()];
-            context.tallies.confirm(reply.tallied);
-            let foundable = replicas.iter_mut().filter(|(shard, _)| reply.may_found.contains(shard));
-            foundable.for_each(|(_, replica)| replica.allow_founding(context));
+    /// Gives the shards that may be founded.
+    pub fn take_reply(&mut self, reply: StatusReply, context: &mut Context) -> Vec<ShardId> {
+        if reply.boot != context.boot {
+            return vec![];
         }
+        (self.unanswered, self.bookmark) = (0, reply.bookmark);
+        reply.standings.into_iter().for_each(|standing| context.fates.learn_common_standing(standing));
+        // Two rounds have passed, in which the coordinator heard of these changes and told every node.
+        context.fates.retire_news(self.editions[0]);
+        self.editions = [self.editions[1], context.fates.edition()];
+        context.tallies.confirm(reply.tallied);
+        reply.may_found
     }
 }

@@ -63,6 +63,11 @@ impl<'a> Grower<'a> {
             if layout.machines.contains(machine) {
                 return Err(LayoutError::RepeatedMachine(machine.clone()));
             }
+            if layout.services[0].is_shared {
+                let (name, machine) = (format!("node-{}", layout.shared_nodes().count()), layout.machines.len());
+                id_after(layout.nodes.len())?;
+                layout.nodes.push(NodeLayout { name, service: None, machine });
+            }
             layout.machines.push(machine.clone());
         }
         let is_open = |machine: &usize| {
@@ -131,19 +136,22 @@ impl<'a> Grower<'a> {
         free.min_by_key(|&machine| (leaders[machine], replicas[machine])).expect("three machines are open")
     }
 
-    /// As in a new cluster, a node leads one shard at most, and holds three replicas at most.
+    /// As in a new cluster, a dedicated node leads one shard at most, and holds three replicas at most.
     fn assign(&mut self, seat @ (shard, place): Seat, machine: usize) -> Result<(), LayoutError> {
-        let service = self.layout.shards[shard].service;
-        let has_room = |node: &NodeId| {
-            let held = || self.seats().filter(|&other| other != seat && self.node_in(other) == *node);
-            held().count() < REPLICAS && (place > 0 || held().all(|(_, place)| place > 0))
-        };
+        let service = Some(self.layout.shards[shard].service).filter(|&it| !self.layout.services[it].is_shared);
+        let this = &*self;
+        let held = |node: NodeId| this.seats().filter(move |&other| other != seat && this.node_in(other) == node);
+        let has_room = |&node: &NodeId| held(node).count() < REPLICAS && (place > 0 || held(node).all(|it| it.1 > 0));
         let is_there = |&node: &NodeId| {
             let found = self.layout.node(node);
             (found.service, found.machine) == (service, machine) && !self.without.contains(&node)
         };
         let seated = self.layout.shards[shard].preferred.get(place).copied();
-        let found = seated.into_iter().chain(self.layout.node_ids()).filter(is_there).find(has_room);
+        let mut there = seated.into_iter().chain(self.layout.node_ids()).filter(is_there);
+        let found = match service {
+            Some(_) => there.find(has_room),
+            None => there.min_by_key(|&node| (Some(node) != seated, held(node).count())),
+        };
         let node = found.map_or_else(|| self.add_node(service, machine), Ok)?;
         let preferred = &mut self.layout.shards[shard].preferred;
         preferred.resize(preferred.len().max(place + 1), node);
@@ -151,10 +159,11 @@ impl<'a> Grower<'a> {
         Ok(())
     }
 
-    fn add_node(&mut self, service: usize, machine: usize) -> Result<NodeId, LayoutError> {
+    fn add_node(&mut self, service: Option<usize>, machine: usize) -> Result<NodeId, LayoutError> {
         let Layout { nodes, services, .. } = &mut self.layout;
         let (id, number) = (id_after(nodes.len())?, nodes.iter().filter(|node| node.service == service).count());
-        nodes.push(NodeLayout { name: format!("{}-{number}", services[service].name), service, machine });
+        let kind = service.map_or("node", |service| &services[service].name);
+        nodes.push(NodeLayout { name: format!("{kind}-{number}"), service, machine });
         Ok(NodeId(id))
     }
 

@@ -1,6 +1,8 @@
 //! Which services, shards and nodes a cluster has, and where each replica starts out.
 
+mod dedicated;
 mod growth;
+mod shared;
 mod slots;
 
 pub use growth::Growth;
@@ -19,7 +21,8 @@ pub struct ServicePlan {
     pub name: String,
     /// How many parts its keys are divided into.
     pub shards: usize,
-    /// Raised to `shards` and to three. At three times `shards`, every replica has a process of its own.
+    /// Usually zero: its shards then share each machine's one node with those of other services. Any other number gives
+    /// it processes of its own, at least three and one for each shard. At three times `shards`, every replica has one.
     pub nodes: usize,
     /// An earlier service with the same keys, whose machines this one shares so that a hop between them stays local.
     pub beside: Option<String>,
@@ -49,6 +52,10 @@ pub struct ServiceLayout {
     pub shards: Vec<ShardId>,
     /// How many shards it began with. The others were split from those.
     pub roots: usize,
+    /// As planned, and an index into [`Layout::services`].
+    pub beside: Option<usize>,
+    /// Whether it runs on the machines' shared nodes, and not on nodes of its own.
+    pub is_shared: bool,
 }
 
 /// One shard, and where its replicas start out.
@@ -69,10 +76,10 @@ pub struct ShardLayout {
 /// One node, and the machine that it is on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeLayout {
-    /// Such as `seat-hold-4`.
+    /// Such as `node-4`, or `seat-hold-4` if it is dedicated to that service.
     pub name: String,
-    /// An index into [`Layout::services`].
-    pub service: usize,
+    /// The service that it is dedicated to, if any, as an index into [`Layout::services`].
+    pub service: Option<usize>,
     /// An index into [`Layout::machines`].
     pub machine: usize,
 }
@@ -99,77 +106,68 @@ pub enum LayoutError {
 
 impl Layout {
     /// Spreads the services, and a coordinator, evenly over the machines. The same arguments give the same layout.
-    pub fn plan(machines: &[String], services: &[ServicePlan]) -> Result<Layout, LayoutError> {
-        if machines.len() < REPLICAS {
-            return Err(LayoutError::TooFewMachines(machines.len()));
+    ///
+    /// `domains` has the failure domain of each machine. No two replicas of a shard are in the same one.
+    pub fn plan(domains: &[String], services: &[ServicePlan]) -> Result<Layout, LayoutError> {
+        let mut layout = Layout { edition: 0, services: vec![], shards: vec![], nodes: vec![], machines: vec![] };
+        for domain in domains {
+            if !layout.machines.contains(domain) {
+                layout.machines.push(domain.clone());
+            }
         }
-        let mut layout =
-            Layout { edition: 0, services: vec![], shards: vec![], nodes: vec![], machines: machines.to_vec() };
-        layout.add(&ServicePlan { name: "coordinator".into(), shards: 1, nodes: REPLICAS, beside: None }, &[])?;
+        if layout.machines.len() < REPLICAS {
+            return Err(LayoutError::TooFewMachines(layout.machines.len()));
+        }
+        let is_any_shared = services.iter().any(|service| service.nodes == 0);
+        if is_any_shared {
+            layout.add_shared_nodes(domains);
+        }
+        let nodes = if is_any_shared { 0 } else { REPLICAS };
+        layout.add(&ServicePlan { name: "coordinator".into(), shards: 1, nodes, beside: None }, &[])?;
         for (position, service) in services.iter().enumerate() {
             layout.add(service, &services[position + 1..])?;
         }
+        layout.place_shared_shards();
         Ok(layout)
     }
 
     fn add(&mut self, plan: &ServicePlan, later: &[ServicePlan]) -> Result<(), LayoutError> {
-        let count = plan.nodes.max(plan.shards).max(REPLICAS);
+        let most = plan.nodes.max(plan.shards).max(REPLICAS).saturating_add(self.nodes.len().max(self.shards.len()));
         if plan.shards == 0 {
             return Err(LayoutError::NoShards(plan.name.clone()));
         } else if self.service(&plan.name).is_some() {
             return Err(LayoutError::Repeated(plan.name.clone()));
-        } else if count.saturating_add(self.nodes.len()) > usize::from(u16::MAX) {
+        } else if most > usize::from(u16::MAX) {
             return Err(LayoutError::TooLarge);
         }
-        let (service, first_node) = (self.services.len(), self.nodes.len());
-        let first_machine = self.first_machine(plan, count, later);
-        self.nodes.extend((0..count).map(|number| NodeLayout {
-            name: format!("{}-{number}", plan.name),
-            service,
-            machine: (first_machine + number) % self.machines.len(),
-        }));
-
-        let mut hosted: Vec<usize> = (0..count).map(|number| usize::from(number < plan.shards)).collect();
+        let (service, is_shared) = (self.services.len(), plan.nodes == 0);
+        let members = if is_shared { vec![vec![]; plan.shards] } else { self.add_dedicated_nodes(plan, later) };
         let mut shards = vec![];
-        for number in 0..plan.shards {
-            let mut members = vec![number];
-            while members.len() < REPLICAS {
-                let machine = |member: usize| self.nodes[first_node + member].machine;
-                let follower = (1..count)
-                    .map(|step| (number + step) % count)
-                    .filter(|&other| members.iter().all(|&member| machine(member) != machine(other)))
-                    .min_by_key(|&other| hosted[other])
-                    .expect("three nodes in a row are on three machines");
-                hosted[follower] += 1;
-                members.push(follower);
-            }
+        for (number, founders) in members.into_iter().enumerate() {
             shards.push(ShardId(self.shards.len() as u16));
-            let founders: Vec<_> = members.iter().map(|member| NodeId((first_node + member) as u16)).collect();
             let name = format!("{}/{number}", plan.name);
             self.shards.push(ShardLayout { name, service, number, preferred: founders.clone(), founders });
         }
-        self.services.push(ServiceLayout { name: plan.name.clone(), shards, roots: plan.shards });
+        let beside = self.services.iter().position(|earlier| Some(&earlier.name) == plan.beside.as_ref());
+        self.services.push(ServiceLayout { name: plan.name.clone(), shards, roots: plan.shards, beside, is_shared });
         Ok(())
     }
 
-    /// Where a service's run of machines begins: beside its partner, or else where there is most room.
-    fn first_machine(&self, plan: &ServicePlan, count: usize, later: &[ServicePlan]) -> usize {
-        if let Some(partner) = plan.beside.as_deref().and_then(|name| self.service(name)) {
-            return self.node(self.shard(partner.shards[0]).founders[0]).machine;
-        }
-        let machines = self.machines.len();
-        let mut nodes_on = vec![0; machines];
-        // The coordinator's nodes are all but idle, and room is kept for the services that will join the others.
-        for node in self.nodes.iter().filter(|node| node.service != 0) {
-            let joins = |later: &&ServicePlan| later.beside.as_ref() == Some(&self.services[node.service].name);
-            nodes_on[node.machine] += 1 + later.iter().filter(joins).count();
-        }
-        let crowding = |first: usize| (0..count).map(|step| nodes_on[(first + step) % machines]).sum::<usize>();
-        // Ties rotate, so that one machine does not get every service's first leader.
-        let candidates = (0..machines).map(|step| (self.services.len() + step) % machines);
-        // Runs that tile the machines leave no gaps that are too short for the next service.
-        let tiles = |first: usize| plan.shards >= machines || first.is_multiple_of(plan.shards);
-        candidates.min_by_key(|&first| (crowding(first), !tiles(first))).expect("there are machines")
+    /// The first of the shards that hold the same keys as this one, in services that are planned beside one another.
+    pub(crate) fn partner(&self, shard: ShardId) -> ShardId {
+        let service = self.service_of(shard);
+        let partner = service.beside.map(|it| &self.services[it]).filter(|it| it.roots == service.roots);
+        partner.and_then(|it| it.shards.get(self.shard(shard).number)).map_or(shard, |&it| self.partner(it))
+    }
+
+    /// Whether the node is of the kind that this shard is planned for.
+    pub(crate) fn is_meant_for(&self, node: NodeId, shard: ShardId) -> bool {
+        self.node(node).service == (!self.service_of(shard).is_shared).then_some(self.shard(shard).service)
+    }
+
+    /// The name of the one service that the node is for, or `mixed`.
+    pub fn role(&self, node: NodeId) -> &str {
+        self.node(node).service.map_or("mixed", |service| &self.services[service].name)
     }
 
     /// The service with this name.

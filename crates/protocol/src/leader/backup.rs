@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::{Leader, batch::take_about};
 use crate::{
-    BackupStep, Capture, Failure, MILLISECOND, Micros, Outcome, Part, Response, SECOND, StoreView, codec,
+    BackupStep, Capture, Failure, MILLISECOND, Micros, Outcome, Part, Response, SECOND, ShardId, StoreView, codec,
     context::Context, log::EntryId, message::ClientId,
 };
 
@@ -53,10 +53,10 @@ impl Backup {
         }
     }
 
-    fn hold(&mut self, id: u64, context: &mut Context) -> Outcome {
+    fn hold(&mut self, shard: ShardId, id: u64, context: &mut Context) -> Outcome {
         if self.id != Some(id) {
             let lapses = context.now + 500 * MILLISECOND;
-            *self = Backup { id: Some(id), ticket: context.new_ticket(), stage: Stage::Holding, lapses };
+            *self = Backup { id: Some(id), ticket: context.new_ticket(shard), stage: Stage::Holding, lapses };
         }
         Ok(codec::encode(&self.ticket))
     }
@@ -95,7 +95,7 @@ impl Leader {
     pub(super) fn back_up(&mut self, client: ClientId, step: BackupStep, context: &mut Context) {
         let own = self.backup.ticket;
         let outcome = match step {
-            BackupStep::Hold { backup } => self.backup.hold(backup, context),
+            BackupStep::Hold { backup } => self.backup.hold(self.shard, backup, context),
             BackupStep::Capture { ticket } if ticket == own => return self.answer_capture(client, context),
             BackupStep::Read { ticket, number } if ticket == own => self.backup.read(number, context),
             BackupStep::Release { ticket } if ticket == own => {

@@ -149,7 +149,7 @@ impl Leader {
         }
         let Call { chain, called, .. } = self.calls.open.get_mut(&step).expect("the call is open");
         called.get_or_insert(context.now);
-        let ticket = context.new_ticket();
+        let ticket = context.new_ticket(self.shard);
         let call = OutsideCall { effect: next_hop(chain).handler, step, kind, input: chain.input.clone() };
         self.calls.tickets.insert(ticket, step);
         context.outputs.push(Output::CallOutside { ticket, call });

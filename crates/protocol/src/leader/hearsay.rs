@@ -32,7 +32,8 @@ impl Leader {
             listener_of(action).into_iter().for_each(|own| questions.entry(own).or_default().extend(shards_of(action)));
         }
         for (listener, shards) in questions.into_iter().filter(|(to, shards)| *to != self.shard && !shards.is_empty()) {
-            context.send(context.leader_of(listener), Message::AskHearsay(shards.into_iter().collect()));
+            let question = Message::AskHearsay { asker: self.shard, listener, shards: shards.into_iter().collect() };
+            context.send(context.leader_of(listener), question);
         }
 
         let mut stale = Tag::default();

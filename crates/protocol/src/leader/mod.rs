@@ -89,7 +89,7 @@ pub struct Leader {
     versions: Versions,
     barrier: Barrier<Then>,
     /// Who is owed a notice when which index commits.
-    watchers: BTreeSet<(u64, NodeId)>,
+    watchers: BTreeSet<(u64, NodeId, ShardId)>,
     held: Queue<LeaderMessage>,
     /// It is handing over, and takes no new work.
     pub is_draining: bool,
@@ -144,7 +144,7 @@ impl Leader {
 
     pub fn receive(&mut self, from: NodeId, message: LeaderMessage, context: &mut Context) {
         match message {
-            LeaderMessage::Watch(point) => self.answer_watch(from, point, context),
+            LeaderMessage::Watch(wanted) => self.answer_watch(from, wanted, context),
             LeaderMessage::Rewind { run, attempt, lost } => self.rewind(run, attempt, lost, context),
             LeaderMessage::Unsupported(refusal) => self.note_unsupported(refusal, context),
             LeaderMessage::AskFloor { asker } => self.tell_floor(asker, context),

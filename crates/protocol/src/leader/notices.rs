@@ -1,16 +1,16 @@
 //! Telling the barriers of other shards when this shard's points are durable.
 
-use smallvec::smallvec;
+use smallvec::SmallVec;
 
 use super::Leader;
-use crate::{Message, NodeId, Point, ShardId, context::Context, speculation::Fate};
+use crate::{NodeId, Point, ShardId, context::Context, message::Notice, speculation::Fate};
 
 impl Leader {
     /// Promises the listener's leader a notice for this index.
     pub(super) fn announce(&mut self, index: u64, listener: ShardId, context: &Context) {
         let node = context.leader_of(listener);
-        if node != context.id && context.settings.speculate {
-            self.watchers.insert((index, node));
+        if !context.is_here(node, listener) && context.settings.speculate {
+            self.watchers.insert((index, node, listener));
         }
     }
 
@@ -23,20 +23,20 @@ impl Leader {
         self.open.committed(index);
         self.timeline.committed(index, context);
         context.fates.learn_durable(point);
-        let owed = self.watchers.extract_if(..=(index, NodeId(u16::MAX)), |_| true);
-        let mut owed: Vec<NodeId> = owed.map(|(_, node)| node).collect();
+        let owed = self.watchers.extract_if(..(index + 1, NodeId(0), ShardId(0)), |_| true);
+        let mut owed: SmallVec<[_; 8]> = owed.map(|(_, node, listener)| (node, listener)).collect();
         owed.sort_unstable();
         owed.dedup();
-        owed.into_iter().for_each(|node| context.send(node, Message::Durable(smallvec![point])));
+        owed.into_iter().for_each(|(node, listener)| context.notify(node, Notice { point, listener }));
     }
 
-    pub(super) fn answer_watch(&mut self, from: NodeId, point: Point, context: &mut Context) {
+    pub(super) fn answer_watch(&mut self, from: NodeId, Notice { point, listener }: Notice, context: &mut Context) {
         if point.incarnation < self.incarnation {
             context.tell_standing(from, self.shard);
         } else if context.fates.of_point(point) == Fate::Durable {
-            context.send(from, Message::Durable(context.fates.frontier(self.shard).into_iter().collect()));
+            context.notify(from, Notice { point: context.fates.frontier(self.shard).unwrap_or(point), listener });
         } else if point.incarnation == self.incarnation && point.index <= self.point().index {
-            self.watchers.insert((point.index, from));
+            self.watchers.insert((point.index, from, listener));
         }
     }
 }

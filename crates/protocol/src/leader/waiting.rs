@@ -83,8 +83,12 @@ impl Leader {
         self.wait(point.into(), true, Then::Send { to, message }, context);
     }
 
-    pub fn learn_durable(&mut self, shard: ShardId, context: &Context) {
-        self.barrier.advance(shard, &context.fates);
+    /// More of these shards is known durable. Says whether that ended any wait.
+    pub fn learn_durable(&mut self, shards: &[ShardId], context: &Context) -> bool {
+        if self.barrier.waiting() > 0 {
+            shards.iter().for_each(|&shard| self.barrier.advance(shard, &context.fates));
+        }
+        self.barrier.has_released()
     }
 
     pub(super) fn pass_barrier(&mut self, then: Then, is_durable: bool, context: &mut Context) {

@@ -93,7 +93,7 @@ impl Pending {
         {
             self.shard = context.owner(self.shard, slot);
         }
-        let client = ClientId { node: context.id, boot: context.boot, ticket };
+        let client = ClientId { node: context.id, thread: context.thread, boot: context.boot, ticket };
         context.send_to_leader(self.shard, LeaderMessage::Request { client, request: self.request.clone() });
     }
 }

@@ -1,19 +1,17 @@
 //! Taking each message and request to the part of the node that it is for.
 
-use std::collections::btree_map::Entry;
-
-use super::{Node, inspection::Inspection};
+use super::{ShardThread, inspection::Inspection};
 use crate::{
     Message, NodeId, Output, Request, Response, ShardId,
     context::Context,
     coordinator::Coordinator,
     leader::Leader,
     log::EntryId,
-    message::LeaderMessage,
+    message::{LeaderMessage, Notice},
     replication::{Canvass, RecoveredLog, Replica, ReplicaMessage},
 };
 
-impl Node {
+impl ShardThread {
     pub(super) fn receive(&mut self, from: NodeId, message: Message) {
         let context = &mut self.context;
         match message {
@@ -22,10 +20,10 @@ impl Node {
                 self.receive_for_replica(from, shard, message);
                 self.spread_cuts();
             }
-            Message::Durable(points) => points.into_iter().for_each(|point| context.fates.learn_durable(point)),
-            Message::AskHearsay(shards) => {
-                let points = shards.into_iter().filter_map(|shard| context.fates.frontier(shard)).collect();
-                context.send(from, Message::Durable(points));
+            Message::Durable(notices) => notices.into_iter().for_each(|it| context.fates.learn_durable(it.point)),
+            Message::AskHearsay { asker, shards, .. } => {
+                let points = shards.into_iter().filter_map(|shard| context.fates.frontier(shard));
+                context.send(from, Message::Durable(points.map(|point| Notice { point, listener: asker }).collect()));
             }
             Message::News(news) => {
                 news.into_iter().for_each(|standing| context.fates.learn_standing(standing));
@@ -34,24 +32,27 @@ impl Node {
             Message::Locate(shard) => context.tell_standing(from, shard),
             Message::Response { client, response } => self.clients.answer(client, response, context),
             Message::Inspect { round } => {
-                let replicas = self.replicas.values().filter_map(|replica| replica.status(context)).collect();
-                context.send(from, Message::Inspected { round, replicas });
+                let replicas = self.replicas.iter().filter_map(|(_, replica)| replica.status(context)).collect();
+                let (thread, threads) = (context.thread, context.router.threads().len() as u8);
+                context.send(from, Message::Inspected { round, thread, threads, replicas });
             }
-            Message::Inspected { round, replicas } => {
+            Message::Inspected { round, thread, threads, replicas } => {
                 if let Some(inspection) = &mut self.inspection {
-                    inspection.hear(from, round, replicas);
+                    inspection.hear(from, round, (thread, threads), replicas);
                 }
             }
             Message::Canvass { round } => {
-                Canvass::answer(from, round, self.replicas.get(&ShardId::COORDINATOR), context)
+                Canvass::answer(from, round, self.replicas.get(ShardId::COORDINATOR), context)
             }
             Message::Canvassed { round, boot, committed } => {
-                if let Some(replica) = self.replicas.get_mut(&ShardId::COORDINATOR) {
+                if let Some(replica) = self.replicas.get_mut(ShardId::COORDINATOR) {
                     replica.count_answer(from, round, boot, committed, context);
                 }
             }
             Message::StatusReply(reply) => {
-                self.reporter.take_reply(reply, &mut self.replicas, context);
+                for shard in self.reporter.take_reply(reply, context) {
+                    self.replicas.get_mut(shard).into_iter().for_each(|replica| replica.allow_founding(context));
+                }
                 self.spread_cuts();
             }
         }
@@ -59,7 +60,7 @@ impl Node {
 
     fn receive_for_leader(&mut self, from: NodeId, sender: Option<NodeId>, shard: ShardId, message: LeaderMessage) {
         let context = &mut self.context;
-        let mut replica = self.replicas.get_mut(&shard);
+        let mut replica = self.replicas.get_mut(shard);
         let Some(leader) = replica.as_mut().and_then(|replica| replica.leader()) else {
             // If there is no leader to pass it to, the news of the next one makes the sender send again.
             if sender.is_none() && context.leader_of(shard) != context.id {
@@ -95,14 +96,13 @@ impl Node {
     /// A node learns that it has been given a replica from the others' messages alone.
     fn receive_for_replica(&mut self, from: NodeId, shard: ShardId, message: ReplicaMessage) {
         let context = &mut self.context;
-        let replica = match self.replicas.entry(shard) {
-            Entry::Occupied(held) => held.into_mut(),
-            Entry::Vacant(room) if message.invites(context.id, EntryId::default()) => {
-                room.insert(Replica::new(shard, None, RecoveredLog::default(), context).expect("it starts empty"))
-            }
-            Entry::Vacant(_) => return,
-        };
-        replica.receive(from, message, context);
+        if self.replicas.get(shard).is_none() && message.invites(context.id, EntryId::default()) {
+            let replica = Replica::new(shard, None, RecoveredLog::default(), context).expect("it starts empty");
+            self.replicas.insert(shard, replica);
+        }
+        if let Some(replica) = self.replicas.get_mut(shard) {
+            replica.receive(from, message, context);
+        }
     }
 
     pub(super) fn take_request(&mut self, ticket: u64, request: Request) {
@@ -126,9 +126,9 @@ impl Node {
         }
     }
 
-    /// Does nothing unless this node leads the coordinator's shard.
+    /// Does nothing unless this thread leads the coordinator's shard.
     pub(super) fn with_coordinator(&mut self, work: impl FnOnce(&mut Coordinator, &mut Leader, &mut Context)) {
-        let leader = self.replicas.get_mut(&ShardId::COORDINATOR).and_then(Replica::leader);
+        let leader = self.replicas.get_mut(ShardId::COORDINATOR).and_then(Replica::leader);
         self.coordinator.take_if(|it| leader.as_ref().is_none_or(|leader| leader.incarnation() != it.incarnation));
         if let Some(leader) = leader {
             let coordinator = self.coordinator.get_or_insert_with(|| Coordinator::new(leader, &mut self.context));

@@ -1,9 +1,9 @@
 //! Finding out how every shard stands, by asking every node. It must work when the coordinator does not.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
-    MILLISECOND, Message, Micros, NodeId, Output, Response, ShardId, ShardStatus, context::Context,
+    MILLISECOND, Message, Micros, NodeId, Output, Response, ShardId, ShardStatus, ThreadId, context::Context,
     replication::ReplicaStatus,
 };
 
@@ -15,22 +15,28 @@ pub struct Inspection {
     round: u64,
     ends: Micros,
     pub tickets: Vec<u64>,
-    silent: BTreeSet<NodeId>,
+    /// The nodes that have not answered in full, each with a bit for each of its threads that has.
+    silent: BTreeMap<NodeId, u64>,
     replicas: Vec<Vec<(NodeId, ReplicaStatus)>>,
 }
 
 impl Inspection {
     pub fn begin(context: &mut Context) -> Inspection {
-        let round = context.new_ticket();
+        let round = context.new_ticket(ShardId::COORDINATOR);
         context.layout.node_ids().for_each(|node| context.send(node, Message::Inspect { round }));
-        let (silent, replicas) = (context.layout.node_ids().collect(), vec![vec![]; context.layout.shards.len()]);
+        let (silent, replicas) =
+            (context.layout.node_ids().map(|node| (node, 0)).collect(), vec![vec![]; context.layout.shards.len()]);
         Inspection { round, ends: context.now + PATIENCE, tickets: vec![], silent, replicas }
     }
 
-    pub fn hear(&mut self, from: NodeId, round: u64, replicas: Vec<ReplicaStatus>) {
-        if round == self.round && self.silent.remove(&from) {
-            replicas.into_iter().for_each(|it| self.replicas[usize::from(it.shard.0)].push((from, it)));
+    pub fn hear(&mut self, from: NodeId, round: u64, (thread, threads): (ThreadId, u8), replicas: Vec<ReplicaStatus>) {
+        let is_news = |heard: &&mut u64| round == self.round && **heard & thread.bit() == 0;
+        let Some(heard) = self.silent.get_mut(&from).filter(is_news) else { return };
+        *heard |= thread.bit();
+        if heard.count_ones() >= threads.into() {
+            self.silent.remove(&from);
         }
+        replicas.into_iter().for_each(|it| self.replicas[usize::from(it.shard.0)].push((from, it)));
     }
 
     pub fn give_up_on(&mut self, node: NodeId) {

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use super::{Node, inspection::Inspection};
+use super::{ShardThread, inspection::Inspection};
 use crate::{
     Layout,
     message::LeaderMessage,
     replication::{Order, RecoveredLog, Replica},
 };
 
-impl Node {
+impl ShardThread {
     pub(super) fn grow(&mut self, layout: Arc<Layout>) {
         let context = &mut self.context;
         if !layout.extends(&context.layout) {
@@ -22,7 +22,7 @@ impl Node {
             inspection.tickets = waiting;
         }
         for shard in new_shards {
-            if layout.shard(shard).founders.contains(&context.id) {
+            if layout.shard(shard).founders.iter().any(|&node| context.is_here(node, shard)) {
                 let replica = Replica::new(shard, None, RecoveredLog::default(), context).expect("it starts empty");
                 self.replicas.insert(shard, replica);
             }
@@ -39,6 +39,6 @@ impl Node {
 
     /// After [`Input::Leave`](crate::Input::Leave): whether it leads nothing that another node could take over.
     pub fn has_handed_over(&self) -> bool {
-        self.replicas.values().all(|replica| replica.has_handed_over(&self.context))
+        self.replicas.iter().all(|(_, replica)| replica.has_handed_over(&self.context))
     }
 }

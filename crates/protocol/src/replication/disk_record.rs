@@ -32,6 +32,8 @@ impl DiskRecord {
 pub struct Whereabouts {
     /// Flush numbers, each with the highest index in it that has not been replaced.
     flushes: VecDeque<(u64, u64)>,
+    /// A flush that has all the unsaved entries once more, and makes the earlier ones needless when it has ended.
+    copy: Option<u64>,
 }
 
 impl Whereabouts {
@@ -41,8 +43,20 @@ impl Whereabouts {
         self.flushes.push_back((flush, record.previous.index + record.entries.len() as u64));
     }
 
+    pub fn note_copy(&mut self, flush: u64, record: &DiskRecord) {
+        self.copy = Some(flush);
+        self.flushes.push_back((flush, record.previous.index + record.entries.len() as u64));
+    }
+
+    pub fn is_copying(&self) -> bool {
+        self.copy.is_some()
+    }
+
     /// The oldest flush with an entry after `saved`, or else the newest that has ended, which has the term.
     pub fn oldest_needed(&mut self, saved: u64, ended_below: u64) -> Option<(u64, u64)> {
+        if let Some(copy) = self.copy.take_if(|copy| *copy < ended_below) {
+            self.flushes.retain(|(flush, _)| *flush >= copy);
+        }
         while self.flushes.get(1).is_some_and(|(next, _)| *next < ended_below) && self.flushes[0].1 <= saved {
             self.flushes.pop_front();
         }

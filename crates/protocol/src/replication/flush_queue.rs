@@ -4,22 +4,86 @@
 //! evenly spaced, because started greedily they bunch, and the wait nears two flushes again. They also
 //! make room when the real syncs turn slow, which is how a disk that many nodes share says that it has too many.
 
-use std::collections::VecDeque;
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Mutex, MutexGuard},
+};
 
 use super::DiskRecord;
-use crate::{Micros, Output, Settings, codec};
+use crate::{Micros, Output, Settings, ShardId, ThreadId, codec};
 
 /// On a disk with no delay to speak of, closer flushes would spend wake-ups to save microseconds.
 const LEAST_SPACING: Micros = 150;
 /// A slow sync may be the disk's nature and not its queue, and then wider spacing is only more waiting.
 const MOST_ROOM_FOR_SYNCS: Micros = 1_500;
 
+/// While its own disk stalls, a leader goes on with its followers alone, until this much waits for that disk.
+const MOST_WAITING_BYTES: usize = 64 << 20;
+
+/// One thread's way into the queue that it shares with the others.
+pub struct LogWriter {
+    queue: Arc<Mutex<FlushQueue>>,
+    thread: ThreadId,
+    /// The flushes that this thread's replicas wait for, oldest first.
+    awaited: VecDeque<(u64, ShardId)>,
+    /// It added the first record of a flush, which the main thread may not know is there to be started.
+    has_begun_a_flush: bool,
+}
+
+impl LogWriter {
+    pub fn new(queue: Arc<Mutex<FlushQueue>>, thread: ThreadId) -> LogWriter {
+        LogWriter { queue, thread, awaited: VecDeque::new(), has_begun_a_flush: false }
+    }
+
+    pub fn queue(&self) -> MutexGuard<'_, FlushQueue> {
+        FlushQueue::lock(&self.queue)
+    }
+
+    /// Gives the number of the flush that will hold the record.
+    pub fn append(&mut self, record: &DiskRecord) -> u64 {
+        let mut queue = FlushQueue::lock(&self.queue);
+        self.has_begun_a_flush |= !queue.has_waiting();
+        codec::append(record, &mut queue.waiting);
+        queue.writers |= self.thread.bit();
+        self.awaited.push_back((queue.next_number, record.shard));
+        queue.next_number
+    }
+
+    pub fn next_number(&self) -> u64 {
+        self.queue().next_number
+    }
+
+    pub fn ended_below(&self) -> u64 {
+        self.queue().ended_below()
+    }
+
+    /// The next replica that has a record in this flush or an earlier one.
+    pub fn take_flushed(&mut self, number: u64) -> Option<ShardId> {
+        self.awaited.pop_front_if(|(flush, _)| *flush <= number).map(|(_, shard)| shard)
+    }
+
+    pub fn take_has_begun_a_flush(&mut self) -> bool {
+        std::mem::take(&mut self.has_begun_a_flush)
+    }
+
+    /// This thread's replicas need no flush below this one. Gives the same for the whole node.
+    pub fn release_below(&self, number: u64) -> u64 {
+        let mut queue = self.queue();
+        queue.needed[self.thread.index()] = number;
+        queue.needed.iter().copied().fold(number, u64::min)
+    }
+}
+
 pub struct FlushQueue {
     depth: usize,
     next_number: u64,
     waiting: Vec<u8>,
-    /// When each flush in flight started.
-    in_flight: VecDeque<Micros>,
+    /// One bit for each thread that has a record among those waiting.
+    writers: u64,
+    /// When each flush in flight started, and its writers.
+    in_flight: VecDeque<(Micros, u64)>,
+    /// For each thread, the oldest flush that a restart would need.
+    needed: Vec<u64>,
     last_start: Micros,
     /// How long flushes have taken lately.
     duration: Micros,
@@ -29,11 +93,13 @@ pub struct FlushQueue {
 }
 
 impl FlushQueue {
-    pub fn new(next_number: u64, settings: &Settings) -> FlushQueue {
+    pub fn new(next_number: u64, threads: usize, settings: &Settings) -> FlushQueue {
         FlushQueue {
             depth: settings.flush_depth.max(1),
             next_number,
             waiting: vec![],
+            writers: 0,
+            needed: vec![0; threads],
             in_flight: VecDeque::new(),
             last_start: 0,
             duration: settings.flush,
@@ -42,14 +108,9 @@ impl FlushQueue {
         }
     }
 
-    /// Gives the number of the flush that will hold the record.
-    pub fn append(&mut self, record: &DiskRecord) -> u64 {
-        codec::append(record, &mut self.waiting);
-        self.next_number
-    }
-
-    pub fn next_number(&self) -> u64 {
-        self.next_number
+    /// Records go in whole, so a thread that panicked has left the queue sound.
+    pub fn lock(queue: &Mutex<FlushQueue>) -> MutexGuard<'_, FlushQueue> {
+        queue.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
     }
 
     /// Every flush below this number has ended.
@@ -72,35 +133,39 @@ impl FlushQueue {
         if self.in_flight.len() < self.depth { self.last_start + self.spacing() } else { Micros::MAX }
     }
 
-    /// The earliest that a leader should start one. It keeps a slightly slower pace than its followers may, so that
-    /// their flushes start as its entries arrive and do not queue behind their own pacing.
-    pub fn next_seal(&self) -> Micros {
-        self.next_start().saturating_add(self.spacing() / 4)
-    }
-
-    pub fn seal_spacing(&self) -> Micros {
-        self.spacing() + self.spacing() / 4
+    /// When a leader that wants to seal an entry at `now` should do so: when a flush can start.
+    pub fn next_seal(&self, now: Micros) -> Micros {
+        // One that would start a flush for its own sake keeps a slightly slower pace than its followers may, so that
+        // their flushes start as its entries arrive and do not queue behind their own pacing.
+        let paced = self.next_start().saturating_add(if self.has_waiting() { 0 } else { self.spacing() / 4 });
+        // Two followers are a quorum, so a disk that has stalled is not waited for.
+        let stalled = now + 2 * (self.duration / self.depth as u64).max(self.spacing()).max(LEAST_SPACING);
+        if self.waiting.len() < MOST_WAITING_BYTES { paced.min(stalled) } else { paced }
     }
 
     pub fn start_if_due(&mut self, now: Micros) -> Option<Output> {
         (self.has_waiting() && now >= self.next_start()).then(|| {
-            self.in_flight.push_back(now);
+            self.in_flight.push_back((now, std::mem::take(&mut self.writers)));
             (self.last_start, self.next_number) = (now, self.next_number + 1);
             let room = Vec::with_capacity(self.waiting.len().min(1 << 16));
             Output::Flush { number: self.next_number - 1, bytes: std::mem::replace(&mut self.waiting, room) }
         })
     }
 
-    pub fn ended(&mut self, number: u64, now: Micros) {
+    /// Gives one bit for each thread that waited for these flushes.
+    pub fn ended(&mut self, number: u64, now: Micros) -> u64 {
+        let mut waiting = 0;
         while self.ended_below() <= number
-            && let Some(started) = self.in_flight.pop_front()
+            && let Some((started, writers)) = self.in_flight.pop_front()
         {
+            waiting |= writers;
             // One stall, or a pause of the whole process, must not slow the flushes after it.
-            let took = (now - started).min(2 * self.duration + LEAST_SPACING);
+            let took = now.saturating_sub(started).min(2 * self.duration + LEAST_SPACING);
             self.duration = (self.duration * 31 + took) / 32;
             let sync = took.saturating_sub(self.delay).min(2 * self.sync + 50);
             self.sync = (self.sync * 31 + sync) / 32;
         }
+        waiting
     }
 }
 
@@ -110,7 +175,7 @@ mod tests {
 
     /// The spacing after flushes that outlasted the usual delay of 8 ms by each of these times.
     fn spacing_after(syncs: impl IntoIterator<Item = Micros>) -> Micros {
-        let mut queue = FlushQueue::new(0, &Settings::default());
+        let mut queue = FlushQueue::new(0, 1, &Settings::default());
         for (number, sync) in (0..).zip(syncs) {
             let start = (number + 1) * crate::SECOND;
             queue.waiting.push(1);

@@ -3,7 +3,6 @@
 //! - [`consensus`] is the only module that knows the Raft library.
 //! - [`leadership`] begins and ends an incarnation, and [`status`] says how the replica stands, from its
 //!   [`commit_history`]. A recovery is timed from the [`last_service`].
-//! - [`reserve`] batches what the slower follower is sent.
 //! - [`disk_record`] is what a replica adds to its node's [`flush_queue`], and [`message`] what it sends to the others.
 //! - [`rejoin`] keeps a restarted replica out of every quorum until it has caught up, and [`ballot`] restarts a group
 //!   that has too few trusted replicas left. [`overriding`] lets an operator waive its unanimity.
@@ -26,14 +25,13 @@ mod moves;
 mod overriding;
 mod register;
 mod rejoin;
-mod reserve;
 mod snapshot;
 mod status;
 
 use bytes::Bytes;
 pub use canvass::Canvass;
 pub use disk_record::{DiskRecord, RecoveredLog};
-pub use flush_queue::FlushQueue;
+pub use flush_queue::{FlushQueue, LogWriter};
 pub use message::{RaftKind, RaftMessage, ReplicaMessage};
 pub use moves::Order;
 pub use register::Registration;
@@ -48,7 +46,6 @@ use self::{
     moves::Moves,
     register::Register,
     rejoin::Rejoin,
-    reserve::Reserve,
     snapshot::Snapshots,
 };
 use crate::{
@@ -60,10 +57,11 @@ use crate::{
 };
 
 /// Bytes of log applied in one turn, so that catching up does not starve the node's other replicas.
-const APPLY_BYTES: usize = 64 << 10;
+const APPLY_BYTES: usize = 16 << 10;
 
 /// Nobody waits for a follower's ledger, so until it is this many entries behind it gets only spare turns, and short ones.
 const LONG_BEHIND: u64 = 64;
+const APPLY_BATCH: u64 = 12;
 const SPARE_APPLY_BYTES: usize = 4 << 10;
 
 pub struct Replica {
@@ -85,7 +83,6 @@ pub struct Replica {
     checkpoints: Checkpoints,
     snapshots: Snapshots,
     moves: Moves,
-    reserve: Reserve,
     commit_history: CommitHistory,
     last_service: LastService,
 }
@@ -112,7 +109,6 @@ impl Replica {
             following: Some(Ledger { shard, head, rows: Rows::new(shard) }),
             leading: None,
             led: 0,
-            reserve: Reserve::default(),
             commit_history: CommitHistory::default(),
             last_service: LastService::default(),
             heard_leader: context.now,
@@ -227,7 +223,7 @@ impl Replica {
     }
 
     /// Writes and sends what Raft has ready, and applies what it has committed.
-    pub fn advance(&mut self, flushes: &mut FlushQueue, context: &mut Context) {
+    pub fn advance(&mut self, flushes: &mut LogWriter, context: &mut Context) {
         if self.is_dormant() {
             return;
         }
@@ -240,7 +236,6 @@ impl Replica {
             context.trace(|| Trace::Committed(Point { shard: self.shard, incarnation: incarnation(), index }));
         }
         self.carry_out(deeds, context);
-        self.release_reserve_if_due(context);
         if members_changed {
             self.members_changed(context);
         }
@@ -259,7 +254,14 @@ impl Replica {
     fn carry_out(&mut self, deeds: Vec<Deed>, context: &mut Context) {
         for deed in deeds {
             match deed {
-                Deed::Send(to, message) => self.send_thriftily(to, message, context),
+                Deed::Send(to, message) => {
+                    if let (ReplicaMessage::Raft(RaftMessage { kind: RaftKind::Heartbeat, .. }), Some(leader)) =
+                        (&message, self.leader())
+                    {
+                        leader.round_trip.sent_heartbeat(context.now);
+                    }
+                    self.send(to, message, context);
+                }
                 Deed::Trust { term } => self.become_trusted(term, context),
                 Deed::Report => self.report(context),
             }
@@ -268,26 +270,38 @@ impl Replica {
 
     /// When [`advance`](Self::advance) next has something to do, if nothing arrives.
     pub fn deadline(&self) -> Micros {
-        let is_behind = self.following.as_ref().is_some_and(|it| it.head.last.index < self.consensus.applicable());
-        let wants_sweep = self.leading.as_ref().is_some_and(|leader| leader.wants_sweep());
         match self.is_dormant() {
             true => Micros::MAX,
-            false if is_behind || wants_sweep || self.consensus.has_ready() => 0,
+            false if self.consensus.has_ready() || self.must_apply() => 0,
             false => self.consensus.campaign_deadline(),
         }
+    }
+
+    /// How many committed entries a follower has yet to apply.
+    fn unapplied(&self) -> u64 {
+        self.following.as_ref().map_or(0, |it| self.consensus.applicable().saturating_sub(it.head.last.index))
+    }
+
+    fn must_apply(&self) -> bool {
+        self.unapplied() > if self.consensus.is_leader() { 0 } else { LONG_BEHIND }
+    }
+
+    /// Work that nobody waits for. A busy thread does it only once there is a batch of it.
+    pub fn has_chores(&self, in_a_batch: bool) -> bool {
+        let wants_sweep = self.leading.as_ref().is_some_and(|leader| leader.wants_sweep());
+        !self.is_dormant() && (wants_sweep || self.unapplied() >= if in_a_batch { APPLY_BATCH } else { 1 })
     }
 
     fn apply_committed(&mut self, context: &mut Context) {
         if let Some(leader) = &mut self.leading {
             return leader.committed(self.consensus.commit(), context);
         }
-        let ledger = self.following.as_mut().expect("there is no leader to hold it");
-        let behind = self.consensus.applicable().saturating_sub(ledger.head.last.index);
-        let budget = match self.consensus.is_leader() || behind > LONG_BEHIND {
+        let budget = match self.must_apply() {
             true => APPLY_BYTES,
             false if context.has_time_to_spare => SPARE_APPLY_BYTES,
             false => 0,
         };
+        let ledger = self.following.as_mut().expect("there is no leader to hold it");
         let mut applied = 0;
         while ledger.head.last.index < self.consensus.applicable() && applied < budget {
             let entry = self.consensus.log().entry(ledger.head.last.index + 1);
@@ -301,7 +315,7 @@ impl Replica {
     }
 
     /// The oldest flush that a restart would need.
-    pub fn oldest_needed_flush(&mut self, flushes: &mut FlushQueue) -> Option<u64> {
+    pub fn oldest_needed_flush(&mut self, flushes: &mut LogWriter) -> Option<u64> {
         let saved = self.checkpoints.saved_index();
         (!self.moves.is_retired()).then(|| self.consensus.oldest_needed_flush(saved, flushes))
     }

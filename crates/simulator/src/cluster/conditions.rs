@@ -9,8 +9,10 @@ pub struct Conditions {
     pub latency: Micros,
     /// The most that a message takes on top of that.
     pub jitter: Micros,
-    /// The longest that a node takes to get round to an input. Inputs that come meanwhile join the batch.
+    /// The longest that a thread takes to get round to an input. Inputs that come meanwhile join the batch.
     pub busy: Micros,
+    /// A node runs up to this many threads, drawn anew at each start.
+    pub most_threads: u64,
     /// The longest that one change to the settled store takes.
     pub store_time: Micros,
     /// The longest that an outside call, or its answer, is under way.
@@ -33,6 +35,7 @@ impl Default for Conditions {
             latency: 100,
             jitter: 100,
             busy: 20,
+            most_threads: 1,
             store_time: 2 * MILLISECOND,
             outside_time: MILLISECOND,
             loss: 0.0,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_protocol::{Input, Micros, NodeId, Point, Recovered, ShardId, Store, StoreChange, points_in_flush};
+use tidewater_protocol::{Input, Micros, NodeId, Point, Recovered, ShardId, StoreChange, points_in_flush};
 use tidewater_storage::log::{Log, LogFiles, LogWrite, MemoryFiles, write_and_sync};
 
 use super::{Cluster, Due, Life, store::MemoryStore};
@@ -67,17 +67,16 @@ impl Disk {
 }
 
 impl Cluster {
-    pub(super) fn recover_disk(&mut self, node: NodeId) -> (Box<dyn Store>, Recovered) {
+    pub(super) fn recover_disk(&mut self, node: NodeId) -> Recovered {
         let life = self.dice.seed();
         let disk = &mut self.host_mut(node).disk;
         let (log, mut recovered) = Log::recover(&disk.files, life, disk.segment_bytes).expect(SOUND);
         assert!(recovered.next_flush >= disk.promised, "a sound disk has lost flush {}", recovered.next_flush);
         (disk.log, disk.promised) = (Some(log), recovered.next_flush);
         recovered.heads = disk.store.heads();
-        let store = Box::new(disk.store.clone());
         // Some may have landed during the crash, with nobody told.
         self.observe_on_disk(node, recovered.flushes.iter().flat_map(|(_, bytes)| points_in_flush(bytes)).collect());
-        (store, recovered)
+        recovered
     }
 
     pub(super) fn begin_flush(&mut self, life: Life, number: u64, bytes: Vec<u8>) {

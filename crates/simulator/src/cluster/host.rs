@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Application, Boot, Input, Layout, Micros, Node, NodeId, Response, SECOND, Unavailable, WallTime,
+    Application, Boot, Input, Layout, Micros, Node, NodeId, Response, Router, SECOND, ShardThread, StoreError,
+    ThreadId, Unavailable, WallTime,
 };
 
 use super::{CallUnderWay, Cluster, Due, Occasion, Work, disk::Disk};
@@ -42,13 +43,19 @@ pub(super) struct Host {
 
 pub(super) struct Process {
     node: Node,
+    threads: Vec<Thread>,
+    paused: bool,
+    pub is_leaving: bool,
+    pub open_tickets: Vec<u64>,
+}
+
+/// Each takes its turns when it gets round to them, so their work interleaves in every way.
+struct Thread {
+    shards: ShardThread,
     inbox: Vec<Input>,
     /// Any other [`Due::Poll`] on the agenda has been overtaken.
     next_poll: Micros,
-    paused: bool,
-    pub is_leaving: bool,
     told_wall_clock: bool,
-    pub open_tickets: Vec<u64>,
 }
 
 impl Host {
@@ -79,25 +86,25 @@ impl Cluster {
         if self.is_up(id) || self.host(id).disk.is_full {
             return;
         }
-        let (store, recovered) = self.recover_disk(id);
+        let recovered = self.recover_disk(id);
         let (layout, application, settings) =
             (self.host(id).layout.clone(), self.application.clone(), self.settings.clone());
-        let boot = Boot { id, layout, application, settings, seed: self.dice.seed(), store, recovered };
+        let threads =
+            if self.conditions.most_threads > 1 { self.dice.within(1..=self.conditions.most_threads) } else { 1 };
+        let router = Arc::new(Router::new(&layout, id, threads as usize));
+        let boot = Boot { id, layout, router, application, settings, seed: self.dice.seed() };
         self.observe(id, Observation::Started);
-        let node = Node::new(self.clock(id), boot)
+        let start = |part| {
+            let shards = ShardThread::start(self.clock(id), part, Box::new(self.host(id).disk.store.clone()))?;
+            Ok(Thread { shards, inbox: vec![], next_poll: Micros::MAX, told_wall_clock: false })
+        };
+        let (node, threads) = Node::recover(boot, recovered)
+            .and_then(|(node, parts)| Ok((node, parts.into_iter().map(start).collect::<Result<_, StoreError>>()?)))
             .unwrap_or_else(|error| panic!("{} cannot start: {error}", self.names(&[id])));
         let host = self.host_mut(id);
         host.starts += 1;
-        host.process = Some(Process {
-            node,
-            inbox: vec![],
-            told_wall_clock: false,
-            next_poll: Micros::MAX,
-            paused: false,
-            is_leaving: false,
-            open_tickets: vec![],
-        });
-        self.poll_by(id, self.now);
+        host.process = Some(Process { node, threads, paused: false, is_leaving: false, open_tickets: vec![] });
+        self.poll_every_thread(id);
     }
 
     /// Cuts the node's power. Its peers are told nothing.
@@ -134,9 +141,10 @@ impl Cluster {
     /// Wakes a paused process.
     pub fn resume(&mut self, node: NodeId) {
         if let Some(process) = self.host_mut(node).process.as_mut().filter(|process| process.paused) {
-            (process.paused, process.next_poll) = (false, Micros::MAX);
+            process.paused = false;
+            process.threads.iter_mut().for_each(|thread| thread.next_poll = Micros::MAX);
             self.note(|cluster| format!("{} resumes", cluster.names(&[node])));
-            self.poll_by(node, self.now);
+            self.poll_every_thread(node);
         }
     }
 
@@ -145,14 +153,14 @@ impl Cluster {
         self.note(|cluster| format!("{}'s clock jumps by {forward} µs", cluster.names(&[node])));
         self.host_mut(node).clock_lead += forward;
         self.shift_wall_clock(node, 0);
-        self.poll_by(node, self.now);
+        self.poll_every_thread(node);
     }
 
     /// Sets the node's wall clock forward, or back.
     pub fn shift_wall_clock(&mut self, node: NodeId, micros: i64) {
         let host = self.host_mut(node);
         host.wall_clock_base = host.wall_clock_base.saturating_add_signed(micros);
-        host.process.iter_mut().for_each(|process| process.told_wall_clock = false);
+        host.process.iter_mut().flat_map(|it| &mut it.threads).for_each(|thread| thread.told_wall_clock = false);
     }
 
     /// Nodes run this code from their next start on.
@@ -173,39 +181,57 @@ impl Cluster {
     }
 
     pub(super) fn give(&mut self, node: NodeId, input: Input) {
-        let Some(process) = &mut self.host_mut(node).process else { return };
-        if process.inbox.len() < INBOX_MESSAGES || !matches!(input, Input::Message { .. }) {
-            process.inbox.push(input);
+        let Some(process) = &self.host(node).process else { return };
+        let mut routed = vec![];
+        process.node.route(self.clock(node), input, |thread, input| routed.push((thread, input)));
+        routed.into_iter().for_each(|(thread, input)| self.give_thread(node, thread, input));
+    }
+
+    pub(super) fn give_thread(&mut self, node: NodeId, thread: ThreadId, input: Input) {
+        let Some(Thread { inbox, .. }) = self.thread(node, thread) else { return };
+        if inbox.len() < INBOX_MESSAGES || !matches!(input, Input::Message { .. }) {
+            inbox.push(input);
         }
-        if process.inbox.len() == 1 {
+        if inbox.len() == 1 {
             let at = self.now + self.dice.within(0..=self.conditions.busy);
-            self.poll_by(node, at);
+            self.poll_by(node, thread, at);
         }
+    }
+
+    fn thread(&mut self, node: NodeId, thread: ThreadId) -> Option<&mut Thread> {
+        self.host_mut(node).process.as_mut()?.threads.get_mut(thread.index())
     }
 
     pub(super) fn give_after(&mut self, delay: Micros, node: NodeId, input: Input) {
         self.agenda.add(self.now + delay, Due::Input(self.life(node), input));
     }
 
-    fn poll_by(&mut self, node: NodeId, at: Micros) {
-        if let Some(process) = self.host_mut(node).process.as_mut().filter(|process| at < process.next_poll) {
-            process.next_poll = at;
-            self.agenda.add(at, Due::Poll(self.life(node)));
+    fn poll_every_thread(&mut self, node: NodeId) {
+        let threads = self.host(node).process.as_ref().map_or(0, |process| process.threads.len());
+        (0..threads as u8).for_each(|thread| self.poll_by(node, ThreadId(thread), self.now));
+    }
+
+    fn poll_by(&mut self, node: NodeId, id: ThreadId, at: Micros) {
+        if let Some(thread) = self.thread(node, id).filter(|thread| at < thread.next_poll) {
+            thread.next_poll = at;
+            self.agenda.add(at, Due::Poll(self.life(node), id));
         }
     }
 
-    pub(super) fn poll(&mut self, life: Life) {
+    pub(super) fn poll(&mut self, life: Life, id: ThreadId) {
         let (now, clock) = (self.now, self.clock(life.node));
         let wall_time = now + self.host(life.node).wall_clock_base;
-        let process = self.host_mut(life.node).process.as_mut();
-        let Some(process) = process.filter(|process| !process.paused && process.next_poll == now) else { return };
-        process.next_poll = Micros::MAX;
-        if !std::mem::replace(&mut process.told_wall_clock, true) {
-            process.node.handle(clock, Input::WallClock(wall_time));
+        let process = self.host_mut(life.node).process.as_mut().filter(|process| !process.paused);
+        let Some(thread) = process.map(|it| &mut it.threads[id.index()]).filter(|it| it.next_poll == now) else {
+            return;
+        };
+        thread.next_poll = Micros::MAX;
+        if !std::mem::replace(&mut thread.told_wall_clock, true) {
+            thread.shards.handle(clock, Input::WallClock(wall_time));
         }
-        process.inbox.drain(..).for_each(|input| process.node.handle(clock, input));
+        thread.inbox.drain(..).for_each(|input| thread.shards.handle(clock, input));
         let mut outputs = vec![];
-        let again = match process.node.poll(clock, &mut outputs) {
+        let again = match thread.shards.poll(clock, &mut outputs) {
             Ok(again) => again,
             Err(_) if self.host(life.node).disk.store.fails_reads.get() => {
                 self.coverage.mark("failed read");
@@ -215,7 +241,7 @@ impl Cluster {
         };
         self.host_mut(life.node).work.turns += 1;
         // Even a node that asks to be polled at once lets time move on.
-        self.poll_by(life.node, now.saturating_add(again.saturating_sub(clock).max(1)));
+        self.poll_by(life.node, id, now.saturating_add(again.saturating_sub(clock).max(1)));
         self.carry_out(life, outputs);
     }
 }

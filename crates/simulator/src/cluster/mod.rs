@@ -22,7 +22,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use tidewater_protocol::{
-    Application, Incarnation, Input, Layout, Message, Micros, NodeId, Response, Settings, ShardId,
+    Application, Incarnation, Input, Layout, Message, Micros, NodeId, Response, Settings, ShardId, ThreadId,
 };
 
 pub(crate) use self::{agenda::Agenda, clients::PATIENCE};
@@ -92,7 +92,7 @@ enum Due {
     Arrival(Packet),
     OutsideArrival(CallUnderWay),
     Input(Life, Input),
-    Poll(Life),
+    Poll(Life, ThreadId),
     FlushEnd(Life, u64),
     StoreApply(Life, ShardId),
     StoreSync(Life, ShardId),
@@ -212,7 +212,7 @@ impl Cluster {
             Due::Arrival(packet) => self.arrive(packet),
             Due::OutsideArrival(call) => self.arrive_outside(call),
             Due::Input(life, input) if self.lives(life) => self.give(life.node, input),
-            Due::Poll(life) if self.lives(life) => self.poll(life),
+            Due::Poll(life, thread) if self.lives(life) => self.poll(life, thread),
             Due::FlushEnd(life, number) if self.lives(life) => self.end_flush(life.node, number),
             Due::StoreApply(life, shard) if self.lives(life) => self.apply_store_change(life, shard),
             Due::StoreSync(life, shard) if self.lives(life) => self.sync_store_change(life, shard),

@@ -75,6 +75,7 @@ impl Cluster {
         for output in outputs.into_iter().take(carried_out) {
             match output {
                 Output::Send { to, message } => self.send(life.node, to, &message),
+                Output::Local { thread, input } => self.give_thread(life.node, thread, input),
                 Output::Flush { number, bytes } => self.begin_flush(life, number, bytes),
                 Output::TrimLog { before } => self.trim_log(life.node, before),
                 Output::Store { shard, change } => self.begin_store_change(life, shard, change),

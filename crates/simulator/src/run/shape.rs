@@ -19,10 +19,12 @@ pub(super) fn draw_blueprint(dice: &mut Dice, application: Application, narratio
 
 fn draw_layout(dice: &mut Dice, application: &Application) -> Layout {
     let machines: Vec<String> = (0..dice.within(3..=5)).map(|number| format!("m{number}")).collect();
+    // Half of all clusters have one node a machine. In the others, most or all services have processes of their own.
+    let nodes = dice.pick(&[&[0][..], &[0], &[0, 3, 4, 6], &[3, 3, 4, 5, 6]]);
     let plan = |name: &&str| ServicePlan {
         name: name.to_string(),
         shards: dice.pick(&[1, 1, 1, 2, 2, 3]),
-        nodes: dice.pick(&[3, 3, 4, 5, 6]),
+        nodes: dice.pick(nodes),
         beside: None,
     };
     let services: Vec<ServicePlan> = application.services().iter().map(plan).collect();
@@ -49,6 +51,7 @@ fn draw_speeds(dice: &mut Dice) -> Conditions {
         latency: dice.magnitude(20..=2 * MILLISECOND),
         jitter: dice.magnitude(1..=2 * MILLISECOND),
         busy: dice.magnitude(1..=MILLISECOND),
+        most_threads: dice.pick(&[1, 2, 4]),
         store_time: dice.magnitude(100..=30 * MILLISECOND),
         outside_time: dice.magnitude(100..=50 * MILLISECOND),
         ..Conditions::default()

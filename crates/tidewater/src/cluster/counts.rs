@@ -43,7 +43,7 @@ impl FromStr for Counts {
     }
 }
 
-/// Applies the two flags. A service given shards but no nodes gets the fewest nodes that hold them.
+/// Applies the two flags.
 pub fn resize(
     defaults: &[ServicePlan],
     shards: &Option<Counts>,
@@ -56,7 +56,7 @@ pub fn resize(
     }
     let resized = defaults.iter().map(|default| {
         let [shards, nodes] = [shards, nodes].map(|counts| counts.as_ref()?.of(&default.name));
-        let (shards, nodes) = (shards.unwrap_or(default.shards), nodes.or(shards).unwrap_or(default.nodes));
+        let (shards, nodes) = (shards.unwrap_or(default.shards), nodes.unwrap_or(default.nodes));
         ServicePlan { shards, nodes, ..default.clone() }
     });
     Ok(resized.collect())

@@ -35,7 +35,7 @@ pub struct ClusterInfo {
 pub struct NodeInfo {
     /// As in reports and logs.
     pub name: String,
-    /// Its service, or `coordinator`.
+    /// `mixed`, or the service that it is dedicated to.
     pub role: String,
     /// The name of its machine.
     pub machine: String,

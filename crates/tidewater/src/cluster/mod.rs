@@ -19,7 +19,7 @@ pub(crate) use file::ClusterFile;
 pub(crate) use folder::Folder;
 pub use info::{ClusterInfo, NodeInfo};
 pub(crate) use pid_file::PidFile;
-pub(crate) use plan::{Plan, Tuning, digest};
+pub(crate) use plan::{Plan, Tuning, digest, is_ingress};
 pub(crate) use ports::Ports;
 pub(crate) use proposal::{Newcomer, Proposal};
 pub(crate) use secret::{Secret, random_hex};

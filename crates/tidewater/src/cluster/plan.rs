@@ -3,8 +3,7 @@
 use std::{collections::BTreeMap, io, net::SocketAddr, ops::RangeInclusive};
 
 use serde::{Deserialize, Serialize};
-use tidewater_node::Network;
-use tidewater_protocol::{Layout, MILLISECOND, NodeId, SECOND, Settings};
+use tidewater_protocol::{Application, Layout, MILLISECOND, NodeId, NodeLayout, SECOND, Settings, ThreadId};
 
 use super::{Place, Shape};
 
@@ -33,16 +32,14 @@ pub struct Tuning {
     pub election_ms: Option<u64>,
     pub replace_after_s: Option<u64>,
     pub retention_hours: Option<u64>,
-    pub direct_links: Option<u64>,
-    pub trunks: Option<bool>,
-    pub write_budget: Option<u64>,
+    pub threads: Option<u64>,
     pub no_speculation: bool,
     #[serde(default)]
     pub no_timelines: bool,
 }
 
 impl Plan {
-    const FORMAT: u32 = 1;
+    const FORMAT: u32 = 2;
 
     pub fn new(cluster: String, machine: Option<String>, layout: Layout, places: Vec<Place>) -> Plan {
         let (companions, tuning) = Default::default();
@@ -100,8 +97,7 @@ impl Tuning {
     pub const ELECTION_MS: RangeInclusive<u64> = 30..=60_000;
     pub const REPLACE_AFTER_S: RangeInclusive<u64> = 1..=31_536_000;
     pub const RETENTION_HOURS: RangeInclusive<u64> = 1..=876_000;
-    pub const DIRECT_LINKS: RangeInclusive<u64> = 0..=65_535;
-    pub const WRITE_BUDGET: RangeInclusive<u64> = 100..=1_000_000;
+    pub const THREADS: RangeInclusive<u64> = 1..=ThreadId::LIMIT as u64;
 
     pub fn or(self, fallback: Tuning) -> Tuning {
         Tuning {
@@ -110,18 +106,10 @@ impl Tuning {
             election_ms: self.election_ms.or(fallback.election_ms),
             replace_after_s: self.replace_after_s.or(fallback.replace_after_s),
             retention_hours: self.retention_hours.or(fallback.retention_hours),
-            direct_links: self.direct_links.or(fallback.direct_links),
-            trunks: self.trunks.or(fallback.trunks),
-            write_budget: self.write_budget.or(fallback.write_budget),
+            threads: self.threads.or(fallback.threads),
             no_speculation: self.no_speculation || fallback.no_speculation,
             no_timelines: self.no_timelines || fallback.no_timelines,
         }
-    }
-
-    /// A relay costs far more than a link does, so by default only a large cluster uses any.
-    pub fn network(&self) -> Network {
-        let direct_links = self.direct_links.map_or(512, |count| count as usize);
-        Network { direct_links, trunks: self.trunks.unwrap_or(false), write_budget: self.write_budget }
     }
 
     pub fn settings(&self) -> Settings {
@@ -134,10 +122,14 @@ impl Tuning {
             retention: self.retention_hours.map_or(default.retention, |count| count * 3_600 * SECOND),
             speculate: !self.no_speculation,
             timelines: !self.no_timelines,
-            holds_messages: self.write_budget.is_some(),
             ..default
         }
     }
+}
+
+/// Every node serves HTTP, but one that is dedicated to a service without workflows.
+pub fn is_ingress(node: &NodeLayout, layout: &Layout, application: &Application) -> bool {
+    node.service.is_none_or(|service| application.runs_workflows(&layout.services[service].name))
 }
 
 /// Tells layouts apart, briefly.

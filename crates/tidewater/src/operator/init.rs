@@ -24,7 +24,7 @@ pub struct InitArgs {
     /// Shards for each service: `4`, or `orders=5,stock=4` [default: one for every two hosts, or more]
     #[arg(long)]
     shards: Option<Counts>,
-    /// Processes for each service, written like --shards [default: one for each shard, and at least three]
+    /// Give services processes of their own, written like --shards [default: all share one node on each host]
     #[arg(long)]
     nodes: Option<Counts>,
     /// Each host's nodes listen on the ports from this one upward
@@ -37,12 +37,10 @@ impl InitArgs {
     pub fn write(&self, defaults: &[ServicePlan]) -> Result<String, Error> {
         let spread = |service: &ServicePlan| {
             let shards = service.shards.max(self.hosts.len().div_ceil(2));
-            ServicePlan { shards, nodes: shards, ..service.clone() }
+            ServicePlan { shards, ..service.clone() }
         };
         let services = resize(&defaults.iter().map(spread).collect::<Vec<_>>(), &self.shards, &self.nodes)?;
-        let mut domains: Vec<_> = self.machines().map(|(name, _, domain)| domain.map_or(name, Into::into)).collect();
-        domains.sort();
-        domains.dedup();
+        let domains: Vec<_> = self.machines().map(|(name, _, domain)| domain.map_or(name, Into::into)).collect();
         let layout = Layout::plan(&domains, &services)?;
 
         let secret_file = self.out.with_extension("secret");
@@ -82,7 +80,8 @@ impl InitArgs {
             format!("  {{ name = {}, host = {}{domain} }},\n", quoted(&name), quoted(host))
         };
         let counts = |count: fn(&ServicePlan) -> usize| -> String {
-            services.iter().map(|service| format!("{} = {}\n", quoted(&service.name), count(service))).collect()
+            let counted = services.iter().filter(|service| count(service) > 0);
+            counted.map(|service| format!("{} = {}\n", quoted(&service.name), count(service))).collect()
         };
         format!(
             include_str!("cluster.toml.in"),
@@ -92,7 +91,7 @@ impl InitArgs {
             base_port = self.base_port,
             machines = self.machines().map(machine).collect::<String>(),
             shards = counts(|service| service.shards),
-            nodes = counts(|service| service.nodes.max(service.shards).max(tidewater_protocol::REPLICAS)),
+            nodes = counts(|service| service.nodes),
         )
     }
 }

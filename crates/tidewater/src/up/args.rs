@@ -12,13 +12,14 @@ pub struct UpArgs {
     /// The cluster's folder. If it holds a cluster already, that one resumes
     #[arg(long)]
     pub dir: PathBuf,
-    /// Failure domains to spread the nodes over, each with a loopback address of its own [default: 3]
+    /// Failure domains, each with a node and a loopback address of its own [default: 3]
     #[arg(long, value_parser = value_parser!(u8).range(3..=250))]
     pub machines: Option<u8>,
     /// Shards for each service: `4`, or `orders=5,stock=4` [default: what suits this host]
     #[arg(long)]
     pub shards: Option<Counts>,
-    /// Processes for each service, written like --shards. It has at least three, and one for each shard
+    /// Give services processes of their own, written like --shards: at least three, and one for each shard [default:
+    /// all share one node on each machine]
     #[arg(long)]
     pub nodes: Option<Counts>,
     /// Make every disk flush take this long; 0 is the real disk alone [default: 8]
@@ -36,15 +37,9 @@ pub struct UpArgs {
     /// How long an ended workflow is kept, at least. After that its id can run again [default: 168]
     #[arg(long, value_parser = value_parser!(u64).range(Tuning::RETENTION_HOURS))]
     pub retention_hours: Option<u64>,
-    /// Peers that a node links to directly, before it reaches the rest by way of another node [default: 512]
-    #[arg(long, value_parser = value_parser!(u64).range(Tuning::DIRECT_LINKS))]
-    pub direct_links: Option<u64>,
-    /// Whether all nodes of two machines share one link, and so its packets [default: false]
-    #[arg(long, num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
-    pub trunks: Option<bool>,
-    /// A node's writes a second to other machines, apart from replication. Past it, messages share one [default: no limit]
-    #[arg(long, value_parser = value_parser!(u64).range(Tuning::WRITE_BUDGET))]
-    pub write_budget: Option<u64>,
+    /// Threads that run a node's shards [default: what suits its share of the host's cores]
+    #[arg(long, value_parser = value_parser!(u64).range(Tuning::THREADS))]
+    pub threads: Option<u64>,
     /// Make each step wait for its own flush before its result moves on
     #[arg(long)]
     pub no_speculation: bool,
@@ -76,9 +71,7 @@ impl UpArgs {
             election_ms: self.election_ms,
             replace_after_s: self.replace_after_s,
             retention_hours: self.retention_hours,
-            direct_links: self.direct_links,
-            trunks: self.trunks,
-            write_budget: self.write_budget,
+            threads: self.threads,
             no_speculation: self.no_speculation,
             no_timelines: self.no_timelines,
         }

@@ -5,7 +5,7 @@ use tidewater_protocol::{Application, Layout, REPLICAS, ServicePlan};
 use super::UpArgs;
 use crate::{
     Error,
-    cluster::{ClusterFile, Folder, Plan, Ports, Secret, digest, random_hex, resize},
+    cluster::{ClusterFile, Folder, Plan, Ports, Secret, digest, is_ingress, random_hex, resize},
 };
 
 /// What the operator asks for. Making one checks the flags and the cluster file, and changes nothing.
@@ -90,7 +90,7 @@ impl Wish {
 /// A service that the application gave no layout gets one shard.
 pub fn with_every_service(application: &Application, defaults: &[ServicePlan]) -> Vec<ServicePlan> {
     let left_out = application.services().iter().filter(|&&name| defaults.iter().all(|service| service.name != name));
-    let smallest = left_out.map(|&name| ServicePlan { name: name.into(), shards: 1, nodes: REPLICAS, beside: None });
+    let smallest = left_out.map(|&name| ServicePlan { name: name.into(), shards: 1, nodes: 0, beside: None });
     defaults.iter().cloned().chain(smallest).collect()
 }
 
@@ -117,9 +117,7 @@ fn local_differences(saved: &Layout, wished: &Layout, args: &UpArgs) -> Vec<[Str
             figures.push(figure(format!("--shards {name}="), &shards));
         }
         if args.nodes.as_ref().is_some_and(|counts| counts.of(name).is_some()) {
-            let nodes = |layout: &Layout| {
-                layout.nodes.iter().filter(|node| layout.services[node.service].name == *name).count()
-            };
+            let nodes = |layout: &Layout| layout.node_ids().filter(|&node| layout.role(node) == name).count();
             figures.push(figure(format!("--nodes {name}="), &nodes));
         }
     }
@@ -129,8 +127,7 @@ fn local_differences(saved: &Layout, wished: &Layout, args: &UpArgs) -> Vec<[Str
 fn place_locally(layout: Layout, application: &Application, ports: &mut Ports) -> Result<Plan, Error> {
     let mut places = vec![];
     for node in &layout.nodes {
-        let is_ingress = application.runs_workflows(&layout.services[node.service].name);
-        places.push(ports.place(&layout, node.machine, is_ingress)?);
+        places.push(ports.place(&layout, node.machine, is_ingress(node, &layout, application))?);
     }
     Ok(Plan::new(random_hex::<16>(), None, layout, places))
 }

@@ -33,11 +33,11 @@ impl Roster {
 
     fn describe(&self, plan: &Plan, node: NodeId, place: &Place) -> NodeInfo {
         let (layout, dir) = (&plan.layout, self.folder.path().display().to_string());
-        let node = layout.node(node);
+        let (role, node) = (layout.role(node).into(), layout.node(node));
         let command = [&self.program, "node", "--dir", &dir, "--name", &node.name].map(String::from);
         NodeInfo {
             name: node.name.clone(),
-            role: layout.services[node.service].name.clone(),
+            role,
             machine: place.machine.clone(),
             pid: 0,
             listen: place.listen,

@@ -5,7 +5,6 @@ mod encryption;
 mod harness;
 mod lifecycle;
 mod mistakes;
-mod relaying;
 mod reshaping;
 mod shop;
 mod watching;
@@ -51,8 +50,6 @@ fn main() -> ExitCode {
         mistakes::a_cluster_file_is_never_overwritten_and_its_secret_must_be_private,
         mistakes::operator_routes_need_the_token_and_answer_mistakes_as_problems,
         mistakes::a_stalled_shard_is_overridden_only_with_consent,
-        relaying::orders_go_through_relays_and_around_a_paused_or_dead_one,
-        relaying::orders_go_over_trunks_on_a_budget_and_around_a_paused_or_dead_porter,
         reshaping::shards_split_under_load_and_the_first_flags_still_resume_the_cluster,
         reshaping::a_machine_is_added_and_another_drained_under_load,
         reshaping::a_rolling_restart_under_load_brings_every_node_onto_the_new_build,

@@ -147,7 +147,7 @@ impl Trial {
         let nodes_on = |machine| layout.node_ids().filter(|&node| layout.node(node).machine == machine).collect();
         let mut machines = (0..layout.machines.len()).map(nodes_on);
         let nodes: Vec<_> =
-            machines.find(|nodes: &Vec<_>| nodes.iter().all(|&it| layout.node(it).service > 1)).unwrap();
+            machines.find(|nodes: &Vec<_>| nodes.iter().all(|&it| layout.node(it).service > Some(1))).unwrap();
         nodes.iter().for_each(|&node| self.cluster.crash(node));
         layout.shard_ids().filter(|&shard| nodes.contains(&self.cluster.leader(shard).unwrap())).count()
     }

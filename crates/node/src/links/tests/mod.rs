@@ -1,6 +1,5 @@
 //! Links over real loopback sockets. Time is told to them, so no test waits for a timeout.
 
-mod budgeted;
 mod encrypted;
 
 use std::{
@@ -13,7 +12,10 @@ use bytes::Bytes;
 
 use tidewater_protocol::{Growth, Layout};
 
-use super::{link::PATIENCE, *};
+use super::{
+    link::{IDLE_AFTER, PATIENCE},
+    *,
+};
 use crate::{Place, poller::Poller};
 
 const ANN: NodeId = NodeId(0);

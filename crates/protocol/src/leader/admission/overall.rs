@@ -101,31 +101,6 @@ mod tests {
     }
 
     #[test]
-    fn the_wait_for_a_shared_packet_closes_no_window_on_a_quick_network() {
-        let (mut overall, settings) = (Overall::default(), Settings { holds_messages: true, ..Settings::default() });
-        for _ in 0..40 {
-            overall.chain_returned(90 * MILLISECOND, 50, &settings);
-            overall.tick();
-        }
-        assert!(!overall.is_full_after(0, 1_000, &settings));
-    }
-
-    #[test]
-    fn held_messages_may_take_half_a_second_on_a_slow_network_but_overload_there_still_closes_the_window() {
-        let (mut overall, settings) = (Overall::default(), Settings { holds_messages: true, ..Settings::default() });
-        let mut is_full_after_chains_of = |took: Micros| {
-            for _ in 0..40 {
-                overall.chain_returned(took * MILLISECOND, MILLISECOND, &settings);
-                overall.tick();
-            }
-            overall.is_full_after(0, 10_000, &settings)
-        };
-        assert!(!is_full_after_chains_of(500), "20,000 a second for half a second are 10,000 at once");
-        assert!(is_full_after_chains_of(600));
-        assert!(settings.resend_after() > 600 * MILLISECOND, "chains must count as late before they count as lost");
-    }
-
-    #[test]
     fn a_queue_of_the_shards_own_making_is_not_taken_for_a_slow_network() {
         let (mut overall, settings) = (Overall::default(), Settings::default());
         after_ticks(&mut overall, 200, &[10]);

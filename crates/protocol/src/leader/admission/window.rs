@@ -35,7 +35,7 @@ fn flush_time(settings: &Settings) -> Micros {
 
 /// How much of a chain's time counts against its allowance.
 pub fn spent_of(took: Micros, settings: &Settings) -> Micros {
-    took.saturating_sub(2 * flush_time(settings)) / settings.stretch()
+    took.saturating_sub(2 * flush_time(settings))
 }
 
 pub fn is_late_on_any_network(took: Micros, settings: &Settings) -> bool {
@@ -72,7 +72,7 @@ impl Window {
     /// which keeps newcomers out until their own turn comes.
     pub fn is_full_after(&self, waited: Micros, under_way: usize, settings: &Settings) -> bool {
         let earned = (waited.min(LONGEST_COUNTED_WAIT) / WAIT_FOR_A_PLACE) as usize;
-        let scale = (flush_time(settings) / (8 * MILLISECOND)).max(1) * settings.stretch();
+        let scale = (flush_time(settings) / (8 * MILLISECOND)).max(1);
         under_way >= (self.size + earned) * scale as usize
     }
 }

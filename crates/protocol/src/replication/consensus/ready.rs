@@ -9,11 +9,13 @@ use super::{
 use crate::{
     Incarnation, NodeId,
     log::{Entry, Payload},
-    replication::{DiskRecord, FlushQueue, ReplicaMessage, message::RaftKind},
+    replication::{DiskRecord, LogWriter, ReplicaMessage, message::RaftKind},
 };
 
 /// How many flushes an idle replica's last record may pin before it is written again.
 const PINNED_FLUSHES: u64 = 4_096;
+/// Likewise for entries that no checkpoint has taken in, as in a shard with no quorum. The others must be able to go on.
+const PINNED_BY_ENTRIES: u64 = 8 * PINNED_FLUSHES;
 
 pub enum Deed {
     Send(NodeId, ReplicaMessage),
@@ -37,7 +39,7 @@ impl Consensus {
     }
 
     /// Gives what may be done at once, and whether a change of members has committed.
-    pub fn take_ready(&mut self, flushes: &mut FlushQueue) -> (Vec<Deed>, bool) {
+    pub fn take_ready(&mut self, flushes: &mut LogWriter) -> (Vec<Deed>, bool) {
         if !self.has_ready() {
             return (vec![], false);
         }
@@ -71,11 +73,15 @@ impl Consensus {
         (now, self.note_committed(committed))
     }
 
-    fn write(&mut self, entries: Vec<Entry>, flushes: &mut FlushQueue) -> u64 {
+    fn record_of(&self, entries: Vec<Entry>) -> DiskRecord {
         let previous = entries.first().map_or(self.log().last().index, |first| first.id.index - 1);
         let previous = self.log().id_at(previous).expect("new entries follow one in the log");
         let commit = self.commit().min(previous.index + entries.len() as u64);
-        let record = DiskRecord { shard: self.shard, term: self.term(), commit, previous, entries };
+        DiskRecord { shard: self.shard, term: self.term(), commit, previous, entries }
+    }
+
+    fn write(&mut self, entries: Vec<Entry>, flushes: &mut LogWriter) -> u64 {
+        let record = self.record_of(entries);
         let flush = flushes.append(&record);
         self.whereabouts.note(flush, &record);
         self.written_term = Some(record.term);
@@ -117,10 +123,13 @@ impl Consensus {
         self.unflushed.is_empty() && self.raw.raft.raft_log.persisted == self.last().index
     }
 
-    pub fn oldest_needed_flush(&mut self, saved: u64, flushes: &mut FlushQueue) -> u64 {
+    pub fn oldest_needed_flush(&mut self, saved: u64, flushes: &mut LogWriter) -> u64 {
         let Some((flush, last)) = self.whereabouts.oldest_needed(saved, flushes.ended_below()) else { return u64::MAX };
-        if last <= saved && flush + PINNED_FLUSHES < flushes.next_number() && self.is_flushed() {
-            self.write(vec![], flushes);
+        let limit = if last <= saved { PINNED_FLUSHES } else { PINNED_BY_ENTRIES };
+        if flush + limit < flushes.next_number() && self.is_flushed() && !self.whereabouts.is_copying() {
+            let unsaved = self.log().entries_after(saved.max(self.log().base().index));
+            let record = self.record_of(unsaved.cloned().collect());
+            self.whereabouts.note_copy(flushes.append(&record), &record);
         }
         flush
     }

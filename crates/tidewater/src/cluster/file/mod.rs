@@ -15,7 +15,7 @@ use serde::Deserialize;
 use tidewater_protocol::{Application, Layout, LayoutError, ServicePlan};
 use toml::Spanned;
 
-use super::{Place, Plan, Secret, Tuning, digest};
+use super::{Place, Plan, Secret, Tuning, digest, is_ingress};
 use crate::Error;
 
 pub struct ClusterFile {
@@ -37,9 +37,7 @@ struct Contents {
     election_ms: Option<Spanned<u64>>,
     replace_after_s: Option<Spanned<u64>>,
     retention_hours: Option<Spanned<u64>>,
-    direct_links: Option<Spanned<u64>>,
-    trunks: Option<bool>,
-    write_budget: Option<Spanned<u64>>,
+    threads: Option<Spanned<u64>>,
     shards: Spanned<PerService>,
     #[serde(default)]
     nodes: PerService,
@@ -112,21 +110,14 @@ impl ClusterFile {
             election_ms: check(&self.contents.election_ms, Tuning::ELECTION_MS)?,
             replace_after_s: check(&self.contents.replace_after_s, Tuning::REPLACE_AFTER_S)?,
             retention_hours: check(&self.contents.retention_hours, Tuning::RETENTION_HOURS)?,
-            direct_links: check(&self.contents.direct_links, Tuning::DIRECT_LINKS)?,
-            trunks: self.contents.trunks,
-            write_budget: check(&self.contents.write_budget, Tuning::WRITE_BUDGET)?,
+            threads: check(&self.contents.threads, Tuning::THREADS)?,
             ..Tuning::default()
         })
     }
 
     fn layout(&self, defaults: &[ServicePlan]) -> Result<Layout, Error> {
         self.resolve_hosts(&self.machines_at(self.editions()))?;
-        let mut domains: Vec<String> = vec![];
-        for machine in self.machines() {
-            if !domains.contains(machine.domain()) {
-                domains.push(machine.domain().clone());
-            }
-        }
+        let domains: Vec<String> = self.machines().iter().map(Machine::domain).cloned().collect();
         Layout::plan(&domains, &self.services(defaults)?).map_err(|error| match error {
             LayoutError::TooFewMachines(count) => self.error(
                 self.contents.machines.span(),
@@ -147,7 +138,7 @@ impl ClusterFile {
         let service = |default: &ServicePlan| {
             let missing = || self.error(shards.span(), format!("add the number of shards for `{}`", default.name));
             let shards = count(shards.get_ref().get(&default.name).ok_or_else(missing)?)?;
-            Ok(ServicePlan { shards, nodes: nodes.get(&default.name).map_or(Ok(shards), count)?, ..default.clone() })
+            Ok(ServicePlan { shards, nodes: nodes.get(&default.name).map_or(Ok(0), count)?, ..default.clone() })
         };
         defaults.iter().map(service).collect()
     }
@@ -166,7 +157,7 @@ impl ClusterFile {
         let mut places = vec![];
         for node in &layout.nodes {
             let &(machine, host) = turns[node.machine].next().expect("every domain has a machine");
-            let is_ingress = application.runs_workflows(&layout.services[node.service].name);
+            let is_ingress = is_ingress(node, layout, application);
             let (listen, ingress) = (next_address(host)?, is_ingress.then(|| next_address(host)).transpose()?);
             places.push(Place { machine: machine.name.get_ref().clone(), listen, ingress });
         }

@@ -9,13 +9,11 @@ use serde::Deserialize;
 
 use crate::drivers::client::{Call, Client};
 
-const REPORTED: [&str; 10] = [
+const REPORTED: [&str; 8] = [
     "messages_sent",
-    "messages_relayed",
     "bytes_sent",
     "tag_bytes_sent",
     "writes",
-    "remote_writes",
     "flushes",
     "bytes_flushed",
     "context_switches",

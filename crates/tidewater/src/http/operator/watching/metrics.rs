@@ -20,13 +20,12 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 /// A name, its help, and how to read it.
 type Metric<Of> = (&'static str, &'static str, fn(&Of) -> f64);
 
-const NODE_COUNTERS: [Metric<Counters>; 14] = [
+const NODE_COUNTERS: [Metric<Counters>; 13] = [
     ("cpu_seconds", "CPU time of the process", |it| seconds(it.cpu_micros)),
     ("turns", "Rounds of reading, running the protocol and writing", |it| it.turns as f64),
     ("sent_messages", "Messages to other nodes", |it| it.messages_sent as f64),
     ("received_messages", "Messages from other nodes", |it| it.messages_received as f64),
     ("dropped_messages", "Messages not sent to a peer that is too far behind", |it| it.messages_dropped as f64),
-    ("relayed_messages", "Messages passed on for other nodes", |it| it.messages_relayed as f64),
     ("sent_bytes", "Bytes to other nodes", |it| it.bytes_sent as f64),
     ("received_bytes", "Bytes from other nodes", |it| it.bytes_received as f64),
     ("flushes", "Flushes of the log", |it| it.flushes as f64),
@@ -71,8 +70,12 @@ pub(super) async fn metrics(Operator(client): Operator) -> Result<impl IntoRespo
 impl Scrape {
     fn new(layout: &Layout, nodes: Vec<Option<Counters>>, shards: Vec<ShardStatus>) -> Scrape {
         let service = |number: usize| ("service", layout.services[number].name.clone());
-        let labels = layout.nodes.iter().map(|it| {
-            [("node", it.name.clone()), service(it.service), ("machine", layout.machines[it.machine].clone())]
+        let labels = layout.node_ids().zip(&layout.nodes).map(|(node, it)| {
+            [
+                ("node", it.name.clone()),
+                ("service", layout.role(node).into()),
+                ("machine", layout.machines[it.machine].clone()),
+            ]
         });
         let labelled = |status: ShardStatus| {
             let shard = layout.shard(status.shard);

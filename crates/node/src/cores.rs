@@ -1,0 +1,31 @@
+//! How many threads a node runs, given its share of the host's cores.
+
+use tidewater_protocol::NodeId;
+
+use crate::Shape;
+
+const MOST_SHARD_THREADS: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Cores {
+    pub shard_threads: usize,
+    pub async_threads: usize,
+    /// Whether a thread may look for work for a moment before it sleeps, without keeping another from a core.
+    pub has_spare: bool,
+}
+
+impl Cores {
+    pub fn of(node: NodeId, shape: &Shape, shard_threads: Option<usize>) -> Cores {
+        let host = |place: &crate::Place| Some(place.listen.ip()).filter(|address| !address.is_loopback());
+        let own = host(&shape.places[usize::from(node.0)]);
+        let neighbours = shape.places.iter().filter(|place| host(place) == own).count();
+        let cores = Cores::for_share(std::thread::available_parallelism().map_or(1, usize::from) / neighbours);
+        Cores { shard_threads: shard_threads.unwrap_or(cores.shard_threads), ..cores }
+    }
+
+    fn for_share(cores: usize) -> Cores {
+        let async_threads = (cores / 3).max(1);
+        let shard_threads = (cores * 2 / 3).clamp(1, MOST_SHARD_THREADS);
+        Cores { shard_threads, async_threads, has_spare: cores >= 8 }
+    }
+}

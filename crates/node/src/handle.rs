@@ -1,0 +1,66 @@
+//! The way into a running node, from any thread.
+
+use std::sync::Arc;
+
+use tidewater_protocol::{NodeId, Request, Response, Router, ThreadId, Unavailable};
+use tokio::sync::oneshot;
+
+use crate::{
+    Counters, Shape,
+    async_side::Reply,
+    mailbox::{ForMain, Letter, Mailboxes},
+    shape::Shapes,
+};
+
+#[derive(Clone)]
+pub struct Handle(pub(crate) Arc<Shared>);
+
+/// What all of a process's threads share. It outlasts the lives of the node.
+pub(crate) struct Shared {
+    pub router: Arc<Router>,
+    pub mailboxes: Mailboxes,
+    pub shapes: Shapes,
+}
+
+impl Handle {
+    pub(crate) fn new(node: NodeId, shape: Shape, threads: usize) -> Handle {
+        let router = Arc::new(Router::new(&shape.layout, node, threads));
+        let mailboxes = Mailboxes::new(router.threads().len());
+        Handle(Arc::new(Shared { router, mailboxes, shapes: Shapes::new(shape) }))
+    }
+
+    /// Answers in bounded time.
+    pub async fn request(&self, request: Request) -> Response {
+        let ((reply, response), thread) = (Reply::new(), self.0.router.thread_for(&request));
+        match self.0.mailboxes.of(thread).ask(Letter::Request(request, reply)) {
+            Ok(()) => response.await.unwrap_or(Response::Unavailable(Unavailable::NodeDown)),
+            Err(why) => Response::Unavailable(why),
+        }
+    }
+
+    /// Every node's counters in the layout's order, with `None` for a node that does not answer within a second.
+    pub async fn counters(&self) -> Result<Vec<Option<Counters>>, Unavailable> {
+        self.ask(ForMain::Census).await
+    }
+
+    /// The newest that this node knows.
+    pub fn shape(&self) -> &Shape {
+        self.0.shapes.newest()
+    }
+
+    /// Makes a shape that the coordinator has agreed to this node's, and through it every node's.
+    pub async fn adopt(&self, shape: Shape) -> Result<(), Unavailable> {
+        self.ask(|reply| ForMain::Adopt(Box::new(shape), reply)).await
+    }
+
+    /// Orders each of these nodes to restart, if its process is still the one with that `started_micros`.
+    pub async fn restart(&self, nodes: Vec<(NodeId, u64)>) -> Result<(), Unavailable> {
+        self.ask(|reply| ForMain::Restart(nodes, reply)).await
+    }
+
+    async fn ask<T>(&self, letter: impl FnOnce(oneshot::Sender<T>) -> ForMain) -> Result<T, Unavailable> {
+        let (reply, answer) = oneshot::channel();
+        self.0.mailboxes.of(ThreadId::MAIN).ask(Letter::ForMain(letter(reply)))?;
+        answer.await.map_err(|_| Unavailable::NodeDown)
+    }
+}

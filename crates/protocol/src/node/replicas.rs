@@ -1,0 +1,188 @@
+//! One thread's replicas, and which of them need its attention. A turn costs as much with hundreds as with one.
+
+use std::collections::VecDeque;
+
+use crate::{
+    Micros, ShardId,
+    context::Context,
+    leader::Leader,
+    replication::{LogWriter, Replica},
+};
+
+/// A tick goes round in slices of about this many replicas, so that no turn is long.
+const SLICE_REPLICAS: usize = 6;
+const MOST_SLICES: usize = 20;
+
+struct Slot {
+    replica: Replica,
+    /// The oldest flush that it needed at its last tick.
+    needed_flush: u64,
+    /// Whether it is in each of the lists.
+    is_active: bool,
+    is_leading: bool,
+    is_sealing: bool,
+    has_chores: bool,
+}
+
+#[derive(Default)]
+pub struct Replicas {
+    /// By shard.
+    slots: Vec<Option<Box<Slot>>>,
+    held: Vec<ShardId>,
+    /// Those to which something has happened since the last turn, or that have a deadline.
+    active: Vec<ShardId>,
+    leaders: Vec<ShardId>,
+    /// Leaders for whose open entry someone waits.
+    sealing: Vec<ShardId>,
+    /// Those with work for a spare turn, in the order in which they get one.
+    chores: VecDeque<ShardId>,
+    next_slice: usize,
+}
+
+impl Replicas {
+    pub fn insert(&mut self, shard: ShardId, replica: Replica) {
+        let index = usize::from(shard.0);
+        self.slots.resize_with(self.slots.len().max(index + 1), || None);
+        let (needed_flush, is_active, is_leading, is_sealing, has_chores) = Default::default();
+        let slot = Slot { replica, needed_flush, is_active, is_leading, is_sealing, has_chores };
+        self.slots[index] = Some(Box::new(slot));
+        self.held.push(shard);
+        self.get_mut(shard);
+    }
+
+    pub fn get(&self, shard: ShardId) -> Option<&Replica> {
+        self.slots.get(usize::from(shard.0))?.as_ref().map(|slot| &slot.replica)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (ShardId, &Replica)> + Clone {
+        self.held.iter().filter_map(|&shard| Some((shard, self.get(shard)?)))
+    }
+
+    /// Whatever is done to it is followed up in the next turn.
+    pub fn get_mut(&mut self, shard: ShardId) -> Option<&mut Replica> {
+        let slot = self.slots.get_mut(usize::from(shard.0))?.as_mut()?;
+        if !std::mem::replace(&mut slot.is_active, true) {
+            self.active.push(shard);
+        }
+        Some(&mut slot.replica)
+    }
+
+    pub fn for_each(&mut self, mut work: impl FnMut(&mut Replica)) {
+        (0..self.held.len()).for_each(|place| self.get_mut(self.held[place]).into_iter().for_each(&mut work));
+    }
+
+    /// `work` says whether the leader has more to do as a result.
+    pub fn for_each_leader(&mut self, mut work: impl FnMut(&mut Leader) -> bool) {
+        for place in 0..self.leaders.len() {
+            let shard = self.leaders[place];
+            if slot(&mut self.slots, shard).replica.leader().is_some_and(&mut work) {
+                self.get_mut(shard);
+            }
+        }
+    }
+
+    /// Writes and sends what the active replicas have ready.
+    pub fn advance(&mut self, log: &mut LogWriter, context: &mut Context) {
+        (0..self.active.len()).for_each(|place| self.advance_one(self.active[place], log, context));
+    }
+
+    fn advance_one(&mut self, shard: ShardId, log: &mut LogWriter, context: &mut Context) {
+        // What follows from a failed read must not reach the log, which another thread may flush at any time.
+        if context.store.failure.is_some() {
+            return;
+        }
+        let slot = slot(&mut self.slots, shard);
+        slot.replica.advance(log, context);
+        if slot.is_leading != slot.replica.is_leading() {
+            slot.is_leading = !slot.is_leading;
+            self.leaders.retain(|&other| other != shard);
+            self.leaders.extend(slot.is_leading.then_some(shard));
+        }
+    }
+
+    /// Lets the active leaders go on with what they were waiting for, and says whether any did.
+    pub fn resume(&mut self, context: &mut Context) -> bool {
+        let mut resumed = false;
+        for &shard in &self.active {
+            let slot = slot(&mut self.slots, shard);
+            resumed |= slot.replica.leader().is_some_and(|leader| leader.resume(context));
+            if !slot.is_sealing && slot.replica.wants_seal() {
+                slot.is_sealing = true;
+                self.sealing.push(shard);
+            }
+        }
+        resumed
+    }
+
+    pub fn wants_seal(&self) -> bool {
+        !self.sealing.is_empty()
+    }
+
+    /// Proposes every entry that someone waits for.
+    pub fn seal(&mut self, log: &mut LogWriter, context: &mut Context) {
+        while let Some(shard) = self.sealing.pop() {
+            slot(&mut self.slots, shard).is_sealing = false;
+            self.get_mut(shard).into_iter().for_each(Replica::seal);
+            self.advance_one(shard, log, context);
+        }
+    }
+
+    /// Gives the time to spare to the replica that has waited longest for it.
+    pub fn do_a_chore(&mut self, log: &mut LogWriter, context: &mut Context) {
+        let Some(shard) = self.chores.pop_front() else { return };
+        context.has_time_to_spare = true;
+        self.advance_one(shard, log, context);
+        self.get_mut(shard).and_then(Replica::leader).map(|leader| leader.resume(context));
+        context.has_time_to_spare = false;
+        slot(&mut self.slots, shard).has_chores = false;
+        self.note_chores(shard, false);
+    }
+
+    fn note_chores(&mut self, shard: ShardId, in_a_batch: bool) {
+        let slot = slot(&mut self.slots, shard);
+        if !slot.has_chores && slot.replica.has_chores(in_a_batch) {
+            slot.has_chores = true;
+            self.chores.push_back(shard);
+        }
+    }
+
+    /// Ends a turn, and says when the next is due.
+    pub fn deadline(&mut self) -> Micros {
+        (0..self.active.len()).for_each(|place| self.note_chores(self.active[place], true));
+        let mut earliest = if self.chores.is_empty() { Micros::MAX } else { 0 };
+        self.active.retain(|&shard| {
+            let slot = slot(&mut self.slots, shard);
+            let deadline = slot.replica.deadline();
+            (earliest, slot.is_active) = (earliest.min(deadline), deadline < Micros::MAX);
+            slot.is_active
+        });
+        earliest
+    }
+
+    pub fn slices(&self) -> usize {
+        self.held.len().div_ceil(SLICE_REPLICAS).clamp(1, MOST_SLICES)
+    }
+
+    /// Ticks the next slice of the replicas. Says whether that was the last of a round.
+    pub fn tick_slice(&mut self, log: &mut LogWriter, context: &mut Context) -> bool {
+        let ended_below = log.ended_below();
+        for place in (self.next_slice..self.held.len()).step_by(self.slices()) {
+            let shard = self.held[place];
+            let replica = self.get_mut(shard).expect("it is held");
+            replica.tick(context);
+            let needed = replica.oldest_needed_flush(log).unwrap_or(u64::MAX);
+            slot(&mut self.slots, shard).needed_flush = needed.min(ended_below);
+            self.note_chores(shard, false);
+        }
+        self.next_slice = (self.next_slice + 1) % self.slices();
+        self.next_slice == 0
+    }
+
+    pub fn oldest_needed_flush(&self) -> Option<u64> {
+        self.slots.iter().flatten().map(|slot| slot.needed_flush).min()
+    }
+}
+
+fn slot(slots: &mut [Option<Box<Slot>>], shard: ShardId) -> &mut Slot {
+    slots[usize::from(shard.0)].as_mut().expect("only replicas that are held are listed")
+}

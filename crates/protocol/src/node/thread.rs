@@ -1,0 +1,197 @@
+//! One of a node's threads: its replicas and its clients, and the order in which they are given their turns.
+
+use super::{ThreadBoot, clients::Clients, inspection::Inspection, replicas::Replicas};
+use crate::{
+    Input, MILLISECOND, Micros, Output, Store, StoreError, ThreadId,
+    context::{Context, shard_of_ticket},
+    coordinator::{Coordinator, Reporter},
+    replication::{LogWriter, Replica},
+};
+
+/// All housekeeping shares one timer, because waking up is what an idle node's time goes on.
+const TICK: Micros = 50 * MILLISECOND;
+
+/// It is not `Send`, because it holds workflows' futures.
+pub struct ShardThread {
+    pub(super) context: Context,
+    pub(super) replicas: Replicas,
+    pub(super) clients: Clients,
+    pub(super) inspection: Option<Inspection>,
+    pub(super) reporter: Reporter,
+    /// While this thread leads the coordinator's shard.
+    pub(super) coordinator: Option<Coordinator>,
+    log: LogWriter,
+    /// Nothing has come in since the last poll.
+    is_idle: bool,
+    next_tick: Micros,
+    /// Set once some leader wants a seal, and then kept, so that other threads' flushes cannot put it off for ever.
+    next_seal: Option<Micros>,
+    trimmed_before: u64,
+}
+
+impl ShardThread {
+    /// Fails if the disk's contents cannot be understood.
+    pub fn start(now: Micros, part: ThreadBoot, store: Box<dyn Store>) -> Result<ShardThread, StoreError> {
+        let ThreadBoot { boot, thread, log, found } = part;
+        let (mut context, mut replicas) = (Context::new(now, boot, thread, store), Replicas::default());
+        for (shard, (head, recovered)) in found {
+            replicas.insert(shard, Replica::new(shard, head, recovered, &mut context)?);
+        }
+        Ok(ShardThread {
+            context,
+            replicas,
+            clients: Clients::default(),
+            inspection: None,
+            reporter: Reporter::default(),
+            coordinator: None,
+            log,
+            is_idle: true,
+            next_tick: now,
+            next_seal: None,
+            trimmed_before: 0,
+        })
+    }
+
+    /// Takes an input that [`Node::route`](super::Node::route) or an [`Output::Local`] has named this thread for.
+    pub fn handle(&mut self, now: Micros, input: Input) {
+        let context = &mut self.context;
+        context.now = now.max(context.now);
+        self.is_idle = false;
+        match input {
+            Input::Message { from, message } if context.layout.has_node(from) && message.fits(&context.layout) => {
+                context.heard_from(from);
+                self.receive(from, message);
+            }
+            Input::Message { .. } | Input::Appended => {}
+            Input::LinkLost(peer) => {
+                context.lost_link_with(peer);
+                self.replicas.for_each(|replica| replica.link_lost(peer, context));
+                self.inspection.iter_mut().for_each(|inspection| inspection.give_up_on(peer));
+            }
+            Input::WallClock(time) => context.wall_offset = time.wrapping_sub(context.now),
+            Input::Request { ticket, request } => self.take_request(ticket, request),
+            Input::Flushed { number } => {
+                while let Some(shard) = self.log.take_flushed(number) {
+                    self.replicas.get_mut(shard).into_iter().for_each(|replica| replica.flushed(number, context));
+                }
+                // It may have been waiting for room in the queue.
+                self.next_seal = self.next_seal.map(|due| due.min(self.log.queue().next_seal(context.now)));
+            }
+            Input::Stored { shard } => self.replicas.get_mut(shard).into_iter().for_each(|it| it.stored(context)),
+            Input::OutsideAnswered { ticket, answer } => {
+                if let Some(leader) = self.replicas.get_mut(shard_of_ticket(ticket)).and_then(Replica::leader) {
+                    leader.outside_answered(ticket, answer.as_ref(), context);
+                }
+            }
+            Input::Grow(layout) => self.grow(layout),
+            Input::Leave => {
+                context.is_leaving = true;
+                self.replicas.for_each(|replica| replica.hand_over_if_leaving(context));
+            }
+        }
+    }
+
+    /// Runs what is due, appends what the host must do to `outputs`, and says when to poll again at the latest.
+    /// Call it after every batch of inputs. After an error the whole node must be dropped and started anew.
+    pub fn poll(&mut self, now: Micros, outputs: &mut Vec<Output>) -> Result<Micros, StoreError> {
+        self.context.now = now.max(self.context.now);
+        if self.context.now >= self.next_tick {
+            self.tick();
+        } else if self.is_idle && self.next_seal.is_none_or(|due| due > self.context.now) {
+            self.replicas.do_a_chore(&mut self.log, &mut self.context);
+        }
+        self.is_idle = true;
+        // Commits first, since they release barriers; then the entries that all of this turn's work has filled.
+        self.replicas.advance(&mut self.log, &mut self.context);
+        self.run_until_quiet();
+        if self.is_seal_due() {
+            self.next_seal = None;
+            self.replicas.seal(&mut self.log, &mut self.context);
+            self.run_until_quiet();
+        }
+        if let Some(inspection) = self.inspection.take_if(|inspection| inspection.is_over(self.context.now)) {
+            inspection.answer(&mut self.context);
+        }
+        if let Some(failure) = &self.context.store.failure {
+            return Err(failure.clone());
+        }
+        let next_flush = self.tend_log();
+        let next_seal = if self.is_seal_due() { 0 } else { self.next_seal.unwrap_or(Micros::MAX) };
+        outputs.append(&mut self.context.outputs);
+        Ok(self.replicas.deadline().min(self.next_tick).min(next_seal).min(next_flush).max(self.context.now))
+    }
+
+    fn tick(&mut self) {
+        let context = &mut self.context;
+        let step = TICK.min(context.settings.tick()) / self.replicas.slices() as u64;
+        self.next_tick = (self.next_tick + step).max(context.now + step * 7 / 8);
+        if !self.replicas.tick_slice(&mut self.log, context) {
+            return;
+        }
+        context.watched.clear();
+        self.clients.tick(context);
+        self.reporter.tick(self.replicas.iter(), context);
+        self.with_coordinator(Coordinator::tick);
+
+        let needed = self.replicas.oldest_needed_flush().unwrap_or_else(|| self.log.ended_below());
+        let before = self.log.release_below(needed);
+        if self.context.thread == ThreadId::MAIN && before > self.trimmed_before {
+            self.trimmed_before = before;
+            self.context.outputs.push(Output::TrimLog { before });
+        }
+    }
+
+    fn run_until_quiet(&mut self) {
+        loop {
+            self.spread_cuts();
+            let context = &mut self.context;
+            if !context.fates.advanced.is_empty() {
+                self.replicas.for_each_leader(|leader| leader.learn_durable(&context.fates.advanced, context));
+                context.fates.advanced.clear();
+            }
+            let resumed = self.replicas.resume(context);
+            context.send_notices();
+            if !resumed && context.loopback.is_empty() {
+                return;
+            }
+            while let Some(message) = self.context.loopback.pop_front() {
+                self.receive(self.context.id, message);
+            }
+        }
+    }
+
+    /// Rolls back at once, so that no action ever builds on what this thread already knows to be lost.
+    pub(super) fn spread_cuts(&mut self) {
+        let context = &mut self.context;
+        let shards = std::mem::take(&mut context.fates.succeeded);
+        if !shards.is_empty() {
+            for &shard in &shards {
+                self.replicas.get_mut(shard).into_iter().for_each(|replica| replica.follow_consensus(context));
+            }
+            self.replicas.for_each_leader(|leader| {
+                leader.learn_cuts(&shards, context);
+                true
+            });
+            self.clients.send_again_to(&shards, context);
+        }
+    }
+
+    fn is_seal_due(&mut self) -> bool {
+        let now = self.context.now;
+        self.next_seal.take_if(|due| *due == Micros::MAX);
+        self.replicas.wants_seal() && now >= *self.next_seal.get_or_insert_with(|| self.log.queue().next_seal(now))
+    }
+
+    /// The main thread starts all flushes, so that they reach the disk in order. Says when the next is due.
+    fn tend_log(&mut self) -> Micros {
+        let (has_begun_a_flush, context) = (self.log.take_has_begun_a_flush(), &mut self.context);
+        if context.thread != ThreadId::MAIN {
+            let prompt = Output::Local { thread: ThreadId::MAIN, input: Input::Appended };
+            context.outputs.extend(has_begun_a_flush.then_some(prompt));
+            return Micros::MAX;
+        }
+        let mut queue = self.log.queue();
+        context.outputs.extend(queue.start_if_due(context.now));
+        if queue.has_waiting() { queue.next_start() } else { Micros::MAX }
+    }
+}

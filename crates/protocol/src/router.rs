@@ -1,0 +1,103 @@
+//! Which of a node's threads has which shard, and so which gets a message.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{Layout, Message, NodeId, Request, ShardId, message::Notice};
+
+/// One of a node's [`ShardThread`](crate::ShardThread)s.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ThreadId(pub u8);
+
+impl ThreadId {
+    /// It starts the node's flushes, and its host gives it the links and the disk.
+    pub const MAIN: ThreadId = ThreadId(0);
+    /// The most threads that a node can have, so that a set of them fits a word.
+    pub const LIMIT: usize = 64;
+
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+
+    pub(crate) fn bit(self) -> u64 {
+        1 << (self.index() % ThreadId::LIMIT)
+    }
+}
+
+/// It is fixed for as long as the process runs. Other nodes know nothing of it: they name shards.
+#[derive(Debug)]
+pub struct Router {
+    threads: u8,
+    /// By shard: its thread, and whether the layout has this node lead it.
+    shards: Vec<(ThreadId, bool)>,
+}
+
+impl Router {
+    /// Deals out the shards that this node is to lead, and then those that it is to follow. Partners stay together, so
+    /// that a hop between them wakes nobody.
+    pub fn new(layout: &Layout, node: NodeId, threads: usize) -> Router {
+        let threads = threads.clamp(1, ThreadId::LIMIT);
+        let is_led = |shard: ShardId| layout.shard(shard).preferred[0] == node;
+        let mut router = Router { threads: threads as u8, shards: vec![] };
+        router.shards = layout.shard_ids().map(|shard| (router.thread_of(shard), is_led(shard))).collect();
+
+        let mut loads = vec![0; threads];
+        let mut held: Vec<_> = layout.shard_ids().filter(|&it| layout.shard(it).preferred.contains(&node)).collect();
+        held.sort_by_key(|&shard| (!is_led(shard), layout.partner(shard)));
+        for shard in held {
+            let (partner, leads) = (layout.partner(shard), is_led(shard));
+            let thread = match leads && partner != shard && is_led(partner) {
+                true => router.thread_of(partner).index(),
+                false => (0..threads).min_by_key(|&thread| loads[thread]).expect("there is a thread"),
+            };
+            loads[thread] += if leads { 3 } else { 1 };
+            router.shards[usize::from(shard.0)].0 = ThreadId(thread as u8);
+        }
+        router
+    }
+
+    pub fn threads(&self) -> impl ExactSizeIterator<Item = ThreadId> + use<> {
+        (0..self.threads).map(ThreadId)
+    }
+
+    pub fn thread_of(&self, shard: ShardId) -> ThreadId {
+        let by_number = || ThreadId((shard.0 % u16::from(self.threads)) as u8);
+        self.shards.get(usize::from(shard.0)).map_or_else(by_number, |(thread, _)| *thread)
+    }
+
+    /// Any thread can look after a request. Best is that of its shard, or else the one that has the link to it.
+    pub fn thread_for(&self, request: &Request) -> ThreadId {
+        let Request::Shard(shard, _) = request else { return ThreadId::MAIN };
+        self.shards.get(usize::from(shard.0)).filter(|(_, is_led)| *is_led).map_or(ThreadId::MAIN, |it| it.0)
+    }
+
+    pub(crate) fn route(&self, message: Message, mut deliver: impl FnMut(ThreadId, Message)) {
+        // It may be that of an earlier process with more threads. The boot id then tells.
+        let named = |thread: ThreadId| ThreadId(thread.0 % self.threads);
+        let thread = match &message {
+            _ if self.threads == 1 => ThreadId::MAIN,
+            Message::ForLeader { shard, .. }
+            | Message::ForReplica { shard, .. }
+            | Message::AskHearsay { listener: shard, .. }
+            | Message::Locate(shard) => self.thread_of(*shard),
+            Message::Canvass { .. } | Message::Canvassed { .. } => self.thread_of(ShardId::COORDINATOR),
+            Message::Response { client, .. } => named(client.thread),
+            Message::StatusReply(reply) => named(reply.thread),
+            Message::Inspected { .. } => ThreadId::MAIN,
+            Message::News(_) | Message::Inspect { .. } => {
+                return self.threads().for_each(|thread| deliver(thread, message.clone()));
+            }
+            Message::Durable(notices) => return self.divide(notices, deliver),
+        };
+        deliver(thread, message);
+    }
+
+    fn divide(&self, notices: &[Notice], mut deliver: impl FnMut(ThreadId, Message)) {
+        for thread in self.threads() {
+            let own: SmallVec<_> = notices.iter().filter(|it| self.thread_of(it.listener) == thread).copied().collect();
+            if !own.is_empty() {
+                deliver(thread, Message::Durable(own));
+            }
+        }
+    }
+}

@@ -19,12 +19,12 @@ pub fn decode(input: &[u8]) -> bool {
         return false;
     }
     let (id, from) = (specimens::worker(), LAYOUT.shard(ShardId(1)).founders[1]);
-    let mut node = specimens::boot(id, Recovered::default()).expect("it is new");
+    let (node, mut thread) = specimens::boot(id, Recovered::default()).expect("it is new");
     for message in messages {
-        node.handle(0, Input::Message { from, message });
-        node.poll(0, &mut vec![]).ok();
+        node.route(0, Input::Message { from, message }, |_, input| thread.handle(0, input));
+        thread.poll(0, &mut vec![]).ok();
     }
-    node.poll(SECOND, &mut vec![]).ok();
+    thread.poll(SECOND, &mut vec![]).ok();
     true
 }
 

@@ -65,7 +65,7 @@ async fn assert_books_hold(api: &Api, checkouts: &BTreeSet<String>) {
 
 #[tokio::test]
 async fn a_restore_keeps_what_was_acknowledged_and_charges_nobody_again() {
-    let mut cluster = Cluster::start(&["--shards", "2"]).await;
+    let mut cluster = Cluster::start(&["--shards", "2", "--threads", "2"]).await;
     let (api, dir, outcomes) = (&cluster.api, cluster.dir().display().to_string(), Outcomes::default());
     tokio::join!(api.stock("flights/f", 1_000_000, 100), api.stock("hotels/h", 1_000_000, 100));
     let story = async {

@@ -24,6 +24,16 @@ async fn work_that_a_whole_shard_lost_is_rolled_back_and_done_again() {
 }
 
 #[tokio::test]
+async fn a_machines_death_rolls_back_only_the_checkouts_that_used_it() {
+    survives("kill-machine").await;
+}
+
+#[tokio::test]
+async fn a_copysets_death_rolls_back_only_the_checkouts_that_used_it() {
+    survives("kill-copyset").await;
+}
+
+#[tokio::test]
 async fn nothing_acknowledged_is_lost_when_every_node_dies_at_once() {
     survives("kill-everything").await;
 }

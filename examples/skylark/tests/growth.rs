@@ -15,7 +15,7 @@ fn command(cluster: &Cluster, words: &str) -> Command {
 
 #[tokio::test]
 async fn no_checkout_is_lost_or_rolled_back_while_every_service_splits() {
-    let cluster = Cluster::start(&["--shards", "1"]).await;
+    let cluster = Cluster::start(&["--shards", "1", "--threads", "2"]).await;
     let report = cluster.dir().join("report.json");
     let mut load = command(&cluster, "load --gentle --rate 100 --warm-up 0 --seconds 10")
         .arg("--json")

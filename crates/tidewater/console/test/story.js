@@ -113,11 +113,12 @@ async function aCheckoutPassesTheBarrierTwice() {
 }
 
 async function aPausedNodeMarksItsMachine() {
-  cluster.signal(["hotel-1"], "SIGSTOP");
+  // The page and `Cluster.get` use the last ingress and the first.
+  const { name, machine } = cluster.info.nodes.filter((node) => node.ingress)[1];
+  cluster.signal([name], "SIGSTOP");
   await shows("#trouble", /1 silent node/);
-  const { machine } = cluster.info.nodes.find((node) => node.name === "hotel-1");
   assert.deepEqual(await all(".machine.ailing"), [machine]);
-  cluster.signal(["hotel-1"], "SIGCONT");
+  cluster.signal([name], "SIGCONT");
 }
 
 async function takeScreenshot() {

@@ -118,7 +118,8 @@ fn local_differences(saved: &Layout, wished: &Layout, args: &UpArgs) -> Vec<[Str
         }
         if args.nodes.as_ref().is_some_and(|counts| counts.of(name).is_some()) {
             let nodes = |layout: &Layout| layout.node_ids().filter(|&node| layout.role(node) == name).count();
-            figures.push(figure(format!("--nodes {name}="), &nodes));
+            let [created, asked] = figure(format!("--nodes {name}="), &nodes);
+            figures.push([if nodes(saved) == 0 { format!("{name} on shared nodes") } else { created }, asked]);
         }
     }
     figures

@@ -4,7 +4,7 @@ use std::{fs, path::Path};
 
 use nix::sys::signal::Signal;
 
-use crate::harness::{Site, ask, eventually, free_ports, is_private, node, shop, signal};
+use crate::harness::{Site, ask, eventually, free_ports, is_private, leader, shop, signal};
 
 type Damage = fn(&mut Vec<u8>);
 
@@ -52,19 +52,19 @@ pub fn a_damaged_backup_an_unknown_workflow_and_a_used_folder_are_refused() {
 
 pub fn a_backup_during_failovers_is_whole_or_leaves_nothing() {
     let (old, new) = (Site::new(), Site::new());
-    let (up, info) = old.up("");
+    let (up, info) = old.up("--threads 2");
     ask(&info, "PUT", "/orders/first");
     let mut whole = None;
-    for victim in ["stock-0", "stock-1", "stock-2"] {
+    for (round, shard) in ["stock/0", "stock/1", "orders/0"].into_iter().enumerate() {
         old.wait_for_status(0);
-        let out = old.beside(victim);
+        let (out, victim) = (old.beside(&format!("backup-{round}")), leader(&old.info(), shard).pid);
         let mut backup = old.run(&format!("backup --out {out}"));
         // The folder appears just before the shards are asked to hold.
         while !Path::new(&out).exists() && !backup.has_ended() {}
-        signal(node(&old.info(), victim).pid, Signal::SIGKILL);
+        signal(victim, Signal::SIGKILL);
         assert_eq!(backup.wait().success(), Path::new(&out).exists(), "{}", backup.output());
         whole = Path::new(&out).exists().then_some(out).or(whole);
-        ask(&info, "PUT", &format!("/orders/{victim}"));
+        ask(&info, "PUT", &format!("/orders/{round}"));
     }
     let whole = whole.unwrap_or_else(|| {
         back_up(&old, &old.beside("calm"));

@@ -16,7 +16,7 @@ use nix::{
     unistd::Pid,
 };
 use tempfile::TempDir;
-use tidewater::{ClusterInfo, NodeInfo};
+use tidewater::{ClusterInfo, NodeInfo, http::reports::ClusterReport};
 
 /// When this is set, the test program is the shop.
 pub const AS_SHOP: &str = "TIDEWATER_TEST_AS_SHOP";
@@ -158,6 +158,20 @@ pub fn node<'a>(info: &'a ClusterInfo, name: &str) -> &'a NodeInfo {
     info.nodes.iter().find(|node| node.name == name).unwrap()
 }
 
+/// The nodes that hold a shard, with its leader first. It waits for there to be one.
+pub fn replicas<'a>(info: &'a ClusterInfo, shard: &str) -> Vec<&'a NodeInfo> {
+    let mut found = eventually("the shard has a leader", || {
+        let ClusterReport { shards } = serde_json::from_str(&ask(info, "GET", "/v1/cluster")).unwrap();
+        shards.into_iter().find(|it| it.name == shard && it.leader.is_some())
+    });
+    found.replicas.sort_by_key(|name| Some(name) != found.leader.as_ref());
+    found.replicas.iter().map(|name| node(info, name)).collect()
+}
+
+pub fn leader<'a>(info: &'a ClusterInfo, shard: &str) -> &'a NodeInfo {
+    replicas(info, shard)[0]
+}
+
 pub fn is_private(path: &Path) -> bool {
     std::os::unix::fs::PermissionsExt::mode(&fs::metadata(path).unwrap().permissions()) & 0o077 == 0
 }
@@ -173,10 +187,11 @@ pub fn http(method: &str, url: &str, token: &str) -> (u16, String) {
     }
 }
 
-/// Asks the first ingress, and again for as long as the outcome is unknown.
+/// Asks one ingress after another, from the first, for as long as the outcome is unknown.
 #[track_caller]
 pub fn ask(info: &ClusterInfo, method: &str, path: &str) -> String {
-    let send = || Some(http(method, &format!("{}{path}", info.ingress[0]), &info.token));
+    let mut ingresses = info.ingress.iter().cycle();
+    let mut send = || Some(http(method, &format!("{}{path}", ingresses.next()?), &info.token));
     let (status, body) = eventually("there is an answer", || send().filter(|(status, _)| ![0, 503].contains(status)));
     assert_eq!(status, 200, "{body}");
     body

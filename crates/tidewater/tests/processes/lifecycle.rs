@@ -9,11 +9,11 @@ use crate::harness::*;
 
 pub fn a_cluster_resumes_with_its_state_addresses_and_token() {
     let site = Site::new();
-    let (up, before) = site.up("--machines 4 --shards stock=4");
+    let (up, before) = site.up("--machines 4 --shards stock=4 --threads 3");
     assert_eq!(ask(&before, "PUT", "/orders/first"), "sent");
     up.stop(SIGTERM);
 
-    let (_up, after) = site.up("--flush-ms 0");
+    let (_up, after) = site.up("--flush-ms 0 --threads 2");
     assert_eq!(ask(&after, "PUT", "/orders/second"), "sent");
     assert_eq!(ask(&after, "GET", "/taken"), r#"["first","second"]"#);
     let without_pids = |info: ClusterInfo| {
@@ -31,15 +31,26 @@ pub fn each_machine_has_its_own_address_and_secrets_stay_private() {
     if cfg!(target_os = "linux") {
         assert!(pairs.iter().eq(["m0 127.0.0.2", "m1 127.0.0.3", "m2 127.0.0.4", "m3 127.0.0.5"]), "{pairs:?}");
     }
-    assert!(info.nodes.iter().all(|node| node.ingress.is_some() == (node.role == "orders")));
+    assert!(info.nodes.len() == 4 && info.nodes.iter().all(|node| node.role == "mixed" && node.ingress.is_some()));
     assert!(is_private(&site.dir().join("secret")) && is_private(&site.dir().join("cluster.json")));
     assert!(info.nodes.iter().all(|node| !(node.command.concat() + &site.log(&node.name)).contains(&info.token)));
+}
+
+pub fn a_service_with_nodes_of_its_own_keeps_off_the_shared_ones() {
+    let site = Site::new();
+    let (_up, info) = site.up("--nodes stock=3");
+    assert_eq!(ask(&info, "PUT", "/orders/first"), "sent");
+
+    for (shard, role) in [("stock/0", "stock"), ("orders/0", "mixed"), ("coordinator/0", "mixed")] {
+        assert!(replicas(&info, shard).iter().all(|node| node.role == role), "{shard}");
+    }
+    assert!(info.nodes.iter().all(|node| node.ingress.is_some() == (node.role == "mixed")));
 }
 
 pub fn stopping_ends_every_node_even_a_paused_one() {
     let site = Site::new();
     let (mut up, info) = site.up("");
-    signal(node(&info, "stock-0").pid, SIGSTOP);
+    signal(leader(&info, "stock/0").pid, SIGSTOP);
 
     signal(up.pid(), SIGINT);
     assert!(up.wait().success());
@@ -50,10 +61,10 @@ pub fn stopping_ends_every_node_even_a_paused_one() {
 pub fn a_killed_node_is_restarted_and_its_pid_rewritten() {
     let site = Site::new();
     let (_up, info) = site.up("");
-    let old_pid = node(&info, "orders-0").pid;
-    signal(old_pid, SIGKILL);
+    let victim = leader(&info, "orders/0");
+    signal(victim.pid, SIGKILL);
 
-    eventually("there is a new pid", || (node(&site.info(), "orders-0").pid != old_pid).then_some(()));
+    eventually("there is a new pid", || (node(&site.info(), &victim.name).pid != victim.pid).then_some(()));
     assert_eq!(ask(&info, "PUT", "/orders/first"), "sent");
     site.wait_for_status(0);
 }
@@ -61,7 +72,7 @@ pub fn a_killed_node_is_restarted_and_its_pid_rewritten() {
 pub fn with_no_restart_a_node_stays_dead_until_its_command_is_run() {
     let site = Site::new();
     let (_up, info) = site.up("--no-restart");
-    let victim = node(&info, "stock-0");
+    let victim = leader(&info, "stock/0");
     signal(victim.pid, SIGKILL);
 
     site.wait_for_status(3);
@@ -79,8 +90,9 @@ pub fn nodes_outlive_a_killed_up_and_the_next_up_replaces_them() {
     signal(first_up.pid(), SIGKILL);
     first_up.wait();
 
-    signal(node(&info, "orders-0").pid, SIGKILL);
-    let mut by_hand = Process::start(&node(&info, "orders-0").command);
+    let victim = leader(&info, "orders/0");
+    signal(victim.pid, SIGKILL);
+    let mut by_hand = Process::start(&victim.command);
     assert_eq!(ask(&info, "PUT", "/orders/first"), "sent");
 
     let (_up, info) = site.up("");
@@ -90,14 +102,14 @@ pub fn nodes_outlive_a_killed_up_and_the_next_up_replaces_them() {
 
 pub fn a_node_whose_disk_fails_steps_down_and_comes_back_in_the_same_process() {
     let site = Site::new();
-    let (_up, info) = site.up("--no-restart");
-    let victim = node(&info, "orders-0");
+    let (_up, info) = site.up("--no-restart --threads 2");
+    let victim = leader(&info, "orders/0");
     fs::rename(&victim.data, site.beside("away")).unwrap();
     fs::write(&victim.data, "not a folder").unwrap();
 
     // The open log still takes writes, so the failure shows at the next checkpoint.
     assert_eq!(ask(&info, "PUT", "/orders/first"), "sent");
-    eventually("the node steps down", || site.log("orders-0").contains("has stepped down").then_some(()));
+    eventually("the node steps down", || site.log(&victim.name).contains("has stepped down").then_some(()));
     let (status, body) = http("PUT", &format!("{}/orders/second", victim.ingress.as_ref().unwrap()), "");
     assert!(status == 503 && body.contains("its disk has failed"), "{status} {body}");
     site.wait_for_status(3);
@@ -119,13 +131,13 @@ pub fn three_machines_form_a_cluster_from_one_file() {
     let file = sites[0].beside("cluster.toml");
     let base_port = free_ports().to_string();
     shop(["init-cluster", "localhost", "127.0.0.1", "127.0.0.1", "--base-port", &base_port, "--out", &file])
-        .ends_with(0, "9 nodes on 3 machines");
+        .ends_with(0, "3 nodes on 3 machines");
 
     let mut ups = [0, 1, 2].map(|number| sites[number].run(&format!("up --config {file} --machine m{number}")));
     let infos = [0, 1, 2].map(|number| sites[number].ready(&mut ups[number]));
     for (number, info) in infos.iter().enumerate() {
         assert_eq!((&info.ingress, &info.token), (&infos[0].ingress, &infos[0].token));
-        assert!(info.nodes.len() == 3 && info.nodes.iter().all(|node| node.machine == format!("m{number}")));
+        assert!(info.nodes.len() == 1 && info.nodes.iter().all(|node| node.machine == format!("m{number}")));
     }
     assert_eq!(infos[0].ingress.len(), 3);
     assert_eq!(ask(&infos[2], "PUT", "/orders/first"), "sent");

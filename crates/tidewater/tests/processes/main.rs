@@ -35,6 +35,7 @@ fn main() -> ExitCode {
         encryption::off_loopback_up_demands_certificates_for_the_machines_address,
         lifecycle::a_cluster_resumes_with_its_state_addresses_and_token,
         lifecycle::each_machine_has_its_own_address_and_secrets_stay_private,
+        lifecycle::a_service_with_nodes_of_its_own_keeps_off_the_shared_ones,
         lifecycle::stopping_ends_every_node_even_a_paused_one,
         lifecycle::a_killed_node_is_restarted_and_its_pid_rewritten,
         lifecycle::with_no_restart_a_node_stays_dead_until_its_command_is_run,

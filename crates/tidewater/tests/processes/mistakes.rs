@@ -13,7 +13,7 @@ pub fn bad_flags_leave_no_folder_behind() {
     site.run("up --machines 2").ends_with(2, "--machines");
     site.run("up --flush-ms 1001").ends_with(2, "--flush-ms");
     site.run("up --machine m0").ends_with(2, "--config");
-    site.run("node --name stock-0").ends_with(1, "holds no cluster");
+    site.run("node --name node-0").ends_with(1, "holds no cluster");
     site.run("status").ends_with(1, "holds no cluster");
     assert!(!site.dir().exists());
 }
@@ -21,10 +21,10 @@ pub fn bad_flags_leave_no_folder_behind() {
 pub fn a_second_up_or_a_second_copy_of_a_node_is_refused() {
     let site = Site::new();
     let (up, info) = site.up("");
-    let running = node(&info, "stock-0");
+    let running = node(&info, "node-0");
 
     site.run("up").ends_with(1, &format!("already running as process {}", up.pid()));
-    Process::start(&running.command).ends_with(1, &format!("stock-0 is already running as process {}", running.pid));
+    Process::start(&running.command).ends_with(1, &format!("node-0 is already running as process {}", running.pid));
     assert_eq!(site.info(), info);
     assert_eq!(ask(&info, "PUT", "/orders/first"), "sent");
 }
@@ -37,10 +37,10 @@ pub fn resuming_in_another_shape_or_on_a_taken_port_is_refused() {
     let saved = plan();
 
     site.run("up --shards stock=3").ends_with(1, "created with --shards stock=2, not --shards stock=3");
-    site.run("up --nodes 6").ends_with(1, "created with --nodes orders=3, not --nodes orders=6");
+    site.run("up --nodes 6").ends_with(1, "created with orders on shared nodes, not --nodes orders=6");
     site.run("up --machines 5").ends_with(1, "created with --machines 3, not --machines 5");
 
-    let evicted = node(&info, "stock-1");
+    let evicted = node(&info, "node-1");
     let squatter = TcpListener::bind(evicted.listen).unwrap();
     site.run("up --flush-ms 1").ends_with(1, &format!("{} is in use", evicted.listen));
     Process::start(&evicted.command).ends_with(1, &format!("{} is in use", evicted.listen));
@@ -57,9 +57,9 @@ pub fn a_data_folder_from_another_cluster_stops_the_start() {
         up.stop(SIGTERM);
         info
     });
-    let data = &node(&our_info, "stock-0").data;
+    let data = &node(&our_info, "node-0").data;
     fs::remove_dir_all(data).unwrap();
-    fs::rename(&node(&their_info, "stock-0").data, data).unwrap();
+    fs::rename(&node(&their_info, "node-0").data, data).unwrap();
 
     let mut up = ours.run("up");
     up.wait();
@@ -123,17 +123,20 @@ pub fn a_stalled_shard_is_overridden_only_with_consent() {
     let site = Site::new();
     let (up, info) = site.up("--no-restart --shards 1");
     assert_eq!(ask(&info, "PUT", "/orders/first"), "sent");
-    let [gone, restarted] = ["stock-0", "stock-1"].map(|name| node(&info, name));
+    let [gone, restarted, _] = replicas(&info, "stock/0")[..] else { panic!("a shard has three replicas") };
     signal(gone.pid, SIGKILL);
     signal(restarted.pid, SIGKILL);
     let by_hand = Process::start(&restarted.command);
-    let has_answered = |json: &serde_json::Value| json["nodes"]["stock-1"].is_object();
+    let has_answered = |json: &serde_json::Value| json["nodes"][&restarted.name].is_object();
     eventually("it is back", || serde_json::from_str(&ask(&info, "GET", "/v1/counters")).ok().filter(has_answered));
 
     site.run("override stock/9 --accept-data-loss").ends_with(2, "no shard named");
     site.run("override stock/0").ends_with(2, "even if it was acknowledged");
     site.run("status").ends_with(3, "NO LEADER");
-    site.run("override stock/0 --accept-data-loss --json").ends_with(0, r#""status": "ordered""#);
+    // The same two nodes hold every shard.
+    for shard in ["stock/0", "orders/0"] {
+        site.run(&format!("override {shard} --accept-data-loss --json")).ends_with(0, r#""status": "ordered""#);
+    }
     assert_eq!(ask(&info, "GET", "/taken"), r#"["first"]"#);
 
     drop(by_hand);

@@ -103,7 +103,7 @@ fn replicas_on(info: &ClusterInfo, machine: &str) -> usize {
 
 pub fn shards_split_under_load_and_the_first_flags_still_resume_the_cluster() {
     let site = Site::new();
-    let (up, info) = site.up("--shards 2");
+    let (up, info) = site.up("--shards 2 --threads 2");
     let crowd = Crowd::gather(&info);
     site.run("grow --shards orders=3,stock=5 --json").ends_with(0, r#""done":9,"total":9,"waiting":[]"#);
     let placed = crowd.disperse();
@@ -123,7 +123,7 @@ pub fn shards_split_under_load_and_the_first_flags_still_resume_the_cluster() {
 
 pub fn a_machine_is_added_and_another_drained_under_load() {
     let site = Site::new();
-    let (_up, info) = site.up("");
+    let (_up, info) = site.up("--threads 2");
     let crowd = Crowd::gather(&info);
     site.run("drain m0").ends_with(1, "`grow` first");
     site.run("grow --machines 4").ends_with(0, "placing shards: 5 of 5");
@@ -147,7 +147,8 @@ pub fn a_rolling_restart_under_load_brings_every_node_onto_the_new_build() {
         fs::rename(&draft, &program).unwrap();
     };
     install();
-    let mut up = Process::start(&[&program, "up", "--dir", site.dir().to_str().unwrap()].map(String::from));
+    let mut up =
+        Process::start(&[&program, "up", "--threads=2", "--dir", site.dir().to_str().unwrap()].map(String::from));
     let info = site.ready(&mut up);
     let starts =
         || get::<CountersReport>(&info, "/v1/counters").nodes.into_values().map(|it| it.unwrap().started_micros);
@@ -182,7 +183,7 @@ pub fn a_machine_that_slept_through_the_growth_catches_up_with_its_old_cluster_f
     let (third, mut fourth) = (start(2, &old), start(3, &new));
     grow.ends_with(0, "placing shards: 7 of 7");
     assert!(replicas_on(&sites[3].ready(&mut fourth), "m3") >= 4);
-    assert!(sites[2].log("coordinator-2").contains("the cluster has grown"));
+    assert!(sites[2].log("node-2").contains("the cluster has grown"));
 
     third.stop(Signal::SIGTERM);
     let mut third = start(2, &old);

@@ -71,7 +71,7 @@ enum Command {
 pub fn main() -> ExitCode {
     let application = Application::new().workflow(&ORDER, order).handler(&TAKE).effect(&SEND, Courier);
     let services =
-        ["orders", "stock"].map(|name| tidewater::ServicePlan { name: name.into(), shards: 2, nodes: 3, beside: None });
+        ["orders", "stock"].map(|name| tidewater::ServicePlan { name: name.into(), shards: 2, nodes: 0, beside: None });
     let done = match Command::parse() {
         Command::Up(args) => Up::prepare(&args, &application, &services).and_then(Up::run),
         Command::Node(args) => run_node(&args, application, routes),

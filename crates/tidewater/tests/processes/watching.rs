@@ -13,7 +13,7 @@ use tidewater::{
     http::reports::{ClusterReport, Dependency, GraphReport, StagesReport},
 };
 
-use crate::harness::{Process, Site, ask, eventually, http, node, signal};
+use crate::harness::{Process, Site, ask, eventually, http, replicas, signal};
 
 fn up_with(site: &Site, variable: &str) -> (Process, ClusterInfo) {
     let (program, dir) = (std::env::current_exe().unwrap().display().to_string(), site.dir().display().to_string());
@@ -24,12 +24,13 @@ fn up_with(site: &Site, variable: &str) -> (Process, ClusterInfo) {
 
 pub fn one_ingress_gives_the_metrics_of_every_node_but_only_to_the_operator() {
     let site = Site::new();
-    let (_up, info) = site.up("--no-restart");
+    let (_up, info) = site.up("--no-restart --nodes stock=3");
     for path in ["/metrics", "/v1/stages", "/v1/timelines", "/v1/recoveries/graph"] {
         assert_eq!(http("GET", &format!("{}{path}", info.ingress[0]), "a guess").0, 401, "{path}");
     }
     ask(&info, "PUT", "/orders/a");
-    signal(node(&info, "stock-2").pid, Signal::SIGKILL);
+    let [survivor, _, victim] = replicas(&info, "stock/0")[..] else { panic!("a shard has three replicas") };
+    signal(victim.pid, Signal::SIGKILL);
 
     let value = |metrics: &str, series: &str, label: &str| -> Option<f64> {
         let line = metrics.lines().find(|line| line.starts_with(series) && line.contains(label))?;
@@ -38,9 +39,9 @@ pub fn one_ingress_gives_the_metrics_of_every_node_but_only_to_the_operator() {
     let metrics = eventually("the dead node shows, and the others answer", || {
         let metrics = ask(&info, "GET", "/metrics");
         let is_up = |name: &str| value(&metrics, "tidewater_node_up", name) == Some(1.0);
-        info.nodes.iter().all(|node| is_up(&node.name) == (node.name != "stock-2")).then_some(metrics)
+        info.nodes.iter().all(|node| is_up(&node.name) == (node != victim)).then_some(metrics)
     });
-    assert!(value(&metrics, "tidewater_flushes_total", "stock-0") > Some(0.0), "a node without HTTP is there too");
+    assert!(value(&metrics, "tidewater_flushes_total", &survivor.name) > Some(0.0), "a node without HTTP is there too");
     assert_eq!(value(&metrics, "tidewater_http_responses_total", "2xx"), Some(1.0), "operators' requests do not count");
     assert_eq!(value(&metrics, "tidewater_http_latency_seconds_bucket", "le=\"0.006\""), Some(0.0));
     assert!(value(&metrics, "tidewater_http_latency_seconds_bucket", "le=\"+Inf\"") >= Some(1.0));
@@ -51,7 +52,7 @@ pub fn an_ingress_without_a_quorum_is_alive_but_not_ready() {
     let site = Site::new();
     let (_up, info) = site.up("");
     let status = |path: &str| http("GET", &format!("{}{path}", info.ingress[0]), "").0;
-    let signal_the_others = |with| ["orders-1", "orders-2"].map(|name| signal(node(&info, name).pid, with));
+    let signal_the_others = |with| info.nodes[1..].iter().for_each(|node| signal(node.pid, with));
     eventually("it is ready", || (status("/readyz") == 200).then_some(()));
 
     signal_the_others(Signal::SIGSTOP);
@@ -64,8 +65,8 @@ pub fn an_ingress_without_a_quorum_is_alive_but_not_ready() {
 
 pub fn logs_can_be_json() {
     let site = Site::new();
-    let _up = up_with(&site, "TIDEWATER_LOG_FORMAT=json");
-    let logs = ["stock-0", "stock-1", "stock-2"].map(|name| site.log(name)).concat();
+    let (_up, info) = up_with(&site, "TIDEWATER_LOG_FORMAT=json");
+    let logs: String = info.nodes.iter().map(|node| site.log(&node.name)).collect();
     let lines: Vec<Value> = logs.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
     assert!(lines.iter().any(|line| line["message"] == "leading" && line["shard"] == "stock/0"), "{logs}");
 }

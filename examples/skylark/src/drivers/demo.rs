@@ -36,7 +36,7 @@ pub async fn demo(DemoArgs { rate, seconds, scratch }: DemoArgs) -> Result<()> {
     let rate = rate.unwrap_or((100 * cores).min(2000) as f64);
     let demo = Demo { rate, length: seconds, seat_hold_shards: if cores < 8 { 2 } else { 5 }, scratch };
     println!("A Skylark checkout passes through nine services in turn, and the eighth charges a card. Each service");
-    println!("keeps three replicas, in separate processes, and a disk flush takes 8 ms.");
+    println!("keeps three replicas, on the nodes of three machines, and a disk flush takes 8 ms.");
     println!("This machine has {cores} cores, so the load is {rate} checkouts a second.");
 
     println!("\n1. Without speculation, each step waits for its own flush.");

@@ -25,7 +25,7 @@ pub const PROGRAM: &str = env!("CARGO_BIN_EXE_skylark");
 /// The time that a cluster has to finish everything once its faults are mended.
 pub const PATIENCE: Duration = Duration::from_secs(60);
 
-/// A cluster is over thirty processes, which is enough for two cores.
+/// One cluster is enough for two cores.
 static TURN: Semaphore = Semaphore::const_new(1);
 
 /// Waits until no other test in this program runs a cluster.

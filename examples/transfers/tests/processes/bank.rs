@@ -45,9 +45,14 @@ impl Bank {
         bank
     }
 
-    /// `up` starts them again.
-    pub fn kill_all(&self, role: &str) {
-        for node in ClusterInfo::read(self.dir.path()).unwrap().nodes.iter().filter(|node| node.role == role) {
+    /// Kills every node that has a replica of the service. `up` starts them again.
+    pub fn kill_all(&self, service: &str) {
+        let (_, cluster) = self.ask("GET", "/v1/cluster", Value::Null);
+        let shards = cluster["shards"].as_array().unwrap().iter();
+        let shards = shards.filter(|shard| shard["name"].as_str().unwrap().starts_with(service));
+        let holders: Vec<_> = shards.flat_map(|shard| shard["replicas"].as_array().unwrap()).collect();
+        let nodes = ClusterInfo::read(self.dir.path()).unwrap().nodes;
+        for node in nodes.iter().filter(|node| holders.iter().any(|name| **name == node.name)) {
             kill(Pid::from_raw(node.pid as i32), Signal::SIGKILL).unwrap();
         }
     }

@@ -33,7 +33,15 @@ fn moved(bank: &Bank) -> (u64, u64) {
 
 #[test]
 fn every_transfer_happens_once_though_whole_services_are_killed_under_load() {
-    let bank = bank_with_accounts("--shards 2");
+    kill_each_service_under_load(bank_with_accounts("--shards 2 --nodes 3"));
+}
+
+#[test]
+fn every_transfer_happens_once_though_the_nodes_that_the_services_share_are_killed_under_load() {
+    kill_each_service_under_load(bank_with_accounts("--shards 2 --threads 2"));
+}
+
+fn kill_each_service_under_load(bank: Bank) {
     assert_eq!(bank.ask("PUT", &format!("{TRANSFERS}/large?wait=false"), pay(5_000)).0, 202);
     let (sent, is_over) = (AtomicU64::new(0), AtomicBool::new(false));
     let send = || {
@@ -51,9 +59,9 @@ fn every_transfer_happens_once_though_whole_services_are_killed_under_load() {
         let _over = OnDrop(&is_over);
         (0..8).for_each(|_| drop(scope.spawn(send)));
         assert_eq!(approve(), (200, json!({"delivery": "durable"})));
-        for role in ["accounts", "bank"] {
+        for service in ["accounts", "bank"] {
             await_more();
-            bank.kill_all(role);
+            bank.kill_all(service);
         }
         await_more();
     });
@@ -141,7 +149,7 @@ fn a_timeline_shows_steps_running_ahead_of_the_disk_and_the_end_waiting_for_it()
 
 #[test]
 fn a_drained_machine_holds_no_replica_until_it_is_undrained() {
-    let bank = bank_with_accounts("--machines 4 --nodes 4");
+    let bank = bank_with_accounts("--machines 4");
     let replicas_on_m0 = || {
         let shards = bank.operate("status").1["shards"].as_array().unwrap().clone();
         let replicas = shards.iter().flat_map(|shard| shard["replicas"].as_array().unwrap());

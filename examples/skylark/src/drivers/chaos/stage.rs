@@ -1,6 +1,6 @@
 //! What a schedule works with: a local cluster under load, and the means to harm it. Each act goes into the record.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -12,7 +12,11 @@ use tidewater::NodeInfo;
 
 use super::trial::Trial;
 use crate::{
-    drivers::{check::record::Event, local_cluster::LocalCluster},
+    drivers::{
+        check::record::Event,
+        contract::{ClusterView, Role},
+        local_cluster::LocalCluster,
+    },
     gateway::fake::FaultRule,
 };
 
@@ -28,6 +32,24 @@ impl Stage {
 
     pub async fn leader(&self, shard: &str) -> Result<String> {
         Ok(self.cluster.replicas(shard).await?.swap_remove(0))
+    }
+
+    /// Each node once, though it may lead several of the shards.
+    pub async fn leaders(&self, shards: &[&str]) -> Result<Vec<String>> {
+        let mut leaders = BTreeSet::new();
+        for shard in shards {
+            leaders.insert(self.leader(shard).await?);
+        }
+        Ok(leaders.into_iter().collect())
+    }
+
+    /// That rollback is exact means nothing unless a checkout can get by without the victims.
+    pub async fn require_bystanders(&self, victims: &[String]) -> Result<()> {
+        let view: ClusterView = self.cluster.client.fetch("/v1/cluster").await?;
+        let spared = view.shards.iter().filter(|shard| !shard.replicas.iter().any(|node| victims.contains(node)));
+        let roles: BTreeSet<_> = spared.filter_map(|shard| Some(Role::of_shard(&shard.name)?.0)).collect();
+        ensure!(roles.len() == Role::ALL.len(), "only {roles:?} have a shard that is clear of {victims:?}");
+        Ok(())
     }
 
     pub fn nodes(&self, wanted: impl Fn(&NodeInfo) -> bool) -> Vec<String> {

@@ -17,6 +17,9 @@ use crate::drivers::{
 
 const PAUSE: Duration = Duration::from_secs(10);
 
+/// The coordinator can be paused or measured alone only on nodes of its own, which it has if every service has.
+const APART: &[&str] = &["--nodes=3"];
+
 /// Each asks as fast as it is answered, up to this often. Together they send several times what all the nodes do.
 const FLOODERS: usize = 64;
 const FLOOD_INTERVAL: Duration = Duration::from_millis(10);
@@ -28,12 +31,12 @@ pub async fn coordinator(bench: &mut Bench<'_>) -> Result<()> {
     let growth = usual.usage.coordinator_messages as f64 / light.usage.coordinator_messages as f64;
     bench.results.add("coordinator: its messages at ten times the rate", growth, "times", Limit::AtMost(1.1));
 
-    let (started, plan) = (size.start(bench, &[]).await?, bench.plan_for(rate, PAUSE).gentle());
+    let (started, plan) = (size.start(bench, APART).await?, bench.plan_for(rate, PAUSE).gentle());
     let (paused, ()) = run(bench, "coordinator paused".into(), started, plan, pause).await?;
     compare(bench, "paused for 10 s", &paused, &usual);
 
     let length = bench.args.seconds;
-    let (started, plan) = (size.start(bench, &[]).await?, bench.plan_for(rate, length).gentle());
+    let (started, plan) = (size.start(bench, APART).await?, bench.plan_for(rate, length).gentle());
     let flooding = async |cluster: &mut LocalCluster| Ok(flood(cluster, Instant::now() + length).await);
     let (flooded, answers) = run(bench, "coordinator flooded".into(), started, plan, flooding).await?;
     let answers = answers as f64 / length.as_secs_f64();
@@ -43,7 +46,7 @@ pub async fn coordinator(bench: &mut Bench<'_>) -> Result<()> {
 }
 
 async fn work_at(bench: &mut Bench<'_>, size: Size, rate: f64) -> Result<Report> {
-    let (started, plan) = (size.start(bench, &[]).await?, bench.plan_for(rate, bench.args.seconds).gentle());
+    let (started, plan) = (size.start(bench, APART).await?, bench.plan_for(rate, bench.args.seconds).gentle());
     let (report, ()) = run(bench, format!("coordinator at {rate}/s"), started, plan, async |_| Ok(())).await?;
     let cores = report.usage.node_seconds.get(COORDINATOR).map(|seconds| seconds / report.seconds);
     let messages = report.usage.coordinator_messages as f64 / report.seconds;

@@ -6,7 +6,7 @@ use super::{IDLE_SPAN, Size, count_idle, run_undisturbed, usual_rate};
 use crate::drivers::{
     bench::{figures::Limit, rows::TARGET, runner::Bench},
     crash::TARGET_P99,
-    load::{COORDINATOR, Counted, Report},
+    load::{Counted, Report},
 };
 
 pub async fn instances(bench: &mut Bench<'_>) -> Result<()> {
@@ -30,8 +30,7 @@ fn add_idle_costs(bench: &mut Bench, size: Size, idle: &Counted) {
     add("CPU, all nodes together", idle.total("cpu_micros") as f64 / 1e6 / seconds, "cores", Limit::Under(3.0));
     add("messages that a node sends", idle.mean("messages_sent") / seconds, "/s", Limit::None);
     add("largest node", idle.peak_megabytes() as f64, "MB", Limit::Under(40.0));
-    let links = idle.links_by_role().into_iter().filter(|(role, _)| role != COORDINATOR).map(|(_, links)| links);
-    add("links of a node, in the role with most", links.max().unwrap_or(0) as f64, "", Limit::None);
+    add("links of the median node", idle.links_by_role().into_values().max().unwrap_or(0) as f64, "", Limit::None);
 }
 
 fn add_costs(bench: &mut Bench, size: Size, report: &Report) {
@@ -46,10 +45,7 @@ fn add_costs(bench: &mut Bench, size: Size, report: &Report) {
         let each = report.usage.work.get(counter).map(|&total| total as f64 / report.counts.answered() as f64);
         add(&format!("{what} sent for a checkout"), each, "", Limit::None);
     }
-    let links = report.usage.links.iter().filter(|(role, _)| *role != COORDINATOR).map(|(_, &links)| links as f64);
-    let mean = links.clone().sum::<f64>() / links.clone().count() as f64;
-    add("links of a node, mean of the roles", Some(mean), "", Limit::None);
-    add("links of a node, in the role with most", links.reduce(f64::max), "", Limit::None);
+    add("links of the median node", report.usage.links.values().max().map(|&links| links as f64), "", Limit::None);
     add("shards that had an election", Some(report.failed_over.len() as f64), "", Limit::AtMost(0.0));
 }
 

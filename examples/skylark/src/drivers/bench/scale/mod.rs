@@ -1,4 +1,4 @@
-//! The rows about clusters of hundreds of instances, each its own process on this host.
+//! The rows about clusters of hundreds of instances, with a node for each of their machines on this host.
 
 mod coordinator;
 mod instances;
@@ -41,7 +41,7 @@ impl Size {
     }
 }
 
-/// Hundreds of processes on one host cannot carry the main rate.
+/// Scores of nodes on one host cannot carry the main rate.
 fn usual_rate(bench: &Bench) -> f64 {
     bench.results.rate / 10.0
 }

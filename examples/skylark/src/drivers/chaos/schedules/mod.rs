@@ -24,8 +24,10 @@ pub enum Schedule {
     KillLeader,
     /// Kill all three replicas of the hot shard at once, so that its unsaved work is lost
     KillShard,
-    /// Kill every node on one machine
+    /// Kill one machine of twelve, again and again, so that the work that it has not sent to its followers is lost
     KillMachine,
+    /// Kill three machines of twelve that replicate one another, so that all their shards' unsaved work is lost
+    KillCopyset,
     /// Lose the hot shard's work, and kill more nodes while that is being rolled back
     KillDuringRecovery,
     /// Kill all the coordinators, and then a leader while they are down
@@ -62,7 +64,8 @@ pub enum Schedule {
 
 impl Schedule {
     pub fn loses_work(self) -> bool {
-        matches!(self, Schedule::KillShard | Schedule::KillDuringRecovery | Schedule::CutLeader)
+        use Schedule::*;
+        matches!(self, KillShard | KillMachine | KillCopyset | KillDuringRecovery | CutLeader)
     }
 
     pub fn harms_gateway(self) -> bool {
@@ -73,13 +76,22 @@ impl Schedule {
         matches!(self, Schedule::CutMachine | Schedule::CutLeader | Schedule::FullDisk)
     }
 
-    /// Arguments for `up`. Each seat-hold replica has its own process, so that the hot shard can fail alone.
+    /// Arguments for `up`. Most schedules run on the default of one node for each of three machines.
     pub fn layout(self) -> &'static str {
         match self {
-            Schedule::ReplaceMachine => "--shards 1,checkout=2,seat-hold=2 --nodes 4 --machines 4 --replace-after-s 3",
+            // Each seat-hold replica has its own process, so that the hot shard can fail alone.
+            Schedule::KillShard | Schedule::KillDuringRecovery => {
+                "--shards 1,checkout=2,seat-hold=2 --nodes seat-hold=6 --threads 2"
+            }
+            // Many checkouts never touch the victims. With one flush at a time, a leader holds work back for long.
+            Schedule::KillMachine => "--shards 4 --machines 12 --threads 2 --flush-depth 1",
+            Schedule::KillCopyset => "--shards 4 --machines 12 --threads 2",
+            // The coordinator has nodes of its own only if every service has.
+            Schedule::KillCoordinators => "--shards 1,checkout=2,seat-hold=2 --nodes 3,seat-hold=6",
+            Schedule::ReplaceMachine => "--shards 1,checkout=2,seat-hold=2 --machines 4 --replace-after-s 3",
             // A filter sees machines, not processes, so there are enough of them to leave the victims nearly alone.
             Schedule::CutLeader => "--shards 1,checkout=2,seat-hold=2 --nodes 3,seat-hold=6 --machines 36",
-            _ => "--shards 1,checkout=2,seat-hold=2 --nodes 3,seat-hold=6 --machines 3",
+            _ => "--shards 1,checkout=2,seat-hold=2 --threads 2",
         }
     }
 
@@ -91,6 +103,7 @@ impl Schedule {
             Schedule::KillLeader => processes::kill_leaders(stage).await,
             Schedule::KillShard => processes::kill_shard(stage).await,
             Schedule::KillMachine => processes::kill_machine(stage).await,
+            Schedule::KillCopyset => processes::kill_copyset(stage).await,
             Schedule::KillDuringRecovery => processes::kill_during_recovery(stage).await,
             Schedule::KillCoordinators => processes::kill_coordinators(stage).await,
             Schedule::KillEverything => processes::kill_everything(stage).await,

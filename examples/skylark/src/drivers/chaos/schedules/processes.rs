@@ -17,8 +17,19 @@ pub async fn kill_leaders(stage: &mut Stage) -> Result<()> {
 }
 
 pub async fn kill_machine(stage: &mut Stage) -> Result<()> {
-    let machine = stage.leaders_machine(HOT).await?;
-    do_without(stage, &machine).await
+    stage.require_bystanders(&stage.cluster.replicas(HOT).await?).await?;
+    // A leader that has just sent an entry has nothing to lose, and about one kill in twenty finds it so.
+    for _ in 0..4 {
+        let machine = stage.leaders_machine(HOT).await?;
+        do_without(stage, &machine).await?;
+    }
+    Ok(())
+}
+
+pub async fn kill_copyset(stage: &mut Stage) -> Result<()> {
+    let copyset = stage.cluster.replicas(HOT).await?;
+    stage.require_bystanders(&copyset).await?;
+    outage(stage, &copyset).await
 }
 
 pub async fn kill_shard(stage: &mut Stage) -> Result<()> {
@@ -32,7 +43,7 @@ pub async fn kill_everything(stage: &mut Stage) -> Result<()> {
 
 pub async fn kill_during_recovery(stage: &mut Stage) -> Result<()> {
     let replicas = stage.cluster.replicas(HOT).await?;
-    let mut second = vec![stage.leader("hotel/0").await?, stage.leader("checkout/1").await?];
+    let mut second = stage.leaders(&["hotel/0", "checkout/1"]).await?;
     stage.kill(&replicas).await;
     stage.restart(&replicas)?;
     // As soon as the hot shard has a leader again its cut is spreading, and those downstream are rolling back.
@@ -46,10 +57,10 @@ pub async fn kill_during_recovery(stage: &mut Stage) -> Result<()> {
 }
 
 pub async fn kill_coordinators(stage: &mut Stage) -> Result<()> {
-    let coordinators = stage.nodes(|node| node.role == "coordinator");
+    let coordinators = stage.cluster.replicas("coordinator/0").await?;
     stage.kill(&coordinators).await;
     stage.trial.expect_service().await;
-    let leaders = [stage.leader(HOT).await?, stage.leader("checkout/0").await?];
+    let leaders = stage.leaders(&[HOT, "checkout/0"]).await?;
     stage.kill(&leaders).await;
     tokio::join!(stage.trial.expect_service(), stage.wait(NOTICEABLE));
     stage.restart(&leaders)?;
@@ -73,10 +84,7 @@ pub async fn pause_leader(stage: &mut Stage, shard: &str) -> Result<()> {
 pub async fn replace_machine(stage: &mut Stage) -> Result<()> {
     let first = stage.leaders_machine(HOT).await?;
     stage.kill(&first).await;
-    // The coordinator has three nodes, and so no spare to move to.
-    let is_rebuilt = |shard: &ShardView| {
-        shard.name == "coordinator/0" || (shard.caught_up && shard.replicas.iter().all(|node| !first.contains(node)))
-    };
+    let is_rebuilt = |shard: &ShardView| shard.caught_up && shard.replicas.iter().all(|node| !first.contains(node));
     stage.trial.expect("the dead machine's replicas are rebuilt", |view| view.shards.iter().all(is_rebuilt)).await;
     // Some shards had replicas on both machines, and now depend on the rebuilt ones.
     let second = stage.leaders_machine(HOT).await?;

@@ -18,7 +18,7 @@ const ENOUGH_FAILURES: usize = 10;
 /// | variable | meaning |
 /// |---|---|
 /// | `TIDEWATER_SEEDS` | one seed, or a range such as `0..2000` |
-/// | `TIDEWATER_TRACE` | `events` or `messages`: print what happens |
+/// | `TIDEWATER_TRACE` | `events` or `messages`: print what happens; `digest`: print a hash of it |
 /// | `TIDEWATER_THREADS` | how many seeds run at once; by default, one on each core |
 pub fn sweep<W: Workload>(seeds: Range<u64>) -> Option<Coverage> {
     let chosen = env::var("TIDEWATER_SEEDS").ok().map_or(seeds.clone(), |text| parse_seeds(&text));
@@ -77,8 +77,9 @@ fn threads() -> usize {
 pub fn narration() -> Narration {
     match env::var("TIDEWATER_TRACE").as_deref() {
         Err(_) => Narration::Silent,
+        Ok("digest") => Narration::Digest,
         Ok("events") => Narration::Events,
         Ok("messages") => Narration::Messages,
-        Ok(other) => panic!("TIDEWATER_TRACE is `events` or `messages`, not `{other}`"),
+        Ok(other) => panic!("TIDEWATER_TRACE is `digest`, `events` or `messages`, not `{other}`"),
     }
 }

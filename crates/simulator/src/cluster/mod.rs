@@ -7,6 +7,7 @@ mod backup;
 mod catching_up;
 mod clients;
 mod conditions;
+mod digest;
 mod disk;
 mod disk_faults;
 mod growth;
@@ -31,6 +32,7 @@ pub use self::{
     outputs::Occasion, work::Work,
 };
 use self::{
+    digest::Digest,
     host::{Host, Life},
     network::{Packet, Wire},
     outside::CallUnderWay,
@@ -67,6 +69,7 @@ pub struct Cluster {
     application: Arc<Application>,
     settings: Settings,
     narration: Narration,
+    digest: Option<Digest>,
     now: Micros,
     dice: Dice,
     agenda: Agenda<Due>,
@@ -113,6 +116,7 @@ impl Cluster {
             history: History::default(),
             coverage: Coverage::default(),
             responses: vec![],
+            digest: (narration == Narration::Digest).then(|| Digest::new(seed)),
             is_lost: |_| false,
             now: 0,
             last_late_call: 0,

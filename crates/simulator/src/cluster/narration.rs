@@ -14,6 +14,8 @@ pub enum Narration {
     /// Nothing.
     #[default]
     Silent,
+    /// One line at the end, with a hash of every message, disk write, call and response, and of its time.
+    Digest,
     /// Faults, and all that goes into the history.
     Events,
     /// Those, and every message as it arrives.

@@ -62,6 +62,9 @@ impl Occasion {
 
 impl Cluster {
     pub(super) fn carry_out(&mut self, life: Life, outputs: Vec<Output>) {
+        if let Some(digest) = &mut self.digest {
+            outputs.iter().for_each(|output| digest.add(self.now, life.node, output));
+        }
         let doom = self.host(life.node).doom;
         let doomed = doom.is_some() && outputs.iter().any(|output| Occasion::of(output) == doom);
         let carried_out = if doomed { self.dice.below(outputs.len() + 1) } else { outputs.len() };

@@ -16,7 +16,8 @@ pub fn decode(input: &[u8]) -> bool {
     !messages.is_empty()
 }
 
-/// A follower must believe what its leader logs, and the ledger asserts that it makes sense. `liar` forges the rest.
+/// A follower must believe what its leader logs, and the state machine asserts that it makes sense. `liar` forges the
+/// rest.
 fn remove_entries(message: &mut Message) {
     match message {
         Message::ForReplica { message: ReplicaMessage::Raft(raft), .. } => raft.entries.clear(),

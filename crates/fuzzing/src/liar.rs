@@ -68,7 +68,8 @@ fn no_lie_in_rafts_messages_makes_a_node_panic() {
     let seeds = std::env::var("TIDEWATER_LIARS").map_or(1_000, |count| count.parse().expect("a count of seeds"));
     for seed in 0..seeds {
         let (mut cluster, mut dice) = (TinyCluster::start(), Rng::with_seed(seed));
-        // Forged entries among real work could make any ledger at all. This is about Raft, so the log holds no work.
+        // Forged entries among real work could make any state machine at all. This is about Raft, so the log holds no
+        // work.
         cluster.starts_workflows = false;
         while last_append(&cluster).is_none() {
             cluster.step();

@@ -46,20 +46,20 @@ fn holding_the_fresh_entry_is_not_enough_until_it_commits() {
 }
 
 #[test]
-fn a_majority_ballot_loses_a_commit_and_repeats_a_term() {
-    SMALL.refute(Flaw::MajorityBallot, COMMITS_LAST);
-    SMALL.refute(Flaw::MajorityBallot, ONE_LEADER);
+fn a_majority_recovery_election_loses_a_commit_and_repeats_a_term() {
+    SMALL.refute(Flaw::MajorityRecoveryElection, COMMITS_LAST);
+    SMALL.refute(Flaw::MajorityRecoveryElection, ONE_LEADER);
 }
 
 #[test]
-fn a_replica_that_votes_after_granting_a_ballot_lets_a_term_have_two_leaders() {
+fn a_replica_that_votes_after_granting_a_recovery_election_lets_a_term_have_two_leaders() {
     let steps = Rejoin { writes: 1, ..TWO_BAD_DISKS }.refute(Flaw::GrantKeepsTrust, ONE_LEADER);
-    assert!(steps.iter().any(|(_, step)| *step == Step::WinBallot));
+    assert!(steps.iter().any(|(_, step)| *step == Step::WinRecoveryElection));
 }
 
 #[test]
-fn a_ballot_that_later_lives_may_grant_loses_a_commit() {
-    TWO_BAD_DISKS.refute(Flaw::BallotForAnyLife, COMMITS_LAST);
+fn a_recovery_election_that_later_boots_may_grant_loses_a_commit() {
+    TWO_BAD_DISKS.refute(Flaw::RecoveryElectionForAnyBoot, COMMITS_LAST);
 }
 
 #[test]
@@ -68,7 +68,7 @@ fn removing_a_voter_straight_after_a_promotion_lets_a_term_have_two_leaders() {
 }
 
 #[test]
-fn a_retired_replica_with_no_tombstone_helps_the_old_members_to_a_ballot() {
+fn a_retired_replica_with_no_tombstone_helps_the_old_members_to_a_recovery_election() {
     let steps = Rejoin { candidacies: Some(1), ..REPLACEMENT }.refute(Flaw::NoTombstone, COMMITS_LAST);
     assert!(steps.iter().any(|(_, step)| *step == Step::Retire));
 }
@@ -79,9 +79,9 @@ fn a_former_member_may_lose_its_disk_together_with_a_present_one() {
 }
 
 #[test]
-fn old_members_restart_the_shard_unless_the_register_was_read_during_all_their_lives() {
+fn old_members_restart_the_shard_unless_the_register_was_read_during_all_their_boots() {
     PAST_GROUP.refute(Flaw::WitnessUnheard, COMMITS_LAST);
-    PAST_GROUP.refute(Flaw::AnswerForAnyLife, COMMITS_LAST);
+    PAST_GROUP.refute(Flaw::AnswerForAnyBoot, COMMITS_LAST);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-/// Like the CPU time beside it in the counters, it belongs to the process, and outlasts the lives of its node.
+/// Like the CPU time beside it in the counters, it belongs to the process, and outlasts the boots of its node.
 static SO_FAR: Mutex<Option<Answers>> = Mutex::new(None);
 
 /// How many requests got each status, and how long they took.

@@ -11,7 +11,7 @@ use tokio::{
     sync::{mpsc, oneshot},
 };
 
-use crate::mailbox::{Letter, Mailboxes};
+use crate::mailbox::{Envelope, Mailboxes};
 
 /// An outside call that takes longer is dropped, and its outcome is unclear.
 const OUTSIDE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -38,8 +38,8 @@ enum Job {
     CallOutside(OwedAnswer, OutsideCall),
 }
 
-/// Waking a task from another thread costs a system call, so a turn's jobs cross together. The queues are bounded by the
-/// requests and calls in flight.
+/// Waking a task from another thread costs a system call, so a turn's jobs cross together. The queues are bounded by
+/// the requests and calls in flight.
 #[derive(Clone)]
 pub struct AsyncSide {
     runtimes: Arc<[(runtime::Handle, mpsc::UnboundedSender<Vec<Job>>)]>,
@@ -110,14 +110,14 @@ async fn work(mut batches: mpsc::UnboundedReceiver<Vec<Job>>, application: Arc<A
 pub struct OwedAnswer {
     mailboxes: Mailboxes,
     thread: ThreadId,
-    life: u64,
+    boot_id: u64,
     ticket: u64,
     answer: Option<Bytes>,
 }
 
 impl OwedAnswer {
-    pub fn new(mailboxes: Mailboxes, thread: ThreadId, life: u64, ticket: u64) -> OwedAnswer {
-        OwedAnswer { mailboxes, thread, life, ticket, answer: None }
+    pub fn new(mailboxes: Mailboxes, thread: ThreadId, boot_id: u64, ticket: u64) -> OwedAnswer {
+        OwedAnswer { mailboxes, thread, boot_id, ticket, answer: None }
     }
 
     async fn await_from(mut self, call: impl Future<Output = Option<Bytes>>) {
@@ -128,6 +128,6 @@ impl OwedAnswer {
 impl Drop for OwedAnswer {
     fn drop(&mut self) {
         let answer = Input::OutsideAnswered { ticket: self.ticket, answer: self.answer.take() };
-        self.mailboxes.of(self.thread).post(self.life, [Letter::Input(answer)]);
+        self.mailboxes.of(self.thread).post(self.boot_id, [Envelope::Input(answer)]);
     }
 }

@@ -5,7 +5,7 @@ use tokio::sync::oneshot;
 
 use crate::Counters;
 
-const PATIENCE: Micros = SECOND;
+const TIMEOUT: Micros = SECOND;
 
 /// In the layout's order, with `None` for a node that did not answer in time.
 pub type Tally = Vec<Option<Counters>>;
@@ -20,7 +20,7 @@ pub struct Census {
 
 impl Census {
     pub fn begin(now: Micros, nodes: usize) -> Census {
-        Census { tally: vec![None; nodes], askers: vec![], deadline: now + PATIENCE }
+        Census { tally: vec![None; nodes], askers: vec![], deadline: now + TIMEOUT }
     }
 
     pub fn add_asker(&mut self, asker: oneshot::Sender<Tally>) {

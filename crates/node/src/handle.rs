@@ -8,14 +8,14 @@ use tokio::sync::oneshot;
 use crate::{
     Counters, Shape,
     async_side::Reply,
-    mailbox::{ForMain, Letter, Mailboxes},
+    mailbox::{Envelope, ForMain, Mailboxes},
     shape::Shapes,
 };
 
 #[derive(Clone)]
 pub struct Handle(pub(crate) Arc<Shared>);
 
-/// What all of a process's threads share. It outlasts the lives of the node.
+/// What all of a process's threads share. It outlasts the boots of the node.
 pub(crate) struct Shared {
     pub router: Arc<Router>,
     pub mailboxes: Mailboxes,
@@ -32,7 +32,7 @@ impl Handle {
     /// Answers in bounded time.
     pub async fn request(&self, request: Request) -> Response {
         let ((reply, response), thread) = (Reply::new(), self.0.router.thread_for(&request));
-        match self.0.mailboxes.of(thread).ask(Letter::Request(request, reply)) {
+        match self.0.mailboxes.of(thread).ask(Envelope::Request(request, reply)) {
             Ok(()) => response.await.unwrap_or(Response::Unavailable(Unavailable::NodeDown)),
             Err(why) => Response::Unavailable(why),
         }
@@ -58,9 +58,9 @@ impl Handle {
         self.ask(|reply| ForMain::Restart(nodes, reply)).await
     }
 
-    async fn ask<T>(&self, letter: impl FnOnce(oneshot::Sender<T>) -> ForMain) -> Result<T, Unavailable> {
+    async fn ask<T>(&self, envelope: impl FnOnce(oneshot::Sender<T>) -> ForMain) -> Result<T, Unavailable> {
         let (reply, answer) = oneshot::channel();
-        self.0.mailboxes.of(ThreadId::MAIN).ask(Letter::ForMain(letter(reply)))?;
+        self.0.mailboxes.of(ThreadId::MAIN).ask(Envelope::ForMain(envelope(reply)))?;
         answer.await.map_err(|_| Unavailable::NodeDown)
     }
 }

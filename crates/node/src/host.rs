@@ -93,7 +93,7 @@ impl Host {
             opened => Some(opened?),
         };
         // Requests that come while the node boots wait for it, so that a restart turns none away.
-        host.mailboxes().open_for(Some(host.life()));
+        host.mailboxes().open_for(Some(host.boot_id()));
         Ok(host)
     }
 
@@ -119,7 +119,7 @@ impl Host {
         let mut backoff = FIRST_BACKOFF;
         while !self.is_restarting && !self.config.stop.load(Relaxed) {
             let born = Instant::now();
-            // Nothing that a panic could leave half changed outlives it: the next life starts from the disk.
+            // Nothing that a panic could leave half changed outlives it: the next boot starts from the disk.
             let Err(cause) = catch_unwind(AssertUnwindSafe(|| self.live())).unwrap_or(Err(Fault::Panic)) else { break };
             if born.elapsed() > 2 * LONGEST_BACKOFF {
                 backoff = FIRST_BACKOFF;
@@ -134,7 +134,7 @@ impl Host {
     }
 
     fn live(&mut self) -> Result<(), Fault> {
-        // Between lives the port is closed, which tells peers at once that this node is not to be waited for.
+        // Between boots the port is closed, which tells peers at once that this node is not to be waited for.
         let listener = self.listener.take();
         let (disk, recovered) = self.disk.take().map_or_else(|| self.open_disk(), Ok)?;
         let address = self.place().listen;
@@ -156,7 +156,7 @@ impl Host {
     }
 
     /// Counts from zero.
-    pub(crate) fn life(&self) -> u64 {
+    pub(crate) fn boot_id(&self) -> u64 {
         self.counters.reboots
     }
 
@@ -166,13 +166,13 @@ impl Host {
 
     pub(crate) fn wiring(&self, thread: ThreadId) -> Wiring {
         let (mailboxes, jobs) = (self.mailboxes().clone(), self.async_side.jobs());
-        Wiring { thread, life: self.life(), mailboxes, jobs, clock: self.clock }
+        Wiring { thread, boot_id: self.boot_id(), mailboxes, jobs, clock: self.clock }
     }
 
     /// Wakes the main thread.
     pub(crate) fn waker(&self) -> Wake {
-        let bell = self.poller.bell();
-        Arc::new(move || bell.ring())
+        let notifier = self.poller.notifier();
+        Arc::new(move || notifier.notify())
     }
 
     fn open_disk(&self) -> Result<(Disk, Recovered), StartError> {

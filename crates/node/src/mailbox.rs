@@ -12,12 +12,12 @@ use tokio::sync::oneshot;
 
 use crate::{Shape, async_side::Reply, census::Tally, driver::Fault};
 
-/// Clients' requests are refused at once while this many letters wait.
+/// Clients' requests are refused at once while this many envelopes wait.
 const ROOM_FOR_REQUESTS: usize = 16_384;
 /// Past this, the thread is stuck. Messages for it are lost, as if its link were full, and are sent again.
 const ROOM_FOR_MESSAGES: usize = 16 * ROOM_FOR_REQUESTS;
 
-pub enum Letter {
+pub enum Envelope {
     Request(Request, Reply),
     Input(Input),
     ForMain(ForMain),
@@ -37,7 +37,7 @@ pub enum ForMain {
 #[derive(Clone)]
 pub struct Mailboxes(Arc<[Mailbox]>);
 
-/// It is emptied between the lives of a node, which number their tickets alike.
+/// It is emptied between the boots of a node, which number their tickets alike.
 #[derive(Default)]
 #[repr(align(128))]
 pub struct Mailbox {
@@ -58,9 +58,9 @@ pub struct Progress {
 
 #[derive(Default)]
 struct Contents {
-    letters: Vec<Letter>,
-    /// The life that is reading, if the node is up.
-    life: Option<u64>,
+    envelopes: Vec<Envelope>,
+    /// The boot that is reading, if the node is up.
+    boot_id: Option<u64>,
     wake: Option<Wake>,
 }
 
@@ -77,12 +77,12 @@ impl Mailboxes {
         self.0.iter()
     }
 
-    /// Drops the letters that an earlier life left, and ends its threads. Clients see [`Unavailable::NodeDown`].
-    pub fn open_for(&self, life: Option<u64>) {
+    /// Drops the envelopes that an earlier boot left, and ends its threads. Clients see [`Unavailable::NodeDown`].
+    pub fn open_for(&self, boot_id: Option<u64>) {
         for mailbox in self.iter() {
             let mut contents = mailbox.contents.lock();
-            if contents.life != life {
-                let earlier = std::mem::replace(&mut *contents, Contents { life, ..Contents::default() });
+            if contents.boot_id != boot_id {
+                let earlier = std::mem::replace(&mut *contents, Contents { boot_id, ..Contents::default() });
                 mailbox.progress.has_handed_over.store(false, Relaxed);
                 earlier.wake.inspect(|wake| wake());
             }
@@ -91,10 +91,10 @@ impl Mailboxes {
 }
 
 impl Mailbox {
-    /// Letters that came before this must be collected without waiting.
-    pub fn wake_with(&self, life: u64, wake: Wake) {
+    /// Envelopes that came before this must be collected without waiting.
+    pub fn wake_with(&self, boot_id: u64, wake: Wake) {
         let mut contents = self.contents.lock();
-        if contents.life == Some(life) {
+        if contents.boot_id == Some(boot_id) {
             contents.wake = Some(wake);
         }
     }
@@ -104,43 +104,43 @@ impl Mailbox {
         self.is_filled.load(Relaxed)
     }
 
-    /// Fills the empty `letters`, unless this life is over.
+    /// Fills the empty `envelopes`, unless this boot is over.
     #[must_use]
-    pub fn collect(&self, life: u64, letters: &mut Vec<Letter>) -> bool {
+    pub fn collect(&self, boot_id: u64, envelopes: &mut Vec<Envelope>) -> bool {
         let mut contents = self.contents.lock();
-        let is_alive = contents.life == Some(life);
+        let is_alive = contents.boot_id == Some(boot_id);
         if is_alive {
-            std::mem::swap(&mut contents.letters, letters);
+            std::mem::swap(&mut contents.envelopes, envelopes);
             self.is_filled.store(false, Relaxed);
         }
         is_alive
     }
 
     /// For what comes from outside the node.
-    pub fn ask(&self, letter: Letter) -> Result<(), Unavailable> {
+    pub fn ask(&self, envelope: Envelope) -> Result<(), Unavailable> {
         let contents = self.contents.lock();
-        if contents.life.is_none() {
+        if contents.boot_id.is_none() {
             return Err(Unavailable::NodeDown);
-        } else if contents.letters.len() >= ROOM_FOR_REQUESTS {
+        } else if contents.envelopes.len() >= ROOM_FOR_REQUESTS {
             return Err(Unavailable::Overloaded);
         }
-        self.push(contents, [letter]);
+        self.push(contents, [envelope]);
         Ok(())
     }
 
     /// Only messages are ever dropped for lack of room: all else is bounded by what the thread itself has asked for.
-    pub fn post(&self, life: u64, letters: impl IntoIterator<Item = Letter>) {
+    pub fn post(&self, boot_id: u64, envelopes: impl IntoIterator<Item = Envelope>) {
         let contents = self.contents.lock();
-        if contents.life == Some(life) {
-            let has_room = contents.letters.len() < ROOM_FOR_MESSAGES;
-            let is_kept = |letter: &Letter| has_room || !matches!(letter, Letter::Input(Input::Message { .. }));
-            self.push(contents, letters.into_iter().filter(is_kept));
+        if contents.boot_id == Some(boot_id) {
+            let has_room = contents.envelopes.len() < ROOM_FOR_MESSAGES;
+            let is_kept = |envelope: &Envelope| has_room || !matches!(envelope, Envelope::Input(Input::Message { .. }));
+            self.push(contents, envelopes.into_iter().filter(is_kept));
         }
     }
 
-    fn push(&self, mut contents: parking_lot::MutexGuard<Contents>, letters: impl IntoIterator<Item = Letter>) {
-        let wake = contents.wake.as_ref().filter(|_| contents.letters.is_empty()).cloned();
-        contents.letters.extend(letters);
+    fn push(&self, mut contents: parking_lot::MutexGuard<Contents>, envelopes: impl IntoIterator<Item = Envelope>) {
+        let wake = contents.wake.as_ref().filter(|_| contents.envelopes.is_empty()).cloned();
+        contents.envelopes.extend(envelopes);
         self.is_filled.store(true, Relaxed);
         drop(contents);
         wake.inspect(|wake| wake());
@@ -151,12 +151,12 @@ impl Mailbox {
 mod tests {
     use super::*;
 
-    fn request() -> Letter {
-        Letter::Request(Request::Inspect, Reply::new().0)
+    fn request() -> Envelope {
+        Envelope::Request(Request::Inspect, Reply::new().0)
     }
 
-    fn answer(ticket: u64) -> [Letter; 1] {
-        [Letter::Input(Input::OutsideAnswered { ticket, answer: None })]
+    fn answer(ticket: u64) -> [Envelope; 1] {
+        [Envelope::Input(Input::OutsideAnswered { ticket, answer: None })]
     }
 
     #[test]
@@ -169,14 +169,14 @@ mod tests {
         assert_eq!(mailbox.ask(request()), Err(Unavailable::Overloaded));
         mailbox.post(0, answer(7));
 
-        let mut letters = vec![];
-        assert!(mailbox.collect(0, &mut letters));
-        assert!(matches!(letters.last(), Some(Letter::Input(Input::OutsideAnswered { ticket: 7, .. }))));
+        let mut envelopes = vec![];
+        assert!(mailbox.collect(0, &mut envelopes));
+        assert!(matches!(envelopes.last(), Some(Envelope::Input(Input::OutsideAnswered { ticket: 7, .. }))));
         assert_eq!(mailbox.ask(request()), Ok(()));
     }
 
     #[test]
-    fn an_earlier_life_neither_reaches_the_next_nor_takes_its_letters() {
+    fn an_earlier_boot_neither_reaches_the_next_nor_takes_its_envelopes() {
         let mailboxes = Mailboxes::new(1);
         let mailbox = mailboxes.of(ThreadId::MAIN);
         mailboxes.open_for(Some(0));
@@ -187,9 +187,9 @@ mod tests {
         mailbox.post(0, answer(2));
         mailbox.post(1, answer(3));
 
-        let mut letters = vec![];
-        assert!(!mailbox.collect(0, &mut letters) && letters.is_empty());
-        assert!(mailbox.collect(1, &mut letters));
-        assert!(matches!(letters[..], [Letter::Input(Input::OutsideAnswered { ticket: 3, .. })]));
+        let mut envelopes = vec![];
+        assert!(!mailbox.collect(0, &mut envelopes) && envelopes.is_empty());
+        assert!(mailbox.collect(1, &mut envelopes));
+        assert!(matches!(envelopes[..], [Envelope::Input(Input::OutsideAnswered { ticket: 3, .. })]));
     }
 }

@@ -1,4 +1,4 @@
-//! The one place where the main thread sleeps: until a socket is ready, a time has come, or its bell is rung.
+//! The one place where the main thread sleeps: until a socket is ready, a time has come, or its notifier is called.
 
 use std::{
     io,
@@ -11,7 +11,7 @@ use std::{
 
 use mio::{Events, Poll, Registry, Token, Waker};
 
-const BELL: Token = Token(usize::MAX);
+const NOTIFIER: Token = Token(usize::MAX);
 const EVENTS_PER_WAIT: usize = 256;
 
 /// Readiness is edge-triggered, and may be spurious.
@@ -25,14 +25,14 @@ pub struct Ready {
 }
 
 /// Lets other threads ask for a turn. It costs a system call only if the main thread is asleep.
-pub struct Bell {
+pub struct Notifier {
     rung: AtomicBool,
     asleep: AtomicBool,
     waker: Waker,
 }
 
-impl Bell {
-    pub fn ring(&self) {
+impl Notifier {
+    pub fn notify(&self) {
         // Each side writes its own flag and then reads the other's, so at least one of them sees the other.
         self.rung.store(true, SeqCst);
         if self.asleep.swap(false, SeqCst) {
@@ -44,7 +44,7 @@ impl Bell {
 pub struct Poller {
     poll: Poll,
     events: Events,
-    bell: Arc<Bell>,
+    notifier: Arc<Notifier>,
     #[cfg(target_os = "linux")]
     has_precise_wait: bool,
 }
@@ -52,11 +52,11 @@ pub struct Poller {
 impl Poller {
     pub fn new() -> io::Result<Poller> {
         let poll = Poll::new()?;
-        let waker = Waker::new(poll.registry(), BELL)?;
+        let waker = Waker::new(poll.registry(), NOTIFIER)?;
         Ok(Poller {
             poll,
             events: Events::with_capacity(EVENTS_PER_WAIT),
-            bell: Arc::new(Bell { rung: false.into(), asleep: false.into(), waker }),
+            notifier: Arc::new(Notifier { rung: false.into(), asleep: false.into(), waker }),
             #[cfg(target_os = "linux")]
             has_precise_wait: true,
         })
@@ -66,20 +66,20 @@ impl Poller {
         self.poll.registry().try_clone()
     }
 
-    pub fn bell(&self) -> Arc<Bell> {
-        self.bell.clone()
+    pub fn notifier(&self) -> Arc<Notifier> {
+        self.notifier.clone()
     }
 
-    /// Replaces the contents of `ready`, and says whether a socket is ready or the bell has rung. Whatever a thread left
-    /// before it rang must be collected after this returns.
+    /// Replaces the contents of `ready`, and says whether a socket is ready or the notifier was called. Whatever a
+    /// thread left before it rang must be collected after this returns.
     pub fn wait(&mut self, longest: Duration, ready: &mut Vec<Ready>) -> io::Result<bool> {
         ready.clear();
-        self.bell.asleep.store(!longest.is_zero(), SeqCst);
-        let longest = if self.bell.rung.load(SeqCst) { Duration::ZERO } else { longest };
+        self.notifier.asleep.store(!longest.is_zero(), SeqCst);
+        let longest = if self.notifier.rung.load(SeqCst) { Duration::ZERO } else { longest };
         let waited = self.wait_for_sockets(longest, ready);
-        self.bell.asleep.store(false, SeqCst);
-        let has_rung = self.bell.rung.swap(false, SeqCst);
-        ready.retain(|ready| ready.token != BELL);
+        self.notifier.asleep.store(false, SeqCst);
+        let has_rung = self.notifier.rung.swap(false, SeqCst);
+        ready.retain(|ready| ready.token != NOTIFIER);
         waited.or_else(|error| if error.kind() == io::ErrorKind::Interrupted { Ok(()) } else { Err(error) })?;
         Ok(has_rung || !ready.is_empty())
     }
@@ -158,11 +158,11 @@ mod tests {
     fn no_ring_is_lost_whether_it_comes_before_or_during_the_sleep() {
         const FOR_EVER: Duration = Duration::from_secs(20);
         let mut poller = Poller::new().unwrap();
-        let (bell, (work, work_left), (done, done_seen)) = (poller.bell(), mpsc::channel(), mpsc::channel());
+        let (notifier, (work, work_left), (done, done_seen)) = (poller.notifier(), mpsc::channel(), mpsc::channel());
         let ringer = thread::spawn(move || {
             for _ in 0..5_000 {
                 work.send(()).unwrap();
-                bell.ring();
+                notifier.notify();
                 done_seen.recv().unwrap()
             }
         });

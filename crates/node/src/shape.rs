@@ -1,6 +1,6 @@
 //! A cluster's layout and addresses, which grow while it runs.
 //!
-//! A new edition spreads from node to node: a link carries it ahead of anything else to a peer that lacks it. So no
+//! A new version spreads from node to node: a link carries it ahead of anything else to a peer that lacks it. So no
 //! node ever meets an id that it does not know, however long it has been away.
 
 use std::{net::SocketAddr, sync::OnceLock};

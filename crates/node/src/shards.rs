@@ -16,7 +16,7 @@ use crate::{
     async_side::{Jobs, OwedAnswer, Reply},
     clock::Clock,
     driver::Fault,
-    mailbox::{ForMain, Letter, Mailbox, Mailboxes},
+    mailbox::{Envelope, ForMain, Mailbox, Mailboxes},
     resting::Rests,
 };
 
@@ -26,10 +26,10 @@ const REQUESTS_IN_FLIGHT: usize = 100_000;
 /// As for the main thread, since applications' code runs on all of them alike.
 const STACK_BYTES: usize = 8 << 20;
 
-/// How one thread, in one life of the node, reaches the others.
+/// How one thread, in one boot of the node, reaches the others.
 pub struct Wiring {
     pub thread: ThreadId,
-    pub life: u64,
+    pub boot_id: u64,
     pub mailboxes: Mailboxes,
     pub jobs: Jobs,
     pub clock: Clock,
@@ -41,10 +41,10 @@ pub struct Shards {
     replies: FxHashMap<u64, Reply>,
     is_leaving: bool,
     // These are empty between turns, and kept for their capacity.
-    letters: Vec<Letter>,
+    envelopes: Vec<Envelope>,
     outputs: Vec<Output>,
     /// By thread.
-    outgoing: Vec<Vec<Letter>>,
+    outgoing: Vec<Vec<Envelope>>,
 }
 
 impl Shards {
@@ -55,18 +55,19 @@ impl Shards {
             wiring,
             replies: FxHashMap::default(),
             is_leaving: false,
-            letters: vec![],
+            envelopes: vec![],
             outputs: vec![],
         })
     }
 
-    /// Runs them on a thread of their own, until the node's life ends. If the thread fails, that ends the life.
+    /// Runs them on a thread of their own, until the node's boot ends. If the thread fails, that ends the boot.
     pub fn spawn(part: ThreadBoot, store: Box<dyn Store + Send>, wiring: Wiring, rests: Rests) -> io::Result<()> {
-        let (mailboxes, life, name) = (wiring.mailboxes.clone(), wiring.life, format!("shards-{}", wiring.thread.0));
+        let (mailboxes, boot_id, name) =
+            (wiring.mailboxes.clone(), wiring.boot_id, format!("shards-{}", wiring.thread.0));
         let live = move || Shards::start(part, store, wiring)?.run(rests);
         let run = move || {
             if let Err(fault) = catch_unwind(AssertUnwindSafe(live)).unwrap_or(Err(Fault::Panic)) {
-                mailboxes.of(ThreadId::MAIN).post(life, [Letter::ForMain(ForMain::Failed(fault))]);
+                mailboxes.of(ThreadId::MAIN).post(boot_id, [Envelope::ForMain(ForMain::Failed(fault))]);
             }
         };
         thread::Builder::new().name(name).stack_size(STACK_BYTES).spawn(run).map(drop)
@@ -74,12 +75,12 @@ impl Shards {
 
     fn run(mut self, mut rests: Rests) -> Result<(), Fault> {
         let (this, clock, mut for_main) = (thread::current(), self.wiring.clock, vec![]);
-        self.mailbox().wake_with(self.wiring.life, Arc::new(move || this.unpark()));
+        self.mailbox().wake_with(self.wiring.boot_id, Arc::new(move || this.unpark()));
         while self.read_mail(clock.now(), &mut vec![]) {
             let due = self.poll(&mut for_main)?;
-            let outputs = for_main.drain(..).map(|output| Letter::ForMain(ForMain::Output(output)));
+            let outputs = for_main.drain(..).map(|output| Envelope::ForMain(ForMain::Output(output)));
             self.outgoing[ThreadId::MAIN.index()].extend(outputs);
-            self.send_letters();
+            self.send_envelopes();
             rests.until(due, clock, |longest| {
                 if !longest.is_zero() && !self.mailbox().is_filled() {
                     thread::park_timeout(longest);
@@ -94,40 +95,41 @@ impl Shards {
         self.wiring.mailboxes.of(self.wiring.thread)
     }
 
-    /// Queues an input until [`send_letters`](Self::send_letters). This thread's own wait for its next reading of mail.
+    /// Queues an input until [`send_envelopes`](Self::send_envelopes). This thread's own wait for its next reading of
+    /// mail.
     pub fn deliver(&mut self, thread: ThreadId, input: Input) {
-        self.outgoing[thread.index()].push(Letter::Input(input));
+        self.outgoing[thread.index()].push(Envelope::Input(input));
     }
 
-    pub fn send_letters(&mut self) {
-        for (thread, letters) in (0..).map(ThreadId).zip(&mut self.outgoing) {
-            if thread != self.wiring.thread && !letters.is_empty() {
-                self.wiring.mailboxes.of(thread).post(self.wiring.life, letters.drain(..));
+    pub fn send_envelopes(&mut self) {
+        for (thread, envelopes) in (0..).map(ThreadId).zip(&mut self.outgoing) {
+            if thread != self.wiring.thread && !envelopes.is_empty() {
+                self.wiring.mailboxes.of(thread).post(self.wiring.boot_id, envelopes.drain(..));
             }
         }
         self.wiring.jobs.hand_over();
     }
 
-    pub fn has_own_letters(&self) -> bool {
+    pub fn has_own_envelopes(&self) -> bool {
         !self.outgoing[self.wiring.thread.index()].is_empty()
     }
 
-    /// Gives the protocol its inputs. Says whether the node's life goes on.
+    /// Gives the protocol its inputs. Says whether the node's boot goes on.
     pub fn read_mail(&mut self, now: Micros, for_main: &mut Vec<ForMain>) -> bool {
-        let mut letters = std::mem::take(&mut self.letters);
-        let is_alive = self.mailbox().collect(self.wiring.life, &mut letters);
+        let mut envelopes = std::mem::take(&mut self.envelopes);
+        let is_alive = self.mailbox().collect(self.wiring.boot_id, &mut envelopes);
         let mut own = std::mem::take(&mut self.outgoing[self.wiring.thread.index()]);
-        for letter in own.drain(..).chain(letters.drain(..)) {
-            match letter {
-                Letter::Request(request, reply) => self.admit(now, request, reply),
-                Letter::Input(input) => {
+        for envelope in own.drain(..).chain(envelopes.drain(..)) {
+            match envelope {
+                Envelope::Request(request, reply) => self.admit(now, request, reply),
+                Envelope::Input(input) => {
                     self.is_leaving |= matches!(input, Input::Leave);
                     self.protocol.handle(now, input);
                 }
-                Letter::ForMain(letter) => for_main.push(letter),
+                Envelope::ForMain(envelope) => for_main.push(envelope),
             }
         }
-        (self.letters, self.outgoing[self.wiring.thread.index()]) = (letters, own);
+        (self.envelopes, self.outgoing[self.wiring.thread.index()]) = (envelopes, own);
         is_alive
     }
 
@@ -143,7 +145,7 @@ impl Shards {
     /// Lets the protocol run, and says when it must again. What needs the links or the disk goes to `for_main`.
     pub fn poll(&mut self, for_main: &mut Vec<Output>) -> Result<Micros, StoreError> {
         let due = self.protocol.poll(self.wiring.clock.now(), &mut self.outputs)?;
-        let Wiring { thread, life, ref mailboxes, ref mut jobs, .. } = self.wiring;
+        let Wiring { thread, boot_id, ref mailboxes, ref mut jobs, .. } = self.wiring;
         let progress = &mailboxes.of(thread).progress;
         progress.turns.fetch_add(1, Relaxed);
         if self.is_leaving {
@@ -151,10 +153,10 @@ impl Shards {
         }
         for output in self.outputs.drain(..) {
             match output {
-                Output::Local { thread, input } => self.outgoing[thread.index()].push(Letter::Input(input)),
+                Output::Local { thread, input } => self.outgoing[thread.index()].push(Envelope::Input(input)),
                 Output::CallOutside { ticket, call } => {
                     progress.outside_calls.fetch_add(1, Relaxed);
-                    jobs.call_outside(OwedAnswer::new(mailboxes.clone(), thread, life, ticket), call);
+                    jobs.call_outside(OwedAnswer::new(mailboxes.clone(), thread, boot_id, ticket), call);
                 }
                 Output::Respond { ticket, response } => {
                     if let Some(reply) = self.replies.remove(&ticket) {

@@ -17,7 +17,7 @@ const BACKLOG: i32 = 16_384;
 
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = open(address)?;
-    // A restarted node must get its port back while its last life's connections linger.
+    // A restarted node must get its port back while its last boot's connections linger.
     socket.set_reuse_address(true)?;
     socket.bind(&address.into())?;
     socket.listen(BACKLOG)?;

@@ -15,7 +15,7 @@ use crate::{
 
 #[derive(Clone, Copy, Default)]
 struct Peer {
-    /// The edition of our news that it has been sent.
+    /// The version of our gossip that it has been sent.
     told: u64,
     /// Its link broke, and it has not been heard from since.
     is_suspect: bool,
@@ -74,7 +74,7 @@ impl Context {
             is_leaving: false,
             peers: vec![Peer::default(); boot.layout.nodes.len()],
             next_locate: vec![0; boot.layout.shards.len()],
-            // An answer to an earlier life's outside call must not be taken for one of this life's.
+            // An answer to an earlier boot's outside call must not be taken for one of this boot's.
             tickets: boot.seed >> 1,
             layout: boot.layout,
             application: boot.application,
@@ -96,7 +96,7 @@ impl Context {
     /// The shard that owns one of this shard's slots now, as far as this node has heard. If it is wrong, that shard
     /// knows better and passes the work on.
     pub fn owner(&self, mut shard: ShardId, slot: Slot) -> ShardId {
-        while let depth @ 1.. = self.fates.standing(shard).depth
+        while let depth @ 1.. = self.fates.descriptor(shard).depth
             && let Some(heir) = self.layout.heir(shard, depth, slot)
         {
             shard = heir;
@@ -111,27 +111,27 @@ impl Context {
     /// Cuts travel ahead of whatever was decided in their light, so a retry always finds its way cleared.
     pub fn send(&mut self, to: NodeId, message: Message) {
         if to != self.id {
-            self.tell_news(to);
+            self.gossip_to(to);
             return self.outputs.push(Output::Send { to, message });
         }
         self.router.clone().route(message, |thread, message| {
             if thread == self.thread {
                 self.loopback.push_back(message);
             } else {
-                self.tell_news(to);
+                self.gossip_to(to);
                 self.outputs.push(Output::Local { thread, input: Input::Message { from: to, message } });
             }
         });
     }
 
-    pub fn tell_news(&mut self, to: NodeId) {
-        let told = std::mem::replace(&mut self.peers[usize::from(to.0)].told, self.fates.edition());
-        if told == self.fates.edition() {
+    pub fn gossip_to(&mut self, to: NodeId) {
+        let told = std::mem::replace(&mut self.peers[usize::from(to.0)].told, self.fates.version());
+        if told == self.fates.version() {
             return;
         }
-        let news: Vec<_> = self.fates.news_since(told).cloned().collect();
-        if !news.is_empty() {
-            self.send(to, Message::News(news));
+        let gossip: Vec<_> = self.fates.gossip_since(told).cloned().collect();
+        if !gossip.is_empty() {
+            self.send(to, Message::Gossip(gossip));
         }
     }
 
@@ -154,13 +154,13 @@ impl Context {
         self.notices = notices;
     }
 
-    /// For a peer that has shown that it lacks this shard's standing, whatever it was sent before.
-    pub fn tell_standing(&mut self, to: NodeId, shard: ShardId) {
-        self.send(to, Message::News(vec![self.fates.standing(shard).clone()]));
+    /// For a peer that has shown that it lacks this shard's descriptor, whatever it was sent before.
+    pub fn tell_descriptor(&mut self, to: NodeId, shard: ShardId) {
+        self.send(to, Message::Gossip(vec![self.fates.descriptor(shard).clone()]));
     }
 
     pub fn leader_of(&self, shard: ShardId) -> NodeId {
-        self.fates.standing(shard).leader
+        self.fates.descriptor(shard).leader
     }
 
     pub fn send_to_leader(&mut self, shard: ShardId, message: LeaderMessage) {
@@ -171,12 +171,12 @@ impl Context {
         self.send(leader, Message::ForLeader { shard, sender: None, message });
     }
 
-    /// Asks all of a shard's replicas who leads it. News normally comes unasked; this covers for its loss.
+    /// Asks all of a shard's replicas who leads it. Gossip normally comes unasked; this covers for its loss.
     pub fn locate(&mut self, shard: ShardId) {
         let next = &mut self.next_locate[usize::from(shard.0)];
         if self.now >= *next {
             *next = self.now + SECOND / 4;
-            for member in self.fates.standing(shard).members.voters.clone() {
+            for member in self.fates.descriptor(shard).members.voters.clone() {
                 self.send(member, Message::Locate(shard));
             }
         }

@@ -30,7 +30,7 @@ pub enum Input {
     WallClock(WallTime),
     /// `None` if the outside call's outcome is unclear.
     OutsideAnswered { ticket: u64, answer: Option<Bytes> },
-    /// A later edition of the layout. The host must give it ahead of any message from a node that has it, and must
+    /// A later version of the layout. The host must give it ahead of any message from a node that has it, and must
     /// never again boot this node with an earlier one.
     Grow(Arc<Layout>),
     /// The process is about to stop, so the node hands over what it leads. It goes on working as a follower.

@@ -1,21 +1,22 @@
 //! Tidewater's protocol, as state machines with no socket, clock, thread or ambient randomness.
 //!
-//! A real process and the simulator both drive the same [`Node`] and its [`ShardThread`]s, through [`Input`] and [`Output`].
+//! A real process and the simulator both drive the same [`Node`] and its [`ShardThread`]s, through [`Input`] and
+//! [`Output`].
 //!
 //! From the top down. Each of these builds only on those below it:
 //!
 //! - `node` has the threads that give turns to its replicas, and `router` says which thread has which.
 //! - `coordinator` watches over all nodes.
 //! - `replication` keeps one shard's log on three nodes.
-//! - `leader` runs the `application`'s code against the ledger, ahead of the log.
-//! - `ledger` is what a log adds up to.
+//! - `shard` runs the `application`'s code against the state machine, ahead of the log.
+//! - `state_machine` is what a log adds up to.
 //! - `speculation` has the tags, fates and barrier that make running ahead safe.
 //! - `log` has the entries, and `layout` says where shards and keys are.
 //!
-//! All of them share one `context`, and speak in [`message`]s. `host`, `request` and `event` are what else goes in and out.
-//! `codec` encodes all of those, and [`value`] the application's own values inside them.
-//! Beside them, `itinerary` leads a scan through the shards, `backup` copies them all, `tallies` and `timeline` keep figures
-//! for operators, and `trace` tells the simulator what happened.
+//! All of them share one `context`, and speak in [`message`]s. `host`, `request` and `event` are what else goes in and
+//! out. `codec` encodes all of those, and [`value`] the application's own values inside them.
+//! Beside them, `itinerary` leads a scan through the shards, `backup` copies them all, `tallies` and `timeline` keep
+//! figures for operators, and `trace` tells the simulator what happened.
 //!
 //! `docs/tour.md` follows one checkout through them.
 
@@ -32,8 +33,6 @@ mod host;
 mod itinerary;
 #[warn(missing_docs)]
 mod layout;
-mod leader;
-mod ledger;
 mod log;
 pub mod message;
 mod names;
@@ -42,15 +41,17 @@ mod replication;
 mod request;
 mod router;
 mod settings;
+mod shard;
 mod speculation;
+mod state_machine;
 mod tallies;
 mod timeline;
 mod trace;
 pub mod value;
 
 pub use application::{
-    Application, Chain, ChildStep, Counter, Effect, Either, Failure, Flow, Handler, Idempotent, Occurrence, Outside,
-    Pool, Purpose, Retry, Signal, State, Step, Table, Transcript, Unclear, Use, Wish, Workflow, table_and_key,
+    Application, Awaitable, Chain, ChildStep, Counter, Effect, Either, Failure, Flow, Handler, Idempotent, Occurrence,
+    Outside, Pool, Purpose, Retry, Signal, State, Step, Table, Transcript, Unclear, Use, Workflow, table_and_key,
 };
 pub use backup::*;
 pub use changed_rows::ChangedRows;

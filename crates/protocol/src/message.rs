@@ -10,11 +10,11 @@ use crate::{
 };
 pub use crate::{
     coordinator::{Status, StatusReply},
-    leader::{SplitMessage, Unsupported},
-    ledger::Floor,
     log::{Entry, EntryId, Members, Payload},
     replication::{Order, RaftKind, RaftMessage, Registration, ReplicaMessage, ReplicaStatus},
-    speculation::{Standing, Tag},
+    shard::{SplitMessage, Unsupported},
+    speculation::{ShardDescriptor, Tag},
+    state_machine::LowWatermark,
     tallies::ActionCount,
 };
 
@@ -38,14 +38,14 @@ pub enum Message {
     },
     Durable(SmallVec<[Notice; 2]>),
     /// Asks the leader of a well-informed `listener` for the notices that it has had from these shards.
-    AskHearsay {
+    PullNotices {
         asker: ShardId,
         listener: ShardId,
         shards: Vec<ShardId>,
     },
     /// Cuts and routes. A node sends a peer the recent ones that it has not yet told it, ahead of any other message.
-    News(Vec<Standing>),
-    /// Asks for this shard's standing.
+    Gossip(Vec<ShardDescriptor>),
+    /// Asks for this shard's descriptor.
     Locate(ShardId),
     Response {
         client: ClientId,
@@ -62,12 +62,12 @@ pub enum Message {
         replicas: Vec<ReplicaStatus>,
     },
     StatusReply(StatusReply),
-    /// Asks what the node knows of the coordinator's shard, before its voters hold a ballot.
-    Canvass {
+    /// Asks what the node knows of the coordinator's shard, before its voters hold a recovery election.
+    CommitProbe {
         round: u64,
     },
     /// The furthest entry of that shard that the sender knows to be committed.
-    Canvassed {
+    CommitProbed {
         round: u64,
         boot: u64,
         committed: EntryId,
@@ -88,10 +88,10 @@ pub enum LeaderMessage {
     Unsupported(Unsupported),
     /// Asks for a notice once this point is durable, or for the cut if its incarnation has ended.
     Watch(Notice),
-    AskFloor {
+    AskWatermark {
         asker: ShardId,
     },
-    Floor(Floor),
+    LowWatermark(LowWatermark),
     Request {
         client: ClientId,
         request: ShardRequest,
@@ -118,7 +118,7 @@ pub struct Notice {
     pub listener: ShardId,
 }
 
-/// One request of one life of one node.
+/// One request of one boot of one node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClientId {
     pub node: NodeId,
@@ -147,7 +147,7 @@ pub struct Handoff {
     pub done: u32,
     pub input: Bytes,
     /// No earlier run of the same home shard needs its steps remembered.
-    pub floor: RunId,
+    pub watermark: RunId,
     /// How often the workflow has sent this chain before without an answer.
     pub resends: u8,
 }
@@ -236,15 +236,15 @@ impl Message {
             }
             Message::ForReplica { shard: to, message } => shard(to) && message.fits(layout),
             Message::Durable(notices) => notices.iter().all(|notice| shard(&notice.point.shard)),
-            Message::AskHearsay { shards, .. } => shards.iter().all(shard),
-            Message::News(news) => news.iter().all(|standing| standing.fits(layout)),
+            Message::PullNotices { shards, .. } => shards.iter().all(shard),
+            Message::Gossip(gossip) => gossip.iter().all(|descriptor| descriptor.fits(layout)),
             Message::Locate(sought) => shard(sought),
             Message::Inspected { replicas, .. } => replicas.iter().all(|replica| replica.fits(layout)),
-            Message::StatusReply(reply) => reply.standings.iter().all(|standing| standing.fits(layout)),
+            Message::StatusReply(reply) => reply.descriptors.iter().all(|descriptor| descriptor.fits(layout)),
             Message::Response { .. }
             | Message::Inspect { .. }
-            | Message::Canvass { .. }
-            | Message::Canvassed { .. } => true,
+            | Message::CommitProbe { .. }
+            | Message::CommitProbed { .. } => true,
         }
     }
 }
@@ -268,7 +268,7 @@ impl LeaderMessage {
         match self {
             LeaderMessage::Chain(chain) => {
                 trail_fits(&chain.trail)
-                    && chain.floor.home == chain.trail.run.home
+                    && chain.watermark.home == chain.trail.run.home
                     && chain.ahead.last().is_some_and(|hop| hop.shard == to)
                     && chain.ahead.iter().all(|hop| layout.has_shard(hop.shard))
             }
@@ -276,15 +276,15 @@ impl LeaderMessage {
             LeaderMessage::Rewind { lost, .. } => layout.has_shard(lost.shard),
             LeaderMessage::Unsupported(refusal) => layout.has_shard(refusal.by),
             LeaderMessage::Watch(notice) => notice.point.shard == to,
-            LeaderMessage::AskFloor { asker } => layout.has_shard(*asker),
-            LeaderMessage::Floor(floor) => layout.has_shard(floor.below.home),
+            LeaderMessage::AskWatermark { asker } => layout.has_shard(*asker),
+            LeaderMessage::LowWatermark(watermark) => layout.has_shard(watermark.below.home),
             LeaderMessage::Request { client, .. } | LeaderMessage::Delegated { client, .. } => {
                 layout.has_node(client.node)
             }
             LeaderMessage::Split(message) => message.fits(layout),
             LeaderMessage::Status(status) => status.fits(layout),
             LeaderMessage::Order(order) => order.fits(layout),
-            LeaderMessage::Register(registration) => registration.standing.fits(layout),
+            LeaderMessage::Register(registration) => registration.descriptor.fits(layout),
         }
     }
 }

@@ -53,9 +53,9 @@ pub enum ShardRequest {
     Decommission { nodes: Vec<NodeId> },
     /// For the coordinator. Answers `Drained`.
     Drained,
-    /// For the coordinator: proposes the host's description of the layout's next edition. The first proposal for an
-    /// edition wins, and all get the newest winner as their `Answer`.
-    Grow { edition: u32, proposal: Bytes },
+    /// For the coordinator: proposes the host's description of the layout's next version. The first proposal for an
+    /// version wins, and all get the newest winner as their `Answer`.
+    Grow { layout_version: u32, proposal: Bytes },
     /// For any shard but the coordinator. Answers `Answer`.
     Backup(BackupStep),
 }

@@ -78,13 +78,13 @@ impl Router {
             _ if self.threads == 1 => ThreadId::MAIN,
             Message::ForLeader { shard, .. }
             | Message::ForReplica { shard, .. }
-            | Message::AskHearsay { listener: shard, .. }
+            | Message::PullNotices { listener: shard, .. }
             | Message::Locate(shard) => self.thread_of(*shard),
-            Message::Canvass { .. } | Message::Canvassed { .. } => self.thread_of(ShardId::COORDINATOR),
+            Message::CommitProbe { .. } | Message::CommitProbed { .. } => self.thread_of(ShardId::COORDINATOR),
             Message::Response { client, .. } => named(client.thread),
             Message::StatusReply(reply) => named(reply.thread),
             Message::Inspected { .. } => ThreadId::MAIN,
-            Message::News(_) | Message::Inspect { .. } => {
+            Message::Gossip(_) | Message::Inspect { .. } => {
                 return self.threads().for_each(|thread| deliver(thread, message.clone()));
             }
             Message::Durable(notices) => return self.divide(notices, deliver),

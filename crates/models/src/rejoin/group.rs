@@ -1,7 +1,7 @@
 //! The state of one shard's replicas, and of the messages between them.
 //!
 //! There is no queue of messages. All that a leader ever sent stays in its [`Reign`], and all that a candidate asked
-//! and was granted stays in its [`Campaign`]. Any life of any replica may act on either, late, twice or never.
+//! and was granted stays in its [`Campaign`]. Any boot of any replica may act on either, late, twice or never.
 
 use super::log::{Id, Log, Members, Set, Term};
 
@@ -17,7 +17,7 @@ pub struct Group {
     /// Those that have lost their disks' contents and have not been trusted since.
     pub bad_disks: Set,
     pub bad_disks_left: u8,
-    /// Once the witness knows of the move, those that have restarted since. Only earlier lives can have been told
+    /// Once the witness knows of the move, those that have restarted since. Only earlier boots can have been told
     /// that the first three are still the members.
     pub restarted_since_witnessed: Option<Set>,
     pub writes_left: u8,
@@ -44,10 +44,10 @@ pub enum Role {
     #[default]
     Follower,
     Candidate,
-    /// Those that have granted its ballot, and those that have not restarted since it was called.
-    Balloting {
+    /// Those that have granted its recovery election, and those that have not restarted since it was called.
+    Recovering {
         granted: Set,
-        same_life: Set,
+        same_boot: Set,
     },
     Leader,
 }
@@ -60,12 +60,12 @@ pub struct Reign {
     pub commit: u8,
     /// Those in force at the leader.
     pub members: Members,
-    /// From any life of each replica. The leader's own is what it has flushed.
+    /// From any boot of each replica. The leader's own is what it has flushed.
     pub acknowledged: [u8; MOST_REPLICAS],
     /// For each untrusted replica, how long this log was when it lost its trust. Later entries are fresh.
     pub stale: [u8; MOST_REPLICAS],
-    /// Those whose present life granted the ballot that made this leader.
-    pub ballot_voters: Set,
+    /// Those whose present boot granted the recovery election that made this leader.
+    pub recovery_voters: Set,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -106,12 +106,12 @@ impl Group {
         self.reigns[usize::from(term) - 1].as_mut().expect("the term has had a leader")
     }
 
-    pub fn take_lead(&mut self, id: Id, members: Members, ballot_voters: Set) {
+    pub fn take_lead(&mut self, id: Id, members: Members, recovery_voters: Set) {
         let Replica { term, log, role, .. } = &mut self.replicas[id];
         self.has_overwritten_commit |= *term > self.committed.last().0 && !log.extends(self.committed);
         log.append(*term, false);
         *role = Role::Leader;
-        let reign = Reign { log: *log, first: log.length(), members, ballot_voters, ..Reign::default() };
+        let reign = Reign { log: *log, first: log.length(), members, recovery_voters, ..Reign::default() };
         self.has_led_term_twice |= self.reigns[usize::from(*term) - 1].replace(reign).is_some();
     }
 
@@ -157,7 +157,7 @@ impl Group {
     pub fn distrust(&mut self, id: Id) {
         (self.replicas[id].is_trusted, self.replicas[id].has_voted) = (false, false);
         for reign in self.reigns.iter_mut().flatten() {
-            (reign.stale[id], reign.ballot_voters) = (reign.log.length(), reign.ballot_voters.without(id));
+            (reign.stale[id], reign.recovery_voters) = (reign.log.length(), reign.recovery_voters.without(id));
         }
     }
 
@@ -165,7 +165,7 @@ impl Group {
         (self.replicas[id].is_trusted, self.replicas[id].has_voted) = (true, true);
         self.bad_disks = self.bad_disks.without(id);
         for reign in self.reigns.iter_mut().flatten() {
-            (reign.stale[id], reign.ballot_voters) = (0, reign.ballot_voters.without(id));
+            (reign.stale[id], reign.recovery_voters) = (0, reign.recovery_voters.without(id));
         }
     }
 
@@ -182,7 +182,7 @@ impl Group {
         for (term, reign) in (1..).zip(&mut self.reigns) {
             let Some(reign) = reign else { continue };
             for id in (0..MOST_REPLICAS).filter(|&id| replicas[id].term > term) {
-                (reign.stale[id], reign.ballot_voters) = (0, reign.ballot_voters.without(id));
+                (reign.stale[id], reign.recovery_voters) = (0, reign.recovery_voters.without(id));
             }
         }
     }

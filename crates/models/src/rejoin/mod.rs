@@ -1,4 +1,5 @@
-//! Raft with disks that may come back old or empty: `replication/{rejoin,ballot,moves,register,canvass}.rs` in the protocol.
+//! Raft with disks that may come back old or empty:
+//! `replication/{rejoin,recovery_election,moves,register,commit_probe}.rs` in the protocol.
 //!
 //! Votes are not saved, and Raft's messages carry no boot id. Only one disk is bad at a time: the next may go bad
 //! once that replica is trusted again.
@@ -23,7 +24,7 @@ pub const ONE_LEADER: &str = "no term has two leaders";
 pub struct Rejoin {
     /// The highest term, 4 at most. The group starts with a leader in term 1.
     pub terms: u8,
-    /// How many elections and ballots may be begun, if the terms are not limit enough.
+    /// How many elections and recovery elections may be begun, if the terms are not limit enough.
     pub candidacies: Option<u8>,
     /// Entries besides each leader's first and the changes of members.
     pub writes: u8,
@@ -33,8 +34,8 @@ pub struct Rejoin {
     pub good_restarts: bool,
     /// Whether there is a learner, which becomes a fourth voter and takes the place of replica 2.
     pub replaces: bool,
-    /// Who is asked before a ballot. If anyone is, the disk of a replica that has left may go bad at any time, and
-    /// does not count as the one.
+    /// Who is asked before a recovery election. If anyone is, the disk of a replica that has left may go bad at any
+    /// time, and does not count as the one.
     pub witness: Option<Witness>,
     /// Whether a leader can crash with entries that it has sent and not flushed.
     pub leaders_flush_late: bool,
@@ -46,8 +47,9 @@ pub struct Rejoin {
 pub enum Witness {
     /// The coordinator's, which is written before a voter is removed.
     Register,
-    /// In the coordinator's own shard, the three that stay, which all hold the move before a voter is removed. A canvass
-    /// may miss one machine, and the worst one to miss is the newcomer's. So here it tells nothing that the voters do not.
+    /// In the coordinator's own shard, the three that stay, which all hold the move before a voter is removed. A commit
+    /// probe may miss one machine, and the worst one to miss is the newcomer's. So here it tells nothing that the
+    /// voters do not.
     Survivors,
 }
 
@@ -56,18 +58,18 @@ pub enum Witness {
 pub enum Flaw {
     TrustAtCommitIndex,
     TrustBeforeFreshEntryCommits,
-    MajorityBallot,
-    /// A ballot may be granted by a life that began after it was called.
-    BallotForAnyLife,
-    /// A trusted replica that grants a ballot goes on voting and acknowledging.
+    MajorityRecoveryElection,
+    /// A recovery election may be granted by a boot that began after it was called.
+    RecoveryElectionForAnyBoot,
+    /// A trusted replica that grants a recovery election goes on voting and acknowledging.
     GrantKeepsTrust,
     /// The old voter is removed as soon as the leader knows that the new one's promotion has committed.
     RemovalUnconfirmed,
     NoTombstone,
-    /// A ballot is called without the witness's answer.
+    /// A recovery election is called without the witness's answer.
     WitnessUnheard,
-    /// The witness's answer is good for the caller's life, whoever else has restarted since.
-    AnswerForAnyLife,
+    /// The witness's answer is good for the caller's boot, whoever else has restarted since.
+    AnswerForAnyBoot,
     /// The coordinator's old voter is removed once a quorum holds the move.
     SurvivorLeftBehind,
     TwoBadDisksAtOnce,
@@ -125,10 +127,14 @@ impl Model for Rejoin {
             Property::sometimes("every bad disk is trusted again", |_, group: &Group| {
                 group.bad_disks_left == 0 && group.bad_disks == Set::default()
             }),
-            Property::sometimes("a ballot commits without the bad disk that granted it", |_, group: &Group| {
-                let is_bad_voter = |voters: Set| group.bad_disks != Set::default() && voters.includes(group.bad_disks);
-                group.reigns().any(|(_, reign)| reign.commit > 0 && is_bad_voter(reign.ballot_voters))
-            }),
+            Property::sometimes(
+                "a recovery election commits without the bad disk that granted it",
+                |_, group: &Group| {
+                    let is_bad_voter =
+                        |voters: Set| group.bad_disks != Set::default() && voters.includes(group.bad_disks);
+                    group.reigns().any(|(_, reign)| reign.commit > 0 && is_bad_voter(reign.recovery_voters))
+                },
+            ),
             Property::sometimes("a replica has forgotten a vote that can still be counted", |_, group: &Group| {
                 let has_forgotten = |id: Id, term| group.replicas[id].term < term;
                 group.campaigns.iter().any(|it| (0..3).any(|id| it.votes.has(id) && has_forgotten(id, it.term)))

@@ -23,11 +23,11 @@ pub enum Step {
     },
     /// By the votes of the newest members in its log, or of those before them.
     WinElection(Members),
-    CallBallot(Term),
+    CallRecoveryElection(Term),
     Grant {
         candidate: Id,
     },
-    WinBallot,
+    WinRecoveryElection,
     ProposeChange,
     ApplyChange,
     Retire,
@@ -44,18 +44,18 @@ impl Rejoin {
         if group.bad_disks_left > 0 && (self.may_go_bad(group, id) || self.has(Flaw::TwoBadDisksAtOnce)) {
             offer(Step::RestartEmpty);
         }
-        let is_news = |term, log| term >= replica.term && !replica.log.extends(log);
-        group.reigns().filter(|(term, it)| is_news(*term, it.log)).for_each(|(term, _)| offer(Step::Copy(term)));
+        let is_new = |term, log| term >= replica.term && !replica.log.extends(log);
+        group.reigns().filter(|(term, it)| is_new(*term, it.log)).for_each(|(term, _)| offer(Step::Copy(term)));
         if !replica.is_trusted && self.is_admitted(group, id) {
             offer(Step::BecomeTrusted);
         }
         let is_voter = newest.voters().has(id) || newest.previous().voters().has(id);
-        // The learner stands in no election, but may hold the best log for a ballot.
+        // The learner stands in no election, but may hold the best log for a recovery election.
         if (is_voter || id == Members::JOINING) && replica.log.length() > 0 && group.candidacies_left != Some(0) {
             for term in replica.term + 1..=self.terms {
                 (is_voter && replica.is_trusted).then(|| offer(Step::Stand(term)));
                 (self.accepts(replica, newest) && self.witness_allows(group, id))
-                    .then(|| offer(Step::CallBallot(term)));
+                    .then(|| offer(Step::CallRecoveryElection(term)));
             }
         }
         if id == Members::LEAVING && !replica.is_retired && group.committed.newest_members() == Members::REPLACED {
@@ -73,7 +73,8 @@ impl Rejoin {
         others == Set::default()
     }
 
-    /// The worst case stands for all: the witness learns of the move at the last moment, and everyone asked just before.
+    /// The worst case stands for all: the witness learns of the move at the last moment, and everyone asked just
+    /// before.
     fn witness_allows(&self, group: &Group, id: Id) -> bool {
         let (members, Some(restarted)) = (group.replicas[id].log.newest_members(), group.restarted_since_witnessed)
         else {
@@ -82,7 +83,7 @@ impl Rejoin {
         match self.flaw {
             _ if members != Members::default() => true,
             Some(Flaw::WitnessUnheard) => true,
-            Some(Flaw::AnswerForAnyLife) => !restarted.has(id),
+            Some(Flaw::AnswerForAnyBoot) => !restarted.has(id),
             _ => (0..3).all(|voter| !restarted.has(voter)),
         }
     }
@@ -101,7 +102,7 @@ impl Rejoin {
         let Some((_, reign)) = group.reigns().find(|(term, _)| *term == replica.term) else { return false };
         let (held, fresh) = (replica.log.agreement(reign.log), reign.first.max(reign.stale[id] + 1));
         match self.flaw {
-            _ if reign.ballot_voters.has(id) => held >= reign.first,
+            _ if reign.recovery_voters.has(id) => held >= reign.first,
             Some(Flaw::TrustAtCommitIndex) => held >= reign.commit && reign.commit > 0,
             Some(Flaw::TrustBeforeFreshEntryCommits) => held >= fresh,
             _ => held >= fresh && reign.commit >= fresh,
@@ -123,9 +124,10 @@ impl Rejoin {
             }
         }
         for (candidate, Replica { term, log, role, .. }) in group.replicas.iter().enumerate() {
-            let Role::Balloting { same_life, .. } = *role else { continue };
+            let Role::Recovering { same_boot, .. } = *role else { continue };
             let is_asked =
-                if self.has(Flaw::BallotForAnyLife) { log.newest_members().voters() } else { same_life }.has(id);
+                if self.has(Flaw::RecoveryElectionForAnyBoot) { log.newest_members().voters() } else { same_boot }
+                    .has(id);
             if is_asked
                 && *term > voter.term
                 && log.last() >= voter.log.last()
@@ -152,9 +154,9 @@ impl Rejoin {
                 let won = in_force.filter(|it| it.voters().has(id) && votes.is_quorum_of(it.voters()));
                 won.for_each(|members| offer(Step::WinElection(members)));
             }
-            Role::Balloting { granted, .. } => {
-                let is_enough = self.has(Flaw::MajorityBallot) && granted.is_quorum_of(newest.voters());
-                (granted.includes(newest.voters()) || is_enough).then(|| offer(Step::WinBallot));
+            Role::Recovering { granted, .. } => {
+                let is_enough = self.has(Flaw::MajorityRecoveryElection) && granted.is_quorum_of(newest.voters());
+                (granted.includes(newest.voters()) || is_enough).then(|| offer(Step::WinRecoveryElection));
             }
             Role::Leader => {
                 let reign = group.reign(term);
@@ -220,21 +222,23 @@ impl Rejoin {
                 group.campaigns[campaign].votes = group.campaigns[campaign].votes.with(id);
             }
             Step::WinElection(members) => group.take_lead(id, members, Set::default()),
-            Step::CallBallot(term) => {
+            Step::CallRecoveryElection(term) => {
                 vote_in(
                     group,
                     id,
                     term,
-                    Role::Balloting {
+                    Role::Recovering {
                         granted: Set::default().with(id),
-                        same_life: log.newest_members().voters().without(id),
+                        same_boot: log.newest_members().voters().without(id),
                     },
                 );
             }
             Step::Grant { candidate } => self.grant(group, id, candidate),
-            Step::WinBallot => {
-                let Role::Balloting { same_life, .. } = role else { unreachable!("only its caller wins a ballot") };
-                group.take_lead(id, log.newest_members().previous(), same_life);
+            Step::WinRecoveryElection => {
+                let Role::Recovering { same_boot, .. } = role else {
+                    unreachable!("only its caller wins a recovery election")
+                };
+                group.take_lead(id, log.newest_members().previous(), same_boot);
                 group.trust(id);
             }
         }
@@ -253,8 +257,8 @@ impl Rejoin {
         group.distrust(id);
         group.restarted_since_witnessed = group.restarted_since_witnessed.map(|restarted| restarted.with(id));
         for replica in &mut group.replicas {
-            if let Role::Balloting { same_life, .. } = &mut replica.role {
-                *same_life = same_life.without(id);
+            if let Role::Recovering { same_boot, .. } = &mut replica.role {
+                *same_boot = same_boot.without(id);
             }
         }
     }
@@ -264,8 +268,8 @@ impl Rejoin {
         if !self.has(Flaw::GrantKeepsTrust) {
             group.distrust(id);
         }
-        if let Role::Balloting { granted, same_life } = &mut group.replicas[candidate].role {
-            (*granted, *same_life) = (granted.with(id), same_life.with(id));
+        if let Role::Recovering { granted, same_boot } = &mut group.replicas[candidate].role {
+            (*granted, *same_boot) = (granted.with(id), same_boot.with(id));
         }
     }
 }

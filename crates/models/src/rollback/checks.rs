@@ -36,7 +36,8 @@ pub fn promises() -> Vec<Property<Rollback>> {
 pub fn situations(model: &Rollback) -> Vec<Property<Rollback>> {
     let mut situations = vec![
         Property::sometimes("a new leader inherits an orphan", |_, cluster: &Cluster| {
-            let is_inherited = |it: &Record| it.point.incarnation < cluster.truth.standing[usize::from(it.point.shard)];
+            let is_inherited =
+                |it: &Record| it.point.incarnation < cluster.truth.descriptor[usize::from(it.point.shard)];
             let mut undecided = cluster.shards.iter().flat_map(Shard::undecided);
             undecided.any(|(_, record)| is_inherited(record) && record.ancestors.meets(cluster.lost))
         }),

@@ -35,8 +35,8 @@ pub enum Event {
     /// One more action turns durable.
     Commit,
     Notice(Point),
-    /// The news of a leader, with the cuts of all before it.
-    Standing {
+    /// A leader's descriptor, with the cuts of all before it.
+    ShardDescriptor {
         shard: u8,
         incarnation: u8,
     },
@@ -50,7 +50,7 @@ pub enum Event {
 
 impl Cluster {
     pub fn crashes(&self) -> u8 {
-        self.truth.standing.iter().sum()
+        self.truth.descriptor.iter().sum()
     }
 
     fn saved_records(&self, at: usize) -> u8 {
@@ -58,7 +58,7 @@ impl Cluster {
     }
 
     fn point(&self, at: usize, index: u8) -> Point {
-        Point { shard: at as u8, incarnation: self.truth.standing[at], index }
+        Point { shard: at as u8, incarnation: self.truth.descriptor[at], index }
     }
 
     fn send(&mut self, message: Message) {
@@ -86,11 +86,11 @@ impl Rollback {
         let shard = &cluster.shards[at];
         let mut seen = shard
             .undecided()
-            .fold(Actions::default(), |seen, (_, record)| offer_news(cluster, at, record.tag, seen, &mut offer));
+            .fold(Actions::default(), |seen, (_, record)| offer_gossip(cluster, at, record.tag, seen, &mut offer));
         for (number, message) in cluster.messages.iter().enumerate() {
             if self.hop(message.step).is_some_and(|(to, _)| to == at) {
                 offer(Event::Receive { message: number });
-                seen = offer_news(cluster, at, message.tag, seen, &mut offer);
+                seen = offer_gossip(cluster, at, message.tag, seen, &mut offer);
             }
         }
         (usize::from(cluster.saved_records(at)) < shard.records.len()).then(|| offer(Event::Commit));
@@ -119,7 +119,7 @@ impl Rollback {
                 let fates = &mut cluster.shards[at].fates;
                 fates.durable = vouched.fold(fates.durable, Tag::with);
             }
-            Event::Standing { shard, incarnation } => self.learn_standing(cluster, at, shard, incarnation),
+            Event::ShardDescriptor { shard, incarnation } => self.learn_descriptor(cluster, at, shard, incarnation),
             Event::Sweep => cluster.shards[at].sweep(self.flaw),
             Event::Crash { records, verdicts } => {
                 let shard = &mut cluster.shards[at];
@@ -127,10 +127,10 @@ impl Rollback {
                     shard.records.drain(usize::from(records)..).fold(cluster.lost, |all, it| all.with(it.point));
                 shard.verdicts.truncate(verdicts.into());
                 cluster.commit(at, records);
-                cluster.truth.standing[at] += 1;
+                cluster.truth.descriptor[at] += 1;
                 cluster.shards[at].fates = Fates::default();
                 cluster.commit(at, records);
-                self.learn_standing(cluster, at, at as u8, cluster.truth.standing[at]);
+                self.learn_descriptor(cluster, at, at as u8, cluster.truth.descriptor[at]);
             }
         }
     }
@@ -152,12 +152,12 @@ impl Rollback {
         }
     }
 
-    fn learn_standing(&self, cluster: &mut Cluster, at: usize, shard: u8, incarnation: u8) {
+    fn learn_descriptor(&self, cluster: &mut Cluster, at: usize, shard: u8, incarnation: u8) {
         let oldest = if self.has(Flaw::OnlyLatestCut) { incarnation - 1 } else { 0 };
         let is_cut = |point: &Point| point.shard == shard && (oldest..incarnation).contains(&point.incarnation);
         let fates = &mut cluster.shards[at].fates;
         fates.durable = cluster.truth.durable.points().filter(is_cut).fold(fates.durable, Tag::with);
-        fates.standing[usize::from(shard)] = incarnation;
+        fates.descriptor[usize::from(shard)] = incarnation;
         cluster.shards[at].sweep(self.flaw);
     }
 
@@ -205,18 +205,19 @@ impl Rollback {
     }
 }
 
-/// Offers every true notice and standing, however old, that bears on an undecided point of this tag.
-fn offer_news(cluster: &Cluster, at: usize, tag: Tag, mut seen: Actions, offer: &mut impl FnMut(Event)) -> Actions {
+/// Offers every true notice and descriptor, however old, that bears on an undecided point of this tag.
+fn offer_gossip(cluster: &Cluster, at: usize, tag: Tag, mut seen: Actions, offer: &mut impl FnMut(Event)) -> Actions {
     let fates = &cluster.shards[at].fates;
     for point in tag.points().filter(|&point| fates.of_point(point) == Fate::Undecided) {
         if seen == seen.with(point) {
             continue;
         }
         seen = seen.with(point);
-        for incarnation in point.incarnation..=cluster.truth.standing[usize::from(point.shard)] {
+        for incarnation in point.incarnation..=cluster.truth.descriptor[usize::from(point.shard)] {
             let notice = Point { incarnation, ..point };
             cluster.truth.durable.covers(notice).then(|| offer(Event::Notice(notice)));
-            (incarnation > point.incarnation).then(|| offer(Event::Standing { shard: point.shard, incarnation }));
+            (incarnation > point.incarnation)
+                .then(|| offer(Event::ShardDescriptor { shard: point.shard, incarnation }));
         }
     }
     seen

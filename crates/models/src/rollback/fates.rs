@@ -82,8 +82,8 @@ pub enum Fate {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Fates {
-    /// For each shard, the incarnation whose standing is known. All before it have ended.
-    pub standing: [u8; SHARDS],
+    /// For each shard, the incarnation whose descriptor is known. All before it have ended.
+    pub descriptor: [u8; SHARDS],
     /// For an incarnation that has ended, this is its cut.
     pub durable: Tag,
 }
@@ -92,7 +92,7 @@ impl Fates {
     pub fn of_point(&self, point: Point) -> Fate {
         match self.durable.covers(point) {
             true => Fate::Durable,
-            false if point.incarnation < self.standing[usize::from(point.shard)] => Fate::Lost,
+            false if point.incarnation < self.descriptor[usize::from(point.shard)] => Fate::Lost,
             false => Fate::Undecided,
         }
     }

@@ -7,8 +7,8 @@ use tidewater_protocol::{Input, MILLISECOND, Micros, NodeId, SECOND};
 use super::{Driver, Frame};
 
 /// After this the node stops anyway, which is no worse than a crash.
-const PATIENCE: Micros = 4 * SECOND;
-/// Until the news of the new leaders has spread, this node passes on what is sent to the old ones.
+const TIMEOUT: Micros = 4 * SECOND;
+/// Until word of the new leaders has spread, this node passes on what is sent to the old ones.
 const LINGER: Micros = 100 * MILLISECOND;
 
 /// What the process should do, now that its node has left.
@@ -55,7 +55,7 @@ impl Driver<'_> {
         if !self.host.mailboxes().iter().all(|it| it.progress.has_handed_over.load(Relaxed)) {
             leaving.led = now;
         }
-        if now - leaving.since >= PATIENCE {
+        if now - leaving.since >= TIMEOUT {
             tracing::warn!(still_leads = leaving.led == now, "stopping, though the handover is not complete");
             return true;
         }

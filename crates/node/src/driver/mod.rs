@@ -1,4 +1,4 @@
-//! One life of a node's main thread: the turns that serve the links and the disk, until something fails.
+//! One boot of a node's main thread: the turns that serve the links and the disk, until something fails.
 
 mod growing;
 mod leaving;
@@ -72,7 +72,7 @@ pub struct Driver<'host> {
     // The rest are empty between turns, and kept for their capacity.
     ready: Vec<Ready>,
     heard: Vec<Heard<Frame>>,
-    letters: Vec<ForMain>,
+    envelopes: Vec<ForMain>,
     inputs: Vec<Input>,
     outputs: Vec<Output>,
 }
@@ -104,8 +104,8 @@ impl<'host> Driver<'host> {
         let addresses = shape.places.iter().map(|place| place.listen).collect();
         let links = Links::new(config.id, config.key.clone(), addresses, listener, host.poller.registry()?)?;
 
-        host.mailboxes().open_for(Some(host.life()));
-        host.mailboxes().of(ThreadId::MAIN).wake_with(host.life(), host.waker());
+        host.mailboxes().open_for(Some(host.boot_id()));
+        host.mailboxes().of(ThreadId::MAIN).wake_with(host.boot_id(), host.waker());
         let mut parts = host.handle.0.router.threads().zip(parts);
         let (main, part) = parts.next().expect("a node has a main thread");
         for (thread, part) in parts {
@@ -124,7 +124,7 @@ impl<'host> Driver<'host> {
             wall_clock_due: 0,
             ready: vec![],
             heard: vec![],
-            letters: vec![],
+            envelopes: vec![],
             inputs: vec![],
             outputs: vec![],
         })
@@ -144,7 +144,7 @@ impl<'host> Driver<'host> {
     /// Sleeps until `due` at the latest, does all that there is to do, and says when the next turn is due.
     fn turn(&mut self, due: Micros) -> Result<Micros, Fault> {
         let clock = self.host.clock;
-        let due = if self.shards.has_own_letters() { 0 } else { due };
+        let due = if self.shards.has_own_envelopes() { 0 } else { due };
         self.rests.until(due, clock, |longest| self.host.poller.wait(longest, &mut self.ready))?;
 
         let now = clock.now();
@@ -159,11 +159,11 @@ impl<'host> Driver<'host> {
         }
         self.read_links(now)?;
         // The other threads get going before this one turns to its own shards.
-        self.shards.send_letters();
+        self.shards.send_envelopes();
         self.read_mail(now)?;
 
         let shards_due = self.shards.poll(&mut self.outputs)?;
-        self.shards.send_letters();
+        self.shards.send_envelopes();
         let mut outputs = std::mem::take(&mut self.outputs);
         outputs.drain(..).for_each(|output| self.carry_out(output));
         self.outputs = outputs;
@@ -213,10 +213,10 @@ impl<'host> Driver<'host> {
     }
 
     fn read_mail(&mut self, now: Micros) -> Result<(), Fault> {
-        let mut letters = std::mem::take(&mut self.letters);
-        self.shards.read_mail(now, &mut letters);
-        for letter in letters.drain(..) {
-            match letter {
+        let mut envelopes = std::mem::take(&mut self.envelopes);
+        self.shards.read_mail(now, &mut envelopes);
+        for envelope in envelopes.drain(..) {
+            match envelope {
                 ForMain::Output(output) => self.carry_out(output),
                 ForMain::Failed(fault) => return Err(fault),
                 ForMain::Census(reply) => self.join_census(now, reply),
@@ -232,7 +232,7 @@ impl<'host> Driver<'host> {
                 }
             }
         }
-        self.letters = letters;
+        self.envelopes = envelopes;
         Ok(())
     }
 

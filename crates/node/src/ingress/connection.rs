@@ -36,7 +36,7 @@ where
         ended = closing.watch(builder.serve_connection(stream, service)) => if let Err(error) = ended {
             tracing::debug!("a client's connection failed: {error}");
         },
-        () = watchdog.lose_patience() => tracing::debug!("hung up on a client that made no progress"),
+        () = watchdog.time_out() => tracing::debug!("hung up on a client that made no progress"),
     }
 }
 

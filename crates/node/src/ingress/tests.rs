@@ -10,13 +10,13 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{connection, watchdog::PATIENCE};
+use super::{connection, watchdog::TIMEOUT};
 
-/// `/slow` takes ten times the watchdog's patience, and `/large` answers with more than the connection holds.
+/// `/slow` takes ten times the watchdog's timeout, and `/large` answers with more than the connection holds.
 fn connect() -> (DuplexStream, JoinHandle<()>) {
     let service = service_fn(async |request: Request<_>| {
         if request.uri() == "/slow" {
-            sleep(10 * PATIENCE).await;
+            sleep(10 * TIMEOUT).await;
         }
         Ok::<_, Infallible>(Response::new("done".repeat(if request.uri() == "/large" { 10_000 } else { 1 })))
     });
@@ -41,7 +41,7 @@ async fn a_client_that_is_silent_or_stops_reading_is_dropped() {
     for opening in openings {
         let (mut client, serving) = connect();
         client.write_all(opening.as_bytes()).await.unwrap();
-        timeout(3 * PATIENCE, serving).await.expect(opening).unwrap();
+        timeout(3 * TIMEOUT, serving).await.expect(opening).unwrap();
     }
 }
 
@@ -54,7 +54,7 @@ async fn a_client_that_dribbles_its_headers_is_dropped() {
             sleep(Duration::from_secs(1)).await;
         }
     };
-    timeout(2 * PATIENCE, dribble).await.unwrap();
+    timeout(2 * TIMEOUT, dribble).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -62,7 +62,7 @@ async fn a_long_poll_and_an_occasional_client_are_left_alone() {
     let (mut client, _) = connect();
     assert!(get(&mut client, "/slow").await.ends_with("done"));
     for _ in 0..10 {
-        sleep(PATIENCE - Duration::from_secs(1)).await;
+        sleep(TIMEOUT - Duration::from_secs(1)).await;
         assert!(get(&mut client, "/").await.ends_with("done"));
     }
 }

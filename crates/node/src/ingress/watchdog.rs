@@ -16,7 +16,7 @@ use std::{
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 /// A connection lasts at least this long without progress, and at most twice as long.
-pub const PATIENCE: Duration = Duration::from_secs(60);
+pub const TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Watchdog {
@@ -43,9 +43,9 @@ impl Watchdog {
         Unanswered(self.clone())
     }
 
-    pub async fn lose_patience(&self) {
+    pub async fn time_out(&self) {
         loop {
-            tokio::time::sleep(PATIENCE).await;
+            tokio::time::sleep(TIMEOUT).await;
             if !self.has_written.swap(false, Relaxed) && self.unanswered.load(Relaxed) == 0 {
                 return;
             }

@@ -13,7 +13,7 @@ const WIRE_VERSION: u16 = 6;
 const MAGIC: &[u8; 4] = b"TIDE";
 const CHALLENGE_BYTES: usize = 16;
 const GREETING_BYTES: usize =
-    MAGIC.len() + size_of::<(u16, NodeId)>() + blake3::OUT_LEN + size_of::<Edition>() + CHALLENGE_BYTES;
+    MAGIC.len() + size_of::<(u16, NodeId)>() + blake3::OUT_LEN + size_of::<LayoutVersion>() + CHALLENGE_BYTES;
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum Refusal {
@@ -40,19 +40,19 @@ pub struct Identity {
     pub node: NodeId,
     pub key: ClusterKey,
     pub nodes_in_cluster: usize,
-    pub edition: Edition,
+    pub layout_version: LayoutVersion,
 }
 
 /// Of the layout. The first needs no digest, because the cluster's name vouches for it.
 #[derive(Clone, Copy, Default)]
-pub struct Edition {
+pub struct LayoutVersion {
     pub number: u32,
     digest: [u8; blake3::OUT_LEN],
 }
 
-impl Edition {
-    pub fn of(layout: &Layout) -> Edition {
-        Edition { number: layout.edition, digest: blake3::hash(&codec::encode(layout)).into() }
+impl LayoutVersion {
+    pub fn of(layout: &Layout) -> LayoutVersion {
+        LayoutVersion { number: layout.version, digest: blake3::hash(&codec::encode(layout)).into() }
     }
 }
 
@@ -68,7 +68,7 @@ pub struct Handshake {
     greeting: Vec<u8>,
     /// Who the peer claims to be, and the proof that it owes.
     awaited: Option<(NodeId, blake3::Hash)>,
-    pub peers_edition: u32,
+    pub peers_layout_version: u32,
 }
 
 impl Handshake {
@@ -76,10 +76,10 @@ impl Handshake {
         let mut challenge = [0; CHALLENGE_BYTES];
         getrandom::fill(&mut challenge).expect("the system supplies randomness");
         let (version, node, cluster) = (WIRE_VERSION, identity.node.0, identity.cluster_hash());
-        let (edition, digest) = (identity.edition.number.to_le_bytes(), identity.edition.digest);
+        let (layout_version, digest) = (identity.layout_version.number.to_le_bytes(), identity.layout_version.digest);
         let greeting =
-            [&MAGIC[..], &version.to_le_bytes(), &node.to_le_bytes(), &cluster, &edition, &digest, &challenge];
-        Handshake { dialled, greeting: greeting.concat(), awaited: None, peers_edition: 0 }
+            [&MAGIC[..], &version.to_le_bytes(), &node.to_le_bytes(), &cluster, &layout_version, &digest, &challenge];
+        Handshake { dialled, greeting: greeting.concat(), awaited: None, peers_layout_version: 0 }
     }
 
     /// To be sent first.
@@ -116,13 +116,16 @@ impl Handshake {
         };
         let version = u16::from_le_bytes([version_low, version_high]);
         let peer = NodeId(u16::from_le_bytes([node_low, node_high]));
-        let (edition, digest) = rest[blake3::OUT_LEN..].split_first_chunk().expect("a greeting has a fixed length");
-        self.peers_edition = u32::from_le_bytes(*edition);
+        let (layout_version, digest) =
+            rest[blake3::OUT_LEN..].split_first_chunk().expect("a greeting has a fixed length");
+        self.peers_layout_version = u32::from_le_bytes(*layout_version);
         if version != WIRE_VERSION {
             Err(Refusal::Version(version))
         } else if !rest.starts_with(&identity.cluster_hash()) {
             Err(Refusal::OtherCluster)
-        } else if self.peers_edition == identity.edition.number && !digest.starts_with(&identity.edition.digest) {
+        } else if self.peers_layout_version == identity.layout_version.number
+            && !digest.starts_with(&identity.layout_version.digest)
+        {
             Err(Refusal::OtherGrowth)
         } else if usize::from(peer.0) >= identity.nodes_in_cluster || self.dialled.is_some_and(|node| node != peer) {
             Err(Refusal::WrongNode(peer))

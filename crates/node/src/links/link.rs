@@ -18,7 +18,7 @@ use super::{
 use crate::{Counters, poller::Ready};
 
 /// For connecting and the handshake together, and for the answer to a goodbye.
-pub const PATIENCE: Micros = 2 * SECOND;
+pub const TIMEOUT: Micros = 2 * SECOND;
 pub const IDLE_AFTER: Micros = 60 * SECOND;
 /// A buffer that grew past this in a burst is given back once it is empty.
 pub const KEPT_BUFFER_BYTES: usize = 1 << 20;
@@ -37,8 +37,8 @@ pub struct Link {
     /// Known from the start at the end that dialled, and after the handshake at the other.
     pub peer: Option<NodeId>,
     pub was_dialled: bool,
-    /// The edition of the layout that the peer will have by the time that it reads the next frame, at least.
-    pub edition: u32,
+    /// The version of the layout that the peer will have by the time that it reads the next frame, at least.
+    pub layout_version: u32,
     /// When the phase began or, for an open link, when it last carried a frame.
     active_at: Micros,
     /// The start of a frame whose end has not come yet.
@@ -62,7 +62,7 @@ impl Link {
             phase: Phase::Opening(Box::new(handshake)),
             peer: dialled,
             was_dialled: dialled.is_some(),
-            edition: 0,
+            layout_version: 0,
             active_at: now,
             partial: vec![],
             readable: false,
@@ -93,7 +93,7 @@ impl Link {
 
     /// When an open link becomes idle, or any other is given up.
     pub fn deadline(&self) -> Micros {
-        self.active_at + if self.is_open() { IDLE_AFTER } else { PATIENCE }
+        self.active_at + if self.is_open() { IDLE_AFTER } else { TIMEOUT }
     }
 
     pub fn note(&mut self, ready: Ready) {
@@ -157,7 +157,7 @@ impl Link {
         if let Phase::Opening(handshake) = &mut self.phase {
             let send = |reply: &[u8]| queue(&mut self.session, reply, &mut self.unsent);
             let proved = handshake.advance(identity, &mut bytes, send);
-            self.edition = handshake.peers_edition;
+            self.layout_version = handshake.peers_layout_version;
             // Even a peer that is being refused gets this end's half, so that its log tells the reason too.
             let written = self.write_unsent();
             let Some(peer) = proved? else { return written.map(|()| bytes) };

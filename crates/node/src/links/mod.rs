@@ -15,7 +15,7 @@ mod tests;
 use std::{io, net::SocketAddr, sync::Arc};
 
 use broken::Broken;
-use handshake::{Edition, Identity};
+use handshake::{Identity, LayoutVersion};
 use link::{KEPT_BUFFER_BYTES, Link};
 use mio::{
     Interest, Registry, Token,
@@ -49,7 +49,7 @@ pub enum Heard<T> {
 pub struct Links<T> {
     identity: Identity,
     addresses: Arc<[SocketAddr]>,
-    /// The frame that brings a peer up to this edition of the layout.
+    /// The frame that brings a peer up to this version of the layout.
     preface: Vec<u8>,
     registry: Registry,
     listener: TcpListener,
@@ -75,7 +75,12 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
         let mut listener = TcpListener::from_std(listener);
         registry.register(&mut listener, LISTENER, Interest::READABLE)?;
         Ok(Links {
-            identity: Identity { node, key, nodes_in_cluster: addresses.len(), edition: Edition::default() },
+            identity: Identity {
+                node,
+                key,
+                nodes_in_cluster: addresses.len(),
+                layout_version: LayoutVersion::default(),
+            },
             preface: vec![],
             peers: addresses.iter().map(|_| Peer::default()).collect(),
             addresses,
@@ -95,7 +100,8 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
     pub fn grow(&mut self, shape: &Shape, preface: &T) {
         self.addresses = shape.places.iter().map(|place| place.listen).collect();
         self.peers.resize_with(self.addresses.len(), Peer::default);
-        (self.identity.nodes_in_cluster, self.identity.edition) = (self.peers.len(), Edition::of(&shape.layout));
+        (self.identity.nodes_in_cluster, self.identity.layout_version) =
+            (self.peers.len(), LayoutVersion::of(&shape.layout));
         self.preface.clear();
         assert!(frame::append(preface, &mut self.preface), "the largest layout fits a frame");
     }
@@ -171,8 +177,8 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
         };
         counters.writes += 1;
         let link = &mut self.links[id];
-        if link.edition < self.identity.edition.number {
-            link.edition = self.identity.edition.number;
+        if link.layout_version < self.identity.layout_version.number {
+            link.layout_version = self.identity.layout_version.number;
             peer.outbox.splice(..0, self.preface.iter().copied());
         }
         let written = link.write(now, &peer.outbox);
@@ -283,7 +289,7 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
 
     fn say_goodbye(&mut self, now: Micros, node: NodeId, id: LinkId) {
         self.peers[usize::from(node.0)].closed(now, id, &Broken::Idle);
-        self.next_sweep = self.next_sweep.min(now + link::PATIENCE);
+        self.next_sweep = self.next_sweep.min(now + link::TIMEOUT);
         self.links[id].say_goodbye(now).unwrap_or_else(|why| self.close(now, id, why));
     }
 

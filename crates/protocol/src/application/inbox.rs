@@ -19,7 +19,7 @@ use crate::{StepId, WallTime};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[doc(hidden)]
-pub enum Wish {
+pub enum Awaitable {
     Time,
     Random,
     Alarm(WallTime),
@@ -30,10 +30,10 @@ pub enum Wish {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[doc(hidden)]
 pub enum Occurrence {
-    /// The run's wish with this number came true. The value is a time, or a random number.
+    /// The run's awaitable with this number completed. The value is a time, or a random number.
     Granted {
         number: u32,
-        wish: Wish,
+        awaitable: Awaitable,
         value: u64,
     },
     Signal {
@@ -62,7 +62,7 @@ impl Occurrence {
 #[derive(Default)]
 pub(crate) struct Inbox {
     next_number: u32,
-    wishes: BTreeMap<u32, Waiting>,
+    awaitables: BTreeMap<u32, Waiting>,
     /// Signals that the code has not taken yet, oldest first.
     unread: VecDeque<(String, Bytes)>,
     signal_ids: BTreeSet<String>,
@@ -72,7 +72,7 @@ pub(crate) struct Inbox {
 }
 
 struct Waiting {
-    wish: Wish,
+    awaitable: Awaitable,
     granted: Option<u64>,
     waker: Option<Waker>,
 }
@@ -81,16 +81,17 @@ impl Inbox {
     /// Says whether the code could have been waiting for it.
     pub fn deliver(&mut self, occurrence: &Occurrence) -> bool {
         match occurrence {
-            Occurrence::Granted { number, wish, value } => {
-                let fits = |it: &&mut Waiting| it.granted.is_none() && discriminant(&it.wish) == discriminant(wish);
-                let Some(waiting) = self.wishes.get_mut(number).filter(fits) else { return false };
+            Occurrence::Granted { number, awaitable, value } => {
+                let fits =
+                    |it: &&mut Waiting| it.granted.is_none() && discriminant(&it.awaitable) == discriminant(awaitable);
+                let Some(waiting) = self.awaitables.get_mut(number).filter(fits) else { return false };
                 waiting.granted = Some(*value);
                 waiting.waker.take().into_iter().for_each(Waker::wake);
             }
             Occurrence::Signal { name, id, value } => {
                 self.signal_ids.insert(id.clone());
                 self.unread.push_back((name.clone(), value.clone()));
-                self.wake(|wish| matches!(wish, Wish::Signal(awaited) if awaited == name));
+                self.wake(|awaitable| matches!(awaitable, Awaitable::Signal(awaited) if awaited == name));
             }
             Occurrence::Cancelled { .. } => {
                 self.is_cancelled = true;
@@ -101,21 +102,21 @@ impl Inbox {
         true
     }
 
-    fn wake(&mut self, wanted: impl Fn(&Wish) -> bool) {
-        let woken = self.wishes.values_mut().filter(|waiting| wanted(&waiting.wish));
+    fn wake(&mut self, wanted: impl Fn(&Awaitable) -> bool) {
+        let woken = self.awaitables.values_mut().filter(|waiting| wanted(&waiting.awaitable));
         woken.filter_map(|waiting| waiting.waker.take()).for_each(Waker::wake);
     }
 
-    pub fn open_wishes(&self) -> impl Iterator<Item = (u32, &Wish)> {
-        self.wishes.iter().filter(|(_, it)| it.granted.is_none()).map(|(&number, it)| (number, &it.wish))
+    pub fn open_awaitables(&self) -> impl Iterator<Item = (u32, &Awaitable)> {
+        self.awaitables.iter().filter(|(_, it)| it.granted.is_none()).map(|(&number, it)| (number, &it.awaitable))
     }
 
-    /// The wish that the runtime should grant first, and from when.
-    pub fn next_due(&self) -> Option<(WallTime, u32, &Wish)> {
-        let due = self.open_wishes().filter_map(|(number, wish)| match wish {
-            Wish::Time | Wish::Random => Some((0, number, wish)),
-            Wish::Alarm(time) => Some((*time, number, wish)),
-            Wish::Signal(_) => None,
+    /// The awaitable that the runtime should complete first, and from when.
+    pub fn next_due(&self) -> Option<(WallTime, u32, &Awaitable)> {
+        let due = self.open_awaitables().filter_map(|(number, awaitable)| match awaitable {
+            Awaitable::Time | Awaitable::Random => Some((0, number, awaitable)),
+            Awaitable::Alarm(time) => Some((*time, number, awaitable)),
+            Awaitable::Signal(_) => None,
         });
         due.min_by_key(|&(time, number, _)| (time, number))
     }
@@ -134,33 +135,33 @@ impl Inbox {
     }
 }
 
-/// Withdraws a wish when its future is dropped, as the loser of a race is.
-struct Wished<'a>(&'a Flow, u32);
+/// Withdraws an awaitable when its future is dropped, as the loser of a race is.
+struct AwaitGuard<'a>(&'a Flow, u32);
 
-impl Drop for Wished<'_> {
+impl Drop for AwaitGuard<'_> {
     fn drop(&mut self) {
-        self.0.exchange().inbox.wishes.remove(&self.1);
+        self.0.exchange().inbox.awaitables.remove(&self.1);
     }
 }
 
 impl Flow {
     /// Waits until `take` makes something of the inbox and of the value granted so far, or the run is cancelled.
-    pub(super) async fn wish<T>(
+    pub(super) async fn awaitable<T>(
         &self,
-        wish: Wish,
+        awaitable: Awaitable,
         take: impl Fn(&mut Inbox, Option<u64>) -> Option<T>,
     ) -> Result<T, Failure> {
-        let wished = {
+        let guard = {
             let Exchange { inbox, usage, .. } = &mut *self.exchange();
-            usage.check_open_waits(inbox.wishes.len());
+            usage.check_open_waits(inbox.awaitables.len());
             inbox.next_number += 1;
-            inbox.wishes.insert(inbox.next_number, Waiting { wish, granted: None, waker: None });
-            Wished(self, inbox.next_number)
+            inbox.awaitables.insert(inbox.next_number, Waiting { awaitable, granted: None, waker: None });
+            AwaitGuard(self, inbox.next_number)
         };
         poll_fn(|context| {
             self.check_cancelled()?;
             let inbox = &mut self.exchange().inbox;
-            let waiting = inbox.wishes.get_mut(&wished.1).expect("it stays until its future is dropped");
+            let waiting = inbox.awaitables.get_mut(&guard.1).expect("it stays until its future is dropped");
             waiting.waker = Some(context.waker().clone());
             let granted = waiting.granted;
             take(inbox, granted).map_or(Poll::Pending, |value| Poll::Ready(Ok(value)))
@@ -169,13 +170,13 @@ impl Flow {
     }
 }
 
-impl fmt::Display for Wish {
+impl fmt::Display for Awaitable {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
-            Wish::Time => write!(formatter, "the time"),
-            Wish::Random => write!(formatter, "a random number"),
-            Wish::Alarm(time) => write!(formatter, "a timer for Unix time {}", time / crate::SECOND),
-            Wish::Signal(name) => write!(formatter, "signal `{name}`"),
+            Awaitable::Time => write!(formatter, "the time"),
+            Awaitable::Random => write!(formatter, "a random number"),
+            Awaitable::Alarm(time) => write!(formatter, "a timer for Unix time {}", time / crate::SECOND),
+            Awaitable::Signal(name) => write!(formatter, "signal `{name}`"),
         }
     }
 }
@@ -183,7 +184,7 @@ impl fmt::Display for Wish {
 impl fmt::Display for Occurrence {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
-            Occurrence::Granted { wish, .. } => wish.fmt(formatter),
+            Occurrence::Granted { awaitable, .. } => awaitable.fmt(formatter),
             Occurrence::Signal { name, id, .. } => write!(formatter, "signal `{name}` with id `{id}`"),
             Occurrence::Cancelled { .. } => write!(formatter, "cancellation"),
             Occurrence::Patched { name, .. } => write!(formatter, "patch `{name}`"),

@@ -30,7 +30,7 @@ pub(crate) use failure::shorten;
 pub use flow::Flow;
 pub(crate) use flow::{Command, Execution};
 pub use handler::Handler;
-pub use inbox::{Occurrence, Wish};
+pub use inbox::{Awaitable, Occurrence};
 pub(crate) use limits::check_size;
 pub use parallel::Either;
 pub use registry::{Application, StepKind};

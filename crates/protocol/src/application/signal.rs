@@ -2,7 +2,7 @@
 
 use std::marker::PhantomData;
 
-use super::{Failure, Flow, Value, Wish, failure::decode};
+use super::{Awaitable, Failure, Flow, Value, failure::decode};
 
 /// Names a kind of message that a workflow can wait for.
 pub struct Signal<V> {
@@ -26,6 +26,6 @@ impl Flow {
     /// Takes the oldest signal of this kind that has not been taken, waiting for one if need be. A wait that loses a
     /// race takes none.
     pub async fn signal<V: Value>(&self, signal: &Signal<V>) -> Result<V, Failure> {
-        decode(&self.wish(Wish::Signal(signal.name.into()), |inbox, _| inbox.take_signal(signal.name)).await?)
+        decode(&self.awaitable(Awaitable::Signal(signal.name.into()), |inbox, _| inbox.take_signal(signal.name)).await?)
     }
 }

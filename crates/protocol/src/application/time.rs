@@ -2,20 +2,20 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use super::{Failure, Flow, Wish};
+use super::{Awaitable, Failure, Flow};
 use crate::WallTime;
 
 impl Flow {
     /// The wall clock of the machine that runs this workflow, recorded so that a replay sees the same. It never goes
     /// back within a run, whatever the clocks do.
     pub async fn now(&self) -> SystemTime {
-        let time = self.record(Wish::Time).await;
+        let time = self.record(Awaitable::Time).await;
         UNIX_EPOCH + Duration::from_micros(self.reach(time))
     }
 
     /// A random number, recorded so that a replay sees the same. It is not fit for secrets.
     pub async fn random(&self) -> u64 {
-        self.record(Wish::Random).await
+        self.record(Awaitable::Random).await
     }
 
     /// Waits, through any number of restarts. It fails only if the workflow is cancelled.
@@ -28,12 +28,12 @@ impl Flow {
     /// Like [`sleep`](Self::sleep), until the wall clock shows `time`.
     pub async fn sleep_until(&self, time: SystemTime) -> Result<(), Failure> {
         let time = time.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros().try_into().unwrap_or(WallTime::MAX);
-        self.reach(self.wish(Wish::Alarm(time), |_, granted| granted).await?);
+        self.reach(self.awaitable(Awaitable::Alarm(time), |_, granted| granted).await?);
         Ok(())
     }
 
-    async fn record(&self, wish: Wish) -> u64 {
-        self.shielded().wish(wish, |_, granted| granted).await.expect("a shielded wait cannot fail")
+    async fn record(&self, awaitable: Awaitable) -> u64 {
+        self.shielded().awaitable(awaitable, |_, granted| granted).await.expect("a shielded wait cannot fail")
     }
 
     fn reach(&self, time: WallTime) -> WallTime {

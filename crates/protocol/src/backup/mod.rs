@@ -1,8 +1,8 @@
 //! Backing up a cluster while it serves. `docs/backup.md` tells the whole story.
 //!
-//! Every leader is first told to *hold*: to take nothing in from other shards. Once all do, each *captures* its ledger
-//! and goes on. So whatever a capture shows of another shard was sent before any capture was made, and is in that
-//! shard's capture too. Together they are what a power loss could have left, and [`restore`] treats them as such.
+//! Every leader is first told to *hold*: to take nothing in from other shards. Once all do, each *captures* its state
+//! machine and goes on. So whatever a capture shows of another shard was sent before any capture was made, and is in
+//! that shard's capture too. Together they are what a power loss could have left, and [`restore`] treats them as such.
 
 mod restore;
 
@@ -32,7 +32,8 @@ pub struct Capture {
     pub incarnation: Incarnation,
     pub depth: Depth,
     /// Of the layout, as the leader knew it.
-    pub edition: u32,
+    #[serde(rename = "edition")]
+    pub layout_version: u32,
     /// The names of those that this shard's service runs, such as `orders/place`.
     pub workflows: Vec<String>,
 }

@@ -10,8 +10,8 @@ use bytes::Bytes;
 use super::{Capture, Part};
 use crate::{
     ChangedRows, HandlerId, Incarnation, Layout, ShardId, Slot, StoreChange, codec,
-    ledger::{Ending, Head, Presence, Start, Write, labelled},
     log::{EntryId, Members},
+    state_machine::{Ending, Head, Presence, Start, Write, labelled},
 };
 
 /// A restored cluster starts in one of this many ranges of terms, each of this many terms.

@@ -1,4 +1,4 @@
-//! The coordinator: it watches the nodes, orders moves, and keeps the standings and the recovery reports.
+//! The coordinator: it watches the nodes, orders moves, and keeps the descriptors and the recovery reports.
 //!
 //! No request passes through it and no fate depends on it. It hears from each node twice a second, whatever the load.
 
@@ -16,16 +16,16 @@ use self::{placement::Health, recoveries::Sightings, reporter::Bookmark};
 use crate::{
     Incarnation, Message, NodeId, Response, ShardId, ShardRequest, codec,
     context::Context,
-    leader::Leader,
     message::{ClientId, LeaderMessage, Order, Registration, ReplicaMessage},
-    speculation::Standing,
+    shard::Leader,
+    speculation::ShardDescriptor,
     tallies::{Tally, TallyId},
 };
 
 /// One row of the coordinator's shard.
 #[derive(Serialize, Deserialize)]
 enum Note {
-    Standing(Standing),
+    ShardDescriptor(ShardDescriptor),
     Tally(TallyId, Tally),
     Drained(BTreeSet<NodeId>),
     Grown(u32, Bytes),
@@ -36,21 +36,23 @@ pub struct Coordinator {
     health: Health,
     tallies: BTreeMap<TallyId, Tally>,
     sightings: Sightings,
-    /// The newest edition of the layout that was proposed, and the proposal that won it.
+    /// The newest version of the layout that was proposed, and the proposal that won it.
     grown: (u32, Bytes),
-    /// The edition of the standings that has been noted.
+    /// The version of the descriptors that has been noted.
     noted: u64,
 }
 
 impl Coordinator {
     pub fn new(leader: &mut Leader, context: &mut Context) -> Coordinator {
         let (mut health, mut tallies, mut grown) = (Health::new(context), BTreeMap::new(), Default::default());
-        for (_, note) in leader.ledger.rows.page(leader.ledger.slots(context), &[], &[], usize::MAX, context).0 {
+        for (_, note) in
+            leader.state_machine.rows.page(leader.state_machine.slots(context), &[], &[], usize::MAX, context).0
+        {
             match context.store.check(codec::decode(&note)) {
-                Some(Note::Standing(standing)) => context.fates.learn_common_standing(standing),
+                Some(Note::ShardDescriptor(descriptor)) => context.fates.learn_common_descriptor(descriptor),
                 Some(Note::Tally(id, tally)) => drop(tallies.insert(id, tally)),
                 Some(Note::Drained(nodes)) => health.drained = nodes,
-                Some(Note::Grown(edition, proposal)) => grown = (edition, proposal),
+                Some(Note::Grown(layout_version, proposal)) => grown = (layout_version, proposal),
                 None => {}
             }
         }
@@ -66,7 +68,7 @@ impl Coordinator {
 
     fn note(note: Note, leader: &mut Leader, context: &mut Context) {
         let key = match &note {
-            Note::Standing(standing) => codec::encode(&(0, standing.shard)),
+            Note::ShardDescriptor(descriptor) => codec::encode(&(0, descriptor.shard)),
             Note::Tally(id, _) => codec::encode(&(1, id)),
             Note::Drained(_) => codec::encode(&2),
             Note::Grown(..) => codec::encode(&3),
@@ -78,16 +80,16 @@ impl Coordinator {
         if leader.is_draining {
             return;
         }
-        self.note_news(leader, context);
+        self.note_gossip(leader, context);
         for (shard, order) in self.health.tick(context) {
             context.send_to_leader(shard, LeaderMessage::Order(order));
         }
     }
 
-    fn note_news(&mut self, leader: &mut Leader, context: &mut Context) {
-        let news: Vec<Standing> = context.fates.changes_since(self.noted).cloned().collect();
-        self.noted = context.fates.edition();
-        news.into_iter().for_each(|standing| Self::note(Note::Standing(standing), leader, context));
+    fn note_gossip(&mut self, leader: &mut Leader, context: &mut Context) {
+        let gossip: Vec<ShardDescriptor> = context.fates.changes_since(self.noted).cloned().collect();
+        self.noted = context.fates.version();
+        gossip.into_iter().for_each(|descriptor| Self::note(Note::ShardDescriptor(descriptor), leader, context));
     }
 
     /// The answer waits for the log, so it is never forgotten, and never comes from a coordinator that was replaced.
@@ -95,26 +97,26 @@ impl Coordinator {
         if leader.is_draining {
             return;
         }
-        let shard = asked.standing.shard;
-        context.fates.learn_common_standing(asked.standing);
-        self.note_news(leader, context);
-        let saved = Registration { standing: context.fates.standing(shard).clone(), lives: asked.lives };
+        let shard = asked.descriptor.shard;
+        context.fates.learn_common_descriptor(asked.descriptor);
+        self.note_gossip(leader, context);
+        let saved = Registration { descriptor: context.fates.descriptor(shard).clone(), boot_ids: asked.boot_ids };
         let message = ReplicaMessage::Registered(Box::new(saved));
         leader.send_once_saved(from, Message::ForReplica { shard, message }, context);
     }
 
     pub fn hear(&mut self, from: NodeId, status: Status, leader: &mut Leader, context: &mut Context) {
         self.health.hear(from, status.boot, context);
-        status.standings.into_iter().for_each(|standing| context.fates.learn_common_standing(standing));
-        let is_new = |shard: &ShardId| context.fates.standing(*shard).incarnation == 0;
+        status.descriptors.into_iter().for_each(|descriptor| context.fates.learn_common_descriptor(descriptor));
+        let is_new = |shard: &ShardId| context.fates.descriptor(*shard).incarnation == 0;
         let may_found: Vec<ShardId> = status.empty.into_iter().filter(is_new).collect();
         let is_binding = !may_found.is_empty() || !status.tallies.is_empty();
-        let (standings, bookmark) = self.changes_since(status.bookmark, context);
+        let (descriptors, bookmark) = self.changes_since(status.bookmark, context);
         let reply = StatusReply {
             boot: status.boot,
             thread: status.thread,
             may_found,
-            standings,
+            descriptors,
             bookmark,
             tallied: status.tallied,
         };
@@ -129,14 +131,14 @@ impl Coordinator {
         if is_binding { leader.send_once_saved(from, reply, context) } else { context.send(from, reply) }
     }
 
-    fn changes_since(&self, bookmark: Bookmark, context: &Context) -> (Vec<Standing>, Bookmark) {
-        let told = if bookmark.coordinator == self.incarnation { bookmark.edition } else { 0 };
-        let changes = context.fates.changes_since(told).filter(|standing| !standing.is_expected());
-        (changes.cloned().collect(), Bookmark { coordinator: self.incarnation, edition: context.fates.edition() })
+    fn changes_since(&self, bookmark: Bookmark, context: &Context) -> (Vec<ShardDescriptor>, Bookmark) {
+        let told = if bookmark.coordinator == self.incarnation { bookmark.version } else { 0 };
+        let changes = context.fates.changes_since(told).filter(|descriptor| !descriptor.is_expected());
+        (changes.cloned().collect(), Bookmark { coordinator: self.incarnation, version: context.fates.version() })
     }
 
     pub fn answer(&mut self, client: ClientId, request: ShardRequest, leader: &mut Leader, context: &mut Context) {
-        let decommissioned = &context.fates.standing(ShardId::COORDINATOR).members.decommissioned;
+        let decommissioned = &context.fates.descriptor(ShardId::COORDINATOR).members.decommissioned;
         let is_gone = |node| decommissioned.contains(node);
         let response = match request {
             ShardRequest::Drain { ref nodes, drained: false } if nodes.iter().any(is_gone) => Response::Conflict,
@@ -155,10 +157,10 @@ impl Coordinator {
                 Response::Done
             }
             ShardRequest::Drained => Response::Drained(self.health.drained.iter().copied().collect()),
-            ShardRequest::Grow { edition, proposal } => {
-                if edition > self.grown.0 {
-                    self.grown = (edition, proposal.clone());
-                    Self::note(Note::Grown(edition, proposal), leader, context);
+            ShardRequest::Grow { layout_version, proposal } => {
+                if layout_version > self.grown.0 {
+                    self.grown = (layout_version, proposal.clone());
+                    Self::note(Note::Grown(layout_version, proposal), leader, context);
                 }
                 Response::Answer(Ok(self.grown.1.clone()))
             }

@@ -5,7 +5,9 @@
 use std::collections::BTreeSet;
 
 use super::reporter::STATUS_INTERVAL;
-use crate::{Micros, NodeId, REPLICAS, SECOND, ShardId, context::Context, replication::Order, speculation::Standing};
+use crate::{
+    Micros, NodeId, REPLICAS, SECOND, ShardId, context::Context, replication::Order, speculation::ShardDescriptor,
+};
 
 /// How long a node must have been back before work is moved to it for tidiness alone.
 const SETTLING: Micros = 5 * SECOND;
@@ -54,29 +56,30 @@ impl Health {
         }
         self.next_round = context.now + STATUS_INTERVAL;
         // One may have been undrained while its decommissioning was on its way to the log.
-        self.drained.extend(&context.fates.standing(ShardId::COORDINATOR).members.decommissioned);
+        self.drained.extend(&context.fates.descriptor(ShardId::COORDINATOR).members.decommissioned);
         self.pulses.resize(context.layout.nodes.len(), Pulse::default());
         for pulse in &mut self.pulses {
             (pulse.silent_for, pulse.alive_for) =
                 (pulse.silent_for + STATUS_INTERVAL, pulse.alive_for + STATUS_INTERVAL);
         }
-        let standings = context.layout.shard_ids().map(|shard| context.fates.standing(shard));
+        let descriptors = context.layout.shard_ids().map(|shard| context.fates.descriptor(shard));
         let mut loads = vec![Load::default(); self.pulses.len()];
-        for standing in standings.clone() {
-            standing.members.all().for_each(|node| loads[usize::from(node.0)].replicas += 1);
-            loads[usize::from(standing.leader.0)].leaders += 1;
+        for descriptor in descriptors.clone() {
+            descriptor.members.all().for_each(|node| loads[usize::from(node.0)].replicas += 1);
+            loads[usize::from(descriptor.leader.0)].leaders += 1;
         }
-        let working = standings.filter(|it| it.incarnation > 0 && self.is_alive(it.leader));
+        let working = descriptors.filter(|it| it.incarnation > 0 && self.is_alive(it.leader));
         let mut moves = working.clone().filter(|it| it.members.joining.is_some_and(|node| self.is_alive(node))).count();
         let mut orders = vec![];
-        for standing in working {
-            let replacement = self.replacement(standing, &loads, context).filter(|_| moves < MOST_MOVES);
+        for descriptor in working {
+            let replacement = self.replacement(descriptor, &loads, context).filter(|_| moves < MOST_MOVES);
             if let Some((leaving, joining)) = replacement {
                 (moves, loads[usize::from(joining.0)].replicas) =
                     (moves + 1, loads[usize::from(joining.0)].replicas + 1);
-                orders.push((standing.shard, Order::Replace { version: standing.members.version, leaving, joining }));
-            } else if let Some(to) = self.better_leader(standing, &loads, context) {
-                orders.push((standing.shard, Order::HandOver { to }));
+                orders
+                    .push((descriptor.shard, Order::Replace { version: descriptor.members.version, leaving, joining }));
+            } else if let Some(to) = self.better_leader(descriptor, &loads, context) {
+                orders.push((descriptor.shard, Order::HandOver { to }));
             }
         }
         orders
@@ -102,12 +105,12 @@ impl Health {
     }
 
     /// Which replica should leave, and for which node.
-    fn replacement(&self, standing: &Standing, loads: &[Load], context: &Context) -> Option<(NodeId, NodeId)> {
-        let (layout, members) = (&context.layout, &standing.members);
+    fn replacement(&self, descriptor: &ShardDescriptor, loads: &[Load], context: &Context) -> Option<(NodeId, NodeId)> {
+        let (layout, members) = (&context.layout, &descriptor.members);
         if members.voters.len() > REPLICAS || members.joining.is_some_and(|node| self.is_welcome(node)) {
             return None;
         }
-        let shard = layout.shard(standing.shard);
+        let shard = layout.shard(descriptor.shard);
         let can_replace = |leaving: NodeId, node: NodeId| {
             let mut staying = members.voters.iter().filter(|&&voter| voter != leaving);
             !members.includes(node) && staying.all(|&voter| layout.node(voter).machine != layout.node(node).machine)
@@ -118,7 +121,7 @@ impl Health {
             let unfitness = |&node: &NodeId| {
                 (
                     !shard.preferred.contains(&node),
-                    !layout.is_meant_for(node, standing.shard),
+                    !layout.is_meant_for(node, descriptor.shard),
                     layout.node(node).service == Some(0),
                     loads[usize::from(node.0)].replicas,
                 )
@@ -133,10 +136,10 @@ impl Health {
     }
 
     /// A handover stalls a shard for a few flushes, so it is ordered only if a node leads more than its share.
-    fn better_leader(&self, standing: &Standing, loads: &[Load], context: &Context) -> Option<NodeId> {
-        let first = context.layout.shard(standing.shard).preferred[0];
-        let is_crowded = loads[usize::from(standing.leader.0)].leaders > 1;
-        let can_lead = standing.members.voters.contains(&first) && self.is_steady(first);
-        (standing.leader != first && is_crowded && can_lead).then_some(first)
+    fn better_leader(&self, descriptor: &ShardDescriptor, loads: &[Load], context: &Context) -> Option<NodeId> {
+        let first = context.layout.shard(descriptor.shard).preferred[0];
+        let is_crowded = loads[usize::from(descriptor.leader.0)].leaders > 1;
+        let can_lead = descriptor.members.voters.contains(&first) && self.is_steady(first);
+        (descriptor.leader != first && is_crowded && can_lead).then_some(first)
     }
 }

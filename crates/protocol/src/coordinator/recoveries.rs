@@ -8,7 +8,8 @@ use crate::{
     tallies::{Tally, TallyId},
 };
 
-/// When each shard was last at work, as its leaders have told. It times the recoveries that no replica saw from the start.
+/// When each shard was last at work, as its leaders have told. It times the recoveries that no replica saw from the
+/// start.
 #[derive(Default)]
 pub(super) struct Sightings(BTreeMap<ShardId, (Incarnation, Micros)>);
 
@@ -51,7 +52,7 @@ fn add_up(parts: &[(&TallyId, &Tally)], actions_lost: u64, fates: &Fates) -> Rec
     Recovery {
         shard,
         incarnation,
-        cut: fates.standing(shard).cuts.iter().find(|(ended, _)| *ended == incarnation).map_or(0, |cut| cut.1),
+        cut: fates.descriptor(shard).cuts.iter().find(|(ended, _)| *ended == incarnation).map_or(0, |cut| cut.1),
         actions_lost,
         actions_discarded: totals(parts.iter().map(|(id, tally)| (id.reporter.0, tally.discarded))),
         dependencies: edges.into_iter().map(|((from, to), actions)| (from, to, actions)).collect(),

@@ -7,17 +7,17 @@ use crate::{
     context::Context,
     message::LeaderMessage,
     replication::Replica,
-    speculation::Standing,
+    speculation::ShardDescriptor,
     tallies::{Tally, TallyId},
 };
 
 pub(super) const STATUS_INTERVAL: Micros = 500 * MILLISECOND;
 
-/// How far into one coordinator's changes of standing a node has been told.
+/// How far into one coordinator's changes of descriptor a node has been told.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Bookmark {
     pub coordinator: Incarnation,
-    pub edition: u64,
+    pub version: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,7 +27,7 @@ pub struct Status {
     /// Shards of which this node holds an empty replica.
     pub empty: Vec<ShardId>,
     /// Of the shards that it leads.
-    pub standings: Vec<Standing>,
+    pub descriptors: Vec<ShardDescriptor>,
     /// For each of those, the incarnation that it last saw at work, and how long ago.
     pub served: Vec<(ShardId, Incarnation, Micros)>,
     pub bookmark: Bookmark,
@@ -43,7 +43,7 @@ pub struct StatusReply {
     /// Those of the empty shards that have never had a leader. Empty disks alone must not found a shard.
     pub may_found: Vec<ShardId>,
     /// What changed between the status's bookmark and this one.
-    pub standings: Vec<Standing>,
+    pub descriptors: Vec<ShardDescriptor>,
     pub bookmark: Bookmark,
     pub tallied: u64,
 }
@@ -57,7 +57,7 @@ impl Status {
             .chain(self.served.iter().map(|it| it.0))
             .chain(tallied)
             .all(|shard| layout.has_shard(shard))
-            && self.standings.iter().all(|standing| standing.fits(layout))
+            && self.descriptors.iter().all(|descriptor| descriptor.fits(layout))
     }
 }
 
@@ -66,8 +66,8 @@ pub struct Reporter {
     next_status: Micros,
     unanswered: u32,
     bookmark: Bookmark,
-    /// This node's own edition at each of the last two replies, the earlier first.
-    editions: [u64; 2],
+    /// This node's own version at each of the last two replies, the earlier first.
+    versions: [u64; 2],
 }
 
 impl Reporter {
@@ -85,7 +85,7 @@ impl Reporter {
         self.unanswered += 1;
         let (tallies, tallied) = context.tallies.unconfirmed();
         let led: Vec<_> = replicas.filter(|(_, replica)| replica.is_leading()).collect();
-        let standings = led.iter().map(|&(shard, _)| context.fates.standing(shard).clone()).collect();
+        let descriptors = led.iter().map(|&(shard, _)| context.fates.descriptor(shard).clone()).collect();
         let served = led.iter().filter_map(|&(shard, replica)| {
             replica.last_service(context.now).map(|(incarnation, ago)| (shard, incarnation, ago))
         });
@@ -93,7 +93,7 @@ impl Reporter {
             boot: context.boot,
             thread: context.thread,
             empty,
-            standings,
+            descriptors,
             served: served.collect(),
             bookmark: self.bookmark,
             tallies,
@@ -103,7 +103,7 @@ impl Reporter {
     }
 
     /// The coordinator may have left every node that this one knows it on. Then anyone else may know better, and what
-    /// one node learns, the next can learn from it. A node that has had an answer in this life is in no hurry.
+    /// one node learns, the next can learn from it. A node that has had an answer in this boot is in no hurry.
     fn ask_a_stranger_if_lost(&self, context: &mut Context) {
         let every = if self.bookmark.coordinator == 0 { 1 } else { 32 };
         if self.unanswered > 2 && self.unanswered.is_multiple_of(every) {
@@ -118,10 +118,10 @@ impl Reporter {
             return vec![];
         }
         (self.unanswered, self.bookmark) = (0, reply.bookmark);
-        reply.standings.into_iter().for_each(|standing| context.fates.learn_common_standing(standing));
+        reply.descriptors.into_iter().for_each(|descriptor| context.fates.learn_common_descriptor(descriptor));
         // Two rounds have passed, in which the coordinator heard of these changes and told every node.
-        context.fates.retire_news(self.editions[0]);
-        self.editions = [self.editions[1], context.fates.edition()];
+        context.fates.retire_gossip(self.versions[0]);
+        self.versions = [self.versions[1], context.fates.version()];
         context.tallies.confirm(reply.tallied);
         reply.may_found
     }

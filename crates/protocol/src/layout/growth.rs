@@ -29,7 +29,7 @@ struct Grower<'a> {
 }
 
 impl Layout {
-    /// The next edition. New shards go where there is most room, and new machines get their share of the old ones.
+    /// The next version. New shards go where there is most room, and new machines get their share of the old ones.
     /// The same arguments give the same layout.
     pub fn grown(&self, growth: &Growth) -> Result<Layout, LayoutError> {
         let mut grower = Grower::new(self, growth)?;
@@ -44,11 +44,11 @@ impl Layout {
         Ok(grown)
     }
 
-    /// Whether this is a later edition of `earlier`.
+    /// Whether this is a later version of `earlier`.
     pub fn extends(&self, earlier: &Layout) -> bool {
         let is_same_shard =
             |(now, then): (&ShardLayout, &ShardLayout)| (&now.name, &now.founders) == (&then.name, &then.founders);
-        self.edition > earlier.edition
+        self.version > earlier.version
             && self.machines.starts_with(&earlier.machines)
             && self.nodes.starts_with(&earlier.nodes)
             && self.shards.len() >= earlier.shards.len()
@@ -58,7 +58,7 @@ impl Layout {
 
 impl<'a> Grower<'a> {
     fn new(layout: &Layout, growth: &'a Growth) -> Result<Grower<'a>, LayoutError> {
-        let mut layout = Layout { edition: layout.edition + 1, ..layout.clone() };
+        let mut layout = Layout { version: layout.version + 1, ..layout.clone() };
         for machine in &growth.machines {
             if layout.machines.contains(machine) {
                 return Err(LayoutError::RepeatedMachine(machine.clone()));

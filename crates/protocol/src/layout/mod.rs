@@ -32,7 +32,8 @@ pub struct ServicePlan {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
     /// How often it has grown.
-    pub edition: u32,
+    #[serde(rename = "edition")]
+    pub version: u32,
     /// The coordinator comes first.
     pub services: Vec<ServiceLayout>,
     /// Indexed by [`ShardId`].
@@ -109,7 +110,7 @@ impl Layout {
     ///
     /// `domains` has the failure domain of each machine. No two replicas of a shard are in the same one.
     pub fn plan(domains: &[String], services: &[ServicePlan]) -> Result<Layout, LayoutError> {
-        let mut layout = Layout { edition: 0, services: vec![], shards: vec![], nodes: vec![], machines: vec![] };
+        let mut layout = Layout { version: 0, services: vec![], shards: vec![], nodes: vec![], machines: vec![] };
         for domain in domains {
             if !layout.machines.contains(domain) {
                 layout.machines.push(domain.clone());

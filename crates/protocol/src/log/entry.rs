@@ -39,7 +39,7 @@ pub struct Entry {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Payload {
-    /// The ledger's items, encoded one after another.
+    /// The state machine's items, encoded one after another.
     Items(Bytes),
     Members(Box<Members>),
 }

@@ -14,8 +14,8 @@ pub struct Members {
     pub voters: Vec<NodeId>,
     pub joining: Option<NodeId>,
     pub leaving: Option<NodeId>,
-    /// In the coordinator's shard: nodes that will never be members again, so that a canvass need not hear from them.
-    /// The list only grows, so it is true however old the disk that it is read from.
+    /// In the coordinator's shard: nodes that will never be members again, so that a commit probe need not hear from
+    /// them. The list only grows, so it is true however old the disk that it is read from.
     pub decommissioned: Vec<NodeId>,
 }
 

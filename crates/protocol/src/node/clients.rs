@@ -58,14 +58,14 @@ impl Clients {
         if self.is_idle() {
             return;
         }
-        let ((timeout, why), patience) = (time_limit(context), context.settings.resend_after());
+        let ((timeout, why), resend_after) = (time_limit(context), context.settings.resend_after());
         self.pending.retain(|&ticket, pending| {
             if context.now - pending.since >= timeout {
                 context.outputs.push(Output::Respond { ticket, response: Response::Unavailable(why) });
                 return false;
             }
             // Each wait is as long as all before it together.
-            if context.now - pending.sent >= patience.max(pending.sent - pending.since) {
+            if context.now - pending.sent >= resend_after.max(pending.sent - pending.since) {
                 context.locate(pending.shard);
                 pending.send(ticket, context);
             }
@@ -88,7 +88,7 @@ fn time_limit(context: &Context) -> (Micros, Unavailable) {
 impl Pending {
     fn send(&mut self, ticket: u64, context: &mut Context) {
         self.sent = context.now;
-        if context.fates.standing(self.shard).depth > 0
+        if context.fates.descriptor(self.shard).depth > 0
             && let Some(slot) = self.request.slot(self.shard, &context.layout)
         {
             self.shard = context.owner(self.shard, slot);

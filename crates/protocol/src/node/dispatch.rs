@@ -5,10 +5,10 @@ use crate::{
     Message, NodeId, Output, Request, Response, ShardId,
     context::Context,
     coordinator::Coordinator,
-    leader::Leader,
     log::EntryId,
     message::{LeaderMessage, Notice},
-    replication::{Canvass, RecoveredLog, Replica, ReplicaMessage},
+    replication::{CommitProbe, RecoveredLog, Replica, ReplicaMessage},
+    shard::Leader,
 };
 
 impl ShardThread {
@@ -21,15 +21,15 @@ impl ShardThread {
                 self.spread_cuts();
             }
             Message::Durable(notices) => notices.into_iter().for_each(|it| context.fates.learn_durable(it.point)),
-            Message::AskHearsay { asker, shards, .. } => {
+            Message::PullNotices { asker, shards, .. } => {
                 let points = shards.into_iter().filter_map(|shard| context.fates.frontier(shard));
                 context.send(from, Message::Durable(points.map(|point| Notice { point, listener: asker }).collect()));
             }
-            Message::News(news) => {
-                news.into_iter().for_each(|standing| context.fates.learn_standing(standing));
+            Message::Gossip(gossip) => {
+                gossip.into_iter().for_each(|descriptor| context.fates.learn_descriptor(descriptor));
                 self.spread_cuts();
             }
-            Message::Locate(shard) => context.tell_standing(from, shard),
+            Message::Locate(shard) => context.tell_descriptor(from, shard),
             Message::Response { client, response } => self.clients.answer(client, response, context),
             Message::Inspect { round } => {
                 let replicas = self.replicas.iter().filter_map(|(_, replica)| replica.status(context)).collect();
@@ -41,10 +41,10 @@ impl ShardThread {
                     inspection.hear(from, round, (thread, threads), replicas);
                 }
             }
-            Message::Canvass { round } => {
-                Canvass::answer(from, round, self.replicas.get(ShardId::COORDINATOR), context)
+            Message::CommitProbe { round } => {
+                CommitProbe::answer(from, round, self.replicas.get(ShardId::COORDINATOR), context)
             }
-            Message::Canvassed { round, boot, committed } => {
+            Message::CommitProbed { round, boot, committed } => {
                 if let Some(replica) = self.replicas.get_mut(ShardId::COORDINATOR) {
                     replica.count_answer(from, round, boot, committed, context);
                 }
@@ -62,9 +62,9 @@ impl ShardThread {
         let context = &mut self.context;
         let mut replica = self.replicas.get_mut(shard);
         let Some(leader) = replica.as_mut().and_then(|replica| replica.leader()) else {
-            // If there is no leader to pass it to, the news of the next one makes the sender send again.
+            // If there is no leader to pass it to, gossip about the next one makes the sender send again.
             if sender.is_none() && context.leader_of(shard) != context.id {
-                context.tell_standing(from, shard);
+                context.tell_descriptor(from, shard);
             }
             if let (None, Some(leader)) = (sender, replica.and_then(|replica| replica.follows())) {
                 context.send(leader, Message::ForLeader { shard, sender: Some(from), message });

@@ -8,7 +8,7 @@ use crate::{
 };
 
 /// A node that takes longer to answer counts as down.
-const PATIENCE: Micros = 400 * MILLISECOND;
+const TIMEOUT: Micros = 400 * MILLISECOND;
 
 /// One round of asking, shared by all who come while it lasts.
 pub struct Inspection {
@@ -26,12 +26,12 @@ impl Inspection {
         context.layout.node_ids().for_each(|node| context.send(node, Message::Inspect { round }));
         let (silent, replicas) =
             (context.layout.node_ids().map(|node| (node, 0)).collect(), vec![vec![]; context.layout.shards.len()]);
-        Inspection { round, ends: context.now + PATIENCE, tickets: vec![], silent, replicas }
+        Inspection { round, ends: context.now + TIMEOUT, tickets: vec![], silent, replicas }
     }
 
     pub fn hear(&mut self, from: NodeId, round: u64, (thread, threads): (ThreadId, u8), replicas: Vec<ReplicaStatus>) {
-        let is_news = |heard: &&mut u64| round == self.round && **heard & thread.bit() == 0;
-        let Some(heard) = self.silent.get_mut(&from).filter(is_news) else { return };
+        let is_new = |heard: &&mut u64| round == self.round && **heard & thread.bit() == 0;
+        let Some(heard) = self.silent.get_mut(&from).filter(is_new) else { return };
         *heard |= thread.bit();
         if heard.count_ones() >= threads.into() {
             self.silent.remove(&from);
@@ -54,10 +54,10 @@ impl Inspection {
     }
 
     fn judge(&self, shard: ShardId, context: &Context) -> ShardStatus {
-        let (replicas, standing) = (&self.replicas[usize::from(shard.0)], context.fates.standing(shard));
-        let serving = replicas.iter().filter(|(_, it)| it.is_serving && it.term >= standing.incarnation);
+        let (replicas, descriptor) = (&self.replicas[usize::from(shard.0)], context.fates.descriptor(shard));
+        let serving = replicas.iter().filter(|(_, it)| it.is_serving && it.term >= descriptor.incarnation);
         let leader = serving.max_by_key(|(_, it)| it.term);
-        let members = leader.map_or(&standing.members, |(_, it)| &it.members);
+        let members = leader.map_or(&descriptor.members, |(_, it)| &it.members);
         let may_vote =
             |voter: &NodeId, term| replicas.iter().any(|(node, it)| node == voter && it.is_trusted && it.term == term);
         let waiting_for: Vec<NodeId> = match leader {
@@ -70,7 +70,7 @@ impl Inspection {
             None => Vec::from_iter(replicas.iter().flat_map(|(_, it)| it.waiting_for.clone()).collect::<BTreeSet<_>>()),
         };
         // A first leader is no news, so only the replicas may know that there has been one.
-        let last_known = standing.incarnation.max(replicas.iter().any(|(_, it)| it.term > 0).into());
+        let last_known = descriptor.incarnation.max(replicas.iter().any(|(_, it)| it.term > 0).into());
         ShardStatus {
             shard,
             leader: leader.map(|(node, _)| *node),

@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use crate::{
     Micros, ShardId,
     context::Context,
-    leader::Leader,
     replication::{LogWriter, Replica},
+    shard::Leader,
 };
 
 /// A tick goes round in slices of about this many replicas, so that no turn is long.

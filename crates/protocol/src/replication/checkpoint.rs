@@ -1,17 +1,18 @@
-//! Saving the ledger to the store, so that the log before it can go.
+//! Saving the state machine to the store, so that the log before it can go.
 
 use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 
 use super::{EntryId, Replica};
-use crate::{ChangedRows, Micros, Output, StoreChange, codec, context::Context, ledger::Head};
+use crate::{ChangedRows, Micros, Output, StoreChange, codec, context::Context, state_machine::Head};
 
 pub struct Checkpoints {
-    /// The head last given to the store. With the store's rows and the frozen ones, it is a ledger to go back to.
+    /// The head last given to the store. With the store's rows and the frozen ones, it is a state machine to go back
+    /// to.
     given: Bytes,
     given_index: u64,
-    /// A leader's ledger runs ahead, so its checkpoint waits here until the log has caught up.
+    /// A leader's state machine runs ahead, so its checkpoint waits here until the log has caught up.
     uncommitted: Option<(EntryId, Arc<ChangedRows>, Bytes)>,
     /// Changes that the store has not answered, oldest first.
     unanswered: VecDeque<Asked>,
@@ -64,11 +65,15 @@ impl Replica {
     pub(super) fn checkpoint_if_due(&mut self, context: &mut Context) {
         let (due, given_index) = (self.checkpoints.due, self.checkpoints.given_index);
         let is_between_entries = self.leading.as_ref().is_none_or(|leader| !leader.has_open_items());
-        let ledger = self.ledger();
-        let is_due = context.now >= due || ledger.rows.changes() >= context.settings.checkpoint_rows;
-        if is_due && is_between_entries && ledger.head.last.index > given_index && !ledger.rows.is_frozen() {
+        let state_machine = self.state_machine();
+        let is_due = context.now >= due || state_machine.rows.changes() >= context.settings.checkpoint_rows;
+        if is_due
+            && is_between_entries
+            && state_machine.head.last.index > given_index
+            && !state_machine.rows.is_frozen()
+        {
             self.checkpoints.uncommitted =
-                Some((ledger.head.last, ledger.rows.freeze(context), codec::encode(&ledger.head)));
+                Some((state_machine.head.last, state_machine.rows.freeze(context), codec::encode(&state_machine.head)));
             self.checkpoints.due = Checkpoints::next_due(context);
         }
     }
@@ -85,7 +90,7 @@ impl Replica {
         match self.checkpoints.unanswered.pop_front() {
             Some(Asked::Checkpoint { index }) => {
                 self.checkpoints.saved = [self.checkpoints.saved[1], index];
-                self.ledger().rows.thaw(context);
+                self.state_machine().rows.thaw(context);
             }
             Some(Asked::Staging) => self.pull_if_ready(context),
             Some(Asked::Install) => self.finish_install(context),
@@ -93,14 +98,14 @@ impl Replica {
         }
     }
 
-    /// A deposed leader drops all that it held speculatively. The committed log then brings the ledger up again.
+    /// A deposed leader drops all that it held speculatively. The committed log then brings the state machine up again.
     pub(super) fn return_to_checkpoint(&mut self, context: &mut Context) {
         let head = codec::decode(&self.checkpoints.given).expect("it was decoded or encoded before");
         if self.checkpoints.uncommitted.take().is_some() {
-            self.ledger().rows.thaw(context);
+            self.state_machine().rows.thaw(context);
         }
-        self.ledger().rows.forget_changes(context);
-        context.dispose(std::mem::replace(&mut self.ledger().head, head));
+        self.state_machine().rows.forget_changes(context);
+        context.dispose(std::mem::replace(&mut self.state_machine().head, head));
     }
 
     /// Keeps one checkpoint's worth of slack, and more for a follower that lags, so that few need a snapshot.

@@ -23,7 +23,7 @@ impl LastService {
         self.seen.is_some_and(|(seen, _)| seen == incarnation)
     }
 
-    /// Which incarnation it was, and how long ago. `None` if this life of the replica has seen none.
+    /// Which incarnation it was, and how long ago. `None` if this boot of the replica has seen none.
     pub fn ago(&self, now: Micros) -> Option<(Incarnation, Micros)> {
         self.seen.map(|(incarnation, at)| (incarnation, now - at))
     }

@@ -1,16 +1,16 @@
-//! The beginning and the end of an incarnation: the ledger passes to a [`Leader`], the cuts are proclaimed, and at
-//! last the ledger comes back.
+//! The beginning and the end of an incarnation: the state machine passes to a [`Leader`], the cuts are proclaimed, and
+//! at last the state machine comes back.
 
 use super::Replica;
 use crate::{
-    Event, Incarnation, Micros, NodeId, Point, ShardId, context::Context, leader::Leader, ledger::Head, log::EntryId,
-    speculation::Standing,
+    Event, Incarnation, Micros, NodeId, Point, ShardId, context::Context, log::EntryId, shard::Leader,
+    speculation::ShardDescriptor, state_machine::Head,
 };
 
 impl Replica {
-    /// Deposes the leader as soon as Raft, or news from elsewhere, says that its incarnation is over.
+    /// Deposes the leader as soon as Raft, or gossip from elsewhere, says that its incarnation is over.
     pub fn follow_consensus(&mut self, context: &mut Context) {
-        if self.consensus.is_leader() && context.fates.standing(self.shard).incarnation > self.consensus.term() {
+        if self.consensus.is_leader() && context.fates.descriptor(self.shard).incarnation > self.consensus.term() {
             self.consensus.step_down();
         }
         if !self.consensus.is_leader() || self.consensus.term() != self.led {
@@ -22,21 +22,21 @@ impl Replica {
         let Some(leader) = self.leading.take() else { return };
         context.report(Event::Deposed { shard: self.shard, incarnation: leader.incarnation() });
         self.heard_leader = context.now;
-        let ran_ahead = leader.has_open_items() || !self.consensus.has_committed(leader.ledger.head.last);
-        self.following.insert(leader.ledger).rows.watch(None);
+        let ran_ahead = leader.has_open_items() || !self.consensus.has_committed(leader.state_machine.head.last);
+        self.following.insert(leader.state_machine).rows.watch(None);
         if ran_ahead {
             self.return_to_checkpoint(context);
         }
     }
 
     pub(super) fn lead(&mut self, context: &mut Context) {
-        let ledger = self.following.take().expect("there is no leader to hold it");
+        let state_machine = self.following.take().expect("there is no leader to hold it");
         self.led = self.consensus.term();
         self.commit_history = Default::default();
         context.report(Event::Leading { shard: self.shard, incarnation: self.led });
-        self.tally_recovery(&ledger.head, context);
-        self.proclaim(ledger.head.cuts.clone(), context);
-        self.leading = Some(Box::new(Leader::new(ledger, context)));
+        self.tally_recovery(&state_machine.head, context);
+        self.proclaim(state_machine.head.cuts.clone(), context);
+        self.leading = Some(Box::new(Leader::new(state_machine, context)));
     }
 
     pub(super) fn note_contact(&mut self, now: Micros) {
@@ -54,7 +54,7 @@ impl Replica {
     /// A replica that did not see the last incarnation at work leaves the timing to the coordinator.
     fn tally_recovery(&self, head: &Head, context: &mut Context) {
         let Some(&(last_cut, _)) = head.cuts.last() else { return };
-        let newest_known = context.fates.standing(self.shard).incarnation;
+        let newest_known = context.fates.descriptor(self.shard).incarnation;
         let seen = self.last_service(context.now).filter(|&(seen, _)| seen >= newest_known);
         let ended = Point { shard: self.shard, incarnation: seen.map_or(last_cut, |(seen, _)| seen), index: 0 };
         let now = context.wall_time();
@@ -65,19 +65,19 @@ impl Replica {
     /// Tells the workflows' nodes and the coordinators. Everyone else hears from them, with their next message.
     pub(super) fn proclaim(&mut self, cuts: Vec<(Incarnation, u64)>, context: &mut Context) {
         let members = self.consensus.members().clone();
-        let standing =
-            Standing { shard: self.shard, incarnation: self.led, leader: context.id, members, cuts, depth: 0 };
-        let is_expected = standing.is_expected();
-        context.fates.learn_standing(standing);
-        let voters = |shard: ShardId| context.fates.standing(shard).members.voters.clone();
+        let descriptor =
+            ShardDescriptor { shard: self.shard, incarnation: self.led, leader: context.id, members, cuts, depth: 0 };
+        let is_expected = descriptor.is_expected();
+        context.fates.learn_descriptor(descriptor);
+        let voters = |shard: ShardId| context.fates.descriptor(shard).members.voters.clone();
         let coordinators = voters(ShardId::COORDINATOR);
         // A new cluster must start without a storm. Only those who could found the shard again must know.
         if is_expected {
             let founders = coordinators.into_iter().chain(voters(self.shard));
-            return founders.for_each(|node| context.tell_standing(node, self.shard));
+            return founders.for_each(|node| context.tell_descriptor(node, self.shard));
         }
         let homes = context.layout.services.iter().filter(|it| context.application.runs_workflows(&it.name));
         let homes: Vec<NodeId> = homes.flat_map(|service| &service.shards).flat_map(|&shard| voters(shard)).collect();
-        homes.into_iter().chain(coordinators).for_each(|node| context.tell_news(node));
+        homes.into_iter().chain(coordinators).for_each(|node| context.gossip_to(node));
     }
 }

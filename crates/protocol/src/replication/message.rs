@@ -13,12 +13,13 @@ pub enum ReplicaMessage {
     /// Sent and heeded by trusted replicas alone.
     Raft(RaftMessage),
     Report(Report),
-    /// From the winner of a ballot, which has entries for its voters and need not wait for their next reports.
+    /// From the winner of a recovery election, which has entries for its voters and need not wait for their next
+    /// reports.
     AskReport,
     CatchUp(CatchUp),
-    Ballot(Ballot),
+    RecoveryElection(RecoveryElection),
     Granted(Grant),
-    /// An operator lets a ballot pass without the replicas that do not answer.
+    /// An operator lets a recovery election pass without the replicas that do not answer.
     Override,
     /// The leader's log starts after `base`, and the receiver seems to need more than that.
     Offer {
@@ -100,7 +101,7 @@ pub struct Report {
     pub members: Members,
 }
 
-/// From a leader to one life of an untrusted replica.
+/// From a leader to one boot of an untrusted replica.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CatchUp {
     pub boot: u64,
@@ -110,9 +111,9 @@ pub struct CatchUp {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Ballot {
+pub struct RecoveryElection {
     pub boot: u64,
-    /// The only life that may grant it.
+    /// The only boot that may grant it.
     pub voter_boot: u64,
     pub term: Incarnation,
     pub last: EntryId,
@@ -142,12 +143,12 @@ impl ReplicaMessage {
                 message.fits(layout)
             }
             ReplicaMessage::Report(Report { members, term, last, .. })
-            | ReplicaMessage::Ballot(Ballot { members, term, last, .. }) => {
+            | ReplicaMessage::RecoveryElection(RecoveryElection { members, term, last, .. }) => {
                 members.fits(layout) && *term < EntryId::LIMIT && last.is_plausible()
             }
             ReplicaMessage::Offer { term, .. } => (1..EntryId::LIMIT).contains(term),
             ReplicaMessage::Retire(members) => members.fits(layout),
-            ReplicaMessage::Registered(registration) => registration.standing.fits(layout),
+            ReplicaMessage::Registered(registration) => registration.descriptor.fits(layout),
             _ => true,
         }
     }

@@ -1,20 +1,20 @@
-//! One replica of one shard: a Raft log, the ledger that it adds up to, and a leader while it has the role.
+//! One replica of one shard: a Raft log, the state machine that it adds up to, and a leader while it has the role.
 //!
 //! - [`consensus`] is the only module that knows the Raft library.
 //! - [`leadership`] begins and ends an incarnation, and [`status`] says how the replica stands, from its
 //!   [`commit_history`]. A recovery is timed from the [`last_service`].
 //! - [`disk_record`] is what a replica adds to its node's [`flush_queue`], and [`message`] what it sends to the others.
-//! - [`rejoin`] keeps a restarted replica out of every quorum until it has caught up, and [`ballot`] restarts a group
-//!   that has too few trusted replicas left. [`overriding`] lets an operator waive its unanimity.
-//! - [`checkpoint`] saves the ledger, and [`snapshot`] copies it, in [`chunks`], to a replica that is far behind.
+//! - [`rejoin`] keeps a restarted replica out of every quorum until it has caught up, and [`recovery_election`]
+//!   restarts a group that has too few trusted replicas left. [`overriding`] lets an operator waive its unanimity.
+//! - [`checkpoint`] saves the state machine, and [`snapshot`] copies it, in [`chunks`], to a replica that is far
+//!   behind.
 //! - [`moves`] changes who the replicas are, and who leads. [`register`] has the coordinator remember it,
-//!   and a [`canvass`] of all nodes stands in for that in the coordinator's own shard.
+//!   and a [`commit_probe`] of all nodes stands in for that in the coordinator's own shard.
 
-mod ballot;
-mod canvass;
 mod checkpoint;
 mod chunks;
 mod commit_history;
+mod commit_probe;
 mod consensus;
 mod disk_record;
 mod flush_queue;
@@ -23,13 +23,14 @@ mod leadership;
 mod message;
 mod moves;
 mod overriding;
+mod recovery_election;
 mod register;
 mod rejoin;
 mod snapshot;
 mod status;
 
 use bytes::Bytes;
-pub use canvass::Canvass;
+pub use commit_probe::CommitProbe;
 pub use disk_record::{DiskRecord, RecoveredLog};
 pub use flush_queue::{FlushQueue, LogWriter};
 pub use message::{RaftKind, RaftMessage, ReplicaMessage};
@@ -38,12 +39,12 @@ pub use register::Registration;
 pub use status::ReplicaStatus;
 
 use self::{
-    ballot::Ballots,
     checkpoint::Checkpoints,
     commit_history::CommitHistory,
-    consensus::{Consensus, Deed},
+    consensus::{AfterFlush, Consensus},
     last_service::LastService,
     moves::Moves,
+    recovery_election::RecoveryElections,
     register::Register,
     rejoin::Rejoin,
     snapshot::Snapshots,
@@ -51,35 +52,36 @@ use self::{
 use crate::{
     Incarnation, Message, Micros, NodeId, Point, ShardId, StoreError, Trace, codec,
     context::Context,
-    leader::Leader,
-    ledger::{Head, Ledger, Rows},
     log::{EntryId, Members, Payload},
+    shard::Leader,
+    state_machine::{Head, Rows, StateMachine},
 };
 
 /// Bytes of log applied in one turn, so that catching up does not starve the node's other replicas.
 const APPLY_BYTES: usize = 16 << 10;
 
-/// Nobody waits for a follower's ledger, so until it is this many entries behind it gets only spare turns, and short ones.
+/// Nobody waits for a follower's state machine, so until it is this many entries behind it gets only spare turns, and
+/// short ones.
 const LONG_BEHIND: u64 = 64;
 const APPLY_BATCH: u64 = 12;
 const SPARE_APPLY_BYTES: usize = 4 << 10;
 
 pub struct Replica {
     shard: ShardId,
-    /// Tells this life of the replica from all others.
+    /// Tells this boot of the replica from all others.
     boot: u64,
     consensus: Consensus,
-    /// A leader takes the ledger, and gives it back when it is deposed.
-    following: Option<Ledger>,
+    /// A leader takes the state machine, and gives it back when it is deposed.
+    following: Option<StateMachine>,
     leading: Option<Box<Leader>>,
     /// The last incarnation that this replica led. None is led twice.
     led: Incarnation,
     /// When a leader was last heard from, or else when this replica started.
     heard_leader: Micros,
     rejoin: Rejoin,
-    ballots: Ballots,
+    recovery_elections: RecoveryElections,
     register: Register,
-    canvass: Canvass,
+    commit_probe: CommitProbe,
     checkpoints: Checkpoints,
     snapshots: Snapshots,
     moves: Moves,
@@ -106,16 +108,16 @@ impl Replica {
             consensus: Consensus::new(shard, &head, recovered, context),
             checkpoints: Checkpoints::new(saved, &head, context),
             moves: Moves::new(&head),
-            following: Some(Ledger { shard, head, rows: Rows::new(shard) }),
+            following: Some(StateMachine { shard, head, rows: Rows::new(shard) }),
             leading: None,
             led: 0,
             commit_history: CommitHistory::default(),
             last_service: LastService::default(),
             heard_leader: context.now,
             rejoin: Rejoin::default(),
-            ballots: Ballots::default(),
+            recovery_elections: RecoveryElections::default(),
             register: Register::default(),
-            canvass: Canvass::default(),
+            commit_probe: CommitProbe::default(),
             snapshots: Snapshots::default(),
         })
     }
@@ -133,9 +135,9 @@ impl Replica {
         self.consensus.other_leader()
     }
 
-    fn ledger(&mut self) -> &mut Ledger {
-        let led = self.leading.as_mut().map(|leader| &mut leader.ledger);
-        led.or(self.following.as_mut()).expect("one role or the other holds the ledger")
+    fn state_machine(&mut self) -> &mut StateMachine {
+        let led = self.leading.as_mut().map(|leader| &mut leader.state_machine);
+        led.or(self.following.as_mut()).expect("one role or the other holds the state machine")
     }
 
     /// It is swapping its store for another, or is no longer a member, and takes part in nothing.
@@ -173,7 +175,9 @@ impl Replica {
             ReplicaMessage::Report(report) => self.take_report(from, report, context),
             ReplicaMessage::AskReport => self.send(from, ReplicaMessage::Report(self.own_report(context)), context),
             ReplicaMessage::CatchUp(catch_up) => self.catch_up(from, catch_up, context),
-            ReplicaMessage::Ballot(ballot) => self.consider_ballot(from, ballot),
+            ReplicaMessage::RecoveryElection(recovery_election) => {
+                self.consider_recovery_election(from, recovery_election)
+            }
             ReplicaMessage::Granted(grant) => self.count_grant(from, grant, context),
             ReplicaMessage::Registered(registration) => self.take_registration(*registration, context),
             ReplicaMessage::Override => self.allow_override(context),
@@ -201,7 +205,7 @@ impl Replica {
         }
         self.leading.iter_mut().for_each(|leader| leader.tick(context));
         self.report_if_leaderless(context);
-        self.call_ballot_if_due(context);
+        self.call_recovery_election_if_due(context);
         self.warn_if_waiting(context);
         self.tend_snapshots(context);
         self.tend_moves(context);
@@ -230,12 +234,12 @@ impl Replica {
         self.consensus.campaign_if_due(context);
         self.checkpoint_if_due(context);
         let known = self.consensus.applicable();
-        let (deeds, members_changed) = self.consensus.take_ready(flushes);
+        let (after_flush, members_changed) = self.consensus.take_ready(flushes);
         for index in known + 1..=self.consensus.applicable() {
             let incarnation = || self.consensus.log().entry(index).id.term;
             context.trace(|| Trace::Committed(Point { shard: self.shard, incarnation: incarnation(), index }));
         }
-        self.carry_out(deeds, context);
+        self.carry_out(after_flush, context);
         if members_changed {
             self.members_changed(context);
         }
@@ -246,15 +250,15 @@ impl Replica {
     }
 
     pub fn flushed(&mut self, number: u64, context: &mut Context) {
-        let deeds = self.consensus.flushed(number);
+        let after_flush = self.consensus.flushed(number);
         self.leading.iter_mut().for_each(|leader| leader.flushed(self.consensus.flushed_index(), context));
-        self.carry_out(deeds, context);
+        self.carry_out(after_flush, context);
     }
 
-    fn carry_out(&mut self, deeds: Vec<Deed>, context: &mut Context) {
-        for deed in deeds {
-            match deed {
-                Deed::Send(to, message) => {
+    fn carry_out(&mut self, after_flush: Vec<AfterFlush>, context: &mut Context) {
+        for item in after_flush {
+            match item {
+                AfterFlush::Send(to, message) => {
                     if let (ReplicaMessage::Raft(RaftMessage { kind: RaftKind::Heartbeat, .. }), Some(leader)) =
                         (&message, self.leader())
                     {
@@ -262,8 +266,8 @@ impl Replica {
                     }
                     self.send(to, message, context);
                 }
-                Deed::Trust { term } => self.become_trusted(term, context),
-                Deed::Report => self.report(context),
+                AfterFlush::Trust { term } => self.become_trusted(term, context),
+                AfterFlush::Report => self.report(context),
             }
         }
     }
@@ -301,15 +305,18 @@ impl Replica {
             false if context.has_time_to_spare => SPARE_APPLY_BYTES,
             false => 0,
         };
-        let ledger = self.following.as_mut().expect("there is no leader to hold it");
+        let state_machine = self.following.as_mut().expect("there is no leader to hold it");
         let mut applied = 0;
-        while ledger.head.last.index < self.consensus.applicable() && applied < budget {
-            let entry = self.consensus.log().entry(ledger.head.last.index + 1);
+        while state_machine.head.last.index < self.consensus.applicable() && applied < budget {
+            let entry = self.consensus.log().entry(state_machine.head.last.index + 1);
             applied += entry.size();
-            ledger.apply_entry(entry, context);
+            state_machine.apply_entry(entry, context);
         }
-        // Only now are all earlier incarnations cut, and all that survived them in the ledger.
-        if self.consensus.is_leader() && self.consensus.term() > self.led && ledger.head.last == self.consensus.last() {
+        // Only now are all earlier incarnations cut, and all that survived them in the state machine.
+        if self.consensus.is_leader()
+            && self.consensus.term() > self.led
+            && state_machine.head.last == self.consensus.last()
+        {
             self.lead(context);
         }
     }

@@ -3,12 +3,13 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    EntryId, Members, Payload, Replica, ReplicaMessage, canvass::share_a_machine, checkpoint::Asked, rejoin::Rejoin,
+    EntryId, Members, Payload, Replica, ReplicaMessage, checkpoint::Asked, commit_probe::share_a_machine,
+    rejoin::Rejoin,
 };
 use crate::{
     Event, Layout, Micros, NodeId, REPLICAS, SECOND, ShardId, StoreChange, codec,
     context::Context,
-    ledger::{Head, Presence},
+    state_machine::{Head, Presence},
 };
 
 /// From the coordinator, or an operator, to a shard's leader.
@@ -94,8 +95,8 @@ impl Replica {
         self.seal();
         members.version = EntryId { term: self.consensus.term(), index: self.consensus.last().index + 1 };
         let entry = self.consensus.propose(Payload::Members(Box::new(members.clone())));
-        self.ledger().head.members = members;
-        self.ledger().close_entry(entry);
+        self.state_machine().head.members = members;
+        self.state_machine().close_entry(entry);
     }
 
     /// Takes the next step of a replacement, whichever leader began it.
@@ -112,7 +113,7 @@ impl Replica {
         self.hand_over_if_leaving(context);
         let mut members = self.consensus.members().clone();
         match (members.joining.take(), members.leaving) {
-            // A learner leads only if it won a ballot.
+            // A learner leads only if it won a recovery election.
             (Some(joining), _) if joining == context.id || self.keeps_up(joining, context) => {
                 members.voters.push(joining);
                 self.change_members(members);
@@ -151,8 +152,8 @@ impl Replica {
 
     /// Says whether an entry appended under the four voters has committed, and appends one if there is none.
     ///
-    /// Until then, two of the old three may not know of the fourth, and can elect a leader alone. One of them may be the
-    /// replica that is leaving, which a ballot would not ask once its removal is in the log.
+    /// Until then, two of the old three may not know of the fourth, and can elect a leader alone. One of them may be
+    /// the replica that is leaving, which a recovery election would not ask once its removal is in the log.
     fn confirm_promotion(&mut self, now: Micros) -> bool {
         let (term, promotion) = (self.consensus.term(), self.consensus.members().version);
         let known = self.moves.confirmation.filter(|&(entry, _)| entry.term == term && entry > promotion);
@@ -163,8 +164,9 @@ impl Replica {
 
     /// Which of four voters may go, once the promotion is confirmed.
     ///
-    /// The [`canvass`](super::canvass) needs all three of the coordinator's that stay to hold the confirmation, which tells
-    /// them that the promotion has committed. If one of them seems dead for good, it goes instead.
+    /// The [`commit_probe`](super::commit_probe) needs all three of the coordinator's that stay to hold the
+    /// confirmation, which tells them that the promotion has committed. If one of them seems dead for good, it goes
+    /// instead.
     fn voter_to_remove(&self, leaving: NodeId, context: &Context) -> Option<NodeId> {
         let staying = self.consensus.members().voters.iter().copied().filter(|&voter| voter != leaving);
         if self.shard == ShardId::COORDINATOR
@@ -197,7 +199,7 @@ impl Replica {
         });
         if self.consensus.is_leader() && !members.voters.contains(&context.id) {
             self.consensus.step_down();
-        } else if let Some(cuts) = self.leading.as_ref().map(|leader| leader.ledger.head.cuts.clone()) {
+        } else if let Some(cuts) = self.leading.as_ref().map(|leader| leader.state_machine.head.cuts.clone()) {
             self.proclaim(cuts, context);
         }
     }
@@ -227,10 +229,10 @@ impl Replica {
     }
 
     /// Drops the replica's data, and leaves a mark that it was once here. An empty replica with no such mark would
-    /// pass for one with a bad disk, and could help old members to a ballot of their own.
+    /// pass for one with a bad disk, and could help old members to a recovery election of their own.
     pub(super) fn retire(&mut self, members: Members, context: &mut Context) {
-        let is_news = members.version >= self.consensus.newest_members().version && !members.includes(context.id);
-        if is_news && !self.consensus.is_leader() {
+        let is_new = members.version >= self.consensus.newest_members().version && !members.includes(context.id);
+        if is_new && !self.consensus.is_leader() {
             context.report(Event::Retired { shard: self.shard });
             self.start_empty(Presence::Retired(members.version), context);
         }
@@ -251,7 +253,8 @@ impl Replica {
     }
 
     fn start_empty(&mut self, presence: Presence, context: &mut Context) {
-        (self.boot, self.rejoin, self.ballots) = (context.random.u64(..), Rejoin::default(), Default::default());
+        (self.boot, self.rejoin, self.recovery_elections) =
+            (context.random.u64(..), Rejoin::default(), Default::default());
         let head = Head { presence, ..Head::empty(Members::founding(&context.layout, self.shard)) };
         self.ask_store(Asked::Staging, StoreChange::BeginInstall, context);
         self.install(codec::encode(&head), context);

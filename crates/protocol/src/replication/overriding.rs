@@ -1,4 +1,5 @@
-//! The operator's override, which lets a ballot pass without a replica that does not answer, and that replica's return.
+//! The operator's override, which lets a recovery election pass without a replica that does not answer, and that
+//! replica's return.
 //!
 //! It may come back with commits that the shard has given up. Raft never questions a committed entry: the replica would
 //! keep them, and acknowledge the leader's other entries at the same indexes without holding them.
@@ -15,7 +16,7 @@ pub const OVERRIDE_TERMS: Incarnation = 1 << 20;
 impl Replica {
     pub(super) fn allow_override(&mut self, context: &mut Context) {
         if !self.has_leader(context) {
-            self.ballots.overridden_until = context.now + 5 * SECOND + context.settings.election_span();
+            self.recovery_elections.overridden_until = context.now + 5 * SECOND + context.settings.election_span();
         }
     }
 

@@ -1,10 +1,10 @@
 //! How a restarted replica earns back its vote.
 //!
 //! Until then it takes no part in Raft: it sends reports, and the leader answers each with the entries that it lacks.
-//! On the first report of a new life, the leader appends an entry. No earlier life can have acknowledged that entry
-//! and this life will not, so its commit proves that all the other voters still follow this leader. A replica that
+//! On the first report of a new boot, the leader appends an entry. No earlier boot can have acknowledged that entry
+//! and this boot will not, so its commit proves that all the other voters still follow this leader. A replica that
 //! holds the log up to that entry holds everything that it ever acknowledged, and every vote that it ever cast is
-//! spent. That is why messages of earlier lives need no fencing.
+//! spent. That is why messages of earlier boots need no fencing.
 
 use std::collections::BTreeMap;
 
@@ -12,7 +12,7 @@ use bytes::Bytes;
 
 use super::{
     EntryId, Payload, Replica, ReplicaMessage,
-    consensus::Deed,
+    consensus::AfterFlush,
     message::{CatchUp, RaftKind, RaftMessage, Report},
 };
 use crate::{Event, Incarnation, Micros, NodeId, context::Context};
@@ -34,7 +34,8 @@ struct Admitted {
     boot: u64,
     /// The entry that the replica must hold.
     entry: EntryId,
-    /// This very life voted in the ballot that made the leader, which proves as much as the entry's commit would.
+    /// This very boot voted in the recovery election that made the leader, which proves as much as the entry's commit
+    /// would.
     has_voted: bool,
     reported: Micros,
 }
@@ -86,7 +87,7 @@ impl Replica {
         let report = self.own_report(context);
         let leaders = self.rejoin.overheard.into_iter().chain([context.leader_of(self.shard)]);
         // An old disk names old members. The present ones make themselves known by their own reports.
-        let askers = self.ballots.recent_reporters(context);
+        let askers = self.recovery_elections.recent_reporters(context);
         let mut peers: Vec<NodeId> = report.members.voters.iter().copied().chain(leaders).chain(askers).collect();
         peers.sort_unstable();
         peers.dedup();
@@ -130,11 +131,11 @@ impl Replica {
     pub(super) fn append_empty_entry(&mut self) -> EntryId {
         self.seal();
         let entry = self.consensus.propose(Payload::Items(Bytes::new()));
-        self.leading.iter_mut().for_each(|leader| leader.ledger.close_entry(entry));
+        self.leading.iter_mut().for_each(|leader| leader.state_machine.close_entry(entry));
         entry
     }
 
-    /// So many voters wait to be admitted that their entries can never commit. Only a ballot helps then.
+    /// So many voters wait to be admitted that their entries can never commit. Only a recovery election helps then.
     fn lacks_quorum(&self, context: &Context) -> bool {
         let members = self.consensus.members();
         let is_waiting = |voter: &&NodeId| {
@@ -177,9 +178,9 @@ impl Replica {
         self.heard_leader = context.now;
         self.rejoin.note_help(context.now);
         if catch_up.trusted_at.is_some_and(|index| index <= agreed) {
-            self.consensus.once_flushed(Deed::Trust { term: self.consensus.term() });
+            self.consensus.once_flushed(AfterFlush::Trust { term: self.consensus.term() });
         } else if before != (self.consensus.last(), self.consensus.commit()) {
-            self.consensus.once_flushed(Deed::Report);
+            self.consensus.once_flushed(AfterFlush::Report);
         } else {
             return;
         }
@@ -190,8 +191,8 @@ impl Replica {
         if term == self.consensus.term() && !self.rejoin.is_trusted && !self.is_dormant() {
             self.rejoin.is_trusted = true;
             self.consensus.forgo_vote();
-            self.ballots.forget_reports();
-            self.canvass = Default::default();
+            self.recovery_elections.forget_reports();
+            self.commit_probe = Default::default();
             context.report(Event::Trusted { shard: self.shard });
             self.acknowledge_log();
         }
@@ -203,7 +204,7 @@ impl Replica {
         if let Some(leader) = self.follows() {
             let index = if last.term == term { last.index } else { self.consensus.commit() };
             let acknowledgement = RaftMessage::new(RaftKind::AppendResponse, term, EntryId { term: 0, index });
-            self.consensus.once_flushed(Deed::Send(leader, ReplicaMessage::Raft(acknowledgement)));
+            self.consensus.once_flushed(AfterFlush::Send(leader, ReplicaMessage::Raft(acknowledgement)));
         }
     }
 }

@@ -30,7 +30,7 @@ impl Fate {
 
 /// A shard's whole history, as told by a leader that has committed an entry of its own.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Standing {
+pub struct ShardDescriptor {
     pub shard: ShardId,
     /// Zero if no leader has been heard of.
     pub incarnation: Incarnation,
@@ -42,7 +42,7 @@ pub struct Standing {
     pub depth: Depth,
 }
 
-impl Standing {
+impl ShardDescriptor {
     /// Whether it says only what every node assumes: that the shard is where it was founded, and has lost nothing.
     pub(crate) fn is_expected(&self) -> bool {
         let is_in_place = self.members.version == EntryId::default() && self.leader == self.members.voters[0];
@@ -58,21 +58,21 @@ impl Standing {
 }
 
 struct Known {
-    standing: Standing,
-    /// How far each incarnation from the standing's onward is known durable.
+    descriptor: ShardDescriptor,
+    /// How far each incarnation from the descriptor's onward is known durable.
     durable: SmallVec<[(Incarnation, u64); 1]>,
-    /// The value of [`Fates::edition`] when the standing last changed.
-    edition: u64,
+    /// The value of [`Fates::version`] when the descriptor last changed.
+    version: u64,
 }
 
 #[derive(Default)]
 pub struct Fates {
     shards: Vec<Known>,
-    edition: u64,
-    /// The shards whose standing has changed, by the edition of the last change.
+    version: u64,
+    /// The shards whose descriptor has changed, by the version of the last change.
     changes: BTreeMap<u64, ShardId>,
     /// Those changes that peers may not have heard of yet.
-    news: BTreeMap<u64, ShardId>,
+    gossip: BTreeMap<u64, ShardId>,
     /// Shards with more known durable, since this was last emptied.
     pub advanced: Vec<ShardId>,
     /// Shards with a new incarnation, and so with new cuts, since this was last emptied.
@@ -89,17 +89,17 @@ impl Fates {
     pub fn grow(&mut self, layout: &Layout) {
         let known = |shard| {
             let members = Members::founding(layout, shard);
-            let standing =
-                Standing { shard, incarnation: 0, leader: members.voters[0], members, cuts: vec![], depth: 0 };
-            Known { standing, durable: SmallVec::new(), edition: 0 }
+            let descriptor =
+                ShardDescriptor { shard, incarnation: 0, leader: members.voters[0], members, cuts: vec![], depth: 0 };
+            Known { descriptor, durable: SmallVec::new(), version: 0 }
         };
         self.shards.extend(layout.shard_ids().skip(self.shards.len()).map(known));
     }
 
     pub fn of_point(&self, point: Point) -> Fate {
         let known = &self.shards[usize::from(point.shard.0)];
-        let has_ended = point.incarnation < known.standing.incarnation;
-        let reaches = if has_ended { &known.standing.cuts[..] } else { &known.durable[..] };
+        let has_ended = point.incarnation < known.descriptor.incarnation;
+        let reaches = if has_ended { &known.descriptor.cuts[..] } else { &known.durable[..] };
         match reaches.iter().rfind(|(incarnation, _)| *incarnation == point.incarnation) {
             Some(&(_, durable)) if point.index <= durable => Fate::Durable,
             _ if has_ended => Fate::Lost(point),
@@ -139,52 +139,52 @@ impl Fates {
         }
     }
 
-    pub fn learn_standing(&mut self, mut standing: Standing) {
-        self.learn_depth(standing.shard, standing.depth);
-        standing.depth = self.standing(standing.shard).depth;
-        let known = &mut self.shards[usize::from(standing.shard.0)];
-        let age = |standing: &Standing| (standing.incarnation, standing.members.version);
-        if age(&standing) <= age(&known.standing) {
+    pub fn learn_descriptor(&mut self, mut descriptor: ShardDescriptor) {
+        self.learn_depth(descriptor.shard, descriptor.depth);
+        descriptor.depth = self.descriptor(descriptor.shard).depth;
+        let known = &mut self.shards[usize::from(descriptor.shard.0)];
+        let age = |descriptor: &ShardDescriptor| (descriptor.incarnation, descriptor.members.version);
+        if age(&descriptor) <= age(&known.descriptor) {
             return;
         }
-        if standing.incarnation > known.standing.incarnation {
-            known.durable.retain(|(incarnation, _)| *incarnation >= standing.incarnation);
-            self.succeeded.push(standing.shard);
+        if descriptor.incarnation > known.descriptor.incarnation {
+            known.durable.retain(|(incarnation, _)| *incarnation >= descriptor.incarnation);
+            self.succeeded.push(descriptor.shard);
         }
-        let shard = standing.shard;
-        known.standing = standing;
+        let shard = descriptor.shard;
+        known.descriptor = descriptor;
         self.note_change(shard);
     }
 
-    /// For a standing that the coordinator is telling everyone anyway, so that this node need not.
-    pub fn learn_common_standing(&mut self, standing: Standing) {
-        let before = self.edition;
-        self.learn_standing(standing);
-        self.news.split_off(&(before + 1));
+    /// For a descriptor that the coordinator is telling everyone anyway, so that this node need not.
+    pub fn learn_common_descriptor(&mut self, descriptor: ShardDescriptor) {
+        let before = self.version;
+        self.learn_descriptor(descriptor);
+        self.gossip.split_off(&(before + 1));
     }
 
     pub fn learn_depth(&mut self, shard: ShardId, depth: Depth) {
         let known = &mut self.shards[usize::from(shard.0)];
-        if depth > known.standing.depth {
-            known.standing.depth = depth;
+        if depth > known.descriptor.depth {
+            known.descriptor.depth = depth;
             self.note_change(shard);
         }
     }
 
     fn note_change(&mut self, shard: ShardId) {
-        self.edition += 1;
+        self.version += 1;
         let known = &mut self.shards[usize::from(shard.0)];
-        let earlier = std::mem::replace(&mut known.edition, self.edition);
+        let earlier = std::mem::replace(&mut known.version, self.version);
         self.changes.remove(&earlier);
-        self.news.remove(&earlier);
-        self.changes.insert(self.edition, shard);
-        if !known.standing.is_expected() {
-            self.news.insert(self.edition, shard);
+        self.gossip.remove(&earlier);
+        self.changes.insert(self.version, shard);
+        if !known.descriptor.is_expected() {
+            self.gossip.insert(self.version, shard);
         }
     }
 
-    pub fn standing(&self, shard: ShardId) -> &Standing {
-        &self.shards[usize::from(shard.0)].standing
+    pub fn descriptor(&self, shard: ShardId) -> &ShardDescriptor {
+        &self.shards[usize::from(shard.0)].descriptor
     }
 
     /// The furthest point of this shard that is known durable, in an incarnation not known to have ended.
@@ -193,22 +193,22 @@ impl Fates {
         Some(Point { shard, incarnation, index })
     }
 
-    /// Grows whenever a standing changes.
-    pub fn edition(&self) -> u64 {
-        self.edition
+    /// Grows whenever a descriptor changes.
+    pub fn version(&self) -> u64 {
+        self.version
     }
 
-    pub fn changes_since(&self, edition: u64) -> impl Iterator<Item = &Standing> {
-        self.changes.range(edition.saturating_add(1)..).map(|(_, &shard)| self.standing(shard))
+    pub fn changes_since(&self, version: u64) -> impl Iterator<Item = &ShardDescriptor> {
+        self.changes.range(version.saturating_add(1)..).map(|(_, &shard)| self.descriptor(shard))
     }
 
     /// The changes that are worth passing on.
-    pub fn news_since(&self, edition: u64) -> impl Iterator<Item = &Standing> {
-        self.news.range(edition + 1..).map(|(_, &shard)| self.standing(shard))
+    pub fn gossip_since(&self, version: u64) -> impl Iterator<Item = &ShardDescriptor> {
+        self.gossip.range(version + 1..).map(|(_, &shard)| self.descriptor(shard))
     }
 
-    /// Everyone has had the chance to hear of the changes up to this edition.
-    pub fn retire_news(&mut self, edition: u64) {
-        self.news = self.news.split_off(&(edition + 1));
+    /// Everyone has had the chance to hear of the changes up to this version.
+    pub fn retire_gossip(&mut self, version: u64) {
+        self.gossip = self.gossip.split_off(&(version + 1));
     }
 }

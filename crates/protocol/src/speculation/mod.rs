@@ -5,5 +5,5 @@ mod fates;
 mod tag;
 
 pub use barrier::Barrier;
-pub use fates::{Fate, Fates, Standing};
+pub use fates::{Fate, Fates, ShardDescriptor};
 pub use tag::{Point, Tag};

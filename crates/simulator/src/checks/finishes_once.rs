@@ -18,13 +18,13 @@ pub(super) fn check(evidence: &Evidence) -> Result<(), String> {
 
 fn check_steps(evidence: &Evidence) -> Result<(), String> {
     let (mut starts, mut steps, mut intents) = (FxHashSet::default(), FxHashSet::default(), FxHashSet::default());
-    let (mut signals, mut wishes) = (FxHashSet::default(), FxHashSet::default());
+    let (mut signals, mut awaitables) = (FxHashSet::default(), FxHashSet::default());
     for act in evidence.settled() {
         let is_first = match act.action() {
             Some(Action::Advance { id, cause, .. }) if cause.first_input().is_some() => starts.insert(id),
             Some(Action::Advance { run, cause: Cause::Occurrence(occurrence), .. }) => match occurrence {
                 Occurrence::Signal { id, .. } => signals.insert((run, id)),
-                Occurrence::Granted { number, .. } => wishes.insert((run, number)),
+                Occurrence::Granted { number, .. } => awaitables.insert((run, number)),
                 _ => true,
             },
             Some(Action::Step { step, .. }) => steps.insert(step),

@@ -1,7 +1,7 @@
 //! Counting the rare things in a history.
 
 use rustc_hash::FxHashSet;
-use tidewater_protocol::{Action, Cause, Event, Occurrence, OutsideKind, Response, SplitStage, Wish};
+use tidewater_protocol::{Action, Awaitable, Cause, Event, Occurrence, OutsideKind, Response, SplitStage};
 
 use super::evidence::{Act, Evidence, Verdict};
 use crate::{Coverage, Observation};
@@ -49,7 +49,7 @@ fn tally_act(act: &Act, evidence: &Evidence, coverage: &mut Coverage) {
     {
         coverage.mark(match cause {
             Cause::Adoption { .. } if !act.is_lost => "child's start discarded",
-            Cause::Occurrence(Occurrence::Granted { wish: Wish::Alarm(_), .. }) => "timer undone",
+            Cause::Occurrence(Occurrence::Granted { awaitable: Awaitable::Alarm(_), .. }) => "timer undone",
             Cause::Occurrence(Occurrence::Granted { .. }) => "time or randomness undone",
             Cause::Occurrence(Occurrence::Signal { .. }) => "signal undone",
             Cause::Occurrence(Occurrence::Cancelled { .. }) => "cancellation undone",

@@ -24,7 +24,7 @@ impl Cluster {
         for (shard, ticket) in held {
             let capture: Capture =
                 codec::decode(&self.take_backup_step(shard, BackupStep::Capture { ticket })?).ok()?;
-            captures.push((Some(capture).filter(|capture| capture.edition == layout.edition)?, ticket));
+            captures.push((Some(capture).filter(|capture| capture.layout_version == layout.version)?, ticket));
             meanwhile(self);
         }
         captures.into_iter().map(|(capture, ticket)| self.read_capture(capture, ticket)).collect()

@@ -12,7 +12,7 @@ use super::Cluster;
 use crate::{Observation, Promise, Ticket, Violation};
 
 /// How long after the last fault anything may take.
-pub(crate) const PATIENCE: Micros = 60 * SECOND;
+pub(crate) const TIMEOUT: Micros = 60 * SECOND;
 
 impl Cluster {
     /// Hands a request to a node. Time stands still.
@@ -37,7 +37,7 @@ impl Cluster {
 
     /// Sends each request to one node after another until it is answered, or a healthy cluster would have answered.
     pub fn ask_all(&mut self, requests: &[Request]) -> Vec<Option<Response>> {
-        let deadline = self.now + PATIENCE;
+        let deadline = self.now + TIMEOUT;
         let mut responses = vec![None; requests.len()];
         while self.now < deadline && responses.contains(&None) {
             let mut open = vec![];

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tidewater_protocol::{Input, Micros, NodeId, Point, Recovered, ShardId, StoreChange, points_in_flush};
 use tidewater_storage::log::{Log, LogFiles, LogWrite, MemoryFiles, write_and_sync};
 
-use super::{Cluster, Due, Life, store::MemoryStore};
+use super::{BootId, Cluster, Due, store::MemoryStore};
 use crate::{Dice, Observation};
 
 const SOUND: &str = "files in memory do not fail";
@@ -68,9 +68,9 @@ impl Disk {
 
 impl Cluster {
     pub(super) fn recover_disk(&mut self, node: NodeId) -> Recovered {
-        let life = self.dice.seed();
+        let boot_id = self.dice.seed();
         let disk = &mut self.host_mut(node).disk;
-        let (log, mut recovered) = Log::recover(&disk.files, life, disk.segment_bytes).expect(SOUND);
+        let (log, mut recovered) = Log::recover(&disk.files, boot_id, disk.segment_bytes).expect(SOUND);
         assert!(recovered.next_flush >= disk.promised, "a sound disk has lost flush {}", recovered.next_flush);
         (disk.log, disk.promised) = (Some(log), recovered.next_flush);
         recovered.heads = disk.store.heads();
@@ -79,12 +79,12 @@ impl Cluster {
         recovered
     }
 
-    pub(super) fn begin_flush(&mut self, life: Life, number: u64, bytes: Vec<u8>) {
+    pub(super) fn begin_flush(&mut self, boot_id: BootId, number: u64, bytes: Vec<u8>) {
         let real_disk_time = self.dice.within(20..=300);
         let at = self.now + self.with_hiccups(self.settings.flush + real_disk_time);
-        self.agenda.add(at, Due::FlushEnd(life, number));
+        self.agenda.add(at, Due::FlushEnd(boot_id, number));
         let depth = self.settings.flush_depth;
-        let disk = &mut self.host_mut(life.node).disk;
+        let disk = &mut self.host_mut(boot_id.node).disk;
         assert!(disk.in_flight.len() < depth, "more than {depth} flushes are in flight");
         let points = points_in_flush(&bytes);
         let write = disk.log.as_mut().expect("the node is up").append(number, bytes);
@@ -130,33 +130,33 @@ impl Cluster {
         self.coverage.add("log segment trimmed", unneeded.len());
     }
 
-    pub(super) fn begin_store_change(&mut self, life: Life, shard: ShardId, change: StoreChange) {
+    pub(super) fn begin_store_change(&mut self, boot_id: BootId, shard: ShardId, change: StoreChange) {
         if matches!(change, StoreChange::Checkpoint { .. }) {
             self.coverage.mark("checkpoint");
         }
         let usual = self.dice.within(2..=self.conditions.store_time);
         let (now, span) = (self.now, self.with_hiccups(usual));
         let visible_after = self.dice.within(0..=span);
-        let disk = &mut self.host_mut(life.node).disk;
+        let disk = &mut self.host_mut(boot_id.node).disk;
         disk.store.enqueue(shard, change);
         let busy_until = disk.store_busy_until.entry(shard).or_default();
         let begins = now.max(*busy_until);
         *busy_until = begins + span;
-        self.agenda.add(begins + visible_after, Due::StoreApply(life, shard));
-        self.agenda.add(begins + span, Due::StoreSync(life, shard));
+        self.agenda.add(begins + visible_after, Due::StoreApply(boot_id, shard));
+        self.agenda.add(begins + span, Due::StoreSync(boot_id, shard));
     }
 
-    pub(super) fn apply_store_change(&mut self, life: Life, shard: ShardId) {
-        self.host(life.node).disk.store.apply(shard);
+    pub(super) fn apply_store_change(&mut self, boot_id: BootId, shard: ShardId) {
+        self.host(boot_id.node).disk.store.apply(shard);
     }
 
-    pub(super) fn sync_store_change(&mut self, life: Life, shard: ShardId) {
-        let disk = &self.host(life.node).disk;
+    pub(super) fn sync_store_change(&mut self, boot_id: BootId, shard: ShardId) {
+        let disk = &self.host(boot_id.node).disk;
         if disk.is_full {
-            return self.kill(life.node);
+            return self.kill(boot_id.node);
         }
         disk.store.sync(shard);
-        self.give(life.node, Input::Stored { shard });
+        self.give(boot_id.node, Input::Stored { shard });
     }
 
     fn with_hiccups(&mut self, usual: Micros) -> Micros {

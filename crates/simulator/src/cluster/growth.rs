@@ -37,7 +37,7 @@ impl Cluster {
     }
 
     pub(super) fn tell_layout(&mut self, node: NodeId, layout: &Arc<Layout>) {
-        if layout.edition > self.host(node).layout.edition {
+        if layout.version > self.host(node).layout.version {
             self.host_mut(node).layout = layout.clone();
             self.give(node, Input::Grow(layout.clone()));
         }

@@ -19,7 +19,7 @@ const WALL_CLOCK_SKEW: Micros = SECOND;
 
 /// One run of a node's process, from a start to a crash.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct Life {
+pub(super) struct BootId {
     pub node: NodeId,
     number: u64,
 }
@@ -168,12 +168,12 @@ impl Cluster {
         self.application = application.into();
     }
 
-    pub(super) fn lives(&self, life: Life) -> bool {
-        self.is_up(life.node) && self.life(life.node) == life
+    pub(super) fn is_current(&self, boot_id: BootId) -> bool {
+        self.is_up(boot_id.node) && self.boot_id(boot_id.node) == boot_id
     }
 
-    fn life(&self, node: NodeId) -> Life {
-        Life { node, number: self.host(node).starts }
+    fn boot_id(&self, node: NodeId) -> BootId {
+        BootId { node, number: self.host(node).starts }
     }
 
     fn clock(&self, node: NodeId) -> Micros {
@@ -203,7 +203,7 @@ impl Cluster {
     }
 
     pub(super) fn give_after(&mut self, delay: Micros, node: NodeId, input: Input) {
-        self.agenda.add(self.now + delay, Due::Input(self.life(node), input));
+        self.agenda.add(self.now + delay, Due::Input(self.boot_id(node), input));
     }
 
     fn poll_every_thread(&mut self, node: NodeId) {
@@ -214,14 +214,14 @@ impl Cluster {
     fn poll_by(&mut self, node: NodeId, id: ThreadId, at: Micros) {
         if let Some(thread) = self.thread(node, id).filter(|thread| at < thread.next_poll) {
             thread.next_poll = at;
-            self.agenda.add(at, Due::Poll(self.life(node), id));
+            self.agenda.add(at, Due::Poll(self.boot_id(node), id));
         }
     }
 
-    pub(super) fn poll(&mut self, life: Life, id: ThreadId) {
-        let (now, clock) = (self.now, self.clock(life.node));
-        let wall_time = now + self.host(life.node).wall_clock_base;
-        let process = self.host_mut(life.node).process.as_mut().filter(|process| !process.paused);
+    pub(super) fn poll(&mut self, boot_id: BootId, id: ThreadId) {
+        let (now, clock) = (self.now, self.clock(boot_id.node));
+        let wall_time = now + self.host(boot_id.node).wall_clock_base;
+        let process = self.host_mut(boot_id.node).process.as_mut().filter(|process| !process.paused);
         let Some(thread) = process.map(|it| &mut it.threads[id.index()]).filter(|it| it.next_poll == now) else {
             return;
         };
@@ -233,15 +233,15 @@ impl Cluster {
         let mut outputs = vec![];
         let again = match thread.shards.poll(clock, &mut outputs) {
             Ok(again) => again,
-            Err(_) if self.host(life.node).disk.store.fails_reads.get() => {
+            Err(_) if self.host(boot_id.node).disk.store.fails_reads.get() => {
                 self.coverage.mark("failed read");
-                return self.kill(life.node);
+                return self.kill(boot_id.node);
             }
-            Err(error) => panic!("{} stopped on a sound store: {error}", self.names(&[life.node])),
+            Err(error) => panic!("{} stopped on a sound store: {error}", self.names(&[boot_id.node])),
         };
-        self.host_mut(life.node).work.turns += 1;
+        self.host_mut(boot_id.node).work.turns += 1;
         // Even a node that asks to be polled at once lets time move on.
-        self.poll_by(life.node, id, now.saturating_add(again.saturating_sub(clock).max(1)));
-        self.carry_out(life, outputs);
+        self.poll_by(boot_id.node, id, now.saturating_add(again.saturating_sub(clock).max(1)));
+        self.carry_out(boot_id, outputs);
     }
 }

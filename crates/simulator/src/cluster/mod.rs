@@ -26,14 +26,14 @@ use tidewater_protocol::{
     Application, Incarnation, Input, Layout, Message, Micros, NodeId, Response, Settings, ShardId, ThreadId,
 };
 
-pub(crate) use self::{agenda::Agenda, clients::PATIENCE};
+pub(crate) use self::{agenda::Agenda, clients::TIMEOUT};
 pub use self::{
     backup::Backup, conditions::Conditions, disk_faults::DiskCopy, narration::Narration, network::Link,
     outputs::Occasion, work::Work,
 };
 use self::{
     digest::Digest,
-    host::{Host, Life},
+    host::{BootId, Host},
     network::{Packet, Wire},
     outside::CallUnderWay,
 };
@@ -90,15 +90,15 @@ pub struct Cluster {
     history: History,
 }
 
-/// What can be on the agenda. Whatever names a [`Life`] lapses when that life ends.
+/// What can be on the agenda. Whatever names a [`BootId`] lapses when that boot ends.
 enum Due {
     Arrival(Packet),
     OutsideArrival(CallUnderWay),
-    Input(Life, Input),
-    Poll(Life, ThreadId),
-    FlushEnd(Life, u64),
-    StoreApply(Life, ShardId),
-    StoreSync(Life, ShardId),
+    Input(BootId, Input),
+    Poll(BootId, ThreadId),
+    FlushEnd(BootId, u64),
+    StoreApply(BootId, ShardId),
+    StoreSync(BootId, ShardId),
 }
 
 impl Cluster {
@@ -215,11 +215,11 @@ impl Cluster {
         match due {
             Due::Arrival(packet) => self.arrive(packet),
             Due::OutsideArrival(call) => self.arrive_outside(call),
-            Due::Input(life, input) if self.lives(life) => self.give(life.node, input),
-            Due::Poll(life, thread) if self.lives(life) => self.poll(life, thread),
-            Due::FlushEnd(life, number) if self.lives(life) => self.end_flush(life.node, number),
-            Due::StoreApply(life, shard) if self.lives(life) => self.apply_store_change(life, shard),
-            Due::StoreSync(life, shard) if self.lives(life) => self.sync_store_change(life, shard),
+            Due::Input(boot_id, input) if self.is_current(boot_id) => self.give(boot_id.node, input),
+            Due::Poll(boot_id, thread) if self.is_current(boot_id) => self.poll(boot_id, thread),
+            Due::FlushEnd(boot_id, number) if self.is_current(boot_id) => self.end_flush(boot_id.node, number),
+            Due::StoreApply(boot_id, shard) if self.is_current(boot_id) => self.apply_store_change(boot_id, shard),
+            Due::StoreSync(boot_id, shard) if self.is_current(boot_id) => self.sync_store_change(boot_id, shard),
             _ => {}
         }
     }

@@ -86,7 +86,9 @@ impl Cluster {
             return;
         }
         match message {
-            Message::ForReplica { message: ReplicaMessage::Granted(_), .. } => self.coverage.mark("vote in a ballot"),
+            Message::ForReplica { message: ReplicaMessage::Granted(_), .. } => {
+                self.coverage.mark("vote in a recovery election")
+            }
             Message::ForReplica { message: ReplicaMessage::Raft(raft), .. } if raft.is_handover => {
                 self.coverage.mark("vote asked for in a handover");
             }

@@ -2,7 +2,7 @@
 
 use tidewater_protocol::{Event, NodeId, Output, StoreChange};
 
-use super::{Cluster, Life};
+use super::{BootId, Cluster};
 use crate::Observation;
 
 /// A delicate moment for a crash, too brief to be hit by choosing a time.
@@ -61,37 +61,37 @@ impl Occasion {
 }
 
 impl Cluster {
-    pub(super) fn carry_out(&mut self, life: Life, outputs: Vec<Output>) {
+    pub(super) fn carry_out(&mut self, boot_id: BootId, outputs: Vec<Output>) {
         if let Some(digest) = &mut self.digest {
-            outputs.iter().for_each(|output| digest.add(self.now, life.node, output));
+            outputs.iter().for_each(|output| digest.add(self.now, boot_id.node, output));
         }
-        let doom = self.host(life.node).doom;
+        let doom = self.host(boot_id.node).doom;
         let doomed = doom.is_some() && outputs.iter().any(|output| Occasion::of(output) == doom);
         let carried_out = if doomed { self.dice.below(outputs.len() + 1) } else { outputs.len() };
 
         // Events tell what has already happened in the node's memory, so a crash cannot take them back.
         for output in &outputs {
             if let Output::Event(event) = output {
-                self.report(life.node, event.clone());
+                self.report(boot_id.node, event.clone());
             }
         }
         for output in outputs.into_iter().take(carried_out) {
             match output {
-                Output::Send { to, message } => self.send(life.node, to, &message),
-                Output::Local { thread, input } => self.give_thread(life.node, thread, input),
-                Output::Flush { number, bytes } => self.begin_flush(life, number, bytes),
-                Output::TrimLog { before } => self.trim_log(life.node, before),
-                Output::Store { shard, change } => self.begin_store_change(life, shard, change),
-                Output::Respond { ticket, response } => self.respond(life.node, ticket, response),
+                Output::Send { to, message } => self.send(boot_id.node, to, &message),
+                Output::Local { thread, input } => self.give_thread(boot_id.node, thread, input),
+                Output::Flush { number, bytes } => self.begin_flush(boot_id, number, bytes),
+                Output::TrimLog { before } => self.trim_log(boot_id.node, before),
+                Output::Store { shard, change } => self.begin_store_change(boot_id, shard, change),
+                Output::Respond { ticket, response } => self.respond(boot_id.node, ticket, response),
                 Output::CallOutside { ticket, call } => {
-                    self.observe(life.node, Observation::CalledOutside(call.clone()));
-                    self.call_outside(life, ticket, call);
+                    self.observe(boot_id.node, Observation::CalledOutside(call.clone()));
+                    self.call_outside(boot_id, ticket, call);
                 }
                 Output::Event(_) | Output::Dispose(_) => {}
             }
         }
         if doomed {
-            self.kill(life.node);
+            self.kill(boot_id.node);
         }
     }
 

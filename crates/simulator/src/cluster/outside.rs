@@ -7,7 +7,7 @@ use std::{
 
 use tidewater_protocol::{Input, MILLISECOND, Micros, NodeId, OutsideCall, SECOND};
 
-use super::{Cluster, Due, Life};
+use super::{BootId, Cluster, Due};
 
 /// How long a caller waits for an answer that never comes.
 const GIVE_UP_AFTER: Micros = 400 * MILLISECOND;
@@ -18,7 +18,7 @@ const LATEST_CALL: Micros = 3 * SECOND;
 pub(super) struct CallUnderWay {
     call: OutsideCall,
     /// Who waits for the answer, and under which ticket.
-    caller: Option<(Life, u64)>,
+    caller: Option<(BootId, u64)>,
 }
 
 impl Cluster {
@@ -39,13 +39,13 @@ impl Cluster {
         self.run_for(self.last_late_call.saturating_sub(self.now));
     }
 
-    pub(super) fn call_outside(&mut self, life: Life, ticket: u64, call: OutsideCall) {
-        let awaited = CallUnderWay { call, caller: Some((life, ticket)) };
-        if let Some(held) = &mut self.host_mut(life.node).held_calls {
+    pub(super) fn call_outside(&mut self, boot_id: BootId, ticket: u64, call: OutsideCall) {
+        let awaited = CallUnderWay { call, caller: Some((boot_id, ticket)) };
+        if let Some(held) = &mut self.host_mut(boot_id.node).held_calls {
             held.push(awaited);
         } else if self.dice.chance(self.conditions.outside_trouble) {
-            let patience = self.dice.magnitude(100..=GIVE_UP_AFTER);
-            self.give_after(patience, life.node, Input::OutsideAnswered { ticket, answer: None });
+            let timeout = self.dice.magnitude(100..=GIVE_UP_AFTER);
+            self.give_after(timeout, boot_id.node, Input::OutsideAnswered { ticket, answer: None });
             if self.dice.chance(0.7) {
                 let at = self.now + self.dice.magnitude(100..=LATEST_CALL);
                 self.last_late_call = self.last_late_call.max(at);
@@ -62,9 +62,9 @@ impl Cluster {
         let Poll::Ready(answer) = answering.poll(&mut Context::from_waker(Waker::noop())) else {
             panic!("a simulated outside must answer at once; the simulator adds the delays");
         };
-        if let Some((life, ticket)) = caller {
+        if let Some((boot_id, ticket)) = caller {
             let at = self.now + self.dice.within(1..=self.conditions.outside_time);
-            self.agenda.add(at, Due::Input(life, Input::OutsideAnswered { ticket, answer }));
+            self.agenda.add(at, Due::Input(boot_id, Input::OutsideAnswered { ticket, answer }));
         }
     }
 }

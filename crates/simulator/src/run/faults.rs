@@ -109,7 +109,7 @@ impl<W: Workload> Run<W> {
                     self.cluster.coverage.mark("clock jumped past the retention");
                     self.cluster.jump_clock(victim, 2 * self.cluster.settings().retention);
                 }
-                // A timer is late by as much as clocks are wrong, so these must stay well within the healing's patience.
+                // A timer is late by as much as clocks are wrong, so these must stay well within the healing's timeout.
                 let shift = (jump % (4 * SECOND)) as i64;
                 self.cluster.shift_wall_clock(victim, if jump.is_multiple_of(2) { shift } else { -shift });
             }

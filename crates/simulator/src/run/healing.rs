@@ -7,7 +7,7 @@ use tidewater_protocol::{
 };
 
 use super::{Plan, Run};
-use crate::{Cluster, Endings, Observation, Promise, Violation, Workload, cluster::PATIENCE};
+use crate::{Cluster, Endings, Observation, Promise, Violation, Workload, cluster::TIMEOUT};
 
 impl<W: Workload> Run<W> {
     pub(super) fn heal(&mut self) -> Result<(), Violation> {
@@ -20,7 +20,7 @@ impl<W: Workload> Run<W> {
         self.finish_upgrade()?;
         self.follow_plans(self.workload.longest_sleep().as_micros() as u64);
 
-        let deadline = self.cluster.now() + PATIENCE;
+        let deadline = self.cluster.now() + TIMEOUT;
         while !self.unanswered.is_empty() || self.plans.next_time().is_some() {
             if self.cluster.now() > deadline {
                 let (waiting, unrest) = (self.unanswered.values().next(), self.cluster.unrest().unwrap_or_default());
@@ -51,7 +51,7 @@ impl Cluster {
     }
 
     pub(super) fn await_calm(&mut self) -> Result<(), Violation> {
-        let deadline = self.now() + PATIENCE;
+        let deadline = self.now() + TIMEOUT;
         while let Some(unrest) = self.unrest() {
             if self.now() > deadline {
                 return Err(Promise::OnlyTimeIsLost.broken(format!("long after healing, {unrest}")));

@@ -88,8 +88,8 @@ fn a_forgotten_hold_lapses_and_cannot_be_renewed() {
     assert!(matches!(cluster.insist(&capture), Ok(Response::Answer(Err(_)))));
 }
 
-/// If `stock` forgot the run's step, it would ignore the restored run for ever. It asks for a floor only now and then,
-/// so the story is told at many moments.
+/// If `stock` forgot the run's step, it would ignore the restored run for ever. It asks for a low watermark only now
+/// and then, so the story is told at many moments.
 #[test]
 fn a_shard_that_is_captured_last_does_not_forget_a_run_that_has_ended_meanwhile() {
     let mut receipts = vec![];

@@ -32,7 +32,7 @@ fn settle_an_end_ahead_of_its_barrier(stage: &mut Stage) -> Ticket {
     stage.stall_disks(ALPHA);
     stage.start("doomed", [step(ALPHA, [])]);
     stage.run_for(A_MOMENT);
-    stage.lose_messages(|message| matches!(message, Message::News(_) | Message::StatusReply(_)));
+    stage.lose_messages(|message| matches!(message, Message::Gossip(_) | Message::StatusReply(_)));
     stage.cut_power(ALPHA);
     stage.await_new_leader(ALPHA);
 

@@ -73,7 +73,7 @@ fn a_leader_that_commits_nothing_emits_nothing() {
     stage.run_for(SECOND);
     assert_eq!((stage.steps_on(ALPHA).len(), stage.outside.calls()), (1, 0));
 
-    // That incarnation ends too, and the next one's news frees the barrier.
+    // That incarnation ends too, and the next one's gossip frees the barrier.
     stage.followers(ALPHA).into_iter().for_each(|node| stage.crash(node));
     stage.replace_disk(leader, Default::default());
     stage.mend_everything();
@@ -107,7 +107,7 @@ fn a_notice_from_a_later_incarnation_does_not_vouch_for_an_earlier_one() {
     stage.run_for(A_MOMENT);
 
     // The workflow's barrier hears no cut. It does hear that alpha is durable far past the index that it waits for.
-    stage.lose_messages(|message| matches!(message, Message::News(_) | Message::StatusReply(_)));
+    stage.lose_messages(|message| matches!(message, Message::Gossip(_) | Message::StatusReply(_)));
     stage.cut_power(ALPHA);
     stage.await_event(|event| matches!(event, Event::Leading { shard: ALPHA, .. }));
     for id in ["one", "two", "three"] {

@@ -3,16 +3,16 @@
 //! Each ends by healing the cluster and running every promise's checker, unless an override has given up saved work.
 //! Set `TIDEWATER_TRACE=events` to watch one.
 
-mod ballots;
 mod bottlenecks;
 mod bursts;
-mod canvass;
 mod catching_up;
+mod commit_probe;
 mod cut_off;
 mod effects;
 mod endings;
 mod fates;
 mod overriding;
+mod recovery_elections;
 mod register;
 mod replicas;
 mod reports;

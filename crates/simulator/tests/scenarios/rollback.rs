@@ -59,7 +59,7 @@ fn a_crash_during_rollback_does_not_bring_the_discarded_action_back() {
 }
 
 #[test]
-fn a_message_from_an_earlier_life_is_discarded_once_its_cut_is_known() {
+fn a_message_from_an_earlier_boot_is_discarded_once_its_cut_is_known() {
     let mut stage = Stage::new();
     stage.stall_disks(ALPHA);
     stage.set_link(ALPHA, BETA, Link::Held);
@@ -67,7 +67,7 @@ fn a_message_from_an_earlier_life_is_discarded_once_its_cut_is_known() {
     stage.run_for(A_MOMENT);
 
     // The message arrives when its sender has long been replaced, at a shard that has not heard.
-    stage.lose_messages(|message| matches!(message, Message::News(_) | Message::StatusReply(_)));
+    stage.lose_messages(|message| matches!(message, Message::Gossip(_) | Message::StatusReply(_)));
     stage.cut_power(ALPHA);
     stage.run_for(SECOND);
     stage.set_link(ALPHA, BETA, Link::Open);

@@ -18,7 +18,7 @@ fn generated_applications_keep_every_promise() {
         "snapshot installed",
         "replica added",
         "replica retired",
-        "vote in a ballot",
+        "vote in a recovery election",
         "vote asked for in a handover",
         "failed read",
         "old disk",

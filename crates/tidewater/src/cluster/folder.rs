@@ -95,7 +95,7 @@ impl Folder {
 
     /// All of the folder's nodes do this at about the same time, and most find it done.
     pub fn save_grown(&self, shape: &Shape) -> Result<(), Error> {
-        let outdated = || self.plan().map(|plan| Some(plan).filter(|plan| plan.layout.edition < shape.layout.edition));
+        let outdated = || self.plan().map(|plan| Some(plan).filter(|plan| plan.layout.version < shape.layout.version));
         if outdated()?.is_none() {
             return Ok(());
         }

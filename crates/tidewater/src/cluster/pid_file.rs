@@ -14,14 +14,14 @@ use crate::Error;
 pub struct PidFile(File);
 
 impl PidFile {
-    /// Waits up to `patience` for a dying holder. `what` names the holder in the error.
-    pub fn claim(path: &Path, what: &str, patience: Duration) -> Result<PidFile, Error> {
+    /// Waits up to `timeout` for a dying holder. `what` names the holder in the error.
+    pub fn claim(path: &Path, what: &str, timeout: Duration) -> Result<PidFile, Error> {
         let file = File::options().read(true).append(true).create(true).open(path).map_err(Error::file(path))?;
         let began = Instant::now();
         loop {
             match file.try_lock() {
                 Ok(()) => return file.set_len(0).map(|()| PidFile(file)).map_err(Error::file(path)),
-                Err(TryLockError::WouldBlock) if began.elapsed() < patience => thread::sleep(Duration::from_millis(5)),
+                Err(TryLockError::WouldBlock) if began.elapsed() < timeout => thread::sleep(Duration::from_millis(5)),
                 Err(TryLockError::WouldBlock) => {
                     let pid = fs::read_to_string(path).ok().and_then(|text| text.trim().parse().ok());
                     return Err(Error::AlreadyRunning { what: what.into(), pid });

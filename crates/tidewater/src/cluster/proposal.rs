@@ -10,7 +10,8 @@ use crate::Error;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Proposal {
     /// Of the layout that it makes.
-    pub edition: u32,
+    #[serde(rename = "edition")]
+    pub layout_version: u32,
     pub growth: Growth,
     /// For the new nodes.
     pub places: Vec<Place>,
@@ -38,7 +39,7 @@ impl Proposal {
             let is_ingress = elders.any(|(elder, place)| elder.service == node.service && place.ingress.is_some());
             places.push(place(Newcomer { layout: &layout, machine: node.machine, is_ingress, taken: &places })?);
         }
-        Ok(Proposal { edition: layout.edition, growth, places: places.split_off(shape.places.len()) })
+        Ok(Proposal { layout_version: layout.version, growth, places: places.split_off(shape.places.len()) })
     }
 
     pub fn apply_to(&self, shape: &Shape) -> Result<Shape, LayoutError> {

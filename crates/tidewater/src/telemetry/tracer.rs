@@ -25,7 +25,7 @@ use crate::{
 const RATE: u32 = 20;
 const EXPORT_INTERVAL: Duration = Duration::from_secs(2);
 /// A workflow that runs for longer is exported as far as it has come.
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 const MOST_WAITING: usize = 256;
 
 #[derive(Clone)]
@@ -118,7 +118,7 @@ async fn take_ripe(client: &Client, waiting: &mut Vec<Traced>) -> Vec<(RunId, Tr
     for (traced, answer) in std::mem::take(waiting).into_iter().zip(answers) {
         let at_home = answer.unwrap_or_default();
         let has_ended = at_home.iter().any(|(_, beat)| beat.kind == BeatKind::End && beat.passed.is_some());
-        if has_ended || traced.since.elapsed() > PATIENCE {
+        if has_ended || traced.since.elapsed() > TIMEOUT {
             ripe.extend(at_home.first().map(|(_, start)| (start.run, traced)));
         } else {
             waiting.push(traced);

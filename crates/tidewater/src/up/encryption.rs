@@ -1,16 +1,16 @@
 //! Decides whether a cluster uses TLS, and puts the certificates where its nodes look for them.
 
-use super::{UpArgs, Wish, say};
+use super::{Requested, UpArgs, say};
 use crate::{
     Error,
     cluster::{Certificates, ClusterFile, Folder, Plan},
 };
 
 /// A cluster that has used TLS goes on doing so, and one off loopback starts to, unless the operator says otherwise.
-pub fn settle(wish: &Wish, saved: Option<&Plan>, args: &UpArgs, folder: &Folder) -> Result<bool, Error> {
-    let from_file = match wish {
-        Wish::Machine(plan, _) => Some(&**plan),
-        Wish::Local(_) => None,
+pub fn settle(requested: &Requested, saved: Option<&Plan>, args: &UpArgs, folder: &Folder) -> Result<bool, Error> {
+    let from_file = match requested {
+        Requested::Machine(plan, _) => Some(&**plan),
+        Requested::Local(_) => None,
     };
     let is_exposed = from_file.is_some_and(|plan| plan.places.iter().any(|place| !place.listen.ip().is_loopback()));
     let uses_tls = args.tls || (!args.no_tls && (is_exposed || saved.is_some_and(|saved| saved.tls)));

@@ -20,7 +20,7 @@ use std::{
 
 pub use args::UpArgs;
 use child::Child;
-use planning::Wish;
+use planning::Requested;
 pub(crate) use planning::with_every_service;
 use roster::Roster;
 use supervisor::Supervisor;
@@ -51,7 +51,7 @@ impl Up {
     /// `services` is the layout that they get unless the operator asks for another; one that it leaves out gets one
     /// shard. Services that run workflows in `application` become ingresses.
     pub fn prepare(args: &UpArgs, application: &Application, services: &[ServicePlan]) -> Result<Up, Error> {
-        let mut wish = Wish::new(args, application, services)?;
+        let mut requested = Requested::new(args, application, services)?;
         let folder = Folder::at(&args.dir)?;
         folder.create()?;
         let what = format!("`up` on {}", folder.path().display());
@@ -59,13 +59,13 @@ impl Up {
         running.sign(std::process::id());
 
         let saved = folder.saved_plan()?;
-        saved.iter().for_each(|saved| wish.follow(saved));
-        saved.iter().try_for_each(|saved| wish.check_against(saved, args, &folder))?;
+        saved.iter().for_each(|saved| requested.follow(saved));
+        saved.iter().try_for_each(|saved| requested.check_against(saved, args, &folder))?;
         folder.unpublish()?;
         child::stop_strays(&folder)?;
-        let tls = encryption::settle(&wish, saved.as_ref(), args, &folder)?;
+        let tls = encryption::settle(&requested, saved.as_ref(), args, &folder)?;
         let mut ports = Ports::default();
-        let (mut plan, secret) = wish.into_plan(saved, application, &folder, &mut ports)?;
+        let (mut plan, secret) = requested.into_plan(saved, application, &folder, &mut ports)?;
         (plan.tuning, plan.tls) = (args.tuning().or(plan.tuning), tls);
         Ok(Up {
             folder,

@@ -9,32 +9,32 @@ use crate::{
 };
 
 /// What the operator asks for. Making one checks the flags and the cluster file, and changes nothing.
-pub enum Wish {
+pub enum Requested {
     /// The whole cluster on this host.
     Local(Layout),
     /// One machine of a cluster file.
     Machine(Box<Plan>, Secret),
 }
 
-impl Wish {
-    pub fn new(args: &UpArgs, application: &Application, defaults: &[ServicePlan]) -> Result<Wish, Error> {
+impl Requested {
+    pub fn new(args: &UpArgs, application: &Application, defaults: &[ServicePlan]) -> Result<Requested, Error> {
         let defaults = with_every_service(application, defaults);
         if !defaults.iter().any(|service| application.runs_workflows(&service.name)) {
             return Err(Error::NoWorkflow);
         }
         if let Some((path, machine)) = args.config.as_ref().zip(args.machine.as_ref()) {
             let file = ClusterFile::read(path)?;
-            return Ok(Wish::Machine(Box::new(file.plan(machine, application, &defaults)?), file.secret()?));
+            return Ok(Requested::Machine(Box::new(file.plan(machine, application, &defaults)?), file.secret()?));
         }
         let machines = args.machines.map_or(REPLICAS, usize::from);
         let machines: Vec<_> = (0..machines).map(|number| format!("m{number}")).collect();
-        Ok(Wish::Local(Layout::plan(&machines, &resize(&defaults, &args.shards, &args.nodes)?)?))
+        Ok(Requested::Local(Layout::plan(&machines, &resize(&defaults, &args.shards, &args.nodes)?)?))
     }
 
     /// Only `grow` grows a cluster. So a machine resumes in the shape that it last heard of, whether its copy of the
     /// cluster file is behind that or ahead of it.
     pub fn follow(&mut self, saved: &Plan) {
-        if let Wish::Machine(plan, _) = self
+        if let Requested::Machine(plan, _) = self
             && (plan.layout.extends(&saved.layout) || saved.layout.extends(&plan.layout))
         {
             plan.reshape(saved.shape().keeping(&plan.places));
@@ -44,10 +44,10 @@ impl Wish {
     /// Fails if the folder holds a cluster that is not the one wished for.
     pub fn check_against(&self, saved: &Plan, args: &UpArgs, folder: &Folder) -> Result<(), Error> {
         let differences = match (self, &saved.machine) {
-            (Wish::Local(layout), None) => local_differences(&saved.layout, layout, args),
-            (Wish::Local(_), Some(_)) => vec![["a cluster file".into(), "without one".into()]],
-            (Wish::Machine(..), None) => vec![["all its nodes on this host".into(), "a cluster file".into()]],
-            (Wish::Machine(plan, _), Some(_)) => vec![
+            (Requested::Local(layout), None) => local_differences(&saved.layout, layout, args),
+            (Requested::Local(_), Some(_)) => vec![["a cluster file".into(), "without one".into()]],
+            (Requested::Machine(..), None) => vec![["all its nodes on this host".into(), "a cluster file".into()]],
+            (Requested::Machine(plan, _), Some(_)) => vec![
                 [saved, plan].map(|plan| format!("the id, machines and shards that make `{}`", plan.cluster)),
                 [saved, plan].map(|plan| format!("growth that ends in layout {}", digest(&plan.layout))),
                 [saved, plan].map(|plan| format!("--machine {}", plan.machine.as_deref().unwrap_or_default())),
@@ -72,12 +72,14 @@ impl Wish {
         ports: &mut Ports,
     ) -> Result<(Plan, Secret), Error> {
         let (plan, secret) = match (self, saved) {
-            (Wish::Local(layout), None) => return Ok((place_locally(layout, application, ports)?, Secret::generate())),
-            (Wish::Local(_), Some(mut saved)) => {
+            (Requested::Local(layout), None) => {
+                return Ok((place_locally(layout, application, ports)?, Secret::generate()));
+            }
+            (Requested::Local(_), Some(mut saved)) => {
                 saved.tuning = Default::default();
                 (saved, folder.secret()?)
             }
-            (Wish::Machine(mut plan, secret), saved) => {
+            (Requested::Machine(mut plan, secret), saved) => {
                 plan.companions = saved.map(|saved| saved.companions).unwrap_or_default();
                 (*plan, secret)
             }
@@ -104,7 +106,7 @@ fn local_differences(saved: &Layout, wished: &Layout, args: &UpArgs) -> Vec<[Str
     });
     // The flags that created a cluster must still resume it after it has grown.
     let figure = |flag: String, count: &dyn Fn(&Layout) -> usize| {
-        let least = if saved.edition > 0 { count(saved) } else { 0 };
+        let least = if saved.version > 0 { count(saved) } else { 0 };
         both(&|layout| format!("{flag}{}", count(layout).max(least)))
     };
     let mut figures = vec![services];

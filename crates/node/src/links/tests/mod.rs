@@ -13,7 +13,7 @@ use bytes::Bytes;
 use tidewater_protocol::{Growth, Layout};
 
 use super::{
-    link::{IDLE_AFTER, PATIENCE},
+    link::{IDLE_AFTER, TIMEOUT},
     *,
 };
 use crate::{Place, poller::Poller};
@@ -155,7 +155,7 @@ fn a_silent_peer_is_dialled_anew_but_not_reported_lost() {
     let [mut ann, mut bob] = pair_with(key("ours", 1));
     ann.say(BOB, "stale");
     ann.turn();
-    ann.now += PATIENCE;
+    ann.now += TIMEOUT;
     ann.turn();
     assert_eq!(ann.counters.open_links, 0);
 

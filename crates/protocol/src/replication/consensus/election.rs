@@ -47,8 +47,8 @@ impl Consensus {
         self.raw.tick();
     }
 
-    /// A killed process closes its sockets, so there is no need to wait out a timeout. If only the link is at fault, the
-    /// other follower still hears the leader and refuses, and a pre-vote disturbs nobody.
+    /// A killed process closes its sockets, so there is no need to wait out a timeout. If only the link is at fault,
+    /// the other follower still hears the leader and refuses, and a pre-vote disturbs nobody.
     pub fn link_lost(&mut self, peer: NodeId, context: &Context) {
         if self.other_leader() == Some(peer) {
             self.raw.raft.leader_id = INVALID_ID;
@@ -88,14 +88,14 @@ impl Consensus {
         self.raw.raft.vote = raft_id(candidate);
     }
 
-    /// An earlier life may have voted in this term, so this life must not.
+    /// An earlier boot may have voted in this term, so this boot must not.
     pub fn forgo_vote(&mut self) {
         if self.raw.raft.vote == INVALID_ID {
             self.raw.raft.vote = self.raw.raft.id;
         }
     }
 
-    /// For the winner of a ballot, which the library knows nothing of.
+    /// For the winner of a recovery election, which the library knows nothing of.
     pub fn take_lead(&mut self) {
         self.raw.raft.state = StateRole::Candidate;
         self.raw.raft.become_leader();

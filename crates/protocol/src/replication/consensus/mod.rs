@@ -8,7 +8,7 @@ mod suspicion;
 use std::collections::{BTreeMap, VecDeque};
 
 use raft::{ProgressState, RawNode, StateRole};
-pub use ready::Deed;
+pub use ready::AfterFlush;
 
 use self::{
     election::Timers,
@@ -23,8 +23,8 @@ use super::{
 use crate::{
     Incarnation, Micros, NodeId, Settings, ShardId, codec,
     context::Context,
-    ledger::Head,
     log::{EntryId, Log, Members, Payload},
+    state_machine::Head,
 };
 
 pub struct Consensus {
@@ -35,12 +35,12 @@ pub struct Consensus {
     timers: Timers,
     /// Committed, and on this replica's own disk.
     applicable: u64,
-    /// The term that the disk has been given, if it has been given any in this life.
+    /// The term that the disk has been given, if it has been given any in this boot.
     written_term: Option<Incarnation>,
     whereabouts: Whereabouts,
     unflushed: VecDeque<Unflushed>,
     /// To be done once the log and the term, as they are now, are on disk.
-    deferred: Vec<Deed>,
+    deferred: Vec<AfterFlush>,
     /// When each follower last answered this leader.
     answered: BTreeMap<NodeId, Micros>,
 }
@@ -178,7 +178,7 @@ impl Consensus {
         is_from_leader
     }
 
-    /// The library asserts these. A message that breaks one is false, or was meant for an earlier life of this replica.
+    /// The library asserts these. A message that breaks one is false, or was meant for an earlier boot of this replica.
     fn is_credible(&self, message: &RaftMessage) -> bool {
         let last = self.raw.raft.raft_log.last_index();
         match message.kind {

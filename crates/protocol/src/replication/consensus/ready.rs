@@ -14,10 +14,11 @@ use crate::{
 
 /// How many flushes an idle replica's last record may pin before it is written again.
 const PINNED_FLUSHES: u64 = 4_096;
-/// Likewise for entries that no checkpoint has taken in, as in a shard with no quorum. The others must be able to go on.
+/// Likewise for entries that no checkpoint has taken in, as in a shard with no quorum. The others must be able to go
+/// on.
 const PINNED_BY_ENTRIES: u64 = 8 * PINNED_FLUSHES;
 
-pub enum Deed {
+pub enum AfterFlush {
     Send(NodeId, ReplicaMessage),
     Trust { term: Incarnation },
     Report,
@@ -26,12 +27,12 @@ pub enum Deed {
 pub struct Unflushed {
     flush: u64,
     ready: u64,
-    deeds: Vec<Deed>,
+    after_flush: Vec<AfterFlush>,
 }
 
 impl Consensus {
-    pub fn once_flushed(&mut self, deed: Deed) {
-        self.deferred.push(deed);
+    pub fn once_flushed(&mut self, item: AfterFlush) {
+        self.deferred.push(item);
     }
 
     pub fn has_ready(&self) -> bool {
@@ -39,13 +40,14 @@ impl Consensus {
     }
 
     /// Gives what may be done at once, and whether a change of members has committed.
-    pub fn take_ready(&mut self, flushes: &mut LogWriter) -> (Vec<Deed>, bool) {
+    pub fn take_ready(&mut self, flushes: &mut LogWriter) -> (Vec<AfterFlush>, bool) {
         if !self.has_ready() {
             return (vec![], false);
         }
         let mut ready = self.raw.ready();
-        let send = |(to, message)| Deed::Send(to, ReplicaMessage::Raft(message));
-        let mut now: Vec<Deed> = ready.take_messages().into_iter().filter_map(from_raft_message).map(send).collect();
+        let send = |(to, message)| AfterFlush::Send(to, ReplicaMessage::Raft(message));
+        let mut now: Vec<AfterFlush> =
+            ready.take_messages().into_iter().filter_map(from_raft_message).map(send).collect();
         let mut later = std::mem::take(&mut self.deferred);
         for (to, message) in ready.take_persisted_messages().into_iter().filter_map(from_raft_message) {
             // These promise nothing, and held behind a slow disk they would make a live replica look dead.
@@ -62,9 +64,9 @@ impl Consensus {
         match (written, self.unflushed.back_mut()) {
             (_, Some(last)) if written.is_none_or(|flush| flush == last.flush) => {
                 last.ready = number;
-                last.deeds.append(&mut later);
+                last.after_flush.append(&mut later);
             }
-            (Some(flush), _) => self.unflushed.push_back(Unflushed { flush, ready: number, deeds: later }),
+            (Some(flush), _) => self.unflushed.push_back(Unflushed { flush, ready: number, after_flush: later }),
             (None, _) => {
                 self.raw.on_persist_ready(number);
                 now.append(&mut later);
@@ -106,13 +108,13 @@ impl Consensus {
         self.members.version != before
     }
 
-    pub fn flushed(&mut self, number: u64) -> Vec<Deed> {
-        let mut deeds = vec![];
+    pub fn flushed(&mut self, number: u64) -> Vec<AfterFlush> {
+        let mut after_flush = vec![];
         while let Some(mut done) = self.unflushed.pop_front_if(|unflushed| unflushed.flush <= number) {
             self.raw.on_persist_ready(done.ready);
-            deeds.append(&mut done.deeds);
+            after_flush.append(&mut done.after_flush);
         }
-        deeds
+        after_flush
     }
 
     pub fn flushed_index(&self) -> u64 {

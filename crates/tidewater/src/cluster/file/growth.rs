@@ -1,4 +1,4 @@
-//! The `[[growth]]` sections of a cluster file. Each makes one edition of the layout, so they are only ever appended.
+//! The `[[growth]]` sections of a cluster file. Each makes one version of the layout, so they are only ever appended.
 
 use std::net::{IpAddr, SocketAddr};
 
@@ -25,20 +25,21 @@ pub struct Section {
 }
 
 impl ClusterFile {
-    pub fn editions(&self) -> u32 {
+    pub fn versions(&self) -> u32 {
         self.contents.growth.len() as u32
     }
 
-    pub(super) fn machines_at(&self, edition: u32) -> Vec<&Machine> {
-        let added = self.contents.growth[..edition as usize].iter().flat_map(|section| &section.get_ref().machines);
+    pub(super) fn machines_at(&self, layout_version: u32) -> Vec<&Machine> {
+        let added =
+            self.contents.growth[..layout_version as usize].iter().flat_map(|section| &section.get_ref().machines);
         self.machines().iter().chain(added).collect()
     }
 
     /// The step that follows this shape, if the file has one.
     pub fn proposal(&self, shape: &Shape) -> Result<Option<Proposal>, Error> {
-        let edition = shape.layout.edition + 1;
-        let Some(sections) = self.contents.growth.get(..edition as usize) else { return Ok(None) };
-        let machines = self.machines_at(edition);
+        let layout_version = shape.layout.version + 1;
+        let Some(sections) = self.contents.growth.get(..layout_version as usize) else { return Ok(None) };
+        let machines = self.machines_at(layout_version);
         let hosts = self.resolve_hosts(&machines)?;
         let left_out = self.left_out(sections, &machines)?;
         let in_use: Vec<_> = machines.into_iter().zip(hosts).filter(|(it, _)| !left_out.contains(&&it.name)).collect();

@@ -82,7 +82,7 @@ impl ClusterFile {
 
     /// Of `defaults` only the names and the pairings are used: their counts may differ from machine to machine.
     pub fn plan(&self, machine: &str, application: &Application, defaults: &[ServicePlan]) -> Result<Plan, Error> {
-        let names = self.machines_at(self.editions()).into_iter().map(|machine| machine.name.get_ref());
+        let names = self.machines_at(self.versions()).into_iter().map(|machine| machine.name.get_ref());
         if !names.clone().any(|name| name == machine) {
             return Err(Error::unknown("machine", machine, names));
         }
@@ -116,7 +116,7 @@ impl ClusterFile {
     }
 
     fn layout(&self, defaults: &[ServicePlan]) -> Result<Layout, Error> {
-        self.resolve_hosts(&self.machines_at(self.editions()))?;
+        self.resolve_hosts(&self.machines_at(self.versions()))?;
         let domains: Vec<String> = self.machines().iter().map(Machine::domain).cloned().collect();
         Layout::plan(&domains, &self.services(defaults)?).map_err(|error| match error {
             LayoutError::TooFewMachines(count) => self.error(

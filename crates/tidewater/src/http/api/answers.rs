@@ -23,7 +23,7 @@ type Body = Result<Bytes, BytesRejection>;
 type Answer = Result<Response, Problem>;
 
 #[derive(Deserialize)]
-pub struct Patience {
+pub struct WaitOptions {
     wait: Option<bool>,
 }
 
@@ -48,11 +48,11 @@ pub async fn start<Input: Json, Output: Json>(
     workflow: Workflow<Input, Output>,
     State(client): State<Client>,
     id: Segments<String>,
-    patience: Result<Query<Patience>, QueryRejection>,
+    options: Result<Query<WaitOptions>, QueryRejection>,
     body: Body,
 ) -> Answer {
     let (id, input) = (checked(id?.0)?, parse(body)?);
-    let mut progress = client.start(&workflow, &id, &input, until(patience?.wait.unwrap_or(true))).await;
+    let mut progress = client.start(&workflow, &id, &input, until(options?.wait.unwrap_or(true))).await;
     if is_timeout(&progress) {
         progress = client.start(&workflow, &id, &input, Until::Accepted).await;
     }
@@ -63,10 +63,10 @@ pub async fn look<Input: Json, Output: Json>(
     workflow: Workflow<Input, Output>,
     State(client): State<Client>,
     id: Segments<String>,
-    patience: Result<Query<Patience>, QueryRejection>,
+    options: Result<Query<WaitOptions>, QueryRejection>,
 ) -> Answer {
     let id = checked(id?.0)?;
-    let mut progress = client.look(&workflow, &id, until(patience?.wait.unwrap_or(false))).await;
+    let mut progress = client.look(&workflow, &id, until(options?.wait.unwrap_or(false))).await;
     if is_timeout(&progress) {
         progress = client.look(&workflow, &id, Until::Accepted).await;
     }

@@ -49,7 +49,7 @@ async fn capture(Operator(client): Operator) -> Result<Json<Captured>, Problem> 
 
     let captures = held.iter().map(|&(shard, ticket)| ask::<Capture>(&client, shard, BackupStep::Capture { ticket }));
     let failure = match try_join_all(captures).await {
-        Ok(captures) if captures.iter().all(|capture| capture.edition == shape.layout.edition) => {
+        Ok(captures) if captures.iter().all(|capture| capture.layout_version == shape.layout.version) => {
             let captures = captures.into_iter().zip(held.iter().map(|&(_, ticket)| ticket)).collect();
             return Ok(Json(Captured { shape, captures }));
         }

@@ -42,14 +42,14 @@ pub fn routes() -> Router<Ingress> {
 /// Answers with the shape in force afterwards, which is another's if that was proposed first.
 async fn grow(Operator(client): Operator, body: Body<Proposal>) -> Result<Json<Shape>, Problem> {
     let (proposal, shape) = (read(body)?, client.node().shape());
-    if proposal.edition > shape.layout.edition + 1 {
+    if proposal.layout_version > shape.layout.version + 1 {
         return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, "this node lacks the edition before; try again"));
-    } else if proposal.edition > shape.layout.edition {
+    } else if proposal.layout_version > shape.layout.version {
         let grown = proposal.apply_to(shape).map_err(|error| Problem::bad_request(error.to_string()))?;
         if grown.places.len() != grown.layout.nodes.len() {
             return Err(Problem::bad_request("each new node needs one place; use the `grow` command"));
         }
-        let request = ShardRequest::Grow { edition: proposal.edition, proposal: codec::encode(&grown) };
+        let request = ShardRequest::Grow { layout_version: proposal.layout_version, proposal: codec::encode(&grown) };
         let Response::Answer(Ok(winner)) = client.ask_coordinator(request).await? else { return Err(mismatch()) };
         client.node().adopt(codec::decode(&winner).map_err(|_| mismatch())?).await.map_err(ClientError::from)?;
     }

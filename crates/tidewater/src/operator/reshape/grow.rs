@@ -69,7 +69,7 @@ impl Session {
 
     fn grow_by_file(&mut self, path: &Path) -> Result<(), Error> {
         let file = ClusterFile::read(path)?;
-        if file.editions() < self.shape.layout.edition {
+        if file.versions() < self.shape.layout.version {
             return Err(Error::CannotGrow("it has grown more often than this file says; use its newest file"));
         }
         while let Some(proposal) = file.proposal(&self.shape)? {

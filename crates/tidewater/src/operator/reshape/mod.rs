@@ -81,7 +81,7 @@ struct Session {
     is_local: bool,
     shape: Shape,
     json: bool,
-    patience: Duration,
+    timeout: Duration,
 }
 
 impl ReshapeCommand {
@@ -102,8 +102,8 @@ impl Session {
         let folder = Folder::at(&target.dir)?;
         let plan = folder.plan()?;
         let remote = Remote::new(&plan, &folder)?;
-        let (shape, patience) = (remote.get(SHAPE)?, Duration::from_secs(patience_s));
-        Ok(Session { remote, is_local: plan.machine.is_none(), shape, json: target.json, patience })
+        let (shape, timeout) = (remote.get(SHAPE)?, Duration::from_secs(patience_s));
+        Ok(Session { remote, is_local: plan.machine.is_none(), shape, json: target.json, timeout })
     }
 
     /// The coordinator moves replicas by itself. It moves a leader only off a crowded node, so this asks for the rest.

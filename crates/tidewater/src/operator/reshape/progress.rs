@@ -68,7 +68,7 @@ impl Session {
                 }
                 Err(error) => error,
             };
-            if changed.elapsed() > self.patience {
+            if changed.elapsed() > self.timeout {
                 return Err(state);
             }
             thread::sleep(LOOK_EVERY);

@@ -16,7 +16,7 @@ use crate::{
     timelines::{beats, homes},
 };
 
-const PATIENCE: Duration = Duration::from_millis(500);
+const TIMEOUT: Duration = Duration::from_millis(500);
 /// Anyone may ask, so a finding is shared for this long, and asking more often puts no more load on the cluster.
 const FRESH_FOR: Duration = Duration::from_secs(1);
 
@@ -45,5 +45,5 @@ async fn ready(client: &Client, finding: &Finding) -> Result<&'static str, Probl
 /// Any will do: if one shard's trouble made every ingress unready, a load balancer would turn it into an outage.
 async fn reaches_a_home(client: &Client) -> bool {
     let questions = homes(client).into_iter().map(|home| Box::pin(beats(client, home, TimelineOf::Latest { most: 0 })));
-    matches!(timeout(PATIENCE, select_ok(questions)).await, Ok(Ok(_)))
+    matches!(timeout(TIMEOUT, select_ok(questions)).await, Ok(Ok(_)))
 }

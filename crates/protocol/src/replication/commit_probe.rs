@@ -1,0 +1,127 @@
+//! What stands in for the register in the coordinator's own shard: before a recovery election, its caller asks every
+//! node.
+//!
+//! A voter of that shard is removed only once the three that stay all hold a commit that the former members lack. Those
+//! three are on different machines, and only one of their disks may be bad. So if the coordinator has moved on, and
+//! every machine but one answers, some answer shows it. With more machines silent the caller waits, however long.
+//! Nodes that an operator has decommissioned can never be among the three, and are not asked.
+//!
+//! One bad disk at a time could still be two among answers given at different times. So a node counts only if it
+//! answers in a boot that began before the present round of questions: all that count were alive at one moment.
+
+use std::collections::BTreeMap;
+
+use super::{Replica, consensus::Consensus};
+use crate::{Layout, Message, Micros, NodeId, ShardId, context::Context, log::EntryId};
+
+#[derive(Default)]
+pub struct CommitProbe {
+    /// A digest of the voters' boot ids, as for the register. The round began after all those boots had.
+    boot_ids: Option<u64>,
+    /// Random. Answers count only if they repeat it.
+    round: u64,
+    /// Each node's boot id, as it answered in this round and as it last did before.
+    boots: BTreeMap<NodeId, u64>,
+    earlier_boots: BTreeMap<NodeId, u64>,
+    ask_again: Micros,
+    /// As far as the caller knew when it last asked.
+    decommissioned: Vec<NodeId>,
+    /// The furthest commit that anyone has told of.
+    committed: EntryId,
+}
+
+impl CommitProbe {
+    /// Any node answers, with or without a `replica` of the coordinator's shard.
+    pub fn answer(from: NodeId, round: u64, replica: Option<&Replica>, context: &mut Context) {
+        let heard_of = context.fates.descriptor(ShardId::COORDINATOR).members.version;
+        let committed = replica.map_or(heard_of, |replica| replica.furthest_commit().max(heard_of));
+        context.send(from, Message::CommitProbed { round, boot: context.boot, committed });
+    }
+
+    fn hear(&mut self, from: NodeId, round: u64, boot: u64, committed: EntryId) {
+        self.committed = self.committed.max(committed);
+        self.boots.extend((round == self.round).then_some((from, boot)));
+    }
+
+    fn begin_round(&mut self, round: u64) {
+        self.earlier_boots.append(&mut self.boots);
+        (self.round, self.ask_again) = (round, 0);
+    }
+
+    fn asked(&self, layout: &Layout) -> impl Iterator<Item = NodeId> {
+        layout.node_ids().filter(|node| !self.decommissioned.contains(node))
+    }
+
+    fn silent(&self, layout: &Layout) -> impl Iterator<Item = NodeId> {
+        self.asked(layout).filter(|node| !self.boots.contains_key(node))
+    }
+
+    fn has_heard_enough(&self, layout: &Layout) -> bool {
+        let counts =
+            |node: &NodeId| self.boots.get(node).is_some_and(|boot| self.earlier_boots.get(node) == Some(boot));
+        share_a_machine(self.asked(layout).filter(|node| !counts(node)), layout)
+    }
+
+    /// The nodes whose silence holds up a recovery election.
+    pub(super) fn awaited(&self, layout: &Layout) -> Vec<NodeId> {
+        self.silent(layout).filter(|_| self.boot_ids.is_some() && !self.has_heard_enough(layout)).collect()
+    }
+
+    /// Says whether the replica with this log may call a recovery election of these boots, and asks around if not.
+    pub(super) fn allows(&mut self, boot_ids: u64, log: &Consensus, context: &mut Context) -> bool {
+        self.decommissioned.clone_from(&log.members().decommissioned);
+        let layout = context.layout.clone();
+        let is_same_election = self.boot_ids.replace(boot_ids) == Some(boot_ids);
+        if self.committed > log.last() {
+            self.boot_ids = None;
+            return false;
+        } else if is_same_election && self.has_heard_enough(&layout) {
+            return true;
+        } else if !is_same_election || share_a_machine(self.silent(&layout), &layout) {
+            self.begin_round(context.random.u64(..));
+        }
+        if context.now >= self.ask_again {
+            self.ask_again = context.now + 2 * context.settings.tick();
+            self.silent(&layout).for_each(|node| context.send(node, Message::CommitProbe { round: self.round }));
+        }
+        false
+    }
+}
+
+pub(super) fn share_a_machine(nodes: impl IntoIterator<Item = NodeId>, layout: &Layout) -> bool {
+    let mut machines = nodes.into_iter().map(|node| &layout.node(node).machine);
+    machines.next().is_none_or(|first| machines.all(|machine| machine == first))
+}
+
+impl Replica {
+    pub fn count_answer(&mut self, from: NodeId, round: u64, boot: u64, committed: EntryId, context: &mut Context) {
+        self.commit_probe.hear(from, round, boot, committed);
+        self.call_recovery_election_if_due(context);
+    }
+
+    fn furthest_commit(&self) -> EntryId {
+        self.consensus.last_committed().max(self.moves.removal().unwrap_or_default())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_restarted_between_two_rounds_counts_as_silent_until_a_third() {
+        let layout = Layout::plan(&["a", "b", "c"].map(String::from), &[]).unwrap();
+        let mut commit_probe = CommitProbe::default();
+        let mut is_enough = |round, boots: [u64; 2]| {
+            commit_probe.begin_round(round);
+            layout
+                .node_ids()
+                .zip(boots)
+                .for_each(|(node, boot)| commit_probe.hear(node, round, boot, EntryId::default()));
+            commit_probe.has_heard_enough(&layout)
+        };
+        assert!(!is_enough(1, [10, 20]));
+        assert!(!is_enough(2, [10, 21]));
+        assert!(is_enough(3, [10, 21]));
+    }
+}

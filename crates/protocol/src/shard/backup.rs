@@ -1,0 +1,141 @@
+//! A leader's side of a [backup](crate::backup). Nothing is logged, so a change of leader fails the backup.
+
+use std::{iter::Peekable, vec};
+
+use bytes::Bytes;
+
+use super::{Leader, batch::take_about};
+use crate::{
+    BackupStep, Capture, Failure, MILLISECOND, Micros, Outcome, Part, Response, SECOND, ShardId, StoreView, codec,
+    context::Context, log::EntryId, message::ClientId,
+};
+
+/// A capture pins files of the store, so one that nobody reads is dropped.
+const LONGEST_IDLE: Micros = 60 * SECOND;
+
+#[derive(Default)]
+pub struct Backup {
+    /// The last backup that asked for a hold, and its ticket. Asking again must not renew a hold that has lapsed.
+    id: Option<u64>,
+    ticket: u64,
+    stage: Stage,
+    lapses: Micros,
+}
+
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Idle,
+    Holding,
+    Captured(Box<StateCopy>),
+}
+
+/// The state machine as it was, less what has been read.
+struct StateCopy {
+    capture: Capture,
+    head: Bytes,
+    unsaved: Peekable<vec::IntoIter<(Bytes, Option<Bytes>)>>,
+    stored: StoreView,
+    parts_read: u64,
+    /// Kept in case it is lost.
+    last_part: Bytes,
+}
+
+impl Backup {
+    pub fn is_holding(&self) -> bool {
+        matches!(self.stage, Stage::Holding)
+    }
+
+    /// Time only frees the shard. Whether a backup is consistent never depends on it.
+    pub fn tick(&mut self, now: Micros) {
+        if now >= self.lapses {
+            self.stage = Stage::Idle;
+        }
+    }
+
+    fn hold(&mut self, shard: ShardId, id: u64, context: &mut Context) -> Outcome {
+        if self.id != Some(id) {
+            let lapses = context.now + 500 * MILLISECOND;
+            *self = Backup { id: Some(id), ticket: context.new_ticket(shard), stage: Stage::Holding, lapses };
+        }
+        Ok(codec::encode(&self.ticket))
+    }
+
+    fn read(&mut self, number: u64, context: &mut Context) -> Outcome {
+        let Stage::Captured(copy) = &mut self.stage else { return Err(interrupted()) };
+        self.lapses = context.now + LONGEST_IDLE;
+        if number == copy.parts_read {
+            (copy.last_part, copy.parts_read) = (codec::encode(&copy.next_part(context)), number + 1);
+        }
+        if copy.parts_read.checked_sub(1) == Some(number) { Ok(copy.last_part.clone()) } else { Err(interrupted()) }
+    }
+}
+
+impl StateCopy {
+    /// Small parts keep each turn, and so the shard's other work, from being held up for long.
+    fn next_part(&mut self, context: &mut Context) -> Part {
+        let limit = context.settings.chunk_bytes / 8;
+        if !self.head.is_empty() {
+            return Part::Head(self.head.split_to(limit.min(self.head.len())));
+        } else if self.unsaved.peek().is_some() {
+            let size = |(key, value): &(Bytes, Option<Bytes>)| key.len() + value.as_ref().map_or(0, Bytes::len);
+            return Part::Unsaved(take_about(limit, &mut self.unsaved, size));
+        }
+        let stored = self.stored.rows.by_ref().map_while(|row| context.store.check(row));
+        let rows = take_about(limit, stored, |(key, value)| key.len() + value.len());
+        if rows.is_empty() { Part::End } else { Part::Stored(rows) }
+    }
+}
+
+fn interrupted() -> Failure {
+    Failure::new("the shard changed its leader, waited too long, or was asked for another backup")
+}
+
+impl Leader {
+    pub(super) fn back_up(&mut self, client: ClientId, step: BackupStep, context: &mut Context) {
+        let own = self.backup.ticket;
+        let outcome = match step {
+            BackupStep::Hold { backup } => self.backup.hold(self.shard, backup, context),
+            BackupStep::Capture { ticket } if ticket == own => return self.answer_capture(client, context),
+            BackupStep::Read { ticket, number } if ticket == own => self.backup.read(number, context),
+            BackupStep::Release { ticket } if ticket == own => {
+                self.backup.stage = Stage::Idle;
+                Ok(Bytes::new())
+            }
+            _ => Err(interrupted()),
+        };
+        context.respond(client, Response::Answer(outcome));
+    }
+
+    /// Vouching proves that all of the copy is durable, and that no later leader had acted when it was made.
+    fn answer_capture(&mut self, client: ClientId, context: &mut Context) {
+        if self.backup.is_holding() {
+            self.backup.stage = Stage::Captured(self.copy_state(context));
+            self.backup.lapses = context.now + LONGEST_IDLE;
+        }
+        match &self.backup.stage {
+            Stage::Captured(copy) => self.vouch(client, Response::Answer(Ok(codec::encode(&copy.capture))), context),
+            _ => context.respond(client, Response::Answer(Err(interrupted()))),
+        }
+    }
+
+    fn copy_state(&mut self, context: &mut Context) -> Box<StateCopy> {
+        // The state machine reflects the open entry too, so the copy's log must end after that.
+        let open = EntryId { term: self.incarnation, index: self.point().index };
+        let sealed = std::mem::replace(&mut self.state_machine.head.last, open);
+        let head = codec::encode(&self.state_machine.head);
+        self.state_machine.head.last = sealed;
+
+        let service = context.layout.service_of(self.shard);
+        let capture = Capture {
+            shard: self.shard,
+            incarnation: self.incarnation,
+            depth: self.state_machine.head.share.depth,
+            layout_version: context.layout.version,
+            workflows: context.application.workflows_of(&service.name),
+        };
+        let unsaved = self.state_machine.rows.copy_unsaved().into_iter().peekable();
+        let stored = context.store.view(self.shard, &[]);
+        Box::new(StateCopy { capture, head, unsaved, stored, parts_read: 0, last_part: Bytes::new() })
+    }
+}

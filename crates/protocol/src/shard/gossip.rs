@@ -1,0 +1,51 @@
+//! Finding out, lazily, the fates that undecided actions wait for.
+//!
+//! A listener hears of every point in the chains that pass its barrier, so it can speak for all the shards upstream.
+//! A question names only what is wanted, so it costs the same in a cluster of any size.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Leader;
+use crate::{Message, Micros, SECOND, ShardId, context::Context, speculation::Tag, state_machine::Undecided};
+
+/// How many actions' tags one round of questions draws on.
+const SAMPLE: usize = 64;
+
+/// How long any listener's word is hoped for, before the action's own listener is asked.
+const ANY_LISTENER_TIMEOUT: Micros = SECOND;
+/// How long gossip is given before the owners themselves are asked.
+const OWN_LISTENER_TIMEOUT: Micros = 2 * SECOND;
+
+impl Leader {
+    pub(super) fn ask_about_undecided(&self, context: &mut Context) {
+        let (undecided, flush, now) = (&self.state_machine.head.undecided, context.settings.flush, context.now);
+        let older_than = |age: Micros| undecided.values().take_while(move |it| now.saturating_sub(it.since) >= age);
+
+        // Listeners take turns by chance, so that one that is down or ill-informed holds nothing up.
+        let (ripe, count) = (older_than(flush), older_than(flush).count());
+        let mut questions = BTreeMap::<ShardId, BTreeSet<ShardId>>::new();
+        if let Some(listener) = ripe.clone().nth(context.random.usize(..=count / 2)).and_then(listener_of) {
+            questions.entry(listener).or_default().extend(ripe.step_by(count.div_ceil(SAMPLE)).flat_map(shards_of));
+        }
+        // Among hundreds of listeners, any one hears from a given shard only every few seconds.
+        for action in older_than(ANY_LISTENER_TIMEOUT + 4 * flush).take(SAMPLE) {
+            listener_of(action).into_iter().for_each(|own| questions.entry(own).or_default().extend(shards_of(action)));
+        }
+        for (listener, shards) in questions.into_iter().filter(|(to, shards)| *to != self.shard && !shards.is_empty()) {
+            let question = Message::PullNotices { asker: self.shard, listener, shards: shards.into_iter().collect() };
+            context.send(context.leader_of(listener), question);
+        }
+
+        let mut stale = Tag::default();
+        older_than(OWN_LISTENER_TIMEOUT + 4 * flush).for_each(|action| stale.merge(&action.tag()));
+        context.chase(stale, self.shard);
+    }
+}
+
+fn listener_of(action: &Undecided) -> Option<ShardId> {
+    action.tag_and_origin().1.map(|origin| origin.listener)
+}
+
+fn shards_of(action: &Undecided) -> Vec<ShardId> {
+    action.tag().points().iter().map(|point| point.shard).collect()
+}

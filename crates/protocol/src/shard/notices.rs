@@ -1,0 +1,42 @@
+//! Telling the barriers of other shards when this shard's points are durable.
+
+use smallvec::SmallVec;
+
+use super::Leader;
+use crate::{NodeId, Point, ShardId, context::Context, message::Notice, speculation::Fate};
+
+impl Leader {
+    /// Promises the listener's leader a notice for this index.
+    pub(super) fn announce(&mut self, index: u64, listener: ShardId, context: &Context) {
+        let node = context.leader_of(listener);
+        if !context.is_here(node, listener) && context.settings.speculate {
+            self.watchers.insert((index, node, listener));
+        }
+    }
+
+    /// The log has committed up to `index`, so the notices that were promised for it go out.
+    pub fn committed(&mut self, index: u64, context: &mut Context) {
+        let point = Point { index, ..self.point() };
+        if context.fates.of_point(point) == Fate::Durable {
+            return;
+        }
+        self.open.committed(index);
+        self.timeline.committed(index, context);
+        context.fates.learn_durable(point);
+        let owed = self.watchers.extract_if(..(index + 1, NodeId(0), ShardId(0)), |_| true);
+        let mut owed: SmallVec<[_; 8]> = owed.map(|(_, node, listener)| (node, listener)).collect();
+        owed.sort_unstable();
+        owed.dedup();
+        owed.into_iter().for_each(|(node, listener)| context.notify(node, Notice { point, listener }));
+    }
+
+    pub(super) fn answer_watch(&mut self, from: NodeId, Notice { point, listener }: Notice, context: &mut Context) {
+        if point.incarnation < self.incarnation {
+            context.tell_descriptor(from, self.shard);
+        } else if context.fates.of_point(point) == Fate::Durable {
+            context.notify(from, Notice { point: context.fates.frontier(self.shard).unwrap_or(point), listener });
+        } else if point.incarnation == self.incarnation && point.index <= self.point().index {
+            self.watchers.insert((point.index, from, listener));
+        }
+    }
+}

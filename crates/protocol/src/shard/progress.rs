@@ -1,0 +1,113 @@
+//! All of a run that follows from its journal, and is rebuilt when the journal is rolled back.
+
+use super::unsupported::Obstacle;
+use crate::{
+    Application, Micros, Outcome,
+    application::{Command, Execution, Occurrence},
+    message::ChainResult,
+    speculation::Tag,
+    state_machine::{Ending, StepDigest, Write},
+};
+
+#[derive(Default)]
+pub struct Progress {
+    /// `None` while the run is paused.
+    pub execution: Option<Execution>,
+    pub paused: Option<String>,
+    /// The run's newest action, and all that it depends on.
+    pub newest: Option<u64>,
+    pub tag: Tag,
+    /// Whether some point in the tag will not reach this shard as a notice unless it asks.
+    pub unannounced: bool,
+    pub sent: Vec<Sent>,
+    /// The steps that the code has asked for, and those that the journal says it did.
+    pub step_digest: StepDigest,
+    pub journaled_digest: StepDigest,
+    pub lines: u32,
+    pub is_cancelled: bool,
+    /// What the code returned. The run ends once nothing that it sent is still under way.
+    pub returned: Option<Outcome>,
+    pub ending: Option<Ending>,
+}
+
+/// A chain that has no result yet. It is kept here because a rollback downstream loses its input too.
+pub struct Sent {
+    pub position: u32,
+    pub command: Command,
+    /// What the workflow had seen when it asked for this, and no more.
+    pub tag: Tag,
+    pub resends: u8,
+    /// Zero until it is first sent.
+    pub due: Micros,
+    pub obstacle: Option<Box<Obstacle>>,
+}
+
+impl Progress {
+    /// Runs the code as far as it goes. An error says why it cannot go on.
+    pub fn advance(&mut self, application: &Application) -> Result<(), String> {
+        let Some(execution) = &mut self.execution else { return Ok(()) };
+        if let Some(outcome) = execution.advance().map_err(|panic| panic.to_string())? {
+            self.returned = Some(outcome);
+        }
+        for (position, command) in execution.take_commands() {
+            self.step_digest.add(command.hops.len(), command.digest);
+            if execution.patches().is_replaying() && self.step_digest.strays_from(self.journaled_digest) {
+                let steps: Vec<_> = command.hops.iter().map(|hop| application.name_of(hop.handler)).collect();
+                let steps = steps.join("`, `");
+                return Err(format!(
+                    "its code asks for `{steps}` at step {position}, but up to there its journal has other steps or keys"
+                ));
+            }
+            self.sent.push(Sent { position, command, tag: self.tag.clone(), resends: 0, due: 0, obstacle: None });
+        }
+        Ok(())
+    }
+
+    /// Adds to an action's writes what a replay must know of the code's latest run.
+    pub fn record_digest(&mut self, writes: &mut Vec<Write>) {
+        let mut step_digest = self.journaled_digest;
+        if let Some(execution) = &self.execution {
+            writes.extend(execution.patches().take_fresh().into_iter().map(|patch| Write::Occurred(Box::new(patch))));
+            step_digest = self.step_digest;
+        } else {
+            step_digest.lines_not_run += 1;
+        }
+        if std::mem::replace(&mut self.journaled_digest, step_digest) != step_digest {
+            writes.push(Write::Asked(step_digest));
+        }
+    }
+
+    /// Makes the chains from this position on depend on the newest action, which is the one that journals them. Were it
+    /// lost while they were not, other code could use their positions again.
+    pub fn tag_chains_from(&mut self, position: u32) {
+        self.sent.iter_mut().filter(|sent| sent.position >= position).for_each(|sent| sent.tag = self.tag.clone());
+    }
+
+    pub fn why_paused(&self) -> Option<&str> {
+        self.paused.as_deref().or_else(|| self.sent.iter().find_map(|sent| Some(sent.obstacle.as_ref()?.why())))
+    }
+
+    /// Gives the code a result, if it is one that the code is waiting for. Returns the chain that it answers.
+    pub fn accept(&mut self, position: u32, result: &ChainResult) -> Option<Sent> {
+        let awaited = self.sent.iter().position(|sent| sent.position == position && sent.command.could_give(result));
+        let (awaited, execution) = (awaited?, self.execution.as_mut()?);
+        self.lines += 1;
+        execution.deliver(position, result.clone());
+        Some(self.sent.remove(awaited))
+    }
+
+    /// Gives the code an occurrence, and says whether it fits the code.
+    pub fn witness(&mut self, occurrence: &Occurrence) -> bool {
+        self.lines += 1;
+        self.is_cancelled |= matches!(occurrence, Occurrence::Cancelled { .. });
+        self.execution.as_mut().is_none_or(|execution| execution.witness(occurrence))
+    }
+
+    pub fn can_be_cancelled(&self) -> bool {
+        !self.is_cancelled && self.ending.is_none()
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.returned.is_some() && self.sent.is_empty()
+    }
+}

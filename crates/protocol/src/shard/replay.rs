@@ -1,0 +1,140 @@
+//! Rebuilding workflows from their journals: all of them in a new leader, and the rewound ones after a rollback.
+//!
+//! The code may not be the code that wrote the journal. It must ask for the very same steps, with the same keys, and
+//! for no more. The run is then as if this code had run it from the start. Otherwise it is paused.
+
+use std::collections::BTreeMap;
+
+use super::{Leader, progress::Progress, runs::Run};
+use crate::{
+    Application, RunId, codec,
+    context::Context,
+    speculation::Tag,
+    state_machine::{SavedRun, Write},
+};
+
+/// One write of a run, with the number and tag of its action if that is undecided.
+type Line = (Write, Option<(u64, Tag)>);
+
+impl Leader {
+    pub(super) fn journals(&self, wanted: impl Fn(RunId) -> bool) -> BTreeMap<RunId, Vec<Line>> {
+        let mut journals = BTreeMap::<RunId, Vec<Line>>::new();
+        for (&id, SavedRun { start, journal, step_digest }) in
+            self.state_machine.head.runs.iter().filter(|(id, _)| wanted(**id))
+        {
+            let writes =
+                [Write::Start(start.clone()), Write::Asked(*step_digest)].into_iter().chain(journal.iter().cloned());
+            journals.insert(id, writes.map(|write| (write, None)).collect());
+        }
+        for (number, action) in self.state_machine.head.undecided.iter() {
+            let record = action.record();
+            if let Some(origin) = record.origin.filter(|origin| record.advances_run() && wanted(origin.run)) {
+                let lines = record.writes.into_iter().map(|write| (write, Some((number, action.full_tag()))));
+                journals.entry(origin.run).or_default().extend(lines);
+            }
+        }
+        journals
+    }
+
+    pub(super) fn replay_runs(&mut self, wanted: impl Fn(RunId) -> bool, context: &mut Context) {
+        let journals = self.journals(wanted);
+        // Every run must be listed before any sends a chain, because chains carry the low watermark.
+        for (&id, journal) in &journals {
+            let Some((Write::Start(start), undecided)) = journal.first() else { unreachable!("a start settles first") };
+            self.runs.by_key.insert(start.key.clone(), id);
+            let run = self.runs.live.entry(id).or_insert_with(|| Run::new(start.clone(), context.now));
+            run.discarded |= self.state_machine.head.discarded.get(&id).unwrap_or(&0);
+            run.first_action = undecided.as_ref().map(|(number, _)| *number);
+            run.attempt = run.attempt.saturating_add(1);
+        }
+        journals.into_iter().for_each(|(id, journal)| self.replay(id, journal, context));
+    }
+
+    fn replay(&mut self, id: RunId, journal: Vec<Line>, context: &mut Context) {
+        self.begin(id, context);
+        let has_ended = matches!(journal.last(), Some((Write::End(_), _)));
+        let mut replay = Replay::new(&journal, &mut self.run(id).progress);
+        for (write, undecided) in journal {
+            let progress = &mut self.run(id).progress;
+            if let Some((number, tag)) = undecided {
+                (progress.newest, progress.tag, progress.unannounced) = (Some(number), tag, true);
+            }
+            if let Write::End(ending) = write {
+                progress.ending = context.store.check(codec::decode(&ending));
+            } else if !has_ended && let Err(why) = replay.feed(write, progress, &context.application) {
+                self.pause(id, why, context);
+            }
+        }
+        let progress = &self.run(id).progress;
+        if !has_ended && progress.execution.is_some() && progress.journaled_digest.lines_not_run > 0 {
+            // Mended code has got past a pause. What it asks for is journaled before any of that is sent.
+            let origin = self.own_origin(id);
+            self.advance(origin, None, context);
+        } else {
+            self.carry_on(id, context);
+        }
+    }
+}
+
+/// One pass of the code over a journal.
+struct Replay {
+    /// How many more lines earlier code has got through.
+    lines_run: usize,
+    /// How many steps the journal has asked for so far.
+    steps: u32,
+}
+
+impl Replay {
+    /// Takes from the journal what must be known before the code runs.
+    fn new(journal: &[Line], progress: &mut Progress) -> Replay {
+        let writes = journal.iter().map(|(write, _)| write);
+        let step_digest = writes
+            .clone()
+            .rev()
+            .find_map(|it| if let Write::Asked(step_digest) = it { Some(*step_digest) } else { None });
+        progress.journaled_digest = step_digest.unwrap_or_default();
+        let lines = writes.clone().filter(|write| write.wakes_code()).count();
+        let lines_run = lines.saturating_sub(progress.journaled_digest.lines_not_run as usize);
+        if let Some(execution) = progress.execution.as_ref().filter(|_| lines_run > 0) {
+            let occurrences = writes.filter_map(|it| if let Write::Occurred(it) = it { Some(&**it) } else { None });
+            execution.patches().begin_replay(occurrences);
+        }
+        Replay { lines_run, steps: 0 }
+    }
+
+    /// An error says why the code does not fit.
+    fn feed(&mut self, write: Write, progress: &mut Progress, application: &Application) -> Result<(), String> {
+        match write {
+            Write::Asked(step_digest) => {
+                progress.tag_chains_from(std::mem::replace(&mut self.steps, step_digest.steps));
+                return Ok(());
+            }
+            _ if !write.wakes_code() => return Ok(()),
+            Write::Occurred(occurrence) if !progress.witness(&occurrence) => {
+                return Err(format!("its journal has {occurrence} at line {}, but its code does not", progress.lines));
+            }
+            _ if progress.execution.is_none() => return Ok(()),
+            Write::Journal { position, result } if progress.accept(position, &result).is_none() => {
+                let step = application.name_of(result.last);
+                return Err(format!("its journal has `{step}` in the chain at step {position}, but its code does not"));
+            }
+            _ => progress.advance(application)?,
+        }
+        let was_the_last = self.lines_run == 1;
+        self.lines_run = self.lines_run.saturating_sub(1);
+        if was_the_last { check_caught_up(progress) } else { Ok(()) }
+    }
+}
+
+/// The code has seen all that earlier code saw, and must stand where that stood.
+fn check_caught_up(progress: &Progress) -> Result<(), String> {
+    progress.execution.iter().try_for_each(|execution| execution.patches().end_replay())?;
+    let (asked, journaled) = (progress.step_digest.steps, progress.journaled_digest.steps);
+    if asked < journaled {
+        Err(format!("it had asked for {journaled} steps, but its code now asks for only {asked}"))
+    } else if progress.is_finished() {
+        Err("its code now ends at a place where it first waited".into())
+    } else {
+        Ok(())
+    }
+}

@@ -1,0 +1,40 @@
+//! What the trace says of a workflow's action.
+
+use super::progress::{Progress, Sent};
+use crate::{
+    Action, Cause, RunId, StepId, codec,
+    context::Context,
+    message::ChainResult,
+    state_machine::{Start, Write},
+};
+
+/// Between running a workflow's code and sending what it asked for.
+pub fn trace_advance(
+    run: RunId,
+    start: &Start,
+    parent: Option<StepId>,
+    cause: Option<&Write>,
+    progress: &Progress,
+    context: &Context,
+) -> Action {
+    let cause = match cause {
+        Some(Write::Start(Start { input, .. })) => match parent {
+            Some(by) => Cause::Adoption { by, input: input.clone() },
+            None => Cause::Start { input: input.clone() },
+        },
+        Some(Write::Occurred(occurrence)) => Cause::Occurrence((**occurrence).clone()),
+        Some(Write::Journal { position, result: ChainResult { succeeded, outcome, .. } }) => {
+            Cause::Result { position: position + succeeded - u32::from(outcome.is_ok()), outcome: outcome.clone() }
+        }
+        _ => Cause::Replay,
+    };
+    let unsent = progress.sent.iter().filter(|sent| sent.due == 0);
+    let child = |sent: &Sent| {
+        let hop = Some(sent.command.hops[0]).filter(|hop| context.application.is_workflow(hop.handler))?;
+        Some((sent.position, hop, codec::decode(&sent.command.input).ok()?))
+    };
+    let children = unsent.clone().filter_map(child).collect();
+    let sent = unsent.map(|sent| (sent.position, sent.command.input.clone())).collect();
+    let ending = progress.returned.clone().filter(|_| progress.is_finished());
+    Action::Advance { run, id: start.id().into(), cause, sent, children, ending }
+}

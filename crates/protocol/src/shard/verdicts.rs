@@ -1,0 +1,187 @@
+//! Deciding actions: settling those whose tags are all durable, and discarding those whose tags cross a cut.
+//!
+//! Rollback is nothing more than this. Tags are transitive, so every dependent of a lost point holds that point
+//! itself, and each shard decides alone.
+
+use std::collections::BTreeSet;
+
+use super::Leader;
+use crate::{
+    Event, MILLISECOND, Micros, Point, RunId, Trace,
+    context::Context,
+    message::LeaderMessage,
+    speculation::{Fate, Tag},
+    state_machine::{Item, Origin, Record, Undecided, Write},
+};
+
+/// Nobody waits for these verdicts, so they are gathered: by time when the shard is quiet, by count when it is busy.
+const SWEEP_INTERVAL: Micros = 200 * MILLISECOND;
+const SWEEP_ACTIONS: u64 = 32;
+const QUESTION_INTERVAL: Micros = 15 * MILLISECOND;
+
+#[derive(Default)]
+pub struct Sweeps {
+    due_at: Micros,
+    due_at_number: u64,
+    next_question: Micros,
+}
+
+impl Sweeps {
+    /// Few, to keep the turn short. But a node with long turns sweeps once in each, and must still keep up.
+    fn most_to_settle(&self, next_number: u64) -> usize {
+        (3 * SWEEP_ACTIONS).max(2 * next_number.saturating_sub(self.due_at_number)) as usize
+    }
+}
+
+impl Leader {
+    pub(super) fn sweep_if_due(&mut self, context: &mut Context) {
+        if context.now >= self.sweeps.due_at {
+            self.sweep_and_ask(context);
+        }
+    }
+
+    pub fn wants_sweep(&self) -> bool {
+        self.state_machine.head.next_number >= self.sweeps.due_at_number
+    }
+
+    /// A sweep would hold up the results of the turn that it ran in, so it waits for a spare one while it can.
+    pub(super) fn sweep_if_crowded(&mut self, context: &mut Context) {
+        let is_overdue = self.state_machine.head.next_number >= self.sweeps.due_at_number + SWEEP_ACTIONS;
+        if self.wants_sweep() && (context.has_time_to_spare || is_overdue) {
+            self.sweep_and_ask(context);
+        }
+    }
+
+    fn sweep_and_ask(&mut self, context: &mut Context) {
+        // Low watermarks go first, and young actions are left for later: most runs are then over before their steps
+        // settle, and those steps need never be remembered.
+        self.log_watermarks(context);
+        let ripe = context.now.saturating_sub(2 * context.settings.flush + 20 * MILLISECOND);
+        let most = self.sweeps.most_to_settle(self.state_machine.head.next_number);
+        let candidates = self.state_machine.head.undecided.iter().take_while(|(_, action)| action.since <= ripe);
+        let is_durable = |action: &Undecided| context.fates.of(&action.full_tag()) == Fate::Durable;
+        let settled: Vec<u64> =
+            candidates.filter(|(_, action)| is_durable(action)).map(|(number, _)| number).take(most).collect();
+        self.settle(&settled, context);
+        if context.now >= self.sweeps.next_question {
+            self.sweeps.next_question = context.now + QUESTION_INTERVAL;
+            self.ask_about_undecided(context);
+        }
+        // While another shard is down, actions pile up here, and looking at them all must not become the main work.
+        let actions = if settled.len() == most {
+            0
+        } else {
+            SWEEP_ACTIONS.max(self.state_machine.head.undecided.len() as u64 / 32)
+        };
+        self.sweeps.due_at = context.now + SWEEP_INTERVAL;
+        self.sweeps.due_at_number = self.state_machine.head.next_number + actions;
+    }
+
+    /// Decides what can be decided, replays those of this shard's own runs that this rewound, and gives them.
+    pub(super) fn sweep(&mut self, context: &mut Context) -> BTreeSet<RunId> {
+        let rewound = self.decide(context);
+        if !rewound.is_empty() {
+            self.replay_runs(|run| rewound.contains(&run), context);
+        }
+        rewound
+    }
+
+    /// Decides every action that can be decided, and gives the runs that must now be replayed.
+    pub(super) fn decide(&mut self, context: &mut Context) -> BTreeSet<RunId> {
+        let (mut settled, mut orphans) = (vec![], vec![]);
+        for (number, action) in self.state_machine.head.undecided.iter() {
+            match context.fates.of(&action.tag()) {
+                Fate::Durable if context.fates.of_point(action.point) == Fate::Durable => settled.push(number),
+                Fate::Lost(lost) => orphans.push((number, lost)),
+                _ => {}
+            }
+        }
+        self.settle(&settled, context);
+        if orphans.is_empty() { BTreeSet::new() } else { self.discard(orphans, context) }
+    }
+
+    /// Settles these actions, if they are not yet, after all that they built on.
+    ///
+    /// A point is dropped from a tag once *someone* knows it durable, so an action can look settled here while one that
+    /// it built on does not. That one is settled too, and its writes must land first.
+    pub(super) fn settle(&mut self, numbers: &[u64], context: &mut Context) {
+        let mut settled = Vec::with_capacity(numbers.len());
+        let mut waiting: Vec<(u64, Point, Record)> = vec![];
+        for &number in numbers {
+            let mut next = Some(number).filter(|number| self.state_machine.head.undecided.contains(*number));
+            loop {
+                if let Some(number) = next {
+                    let action = self.state_machine.decide(number);
+                    waiting.push((number, action.point, action.record()));
+                }
+                let Some((_, _, record)) = waiting.last_mut() else { break };
+                next = std::iter::from_fn(|| record.after.pop())
+                    .find(|it| self.state_machine.head.undecided.contains(*it));
+                if let Some((number, point, record)) = waiting.pop_if(|_| next.is_none()) {
+                    self.versions.remove(number, &record);
+                    self.state_machine.settle(record, context);
+                    context.trace(|| Trace::Settled { point, number });
+                    settled.push(number);
+                }
+            }
+        }
+        if !settled.is_empty() {
+            self.open.append(&Item::Settled(settled), context.now);
+        }
+    }
+
+    fn discard(&mut self, orphans: Vec<(u64, Point)>, context: &mut Context) -> BTreeSet<RunId> {
+        let (mut rewound, mut unborn) = (BTreeSet::new(), vec![]);
+        for &(number, lost) in &orphans {
+            let action = &self.state_machine.head.undecided[number];
+            let record = action.record();
+            self.versions.remove(number, &record);
+            context.trace(|| Trace::Discarded { point: action.point, number });
+            if let Some(origin) = record.origin {
+                self.timeline.discarded(origin.run, number, context);
+                rewound.extend(record.advances_run().then_some(origin.run));
+                unborn.extend(matches!(record.writes.first(), Some(Write::Start(_))).then_some(origin.run));
+                self.report_orphan(origin, &record.tag, lost, 1, context);
+            }
+        }
+        // Only a child has a start that can be discarded. Its parent, if it still wants it, starts another.
+        unborn.into_iter().for_each(|run| drop(self.remove_run(run)));
+        context.report(Event::RolledBack { shard: self.shard, actions: orphans.len() });
+        self.log(Item::Discarded(orphans.into_iter().map(|(number, _)| number).collect()), context);
+        rewound
+    }
+
+    /// Tells the workflow, which holds the inputs that a rollback loses, and counts the loss for the recovery's report.
+    pub(super) fn report_orphan(
+        &mut self,
+        origin: Origin,
+        tag: &Tag,
+        lost: Point,
+        actions: u64,
+        context: &mut Context,
+    ) {
+        let reporter = (self.shard, self.incarnation);
+        context.tallies.after(origin.previous, lost, reporter).discarded += actions;
+        for &point in tag.points().iter().filter(|&&point| context.fates.of_point(point).is_lost()) {
+            context.tallies.note_loss(point, reporter);
+        }
+        if origin.run.home == self.shard {
+            self.count_rollback(origin.run, origin.attempt, lost, context);
+        }
+        let rewind = LeaderMessage::Rewind { run: origin.run, attempt: origin.attempt, lost };
+        context.send_to_leader(origin.run.home, rewind);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sweep_settles_more_than_came_in_since_the_last_however_long_the_turns_are() {
+        let sweeps = Sweeps { due_at_number: 1_000 + SWEEP_ACTIONS, ..Sweeps::default() };
+        for came_in in [0, 32, 96, 97, 5_000] {
+            assert!(sweeps.most_to_settle(1_000 + came_in) > came_in as usize, "{came_in}");
+        }
+    }
+}

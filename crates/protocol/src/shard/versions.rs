@@ -1,0 +1,131 @@
+//! A leader's index of the undecided actions, by what they wrote.
+
+use std::collections::hash_map::Entry;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use crate::{
+    StepId,
+    state_machine::{Record, Taken, Write},
+};
+
+#[derive(Default)]
+pub struct Versions {
+    keys: FxHashMap<Bytes, Writers>,
+    /// The action that holds each step's newest dedup record.
+    steps: FxHashMap<StepId, u64>,
+}
+
+/// The undecided actions that wrote one key.
+#[derive(Default)]
+pub struct Writers {
+    /// Oldest first, once for each write.
+    pub numbers: SmallVec<[u64; 2]>,
+    /// For a counter or a pool: how much they take, and how much they give back.
+    pub takes: i128,
+    pub returns: i128,
+    pub items: Option<Box<TouchedItems>>,
+}
+
+/// The items of a pool that undecided actions took or put back.
+#[derive(Default)]
+pub struct TouchedItems {
+    pub ranges: Taken,
+    /// Oldest first: the action, and whether it took the item.
+    pub marks: FxHashMap<u32, SmallVec<[(u64, bool); 2]>>,
+}
+
+impl Versions {
+    pub fn writers(&self, key: &[u8]) -> Option<&Writers> {
+        self.keys.get(key)
+    }
+
+    pub fn dedup(&self, step: StepId) -> Option<u64> {
+        self.steps.get(&step).copied()
+    }
+
+    pub fn insert(&mut self, number: u64, record: &Record) {
+        for write in &record.writes {
+            if let Some(key) = written_key(write) {
+                let writers = self.keys.entry(key.clone()).or_default();
+                writers.numbers.push(number);
+                writers.count(write, 1);
+                if let Write::Mark { items, taken, .. } = write {
+                    items.iter().for_each(|&item| writers.items.get_or_insert_default().insert(item, number, *taken));
+                }
+            } else if let Some(step) = remembered_step(record, write) {
+                self.steps.insert(step, number);
+            }
+        }
+    }
+
+    pub fn remove(&mut self, number: u64, record: &Record) {
+        for write in &record.writes {
+            if let Some(key) = written_key(write) {
+                let writers = self.keys.get_mut(key).expect("it was indexed");
+                if writers.numbers.len() == 1 {
+                    self.keys.remove(key);
+                    continue;
+                }
+                writers.numbers.remove(writers.numbers.binary_search(&number).expect("it was indexed"));
+                writers.count(write, -1);
+                if let (Write::Mark { items, .. }, Some(touched)) = (write, &mut writers.items) {
+                    items.iter().for_each(|&item| touched.remove(item, number));
+                }
+            } else if let Some(step) = remembered_step(record, write)
+                && let Entry::Occupied(newest) = self.steps.entry(step)
+                && *newest.get() == number
+            {
+                newest.remove();
+            }
+        }
+    }
+}
+
+impl Writers {
+    fn count(&mut self, write: &Write, sign: i128) {
+        let amount = escrow_amount(write);
+        self.takes += sign * amount.max(0);
+        self.returns += sign * (-amount).max(0);
+    }
+}
+
+impl TouchedItems {
+    fn insert(&mut self, item: u32, number: u64, taken: bool) {
+        self.ranges.insert(u64::from(item)..u64::from(item) + 1);
+        self.marks.entry(item).or_default().push((number, taken));
+    }
+
+    fn remove(&mut self, item: u32, number: u64) {
+        if let Entry::Occupied(mut marks) = self.marks.entry(item) {
+            marks.get_mut().retain(|(marker, _)| *marker != number);
+            if marks.get().is_empty() {
+                marks.remove();
+                self.ranges.remove(u64::from(item)..u64::from(item) + 1);
+            }
+        }
+    }
+}
+
+pub fn written_key(write: &Write) -> Option<&Bytes> {
+    match write {
+        Write::Set { key, .. } | Write::Add { key, .. } | Write::Mark { key, .. } => Some(key),
+        _ => None,
+    }
+}
+
+/// How much a write takes; negative if it gives back.
+pub fn escrow_amount(write: &Write) -> i128 {
+    match write {
+        Write::Add { amount, .. } => i128::from(*amount),
+        Write::Mark { items, taken, .. } => items.len() as i128 * if *taken { 1 } else { -1 },
+        _ => 0,
+    }
+}
+
+fn remembered_step(record: &Record, write: &Write) -> Option<StepId> {
+    let Write::Remember { position, .. } = write else { return None };
+    Some(StepId { run: record.origin?.run, position: *position })
+}

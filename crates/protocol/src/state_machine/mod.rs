@@ -1,0 +1,219 @@
+//! A shard's replicated state: what its log adds up to, the same on every replica.
+//!
+//! A follower applies entries once they commit. A leader applies each item as it writes it, and so runs ahead.
+//! Neither judges a tag here: the leader logs its verdicts, and the state machine only carries them out.
+//!
+//! - [`record`] is what the log holds. An action is [`undecided`], and [`numbered`], until its verdict.
+//! - [`rows`] holds what has settled.
+//! - A [`watermark`] says which runs are over, and a [`step_digest`] which steps a run has asked for.
+//! - [`share`] says which keys are this shard's.
+
+mod numbered;
+mod record;
+mod rows;
+mod share;
+mod step_digest;
+mod undecided;
+mod watermark;
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use numbered::Numbered;
+pub use record::{Aging, DedupRecord, EndedRun, Ending, Item, Items, Origin, Record, Start, Write};
+pub use rows::{Rows, Taken, Walk, is_in, key_after, labelled};
+use serde::{Deserialize, Serialize};
+pub use share::{Attempt, Piece, Share, ShareChange};
+pub use step_digest::StepDigest;
+pub use undecided::Undecided;
+pub use watermark::LowWatermark;
+
+use crate::{
+    Incarnation, Layout, Point, RunId, ShardId, StepId, codec,
+    context::Context,
+    log::{Entry, EntryId, Members, Payload},
+};
+
+pub struct StateMachine {
+    pub shard: ShardId,
+    pub head: Head,
+    pub rows: Rows,
+}
+
+/// All but the rows. It follows the work in flight, not the history, so it stays in memory and is saved whole.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Head {
+    /// The last entry applied in full. These two come first, so that [`Head::peek`] can stop after them.
+    pub last: EntryId,
+    pub members: Members,
+    pub presence: Presence,
+    /// Kept for good, since a message from any earlier incarnation may still turn up.
+    pub cuts: Vec<(Incarnation, u64)>,
+    pub next_number: u64,
+    pub undecided: Numbered<Undecided>,
+    pub dedup_records: BTreeMap<StepId, DedupRecord>,
+    pub watermarks: BTreeMap<ShardId, LowWatermark>,
+    /// For each run, one bit for each attempt of which work was discarded here.
+    pub discarded: BTreeMap<RunId, u64>,
+    /// This shard's own runs, as far as they are settled.
+    pub runs: BTreeMap<RunId, SavedRun>,
+    pub aging: Aging,
+    pub share: Share,
+}
+
+/// Whether this replica was ever removed from its shard, and if so by which version of the members.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Presence {
+    Member,
+    Retired(EntryId),
+    Revived(EntryId),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SavedRun {
+    pub start: Start,
+    /// Results and occurrences, in the order in which the workflow saw them.
+    pub journal: Vec<Write>,
+    pub step_digest: StepDigest,
+}
+
+impl Head {
+    /// Whether a replica could start from it.
+    pub fn fits(&self, layout: &Layout) -> bool {
+        self.last.is_plausible() && (self.last.term > 0 || self.last.index == 0) && self.members.fits(layout)
+    }
+
+    pub fn empty(members: Members) -> Head {
+        Head {
+            last: EntryId::default(),
+            members,
+            presence: Presence::Member,
+            cuts: vec![],
+            next_number: 0,
+            undecided: Numbered::default(),
+            dedup_records: BTreeMap::new(),
+            watermarks: BTreeMap::new(),
+            discarded: BTreeMap::new(),
+            runs: BTreeMap::new(),
+            aging: Aging::default(),
+            share: Share::default(),
+        }
+    }
+
+    pub fn peek(encoded: &[u8]) -> Result<(EntryId, Members), codec::DecodeError> {
+        codec::decode(encoded)
+    }
+
+    pub fn is_over(&self, run: RunId) -> bool {
+        self.watermarks.get(&run.home).is_some_and(|watermark| watermark.passes(run))
+    }
+}
+
+impl StateMachine {
+    pub fn apply_entry(&mut self, entry: &Entry, context: &mut Context) {
+        assert_eq!(entry.id.index, self.head.last.index + 1, "entries are applied in order");
+        match &entry.payload {
+            Payload::Members(members) => self.head.members = (**members).clone(),
+            Payload::Items(items) => {
+                let point = Point { shard: self.shard, incarnation: entry.id.term, index: entry.id.index };
+                for item in codec::decode_all(items) {
+                    match context.store.check(item) {
+                        Some(Item::Action(record)) => self.hold(items.slice_ref(record), point, context),
+                        Some(item) => self.apply(item, point, context),
+                        None => {}
+                    }
+                }
+            }
+        }
+        self.close_entry(entry.id);
+    }
+
+    pub fn close_entry(&mut self, entry: EntryId) {
+        let last = std::mem::replace(&mut self.head.last, entry);
+        if last.term != entry.term && last.index > 0 {
+            self.head.cuts.push((last.term, last.index));
+        }
+    }
+
+    pub fn apply(&mut self, item: Item, point: Point, context: &mut Context) {
+        match item {
+            Item::Action(record) => self.hold(Bytes::copy_from_slice(record), point, context),
+            Item::Settled(numbers) => {
+                for number in numbers {
+                    let record = self.decide(number).record();
+                    self.settle(record, context);
+                }
+            }
+            Item::Discarded(numbers) => numbers.into_iter().for_each(|number| self.discard(number)),
+            Item::LowWatermark(watermark) => self.raise_watermark(watermark),
+            Item::Aged { aging, expired } => {
+                self.head.aging = aging;
+                for key in expired {
+                    let slot = self.label_for(Start::id_in(&key), context);
+                    self.rows.set(key, None, slot);
+                }
+            }
+            Item::Share(change) => self.change_share(*change, context),
+        }
+    }
+
+    fn hold(&mut self, encoded: Bytes, point: Point, context: &Context) {
+        self.head.undecided.push(self.head.next_number, Undecided { point, encoded, since: context.now });
+        self.head.next_number += 1;
+    }
+
+    pub fn decide(&mut self, number: u64) -> Undecided {
+        self.head.undecided.remove(number).expect("an action gets one verdict")
+    }
+
+    /// For the record of an action just [decided](Self::decide).
+    pub fn settle(&mut self, Record { origin, writes, slot, .. }: Record, context: &mut Context) {
+        let run = || origin.expect("only a run's actions write about a run").run;
+        for write in writes {
+            match write {
+                Write::Set { key, value } => self.rows.set(key, value, slot),
+                Write::Add { key, amount } => self.rows.add(key, amount, slot, context),
+                Write::Mark { key, items, taken } => self.rows.mark(&key, &items, taken, slot, context),
+                Write::Remember { .. } if self.head.is_over(run()) => {}
+                Write::Remember { position, dedup } => {
+                    self.head.dedup_records.insert(StepId { run: run(), position }, dedup);
+                }
+                Write::Start(start) => {
+                    self.head
+                        .runs
+                        .insert(run(), SavedRun { start, journal: vec![], step_digest: StepDigest::default() });
+                }
+                Write::Journal { .. } | Write::Occurred(_) => self.saved_run(run()).journal.push(write),
+                Write::Asked(step_digest) => self.saved_run(run()).step_digest = step_digest,
+                Write::End(ending) => {
+                    let ended = self.head.runs.remove(&run()).expect("a start settles first");
+                    self.head.discarded.remove(&run());
+                    let slot = self.label_for(ended.start.id(), context);
+                    let row = EndedRun::row(&ending, &ended.start);
+                    self.rows.set(ended.start.key, Some(row), slot);
+                }
+            }
+        }
+    }
+
+    fn saved_run(&mut self, run: RunId) -> &mut SavedRun {
+        self.head.runs.get_mut(&run).expect("a start settles first")
+    }
+
+    fn discard(&mut self, number: u64) {
+        if let Some(origin) = self.decide(number).tag_and_origin().1
+            && !self.head.is_over(origin.run)
+        {
+            *self.head.discarded.entry(origin.run).or_default() |= Origin::attempt_bit(origin.attempt);
+        }
+    }
+
+    fn raise_watermark(&mut self, raised: LowWatermark) {
+        let first = RunId::first(raised.below.home);
+        let watermark = self.head.watermarks.entry(first.home).or_insert_with(|| LowWatermark::at(first));
+        watermark.raise(raised);
+        let steps = StepId { run: first, position: 0 }..StepId { run: watermark.below, position: 0 };
+        self.head.dedup_records.extract_if(steps, |step, _| watermark.passes(step.run)).for_each(drop);
+        self.head.discarded.extract_if(first..watermark.below, |&run, _| watermark.passes(run)).for_each(drop);
+    }
+}

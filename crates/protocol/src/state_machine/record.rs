@@ -1,0 +1,217 @@
+//! What a shard's log holds. One Raft entry is any number of items.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use super::{LowWatermark, ShareChange, StepDigest};
+use crate::{
+    HandlerId, Micros, Occurrence, Outcome, RunId, SECOND, ShardId, Slot, StepId, application::StepKind, codec,
+    message::ChainResult, speculation::Tag,
+};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Item<'a> {
+    /// An encoded [`Record`]. It takes the next action number, and stays undecided until a verdict names that number.
+    Action(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// These actions' writes take effect, in this order.
+    Settled(Vec<u64>),
+    Discarded(Vec<u64>),
+    LowWatermark(LowWatermark),
+    /// The endings with these keys are forgotten.
+    Aged {
+        aging: Aging,
+        expired: Vec<Bytes>,
+    },
+    Share(Box<ShareChange>),
+}
+
+/// How far a shard has got with forgetting old endings.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Aging {
+    /// For how long the shard has had a leader, at least.
+    pub age: Micros,
+    /// The key from which the pass under way goes on, and the age at which the next may begin.
+    pub cursor: Bytes,
+    pub next_pass: Micros,
+}
+
+/// One action. The tag and the origin come first, so that they can be decoded alone.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Record {
+    /// Without the action's own point, which is where the record stands.
+    pub tag: Tag,
+    pub origin: Option<Origin>,
+    /// The undecided actions of this shard that it built on. They settle first, whichever fate is learnt first.
+    pub after: SmallVec<[u64; 2]>,
+    pub writes: Vec<Write>,
+    /// Of a step's key. It labels the rows that the step writes. Other actions have slot zero, which never moves.
+    pub slot: Slot,
+}
+
+impl Record {
+    /// Whether it is an action of a workflow, as against a step in a service.
+    pub fn advances_run(&self) -> bool {
+        matches!(
+            self.writes.first(),
+            Some(Write::Start(_) | Write::Journal { .. } | Write::Occurred(_) | Write::Asked(_) | Write::End(_))
+        )
+    }
+}
+
+/// The run that an action was done for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Origin {
+    pub run: RunId,
+    pub attempt: u8,
+    /// The shard whose result it acted on.
+    pub previous: ShardId,
+    /// A shard that is sent notices for this action's tag, and so a good one to ask.
+    pub listener: ShardId,
+}
+
+impl Origin {
+    pub fn attempt_bit(attempt: u8) -> u64 {
+        1 << attempt.min(63)
+    }
+}
+
+pub type Items = SmallVec<[u32; 4]>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Write {
+    Set {
+        key: Bytes,
+        value: Option<Bytes>,
+    },
+    /// To a counter.
+    Add {
+        key: Bytes,
+        amount: i64,
+    },
+    /// Takes a pool's items, or puts them back.
+    Mark {
+        key: Bytes,
+        items: Items,
+        taken: bool,
+    },
+    Remember {
+        position: u32,
+        dedup: DedupRecord,
+    },
+    Start(Start),
+    Journal {
+        position: u32,
+        result: ChainResult,
+    },
+    /// The encoded [`Ending`].
+    End(Bytes),
+    Occurred(Box<Occurrence>),
+    Asked(StepDigest),
+}
+
+impl Write {
+    /// Whether a workflow's code runs after being given it.
+    pub fn wakes_code(&self) -> bool {
+        match self {
+            Write::Occurred(occurrence) => !matches!(**occurrence, Occurrence::Patched { .. }),
+            write => matches!(write, Write::Start(_) | Write::Journal { .. }),
+        }
+    }
+
+    /// About how many bytes of a handler's own it holds.
+    pub fn size(&self) -> usize {
+        match self {
+            Write::Set { key, value } => key.len() + value.as_ref().map_or(0, Bytes::len),
+            Write::Add { key, .. } => key.len(),
+            Write::Mark { key, items, .. } => key.len() + size_of_val(&items[..]),
+            _ => 0,
+        }
+    }
+}
+
+/// What a service keeps of a step, so that sending it again is safe.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum DedupRecord {
+    /// An outside call may have been made.
+    Intent {
+        handler: HandlerId,
+        /// A build that has the effect as another kind would not know how to finish the call safely.
+        kind: StepKind,
+        input: Bytes,
+    },
+    Done {
+        handler: HandlerId,
+        outcome: Outcome,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Start {
+    /// The workflow and the client's id for it: the key under which its ending will be kept.
+    pub key: Bytes,
+    pub input: Bytes,
+    /// The step that started it, if it is a child.
+    pub parent: Option<StepId>,
+    /// The cluster that this one was restored from may have made its outside calls already.
+    pub is_in_doubt: bool,
+}
+
+impl Start {
+    /// Below any table's name.
+    pub const KEYS: &'static [u8] = &[0];
+
+    pub fn key(workflow: HandlerId, id: &str) -> Bytes {
+        [Self::KEYS, &workflow.0.to_le_bytes(), id.as_bytes()].concat().into()
+    }
+
+    pub fn workflow(&self) -> HandlerId {
+        HandlerId(u32::from_le_bytes(self.key[1..5].try_into().expect("four bytes")))
+    }
+
+    pub fn id(&self) -> &str {
+        Self::id_in(&self.key)
+    }
+
+    pub fn id_in(key: &[u8]) -> &str {
+        std::str::from_utf8(&key[5..]).expect("it was made from a string")
+    }
+}
+
+/// How a workflow ended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ending {
+    /// The shard's age in seconds. It comes first, so that it can be decoded alone.
+    pub ended_at: u32,
+    pub outcome: Outcome,
+    pub rollbacks: u32,
+}
+
+impl Ending {
+    /// What a restore leaves in an ending's place for an id that is in doubt. It is a stamp alone, so that it moves and
+    /// expires as an ending does, and is found by the look that every start takes anyway.
+    pub fn doubt(age: Micros) -> Bytes {
+        codec::encode(&(age.div_ceil(SECOND) as u32))
+    }
+
+    pub fn is_doubt(row: &[u8]) -> bool {
+        codec::decode_all::<u32>(row).nth(1).is_none()
+    }
+}
+
+/// The row that is kept of a workflow that has ended.
+#[derive(Deserialize)]
+pub struct EndedRun {
+    /// It comes first, so that it can be decoded alone.
+    pub ending: Ending,
+    /// Whole, because a digest could not be compared with a retry from a build that has added a field.
+    pub input: Bytes,
+    pub parent: Option<StepId>,
+}
+
+impl EndedRun {
+    /// From the encoded ending, and the start that the log has already, so that no input is logged twice.
+    pub fn row(ending: &[u8], start: &Start) -> Bytes {
+        [ending, &codec::encode(&(&start.input, start.parent))].concat().into()
+    }
+}

@@ -1,0 +1,136 @@
+//! Which of its service's keys a shard owns, and the log items that change that.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{DedupRecord, LowWatermark, StateMachine};
+use crate::{Depth, Incarnation, Micros, RunId, ShardId, Slot, Slots, StepId, context::Context};
+
+/// One try at filling a new shard: its parent's incarnation, and a count. A later one starts the new shard over.
+pub type Attempt = (Incarnation, u64);
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Share {
+    pub depth: Depth,
+    /// How far a new shard has been filled. It stays as it was once the shard serves.
+    pub attempt: Attempt,
+    pub batches: u64,
+    pub rows: u64,
+    /// Some rows are of slots that the shard does not own, and have yet to be purged.
+    pub has_strays: bool,
+    /// Workflows that were running when their slot came here, and the shard that goes on answering for their ids.
+    pub delegated: BTreeMap<Bytes, ShardId>,
+}
+
+/// Something that a new shard takes over from its parent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Piece {
+    /// With its label.
+    Row(Bytes, Option<Bytes>),
+    DedupRecord(StepId, DedupRecord),
+    LowWatermark(LowWatermark),
+    Discarded(RunId, u64),
+    Delegated(Bytes, ShardId),
+    /// Endings are stamped with their shard's age, so the new shard must go on from its parent's.
+    Age(Micros),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ShareChange {
+    /// In the new shard.
+    Begin(Attempt),
+    Import(Vec<Piece>),
+    Serve,
+    /// In the parent. Once this is durable the split has happened. `kept` are the endings of delegated workflows.
+    Release {
+        kept: Vec<Bytes>,
+    },
+    /// In either.
+    Purge {
+        keys: Vec<Bytes>,
+        is_last: bool,
+    },
+}
+
+impl Piece {
+    /// About how many bytes it takes.
+    pub fn size(&self) -> usize {
+        16 + match self {
+            Piece::Row(key, value) => key.len() + value.as_ref().map_or(0, Bytes::len),
+            Piece::DedupRecord(
+                _,
+                DedupRecord::Intent { input: bytes, .. } | DedupRecord::Done { outcome: Ok(bytes), .. },
+            )
+            | Piece::Delegated(bytes, _) => bytes.len(),
+            Piece::LowWatermark(watermark) => watermark.except.len() * size_of::<RunId>(),
+            Piece::DedupRecord(_, DedupRecord::Done { outcome: Err(failure), .. }) => failure.reason().len(),
+            Piece::Discarded(..) | Piece::Age(_) => 0,
+        }
+    }
+}
+
+impl StateMachine {
+    pub fn slots(&self, context: &Context) -> Slots {
+        context.layout.slots(self.shard, self.head.share.depth)
+    }
+
+    /// False for a new shard until its parent has released its slots.
+    pub fn is_serving(&self, context: &Context) -> bool {
+        let slots = self.slots(context);
+        slots.contains(slots.anchor())
+    }
+
+    /// The label for a row about the workflow with this id. One that is delegated to this shard must stay here.
+    pub fn label_for(&self, id: &str, context: &Context) -> Slot {
+        let (slots, slot) = (self.slots(context), context.layout.slot_of(self.shard, id));
+        if slots.contains(slot) { slot } else { slots.anchor() }
+    }
+
+    pub(super) fn change_share(&mut self, change: ShareChange, context: &mut Context) {
+        let share = &mut self.head.share;
+        match change {
+            // Dedup records and low watermarks from an earlier attempt are still true, but its rows may since have been
+            // deleted.
+            ShareChange::Begin(attempt) => {
+                *share = Share { attempt, has_strays: share.has_strays || share.rows > 0, ..Share::default() };
+            }
+            ShareChange::Import(pieces) => {
+                share.batches += 1;
+                pieces.into_iter().for_each(|piece| self.import(piece));
+            }
+            ShareChange::Serve => share.depth = context.layout.parent(self.shard).map_or(0, |(_, depth)| depth + 1),
+            ShareChange::Release { kept } => {
+                (share.depth, share.has_strays) = (share.depth + 1, true);
+                let slots = self.slots(context);
+                for key in kept {
+                    let ending = self.rows.get_once(&key, context);
+                    self.rows.set(key, ending, slots.anchor());
+                }
+            }
+            ShareChange::Purge { keys, is_last } => {
+                share.has_strays = !is_last;
+                keys.into_iter().for_each(|key| self.rows.set_labelled(key, None));
+            }
+        }
+    }
+
+    fn import(&mut self, piece: Piece) {
+        let head = &mut self.head;
+        match piece {
+            Piece::Row(key, value) => {
+                head.share.rows += 1;
+                // A workflow that has ended since it was delegated comes here after all.
+                head.share.delegated.remove(&key);
+                self.rows.set_labelled(key, value);
+            }
+            Piece::DedupRecord(StepId { run, .. }, _) | Piece::Discarded(run, _) if head.is_over(run) => {}
+            Piece::DedupRecord(step, dedup) => drop(head.dedup_records.insert(step, dedup)),
+            Piece::Discarded(run, attempts) => *head.discarded.entry(run).or_default() |= attempts,
+            Piece::Age(age) => head.aging.age = age,
+            Piece::LowWatermark(watermark) => self.raise_watermark(watermark),
+            Piece::Delegated(key, shard) => drop(head.share.delegated.insert(key, shard)),
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! Recovery elections that once went wrong. The model found the first three.
+
+use tidewater_protocol::{
+    Event, MILLISECOND, Message, Request, SECOND, Settings, ShardId, ShardRequest, message::ReplicaMessage,
+};
+use tidewater_simulator::{Conditions, DiskCopy, Link};
+
+use crate::stage::*;
+
+#[test]
+fn a_recovery_election_that_was_meant_for_an_earlier_boot_is_not_granted() {
+    let mut stage = Stage::new();
+    let (a, followers) = (stage.leader_of(ALPHA), stage.followers(ALPHA));
+    let b = followers[0];
+
+    // A hears both reports and calls a recovery election, which is held up on its way.
+    stage.set_links(&[a], &followers, Link::Held);
+    stage.cut_power(ALPHA);
+    stage.run_for(200 * MILLISECOND);
+    let grants = stage.coverage.count("vote in a recovery election");
+
+    // It reaches a later boot of B, which has lost its disk, and then the boot of C that it was meant for.
+    stage.set_links(&[b], &[a], Link::Cut);
+    stage.crash(b);
+    stage.replace_disk(b, DiskCopy::default());
+    stage.restart(b);
+    for (voter, granted) in [(b, 0), (followers[1], 1)] {
+        stage.set_links(&[a], &[voter], Link::Open);
+        stage.run_for(30 * MILLISECOND);
+        assert_eq!(stage.coverage.count("vote in a recovery election") - grants, granted);
+    }
+    stage.heal_and_check_every_promise();
+}
+
+#[test]
+fn a_replica_that_has_granted_a_recovery_election_stands_in_no_election_until_it_hears_from_the_winner() {
+    let mut stage = Stage::with(Settings { replace_after: 3600 * SECOND, ..Settings::default() });
+    let (a, followers) = (stage.leader_of(ALPHA), stage.followers(ALPHA));
+
+    // A restarts. B and C are trusted, but their elections come to nothing, so A calls a recovery election, and they
+    // grant it.
+    stage.lose_messages(|message| {
+        matches!(message, Message::ForReplica { shard: ALPHA, message: ReplicaMessage::Raft(_), .. })
+    });
+    stage.kill(a);
+    stage.restart(a);
+    stage.await_mark("vote in a recovery election");
+
+    // The grants are held up. Elections would work again, but A may yet win with these two votes.
+    stage.set_links_between(&[a], &followers, Link::Held);
+    stage.lose_messages(|_| false);
+    stage.run_for(5 * SECOND);
+    assert_eq!(stage.reigns_of(ALPHA), 1, "B and C wait for A");
+    stage.heal_and_check_every_promise();
+}
+
+#[test]
+fn a_voter_is_not_removed_while_it_could_still_elect_a_leader_among_the_old_three() {
+    let mut stage = Stage::quick_to_replace();
+    let (a, followers, everyone) = (stage.leader_of(ALPHA), stage.followers(ALPHA), stage.nodes());
+    let (b, c) = (followers[0], followers[1]);
+
+    // C sleeps, and D is promoted in its place. B acknowledges that, and never hears that it has committed.
+    stage.set_links_between(&[c], &everyone, Link::Cut);
+    stage.pause(c);
+    stage.until(|cluster| cluster.members(ALPHA).len() == 4);
+    stage.set_links_between(&[a], &[b], Link::Cut);
+    stage.run_for(250 * MILLISECOND);
+    let d = stage.members(ALPHA)[3];
+    [a, d].into_iter().for_each(|node| stage.crash(node));
+
+    // So B and C are a majority of the only members that they know to be in force.
+    stage.set_links_between(&[b], &[c], Link::Open);
+    stage.resume(c);
+    stage.await_new_leader(ALPHA);
+
+    // B forgets its term of office, of which C is now the only witness. A recovery election must not go ahead without
+    // C.
+    stage.crash(b);
+    stage.crash(c);
+    stage.replace_disk(b, DiskCopy::default());
+    stage.set_links_between(&[a], &[b], Link::Open);
+    [a, b, d].into_iter().for_each(|node| stage.restart(node));
+    stage.run_for(10 * SECOND);
+    assert_eq!(stage.reigns_of(ALPHA), 2, "A, B and D wait for C");
+    stage.heal_and_check_every_promise();
+}
+
+#[test]
+fn a_learner_with_the_best_log_restarts_a_shard_in_which_one_voter_takes_it_for_promoted() {
+    let mut stage = Stage::new();
+    let (a, followers) = (stage.leader_of(ALPHA), stage.followers(ALPHA));
+
+    // D catches up to replace a follower. Its promotion reaches neither B nor C.
+    stage.ask(Request::Shard(ShardId::COORDINATOR, ShardRequest::Drain { nodes: vec![followers[1]], drained: true }));
+    stage.await_event(|event| matches!(event, Event::Trusted { shard: ALPHA }));
+    stage.set_links(&[a], &followers, Link::Cut);
+    stage.run_for(150 * MILLISECOND);
+    stage.crash(a);
+
+    // One of those two wins an election, and its first entry is saved by D alone.
+    stage.await_mark("vote in an election");
+    followers.iter().for_each(|&node| stage.hold_flushes(node));
+    stage.run_for(30 * MILLISECOND);
+
+    // B and C now wait for A, whose log is better than theirs, and A waits for D, whose log is better still.
+    stage.set_links(&[a], &followers, Link::Open);
+    stage.cut_power(ALPHA);
+    stage.await_new_leader(ALPHA);
+    assert!(stage.leader_of(ALPHA) != a && !followers.contains(&stage.leader_of(ALPHA)));
+    stage.until(|cluster| !cluster.members(ALPHA).contains(&followers[1]));
+    stage.heal_and_check_every_promise();
+}
+
+#[test]
+fn a_recovery_election_passes_on_a_network_so_crowded_that_grants_take_longer_than_an_election_timeout() {
+    let mut stage = Stage::new();
+    stage.conditions = Conditions { latency: 250 * MILLISECOND, ..Conditions::default() };
+    stage.run_for(5 * SECOND);
+    stage.cut_power(ALPHA);
+    stage.await_new_leader(ALPHA);
+
+    stage.conditions = Conditions::default();
+    stage.heal_and_check_every_promise();
+}

@@ -42,6 +42,9 @@ func main() {
 		err = checkRules()
 	case "remote":
 		err = checkRemote()
+	case "list":
+		fmt.Println(strings.Join(slices.Sorted(maps.Keys(scenarios)), "\n"))
+		return
 	case "judge":
 		err = judgeFile(flag.Arg(1))
 	default:
@@ -57,7 +60,7 @@ func main() {
 func checkScenario(name string) error {
 	scenario, ok := scenarios[name]
 	if !ok {
-		return fmt.Errorf("give one of rules, remote, judge FILE, or %v", slices.Sorted(maps.Keys(scenarios)))
+		return fmt.Errorf("give one of rules, remote, list, judge FILE, or %v", slices.Sorted(maps.Keys(scenarios)))
 	}
 	// The packet filter must never touch a network that anything else uses.
 	if interfaces, _ := net.Interfaces(); slices.ContainsFunc(interfaces, isOutward) {
@@ -74,16 +77,14 @@ func checkScenario(name string) error {
 	}
 	load := traffic.StartLoad(client, cmp.Or(*rate, scenario.rate))
 	saboteur := &host.Saboteur{Cluster: cluster, Client: client, Load: load, Gateway: gateway}
-	isHealthy := saboteur.AwaitHealth()
+	isHealthy := saboteur.AwaitHealth() && saboteur.AwaitRest()
 	for _, fault := range scenario.faults {
-		if isHealthy {
-			// Time for the last fault's backlog to clear, so that this one meets work in full flow.
-			time.Sleep(2 * time.Second)
-			fault(saboteur)
-			isHealthy = saboteur.AwaitHealth()
-		}
+		isHealthy = isHealthy && saboteur.Apply(fault)
 	}
 	load.Stop()
+	if isHealthy {
+		saboteur.AwaitRest()
+	}
 	r := load.Audit(gateway)
 	r.Flush, r.Faults = time.Duration(scenario.flushMs)*time.Millisecond, saboteur.Log
 	if err := judgeAndKeep(r); err != nil || saboteur.BackupBegan == 0 {
@@ -130,7 +131,7 @@ func checkRules() error {
 	}
 	broken = append(broken, cluster.CheckStopped()...)
 	// Settings may change from one start to the next.
-	if cluster, client, err = start("cluster", append(flags, "--trunks", "--election-ms", "400", "--tls")...); err != nil {
+	if cluster, client, err = start("cluster", append(flags, "--threads", "2", "--election-ms", "400", "--tls")...); err != nil {
 		return err
 	}
 	broken = append(broken, traffic.CheckResumed(client)...)

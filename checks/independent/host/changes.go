@@ -28,25 +28,23 @@ func FormerMembers(role string, isCoordinatorDead bool) Fault {
 			kill([]*Node{leaver})
 			s.excused = append(s.excused, leaver)
 			s.hold(record.Fault{Name: "kill " + leaver.Name + " until it is replaced", Dead: []string{leaver.Name}, Gone: gone, Tolerated: true}, 2*time.Second)
-			if leaver.Role == "checkout" {
+			if leaver.isIngress() {
 				gone = append(gone, leaver.Machine)
 			}
 		}
 		if !s.AwaitHealth() {
 			return
 		}
-		now := s.shards[slices.IndexFunc(s.shards, func(other record.Shard) bool { return other.Name == shard.Name })]
-		name := "bring back the former members of " + shard.Name + " alone"
-		absent := s.where(func(n *Node) bool {
-			return n != stayer[0] && slices.Contains(now.Replicas, n.Name) || isCoordinatorDead && n.Role == "coordinator"
-		})
+		name, members := "bring back the former members of "+shard.Name+" alone", s.shard(shard.Name).Replicas
 		if isCoordinatorDead {
-			name += ", with the coordinator dead"
+			name, members = name+", with the coordinator dead", slices.Concat(members, names(s.coordinatorNodes()))
 		}
-		kill(slices.Concat(stayer, absent))
+		absent := slices.DeleteFunc(s.named(members...), func(n *Node) bool { return n == stayer[0] })
+		victims := slices.Concat(stayer, absent)
+		kill(victims)
 		putBackDisks(stayer)
 		s.start(first)
-		s.hold(record.Fault{Name: name, Dead: names(absent), Unavailable: []string{shard.Name}}, 4*time.Second)
+		s.hold(record.Fault{Name: name, Dead: names(absent), Unavailable: s.withoutQuorum(victims)}, 4*time.Second)
 		s.start(absent)
 		s.excused = nil
 	}
@@ -55,10 +53,10 @@ func FormerMembers(role string, isCoordinatorDead bool) Fault {
 // WithoutFounders decommissions and switches off the machines on which the coordinator began, and then restarts all the rest.
 func WithoutFounders(s *Saboteur) {
 	var retired []*Node
-	coordinator := s.anyShard("coordinator")
-	for _, founder := range s.named(coordinator.Replicas...) {
+	for _, founder := range s.named(s.shard(coordinator).Replicas...) {
 		Operate("decommission " + founder.Machine)(s)
-		retired = append(retired, s.where(func(n *Node) bool { return n.Machine == founder.Machine })...)
+		s.drained = append(s.drained, founder.Machine)
+		retired = append(retired, s.machineOf(founder.Name)...)
 	}
 	kill(retired)
 	s.excused = retired

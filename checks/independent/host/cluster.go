@@ -23,6 +23,8 @@ type Node struct {
 	Command                           []string
 }
 
+func (n *Node) isIngress() bool { return n.Role == "mixed" || n.Role == "checkout" }
+
 type Cluster struct {
 	traffic.Access
 	Nodes           []*Node

@@ -21,10 +21,12 @@ func KillLeader(role string) Fault {
 	}
 }
 
+// KillShard kills the nodes of all three replicas, and so every other shard that they host.
 func KillShard(role string) Fault {
 	return func(s *Saboteur) {
 		shard := s.anyShard(role)
-		s.crash("kill all of "+shard.Name, s.named(shard.Replicas...), role == "coordinator", 2*time.Second, nil)
+		nodes := s.named(shard.Replicas...)
+		s.crash("kill all of "+shard.Name, nodes, len(s.stoppedServices(nodes)) == 0, 2*time.Second, nil)
 	}
 }
 
@@ -40,18 +42,18 @@ func KillDuringRollback(first, second string) Fault {
 }
 
 func KillMachine(s *Saboteur) {
-	s.crash("kill a machine", s.machines("payment")[0], true, 2*time.Second, nil)
+	s.crash("kill a machine", s.leadingMachine("payment"), true, 2*time.Second, nil)
 }
 
 func KillEverything(s *Saboteur) { s.crash("kill everything", s.Nodes, false, outage, nil) }
 
 func EmptyMachine(s *Saboteur) {
-	machine := s.machines("seat-hold")[0]
+	machine := s.leadingMachine("seat-hold")
 	s.crash("kill a machine and empty its disks", machine, true, 2*time.Second, func() { emptyDisks(machine) })
 }
 
 func CorruptMachine(s *Saboteur) {
-	machine := s.machines("payment")[0]
+	machine := s.leadingMachine("payment")
 	hasMetDamage := s.watchLogs(machine, `(?i)(WARN|ERROR).*(checksum|damaged|corrupt\b|corrupted)`)
 	s.crash("kill a machine and corrupt its disks", machine, true, 2*time.Second, func() { corruptDisks(machine) })
 	if !within(10*time.Second, hasMetDamage) {
@@ -60,44 +62,54 @@ func CorruptMachine(s *Saboteur) {
 }
 
 func KillEverythingAndEmptyMachine(s *Saboteur) {
-	machine := s.machines("payment")[0]
+	machine := s.leadingMachine("payment")
 	s.crash("kill everything and empty a machine's disks", s.Nodes, false, outage, func() { emptyDisks(machine) })
 }
 
 func KillEverythingAndAgeMachine(s *Saboteur) {
-	if machine, ok := s.copyMachine(); ok {
+	if machine := s.leadingMachine("checkout"); s.copyMachine(machine) {
 		s.crash("kill everything and give a machine old disks", s.Nodes, false, outage, func() { putBackDisks(machine) })
 	}
 }
 
-func (s *Saboteur) copyMachine() ([]*Node, bool) {
-	machine := s.machines("checkout")[0]
+func (s *Saboteur) copyMachine(machine []*Node) bool {
 	s.crash("kill a machine and copy its disks", machine, false, 0, func() { copyDisks(machine) })
-	return machine, s.AwaitHealth()
+	return s.AwaitHealth()
 }
 
-// Amnesia lets two of three machines save work, then takes one away and gives the other old or empty disks.
+// EmptyInTurn takes `caught_up` at its word: it empties each of a shard's machines as soon as the last is said to have
+// caught up. If that one cannot vote yet, service stops. If it does not hold everything, work is lost.
+func EmptyInTurn(s *Saboteur) {
+	for _, machine := range s.copyset(s.anyShard("payment")) {
+		s.crash("empty "+machine[0].Machine+" as soon as all have caught up", machine, true, 2*time.Second, func() { emptyDisks(machine) })
+		if !s.awaitCaughtUp() {
+			return
+		}
+	}
+}
+
+// Amnesia lets two of a shard's three machines save work, then takes one away and gives the other old or empty disks.
 // The forgetful one and the one that missed the work are a majority, and must not act as one.
 func Amnesia(hasOldDisks bool) Fault {
 	return func(s *Saboteur) {
-		forgetful, forget, disks := s.machines("payment")[0], emptyDisks, "empty"
+		machines := s.copyset(s.anyShard("payment"))
+		forgetful, behind, witness := machines[0], machines[1], machines[2]
+		forget, disks := emptyDisks, "empty"
 		if hasOldDisks {
-			var ok bool
-			if forgetful, ok = s.copyMachine(); !ok {
+			if !s.copyMachine(forgetful) {
 				return
 			}
 			forget, disks = putBackDisks, "old"
 		}
-		others := slices.DeleteFunc(s.machines("payment"), func(machine []*Node) bool { return machine[0] == forgetful[0] })
-		behind, witness := others[0], others[1]
 		mend := cut(behind, true)
-		s.hold(record.Fault{Name: "cut a machine off, so that it falls behind"}, 2*time.Second)
-		kill(slices.Concat(forgetful, witness))
+		s.hold(record.Fault{Name: "cut a machine off, so that it falls behind", Behind: names(behind)}, 2*time.Second)
+		victims := slices.Concat(forgetful, witness)
+		kill(victims)
 		forget(forgetful)
 		s.start(forgetful)
 		mend()
 		name := "keep the only witness dead, beside a machine with " + disks + " disks"
-		s.hold(record.Fault{Name: name, Dead: names(witness), Unavailable: s.withoutQuorum(s.Nodes)}, 3*time.Second)
+		s.hold(record.Fault{Name: name, Dead: names(witness), Unavailable: s.withoutQuorum(victims)}, 3*time.Second)
 		s.start(witness)
 	}
 }
@@ -118,23 +130,27 @@ func PauseFollowers(role string) Fault {
 	}
 }
 
-func PauseMachine(s *Saboteur) { s.pause("pause a machine", s.machines("payment")[0], 4*time.Second) }
+func PauseMachine(s *Saboteur) {
+	s.pause("pause a machine", s.leadingMachine("payment"), 4*time.Second)
+}
 
 func (s *Saboteur) pause(name string, nodes []*Node, span time.Duration) {
 	signal(nodes, syscall.SIGSTOP)
 	time.Sleep(50 * time.Millisecond)
-	s.hold(record.Fault{Name: name, Unavailable: s.withoutQuorum(nodes), Silences: true}, span)
+	s.hold(record.Fault{Name: name, Behind: names(nodes), Unavailable: s.withoutQuorum(nodes), Silences: true}, span)
 	signal(nodes, syscall.SIGCONT)
 }
 
 func CutMachine(s *Saboteur) {
-	defer cut(s.machines("seat-hold")[0], true)()
-	s.hold(record.Fault{Name: "cut a machine off", Tolerated: true}, 3*time.Second)
+	machine := s.leadingMachine("seat-hold")
+	defer cut(machine, true)()
+	s.hold(record.Fault{Name: "cut a machine off", Behind: names(machine), Tolerated: true}, 3*time.Second)
 }
 
 func DeafenMachine(s *Saboteur) {
-	defer cut(s.machines("payment")[0], false)()
-	s.hold(record.Fault{Name: "cut a machine off, inbound only", Tolerated: true}, 3*time.Second)
+	machine := s.leadingMachine("payment")
+	defer cut(machine, false)()
+	s.hold(record.Fault{Name: "cut a machine off, inbound only", Behind: names(machine), Tolerated: true}, 3*time.Second)
 }
 
 // WithBadGateway has a fifth of the gateway's calls go wrong, before and during another fault.
@@ -157,13 +173,16 @@ func BehindSlowGateway(fault Fault) Fault {
 	}
 }
 
-// WithoutCoordinator applies another fault while all of the coordinator is dead.
+// WithoutCoordinator applies another fault while all of the coordinator is dead. Shards that share its nodes stop with
+// it, and the other fault then strikes one that does not.
 func WithoutCoordinator(fault Fault) Fault {
 	return func(s *Saboteur) {
-		coordinator := s.where(func(n *Node) bool { return n.Role == "coordinator" })
-		kill(coordinator)
-		s.hold(record.Fault{Name: "kill the coordinator, for the next fault too", Dead: names(coordinator), Tolerated: true}, 2*time.Second)
+		nodes := s.coordinatorNodes()
+		kill(nodes)
+		s.stopped = s.stoppedServices(nodes)
+		s.hold(record.Fault{Name: "kill the coordinator, for the next fault too", Dead: names(nodes), Tolerated: true}, 2*time.Second)
 		fault(s)
-		s.start(coordinator)
+		s.stopped = nil
+		s.start(nodes)
 	}
 }

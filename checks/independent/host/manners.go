@@ -21,6 +21,9 @@ func (c *Cluster) CheckRunning() (broken []string) {
 			broken = append(broken, fmt.Sprintf("%s does not have mode %o", name, mode))
 		}
 	}
+	if mixed := c.where(func(n *Node) bool { return n.Role == "mixed" }); len(c.Nodes) != 3 || len(machinesOf(mixed)) != 3 {
+		broken = append(broken, fmt.Sprintf("the default is not one mixed node on each of three machines: %v", names(c.Nodes)))
+	}
 	if !isStrangerDropped(c.Nodes[0].Listen) {
 		broken = append(broken, "a node kept a link that had no handshake for 4 s")
 	}

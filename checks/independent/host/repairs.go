@@ -36,21 +36,23 @@ func FillDisk(role string) Fault {
 	}
 }
 
-// stall kills a shard's leader and restarts a follower, after which the shard must wait. It returns the dead one.
-func (s *Saboteur) stall(shard record.Shard) []*Node {
-	missing := s.named(shard.Leader)
+// stall kills a shard's leader and restarts a follower, after which every shard on those two must wait.
+func (s *Saboteur) stall(shard record.Shard) (missing []*Node, stalled []string) {
+	missing = s.named(shard.Leader)
 	restarted := slices.DeleteFunc(s.named(shard.Replicas...), func(n *Node) bool { return n == missing[0] })[:1]
-	kill(slices.Concat(missing, restarted))
+	victims := slices.Concat(missing, restarted)
+	stalled = s.withoutQuorum(victims)
+	kill(victims)
 	s.start(restarted)
 	name := "kill one replica of " + shard.Name + " and restart a second"
-	s.hold(record.Fault{Name: name, Dead: names(missing), Unavailable: []string{shard.Name}}, 3*time.Second)
-	return missing
+	s.hold(record.Fault{Name: name, Dead: names(missing), Unavailable: stalled}, 3*time.Second)
+	return missing, stalled
 }
 
 // ReturnEmpty ends a stall by bringing the missing replica back with an empty disk.
 func ReturnEmpty(role string) Fault {
 	return func(s *Saboteur) {
-		missing := s.stall(s.anyShard(role))
+		missing, _ := s.stall(s.anyShard(role))
 		emptyDisks(missing)
 		s.start(missing)
 	}
@@ -59,12 +61,15 @@ func ReturnEmpty(role string) Fault {
 // Override ends a stall without the missing replica. The other two disks are sound, so nothing may be lost.
 func Override(role string) Fault {
 	return func(s *Saboteur) {
-		shard := s.anyShard(role)
-		missing := s.stall(shard)
-		if output, err := s.command("override --accept-data-loss " + shard.Name).CombinedOutput(); err != nil {
-			s.Client.Defect("override: %v: %s", err, output)
+		missing, stalled := s.stall(s.anyShard(role))
+		// The others need the coordinator, so it goes first.
+		if index := slices.Index(stalled, coordinator); index > 0 {
+			stalled[0], stalled[index] = stalled[index], stalled[0]
 		}
-		s.hold(record.Fault{Name: "override " + shard.Name, Dead: names(missing), Tolerated: true}, 2*time.Second)
+		for _, shard := range stalled {
+			s.operate("override --accept-data-loss " + shard)
+		}
+		s.hold(record.Fault{Name: fmt.Sprint("override ", stalled), Dead: names(missing), Tolerated: true}, 2*time.Second)
 		s.start(missing)
 	}
 }

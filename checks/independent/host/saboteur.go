@@ -15,6 +15,8 @@ import (
 	"independent/traffic"
 )
 
+const coordinator = "coordinator/0"
+
 // Saboteur applies faults to a loaded cluster, and logs when each was in force.
 type Saboteur struct {
 	*Cluster
@@ -26,12 +28,30 @@ type Saboteur struct {
 	BackupBegan record.Time
 	shards      []record.Shard // as of the last time that all had caught up
 	excused     []*Node        // killed, and to stay dead while the others catch up
+	stopped     []string       // service shards that an enclosing fault keeps without a quorum
+	drained     []string       // machines
+}
+
+// Apply causes one fault, and says whether the cluster recovered from it.
+func (s *Saboteur) Apply(fault Fault) bool {
+	// Time for the last fault's backlog to clear, so that this one meets work in full flow.
+	time.Sleep(2 * time.Second)
+	// Leaders may have moved meanwhile, and victims are chosen by what they lead.
+	if !s.awaitCaughtUp() {
+		return false
+	}
+	fault(s)
+	return s.AwaitHealth()
 }
 
 // AwaitHealth gives every shard the minute that the contract allows it to catch up.
 func (s *Saboteur) AwaitHealth() bool {
 	// For its first second, a view may not know of a restart.
 	time.Sleep(time.Second)
+	return s.awaitCaughtUp()
+}
+
+func (s *Saboteur) awaitCaughtUp() bool {
 	isHealthy := within(59*time.Second, func() bool {
 		view, ok := s.Client.View()
 		s.shards = view.Shards
@@ -57,6 +77,9 @@ func (s *Saboteur) hold(fault record.Fault, span time.Duration) {
 }
 
 func (s *Saboteur) during(fault record.Fault, act func()) {
+	if len(s.stopped) > 0 {
+		fault.Tolerated, fault.Unavailable = false, slices.Concat(fault.Unavailable, s.stopped)
+	}
 	fault.From = record.Now()
 	act()
 	if fault.Tolerated {
@@ -87,8 +110,19 @@ func (s *Saboteur) withoutQuorum(absent []*Node) (shards []string) {
 	return shards
 }
 
+// stoppedServices leaves out the coordinator, which no checkout needs.
+func (s *Saboteur) stoppedServices(absent []*Node) []string {
+	return slices.DeleteFunc(s.withoutQuorum(absent), func(shard string) bool { return shard == coordinator })
+}
+
+func (s *Saboteur) shard(name string) record.Shard {
+	return s.shards[slices.IndexFunc(s.shards, func(shard record.Shard) bool { return shard.Name == name })]
+}
+
 func (s *Saboteur) anyShard(role string) record.Shard {
-	shards := slices.DeleteFunc(slices.Clone(s.shards), func(shard record.Shard) bool { return !strings.HasPrefix(shard.Name, role+"/") })
+	shards := slices.DeleteFunc(slices.Clone(s.shards), func(shard record.Shard) bool {
+		return !strings.HasPrefix(shard.Name, role+"/") || slices.Contains(s.stopped, shard.Name)
+	})
 	if len(shards) == 0 {
 		panic("no shard has the role " + role)
 	}
@@ -99,16 +133,28 @@ func (s *Saboteur) named(wanted ...string) []*Node {
 	return s.where(func(n *Node) bool { return slices.Contains(wanted, n.Name) })
 }
 
-// machines gives each machine's nodes, the machine that leads a shard of the role first.
-func (s *Saboteur) machines(role string) (machines [][]*Node) {
-	order := []string{s.named(s.anyShard(role).Leader)[0].Machine}
-	for _, node := range s.Nodes {
-		if !slices.Contains(order, node.Machine) {
-			order = append(order, node.Machine)
+// coordinatorNodes gives its replicas, and any spare nodes that it has to itself.
+func (s *Saboteur) coordinatorNodes() []*Node {
+	replicas := s.shard(coordinator).Replicas
+	return s.where(func(n *Node) bool { return n.Role == "coordinator" || slices.Contains(replicas, n.Name) })
+}
+
+// machineOf gives all the nodes on the same machine as the named one.
+func (s *Saboteur) machineOf(name string) []*Node {
+	machine := s.named(name)[0].Machine
+	return s.where(func(n *Node) bool { return n.Machine == machine })
+}
+
+// leadingMachine gives the nodes of a machine that leads a shard of the role.
+func (s *Saboteur) leadingMachine(role string) []*Node { return s.machineOf(s.anyShard(role).Leader) }
+
+// copyset gives the three machines of a shard, its leader's first.
+func (s *Saboteur) copyset(shard record.Shard) [][]*Node {
+	machines := [][]*Node{s.machineOf(shard.Leader)}
+	for _, replica := range shard.Replicas {
+		if replica != shard.Leader {
+			machines = append(machines, s.machineOf(replica))
 		}
-	}
-	for _, machine := range order {
-		machines = append(machines, s.where(func(n *Node) bool { return n.Machine == machine }))
 	}
 	return machines
 }

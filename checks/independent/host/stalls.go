@@ -14,7 +14,7 @@ const (
 	silentStall  = 3500 * time.Millisecond // six times 500 ms
 	stoppedWait  = 7500 * time.Millisecond // "about five seconds"
 	cutOffNotice = 2500 * time.Millisecond
-	cutOffRoom   = 600 * time.Millisecond
+	cutOffWait   = 1200 * time.Millisecond // "after 0.6 s"
 )
 
 func TimeKilledLeader(role string) Fault {
@@ -26,18 +26,16 @@ func TimeKilledLeader(role string) Fault {
 	}
 }
 
+// TimePausedLeader excuses the clients of the paused node, if it has any. Everything else must soon go on.
 func TimePausedLeader(role string) Fault {
 	return func(s *Saboteur) {
 		leader := s.named(s.anyShard(role).Leader)
-		s.pauseUnnoticed("pause "+leader[0].Name+", a leader", leader)
+		hasClients := leader[0].isIngress()
+		signal(leader, syscall.SIGSTOP)
+		name := "pause " + leader[0].Name + ", a leader"
+		s.hold(record.Fault{Name: name, Behind: names(leader), Tolerated: !hasClients, Silences: hasClients, Stall: silentStall}, silentStall+time.Second)
+		signal(leader, syscall.SIGCONT)
 	}
-}
-
-// pauseUnnoticed pauses nodes that no client talks to and no quorum needs, so everything must soon go on.
-func (s *Saboteur) pauseUnnoticed(name string, nodes []*Node) {
-	signal(nodes, syscall.SIGSTOP)
-	s.hold(record.Fault{Name: name, Tolerated: true, Stall: silentStall}, silentStall+time.Second)
-	signal(nodes, syscall.SIGCONT)
 }
 
 func TimeStoppedShard(role string) Fault {
@@ -45,20 +43,17 @@ func TimeStoppedShard(role string) Fault {
 		shard := s.anyShard(role)
 		nodes := s.named(shard.Replicas...)
 		kill(nodes)
-		fault := record.Fault{Name: "keep all of " + shard.Name + " dead", Dead: names(nodes), Unavailable: []string{shard.Name}, Deadline: stoppedWait}
+		fault := record.Fault{Name: "keep all of " + shard.Name + " dead", Dead: names(nodes), Unavailable: s.withoutQuorum(nodes), Deadline: stoppedWait}
 		s.hold(fault, stoppedWait+2*time.Second)
 		s.start(nodes)
 	}
 }
 
-// TimeCutMachine takes the time after which the documents say that such a machine refuses.
-func TimeCutMachine(wait time.Duration) Fault {
-	return func(s *Saboteur) {
-		machine := s.machines("checkout")[0]
-		defer cut(machine, true)()
-		s.hold(record.Fault{Name: "cut a machine off", Stall: silentStall}, cutOffNotice)
-		s.hold(record.Fault{Name: "keep it cut off", Tolerated: true, Deadline: wait + cutOffRoom, Ingress: machine[0].Machine}, 4*time.Second)
-	}
+func TimeCutMachine(s *Saboteur) {
+	machine := s.leadingMachine("checkout")
+	defer cut(machine, true)()
+	s.hold(record.Fault{Name: "cut a machine off", Behind: names(machine), Stall: silentStall}, cutOffNotice)
+	s.hold(record.Fault{Name: "keep it cut off", Behind: names(machine), Tolerated: true, Deadline: cutOffWait, Ingress: machine[0].Machine}, 4*time.Second)
 }
 
 // RefuseConnections shuts the gateway's door for less than the 20 s that Skylark tries it, so no charge may be in doubt.

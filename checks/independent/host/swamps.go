@@ -1,7 +1,6 @@
 package host
 
 import (
-	"slices"
 	"syscall"
 	"time"
 
@@ -10,7 +9,7 @@ import (
 
 // SwampStoppedShard sends a dead shard 100,000 checkouts, twice as many as a workflow shard will hold.
 func SwampStoppedShard(s *Saboteur) {
-	shard := s.floodedShard()
+	shard := s.shard(s.Load.FloodedShard())
 	nodes := s.named(shard.Replicas...)
 	kill(nodes)
 	fault := record.Fault{Name: "keep all of " + shard.Name + " dead, and flood it", Dead: names(nodes), Unavailable: []string{shard.Name}, Swamped: shard.Name}
@@ -21,7 +20,7 @@ func SwampStoppedShard(s *Saboteur) {
 // SwampSlowShard lets a leader run for about a fortieth of the time, and floods it. Only slow elections keep it leading.
 func SwampSlowShard(s *Saboteur) {
 	const rate = 10_000
-	shard := s.floodedShard()
+	shard := s.shard(s.Load.FloodedShard())
 	leader, done := s.named(shard.Leader), make(chan struct{})
 	go func() {
 		for {
@@ -39,9 +38,4 @@ func SwampSlowShard(s *Saboteur) {
 	s.during(record.Fault{Name: "slow the leader of " + shard.Name + ", and flood it"}, func() { s.Load.Flood(rate, 2*time.Second) })
 	s.during(record.Fault{Name: "go on flooding it", Swamped: shard.Name}, func() { s.Load.Flood(rate, 15*time.Second) })
 	done <- struct{}{}
-}
-
-func (s *Saboteur) floodedShard() record.Shard {
-	name := s.Load.FloodedShard()
-	return s.shards[slices.IndexFunc(s.shards, func(shard record.Shard) bool { return shard.Name == name })]
 }

@@ -1,9 +1,9 @@
 package judge
 
 import (
+	"cmp"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"independent/record"
@@ -25,6 +25,8 @@ func (t *trial) checkFaults() {
 			}
 		}
 		t.checkViews(fault)
+		t.checkLaggards(fault)
+		t.checkCrash(fault)
 		t.checkIngresses(fault)
 		t.checkStall(fault)
 		t.checkDeadline(fault)
@@ -99,49 +101,31 @@ func (t *trial) checkViews(fault record.Fault) {
 	}
 }
 
-// A checkout that shares nothing but ample stock with others can only be rolled back by one of its own shards.
-func (t *trial) checkRollbacks() {
+// A checkout that began and ended during the fault was committed on each of its shards, and no node that is behind can
+// hold it. From a second later, those of its shards that have a replica on such a node are not caught up.
+func (t *trial) checkLaggards(fault record.Fault) {
+	if len(fault.Behind) == 0 {
+		return
+	}
+	committed := map[string]record.Time{}
 	for _, s := range t.stories {
-		if s.outcome.Rollbacks == 0 {
-			continue
-		}
-		t.Counts["rolled back"]++
-		items := s.order.Flight + s.order.Hotel + s.order.Car
-		if s.order.Points > 0 || strings.Contains(items, "scarce") || strings.Contains(items, "repriced") {
-			continue
-		}
-		if !slices.ContainsFunc(s.outcome.Shards, func(shard string) bool { return t.mayHaveChangedLeader(shard, s.began, s.ended) }) {
-			t.fail(NoBystanders, "%s, from %v to %v, was rolled back though none of %v changed leader", s.ID, s.began, s.ended, s.outcome.Shards)
+		if s.began > fault.From && s.isConfirmed() {
+			for _, shard := range s.outcome.Shards {
+				committed[shard] = min(cmp.Or(committed[shard], record.Never), s.ended)
+			}
 		}
 	}
-}
-
-// Views may lag by a second. Where none is early or late enough, the shard's lowest or highest incarnation stands in.
-func (t *trial) mayHaveChangedLeader(name string, from, until record.Time) bool {
-	const none = int64(record.Never)
-	before, after, lowest, highest := -none, none, none, -none
+	isBehind := func(node string) bool { return slices.Contains(fault.Behind, node) }
 	for _, view := range t.Views {
 		for _, shard := range view.Shards {
-			if shard.Name != name {
+			at, hasCommitted := committed[shard.Name]
+			if !hasCommitted || view.Sent < at+time.Second || view.Answered > fault.Until || !slices.ContainsFunc(shard.Replicas, isBehind) {
 				continue
 			}
-			lowest, highest = min(lowest, shard.Incarnation), max(highest, shard.Incarnation)
-			if view.Answered < from-time.Second {
-				before = max(before, shard.Incarnation)
-			}
-			if view.Sent > until+time.Second && shard.CaughtUp {
-				after = min(after, shard.Incarnation)
+			t.Counts["sights of a shard with a replica behind"]++
+			if shard.CaughtUp {
+				t.fail(HonestHealth, "%s was caught_up %v after a commit that a replica had missed, during %q", shard.Name, view.Sent-at, fault.Name)
 			}
 		}
 	}
-	if parent, wasSplitOff := t.parents[name]; wasSplitOff && before == -none {
-		return !t.isAbsentAfter(name, until+time.Second) || t.mayHaveChangedLeader(parent, from, until)
-	}
-	return lowest != none && max(before, lowest) != min(after, highest)
-}
-
-func (t *trial) isAbsentAfter(name string, at record.Time) bool {
-	return slices.ContainsFunc(t.Views, func(view record.View) bool {
-		return view.Sent > at && !slices.ContainsFunc(view.Shards, func(shard record.Shard) bool { return shard.Name == name })
-	})
 }

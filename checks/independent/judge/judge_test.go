@@ -2,6 +2,7 @@ package judge
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -100,6 +101,10 @@ func TestEachDoctoredRecordBreaksItsRule(t *testing.T) {
 		{"a bystander is rolled back", NoBystanders, func() { bob[1].Reply.Rollbacks = 1 }},
 		{"a bystander is rolled back before any view", NoBystanders, func() { bob[1].Reply.Rollbacks, r.Views = 1, r.Views[1:] }},
 		{"a bystander is rolled back after every view", NoBystanders, func() { bob[1].Reply.Rollbacks, r.Views = 1, r.Views[:1] }},
+		{"a crash meets no bystander", NoBystanders, func() { r.Faults = []Fault{{From: 7000 * ms, Until: 8000 * ms, Crash: &Crash{}}} }},
+		{"a bystander waits for a dead shard", OthersGoOn, func() {
+			r.Faults = []Fault{{From: 2900 * ms, Until: 3015 * ms, Unavailable: []string{"cart/1"}, Crash: &Crash{}}}
+		}},
 		{"no view shows which shards stalled", ShortStalls, func() { r.Faults, r.Views = []Fault{{Until: 4000 * ms, Stall: 3000 * ms}}, nil }},
 		{"a flight with room is sold out", RightAnswer, func() { flight.Capacity = 3 }},
 		{"a free seat is taken", RightAnswer, func() { bob[1].Reply.Reason = "seat_taken" }},
@@ -138,6 +143,9 @@ func TestEachDoctoredRecordBreaksItsRule(t *testing.T) {
 		{"a restore forgets a charge from before the backup", NeverUndone, func() { r.Backup, r.Gateway["ghost"] = 4000*ms, r.Gateway["a"] }},
 		{"a request hangs", KeepsServing, func() { ada[1] = Exchange{TimedOut: true} }},
 		{"a dead replica counts as caught up", HonestHealth, func() { r.Faults = []Fault{{From: 7000 * ms, Until: 9500 * ms, Dead: []string{"n"}}} }},
+		{"a replica that is cut off counts as caught up", HonestHealth, func() {
+			r.Faults = []Fault{{From: 1000 * ms, Until: 9500 * ms, Behind: []string{"n"}}}
+		}},
 		{"half of the checkouts are in doubt", FewInDoubt, func() {
 			*ada[0].Reply = Reply{ID: "a", Status: "failed", Reason: "payment_unresolved", Shards: allShards[:9]}
 			r.Gateway["a"] = []Call{{Arrived: 2010 * ms, Decision: "closed"}}
@@ -149,6 +157,36 @@ func TestEachDoctoredRecordBreaksItsRule(t *testing.T) {
 		doctored.doctor()
 		if broken := Judge(r).Broken; len(broken[doctored.rule]) == 0 {
 			t.Errorf("%s, and the judge found only %v", doctored.story, broken)
+		}
+	}
+}
+
+// Every shard changes leader in these stories, so only the rule for a lone crash can object.
+func TestACrashMayRollBackOnlyWhatUsedItsUnsavedWork(t *testing.T) {
+	for _, crash := range []struct {
+		story          string
+		at             Time
+		led            string
+		isRollbackFair bool
+	}{
+		{"the dead node led one of the checkout's shards", 2005 * ms, "fraud/0", true},
+		{"it led only another shard", 2005 * ms, "fraud/1", false},
+		{"it was dead before the checkout began", 1900 * ms, "fraud/0", false},
+		{"the charge had left, so its step was durable", 2015 * ms, "fraud/0", false},
+		{"the charge had left, and its step came after that", 2015 * ms, "confirmation/0", true},
+	} {
+		r := honestRecord()
+		r.Checkouts[0].Orders[0].Points = 0
+		for _, e := range r.Checkouts[0].Exchanges {
+			e.Reply.Rollbacks = 1
+		}
+		for index := range r.Views[1].Shards {
+			r.Views[1].Shards[index].Incarnation++
+		}
+		r.Faults = []Fault{{From: crash.at, Until: 4000 * ms, Crash: &Crash{Struck: crash.at, Led: []string{crash.led}}}}
+		objections := Judge(r).Broken[NoBystanders]
+		if slices.ContainsFunc(objections, func(text string) bool { return strings.HasPrefix(text, "a, ") }) == crash.isRollbackFair {
+			t.Errorf("%s, and the judge found %v", crash.story, objections)
 		}
 	}
 }

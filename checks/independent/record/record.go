@@ -137,6 +137,7 @@ type Fault struct {
 	Name        string
 	From, Until Time
 	Dead        []string // nodes
+	Behind      []string // nodes that are up, and can receive nothing from the others
 	Gone        []string // machines whose ingress is still dead from an earlier fault
 	Unavailable []string // shards that can make nothing durable
 	Tolerated   bool     // service must go on meanwhile
@@ -146,6 +147,13 @@ type Fault struct {
 	Deadline    Time     // if set, every request to Ingress must be answered within this time
 	Ingress     string   // a machine, or empty for all
 	Swamped     string   // a shard that is sent more than it can take, which must cost the other checkouts nothing
+	Crash       *Crash   // if set, nothing else went wrong meanwhile, so every rollback must be this crash's doing
+}
+
+// Crash is the death of some nodes of a cluster whose leaders were not moving.
+type Crash struct {
+	Struck Time     // no node was dead before this
+	Led    []string // the shards whose leaders died
 }
 
 func (r *Record) Save(path string) error {

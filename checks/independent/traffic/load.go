@@ -24,7 +24,6 @@ type Load struct {
 	paths    []string
 	stopped  atomic.Bool
 	hushed   atomic.Bool
-	viewing  sync.RWMutex
 	deadline atomic.Int64
 	workers  sync.WaitGroup
 	mutex    sync.Mutex
@@ -184,18 +183,7 @@ func (l *Load) noteBalance(traveler string, a answer) {
 	l.record.Balances[traveler] = append(l.record.Balances[traveler], read)
 }
 
-// WithoutViews asks no operator's questions while something is done. The rest of the load goes on.
-func (l *Load) WithoutViews(act func()) {
-	l.viewing.Lock()
-	defer l.viewing.Unlock()
-	act()
-}
-
 func (l *Load) watchCluster() {
-	if !l.viewing.TryRLock() {
-		return
-	}
-	defer l.viewing.RUnlock()
 	if view, ok := l.client.View(); ok {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()

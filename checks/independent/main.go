@@ -75,14 +75,16 @@ func checkScenario(name string) error {
 	if err != nil {
 		return err
 	}
-	load := traffic.StartLoad(client, cmp.Or(*rate, scenario.rate))
+	load := traffic.StartLoad(client, cmp.Or(*rate, scenario.rate), demandIn(name))
 	saboteur := &host.Saboteur{Cluster: cluster, Client: client, Load: load, Gateway: gateway}
-	isHealthy := saboteur.AwaitHealth() && saboteur.AwaitRest()
+	isHealthy := saboteur.AwaitHealth()
+	// Uneven leaders fail the scenario, but its faults are still worth trying.
+	wasEven := isHealthy && saboteur.AwaitRest()
 	for _, fault := range scenario.faults {
 		isHealthy = isHealthy && saboteur.Apply(fault)
 	}
 	load.Stop()
-	if isHealthy {
+	if isHealthy && wasEven {
 		saboteur.AwaitRest()
 	}
 	r := load.Audit(gateway)
@@ -162,6 +164,9 @@ func report(r *record.Record) error {
 	verdict := judge.Judge(r)
 	counts, _ := json.Marshal(verdict.Counts)
 	fmt.Println(string(counts))
+	for _, note := range verdict.Notes {
+		fmt.Println(note)
+	}
 	for rule, cases := range verdict.Broken {
 		fmt.Printf("BROKEN %d times: %s\n    %s\n", len(cases), rule, strings.Join(cases[:min(len(cases), 5)], "\n    "))
 	}

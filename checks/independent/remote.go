@@ -32,7 +32,7 @@ func checkRemote() error {
 	if err != nil {
 		return err
 	}
-	load := traffic.StartLoad(client, cmp.Or(*rate, 1000))
+	load := traffic.StartLoad(client, cmp.Or(*rate, 1000), traffic.Usual)
 	awaitEnd(load)
 	unknown := record.Fault{Name: "unknown", Until: record.Now(), Silences: true}
 	load.Stop()

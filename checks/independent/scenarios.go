@@ -1,9 +1,11 @@
 package main
 
 import (
+	"strings"
 	"time"
 
 	. "independent/host"
+	"independent/traffic"
 )
 
 type scenario struct {
@@ -16,6 +18,8 @@ type scenario struct {
 // Unless a scenario gives --nodes, each machine has one node that hosts shards of every service.
 // Only with nodes of their own can one shard, or the coordinator, be harmed while all else goes on.
 const dedicated = "--shards 2 --nodes 3,checkout=6,seat-hold=6,hotel=6,payment=6"
+
+const six = "--machines 6"
 
 // 400 shards, in four copysets.
 const large = "--machines 12 --shards 40"
@@ -54,12 +58,37 @@ var repairs = []Fault{
 	KillLeader("checkout"), KillMachine,
 }
 
+var grayNodes = []Fault{
+	Afflict("seat-hold", SlowNode), Afflict("payment", SlowDisk), StickTwoDisks("payment", true),
+	StickTwoDisks("seat-hold", false), CrashBeside("payment", SlowDisk), CrashBeside("checkout", SlowNode),
+}
+
+var grayLinks = []Fault{
+	Afflict("seat-hold", SlowLinks), Afflict("payment", LossyLinks), Afflict("checkout", BadLinks), Afflict("payment", Mute),
+	Afflict("seat-hold", Deaf), CutOneLink("payment"), CrashBeside("seat-hold", SlowLinks),
+}
+
+// One of each kind, for the modes and the traffic that take other paths through a node.
+var assorted = []Fault{
+	KillShard("seat-hold"), KillDuringRollback("hotel", "checkout"), PauseLeader("seat-hold", 2*time.Second), PauseFollowers("car"),
+	CutMachine, Afflict("seat-hold", SlowNode), Amnesia(true), WithBadGateway(KillMachine), KillEverything,
+}
+
+// Most checkouts of a scenario with "sale" in its name go for stock that sells out.
+func demandIn(scenario string) traffic.Demand {
+	if strings.Contains(scenario, "sale") {
+		return traffic.Sale
+	}
+	return traffic.Usual
+}
+
 // Planned changes come before other faults: a checkout whose client left is seen to end only in the audit,
 // so the judge would blame a later change for what an earlier crash did to it.
 var scenarios = map[string]scenario{
 	"short": {300, 8, "--shards 2 --threads 2", []Fault{
-		KillMachine, PauseLeader("payment", 2*time.Second), PauseFollowers("checkout"), CutMachine, EmptyMachine, Amnesia(true),
-		KillEverything,
+		KillMachine, PauseLeader("payment", 2*time.Second), PauseFollowers("checkout"), CutMachine, DeafenMachine,
+		Afflict("seat-hold", SlowNode), Afflict("payment", LossyLinks), EmptyMachine, Amnesia(true), WithBadGateway(KillEverything),
+		KillEverythingAndAgeMachine,
 	}},
 	"exact-rollback": {500, slowFlushMs, large + " --threads 2" + slowElections, []Fault{CrashMachine("hotel"), CrashCopyset("seat-hold")}},
 	"exact-rollback-six": {1000, slowFlushMs, "--machines 6 --shards 6 --threads 1" + slowElections, []Fault{
@@ -75,6 +104,17 @@ var scenarios = map[string]scenario{
 	"silences":           {1000, 8, "--shards 2 --threads 4", silences},
 	"silences-large":     {1000, 8, large, append(silences, WithoutCoordinator(CutMachine))},
 	"silences-dedicated": {1000, 8, dedicated, append(silences, WithoutCoordinator(CutMachine))},
+	"gray-nodes":         {1000, 8, six, grayNodes},
+	"gray-nodes-large":   {1000, 8, large, grayNodes},
+	"gray-links":         {1000, 8, six, grayLinks},
+	"gray-links-large":   {1000, 8, large, grayLinks},
+	"stuck-disk":         {500, 8, six, []Fault{Afflict("checkout", StuckDisk), Afflict("payment", StuckDisk)}},
+	"awaited-steps":      {1000, 8, six + " --await-steps", assorted},
+	"sale":               {1000, 8, six, assorted},
+	"sale-awaited-steps": {500, 50, six + " --await-steps", assorted},
+	"exact-rollback-awaited-steps": {1000, slowFlushMs, six + " --shards 6 --await-steps" + slowElections, []Fault{
+		CrashMachine("seat-hold"), CrashCopyset("hotel"),
+	}},
 	// With four or five machines, the shards' sets of replicas overlap.
 	"overlaps": {1000, 8, "--machines 4 --shards 3", []Fault{
 		KillShard("seat-hold"), KillDuringRollback("payment", "checkout"), PauseLeader("payment", 2*time.Second), PauseFollowers("cart"),
@@ -112,6 +152,7 @@ var scenarios = map[string]scenario{
 	"new-machine":       {500, 8, "--shards 1", []Fault{Operate("grow --machines 4"), KillMachine, KillEverythingAndEmptyMachine}},
 	"backup":            {1000, 8, "--shards 2", []Fault{Backup, KillMachine}},
 	"peak-large":        {30_000, 8, large, []Fault{KillMachine, PauseMachine, CutMachine, KillEverythingAndAgeMachine}},
+	"peak-gray":         {30_000, 8, six, []Fault{Afflict("seat-hold", SlowNode), Afflict("seat-hold", LossyLinks)}},
 	"peak-outage":       {300, 8, twoHotels, []Fault{SwampStoppedShard}},
 	"peak-bottleneck":   {300, 8, twoHotels + " --election-ms 5000", []Fault{SwampSlowShard}},
 	"peak-backlog":      {6000, 8, "--shards 2", []Fault{KillMachine, BehindSlowGateway(KillEverything), KillMachine}},

@@ -168,10 +168,12 @@ func within(patience time.Duration, isDone func() bool) bool {
 	return true
 }
 
-func run(command ...string) {
-	if output, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
+func run(command ...string) []byte {
+	output, err := exec.Command(command[0], command[1:]...).CombinedOutput()
+	if err != nil {
 		panic(fmt.Sprintf("%v: %v: %s", command, err, output))
 	}
+	return output
 }
 
 func must(err error) {

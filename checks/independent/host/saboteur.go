@@ -2,11 +2,7 @@ package host
 
 import (
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
-	"net"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -157,54 +153,4 @@ func (s *Saboteur) copyset(shard record.Shard) [][]*Node {
 		}
 	}
 	return machines
-}
-
-// cut drops what a machine receives from the others, and perhaps what it sends them.
-// Clients and the gateway still reach it, which is when it could do most harm.
-func cut(machine []*Node, isBothWays bool) (mend func()) {
-	address, _, err := net.SplitHostPort(machine[0].Listen)
-	must(err)
-	rules := fmt.Sprintf("ip daddr %s ip saddr != { 127.0.0.1, %[1]s } drop;", address)
-	if isBothWays {
-		rules += fmt.Sprintf("ip saddr %s ip daddr != { 127.0.0.1, %[1]s } drop;", address)
-	}
-	run("nft", "table ip cut { chain input { type filter hook input priority 0; "+rules+" }; }")
-	return func() { run("nft", "delete table ip cut") }
-}
-
-func emptyDisks(nodes []*Node) {
-	for _, node := range nodes {
-		must(os.RemoveAll(node.Data))
-		must(os.Mkdir(node.Data, 0o700))
-	}
-}
-
-// corruptDisks changes a byte in about every 4 KiB of half of the files.
-func corruptDisks(nodes []*Node) {
-	for _, node := range nodes {
-		must(filepath.WalkDir(node.Data, func(path string, entry fs.DirEntry, err error) error {
-			if err != nil || !entry.Type().IsRegular() || rand.N(2) == 0 {
-				return err
-			}
-			bytes, err := os.ReadFile(path)
-			must(err)
-			for at := rand.N(1 + min(len(bytes), 4096)); at < len(bytes); at += 1 + rand.N(8192) {
-				bytes[at] ^= 0x55
-			}
-			return os.WriteFile(path, bytes, 0o600)
-		}))
-	}
-}
-
-func copyDisks(nodes []*Node) {
-	for _, node := range nodes {
-		run("cp", "-a", node.Data, node.Data+".old")
-	}
-}
-
-func putBackDisks(nodes []*Node) {
-	for _, node := range nodes {
-		must(os.RemoveAll(node.Data))
-		must(os.Rename(node.Data+".old", node.Data))
-	}
 }

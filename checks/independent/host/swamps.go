@@ -1,7 +1,6 @@
 package host
 
 import (
-	"syscall"
 	"time"
 
 	"independent/record"
@@ -21,21 +20,8 @@ func SwampStoppedShard(s *Saboteur) {
 func SwampSlowShard(s *Saboteur) {
 	const rate = 10_000
 	shard := s.shard(s.Load.FloodedShard())
-	leader, done := s.named(shard.Leader), make(chan struct{})
-	go func() {
-		for {
-			signal(leader, syscall.SIGSTOP)
-			time.Sleep(40 * time.Millisecond)
-			signal(leader, syscall.SIGCONT)
-			select {
-			case <-done:
-				return
-			case <-time.After(time.Millisecond):
-			}
-		}
-	}()
+	defer stutter(s.named(shard.Leader), time.Millisecond, 40*time.Millisecond)()
 	// The documents allow "about a second" to find the shard that is at fault.
 	s.during(record.Fault{Name: "slow the leader of " + shard.Name + ", and flood it"}, func() { s.Load.Flood(rate, 2*time.Second) })
 	s.during(record.Fault{Name: "go on flooding it", Swamped: shard.Name}, func() { s.Load.Flood(rate, 15*time.Second) })
-	done <- struct{}{}
 }

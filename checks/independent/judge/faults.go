@@ -31,6 +31,7 @@ func (t *trial) checkFaults() {
 		t.checkStall(fault)
 		t.checkDeadline(fault)
 		t.checkOthersGoOn(fault)
+		t.countCost(fault)
 	}
 	for _, checkout := range t.Checkouts {
 		for _, e := range checkout.Exchanges {

@@ -32,6 +32,7 @@ const (
 type Verdict struct {
 	Broken map[Rule][]string
 	Counts map[string]int
+	Notes  []string
 }
 
 type trial struct {
@@ -54,7 +55,7 @@ type story struct {
 func (s *story) isConfirmed() bool { return s.outcome.Status == "confirmed" }
 
 func Judge(r *record.Record) Verdict {
-	t := &trial{Record: r, Verdict: Verdict{map[Rule][]string{}, map[string]int{}}}
+	t := &trial{Record: r, Verdict: Verdict{Broken: map[Rule][]string{}, Counts: map[string]int{}}}
 	for _, defect := range r.Defects {
 		t.fail(Conduct, "%s", defect)
 	}

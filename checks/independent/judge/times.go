@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -84,6 +85,30 @@ func (t *trial) checkOthersGoOn(fault record.Fault) {
 	t.Counts["refused at once"] += refusals
 	if others < fairTrial || refusals < fairTrial {
 		t.fail(ShortStalls, "during %q, only %d checkouts did without the shard, and %d were refused at once", fault.Name, others, refusals)
+	}
+}
+
+// countCost shows what an unwell machine cost the clients that never asked it anything.
+func (t *trial) countCost(fault record.Fault) {
+	if fault.Unwell == "" {
+		return
+	}
+	var waits []record.Time
+	refused := 0
+	for _, s := range t.stories {
+		hasAskedIt := slices.ContainsFunc(s.Exchanges, func(e record.Exchange) bool { return e.Machine == fault.Unwell && e.Sent < s.ended })
+		if s.Abandoned || hasAskedIt || s.reached < 8 || s.began < fault.From || s.began > fault.Until {
+			continue
+		}
+		waits = append(waits, t.payment(s.ID).firstCall-s.began)
+		if slices.ContainsFunc(s.Exchanges, func(e record.Exchange) bool { return e.Status == 503 }) {
+			refused++
+		}
+	}
+	if slices.Sort(waits); len(waits) > 0 {
+		percentile := func(p int) record.Time { return waits[len(waits)*p/100].Round(time.Millisecond) }
+		t.Notes = append(t.Notes, fmt.Sprintf("%s: of %d checkouts at other ingresses %d were refused; to the gateway, median %v and p99 %v",
+			fault.Name, len(waits), refused, percentile(50), percentile(99)))
 	}
 }
 

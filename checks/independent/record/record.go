@@ -147,6 +147,7 @@ type Fault struct {
 	Deadline    Time     // if set, every request to Ingress must be answered within this time
 	Ingress     string   // a machine, or empty for all
 	Swamped     string   // a shard that is sent more than it can take, which must cost the other checkouts nothing
+	Unwell      string   // a machine that is alive but slow or hard to reach; what that costs the others' clients is counted
 	Crash       *Crash   // if set, nothing else went wrong meanwhile, so every rollback must be this crash's doing
 }
 

@@ -20,6 +20,7 @@ const maxShoppers = 20_000
 // Load is open-loop checkouts, with price changes, stock reads and views of the cluster beside them.
 type Load struct {
 	client   *Client
+	demand   Demand
 	batches  int
 	paths    []string
 	stopped  atomic.Bool
@@ -31,10 +32,10 @@ type Load struct {
 	waiting  map[*shopper]record.Time
 }
 
-func StartLoad(client *Client, rate int) *Load {
-	l := &Load{client: client, batches: min(1+rate/10, 1000), waiting: map[*shopper]record.Time{}}
+func StartLoad(client *Client, rate int, demand Demand) *Load {
+	l := &Load{client: client, demand: demand, batches: min(1+rate/10, 1000), waiting: map[*shopper]record.Time{}}
 	l.deadline.Store(int64(record.Never))
-	l.record = &record.Record{Stock: client.part.catalogue(l.batches), Balances: map[string][]record.BalanceRead{}, Books: map[string][]record.Line{}}
+	l.record = &record.Record{Stock: client.part.catalogue(demand, l.batches), Balances: map[string][]record.BalanceRead{}, Books: map[string][]record.Line{}}
 	l.paths = slices.Collect(maps.Keys(l.record.Stock))
 	inParallel(l.paths, 256, func(path string) {
 		for price := 100 + rand.Int64N(2000); !l.writePrice(path, price); {
@@ -84,7 +85,7 @@ func (l *Load) admitShopper() {
 	l.record.Checkouts = append(l.record.Checkouts, s.checkout)
 	l.waiting[s] = record.Now()
 	l.workers.Go(func() {
-		s.checkout.Orders = []record.Order{l.client.part.newOrder(number, l.batches)}
+		s.checkout.Orders = []record.Order{l.client.part.newOrder(l.demand, number, l.batches)}
 		s.shop()
 		l.mutex.Lock()
 		defer l.mutex.Unlock()

@@ -12,13 +12,24 @@ const (
 	ample          = 100_000_000
 	ampleItems     = 32
 	repricedItems  = 2
-	scarceSeats    = 60
 	ordersPerBatch = 1000 // scarce stock is replaced this often, so that some is always running out
 )
 
-func (p Part) catalogue(batches int) map[string]*record.Stock {
+// Demand says how much of the traffic goes for stock that sells out, and how much of that a batch of orders finds.
+type Demand struct {
+	scarcePercent, numberedPercent float64
+	seats, rooms, cars             int64
+}
+
+var (
+	Usual = Demand{scarcePercent: 10, numberedPercent: 50, seats: 60, rooms: 6, cars: 4}
+	// In a Sale, seats, rooms and cars run out together half way through a batch, while failed checkouts give some back.
+	Sale = Demand{scarcePercent: 70, numberedPercent: 10, seats: 700, rooms: 150, cars: 140}
+)
+
+func (p Part) catalogue(demand Demand, batches int) map[string]*record.Stock {
 	stock := map[string]*record.Stock{}
-	for kind, scarce := range map[string]int64{"flights": scarceSeats, "hotels": 6, "cars": 4} {
+	for kind, scarce := range map[string]int64{"flights": demand.seats, "hotels": demand.rooms, "cars": demand.cars} {
 		for index := range ampleItems {
 			stock[kind+"/"+p.name("ample", index)] = &record.Stock{Capacity: ample}
 		}
@@ -32,14 +43,14 @@ func (p Part) catalogue(batches int) map[string]*record.Stock {
 	return stock
 }
 
-func (p Part) newOrder(number, batches int) record.Order {
+func (p Part) newOrder(demand Demand, number, batches int) record.Order {
 	family := func() string { return p.name("ample", rand.N(ampleItems)) }
 	order := record.Order{Traveler: p.name("t", number), Card: p.name("c", number), Seats: 1 + rand.N(3)}
 	switch {
-	case chance(10):
+	case chance(demand.scarcePercent):
 		family = func() string { return p.name("scarce", number/ordersPerBatch%batches) }
-		if chance(50) {
-			order.Numbers = rand.Perm(scarceSeats + 1)[:order.Seats]
+		if chance(demand.numberedPercent) {
+			order.Numbers = rand.Perm(int(demand.seats) + 1)[:order.Seats]
 			for index := range order.Numbers {
 				order.Numbers[index]++
 			}

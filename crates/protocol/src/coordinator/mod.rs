@@ -45,9 +45,10 @@ pub struct Coordinator {
 impl Coordinator {
     pub fn new(leader: &mut Leader, context: &mut Context) -> Coordinator {
         let (mut health, mut tallies, mut grown) = (Health::new(context), BTreeMap::new(), Default::default());
-        for (_, note) in
-            leader.state_machine.rows.page(leader.state_machine.slots(context), &[], &[], usize::MAX, context).0
-        {
+        let state_machine = leader.state_machine();
+        let slots = state_machine.slots(&context.layout);
+        let (rows, _) = state_machine.rows.page(slots, &[], &[], usize::MAX, &mut context.store);
+        for (_, note) in rows {
             match context.store.check(codec::decode(&note)) {
                 Some(Note::ShardDescriptor(descriptor)) => context.fates.learn_common_descriptor(descriptor),
                 Some(Note::Tally(id, tally)) => drop(tallies.insert(id, tally)),
@@ -77,7 +78,7 @@ impl Coordinator {
     }
 
     pub fn tick(&mut self, leader: &mut Leader, context: &mut Context) {
-        if leader.is_draining {
+        if leader.is_draining() {
             return;
         }
         self.note_gossip(leader, context);
@@ -94,7 +95,7 @@ impl Coordinator {
 
     /// The answer waits for the log, so it is never forgotten, and never comes from a coordinator that was replaced.
     pub fn register(&mut self, from: NodeId, asked: Registration, leader: &mut Leader, context: &mut Context) {
-        if leader.is_draining {
+        if leader.is_draining() {
             return;
         }
         let shard = asked.descriptor.shard;

@@ -25,10 +25,10 @@ struct Pending {
 impl Clients {
     pub fn submit(&mut self, ticket: u64, shard: ShardId, request: ShardRequest, context: &mut Context) {
         if let Err(failure) = request.check_size() {
-            return context.outputs.push(Output::Respond { ticket, response: Response::Answer(Err(failure)) });
+            return context.emit(Output::Respond { ticket, response: Response::Answer(Err(failure)) });
         } else if self.pending.len() >= MOST_PENDING {
             let response = Response::Unavailable(Unavailable::Overloaded);
-            return context.outputs.push(Output::Respond { ticket, response });
+            return context.emit(Output::Respond { ticket, response });
         }
         let mut pending = Pending { shard, request, since: context.now, sent: 0 };
         pending.send(ticket, context);
@@ -41,7 +41,7 @@ impl Clients {
 
     pub fn answer(&mut self, client: ClientId, response: Response, context: &mut Context) {
         if client.boot == context.boot && self.pending.remove(&client.ticket).is_some() {
-            context.outputs.push(Output::Respond { ticket: client.ticket, response });
+            context.emit(Output::Respond { ticket: client.ticket, response });
         }
     }
 
@@ -61,7 +61,7 @@ impl Clients {
         let ((timeout, why), resend_after) = (time_limit(context), context.settings.resend_after());
         self.pending.retain(|&ticket, pending| {
             if context.now - pending.since >= timeout {
-                context.outputs.push(Output::Respond { ticket, response: Response::Unavailable(why) });
+                context.emit(Output::Respond { ticket, response: Response::Unavailable(why) });
                 return false;
             }
             // Each wait is as long as all before it together.

@@ -109,19 +109,19 @@ impl ShardThread {
         let context = &mut self.context;
         match request {
             Request::Shard(shard, _) | Request::Override(shard) if !context.layout.has_shard(shard) => {
-                context.outputs.push(Output::Respond { ticket, response: Response::NotFound });
+                context.emit(Output::Respond { ticket, response: Response::NotFound });
             }
             Request::Shard(shard, request) => self.clients.submit(ticket, shard, request, context),
             Request::Inspect => self.inspection.get_or_insert_with(|| Inspection::begin(context)).tickets.push(ticket),
             Request::Rebalance => {
-                context.outputs.push(Output::Respond { ticket, response: Response::Done });
+                context.emit(Output::Respond { ticket, response: Response::Done });
                 self.rebalance();
             }
             Request::Override(shard) => {
                 // This node's idea of the members may be old, and a node with no such replica ignores the order.
                 let order = Message::ForReplica { shard, message: ReplicaMessage::Override };
                 context.layout.node_ids().for_each(|node| context.send(node, order.clone()));
-                context.outputs.push(Output::Respond { ticket, response: Response::Done });
+                context.emit(Output::Respond { ticket, response: Response::Done });
             }
         }
     }

@@ -50,7 +50,7 @@ impl Inspection {
     pub fn answer(self, context: &mut Context) {
         let shards: Vec<ShardStatus> = context.layout.shard_ids().map(|shard| self.judge(shard, context)).collect();
         let respond = |ticket| Output::Respond { ticket, response: Response::Cluster(shards.clone()) };
-        context.outputs.extend(self.tickets.into_iter().map(respond));
+        self.tickets.into_iter().map(respond).for_each(|output| context.emit(output));
     }
 
     fn judge(&self, shard: ShardId, context: &Context) -> ShardStatus {

@@ -88,7 +88,7 @@ impl Replicas {
 
     fn advance_one(&mut self, shard: ShardId, log: &mut LogWriter, context: &mut Context) {
         // What follows from a failed read must not reach the log, which another thread may flush at any time.
-        if context.store.failure.is_some() {
+        if context.store.failure().is_some() {
             return;
         }
         let slot = slot(&mut self.slots, shard);
@@ -130,10 +130,10 @@ impl Replicas {
     /// Gives the time to spare to the replica that has waited longest for it.
     pub fn do_a_chore(&mut self, log: &mut LogWriter, context: &mut Context) {
         let Some(shard) = self.chores.pop_front() else { return };
-        context.has_time_to_spare = true;
-        self.advance_one(shard, log, context);
-        self.get_mut(shard).and_then(Replica::leader).map(|leader| leader.resume(context));
-        context.has_time_to_spare = false;
+        context.with_time_to_spare(|context| {
+            self.advance_one(shard, log, context);
+            self.get_mut(shard).and_then(Replica::leader).map(|leader| leader.resume(context));
+        });
         slot(&mut self.slots, shard).has_chores = false;
         self.note_chores(shard, false);
     }

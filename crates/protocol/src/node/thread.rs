@@ -55,7 +55,7 @@ impl ShardThread {
     /// Takes an input that [`Node::route`](super::Node::route) or an [`Output::Local`] has named this thread for.
     pub fn handle(&mut self, now: Micros, input: Input) {
         let context = &mut self.context;
-        context.now = now.max(context.now);
+        context.advance_clock(now);
         self.is_idle = false;
         match input {
             Input::Message { from, message } if context.layout.has_node(from) && message.fits(&context.layout) => {
@@ -68,7 +68,7 @@ impl ShardThread {
                 self.replicas.for_each(|replica| replica.link_lost(peer, context));
                 self.inspection.iter_mut().for_each(|inspection| inspection.give_up_on(peer));
             }
-            Input::WallClock(time) => context.wall_offset = time.wrapping_sub(context.now),
+            Input::WallClock(time) => context.set_wall_time(time),
             Input::Request { ticket, request } => self.take_request(ticket, request),
             Input::Flushed { number } => {
                 while let Some(shard) = self.log.take_flushed(number) {
@@ -85,7 +85,7 @@ impl ShardThread {
             }
             Input::Grow(layout) => self.grow(layout),
             Input::Leave => {
-                context.is_leaving = true;
+                context.begin_leaving();
                 self.replicas.for_each(|replica| replica.hand_over_if_leaving(context));
             }
         }
@@ -94,7 +94,7 @@ impl ShardThread {
     /// Runs what is due, appends what the host must do to `outputs`, and says when to poll again at the latest.
     /// Call it after every batch of inputs. After an error the whole node must be dropped and started anew.
     pub fn poll(&mut self, now: Micros, outputs: &mut Vec<Output>) -> Result<Micros, StoreError> {
-        self.context.now = now.max(self.context.now);
+        self.context.advance_clock(now);
         if self.context.now >= self.next_tick {
             self.tick();
         } else if self.is_idle && self.next_seal.is_none_or(|due| due > self.context.now) {
@@ -112,12 +112,12 @@ impl ShardThread {
         if let Some(inspection) = self.inspection.take_if(|inspection| inspection.is_over(self.context.now)) {
             inspection.answer(&mut self.context);
         }
-        if let Some(failure) = &self.context.store.failure {
+        if let Some(failure) = self.context.store.failure() {
             return Err(failure.clone());
         }
         let next_flush = self.tend_log();
         let next_seal = if self.is_seal_due() { 0 } else { self.next_seal.unwrap_or(Micros::MAX) };
-        outputs.append(&mut self.context.outputs);
+        self.context.drain_into(outputs);
         Ok(self.replicas.deadline().min(self.next_tick).min(next_seal).min(next_flush).max(self.context.now))
     }
 
@@ -128,7 +128,7 @@ impl ShardThread {
         if !self.replicas.tick_slice(&mut self.log, context) {
             return;
         }
-        context.watched.clear();
+        context.forget_watches();
         self.clients.tick(context);
         self.reporter.tick(self.replicas.iter(), context);
         self.with_coordinator(Coordinator::tick);
@@ -137,7 +137,7 @@ impl ShardThread {
         let before = self.log.release_below(needed);
         if self.context.thread == ThreadId::MAIN && before > self.trimmed_before {
             self.trimmed_before = before;
-            self.context.outputs.push(Output::TrimLog { before });
+            self.context.emit(Output::TrimLog { before });
         }
     }
 
@@ -151,10 +151,10 @@ impl ShardThread {
             }
             let resumed = self.replicas.resume(context);
             context.send_notices();
-            if !resumed && context.loopback.is_empty() {
+            if !resumed && !context.has_loopback() {
                 return;
             }
-            while let Some(message) = self.context.loopback.pop_front() {
+            while let Some(message) = self.context.pop_loopback() {
                 self.receive(self.context.id, message);
             }
         }
@@ -186,12 +186,13 @@ impl ShardThread {
     fn tend_log(&mut self) -> Micros {
         let (has_begun_a_flush, context) = (self.log.take_has_begun_a_flush(), &mut self.context);
         if context.thread != ThreadId::MAIN {
-            let prompt = Output::Local { thread: ThreadId::MAIN, input: Input::Appended };
-            context.outputs.extend(has_begun_a_flush.then_some(prompt));
+            if has_begun_a_flush {
+                context.emit(Output::Local { thread: ThreadId::MAIN, input: Input::Appended });
+            }
             return Micros::MAX;
         }
         let mut queue = self.log.queue();
-        context.outputs.extend(queue.start_if_due(context.now));
+        queue.start_if_due(context.now).into_iter().for_each(|flush| context.emit(flush));
         if queue.has_waiting() { queue.next_start() } else { Micros::MAX }
     }
 }

@@ -59,7 +59,7 @@ impl Checkpoints {
 impl Replica {
     pub(super) fn ask_store(&mut self, asked: Asked, change: StoreChange, context: &mut Context) {
         self.checkpoints.unanswered.push_back(asked);
-        context.outputs.push(Output::Store { shard: self.shard, change });
+        context.emit(Output::Store { shard: self.shard, change });
     }
 
     pub(super) fn checkpoint_if_due(&mut self, context: &mut Context) {
@@ -72,8 +72,11 @@ impl Replica {
             && state_machine.head.last.index > given_index
             && !state_machine.rows.is_frozen()
         {
-            self.checkpoints.uncommitted =
-                Some((state_machine.head.last, state_machine.rows.freeze(context), codec::encode(&state_machine.head)));
+            self.checkpoints.uncommitted = Some((
+                state_machine.head.last,
+                state_machine.rows.freeze(&mut context.store),
+                codec::encode(&state_machine.head),
+            ));
             self.checkpoints.due = Checkpoints::next_due(context);
         }
     }
@@ -90,7 +93,7 @@ impl Replica {
         match self.checkpoints.unanswered.pop_front() {
             Some(Asked::Checkpoint { index }) => {
                 self.checkpoints.saved = [self.checkpoints.saved[1], index];
-                self.state_machine().rows.thaw(context);
+                context.dispose(self.state_machine().rows.thaw());
             }
             Some(Asked::Staging) => self.pull_if_ready(context),
             Some(Asked::Install) => self.finish_install(context),
@@ -102,9 +105,9 @@ impl Replica {
     pub(super) fn return_to_checkpoint(&mut self, context: &mut Context) {
         let head = codec::decode(&self.checkpoints.given).expect("it was decoded or encoded before");
         if self.checkpoints.uncommitted.take().is_some() {
-            self.state_machine().rows.thaw(context);
+            context.dispose(self.state_machine().rows.thaw());
         }
-        self.state_machine().rows.forget_changes(context);
+        context.dispose(self.state_machine().rows.forget_changes());
         context.dispose(std::mem::replace(&mut self.state_machine().head, head));
     }
 

@@ -22,8 +22,8 @@ impl Replica {
         let Some(leader) = self.leading.take() else { return };
         context.report(Event::Deposed { shard: self.shard, incarnation: leader.incarnation() });
         self.heard_leader = context.now;
-        let ran_ahead = leader.has_open_items() || !self.consensus.has_committed(leader.state_machine.head.last);
-        self.following.insert(leader.state_machine).rows.watch(None);
+        let ran_ahead = leader.has_open_items() || !self.consensus.has_committed(leader.state_machine().head.last);
+        self.following = Some(leader.into_state_machine());
         if ran_ahead {
             self.return_to_checkpoint(context);
         }

@@ -136,7 +136,7 @@ impl Replica {
     }
 
     fn state_machine(&mut self) -> &mut StateMachine {
-        let led = self.leading.as_mut().map(|leader| &mut leader.state_machine);
+        let led = self.leading.as_mut().map(|leader| leader.state_machine_mut());
         led.or(self.following.as_mut()).expect("one role or the other holds the state machine")
     }
 
@@ -159,7 +159,7 @@ impl Replica {
         match message {
             ReplicaMessage::Raft(message) if self.rejoin.is_trusted => {
                 if let (RaftKind::HeartbeatResponse, Some(leader)) = (message.kind, self.leader()) {
-                    leader.round_trip.heartbeat_answered(context.now);
+                    leader.heartbeat_answered(context.now);
                 }
                 let is_from_follower = self.is_leading() && message.term == self.led;
                 let is_from_leader = self.consensus.step(from, message, context.now);
@@ -262,7 +262,7 @@ impl Replica {
                     if let (ReplicaMessage::Raft(RaftMessage { kind: RaftKind::Heartbeat, .. }), Some(leader)) =
                         (&message, self.leader())
                     {
-                        leader.round_trip.sent_heartbeat(context.now);
+                        leader.sent_heartbeat(context.now);
                     }
                     self.send(to, message, context);
                 }
@@ -310,7 +310,7 @@ impl Replica {
         while state_machine.head.last.index < self.consensus.applicable() && applied < budget {
             let entry = self.consensus.log().entry(state_machine.head.last.index + 1);
             applied += entry.size();
-            state_machine.apply_entry(entry, context);
+            state_machine.apply_entry(entry, &mut context.for_applying());
         }
         // Only now are all earlier incarnations cut, and all that survived them in the state machine.
         if self.consensus.is_leader()

@@ -199,7 +199,7 @@ impl Replica {
         });
         if self.consensus.is_leader() && !members.voters.contains(&context.id) {
             self.consensus.step_down();
-        } else if let Some(cuts) = self.leading.as_ref().map(|leader| leader.state_machine.head.cuts.clone()) {
+        } else if let Some(cuts) = self.leading.as_ref().map(|leader| leader.state_machine().head.cuts.clone()) {
             self.proclaim(cuts, context);
         }
     }
@@ -209,7 +209,7 @@ impl Replica {
             && self.keeps_up(to, context)
             && let Some(leader) = &mut self.leading
         {
-            leader.is_draining = true;
+            leader.set_draining(true);
             self.moves.handover = Some((to, context.now + SECOND / 4 + 4 * context.settings.flush));
         }
     }
@@ -217,8 +217,9 @@ impl Replica {
     /// A planned handover loses nothing and leaves no outside call in doubt. One that cannot drain is given up.
     pub(super) fn hand_over_if_drained(&mut self, context: &mut Context) {
         let (Some((to, given_up)), Some(leader)) = (self.moves.handover, &mut self.leading) else { return };
-        if !leader.is_draining || context.now >= given_up {
-            (leader.is_draining, self.moves.handover) = (false, None);
+        if !leader.is_draining() || context.now >= given_up {
+            leader.set_draining(false);
+            self.moves.handover = None;
         } else if leader.is_drained() {
             self.seal();
             if self.consensus.commit() == self.consensus.last().index {

@@ -131,7 +131,7 @@ impl Replica {
     pub(super) fn append_empty_entry(&mut self) -> EntryId {
         self.seal();
         let entry = self.consensus.propose(Payload::Items(Bytes::new()));
-        self.leading.iter_mut().for_each(|leader| leader.state_machine.close_entry(entry));
+        self.leading.iter_mut().for_each(|leader| leader.state_machine_mut().close_entry(entry));
         entry
     }
 

@@ -38,8 +38,8 @@ impl Replica {
     }
 
     pub fn status(&self, context: &Context) -> Option<ReplicaStatus> {
-        let filling = self.leading.as_ref().filter(|leader| !leader.state_machine.is_serving(context));
-        let undecided = self.leading.as_ref().map_or(0, |leader| leader.state_machine.head.undecided.len());
+        let filling = self.leading.as_ref().filter(|leader| !leader.state_machine().is_serving(&context.layout));
+        let undecided = self.leading.as_ref().map_or(0, |leader| leader.state_machine().head.undecided.len());
         let commit = self.consensus.commit();
         let due = self.commit_history.a_second_ago(context.now).unwrap_or(commit);
         let is_behind = |&voter: &NodeId| self.consensus.matched(voter) < due;
@@ -52,7 +52,7 @@ impl Replica {
             members: self.consensus.members().clone(),
             unsaved_entries: self.consensus.last().index - self.consensus.commit(),
             undecided_actions: undecided as u64,
-            filling: filling.map(|leader| leader.state_machine.head.share.rows),
+            filling: filling.map(|leader| leader.state_machine().head.share.rows),
             waiting_for: match self.is_leading() {
                 true => self.consensus.members().voters.iter().copied().filter(is_behind).collect(),
                 false => self.awaited(context),

@@ -4,10 +4,10 @@ use std::{iter::Peekable, vec};
 
 use bytes::Bytes;
 
-use super::{Leader, batch::take_about};
+use super::{batch::take_about, executor::Executor};
 use crate::{
     BackupStep, Capture, Failure, MILLISECOND, Micros, Outcome, Part, Response, SECOND, ShardId, StoreView, codec,
-    context::Context, log::EntryId, message::ClientId,
+    context::Context, message::ClientId,
 };
 
 /// A capture pins files of the store, so one that nobody reads is dropped.
@@ -69,9 +69,52 @@ impl Backup {
         }
         if copy.parts_read.checked_sub(1) == Some(number) { Ok(copy.last_part.clone()) } else { Err(interrupted()) }
     }
+
+    pub fn answer(&mut self, client: ClientId, step: BackupStep, executor: &mut Executor, context: &mut Context) {
+        let own = self.ticket;
+        let outcome = match step {
+            BackupStep::Hold { backup } => self.hold(executor.shard(), backup, context),
+            BackupStep::Capture { ticket } if ticket == own => return self.answer_capture(client, executor, context),
+            BackupStep::Read { ticket, number } if ticket == own => self.read(number, context),
+            BackupStep::Release { ticket } if ticket == own => {
+                self.stage = Stage::Idle;
+                Ok(Bytes::new())
+            }
+            _ => Err(interrupted()),
+        };
+        context.respond(client, Response::Answer(outcome));
+    }
+
+    /// Vouching proves that all of the copy is durable, and that no later leader had acted when it was made.
+    fn answer_capture(&mut self, client: ClientId, executor: &mut Executor, context: &mut Context) {
+        if self.is_holding() {
+            self.stage = Stage::Captured(StateCopy::of(executor, context));
+            self.lapses = context.now + LONGEST_IDLE;
+        }
+        match &self.stage {
+            Stage::Captured(copy) => {
+                executor.vouch(client, Response::Answer(Ok(codec::encode(&copy.capture))), context)
+            }
+            _ => context.respond(client, Response::Answer(Err(interrupted()))),
+        }
+    }
 }
 
 impl StateCopy {
+    fn of(executor: &mut Executor, context: &mut Context) -> Box<StateCopy> {
+        let (shard, head) = (executor.shard(), executor.encode_head());
+        let capture = Capture {
+            shard,
+            incarnation: executor.incarnation(),
+            depth: executor.head().share.depth,
+            layout_version: context.layout.version,
+            workflows: context.application.workflows_of(&context.layout.service_of(shard).name),
+        };
+        let unsaved = executor.state_machine().rows.copy_unsaved().into_iter().peekable();
+        let stored = context.store.view(shard, &[]);
+        Box::new(StateCopy { capture, head, unsaved, stored, parts_read: 0, last_part: Bytes::new() })
+    }
+
     /// Small parts keep each turn, and so the shard's other work, from being held up for long.
     fn next_part(&mut self, context: &mut Context) -> Part {
         let limit = context.settings.chunk_bytes / 8;
@@ -89,53 +132,4 @@ impl StateCopy {
 
 fn interrupted() -> Failure {
     Failure::new("the shard changed its leader, waited too long, or was asked for another backup")
-}
-
-impl Leader {
-    pub(super) fn back_up(&mut self, client: ClientId, step: BackupStep, context: &mut Context) {
-        let own = self.backup.ticket;
-        let outcome = match step {
-            BackupStep::Hold { backup } => self.backup.hold(self.shard, backup, context),
-            BackupStep::Capture { ticket } if ticket == own => return self.answer_capture(client, context),
-            BackupStep::Read { ticket, number } if ticket == own => self.backup.read(number, context),
-            BackupStep::Release { ticket } if ticket == own => {
-                self.backup.stage = Stage::Idle;
-                Ok(Bytes::new())
-            }
-            _ => Err(interrupted()),
-        };
-        context.respond(client, Response::Answer(outcome));
-    }
-
-    /// Vouching proves that all of the copy is durable, and that no later leader had acted when it was made.
-    fn answer_capture(&mut self, client: ClientId, context: &mut Context) {
-        if self.backup.is_holding() {
-            self.backup.stage = Stage::Captured(self.copy_state(context));
-            self.backup.lapses = context.now + LONGEST_IDLE;
-        }
-        match &self.backup.stage {
-            Stage::Captured(copy) => self.vouch(client, Response::Answer(Ok(codec::encode(&copy.capture))), context),
-            _ => context.respond(client, Response::Answer(Err(interrupted()))),
-        }
-    }
-
-    fn copy_state(&mut self, context: &mut Context) -> Box<StateCopy> {
-        // The state machine reflects the open entry too, so the copy's log must end after that.
-        let open = EntryId { term: self.incarnation, index: self.point().index };
-        let sealed = std::mem::replace(&mut self.state_machine.head.last, open);
-        let head = codec::encode(&self.state_machine.head);
-        self.state_machine.head.last = sealed;
-
-        let service = context.layout.service_of(self.shard);
-        let capture = Capture {
-            shard: self.shard,
-            incarnation: self.incarnation,
-            depth: self.state_machine.head.share.depth,
-            layout_version: context.layout.version,
-            workflows: context.application.workflows_of(&service.name),
-        };
-        let unsaved = self.state_machine.rows.copy_unsaved().into_iter().peekable();
-        let stored = context.store.view(self.shard, &[]);
-        Box::new(StateCopy { capture, head, unsaved, stored, parts_read: 0, last_part: Bytes::new() })
-    }
 }

@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
-use super::MOST_WAITING;
-
+/// Messages in one [`Queue`], or steps parked at the barrier, beyond which more are dropped. Senders send again.
+pub const MOST_WAITING: usize = 50_000;
 const MOST_BYTES: usize = 64 << 20;
 
 pub struct Queue<T> {

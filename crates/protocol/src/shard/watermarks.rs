@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::Leader;
+use super::{effects::Effects, executor::Executor};
 use crate::{
     Micros, RunId, SECOND, ShardId, StepId,
     context::Context,
@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// A run that lasts this long is stepped over, and a dedup record that lasts this long is asked about.
-const LONG: Micros = 2 * SECOND;
+pub const LONG: Micros = 2 * SECOND;
 
 /// Among more homes, each one's chains come more seldom, and asking as often would cost two messages for every step.
 /// So the timeout grows with their number, for as long as dedup records do not pile up.
@@ -27,38 +27,38 @@ pub struct Watermarks {
     last_look: Micros,
 }
 
-impl Leader {
-    pub(super) fn note_watermark(&mut self, watermark: LowWatermark) {
+impl Watermarks {
+    pub fn note(&mut self, watermark: LowWatermark) {
         let home = watermark.below.home;
-        self.watermarks.heard.entry(home).or_insert_with(|| LowWatermark::at(RunId::first(home))).raise(watermark);
+        self.heard.entry(home).or_insert_with(|| LowWatermark::at(RunId::first(home))).raise(watermark);
     }
 
-    pub(super) fn log_watermarks(&mut self, context: &mut Context) {
-        for (home, mut watermark) in std::mem::take(&mut self.watermarks.heard) {
-            let logged = self.state_machine.head.watermarks.get(&home);
+    pub fn log(&mut self, executor: &mut Executor, context: &mut Context) {
+        for (home, mut watermark) in std::mem::take(&mut self.heard) {
+            let logged = executor.head().watermarks.get(&home);
             if logged.is_some_and(|logged| logged.outruns(&watermark)) {
                 continue;
             }
             logged.into_iter().for_each(|logged| watermark.raise(logged.clone()));
             if logged != Some(&watermark) {
-                self.log(Item::LowWatermark(watermark), context);
+                executor.log(Item::LowWatermark(watermark), context);
             }
         }
     }
 
     /// Chains carry a plain low watermark. It stalls when they stop coming, or behind one long run, and then this asks.
-    pub(super) fn ask_for_watermarks(&mut self, context: &mut Context) {
-        let head = &self.state_machine.head;
+    pub fn ask_if_stalled(&mut self, executor: &Executor, effects: &Effects, context: &mut Context) {
+        let head = executor.head();
         let (homes, held) = (head.watermarks.len(), head.dedup_records.len() + head.discarded.len());
         let stretch = if held > FEW_RECORDS_A_HOME * homes { 1 } else { homes.div_ceil(FEW_HOMES) };
-        if context.now < self.watermarks.last_look + LONG * stretch as u64 || held == 0 {
+        if context.now < self.last_look + LONG * stretch as u64 || held == 0 {
             return;
         }
-        self.watermarks.last_look = context.now;
-        let before = std::mem::take(&mut self.watermarks.oldest);
+        self.last_look = context.now;
+        let before = std::mem::take(&mut self.oldest);
         // A step that waits for room has no dedup record yet. If its run is killed, it must not make its call hours
         // later.
-        let waiting = self.calls.waiting_runs();
+        let waiting = effects.waiting_runs();
         for home in context.layout.shard_ids() {
             let first = RunId::first(home);
             let remembered =
@@ -68,27 +68,10 @@ impl Leader {
             let Some(oldest) = runs.into_iter().flatten().filter(|run| run.home == home).min() else {
                 continue;
             };
-            self.watermarks.oldest.insert(home, oldest);
+            self.oldest.insert(home, oldest);
             if before.get(&home) == Some(&oldest) {
-                context.send_to_leader(home, LeaderMessage::AskWatermark { asker: self.shard });
+                context.send_to_leader(home, LeaderMessage::AskWatermark { asker: executor.shard() });
             }
         }
-    }
-
-    pub(super) fn tell_watermark(&mut self, asker: ShardId, context: &mut Context) {
-        let mut watermark = LowWatermark::at(self.next_run());
-        for (&id, run) in &self.runs.live {
-            if context.now - run.since < LONG {
-                watermark.below = id;
-                break;
-            }
-            watermark.except.insert(id);
-        }
-        context.send_to_leader(asker, LeaderMessage::LowWatermark(watermark));
-    }
-
-    /// No run below this one is live.
-    pub(super) fn plain_watermark(&self) -> RunId {
-        self.runs.live.first_key_value().map_or(self.next_run(), |(&id, _)| id)
     }
 }

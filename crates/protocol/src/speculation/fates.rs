@@ -80,12 +80,6 @@ pub struct Fates {
 }
 
 impl Fates {
-    pub fn new(layout: &Layout) -> Fates {
-        let mut fates = Fates::default();
-        fates.grow(layout);
-        fates
-    }
-
     pub fn grow(&mut self, layout: &Layout) {
         let known = |shard| {
             let members = Members::founding(layout, shard);

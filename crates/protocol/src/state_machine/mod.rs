@@ -29,8 +29,8 @@ pub use undecided::Undecided;
 pub use watermark::LowWatermark;
 
 use crate::{
-    Incarnation, Layout, Point, RunId, ShardId, StepId, codec,
-    context::Context,
+    Incarnation, Layout, Micros, Point, RunId, ShardId, StepId, codec,
+    context::StoreReader,
     log::{Entry, EntryId, Members, Payload},
 };
 
@@ -38,6 +38,14 @@ pub struct StateMachine {
     pub shard: ShardId,
     pub head: Head,
     pub rows: Rows,
+}
+
+/// All that applying an item needs from outside. With it, a state machine can send nothing and learn of no fate.
+pub struct ApplyContext<'a> {
+    /// Only to note since when an action has been held. Nothing that is replicated depends on it.
+    pub now: Micros,
+    pub layout: &'a Layout,
+    pub store: &'a mut StoreReader,
 }
 
 /// All but the rows. It follows the work in flight, not the history, so it stays in memory and is saved whole.
@@ -110,7 +118,7 @@ impl Head {
 }
 
 impl StateMachine {
-    pub fn apply_entry(&mut self, entry: &Entry, context: &mut Context) {
+    pub fn apply_entry(&mut self, entry: &Entry, context: &mut ApplyContext) {
         assert_eq!(entry.id.index, self.head.last.index + 1, "entries are applied in order");
         match &entry.payload {
             Payload::Members(members) => self.head.members = (**members).clone(),
@@ -118,7 +126,7 @@ impl StateMachine {
                 let point = Point { shard: self.shard, incarnation: entry.id.term, index: entry.id.index };
                 for item in codec::decode_all(items) {
                     match context.store.check(item) {
-                        Some(Item::Action(record)) => self.hold(items.slice_ref(record), point, context),
+                        Some(Item::Action(record)) => self.hold(items.slice_ref(record), point, context.now),
                         Some(item) => self.apply(item, point, context),
                         None => {}
                     }
@@ -135,9 +143,9 @@ impl StateMachine {
         }
     }
 
-    pub fn apply(&mut self, item: Item, point: Point, context: &mut Context) {
+    pub fn apply(&mut self, item: Item, point: Point, context: &mut ApplyContext) {
         match item {
-            Item::Action(record) => self.hold(Bytes::copy_from_slice(record), point, context),
+            Item::Action(record) => self.hold(Bytes::copy_from_slice(record), point, context.now),
             Item::Settled(numbers) => {
                 for number in numbers {
                     let record = self.decide(number).record();
@@ -149,7 +157,7 @@ impl StateMachine {
             Item::Aged { aging, expired } => {
                 self.head.aging = aging;
                 for key in expired {
-                    let slot = self.label_for(Start::id_in(&key), context);
+                    let slot = self.label_for(Start::id_in(&key), context.layout);
                     self.rows.set(key, None, slot);
                 }
             }
@@ -157,8 +165,8 @@ impl StateMachine {
         }
     }
 
-    fn hold(&mut self, encoded: Bytes, point: Point, context: &Context) {
-        self.head.undecided.push(self.head.next_number, Undecided { point, encoded, since: context.now });
+    fn hold(&mut self, encoded: Bytes, point: Point, now: Micros) {
+        self.head.undecided.push(self.head.next_number, Undecided { point, encoded, since: now });
         self.head.next_number += 1;
     }
 
@@ -167,13 +175,13 @@ impl StateMachine {
     }
 
     /// For the record of an action just [decided](Self::decide).
-    pub fn settle(&mut self, Record { origin, writes, slot, .. }: Record, context: &mut Context) {
+    pub fn settle(&mut self, Record { origin, writes, slot, .. }: Record, context: &mut ApplyContext) {
         let run = || origin.expect("only a run's actions write about a run").run;
         for write in writes {
             match write {
                 Write::Set { key, value } => self.rows.set(key, value, slot),
-                Write::Add { key, amount } => self.rows.add(key, amount, slot, context),
-                Write::Mark { key, items, taken } => self.rows.mark(&key, &items, taken, slot, context),
+                Write::Add { key, amount } => self.rows.add(key, amount, slot, context.store),
+                Write::Mark { key, items, taken } => self.rows.mark(&key, &items, taken, slot, context.store),
                 Write::Remember { .. } if self.head.is_over(run()) => {}
                 Write::Remember { position, dedup } => {
                     self.head.dedup_records.insert(StepId { run: run(), position }, dedup);
@@ -188,7 +196,7 @@ impl StateMachine {
                 Write::End(ending) => {
                     let ended = self.head.runs.remove(&run()).expect("a start settles first");
                     self.head.discarded.remove(&run());
-                    let slot = self.label_for(ended.start.id(), context);
+                    let slot = self.label_for(ended.start.id(), context.layout);
                     let row = EndedRun::row(&ending, &ended.start);
                     self.rows.set(ended.start.key, Some(row), slot);
                 }

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{DedupRecord, LowWatermark, StateMachine};
-use crate::{Depth, Incarnation, Micros, RunId, ShardId, Slot, Slots, StepId, context::Context};
+use super::{ApplyContext, DedupRecord, LowWatermark, StateMachine};
+use crate::{Depth, Incarnation, Layout, Micros, RunId, ShardId, Slot, Slots, StepId};
 
 /// One try at filling a new shard: its parent's incarnation, and a count. A later one starts the new shard over.
 pub type Attempt = (Incarnation, u64);
@@ -72,23 +72,23 @@ impl Piece {
 }
 
 impl StateMachine {
-    pub fn slots(&self, context: &Context) -> Slots {
-        context.layout.slots(self.shard, self.head.share.depth)
+    pub fn slots(&self, layout: &Layout) -> Slots {
+        layout.slots(self.shard, self.head.share.depth)
     }
 
     /// False for a new shard until its parent has released its slots.
-    pub fn is_serving(&self, context: &Context) -> bool {
-        let slots = self.slots(context);
+    pub fn is_serving(&self, layout: &Layout) -> bool {
+        let slots = self.slots(layout);
         slots.contains(slots.anchor())
     }
 
     /// The label for a row about the workflow with this id. One that is delegated to this shard must stay here.
-    pub fn label_for(&self, id: &str, context: &Context) -> Slot {
-        let (slots, slot) = (self.slots(context), context.layout.slot_of(self.shard, id));
+    pub fn label_for(&self, id: &str, layout: &Layout) -> Slot {
+        let (slots, slot) = (self.slots(layout), layout.slot_of(self.shard, id));
         if slots.contains(slot) { slot } else { slots.anchor() }
     }
 
-    pub(super) fn change_share(&mut self, change: ShareChange, context: &mut Context) {
+    pub(super) fn change_share(&mut self, change: ShareChange, context: &mut ApplyContext) {
         let share = &mut self.head.share;
         match change {
             // Dedup records and low watermarks from an earlier attempt are still true, but its rows may since have been
@@ -103,9 +103,9 @@ impl StateMachine {
             ShareChange::Serve => share.depth = context.layout.parent(self.shard).map_or(0, |(_, depth)| depth + 1),
             ShareChange::Release { kept } => {
                 (share.depth, share.has_strays) = (share.depth + 1, true);
-                let slots = self.slots(context);
+                let slots = self.slots(context.layout);
                 for key in kept {
-                    let ending = self.rows.get_once(&key, context);
+                    let ending = self.rows.get_once(&key, context.store);
                     self.rows.set(key, ending, slots.anchor());
                 }
             }

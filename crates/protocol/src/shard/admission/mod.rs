@@ -17,16 +17,16 @@ use std::cell::LazyCell;
 
 use smallvec::SmallVec;
 
-pub use self::round_trip::RoundTrip;
 use self::{
     bottlenecks::Bottlenecks,
     outages::Outages,
     overall::{Overall, is_prompt},
+    round_trip::RoundTrip,
     suspects::Suspects,
     turned_away::TurnedAway,
     window::is_late_on_any_network,
 };
-use super::{Leader, progress::Progress, runs::Run};
+use super::workflows::{ChainTime, Progress, Run, Workflows};
 use crate::{Micros, ShardId, context::Context, message::Hop, state_machine::Start};
 
 /// Runs that wait for a stopped shard or a slow outside cost only memory, and have a limit of their own.
@@ -41,12 +41,13 @@ pub struct Admission {
     /// As of the last tick. It spares each request a search.
     has_full_bottleneck: bool,
     turned_away: TurnedAway,
+    pub round_trip: RoundTrip,
 }
 
-impl Leader {
-    pub(super) fn admits(&mut self, start: &Start, context: &Context) -> bool {
-        let (live, stalled, settings) = (self.runs.live.len(), self.runs.stalled, &context.settings);
-        let Admission { overall, bottlenecks, outages, has_full_bottleneck, turned_away, .. } = &mut self.admission;
+impl Admission {
+    pub fn admits(&mut self, start: &Start, workflows: &Workflows, context: &Context) -> bool {
+        let (live, stalled, settings) = (workflows.live().len(), workflows.stalled(), &context.settings);
+        let Admission { overall, bottlenecks, outages, has_full_bottleneck, turned_away, .. } = self;
         let stops = LazyCell::new(|| first_stops(start, context));
         let is_full_after = |waited| {
             live >= MOST_LIVE_RUNS
@@ -59,14 +60,14 @@ impl Leader {
     }
 
     /// A child is work that was admitted with its parent. It has room to spare, or parents could fill every place.
-    pub(super) fn has_room_for_child(&self) -> bool {
-        self.runs.live.len() < 2 * MOST_LIVE_RUNS
+    pub fn has_room_for_child(&self, workflows: &Workflows) -> bool {
+        workflows.live().len() < 2 * MOST_LIVE_RUNS
     }
 
-    /// `took` leaves out the time spent in outside calls, which says nothing about the cluster.
-    pub(super) fn time_chain(&mut self, visited: &[Hop], took: Micros, context: &Context) {
-        let Admission { overall, suspects, bottlenecks, outages, .. } = &mut self.admission;
-        let (route, round_trip, settings) = (route_of(visited, context), self.round_trip.quickest(), &context.settings);
+    pub fn time_chain(&mut self, chain: &ChainTime, context: &Context) {
+        let (visited, took) = (chain.visited(), chain.took);
+        let Admission { overall, suspects, bottlenecks, outages, round_trip, .. } = self;
+        let (route, round_trip, settings) = (route_of(visited, context), round_trip.quickest(), &context.settings);
         suspects.chain_returned(&route, is_prompt(took, round_trip, settings));
         if !bottlenecks.chain_returned(&route, is_late_on_any_network(took, settings), suspects, context.now) {
             overall.chain_returned(took, round_trip, settings);
@@ -74,21 +75,20 @@ impl Leader {
         outages.chain_returned(&route, context.now);
     }
 
-    pub(super) fn tend_admission(&mut self, context: &Context) {
-        let Admission { overall, suspects, bottlenecks, outages, has_full_bottleneck, turned_away } =
-            &mut self.admission;
+    pub fn tick(&mut self, workflows: &Workflows, context: &Context) {
+        let Admission { overall, suspects, bottlenecks, outages, has_full_bottleneck, turned_away, .. } = self;
         let (now, settings) = (context.now, &context.settings);
         overall.tick();
         turned_away.tick(now);
         suspects.review(now).into_iter().for_each(|shard| bottlenecks.suspect(shard, now));
         bottlenecks.tick(now, settings);
-        let runs = self.runs.live.values().map(Box::as_ref);
+        let runs = workflows.live();
         if bottlenecks.could_be_filled_by(runs.len(), settings) {
             // Older runs may be waiting for some other shard that has stopped, and would keep the window shut for good.
             let recent = runs.clone().rev().take_while(|run| now - run.since < 4 * settings.resend_after());
             bottlenecks.count(bound_for(recent, context).map(|(shard, _)| shard));
         }
-        if self.runs.stalled >= MOST_LIVE_RUNS / 2 {
+        if workflows.stalled() >= MOST_LIVE_RUNS / 2 {
             outages.review(bound_for(runs, context), now);
         } else {
             outages.forget();

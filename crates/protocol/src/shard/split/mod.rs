@@ -1,23 +1,26 @@
 //! Splitting a shard while it serves. `docs/growing.md` tells the whole story.
 //!
 //! The child is founded empty and asks its parent for rows ([`taking`]). The parent copies them, holds the moving
-//! slots' work back for a moment, sends the rest, and logs a release ([`giving`]). That one item decides the split:
-//! until it is durable the child has served nothing, and whichever side crashes, the work is only done again.
-//! Meanwhile the [`gate`] takes each piece of work to the shard that owns it, and afterwards [`purge`] tidies up.
+//! slots' work back for a moment, sends the rest of the [`pieces`], and logs a release ([`giving`]). That one item
+//! decides the split: until it is durable the child has served nothing, and whichever side crashes, the work is only
+//! done again. Meanwhile the [`gate`] takes each piece of work to the shard that owns it, and afterwards [`purge`]
+//! tidies up.
 
 mod gate;
 mod giving;
+mod pieces;
 mod purge;
 mod taking;
 
 use serde::{Deserialize, Serialize};
 
 use self::giving::Giving;
-use super::{Leader, queue::Queue};
+use super::{effects::Effects, executor::Executor, queue::Queue, workflows::Workflows};
 use crate::{
     Event, Layout, Message, Micros, Point, ShardId, Slots, SplitStage,
-    context::Context,
+    context::{Context, Environment},
     message::LeaderMessage,
+    speculation::Fates,
     state_machine::{Attempt, Item, Piece, ShareChange, StateMachine, Walk},
 };
 
@@ -53,10 +56,13 @@ impl SplitMessage {
 }
 
 pub struct Split {
+    shard: ShardId,
     /// The slots whose work runs here now: those that the shard owns, less any that are frozen.
     open: Slots,
     /// Work for slots that are frozen, or that have not come yet.
     waiting: Queue<LeaderMessage>,
+    /// Work that has waited, and that the leader has yet to take back.
+    unblocked: Queue<LeaderMessage>,
     giving: Option<Box<Giving>>,
     attempts: u64,
     /// The index of the last release, until it is durable and announced.
@@ -66,61 +72,89 @@ pub struct Split {
 }
 
 impl Split {
-    pub fn new(state_machine: &StateMachine, context: &Context) -> Split {
+    pub fn new(state_machine: &StateMachine, env: &Environment) -> Split {
         // An earlier leader may have died before it told anyone.
         let released_at = (state_machine.head.share.depth > 0).then_some(state_machine.head.last.index);
-        let (open, waiting) = (state_machine.slots(context), Queue::default());
-        Split { open, waiting, giving: None, attempts: 0, released_at, next_want: 0, purging: None }
-    }
-}
-
-impl Leader {
-    pub(super) fn receive_split(&mut self, message: SplitMessage, context: &mut Context) {
-        // The child asks again, so anything may be dropped.
-        if !self.takes_work(context) {
-            return;
+        let (open, waiting) = (state_machine.slots(&env.layout), Queue::default());
+        Split {
+            shard: state_machine.shard,
+            open,
+            waiting,
+            unblocked: Queue::default(),
+            giving: None,
+            attempts: 0,
+            released_at,
+            next_want: 0,
+            purging: None,
         }
+    }
+
+    /// The child asks again, so the leader may drop any of these.
+    pub fn receive(
+        &mut self,
+        message: SplitMessage,
+        effects: &mut Effects,
+        workflows: &mut Workflows,
+        executor: &mut Executor,
+        context: &mut Context,
+    ) {
         match message {
-            SplitMessage::Want { child, attempt, batches } => self.hear_want(child, attempt, batches, context),
-            _ if self.state_machine.is_serving(context) => {}
-            SplitMessage::Begin(attempt) => self.begin_taking(attempt, context),
-            SplitMessage::Batch { attempt, number, pieces } => self.take_batch(attempt, number, pieces, context),
-            SplitMessage::Released => self.begin_serving(context),
+            SplitMessage::Want { child, attempt, batches } => {
+                self.hear_want(child, attempt, batches, effects, executor, context)
+            }
+            _ if executor.state_machine().is_serving(&context.layout) => {}
+            SplitMessage::Begin(attempt) => self.begin_taking(attempt, executor, context),
+            SplitMessage::Batch { attempt, number, pieces } => {
+                self.take_batch(attempt, number, pieces, executor, context)
+            }
+            SplitMessage::Released => self.begin_serving(workflows, executor, context),
         }
     }
 
     /// Runs every turn, since a frozen slot's callers are waiting.
-    pub(super) fn resume_split(&mut self, context: &mut Context) {
-        if self.split.giving.is_some() {
-            self.go_on_giving(context);
+    pub fn resume(
+        &mut self,
+        is_draining: bool,
+        effects: &Effects,
+        workflows: &mut Workflows,
+        executor: &mut Executor,
+        context: &mut Context,
+    ) {
+        if self.giving.is_some() && !is_draining {
+            self.go_on_giving(effects, workflows, executor, context);
         }
-        if self.split.released_at.is_some() && !self.has_unsaved_release(context) {
-            self.split.released_at = None;
-            context.fates.learn_depth(self.shard, self.state_machine.head.share.depth);
+        if self.released_at.is_some() && !self.has_unsaved_release(executor, &context.fates) {
+            self.released_at = None;
+            context.fates.learn_depth(self.shard, executor.head().share.depth);
         }
     }
 
-    pub(super) fn tend_split(&mut self, context: &mut Context) {
-        self.tend_giving(context);
-        if self.takes_work(context) {
-            self.purge_some(context);
-            self.want_if_due(context);
+    pub fn tick(&mut self, may_log: bool, effects: &Effects, executor: &mut Executor, context: &mut Context) {
+        self.tend_giving(effects, executor, context);
+        if may_log {
+            self.purge_some(executor, context);
+            self.want_if_due(executor, context);
         }
     }
 
-    pub(super) fn has_unsaved_release(&self, context: &Context) -> bool {
-        let is_durable = |index| context.fates.frontier(self.shard) >= Some(Point { index, ..self.point() });
-        self.split.released_at.is_some_and(|index| !is_durable(index))
+    /// Each of the three calls above may open slots, and must be followed by this.
+    pub fn move_unblocked_to(&mut self, held: &mut Queue<LeaderMessage>) {
+        held.append(&mut self.unblocked);
     }
 
-    fn change_share(&mut self, change: ShareChange, context: &mut Context) {
-        self.log(Item::Share(Box::new(change)), context);
+    pub fn has_unsaved_release(&self, executor: &Executor, fates: &Fates) -> bool {
+        let is_durable = |index| fates.frontier(self.shard) >= Some(Point { index, ..executor.point() });
+        self.released_at.is_some_and(|index| !is_durable(index))
     }
+}
 
-    fn tell_once_saved(&mut self, shard: ShardId, message: SplitMessage, context: &mut Context) {
-        let message = Message::ForLeader { shard, sender: None, message: LeaderMessage::Split(Box::new(message)) };
-        self.send_once_saved(context.leader_of(shard), message, context);
-    }
+fn change_share(change: ShareChange, executor: &mut Executor, context: &mut Context) {
+    executor.log(Item::Share(Box::new(change)), context);
+}
+
+fn tell_once_saved(shard: ShardId, message: SplitMessage, executor: &mut Executor, context: &mut Context) {
+    let message = Message::ForLeader { shard, sender: None, message: LeaderMessage::Split(Box::new(message)) };
+    executor.send_once_saved(context.leader_of(shard), message, context);
 }
 
 fn report(child: ShardId, stage: SplitStage, context: &mut Context) {

@@ -1,53 +1,60 @@
 //! The child's side of a split. It pulls, so it sets the pace, and its log alone says how far it has got.
 
-use super::{SplitMessage, report};
+use super::{Split, SplitMessage, change_share, report, tell_once_saved};
 use crate::{
     SplitStage,
     context::Context,
-    shard::{Leader, retention::Retention},
+    shard::{executor::Executor, workflows::Workflows},
     state_machine::{Attempt, Piece, ShareChange},
 };
 
-impl Leader {
-    pub(super) fn want_if_due(&mut self, context: &mut Context) {
-        if context.now >= self.split.next_want && !self.state_machine.is_serving(context) {
+impl Split {
+    pub(super) fn want_if_due(&mut self, executor: &mut Executor, context: &mut Context) {
+        if context.now >= self.next_want && !executor.state_machine().is_serving(&context.layout) {
             context.layout.parent(self.shard).into_iter().for_each(|(parent, _)| context.locate(parent));
-            self.want(context);
+            self.want(executor, context);
         }
     }
 
-    fn want(&mut self, context: &mut Context) {
-        let share = &self.state_machine.head.share;
+    fn want(&mut self, executor: &mut Executor, context: &mut Context) {
+        let share = &executor.head().share;
         let Some((parent, _)) = context.layout.parent(self.shard).filter(|_| !share.has_strays) else { return };
         let want = SplitMessage::Want { child: self.shard, attempt: share.attempt, batches: share.batches };
-        self.split.next_want = context.now + context.settings.resend_after();
-        self.tell_once_saved(parent, want, context);
+        self.next_want = context.now + context.settings.resend_after();
+        tell_once_saved(parent, want, executor, context);
     }
 
-    pub(super) fn begin_taking(&mut self, attempt: Attempt, context: &mut Context) {
-        let share = &self.state_machine.head.share;
+    pub(super) fn begin_taking(&mut self, attempt: Attempt, executor: &mut Executor, context: &mut Context) {
+        let share = &executor.head().share;
         if attempt > share.attempt {
             report(self.shard, if share.rows > 0 { SplitStage::StartedOver } else { SplitStage::Copying }, context);
-            self.change_share(ShareChange::Begin(attempt), context);
-            self.want(context);
+            change_share(ShareChange::Begin(attempt), executor, context);
+            self.want(executor, context);
         }
     }
 
-    pub(super) fn take_batch(&mut self, attempt: Attempt, number: u64, pieces: Vec<Piece>, context: &mut Context) {
-        let share = &self.state_machine.head.share;
+    pub(super) fn take_batch(
+        &mut self,
+        attempt: Attempt,
+        number: u64,
+        pieces: Vec<Piece>,
+        executor: &mut Executor,
+        context: &mut Context,
+    ) {
+        let share = &executor.head().share;
         if (attempt, number) == (share.attempt, share.batches) && !share.has_strays {
-            self.change_share(ShareChange::Import(pieces), context);
-            self.want(context);
+            change_share(ShareChange::Import(pieces), executor, context);
+            self.want(executor, context);
         }
     }
 
     /// The release is a fact, so work can start at once. If this entry is lost, so is that work, and the next leader
     /// asks again.
-    pub(super) fn begin_serving(&mut self, context: &mut Context) {
-        self.change_share(ShareChange::Serve, context);
-        self.fresh_point(context);
-        self.retention = Retention::new(&self.state_machine.head.aging, context);
-        self.reopen(context);
+    pub(super) fn begin_serving(&mut self, workflows: &mut Workflows, executor: &mut Executor, context: &mut Context) {
+        change_share(ShareChange::Serve, executor, context);
+        executor.fresh_point(context);
+        workflows.inherit_age(&executor.head().aging, context);
+        self.reopen(executor, context);
         report(self.shard, SplitStage::Serving, context);
     }
 }

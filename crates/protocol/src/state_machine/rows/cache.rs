@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::{ChangedRows, context::Context};
+use crate::{ChangedRows, context::StoreReader};
 
 const GENERATION_BYTES: usize = 4 << 20;
 
@@ -24,10 +24,10 @@ impl Cache {
         Some(without_label(value))
     }
 
-    pub fn insert(&mut self, key: &[u8], value: Option<&[u8]>, context: &mut Context) {
+    pub fn insert(&mut self, key: &[u8], value: Option<&[u8]>, store: &mut StoreReader) {
         if self.young.bytes() >= GENERATION_BYTES {
             let fresh = ChangedRows::with_capacity(self.young.len());
-            context.dispose(std::mem::replace(&mut self.old, std::mem::replace(&mut self.young, fresh)));
+            store.evict(std::mem::replace(&mut self.old, std::mem::replace(&mut self.young, fresh)));
         }
         self.young.insert(key, value);
     }

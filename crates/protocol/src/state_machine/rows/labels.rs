@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashSet;
 
 use super::{Rows, key_after};
-use crate::{Slot, Slots, codec, context::Context};
+use crate::{Slot, Slots, codec, context::StoreReader};
 
 pub fn labelled(value: &[u8], slot: Slot) -> Bytes {
     [value, &[slot]].concat().into()
@@ -47,7 +47,7 @@ impl Walk {
     }
 
     /// About `limit` bytes of rows as they are now, with their labels.
-    pub fn next(&mut self, rows: &Rows, limit: usize, context: &mut Context) -> Vec<(Bytes, Option<Bytes>)> {
+    pub fn next(&mut self, rows: &Rows, limit: usize, store: &mut StoreReader) -> Vec<(Bytes, Option<Bytes>)> {
         let (mut met, mut size) = (vec![], 0);
         let mut meet = |key: Bytes, value: Option<Bytes>| {
             size += key.len() + value.as_ref().map_or(0, Bytes::len);
@@ -56,12 +56,12 @@ impl Walk {
         };
         let mut has_room = true;
         while has_room && let Some(key) = self.keys.pop_front() {
-            let value = rows.newer_than_stored(&key).unwrap_or_else(|| context.store.get(rows.shard, &key));
+            let value = rows.newer_than_stored(&key).unwrap_or_else(|| store.get(rows.shard, &key));
             has_room = meet(key, value);
         }
         if let Some(first) = self.next_stored.take_if(|_| has_room) {
-            let mut stored = context.store.view(rows.shard, &first).rows;
-            while let Some((key, value)) = stored.next().and_then(|row| context.store.check(row)) {
+            let mut stored = store.view(rows.shard, &first).rows;
+            while let Some((key, value)) = stored.next().and_then(|row| store.check(row)) {
                 if !meet(key.clone(), rows.newer_than_stored(&key).unwrap_or(Some(value))) {
                     self.next_stored = Some(key_after(&key));
                     break;

@@ -14,7 +14,7 @@ use self::{
     cache::Cache,
     labels::{Watch, unlabelled},
 };
-use crate::{ChangedRows, Row, ShardId, Slot, Slots, codec, context::Context};
+use crate::{ChangedRows, Row, ShardId, Slot, Slots, codec, context::StoreReader};
 
 const DECODED_POOLS: usize = 50_000;
 
@@ -52,14 +52,14 @@ impl Rows {
     }
 
     /// For a key that is unlikely to be read again.
-    pub fn get_once(&self, key: &[u8], context: &mut Context) -> Option<Bytes> {
-        self.unsaved(key).unwrap_or_else(|| context.store.get(self.shard, key)).map(unlabelled)
+    pub fn get_once(&self, key: &[u8], store: &mut StoreReader) -> Option<Bytes> {
+        self.unsaved(key).unwrap_or_else(|| store.get(self.shard, key)).map(unlabelled)
     }
 
-    pub fn get(&mut self, key: &Bytes, context: &mut Context) -> Option<Bytes> {
+    pub fn get(&mut self, key: &Bytes, store: &mut StoreReader) -> Option<Bytes> {
         self.cache.get(key).unwrap_or_else(|| {
-            let value = self.unsaved(key).unwrap_or_else(|| context.store.get(self.shard, key));
-            self.cache.insert(key, value.as_deref(), context);
+            let value = self.unsaved(key).unwrap_or_else(|| store.get(self.shard, key));
+            self.cache.insert(key, value.as_deref(), store);
             value.map(unlabelled)
         })
     }
@@ -74,30 +74,30 @@ impl Rows {
         self.change(&key, value.as_deref().map(|value| [value, std::slice::from_ref(&slot)]));
     }
 
-    pub fn counter(&mut self, key: &Bytes, context: &mut Context) -> i128 {
-        self.get(key, context).and_then(|bytes| context.store.check(codec::decode(&bytes))).unwrap_or(0)
+    pub fn counter(&mut self, key: &Bytes, store: &mut StoreReader) -> i128 {
+        self.get(key, store).and_then(|bytes| store.check(codec::decode(&bytes))).unwrap_or(0)
     }
 
-    pub fn add(&mut self, key: Bytes, amount: i64, slot: Slot, context: &mut Context) {
-        let sum = self.counter(&key, context) + i128::from(amount);
+    pub fn add(&mut self, key: Bytes, amount: i64, slot: Slot, store: &mut StoreReader) {
+        let sum = self.counter(&key, store) + i128::from(amount);
         self.set(key, Some(codec::encode(&sum)), slot);
     }
 
-    fn pool_entry(&mut self, key: &Bytes, context: &mut Context) -> &mut (Taken, Option<Slot>) {
+    fn pool_entry(&mut self, key: &Bytes, store: &mut StoreReader) -> &mut (Taken, Option<Slot>) {
         if !self.pools.contains_key(key) {
-            let stored = self.get_once(key, context).and_then(|bytes| context.store.check(codec::decode(&bytes)));
+            let stored = self.get_once(key, store).and_then(|bytes| store.check(codec::decode(&bytes)));
             self.pools.insert(key.clone(), (stored.unwrap_or_default(), None));
         }
         self.pools.get_mut(key).expect("it was just loaded")
     }
 
-    pub fn pool(&mut self, key: &Bytes, context: &mut Context) -> &Taken {
-        &self.pool_entry(key, context).0
+    pub fn pool(&mut self, key: &Bytes, store: &mut StoreReader) -> &Taken {
+        &self.pool_entry(key, store).0
     }
 
-    pub fn mark(&mut self, key: &Bytes, items: &[u32], taken: bool, slot: Slot, context: &mut Context) {
+    pub fn mark(&mut self, key: &Bytes, items: &[u32], taken: bool, slot: Slot, store: &mut StoreReader) {
         self.note_change(key, slot);
-        let (pool, changed) = self.pool_entry(key, context);
+        let (pool, changed) = self.pool_entry(key, store);
         let is_first_change = changed.replace(slot).is_none();
         for item in items.iter().map(|&item| u64::from(item)) {
             if taken { pool.insert(item..item + 1) } else { pool.remove(item..item + 1) }
@@ -112,12 +112,12 @@ impl Rows {
         prefix: &[u8],
         first: &[u8],
         limit: usize,
-        context: &mut Context,
+        store: &mut StoreReader,
     ) -> (Vec<Row>, bool) {
-        let mut stored = context.store.view(self.shard, first).rows;
+        let mut stored = store.view(self.shard, first).rows;
         let (mut page, mut size) = (BTreeMap::new(), 0);
         while size < limit
-            && let Some((key, value)) = stored.next().and_then(|row| context.store.check(row))
+            && let Some((key, value)) = stored.next().and_then(|row| store.check(row))
             && key.starts_with(prefix)
         {
             size += key.len() + value.len();
@@ -134,7 +134,7 @@ impl Rows {
         let rows: Vec<Row> = page.into_iter().filter_map(shown).collect();
         match stopped_at {
             // A page of nothing but deleted rows would leave the caller no key to go on from.
-            Some(last) if rows.is_empty() => self.page(slots, prefix, &key_after(&last), limit, context),
+            Some(last) if rows.is_empty() => self.page(slots, prefix, &key_after(&last), limit, store),
             _ => (rows, stopped_at.is_some()),
         }
     }
@@ -148,7 +148,7 @@ impl Rows {
     }
 
     /// Sets the changes so far aside for a checkpoint. They stay readable until [`thaw`](Self::thaw).
-    pub fn freeze(&mut self, context: &mut Context) -> Arc<ChangedRows> {
+    pub fn freeze(&mut self, store: &mut StoreReader) -> Arc<ChangedRows> {
         assert!(self.frozen.is_none(), "one checkpoint at a time");
         let mut encoded = vec![];
         for key in self.changed_pools.drain(..) {
@@ -161,10 +161,10 @@ impl Rows {
             }
         }
         if self.pools.len() > DECODED_POOLS {
-            context.dispose(std::mem::take(&mut self.pools));
+            store.evict(std::mem::take(&mut self.pools));
         }
         if self.cache.is_bloated() {
-            context.dispose(std::mem::take(&mut self.cache));
+            store.evict(std::mem::take(&mut self.cache));
         }
         // Sized for as many again, because growing a large index stalls the node.
         let fresh = ChangedRows::with_capacity(self.changed.len());
@@ -172,18 +172,16 @@ impl Rows {
     }
 
     /// The frozen changes are in the store now, or are about to be forgotten with the rest.
-    pub fn thaw(&mut self, context: &mut Context) {
-        context.dispose(self.frozen.take());
+    #[must_use = "it is large, and should be freed away from this thread"]
+    pub fn thaw(&mut self) -> impl Send + use<> {
+        self.frozen.take()
     }
 
     /// Goes back to the last checkpoint.
-    pub fn forget_changes(&mut self, context: &mut Context) {
+    #[must_use = "it is large, and should be freed away from this thread"]
+    pub fn forget_changes(&mut self) -> impl Send + use<> {
         self.changed_pools.clear();
-        context.dispose((
-            std::mem::take(&mut self.changed),
-            std::mem::take(&mut self.pools),
-            std::mem::take(&mut self.cache),
-        ));
+        (std::mem::take(&mut self.changed), std::mem::take(&mut self.pools), std::mem::take(&mut self.cache))
     }
 }
 

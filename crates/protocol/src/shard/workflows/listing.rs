@@ -2,15 +2,19 @@
 
 use bytes::Bytes;
 
-use super::{Leader, Then, batch::take_about, runs::Run};
+use super::{Run, Workflows, replay::journals};
 use crate::{
     Cursor, Failure, JournalLine, Response, RunId, RunReport, RunState, ShardRequest,
     application::shorten,
     codec,
-    context::Context,
+    context::{Context, Environment},
     message::{ClientId, Hop},
+    shard::{
+        batch::take_about,
+        executor::{Executor, Then},
+    },
     speculation::Tag,
-    state_machine::{Ending, Start, Write, key_after},
+    state_machine::{Ending, Head, Start, StateMachine, Write, key_after},
 };
 
 const PAGE_BYTES: usize = 64 << 10;
@@ -19,64 +23,64 @@ const PAGE_BYTES: usize = 64 << 10;
 const SHOWN: usize = 20;
 const LINE_BYTES: usize = 512;
 
-impl Leader {
-    pub(super) fn list_runs(&mut self, client: ClientId, from: Cursor, context: &mut Context) {
-        let mut tag = Tag::from(self.fresh_point(context));
+impl Workflows {
+    pub fn list_runs(&self, client: ClientId, from: Cursor, executor: &mut Executor, context: &mut Context) {
+        let mut tag = Tag::from(executor.fresh_point(context));
         let response = match &from {
             Cursor::Live(first) => {
-                let mut live = self.runs.live.range(first.unwrap_or(RunId::first(self.shard))..);
+                let mut live = self.live.range(first.unwrap_or(RunId::first(self.shard))..);
                 let page = live.by_ref().inspect(|(_, run)| tag.merge(&run.progress.tag));
                 let runs = take_about(PAGE_BYTES, page.map(|(_, run)| summarise(run, context)), codec::size);
                 Response::Runs { runs, next: live.next().map(|(&id, _)| Cursor::Live(Some(id))) }
             }
-            Cursor::Ended(first) => self.list_endings(first, context),
+            Cursor::Ended(first) => list_endings(first, executor.state_machine(), context),
         };
         let request = Some(ShardRequest::List(from));
-        self.wait(tag, false, Then::Respond { client, response, request }, context);
+        executor.wait(tag, false, Then::Respond { client, response, request }, context);
     }
 
-    fn list_endings(&mut self, first: &[u8], context: &mut Context) -> Response {
-        let slots = self.state_machine.slots(context);
-        let (rows, more) =
-            self.state_machine.rows.page(slots, Start::KEYS, first.max(Start::KEYS), PAGE_BYTES, context);
-        let next = rows.last().filter(|_| more).map(|(key, _)| Cursor::Ended(key_after(key).into()));
-        let report = |(key, value): (Bytes, Bytes)| {
-            let ending: Ending = context.store.check(codec::decode(&value))?;
-            let state = RunState::Ended { failure: ending.outcome.err() };
-            Some(report(
-                &Start { key, input: Bytes::new(), parent: None, is_in_doubt: false },
-                state,
-                ending.rollbacks,
-                context,
-            ))
-        };
-        let endings = rows.into_iter().filter(|(_, row)| !Ending::is_doubt(row));
-        Response::Runs { runs: endings.filter_map(report).collect(), next }
-    }
-
-    pub(super) fn describe_run(&self, id: RunId, context: &Context) -> RunReport {
-        let lines = self.journals(|run| run == id).remove(&id).unwrap_or_default();
+    pub(super) fn describe_run(&self, id: RunId, head: &Head, env: &Environment) -> RunReport {
+        let lines = journals(head, |run| run == id).remove(&id).unwrap_or_default();
         let line = |write| match write {
             Write::Journal { position, result } => Some(JournalLine {
                 step: Some((position + result.succeeded).saturating_sub(result.outcome.is_ok().into())),
-                what: context.application.name_of(result.last),
+                what: env.application.name_of(result.last),
                 failure: result.outcome.as_ref().err().map(Failure::to_string),
             }),
             Write::Occurred(it) => Some(JournalLine { step: None, what: it.to_string(), failure: None }),
             _ => None,
         };
         let journal = lines.into_iter().filter_map(|(write, _)| line(write)).collect();
-        RunReport { journal, ..summarise(&self.runs.live[&id], context) }
+        RunReport { journal, ..summarise(&self.live[&id], env) }
     }
 }
 
-fn summarise(run: &Run, context: &Context) -> RunReport {
+fn list_endings(first: &[u8], state_machine: &StateMachine, context: &mut Context) -> Response {
+    let slots = state_machine.slots(&context.layout);
+    let (rows, more) =
+        state_machine.rows.page(slots, Start::KEYS, first.max(Start::KEYS), PAGE_BYTES, &mut context.store);
+    let next = rows.last().filter(|_| more).map(|(key, _)| Cursor::Ended(key_after(key).into()));
+    let report = |(key, value): (Bytes, Bytes)| {
+        let ending: Ending = context.store.check(codec::decode(&value))?;
+        let state = RunState::Ended { failure: ending.outcome.err() };
+        Some(report(
+            &Start { key, input: Bytes::new(), parent: None, is_in_doubt: false },
+            state,
+            ending.rollbacks,
+            context,
+        ))
+    };
+    let endings = rows.into_iter().filter(|(_, row)| !Ending::is_doubt(row));
+    Response::Runs { runs: endings.filter_map(report).collect(), next }
+}
+
+fn summarise(run: &Run, env: &Environment) -> RunReport {
     let progress = &run.progress;
     let state = match (&progress.ending, progress.why_paused()) {
         (Some(ending), _) => RunState::Ended { failure: ending.outcome.clone().err() },
         (None, Some(why)) => RunState::Paused { why: why.into() },
         (None, None) => {
-            let name = |hop: &Hop| context.application.name_of(hop.handler);
+            let name = |hop: &Hop| env.application.name_of(hop.handler);
             let chains =
                 progress.sent.iter().map(|it| it.command.hops.iter().map(name).collect::<Vec<_>>().join(" > "));
             let mut waiting_for: Vec<String> = chains.take(SHOWN).map(|line| shorten(line, LINE_BYTES)).collect();
@@ -88,10 +92,10 @@ fn summarise(run: &Run, context: &Context) -> RunReport {
             RunState::Running { waiting_for, is_cancelled: progress.is_cancelled }
         }
     };
-    report(&run.start, state, run.discarded.count_ones(), context)
+    report(&run.start, state, run.discarded.count_ones(), env)
 }
 
-fn report(start: &Start, state: RunState, rollbacks: u32, context: &Context) -> RunReport {
-    let workflow = context.application.name_of(start.workflow());
+fn report(start: &Start, state: RunState, rollbacks: u32, env: &Environment) -> RunReport {
+    let workflow = env.application.name_of(start.workflow());
     RunReport { workflow, id: start.id().into(), state, rollbacks, journal: vec![] }
 }

@@ -7,10 +7,9 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
-use super::Leader;
 use crate::{
     Beat, BeatKind, HandlerId, Response, RunId, Settings, TimelineOf,
-    context::Context,
+    context::Environment,
     state_machine::{DedupRecord, Record, Start, Write},
 };
 
@@ -61,11 +60,11 @@ impl Timeline {
         }
     }
 
-    pub fn tick(&mut self) {
+    pub(super) fn tick(&mut self) {
         self.spent = self.spent.saturating_sub(1);
     }
 
-    pub fn acted(&mut self, number: u64, index: u64, record: &Record, context: &Context) {
+    pub(super) fn acted(&mut self, number: u64, index: u64, record: &Record, env: &Environment) {
         let Some(run) = record.origin.map(|origin| origin.run).filter(|&run| is_timed(run)) else { return };
         if self.entries.len() == MOST_BEATS {
             self.entries.pop_front();
@@ -74,35 +73,36 @@ impl Timeline {
             Some(Write::Start(start)) => Some((start.workflow(), start.id().into())),
             _ => None,
         };
-        let (kind, ran) = (kind_of(record), context.wall_time());
+        let (kind, ran) = (kind_of(record), env.wall_time());
         let beat = Beat { run, kind, ran, flushed: None, durable: None, passed: None, discarded: None };
         self.entries.push_back(Entry { number, index, started, beat });
         self.unsaved = (self.unsaved + 1).min(MOST_BEATS);
         self.unflushed = (self.unflushed + 1).min(MOST_BEATS);
     }
 
-    fn flushed(&mut self, index: u64, context: &Context) {
+    /// This leader's own disk holds its log up to `index`.
+    pub fn flushed(&mut self, index: u64, env: &Environment) {
         let oldest = self.entries.len() - self.unflushed;
         for entry in self.entries.range_mut(oldest..).take_while(|entry| entry.index <= index) {
-            entry.beat.flushed = Some(context.wall_time());
+            entry.beat.flushed = Some(env.wall_time());
             self.unflushed -= 1;
         }
     }
 
-    pub fn committed(&mut self, index: u64, context: &Context) {
+    pub(super) fn committed(&mut self, index: u64, env: &Environment) {
         let oldest = self.entries.len() - self.unsaved;
         for entry in self.entries.range_mut(oldest..).take_while(|entry| entry.index <= index) {
-            entry.beat.durable = Some(context.wall_time());
+            entry.beat.durable = Some(env.wall_time());
             self.unsaved -= 1;
         }
     }
 
-    pub fn passed_barrier(&mut self, run: RunId, number: u64, context: &Context) {
-        self.beat(run, number).into_iter().for_each(|beat| beat.passed = Some(context.wall_time()));
+    pub(super) fn passed_barrier(&mut self, run: RunId, number: u64, env: &Environment) {
+        self.beat(run, number).into_iter().for_each(|beat| beat.passed = Some(env.wall_time()));
     }
 
-    pub fn discarded(&mut self, run: RunId, number: u64, context: &Context) {
-        self.beat(run, number).into_iter().for_each(|beat| beat.discarded = Some(context.wall_time()));
+    pub(super) fn discarded(&mut self, run: RunId, number: u64, env: &Environment) {
+        self.beat(run, number).into_iter().for_each(|beat| beat.discarded = Some(env.wall_time()));
     }
 
     fn beat(&mut self, run: RunId, number: u64) -> Option<&mut Beat> {
@@ -120,11 +120,35 @@ impl Timeline {
         self.wanted.push_front(Start::key(workflow, id));
     }
 
-    fn latest_starts(&self, context: &Context) -> impl Iterator<Item = (String, Beat)> {
+    fn latest_starts(&self, env: &Environment) -> impl Iterator<Item = (String, Beat)> {
         self.entries.iter().rev().filter_map(|entry| {
             let (workflow, id) = entry.started.as_ref()?;
-            Some((format!("{}/{id}", context.application.name_of(*workflow)), entry.beat))
+            Some((format!("{}/{id}", env.application.name_of(*workflow)), entry.beat))
         })
+    }
+
+    pub fn answer(&mut self, of: TimelineOf, env: &Environment) -> Response {
+        let runs = match of {
+            TimelineOf::Workflow { workflow, id } => self.newest_run(workflow, &id).into_iter().collect(),
+            TimelineOf::Runs(runs) => runs,
+            TimelineOf::Latest { most } => {
+                return Response::Timeline(self.latest_starts(env).take(most.into()).collect());
+            }
+            TimelineOf::Coming { workflow, id } => {
+                self.want(workflow, &id);
+                return Response::Timeline(vec![]);
+            }
+        };
+        let beats = self.entries.iter().map(|entry| entry.beat);
+        let beats = beats.filter(|beat| runs.binary_search(&beat.run).is_ok());
+        let name = |kind| match kind {
+            BeatKind::Start => "start".into(),
+            BeatKind::Advance => "advance".into(),
+            BeatKind::End => "end".into(),
+            BeatKind::Step { handler, .. } => env.application.name_of(handler),
+            BeatKind::Intent { handler, .. } => format!("{} (intent)", env.application.name_of(handler)),
+        };
+        Response::Timeline(beats.map(|beat| (name(beat.kind), beat)).collect())
     }
 }
 
@@ -139,37 +163,6 @@ fn kind_of(record: &Record) -> BeatKind {
         (_, Some(Write::End(_))) => BeatKind::End,
         (Some(Write::Start(_)), _) => BeatKind::Start,
         _ => BeatKind::Advance,
-    }
-}
-
-impl Leader {
-    /// This leader's own disk holds its log up to `index`.
-    pub fn flushed(&mut self, index: u64, context: &Context) {
-        self.timeline.flushed(index, context);
-    }
-
-    pub(super) fn tell_timeline(&mut self, of: TimelineOf, context: &Context) -> Response {
-        let runs = match of {
-            TimelineOf::Workflow { workflow, id } => self.timeline.newest_run(workflow, &id).into_iter().collect(),
-            TimelineOf::Runs(runs) => runs,
-            TimelineOf::Latest { most } => {
-                return Response::Timeline(self.timeline.latest_starts(context).take(most.into()).collect());
-            }
-            TimelineOf::Coming { workflow, id } => {
-                self.timeline.want(workflow, &id);
-                return Response::Timeline(vec![]);
-            }
-        };
-        let beats = self.timeline.entries.iter().map(|entry| entry.beat);
-        let beats = beats.filter(|beat| runs.binary_search(&beat.run).is_ok());
-        let name = |kind| match kind {
-            BeatKind::Start => "start".into(),
-            BeatKind::Advance => "advance".into(),
-            BeatKind::End => "end".into(),
-            BeatKind::Step { handler, .. } => context.application.name_of(handler),
-            BeatKind::Intent { handler, .. } => format!("{} (intent)", context.application.name_of(handler)),
-        };
-        Response::Timeline(beats.map(|beat| (name(beat.kind), beat)).collect())
     }
 }
 

@@ -2,12 +2,12 @@
 
 use smallvec::SmallVec;
 
-use super::Leader;
+use super::Executor;
 use crate::{NodeId, Point, ShardId, context::Context, message::Notice, speculation::Fate};
 
-impl Leader {
+impl Executor {
     /// Promises the listener's leader a notice for this index.
-    pub(super) fn announce(&mut self, index: u64, listener: ShardId, context: &Context) {
+    pub fn announce(&mut self, index: u64, listener: ShardId, context: &Context) {
         let node = context.leader_of(listener);
         if !context.is_here(node, listener) && context.settings.speculate {
             self.watchers.insert((index, node, listener));
@@ -30,7 +30,7 @@ impl Leader {
         owed.into_iter().for_each(|(node, listener)| context.notify(node, Notice { point, listener }));
     }
 
-    pub(super) fn answer_watch(&mut self, from: NodeId, Notice { point, listener }: Notice, context: &mut Context) {
+    pub fn answer_watch(&mut self, from: NodeId, Notice { point, listener }: Notice, context: &mut Context) {
         if point.incarnation < self.incarnation {
             context.tell_descriptor(from, self.shard);
         } else if context.fates.of_point(point) == Fate::Durable {

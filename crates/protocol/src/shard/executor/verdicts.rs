@@ -3,15 +3,12 @@
 //! Rollback is nothing more than this. Tags are transitive, so every dependent of a lost point holds that point
 //! itself, and each shard decides alone.
 
-use std::collections::BTreeSet;
-
-use super::Leader;
+use super::Executor;
 use crate::{
     Event, MILLISECOND, Micros, Point, RunId, Trace,
-    context::Context,
-    message::LeaderMessage,
-    speculation::{Fate, Tag},
-    state_machine::{Item, Origin, Record, Undecided, Write},
+    context::{Context, Environment},
+    speculation::Fate,
+    state_machine::{Item, Record, Undecided},
 };
 
 /// Nobody waits for these verdicts, so they are gathered: by time when the shard is quiet, by count when it is busy.
@@ -33,29 +30,25 @@ impl Sweeps {
     }
 }
 
-impl Leader {
-    pub(super) fn sweep_if_due(&mut self, context: &mut Context) {
-        if context.now >= self.sweeps.due_at {
-            self.sweep_and_ask(context);
-        }
+impl Executor {
+    pub fn is_sweep_due(&self, now: Micros) -> bool {
+        now >= self.sweeps.due_at
+    }
+
+    /// A sweep would hold up the results of the turn that it ran in, so it waits for a spare one while it can.
+    pub fn is_crowded(&self, env: &Environment) -> bool {
+        let is_overdue = self.state_machine.head.next_number >= self.sweeps.due_at_number + SWEEP_ACTIONS;
+        self.wants_sweep() && (env.has_time_to_spare || is_overdue)
     }
 
     pub fn wants_sweep(&self) -> bool {
         self.state_machine.head.next_number >= self.sweeps.due_at_number
     }
 
-    /// A sweep would hold up the results of the turn that it ran in, so it waits for a spare one while it can.
-    pub(super) fn sweep_if_crowded(&mut self, context: &mut Context) {
-        let is_overdue = self.state_machine.head.next_number >= self.sweeps.due_at_number + SWEEP_ACTIONS;
-        if self.wants_sweep() && (context.has_time_to_spare || is_overdue) {
-            self.sweep_and_ask(context);
-        }
-    }
+    pub fn sweep_and_ask(&mut self, context: &mut Context) {
+        // Young actions are left for later: most runs are then over before their steps settle, and those steps need
+        // never be remembered.
 
-    fn sweep_and_ask(&mut self, context: &mut Context) {
-        // Low watermarks go first, and young actions are left for later: most runs are then over before their steps
-        // settle, and those steps need never be remembered.
-        self.log_watermarks(context);
         let ripe = context.now.saturating_sub(2 * context.settings.flush + 20 * MILLISECOND);
         let most = self.sweeps.most_to_settle(self.state_machine.head.next_number);
         let candidates = self.state_machine.head.undecided.iter().take_while(|(_, action)| action.since <= ripe);
@@ -77,17 +70,9 @@ impl Leader {
         self.sweeps.due_at_number = self.state_machine.head.next_number + actions;
     }
 
-    /// Decides what can be decided, replays those of this shard's own runs that this rewound, and gives them.
-    pub(super) fn sweep(&mut self, context: &mut Context) -> BTreeSet<RunId> {
-        let rewound = self.decide(context);
-        if !rewound.is_empty() {
-            self.replay_runs(|run| rewound.contains(&run), context);
-        }
-        rewound
-    }
-
-    /// Decides every action that can be decided, and gives the runs that must now be replayed.
-    pub(super) fn decide(&mut self, context: &mut Context) -> BTreeSet<RunId> {
+    /// Decides every action that can be decided. `on_discard` gets the record of each orphan, and the point that it
+    /// lost.
+    pub fn decide(&mut self, on_discard: impl FnMut(&Record, Point, &mut Context), context: &mut Context) {
         let (mut settled, mut orphans) = (vec![], vec![]);
         for (number, action) in self.state_machine.head.undecided.iter() {
             match context.fates.of(&action.tag()) {
@@ -97,14 +82,22 @@ impl Leader {
             }
         }
         self.settle(&settled, context);
-        if orphans.is_empty() { BTreeSet::new() } else { self.discard(orphans, context) }
+        if !orphans.is_empty() {
+            self.discard(orphans, on_discard, context);
+        }
+    }
+
+    /// For an action of this run that the barrier has just released.
+    pub fn settle_released(&mut self, run: RunId, number: u64, context: &mut Context) {
+        self.settle(&[number], context);
+        self.timeline.passed_barrier(run, number, context);
     }
 
     /// Settles these actions, if they are not yet, after all that they built on.
     ///
     /// A point is dropped from a tag once *someone* knows it durable, so an action can look settled here while one that
     /// it built on does not. That one is settled too, and its writes must land first.
-    pub(super) fn settle(&mut self, numbers: &[u64], context: &mut Context) {
+    fn settle(&mut self, numbers: &[u64], context: &mut Context) {
         let mut settled = Vec::with_capacity(numbers.len());
         let mut waiting: Vec<(u64, Point, Record)> = vec![];
         for &number in numbers {
@@ -119,7 +112,7 @@ impl Leader {
                     .find(|it| self.state_machine.head.undecided.contains(*it));
                 if let Some((number, point, record)) = waiting.pop_if(|_| next.is_none()) {
                     self.versions.remove(number, &record);
-                    self.state_machine.settle(record, context);
+                    self.state_machine.settle(record, &mut context.for_applying());
                     context.trace(|| Trace::Settled { point, number });
                     settled.push(number);
                 }
@@ -130,46 +123,22 @@ impl Leader {
         }
     }
 
-    fn discard(&mut self, orphans: Vec<(u64, Point)>, context: &mut Context) -> BTreeSet<RunId> {
-        let (mut rewound, mut unborn) = (BTreeSet::new(), vec![]);
+    fn discard(
+        &mut self,
+        orphans: Vec<(u64, Point)>,
+        mut on_discard: impl FnMut(&Record, Point, &mut Context),
+        context: &mut Context,
+    ) {
         for &(number, lost) in &orphans {
             let action = &self.state_machine.head.undecided[number];
             let record = action.record();
             self.versions.remove(number, &record);
             context.trace(|| Trace::Discarded { point: action.point, number });
-            if let Some(origin) = record.origin {
-                self.timeline.discarded(origin.run, number, context);
-                rewound.extend(record.advances_run().then_some(origin.run));
-                unborn.extend(matches!(record.writes.first(), Some(Write::Start(_))).then_some(origin.run));
-                self.report_orphan(origin, &record.tag, lost, 1, context);
-            }
+            record.origin.into_iter().for_each(|origin| self.timeline.discarded(origin.run, number, context));
+            on_discard(&record, lost, context);
         }
-        // Only a child has a start that can be discarded. Its parent, if it still wants it, starts another.
-        unborn.into_iter().for_each(|run| drop(self.remove_run(run)));
         context.report(Event::RolledBack { shard: self.shard, actions: orphans.len() });
         self.log(Item::Discarded(orphans.into_iter().map(|(number, _)| number).collect()), context);
-        rewound
-    }
-
-    /// Tells the workflow, which holds the inputs that a rollback loses, and counts the loss for the recovery's report.
-    pub(super) fn report_orphan(
-        &mut self,
-        origin: Origin,
-        tag: &Tag,
-        lost: Point,
-        actions: u64,
-        context: &mut Context,
-    ) {
-        let reporter = (self.shard, self.incarnation);
-        context.tallies.after(origin.previous, lost, reporter).discarded += actions;
-        for &point in tag.points().iter().filter(|&&point| context.fates.of_point(point).is_lost()) {
-            context.tallies.note_loss(point, reporter);
-        }
-        if origin.run.home == self.shard {
-            self.count_rollback(origin.run, origin.attempt, lost, context);
-        }
-        let rewind = LeaderMessage::Rewind { run: origin.run, attempt: origin.attempt, lost };
-        context.send_to_leader(origin.run.home, rewind);
     }
 }
 

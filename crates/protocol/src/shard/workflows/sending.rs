@@ -4,23 +4,24 @@ use std::{collections::BTreeSet, ops::Bound};
 
 use smallvec::SmallVec;
 
-use super::{
-    Leader,
-    progress::Sent,
-    runs::{Run, Runs},
-    steps::listener,
-};
+use super::{Run, Workflows, progress::Sent};
 use crate::{
-    Point, RunId, ShardId,
-    context::Context,
+    RunId, ShardId,
+    context::{Context, Environment},
     message::{Handoff, LeaderMessage, Trail},
-    state_machine::Origin,
+    shard::{chain::listener, executor::Executor},
 };
 
-impl Leader {
-    pub(super) fn send_chains(&mut self, id: RunId, mut wanted: impl FnMut(&mut Sent) -> bool, context: &mut Context) {
+impl Workflows {
+    pub(super) fn send_chains(
+        &mut self,
+        id: RunId,
+        mut wanted: impl FnMut(&mut Sent) -> bool,
+        executor: &mut Executor,
+        context: &mut Context,
+    ) {
         let (home, watermark, incarnation) = (self.shard, self.plain_watermark(), self.incarnation);
-        let action_count = self.action_count();
+        let action_count = executor.action_count();
         for which in 0..self.run(id).progress.sent.len() {
             let Run { start, attempt, progress, .. } = self.run(id);
             let sent = &mut progress.sent[which];
@@ -56,32 +57,31 @@ impl Leader {
             let (first, input, resends) = (ahead[ahead.len() - 1].shard, sent.command.input.clone(), sent.resends);
             let due = sent.due;
             let chain = Handoff { trail, ahead, done: 0, input, watermark, resends };
-            if Some(id) <= self.runs.stalled_through {
-                self.runs.agenda.insert((due, id));
+            if Some(id) <= self.stalled_through {
+                self.agenda.insert((due, id));
             }
-            own.into_iter().for_each(|index| self.announce(index, listener, context));
-            self.pass_on(first, LeaderMessage::Chain(Box::new(chain)), resends, context);
+            own.into_iter().for_each(|index| executor.announce(index, listener, context));
+            executor.pass_on(first, LeaderMessage::Chain(Box::new(chain)), resends, context);
         }
     }
 
     /// A step whose outcome is unknown is never given up.
-    pub(super) fn send_overdue_chains(&mut self, context: &mut Context) {
+    pub(super) fn send_overdue_chains(&mut self, executor: &mut Executor, context: &mut Context) {
         let now = context.now;
         self.note_stalled_runs(context);
-        let due = self.runs.agenda.extract_if(..(now + 1, RunId::first(self.shard)), |_| true);
-        let overdue: BTreeSet<RunId> = due.map(|(_, id)| id).filter(|id| self.runs.live.contains_key(id)).collect();
+        let due = self.agenda.extract_if(..(now + 1, RunId::first(self.shard)), |_| true);
+        let overdue: BTreeSet<RunId> = due.map(|(_, id)| id).filter(|id| self.live.contains_key(id)).collect();
         let count_resend = |sent: &mut Sent| {
             sent.resends = sent.resends.saturating_add(u8::from(sent.due <= now));
             sent.due <= now
         };
-        overdue.into_iter().for_each(|id| self.send_chains(id, count_resend, context));
+        overdue.into_iter().for_each(|id| self.send_chains(id, count_resend, executor, context));
     }
 
-    fn note_stalled_runs(&mut self, context: &Context) {
-        let Runs { live, stalled_through, stalled, agenda, .. } = &mut self.runs;
-        let is_stalled = |id: &RunId, run: &Run| {
-            id.incarnation < self.incarnation || context.now - run.since >= context.settings.resend_after()
-        };
+    fn note_stalled_runs(&mut self, env: &Environment) {
+        let Workflows { incarnation, live, stalled_through, stalled, agenda, .. } = self;
+        let is_stalled =
+            |id: &RunId, run: &Run| id.incarnation < *incarnation || env.now - run.since >= env.settings.resend_after();
         let unnoted = (stalled_through.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
         for (&id, run) in live.range(unnoted).take_while(|(id, run)| is_stalled(id, run)) {
             (*stalled_through, *stalled) = (Some(id), *stalled + 1);
@@ -90,35 +90,20 @@ impl Leader {
     }
 
     /// Whatever was on its way through these shards may have died with their old leaders.
-    pub(super) fn send_again_through(&mut self, shards: &[ShardId], sent: &BTreeSet<RunId>, context: &mut Context) {
+    pub(super) fn send_again_through(
+        &mut self,
+        shards: &[ShardId],
+        sent: &BTreeSet<RunId>,
+        executor: &mut Executor,
+        context: &mut Context,
+    ) {
         // Hops name roots, and a chain may be anywhere in its root's family.
         let shards: Vec<ShardId> = shards.iter().map(|&shard| context.layout.root(shard)).collect();
         let passes = |sent: &Sent| sent.command.hops.iter().any(|hop| shards.contains(&hop.shard));
-        let touched =
-            self.runs.live.iter().filter(|(id, run)| !sent.contains(id) && run.progress.sent.iter().any(passes));
+        let touched = self.live.iter().filter(|(id, run)| !sent.contains(id) && run.progress.sent.iter().any(passes));
         for id in touched.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.run(id).attempt = self.run(id).attempt.saturating_add(1);
-            self.send_chains(id, |sent| passes(sent), context);
-        }
-    }
-
-    pub(super) fn rewind(&mut self, id: RunId, attempt: u8, lost: Point, context: &mut Context) {
-        self.count_rollback(id, attempt, lost, context);
-        if let Some(run) = self.runs.live.get_mut(&id).filter(|run| run.attempt == attempt && attempt < u8::MAX) {
-            run.attempt += 1;
-            self.send_chains(id, |_| true, context);
-        }
-    }
-
-    /// One cut counts once, though copies of a chain from several attempts may each come back as its orphan.
-    pub(super) fn count_rollback(&mut self, id: RunId, attempt: u8, lost: Point, context: &mut Context) {
-        let is_new = |run: &Run| !run.losses.iter().any(|counted| counted.shares_incarnation_with(&lost));
-        let Some(run) = self.runs.live.get_mut(&id).filter(|run| is_new(run)) else { return };
-        run.losses.push(lost);
-        let bit = Origin::attempt_bit(attempt);
-        if run.discarded & bit == 0 {
-            run.discarded |= bit;
-            context.tallies.of(lost, (self.shard, self.incarnation)).rewound += 1;
+            self.send_chains(id, |sent| passes(sent), executor, context);
         }
     }
 }

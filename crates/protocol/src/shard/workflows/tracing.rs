@@ -3,7 +3,7 @@
 use super::progress::{Progress, Sent};
 use crate::{
     Action, Cause, RunId, StepId, codec,
-    context::Context,
+    context::Environment,
     message::ChainResult,
     state_machine::{Start, Write},
 };
@@ -15,7 +15,7 @@ pub fn trace_advance(
     parent: Option<StepId>,
     cause: Option<&Write>,
     progress: &Progress,
-    context: &Context,
+    env: &Environment,
 ) -> Action {
     let cause = match cause {
         Some(Write::Start(Start { input, .. })) => match parent {
@@ -30,7 +30,7 @@ pub fn trace_advance(
     };
     let unsent = progress.sent.iter().filter(|sent| sent.due == 0);
     let child = |sent: &Sent| {
-        let hop = Some(sent.command.hops[0]).filter(|hop| context.application.is_workflow(hop.handler))?;
+        let hop = Some(sent.command.hops[0]).filter(|hop| env.application.is_workflow(hop.handler))?;
         Some((sent.position, hop, codec::decode(&sent.command.input).ok()?))
     };
     let children = unsent.clone().filter_map(child).collect();

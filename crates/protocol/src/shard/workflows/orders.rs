@@ -2,51 +2,53 @@
 //!
 //! The answer waits at the barrier. If a rollback takes the order with it, the order is carried out again.
 
-use super::{Leader, Then};
+use super::Workflows;
 use crate::{
     Failure, HandlerId, Response, RunId, RunOrder, ShardRequest, Unavailable,
     application::{KEY_BYTES, Occurrence},
     context::Context,
     message::ClientId,
+    shard::executor::{Executor, Then},
     state_machine::{EndedRun, Ending, Start},
 };
 
 const MOST_UNREAD_SIGNALS: usize = 1_000;
 const LARGEST_SIGNAL_BYTES: usize = 64 << 10;
 
-impl Leader {
-    pub(super) fn take_order(
+impl Workflows {
+    pub fn take_order(
         &mut self,
         client: ClientId,
         (workflow, id): (HandlerId, String),
         order: RunOrder,
+        executor: &mut Executor,
         context: &mut Context,
     ) {
         if id.len() > KEY_BYTES {
             return context.respond(client, Response::NotFound);
         }
         let key = Start::key(workflow, &id);
-        let Some(run) = self.unfinished_run(&key, context) else {
-            return match self.past_of(&key, context).0 {
+        let Some(run) = self.unfinished_run(&key, executor, context) else {
+            return match executor.past_of(&key, &mut context.store).0 {
                 Some(EndedRun { ending: Ending { outcome, rollbacks, .. }, .. }) => {
                     context.respond(client, Response::Ended { outcome, rollbacks });
                 }
-                None => self.vouch(client, Response::NotFound, context),
+                None => executor.vouch(client, Response::NotFound, context),
             };
         };
         let request = ShardRequest::Order { workflow, id, order: order.clone() };
         let ending = &self.run(run).progress;
         let ending = ending.ending.is_some().then(|| ending.tag.clone());
-        if let Some(doubt) = self.doubt_about_start(run).or(ending) {
-            return self.wait(doubt, false, Then::Ask { client, request }, context);
+        if let Some(doubt) = self.doubt_about_start(run, executor.head()).or(ending) {
+            return executor.wait(doubt, false, Then::Ask { client, request }, context);
         }
-        let response = self.carry_out(run, order, context);
-        let point = self.fresh_point(context);
+        let response = self.carry_out(run, order, executor, context);
+        let point = executor.fresh_point(context);
         let tag = self.run(run).progress.tag.clone().with(point);
-        self.wait(tag, false, Then::Respond { client, response, request: Some(request) }, context);
+        executor.wait(tag, false, Then::Respond { client, response, request: Some(request) }, context);
     }
 
-    fn carry_out(&mut self, id: RunId, order: RunOrder, context: &mut Context) -> Response {
+    fn carry_out(&mut self, id: RunId, order: RunOrder, executor: &mut Executor, context: &mut Context) -> Response {
         let refuse = |why: &str| Response::Answer(Err(Failure::new(why)));
         let progress = &mut self.run(id).progress;
         match order {
@@ -64,24 +66,26 @@ impl Leader {
                 } else if execution.inbox().unread() >= MOST_UNREAD_SIGNALS {
                     return Response::Unavailable(Unavailable::Overloaded);
                 }
-                self.occur(id, Occurrence::Signal { name, id: signal_id, value }, context);
+                self.occur(id, Occurrence::Signal { name, id: signal_id, value }, executor, context);
             }
             RunOrder::Cancel if progress.can_be_cancelled() => {
-                self.occur(id, Occurrence::Cancelled { by: None }, context);
+                self.occur(id, Occurrence::Cancelled { by: None }, executor, context);
             }
             RunOrder::Resume if progress.paused.is_some() => {
-                self.replay_runs(|run| run == id, context);
+                self.replay_runs(|run| run == id, executor, context);
                 if let Some(why) = &self.run(id).progress.paused {
                     return refuse(&format!("it paused again: {why}"));
                 }
             }
             RunOrder::Kill => {
-                self.kill(id, context);
+                self.kill(id, executor, context);
                 let Ending { outcome, rollbacks, .. } = self.run(id).progress.ending.clone().expect("it was killed");
                 return Response::Ended { outcome, rollbacks };
             }
             RunOrder::Cancel | RunOrder::Resume => {}
-            RunOrder::Describe => return Response::Runs { runs: vec![self.describe_run(id, context)], next: None },
+            RunOrder::Describe => {
+                return Response::Runs { runs: vec![self.describe_run(id, executor.head(), context)], next: None };
+            }
         }
         Response::Done
     }

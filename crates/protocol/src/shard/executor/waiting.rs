@@ -1,17 +1,17 @@
-//! All that a leader waits for at its barrier, and what it does when each wait is over.
+//! All that waits at a shard's barrier. The leader takes each wait that is over to the part that it belongs to.
 
 use bytes::Bytes;
 
-use super::{Leader, steps};
+use super::Executor;
 use crate::{
     Message, NodeId, Response, RunId, ShardId, ShardRequest, StepId,
     context::Context,
     message::{ClientId, Handoff, LeaderMessage},
-    speculation::Tag,
+    speculation::{Fate, Fates, Tag},
 };
 
 /// What happens when a wait at the barrier is over.
-pub(super) enum Then {
+pub enum Then {
     /// A step that waited for someone else's fate runs now, whatever that fate was.
     Step {
         chain: Box<Handoff>,
@@ -69,9 +69,9 @@ impl Then {
     }
 }
 
-impl Leader {
+impl Executor {
     /// Unless the tag's points were `announced` to this shard, their owners must be asked for notices.
-    pub(super) fn wait(&mut self, tag: Tag, announced: bool, then: Then, context: &mut Context) {
+    pub fn wait(&mut self, tag: Tag, announced: bool, then: Then, context: &mut Context) {
         if !announced {
             context.watch(&tag, self.shard);
         }
@@ -84,46 +84,32 @@ impl Leader {
     }
 
     /// More of these shards is known durable. Says whether that ended any wait.
-    pub fn learn_durable(&mut self, shards: &[ShardId], context: &Context) -> bool {
-        if self.barrier.waiting() > 0 {
-            shards.iter().for_each(|&shard| self.barrier.advance(shard, &context.fates));
+    pub fn learn_durable(&mut self, shards: &[ShardId], fates: &Fates) -> bool {
+        if self.has_waiters() {
+            shards.iter().for_each(|&shard| self.barrier.advance(shard, fates));
         }
         self.barrier.has_released()
     }
 
-    pub(super) fn pass_barrier(&mut self, then: Then, is_durable: bool, context: &mut Context) {
-        match (then, is_durable) {
-            // One notice can release any number of these, and each may log a large value.
-            (then @ (Then::Step { .. } | Then::Record { .. } | Then::Ask { .. }), _) if self.open.is_full() => {
-                self.wait(self.point().into(), true, then, context);
-            }
-            (Then::Step { chain, waits }, _) => self.run_step(chain, waits, context),
-            (Then::Record { step, answer, waits }, _) => self.record_answer(step, answer, waits, context),
-            (Then::PassOn { to, message }, true) => context.send_to_leader(to, steps::without_tag(message)),
-            (Then::Call { step, intent }, _) => self.make_call(step, intent, is_durable, context),
-            (Then::Finish { run, end }, true) => self.finish(run, end, context),
-            (Then::Respond { client, response, .. }, true) => context.respond(client, response),
-            (Then::Respond { client, request: Some(request), .. }, false) => {
-                self.pass_barrier(Then::Ask { client, request }, false, context);
-            }
-            (Then::Ask { client, request }, _) => self.answer(client, request, context),
-            (Then::Scan { client, table, after }, true) if !self.has_unsaved_release(context) => {
-                self.answer_scan(client, &table, after, context);
-            }
-            (Then::Scan { client, table, after }, _) => {
-                self.answer(client, ShardRequest::Scan { table, after }, context);
-            }
-            (Then::Send { to, message }, true) => context.send(to, message),
-            // The rollback that the same cut caused has dealt with the rest.
-            (_, false) => {}
-        }
-    }
-
     /// Asks again for the notices that are overdue.
-    pub(super) fn tend_waiters(&mut self, context: &mut Context) {
+    pub fn tend_waiters(&mut self, context: &mut Context) {
         // Their ingresses have given up by now. Kept, they would pile up for as long as a shard upstream is down.
         self.barrier.abandon(context.now.saturating_sub(context.settings.request_timeout()), Then::is_for_client);
         let overdue = self.barrier.awaited_since(context.now.saturating_sub(context.settings.ask_after()));
         context.chase(overdue, self.shard);
+    }
+
+    /// A cut may end any wait.
+    pub fn learn_cuts(&mut self, fates: &Fates) {
+        self.barrier.review(fates);
+    }
+
+    /// The waits that are over, each with its tag's fate.
+    pub fn take_released(&mut self) -> Vec<(Then, Fate)> {
+        self.barrier.take_released()
+    }
+
+    pub fn has_waiters(&self) -> bool {
+        self.barrier.waiting() > 0
     }
 }

@@ -2,8 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{queue::Queue, steps::next_hop};
-use crate::{HandlerId, MILLISECOND, Micros, RunId, context::Context, message::Handoff};
+use crate::{
+    HandlerId, MILLISECOND, Micros, RunId,
+    context::Environment,
+    message::Handoff,
+    shard::{chain::next_hop, queue::Queue},
+};
 
 /// Any open call may be left in doubt by a failover, so a backlog must wait before its intents are logged, not after.
 const MOST_OPEN_CALLS: usize = 1_024;
@@ -19,13 +23,13 @@ struct Room {
 }
 
 /// A call stays open for at least a flush, so a very slow disk needs more of them.
-fn capacity(context: &Context) -> usize {
-    MOST_OPEN_CALLS * (context.settings.flush / (100 * MILLISECOND)).max(1) as usize
+fn capacity(env: &Environment) -> usize {
+    MOST_OPEN_CALLS * (env.settings.flush / (100 * MILLISECOND)).max(1) as usize
 }
 
 impl Rooms {
-    pub fn is_full(&self, effect: HandlerId, context: &Context) -> bool {
-        self.0.get(&effect).is_some_and(|room| room.open_calls >= capacity(context))
+    pub fn is_full(&self, effect: HandlerId, env: &Environment) -> bool {
+        self.0.get(&effect).is_some_and(|room| room.open_calls >= capacity(env))
     }
 
     pub fn enter(&mut self, effect: HandlerId) {
@@ -48,10 +52,10 @@ impl Rooms {
     }
 
     /// A step that need wait no longer: there is room for it, or its deadline has passed.
-    pub fn next_due(&mut self, context: &Context) -> Option<(Micros, Box<Handoff>)> {
+    pub fn next_due(&mut self, env: &Environment) -> Option<(Micros, Box<Handoff>)> {
         self.0.iter_mut().find_map(|(&effect, Room { open_calls, backlog })| {
             backlog.pop_if(|(since, _)| {
-                *open_calls < capacity(context) || context.application.call_limits(effect).is_late(*since, context.now)
+                *open_calls < capacity(env) || env.application.call_limits(effect).is_late(*since, env.now)
             })
         })
     }

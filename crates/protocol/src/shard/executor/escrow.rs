@@ -13,7 +13,7 @@ use crate::state_machine::{Items, Write};
 
 impl Transaction<'_> {
     pub(super) fn fits(&mut self, key: &Bytes, amount: i128, limit: i128) -> bool {
-        let wanted = self.state_machine.rows.counter(key, self.context) + self.own_change(key) + amount;
+        let wanted = self.state_machine.rows.counter(key, self.store) + self.own_change(key) + amount;
         let Some(writers) = self.writers(key) else { return wanted <= limit };
         let (at_worst, at_best) = (wanted + writers.takes, wanted - writers.returns);
         if at_best <= limit && limit < at_worst {
@@ -34,7 +34,7 @@ impl Transaction<'_> {
         let writers = self.writers(key);
         let touched = writers.and_then(|writers| writers.items.as_deref());
         let own = self.own_marks(key);
-        let settled = self.state_machine.rows.pool(key, self.context);
+        let settled = self.state_machine.rows.pool(key, self.store);
         let (mut free, mut next) = (Vec::with_capacity(count.min(16)), 1);
         while free.len() < count && next <= u64::from(capacity) {
             if let Some(range) = settled.get(&next).or_else(|| touched?.ranges.get(&next)) {
@@ -103,7 +103,7 @@ impl Transaction<'_> {
     fn is_taken(&mut self, key: &Bytes, item: u32) -> bool {
         let own = self.own_marks(key).into_iter().rfind(|&(marked, _)| marked == item).map(|(_, taken)| taken);
         own.or(self.last_marker(key, item).map(|(_, taken)| taken))
-            .unwrap_or_else(|| self.state_machine.rows.pool(key, self.context).contains(&u64::from(item)))
+            .unwrap_or_else(|| self.state_machine.rows.pool(key, self.store).contains(&u64::from(item)))
     }
 
     fn last_marker(&self, key: &Bytes, item: u32) -> Option<(u64, bool)> {

@@ -7,8 +7,8 @@ use super::versions::{Versions, Writers};
 use crate::{
     Outcome, Transcript,
     application::Access,
-    context::Context,
-    speculation::{Fate, Tag},
+    context::{Environment, StoreReader},
+    speculation::{Fate, Fates, Tag},
     state_machine::{StateMachine, Write},
 };
 
@@ -41,17 +41,20 @@ pub struct Footprint {
 
 impl Footprint {
     /// For a step that fails without its handler having run.
-    pub fn of_refusal(input: &Bytes, outcome: &Outcome, context: &Context) -> Footprint {
+    pub fn of_refusal(input: &Bytes, outcome: &Outcome, env: &Environment) -> Footprint {
         let transcript =
             || Transcript { uses: vec![], outcome: outcome.clone(), input: input.clone(), answer: Bytes::new() };
-        Footprint { transcript: context.settings.trace.then(transcript).map(Box::new), ..Footprint::default() }
+        Footprint { transcript: env.settings.trace.then(transcript).map(Box::new), ..Footprint::default() }
     }
 }
 
+/// It can read, and fill the rows' cache. It has no way to log or to send.
 pub struct Transaction<'a> {
     pub state_machine: &'a mut StateMachine,
     pub versions: &'a Versions,
-    pub context: &'a mut Context,
+    pub env: &'a Environment,
+    pub fates: &'a Fates,
+    pub store: &'a mut StoreReader,
     pub wait_policy: WaitPolicy,
     pub footprint: Footprint,
 }
@@ -80,10 +83,10 @@ impl<'a> Transaction<'a> {
     /// Bounded speculation: work that has stayed unsaved for long is likely lost, and must not taint more.
     pub fn wait_if_stale(&mut self, number: u64) {
         let action = &self.state_machine.head.undecided[number];
-        let is_old = self.context.now.saturating_sub(action.since) > self.context.settings.speculation_window();
+        let is_old = self.env.now.saturating_sub(action.since) > self.env.settings.speculation_window();
         if self.wait_policy != WaitPolicy::None
             && (is_old || action.tag().points().len() > LARGEST_TAG)
-            && self.context.fates.of(&action.full_tag()) != Fate::Durable
+            && self.fates.of(&action.full_tag()) != Fate::Durable
         {
             self.wait_for(number);
         }
@@ -94,7 +97,7 @@ impl<'a> Transaction<'a> {
         let numbers = &self.writers(key)?.numbers;
         let newest = *numbers.last()?;
         // Each version's tag covers those before it, so the newest of the old ones answers for all of them.
-        let horizon = self.context.now.saturating_sub(self.context.settings.speculation_window());
+        let horizon = self.env.now.saturating_sub(self.env.settings.speculation_window());
         let old = numbers.partition_point(|number| self.state_machine.head.undecided[*number].since < horizon);
         if let Some(last_old) = old.checked_sub(1) {
             self.wait_if_stale(numbers[last_old]);
@@ -119,7 +122,7 @@ impl Access for Transaction<'_> {
         }
         match self.read_version(key) {
             Some(writer) => last_set(&self.state_machine.head.undecided[writer].record().writes, key)?.clone(),
-            None => self.state_machine.rows.get(key, self.context),
+            None => self.state_machine.rows.get(key, self.store),
         }
     }
 
@@ -144,7 +147,7 @@ impl Access for Transaction<'_> {
     }
 
     fn used(&mut self, key: &Bytes) -> i64 {
-        let used = self.state_machine.rows.counter(key, self.context) + self.exact_change(key);
+        let used = self.state_machine.rows.counter(key, self.store) + self.exact_change(key);
         used.clamp(i64::MIN.into(), i64::MAX.into()) as i64
     }
 
@@ -170,7 +173,7 @@ impl Access for Transaction<'_> {
 
     fn taken(&mut self, key: &Bytes) -> u64 {
         let settled: u64 =
-            self.state_machine.rows.pool(key, self.context).iter().map(|range| range.end - range.start).sum();
+            self.state_machine.rows.pool(key, self.store).iter().map(|range| range.end - range.start).sum();
         (i128::from(settled) + self.exact_change(key)) as u64
     }
 }

@@ -6,31 +6,33 @@
 
 use bytes::Bytes;
 
-use super::{Leader, steps::next_hop};
+use super::Workflows;
 use crate::{
-    Failure, Outcome, RunId, StepId,
+    Failure, Outcome, RunId, ShardId, StepId,
     application::{ChildStep, KEY_BYTES, Occurrence, Purpose},
     codec,
     context::Context,
-    message::Handoff,
+    message::{Handoff, LeaderMessage},
+    shard::{chain::next_hop, executor::Executor},
     speculation::Tag,
-    state_machine::Start,
+    state_machine::{Head, Start},
 };
 
 /// Parents that are told of one child's end. Any others find it when they ask again.
 const MOST_PARENTS: usize = 64;
 
-impl Leader {
-    pub(super) fn run_child(&mut self, chain: Box<Handoff>, context: &mut Context) {
+impl Workflows {
+    /// Without room for another run, a step that would start one is dropped, and its parent sends it again.
+    pub fn run_child(&mut self, chain: Box<Handoff>, has_room: bool, executor: &mut Executor, context: &mut Context) {
         let step = codec::decode::<ChildStep>(&chain.input).ok().filter(|step| step.id.len() <= KEY_BYTES);
         let Some(ChildStep { id, input, purpose, awaited_at }) = step else {
             let why = format!("a child's id may have {KEY_BYTES} bytes at most");
-            return self.hand_on(chain, Err(Failure::defect(why)), context);
+            return executor.hand_on(chain, Err(Failure::defect(why)), context);
         };
         let workflow = next_hop(&chain).handler;
         let key = Start::key(workflow, &id);
-        if let Some(&delegate) = self.state_machine.head.share.delegated.get(&key) {
-            return self.delegate_child(chain, delegate, context);
+        if let Some(&delegate) = executor.head().share.delegated.get(&key) {
+            return delegate_child(chain, delegate, context);
         }
         let conflict = || Err(Failure::new(format!("the id `{id}` belongs to a workflow with another input")));
         let asker = Some(StepId { position: awaited_at.unwrap_or(chain.step().position), ..chain.step() });
@@ -38,68 +40,89 @@ impl Leader {
         let application = context.application.clone();
         let is_meant =
             |parent, started_with: &[u8]| parent == asker || application.is_same_input(workflow, &input, started_with);
-        if let Some(&run) = self.runs.by_key.get(&key) {
+        if let Some(&run) = self.by_key.get(&key) {
             let start = &self.run(run).start;
             let is_meant = is_meant(start.parent, &start.input);
-            return match self.doubt_about_start(run) {
-                Some(doubt) => self.park(chain, doubt, 0, context),
-                None if !is_meant => self.answer_parent(run, chain, conflict(), context),
-                None => self.serve_parent(run, chain, purpose, context),
+            return match self.doubt_about_start(run, executor.head()) {
+                Some(doubt) => executor.park(chain, doubt, 0, context),
+                None if !is_meant => self.answer_parent(run, chain, conflict(), executor, context),
+                None => self.serve_parent(run, chain, purpose, executor, context),
             };
         }
-        let (ended, is_listed) = self.past_of(&key, context);
+        let (ended, is_listed) = executor.past_of(&key, &mut context.store);
         if let Some(ended) = ended {
             let outcome = match purpose {
                 _ if !is_meant(ended.parent, &ended.input) => conflict(),
                 Purpose::AwaitEnd => ended.ending.outcome,
                 Purpose::Start | Purpose::Cancel => Ok(Bytes::new()),
             };
-            self.hand_on(chain, outcome, context);
-        } else if self.has_room_for_child() {
+            executor.hand_on(chain, outcome, context);
+        } else if has_room {
             let is_in_doubt = is_listed || chain.trail.is_in_doubt;
-            let run = self.start_run(Start { key, input, parent: asker, is_in_doubt }, Some(&chain), context);
-            self.serve_parent(run, chain, purpose, context);
+            let run = self.start_run(Start { key, input, parent: asker, is_in_doubt }, Some(&chain), executor, context);
+            self.serve_parent(run, chain, purpose, executor, context);
         }
     }
 
     /// What must be decided before it is known whether this run exists, apart from this leader's own log.
-    pub(super) fn doubt_about_start(&mut self, id: RunId) -> Option<Tag> {
-        let number = self.run(id).first_action?;
-        let start = self.state_machine.head.undecided.get(number)?;
+    pub(super) fn doubt_about_start(&self, id: RunId, head: &Head) -> Option<Tag> {
+        let number = self.live[&id].first_action?;
+        let start = head.undecided.get(number)?;
         (!start.tag().points().is_empty()).then(|| start.full_tag())
     }
 
-    fn serve_parent(&mut self, id: RunId, chain: Box<Handoff>, purpose: Purpose, context: &mut Context) {
+    fn serve_parent(
+        &mut self,
+        id: RunId,
+        chain: Box<Handoff>,
+        purpose: Purpose,
+        executor: &mut Executor,
+        context: &mut Context,
+    ) {
         if purpose == Purpose::Cancel && self.run(id).progress.can_be_cancelled() {
             let progress = &mut self.run(id).progress;
             progress.tag.merge(&chain.trail.tag);
             progress.unannounced = true;
-            self.occur(id, Occurrence::Cancelled { by: Some(chain.step()) }, context);
+            self.occur(id, Occurrence::Cancelled { by: Some(chain.step()) }, executor, context);
         }
         if purpose != Purpose::AwaitEnd {
-            return self.answer_parent(id, chain, Ok(Bytes::new()), context);
+            return self.answer_parent(id, chain, Ok(Bytes::new()), executor, context);
         }
         let parents = &mut self.run(id).parents;
         parents.retain(|earlier| earlier.step() != chain.step());
         if parents.len() < MOST_PARENTS {
             parents.push(*chain);
         }
-        self.tell_parents(id, context);
+        self.tell_parents(id, executor, context);
     }
 
     /// If the run has ended, its result moves on at once, like any step's.
-    pub(super) fn tell_parents(&mut self, id: RunId, context: &mut Context) {
+    pub(super) fn tell_parents(&mut self, id: RunId, executor: &mut Executor, context: &mut Context) {
         let run = self.run(id);
         let Some(ending) = run.progress.ending.as_ref().filter(|_| !run.parents.is_empty()) else { return };
         let outcome = ending.outcome.clone();
         for chain in std::mem::take(&mut run.parents) {
-            self.answer_parent(id, Box::new(chain), outcome.clone(), context);
+            self.answer_parent(id, Box::new(chain), outcome.clone(), executor, context);
         }
     }
 
-    fn answer_parent(&mut self, id: RunId, mut chain: Box<Handoff>, outcome: Outcome, context: &mut Context) {
+    fn answer_parent(
+        &mut self,
+        id: RunId,
+        mut chain: Box<Handoff>,
+        outcome: Outcome,
+        executor: &mut Executor,
+        context: &mut Context,
+    ) {
         chain.trail.tag.merge(&self.run(id).progress.tag);
         chain.trail.announced = false;
-        self.hand_on(chain, outcome, context);
+        executor.hand_on(chain, outcome, context);
     }
+}
+
+/// The step goes in the slot that the delegate never gives away, so that it is not passed back.
+fn delegate_child(mut chain: Box<Handoff>, delegate: ShardId, context: &mut Context) {
+    let slot = context.layout.slots(delegate, 0).anchor();
+    chain.ahead.last_mut().into_iter().for_each(|hop| (hop.shard, hop.slot) = (delegate, slot));
+    context.send_to_leader(delegate, LeaderMessage::Chain(chain));
 }

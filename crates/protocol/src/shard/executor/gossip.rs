@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::Leader;
+use super::Executor;
 use crate::{Message, Micros, SECOND, ShardId, context::Context, speculation::Tag, state_machine::Undecided};
 
 /// How many actions' tags one round of questions draws on.
@@ -16,7 +16,7 @@ const ANY_LISTENER_TIMEOUT: Micros = SECOND;
 /// How long gossip is given before the owners themselves are asked.
 const OWN_LISTENER_TIMEOUT: Micros = 2 * SECOND;
 
-impl Leader {
+impl Executor {
     pub(super) fn ask_about_undecided(&self, context: &mut Context) {
         let (undecided, flush, now) = (&self.state_machine.head.undecided, context.settings.flush, context.now);
         let older_than = |age: Micros| undecided.values().take_while(move |it| now.saturating_sub(it.since) >= age);

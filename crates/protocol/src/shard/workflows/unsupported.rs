@@ -5,11 +5,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Leader, steps::next_hop};
+use super::Workflows;
 use crate::{
     Event, HandlerId, RunId, ShardId,
     context::Context,
     message::{Handoff, LeaderMessage},
+    shard::chain::next_hop,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,15 +39,15 @@ impl Obstacle {
     }
 }
 
-impl Leader {
-    pub(super) fn refuse_unsupported(&self, chain: &Handoff, context: &mut Context) {
-        let (run, position, handler) = (chain.trail.run, chain.trail.position, next_hop(chain).handler);
-        let refusal = Unsupported { run, position, handler, by: self.shard };
-        context.send_to_leader(run.home, LeaderMessage::Unsupported(refusal));
-    }
+pub fn refuse_unsupported(by: ShardId, chain: &Handoff, context: &mut Context) {
+    let (run, position, handler) = (chain.trail.run, chain.trail.position, next_hop(chain).handler);
+    let refusal = Unsupported { run, position, handler, by };
+    context.send_to_leader(run.home, LeaderMessage::Unsupported(refusal));
+}
 
-    pub(super) fn note_unsupported(&mut self, refusal: Unsupported, context: &mut Context) {
-        let Some(run) = self.runs.live.get_mut(&refusal.run) else { return };
+impl Workflows {
+    pub fn note_unsupported(&mut self, refusal: Unsupported, context: &mut Context) {
+        let Some(run) = self.live.get_mut(&refusal.run) else { return };
         let Some(sent) = run.progress.sent.iter_mut().find(|sent| sent.position == refusal.position) else { return };
         let (shard, step) = (&context.layout.shard(refusal.by).name, context.application.name_of(refusal.handler));
         let why = format!("the build that leads {shard} lacks `{step}`, or has it as another kind of step than began");

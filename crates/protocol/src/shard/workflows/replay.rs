@@ -5,52 +5,56 @@
 
 use std::collections::BTreeMap;
 
-use super::{Leader, progress::Progress, runs::Run};
+use super::{Run, Workflows, progress::Progress};
 use crate::{
     Application, RunId, codec,
     context::Context,
+    shard::executor::Executor,
     speculation::Tag,
-    state_machine::{SavedRun, Write},
+    state_machine::{Head, SavedRun, Write},
 };
 
 /// One write of a run, with the number and tag of its action if that is undecided.
 type Line = (Write, Option<(u64, Tag)>);
 
-impl Leader {
-    pub(super) fn journals(&self, wanted: impl Fn(RunId) -> bool) -> BTreeMap<RunId, Vec<Line>> {
-        let mut journals = BTreeMap::<RunId, Vec<Line>>::new();
-        for (&id, SavedRun { start, journal, step_digest }) in
-            self.state_machine.head.runs.iter().filter(|(id, _)| wanted(**id))
-        {
-            let writes =
-                [Write::Start(start.clone()), Write::Asked(*step_digest)].into_iter().chain(journal.iter().cloned());
-            journals.insert(id, writes.map(|write| (write, None)).collect());
-        }
-        for (number, action) in self.state_machine.head.undecided.iter() {
-            let record = action.record();
-            if let Some(origin) = record.origin.filter(|origin| record.advances_run() && wanted(origin.run)) {
-                let lines = record.writes.into_iter().map(|write| (write, Some((number, action.full_tag()))));
-                journals.entry(origin.run).or_default().extend(lines);
-            }
-        }
-        journals
+pub(super) fn journals(head: &Head, wanted: impl Fn(RunId) -> bool) -> BTreeMap<RunId, Vec<Line>> {
+    let mut journals = BTreeMap::<RunId, Vec<Line>>::new();
+    for (&id, SavedRun { start, journal, step_digest }) in head.runs.iter().filter(|(id, _)| wanted(**id)) {
+        let writes =
+            [Write::Start(start.clone()), Write::Asked(*step_digest)].into_iter().chain(journal.iter().cloned());
+        journals.insert(id, writes.map(|write| (write, None)).collect());
     }
+    for (number, action) in head.undecided.iter() {
+        let record = action.record();
+        if let Some(origin) = record.origin.filter(|origin| record.advances_run() && wanted(origin.run)) {
+            let lines = record.writes.into_iter().map(|write| (write, Some((number, action.full_tag()))));
+            journals.entry(origin.run).or_default().extend(lines);
+        }
+    }
+    journals
+}
 
-    pub(super) fn replay_runs(&mut self, wanted: impl Fn(RunId) -> bool, context: &mut Context) {
-        let journals = self.journals(wanted);
+impl Workflows {
+    pub(super) fn replay_runs(
+        &mut self,
+        wanted: impl Fn(RunId) -> bool,
+        executor: &mut Executor,
+        context: &mut Context,
+    ) {
+        let journals = journals(executor.head(), wanted);
         // Every run must be listed before any sends a chain, because chains carry the low watermark.
         for (&id, journal) in &journals {
             let Some((Write::Start(start), undecided)) = journal.first() else { unreachable!("a start settles first") };
-            self.runs.by_key.insert(start.key.clone(), id);
-            let run = self.runs.live.entry(id).or_insert_with(|| Run::new(start.clone(), context.now));
-            run.discarded |= self.state_machine.head.discarded.get(&id).unwrap_or(&0);
+            self.by_key.insert(start.key.clone(), id);
+            let run = self.live.entry(id).or_insert_with(|| Run::new(start.clone(), context.now));
+            run.discarded |= executor.head().discarded.get(&id).unwrap_or(&0);
             run.first_action = undecided.as_ref().map(|(number, _)| *number);
             run.attempt = run.attempt.saturating_add(1);
         }
-        journals.into_iter().for_each(|(id, journal)| self.replay(id, journal, context));
+        journals.into_iter().for_each(|(id, journal)| self.replay(id, journal, executor, context));
     }
 
-    fn replay(&mut self, id: RunId, journal: Vec<Line>, context: &mut Context) {
+    fn replay(&mut self, id: RunId, journal: Vec<Line>, executor: &mut Executor, context: &mut Context) {
         self.begin(id, context);
         let has_ended = matches!(journal.last(), Some((Write::End(_), _)));
         let mut replay = Replay::new(&journal, &mut self.run(id).progress);
@@ -69,9 +73,9 @@ impl Leader {
         if !has_ended && progress.execution.is_some() && progress.journaled_digest.lines_not_run > 0 {
             // Mended code has got past a pause. What it asks for is journaled before any of that is sent.
             let origin = self.own_origin(id);
-            self.advance(origin, None, context);
+            self.advance(origin, None, executor, context);
         } else {
-            self.carry_on(id, context);
+            self.carry_on(id, executor, context);
         }
     }
 }

@@ -1,0 +1,52 @@
+//! What a thread's replicas may read and never change: the time, where they run, and what they run.
+
+use std::sync::Arc;
+
+use crate::{Application, Boot, Layout, Micros, NodeId, Router, Settings, ShardId, ThreadId, WallTime};
+
+pub struct Environment {
+    pub now: Micros,
+    /// What the wall clock is ahead of `now`, wrapping around.
+    pub(super) wall_offset: WallTime,
+    pub id: NodeId,
+    pub thread: ThreadId,
+    pub router: Arc<Router>,
+    /// The boot id.
+    pub boot: u64,
+    pub layout: Arc<Layout>,
+    pub application: Arc<Application>,
+    pub settings: Settings,
+    /// Nothing has come in since the last poll, and the replica at hand may use the time.
+    pub has_time_to_spare: bool,
+    /// The process is about to stop.
+    pub is_leaving: bool,
+}
+
+impl Environment {
+    pub(super) fn new(now: Micros, boot: Boot, thread: ThreadId) -> Environment {
+        let Boot { id, layout, router, application, settings, seed } = boot;
+        let (wall_offset, has_time_to_spare, is_leaving) = Default::default();
+        Environment {
+            now,
+            wall_offset,
+            id,
+            thread,
+            router,
+            boot: seed,
+            layout,
+            application,
+            settings,
+            has_time_to_spare,
+            is_leaving,
+        }
+    }
+
+    pub fn wall_time(&self) -> WallTime {
+        self.now.wrapping_add(self.wall_offset)
+    }
+
+    /// Whether this thread would get what is sent to the shard on that node.
+    pub fn is_here(&self, node: NodeId, shard: ShardId) -> bool {
+        node == self.id && self.router.thread_of(shard) == self.thread
+    }
+}

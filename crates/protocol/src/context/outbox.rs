@@ -1,0 +1,107 @@
+//! All that leaves a thread, in order, and what each peer has been told.
+
+use std::collections::VecDeque;
+
+use super::Environment;
+use crate::{Input, Layout, Message, Micros, NodeId, Output, message::Notice, speculation::Fates};
+
+#[derive(Clone, Copy, Default)]
+struct Peer {
+    /// The version of our gossip that it has been sent.
+    told: u64,
+    /// Its link broke, and it has not been heard from since.
+    is_suspect: bool,
+    heard: Micros,
+}
+
+#[derive(Default)]
+pub struct Outbox {
+    outputs: Vec<Output>,
+    /// Messages from this thread to itself.
+    loopback: VecDeque<Message>,
+    /// Those of this turn, which leave in one message for each node.
+    notices: Vec<(NodeId, Notice)>,
+    peers: Vec<Peer>,
+}
+
+impl Outbox {
+    pub fn grow(&mut self, layout: &Layout) {
+        self.peers.resize(layout.nodes.len(), Peer::default());
+    }
+
+    pub fn emit(&mut self, output: Output) {
+        self.outputs.push(output);
+    }
+
+    /// Cuts travel ahead of whatever was decided in their light, so a retry always finds its way cleared.
+    pub fn send(&mut self, to: NodeId, message: Message, fates: &Fates, env: &Environment) {
+        if to != env.id {
+            self.gossip_to(to, fates, env);
+            return self.emit(Output::Send { to, message });
+        }
+        env.router.route(message, |thread, message| {
+            if thread == env.thread {
+                self.loopback.push_back(message);
+            } else {
+                self.gossip_to(to, fates, env);
+                self.emit(Output::Local { thread, input: Input::Message { from: to, message } });
+            }
+        });
+    }
+
+    pub fn gossip_to(&mut self, to: NodeId, fates: &Fates, env: &Environment) {
+        let told = std::mem::replace(&mut self.peers[usize::from(to.0)].told, fates.version());
+        if told == fates.version() {
+            return;
+        }
+        let gossip: Vec<_> = fates.gossip_since(told).cloned().collect();
+        if !gossip.is_empty() {
+            self.send(to, Message::Gossip(gossip), fates, env);
+        }
+    }
+
+    pub fn notify(&mut self, to: NodeId, notice: Notice) {
+        self.notices.push((to, notice));
+    }
+
+    pub fn send_notices(&mut self, fates: &Fates, env: &Environment) {
+        let mut notices = std::mem::take(&mut self.notices);
+        notices.sort_by_key(|(to, _)| *to);
+        for batch in notices.chunk_by(|(one, _), (next, _)| one == next) {
+            self.send(batch[0].0, Message::Durable(batch.iter().map(|(_, notice)| *notice).collect()), fates, env);
+        }
+        notices.clear();
+        self.notices = notices;
+    }
+
+    pub fn has_loopback(&self) -> bool {
+        !self.loopback.is_empty()
+    }
+
+    pub fn pop_loopback(&mut self) -> Option<Message> {
+        self.loopback.pop_front()
+    }
+
+    pub fn drain_into(&mut self, outputs: &mut Vec<Output>) {
+        outputs.append(&mut self.outputs);
+    }
+
+    pub fn heard_from(&mut self, peer: NodeId, now: Micros) {
+        let peer = &mut self.peers[usize::from(peer.0)];
+        (peer.is_suspect, peer.heard) = (false, now);
+    }
+
+    pub fn last_heard(&self, peer: NodeId) -> Micros {
+        self.peers[usize::from(peer.0)].heard
+    }
+
+    pub fn is_suspect(&self, peer: NodeId) -> bool {
+        self.peers[usize::from(peer.0)].is_suspect
+    }
+
+    /// The peer may have restarted, and forgotten all that it was told.
+    pub fn lost_link_with(&mut self, peer: NodeId) {
+        let peer = &mut self.peers[usize::from(peer.0)];
+        (peer.told, peer.is_suspect) = (0, true);
+    }
+}

@@ -1,0 +1,53 @@
+//! The way to a thread's settled rows. With the time and the layout, it is all that a state machine is given.
+
+use bytes::Bytes;
+
+use crate::{ShardId, Store, StoreError, StoreView};
+
+/// Reads the store, and keeps the first failure for the node to find before it lets any output go.
+///
+/// So a failed read can pass as "absent" and spare every caller an error path: nothing that follows from it is seen.
+pub struct StoreReader {
+    store: Box<dyn Store>,
+    failure: Option<StoreError>,
+    /// Large caches that have been let go, to be freed away from this thread.
+    garbage: Vec<Box<dyn Send>>,
+}
+
+impl StoreReader {
+    pub fn new(store: Box<dyn Store>) -> StoreReader {
+        StoreReader { store, failure: None, garbage: vec![] }
+    }
+
+    pub fn get(&mut self, shard: ShardId, key: &[u8]) -> Option<Bytes> {
+        let read = self.store.get(shard, key);
+        self.check(read).flatten()
+    }
+
+    pub fn view(&mut self, shard: ShardId, first: &[u8]) -> StoreView {
+        let view = self.store.view(shard, first);
+        self.check(view).unwrap_or_else(|| StoreView { head: None, rows: Box::new(std::iter::empty()) })
+    }
+
+    pub fn check<T>(&mut self, result: Result<T, impl Into<StoreError>>) -> Option<T> {
+        result.map_err(|error| self.failure.get_or_insert(error.into())).ok()
+    }
+
+    pub fn failure(&self) -> Option<&StoreError> {
+        self.failure.as_ref()
+    }
+
+    pub fn evict(&mut self, cache: impl Send + 'static) {
+        self.garbage.push(Box::new(cache));
+    }
+
+    pub(super) fn take_garbage(&mut self) -> impl Iterator<Item = Box<dyn Send>> {
+        self.garbage.drain(..)
+    }
+}
+
+impl From<crate::codec::DecodeError> for StoreError {
+    fn from(error: crate::codec::DecodeError) -> StoreError {
+        StoreError(format!("saved bytes cannot be decoded: {error}"))
+    }
+}

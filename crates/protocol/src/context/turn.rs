@@ -1,0 +1,85 @@
+//! What only the thread does to its [`Context`]: bring it up to date before a turn, and empty it afterwards.
+
+use std::sync::Arc;
+
+use rustc_hash::FxHashSet;
+
+use super::{Context, Environment, Outbox, StoreReader};
+use crate::{
+    Boot, Layout, Message, Micros, NodeId, Output, Store, ThreadId, WallTime, speculation::Fates, tallies::Tallies,
+};
+
+impl Context {
+    pub fn new(now: Micros, boot: Boot, thread: ThreadId, store: Box<dyn Store>) -> Context {
+        let (seed, layout) = (boot.seed, boot.layout.clone());
+        let mut context = Context {
+            env: Environment::new(now, boot, thread),
+            fates: Fates::default(),
+            tallies: Tallies::default(),
+            random: fastrand::Rng::with_seed(seed.wrapping_add(thread.0.into())),
+            store: StoreReader::new(store),
+            outbox: Outbox::default(),
+            watched: FxHashSet::default(),
+            next_locate: vec![],
+            // An answer to an earlier boot's outside call must not be taken for one of this boot's.
+            tickets: seed >> 1,
+        };
+        context.grow(layout);
+        context
+    }
+
+    pub fn grow(&mut self, layout: Arc<Layout>) {
+        self.fates.grow(&layout);
+        self.outbox.grow(&layout);
+        self.next_locate.resize(layout.shards.len(), 0);
+        self.env.layout = layout;
+    }
+
+    pub fn advance_clock(&mut self, now: Micros) {
+        self.env.now = now.max(self.now);
+    }
+
+    pub fn set_wall_time(&mut self, time: WallTime) {
+        self.env.wall_offset = time.wrapping_sub(self.now);
+    }
+
+    pub fn begin_leaving(&mut self) {
+        self.env.is_leaving = true;
+    }
+
+    pub fn with_time_to_spare(&mut self, chore: impl FnOnce(&mut Context)) {
+        self.env.has_time_to_spare = true;
+        chore(self);
+        self.env.has_time_to_spare = false;
+    }
+
+    pub fn heard_from(&mut self, peer: NodeId) {
+        self.outbox.heard_from(peer, self.env.now);
+    }
+
+    pub fn lost_link_with(&mut self, peer: NodeId) {
+        self.outbox.lost_link_with(peer);
+    }
+
+    /// The questions may have been lost, so those points may be asked about again.
+    pub fn forget_watches(&mut self) {
+        self.watched.clear();
+    }
+
+    pub fn send_notices(&mut self) {
+        self.outbox.send_notices(&self.fates, &self.env);
+    }
+
+    pub fn has_loopback(&self) -> bool {
+        self.outbox.has_loopback()
+    }
+
+    pub fn pop_loopback(&mut self) -> Option<Message> {
+        self.outbox.pop_loopback()
+    }
+
+    pub fn drain_into(&mut self, outputs: &mut Vec<Output>) {
+        self.outbox.drain_into(outputs);
+        outputs.extend(self.store.take_garbage().map(Output::Dispose));
+    }
+}

@@ -1,0 +1,193 @@
+//! The only writer of a leader's log and state machine. It runs ahead of the disks, and so it keeps the barrier too.
+//!
+//! - [`steps`] runs a handler in a [`transaction`] over [`versions`] and [`escrow`], and hands its result on.
+//! - [`queries`] reads for clients.
+//! - [`open_entry`] gathers what is logged, and [`timeline`] times some of it for operators.
+//! - [`waiting`] is this shard's barrier, and [`notices`] opens those of other shards.
+//! - [`verdicts`] settles and discards, going by [`gossip`].
+//!
+//! It knows nothing of running workflows, open calls or splits. Their owners call it, and it never calls them.
+
+mod escrow;
+mod gossip;
+mod notices;
+mod open_entry;
+mod queries;
+mod steps;
+mod timeline;
+mod transaction;
+mod verdicts;
+mod versions;
+mod waiting;
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+
+use self::{open_entry::OpenEntry, timeline::Timeline, verdicts::Sweeps, versions::Versions};
+pub use self::{steps::wait_policy, transaction::Footprint, waiting::Then};
+use crate::{
+    Action, Incarnation, Micros, NodeId, Point, ShardId, Slots, Trace, codec,
+    context::{Context, Environment},
+    log::EntryId,
+    message::ActionCount,
+    speculation::Barrier,
+    state_machine::{Head, Item, Record, StateMachine, Write},
+};
+
+pub struct Executor {
+    shard: ShardId,
+    incarnation: Incarnation,
+    state_machine: StateMachine,
+    open: OpenEntry,
+    /// Kept for its capacity.
+    scratch: Vec<u8>,
+    versions: Versions,
+    barrier: Barrier<Then>,
+    /// Who is owed a notice when which index commits.
+    watchers: BTreeSet<(u64, NodeId, ShardId)>,
+    sweeps: Sweeps,
+    /// Nothing depends on it.
+    pub timeline: Timeline,
+}
+
+impl Executor {
+    /// The state machine must reflect the whole log, which must end in a committed entry of this incarnation.
+    pub fn new(state_machine: StateMachine, context: &mut Context) -> Executor {
+        let (last, mut versions) = (state_machine.head.last, Versions::default());
+        state_machine.head.undecided.iter().for_each(|(number, action)| versions.insert(number, &action.record()));
+        let mut executor = Executor {
+            shard: state_machine.shard,
+            incarnation: last.term,
+            state_machine,
+            open: OpenEntry::default(),
+            scratch: vec![],
+            versions,
+            barrier: Barrier::default(),
+            watchers: BTreeSet::new(),
+            sweeps: Sweeps::default(),
+            timeline: Timeline::default(),
+        };
+        executor.committed(last.index, context);
+        executor
+    }
+
+    pub fn shard(&self) -> ShardId {
+        self.shard
+    }
+
+    pub fn incarnation(&self) -> Incarnation {
+        self.incarnation
+    }
+
+    pub fn state_machine(&self) -> &StateMachine {
+        &self.state_machine
+    }
+
+    pub fn head(&self) -> &Head {
+        &self.state_machine.head
+    }
+
+    /// For the replica alone, which takes checkpoints and logs entries of its own. A shard changes by
+    /// [`log`](Self::log).
+    pub fn lend_to_replica(&mut self) -> &mut StateMachine {
+        &mut self.state_machine
+    }
+
+    pub fn into_state_machine(mut self) -> StateMachine {
+        self.watch_rows(None);
+        self.state_machine
+    }
+
+    /// A leader whose log or store has fallen behind slows its own callers, rather than taint everyone after it.
+    pub fn has_room(&self, env: &Environment) -> bool {
+        !self.is_entry_full()
+            && self.open.unsaved_for(env.now) <= env.settings.speculation_window()
+            && self.state_machine.rows.changes() <= 8 * env.settings.checkpoint_rows
+    }
+
+    pub fn is_entry_full(&self) -> bool {
+        self.open.is_full()
+    }
+
+    /// The point of the open entry. Its index is reserved: the entry is sealed before anything else is proposed.
+    pub fn point(&self) -> Point {
+        Point { shard: self.shard, incarnation: self.incarnation, index: self.state_machine.head.last.index + 1 }
+    }
+
+    pub fn action_count(&self) -> ActionCount {
+        ActionCount { incarnation: self.incarnation, actions: self.state_machine.head.next_number }
+    }
+
+    /// A point that only the shard's true leader can make durable, for an answer that writes nothing.
+    pub fn fresh_point(&mut self, env: &Environment) -> Point {
+        self.open.hurry(env.now);
+        self.point()
+    }
+
+    pub fn log(&mut self, item: Item, context: &mut Context) {
+        self.open.append(&item, context.now);
+        self.state_machine.apply(item, self.point(), &mut context.for_applying());
+    }
+
+    /// Logs an action, and gives its number.
+    pub fn act(&mut self, mut record: Record, action: impl FnOnce() -> Action, context: &mut Context) -> u64 {
+        let (point, number) = (self.fresh_point(context), self.state_machine.head.next_number);
+        record.tag.retain(|other| !other.shares_incarnation_with(&point));
+        self.versions.insert(number, &record);
+        self.timeline.acted(number, point.index, &record, context);
+        let mut encoded = std::mem::take(&mut self.scratch);
+        encoded.clear();
+        codec::append(&record, &mut encoded);
+        self.log(Item::Action(&encoded), context);
+        self.scratch = encoded;
+        context.trace(|| Trace::Acted { point, number, action: Box::new(action()) });
+        number
+    }
+
+    /// Writes a row that depends on nothing, for the coordinator.
+    pub fn note(&mut self, key: Bytes, value: Bytes, context: &mut Context) {
+        let after = self.versions.writers(&key).and_then(|writers| writers.numbers.last().copied());
+        let writes = vec![Write::Set { key, value: Some(value) }];
+        self.act(Record { after: after.into_iter().collect(), writes, ..Record::default() }, || Action::Note, context);
+    }
+
+    /// Whether someone waits for the open entry.
+    pub fn wants_seal(&self) -> bool {
+        self.open.is_urgent()
+    }
+
+    pub fn has_open_items(&self) -> bool {
+        !self.open.is_empty()
+    }
+
+    /// Closes the open entry, which the caller must propose at once.
+    pub fn seal(&mut self) -> (EntryId, Bytes) {
+        let entry = EntryId { term: self.incarnation, index: self.point().index };
+        self.state_machine.close_entry(entry);
+        (entry, self.open.seal(entry.index))
+    }
+
+    pub fn tick(&mut self, now: Micros) {
+        self.timeline.tick();
+        self.open.tick(now);
+    }
+
+    /// The head as a checkpoint would save it once the open entry is sealed, since it reflects that entry already.
+    pub fn encode_head(&mut self) -> Bytes {
+        let open = EntryId { term: self.incarnation, index: self.point().index };
+        let sealed = std::mem::replace(&mut self.state_machine.head.last, open);
+        let head = codec::encode(&self.state_machine.head);
+        self.state_machine.head.last = sealed;
+        head
+    }
+
+    /// Starts or stops noting which keys these slots change.
+    pub fn watch_rows(&mut self, slots: Option<Slots>) {
+        self.state_machine.rows.watch(slots);
+    }
+
+    pub fn take_changed_keys(&mut self) -> impl Iterator<Item = Bytes> + use<> {
+        self.state_machine.rows.take_watched_changes()
+    }
+}

@@ -1,0 +1,74 @@
+//! Reading for clients. Every answer is either a settled fact that can never change, or waits at the barrier.
+
+use bytes::Bytes;
+
+use super::{Executor, Then, transaction::WaitPolicy, versions::written_key};
+use crate::{
+    HandlerId, Response, ShardRequest, Trace,
+    application::table_prefix,
+    codec,
+    context::{Context, StoreReader},
+    message::ClientId,
+    speculation::Tag,
+    state_machine::{EndedRun, Ending, key_after},
+};
+
+impl Executor {
+    /// The `request` is asked again if what the answer was read from is lost.
+    pub fn query(
+        &mut self,
+        client: ClientId,
+        handler: HandlerId,
+        input: &[u8],
+        request: ShardRequest,
+        context: &mut Context,
+    ) {
+        let (outcome, read) = self.execute(handler, None, (input, &[]), WaitPolicy::None, context);
+        let point = self.fresh_point(context);
+        if let Some(transcript) = read.transcript {
+            context.trace(|| Trace::Queried { point, handler, transcript });
+        }
+        let then = Then::Respond { client, response: Response::Answer(outcome), request: Some(request) };
+        self.wait(read.tag.with(point), false, then, context);
+    }
+
+    pub fn begin_scan(&mut self, client: ClientId, table: String, after: Option<String>, context: &mut Context) {
+        let tag = self.undecided_in(&table).with(self.fresh_point(context));
+        self.wait(tag, false, Then::Scan { client, table, after }, context);
+    }
+
+    /// How the workflow with this key ended, and whether a restore has put its id in doubt instead.
+    pub fn past_of(&self, key: &[u8], store: &mut StoreReader) -> (Option<EndedRun>, bool) {
+        match self.state_machine.rows.get_once(key, store) {
+            Some(row) if Ending::is_doubt(&row) => (None, true),
+            row => (row.and_then(|row| store.check(codec::decode(&row))), false),
+        }
+    }
+
+    /// Answers once the log so far is durable, which also proves that nobody had replaced this leader.
+    pub fn vouch(&mut self, client: ClientId, response: Response, context: &mut Context) {
+        let point = self.fresh_point(context);
+        self.wait(point.into(), true, Then::Respond { client, response, request: None }, context);
+    }
+
+    fn undecided_in(&self, table: &str) -> Tag {
+        let (prefix, mut tag) = (table_prefix(table), Tag::default());
+        for action in self.state_machine.head.undecided.values() {
+            if action.record().writes.iter().filter_map(written_key).any(|key| key.starts_with(&prefix)) {
+                tag.merge(&action.tag());
+            }
+        }
+        tag
+    }
+
+    /// All that the table held undecided when the request came has been decided since.
+    pub fn answer_scan(&self, client: ClientId, table: &str, after: Option<String>, context: &mut Context) {
+        let prefix = table_prefix(table);
+        let first = after.map_or_else(|| prefix.clone(), |after| key_after(&[&prefix, after.as_bytes()].concat()));
+        let (slots, bytes) = (self.state_machine.slots(&context.layout), context.settings.chunk_bytes / 2);
+        let (rows, more) = self.state_machine.rows.page(slots, &prefix, &first, bytes, &mut context.store);
+        let named = |(key, value): (Bytes, Bytes)| (String::from_utf8_lossy(&key[prefix.len()..]).into_owned(), value);
+        let children = context.layout.children(self.shard, self.state_machine.head.share.depth).collect();
+        context.respond(client, Response::Page { rows: rows.into_iter().map(named).collect(), more, children });
+    }
+}

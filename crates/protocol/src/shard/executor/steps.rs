@@ -1,0 +1,148 @@
+//! Running a step's handler, logging what it did, and handing its result on.
+
+use super::{
+    Executor, Then,
+    transaction::{Footprint, Transaction, WaitPolicy},
+};
+use crate::{
+    Action, Failure, HandlerId, Outcome, ShardId, State, StepId, Transcript,
+    application::check_size,
+    context::Context,
+    message::{ChainResult, Handoff, LeaderMessage, Return},
+    shard::{
+        chain::{listener, next_hop, origin, trail_of},
+        queue::MOST_WAITING,
+    },
+    speculation::Tag,
+    state_machine::{DedupRecord, Record, Write},
+};
+
+/// How often a step waits for strangers' takes before it depends on them instead.
+const MOST_WAITS: u8 = 3;
+
+impl Executor {
+    /// A step comes twice only after trouble, so an undecided record of it may well be an orphan. Gives what must be
+    /// decided to find out.
+    pub fn doubt_about_step(&self, step: StepId) -> Option<Tag> {
+        self.versions.dedup(step).map(|number| self.state_machine.head.undecided[number].full_tag())
+    }
+
+    /// For a step that has not run before, and has waited this often for the fate of others' work.
+    pub fn run_handler(&mut self, mut chain: Box<Handoff>, waits: u8, context: &mut Context) {
+        let (step, handler) = (chain.step(), next_hop(&chain).handler);
+        match self.execute(handler, Some(step), (&chain.input, &[]), wait_policy(waits), context) {
+            (_, Footprint { wait_for: Some(tag), .. }) => self.park(chain, tag, waits + 1, context),
+            (outcome, footprint) => {
+                self.log_step(&mut chain, &outcome, footprint, context);
+                self.hand_on(chain, outcome, context);
+            }
+        }
+    }
+
+    /// Runs a handler on its input and, for an effect, the outside's answer. Nothing is logged yet.
+    pub fn execute(
+        &mut self,
+        handler: HandlerId,
+        step: Option<StepId>,
+        (input, answer): (&[u8], &[u8]),
+        wait_policy: WaitPolicy,
+        context: &mut Context,
+    ) -> (Outcome, Footprint) {
+        let (env, fates, store) = context.for_reading();
+        let (application, is_traced) = (&env.application, env.settings.trace);
+        let (state_machine, versions) = (&mut self.state_machine, &self.versions);
+        let mut transaction =
+            Transaction { state_machine, versions, env, fates, store, wait_policy, footprint: Footprint::default() };
+        let mut outcome = if is_traced {
+            let transcript = Transcript::record(application, handler, step, (input, answer), &mut transaction);
+            transaction.footprint.transcript.insert(Box::new(transcript)).outcome.clone()
+        } else {
+            application.run_step(handler, &mut State { access: &mut transaction, step }, input, answer)
+        };
+        let mut footprint = transaction.footprint;
+        let written: usize = footprint.writes.iter().map(Write::size).sum();
+        let returned = outcome.as_ref().map_or(0, |output| output.len());
+        if let Err(failure) = check_size("what the step writes and returns", written + returned) {
+            outcome = Err(failure);
+            footprint.transcript.iter_mut().for_each(|transcript| transcript.outcome = outcome.clone());
+        }
+        if outcome.as_ref().is_err_and(|failure| !failure.keeps_writes()) {
+            footprint.writes.clear();
+        }
+        (outcome, footprint)
+    }
+
+    /// Logs a step's writes together with the dedup record of its outcome, and makes the chain depend on that action.
+    pub fn log_step(&mut self, chain: &mut Handoff, outcome: &Outcome, made: Footprint, context: &mut Context) {
+        let (step, handler) = (chain.step(), next_hop(chain).handler);
+        let Footprint { mut writes, used, tag: mut inherited, transcript, .. } = made;
+        context.fates.prune(&mut inherited);
+        // A key that is read while undecided is hot, and its next reader should not find it stale for want of asking.
+        context.watch(&inherited, self.shard);
+        chain.trail.announced &= inherited.points().iter().all(|point| point.shard == self.shard);
+        chain.trail.tag.merge(&inherited);
+
+        let dedup = DedupRecord::Done { handler, outcome: outcome.clone() };
+        writes.push(Write::Remember { position: step.position, dedup });
+        let (tag, slot) = (chain.trail.tag.clone(), next_hop(chain).slot);
+        let record = Record { tag, after: used, origin: Some(origin(&chain.trail)), writes, slot };
+        self.act(
+            record,
+            || Action::Step { step, handler, slot, transcript: transcript.expect("it was made for the trace") },
+            context,
+        );
+        chain.trail.tag.add(self.point());
+        self.announce(self.point().index, chain.trail.listener, context);
+    }
+
+    /// Fails a step that has not run. That is remembered, or a late copy might run it after its workflow was told so.
+    pub fn refuse_step(&mut self, mut chain: Box<Handoff>, failure: Failure, context: &mut Context) {
+        let outcome = Err(failure);
+        let footprint = Footprint::of_refusal(&chain.input, &outcome, context);
+        self.log_step(&mut chain, &outcome, footprint, context);
+        chain.trail.announced = false;
+        self.hand_on(chain, outcome, context);
+    }
+
+    pub fn hand_on(&mut self, mut chain: Box<Handoff>, outcome: Outcome, context: &mut Context) {
+        let hop = chain.ahead.pop().expect("a chain on its way has a step ahead");
+        (chain.trail.previous, chain.trail.action_count) = (self.shard, self.action_count());
+        chain.done += u32::from(outcome.is_ok());
+        if context.application.is_effect(hop.handler) {
+            chain.trail.listener = listener(&chain.ahead, chain.trail.run.home, context);
+        }
+        let resends = chain.resends;
+        let (to, message) = match (outcome, chain.ahead.last()) {
+            (Ok(output), Some(&next)) => {
+                chain.input = output;
+                (next.shard, LeaderMessage::Chain(chain))
+            }
+            (outcome, _) => {
+                let result = ChainResult { succeeded: chain.done, last: hop.handler, outcome };
+                (chain.trail.run.home, LeaderMessage::Return(Box::new(Return { trail: chain.trail, result })))
+            }
+        };
+        self.pass_on(to, message, resends, context);
+    }
+
+    /// The heart of speculation: the result leaves before its action is saved.
+    pub fn pass_on(&mut self, to: ShardId, mut message: LeaderMessage, resends: u8, context: &mut Context) {
+        if resends > 1 {
+            context.locate(to);
+        }
+        match trail_of(&mut message).filter(|_| !context.settings.speculate) {
+            Some(trail) => self.wait(trail.tag.clone(), false, Then::PassOn { to, message }, context),
+            None => context.send_to_leader(to, message),
+        }
+    }
+
+    pub fn park(&mut self, chain: Box<Handoff>, until_decided: Tag, waits: u8, context: &mut Context) {
+        if self.barrier.waiting() < MOST_WAITING {
+            self.wait(until_decided, false, Then::Step { chain, waits: waits.min(MOST_WAITS) }, context);
+        }
+    }
+}
+
+pub fn wait_policy(waits: u8) -> WaitPolicy {
+    if waits < MOST_WAITS { WaitPolicy::Full } else { WaitPolicy::Spent }
+}

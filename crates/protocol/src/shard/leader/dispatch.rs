@@ -1,0 +1,160 @@
+//! Which part of the shard takes a step, a client's request, or a wait that has ended.
+
+use bytes::Bytes;
+
+use super::Leader;
+use crate::{
+    HandlerId, Micros, Response, ShardRequest, Unavailable, Until,
+    application::StepKind,
+    context::Context,
+    message::{ClientId, Handoff, LeaderMessage},
+    shard::{
+        chain::{next_hop, trail_of, without_tag},
+        executor::Then,
+        workflows::refuse_unsupported,
+    },
+    speculation::Fate,
+    state_machine::{DedupRecord, LowWatermark},
+};
+
+impl Leader {
+    pub(super) fn work_on(&mut self, mut work: LeaderMessage, context: &mut Context) {
+        if let Some(trail) = trail_of(&mut work) {
+            context.tallies.hear(trail.previous, trail.action_count);
+        }
+        match work {
+            LeaderMessage::Chain(chain) => self.run_step(context.now, chain, 0, context),
+            LeaderMessage::Return(back) => {
+                if let Some(time) = self.workflows.take_result(*back, &mut self.executor, context) {
+                    self.admission.time_chain(&time, context);
+                }
+            }
+            LeaderMessage::Request { client, request } => self.answer(client, request, context),
+            LeaderMessage::Delegated { client, request } => self.answer_here(client, request, context),
+            _ => {}
+        }
+    }
+
+    /// Carries out a step at most once. `since` is when it reached this shard, from which an effect's deadline counts.
+    pub(super) fn run_step(&mut self, since: Micros, mut chain: Box<Handoff>, waits: u8, context: &mut Context) {
+        let Leader { executor, workflows, effects, admission, watermarks, split, .. } = self;
+        let (step, handler) = (chain.step(), next_hop(&chain).handler);
+        if let Fate::Lost(lost) = context.fates.prune(&mut chain.trail.tag) {
+            return match chain.done {
+                // The workflow itself is the orphan. A rewind would only have it send the same again: it needs the cut.
+                0 => context.tell_descriptor(context.leader_of(step.run.home), lost.shard),
+                _ => workflows.refuse_orphan(&chain.trail, lost, context),
+            };
+        }
+        if !split.is_open_for(next_hop(&chain).slot) {
+            return split.divert_step(chain, executor, context);
+        }
+        watermarks.note(LowWatermark::at(chain.watermark));
+        if executor.head().is_over(step.run) {
+            return;
+        }
+        chain.trail.discarded |= executor.head().discarded.get(&step.run).unwrap_or(&0);
+
+        if let Some(doubt) = executor.doubt_about_step(step) {
+            return executor.park(chain, doubt, waits, context);
+        }
+        match (executor.head().dedup_records.get(&step).cloned(), context.application.kind_of(handler)) {
+            (Some(DedupRecord::Done { handler: remembered, outcome }), _) if remembered == handler => {
+                executor.hand_on(chain, outcome, context);
+            }
+            (Some(DedupRecord::Intent { handler: remembered, kind: began, input }), Some(kind))
+                if (remembered, began) == (handler, kind) =>
+            {
+                effects.take_over_call(chain, input, executor, context);
+            }
+            (Some(_), _) | (None, None) => refuse_unsupported(executor.shard(), &chain, context),
+            (None, Some(StepKind::Workflow)) => {
+                workflows.run_child(chain, admission.has_room_for_child(workflows), executor, context);
+            }
+            (None, Some(kind @ (StepKind::AtMostOnce | StepKind::Idempotent))) => {
+                effects.intend(since, chain, kind, executor, context);
+            }
+            (None, Some(StepKind::Handler)) => executor.run_handler(chain, waits, context),
+        }
+    }
+
+    fn answer(&mut self, client: ClientId, request: ShardRequest, context: &mut Context) {
+        if let Some(request) = self.split.admit(client, request, &self.executor, context) {
+            self.answer_here(client, request, context);
+        }
+    }
+
+    fn answer_here(&mut self, client: ClientId, request: ShardRequest, context: &mut Context) {
+        let Leader { executor, workflows, .. } = self;
+        match request {
+            ShardRequest::Start { workflow, id, input, until } => {
+                self.answer_about(client, (workflow, &id), Some(input), until, context);
+            }
+            ShardRequest::Look { workflow, id, until } => {
+                self.answer_about(client, (workflow, &id), None, until, context)
+            }
+            ShardRequest::Order { workflow, id, order } => {
+                workflows.take_order(client, (workflow, id), order, executor, context)
+            }
+            ShardRequest::Timeline(of) => context.respond(client, executor.timeline.answer(of, context)),
+            ShardRequest::List(from) => workflows.list_runs(client, from, executor, context),
+            ShardRequest::Query { handler, ref input, .. } => {
+                executor.query(client, handler, &input.clone(), request, context)
+            }
+            ShardRequest::Scan { table, after } => executor.begin_scan(client, table, after, context),
+            ShardRequest::Recoveries
+            | ShardRequest::Drain { .. }
+            | ShardRequest::Drained
+            | ShardRequest::Decommission { .. }
+            | ShardRequest::Backup(_)
+            | ShardRequest::Grow { .. } => context.respond(client, Response::NotFound),
+        }
+    }
+
+    /// With an `input`, starts the workflow unless it exists or admission refuses it.
+    fn answer_about(
+        &mut self,
+        client: ClientId,
+        subject: (HandlerId, &str),
+        input: Option<Bytes>,
+        until: Until,
+        context: &mut Context,
+    ) {
+        let Leader { executor, workflows, admission, .. } = self;
+        let Some(start) = workflows.answer_about(client, subject, input, until, executor, context) else { return };
+        if admission.admits(&start, workflows, context) {
+            workflows.start_for(client, start, until, executor, context);
+        } else {
+            context.respond(client, Response::Unavailable(Unavailable::Overloaded));
+        }
+    }
+
+    pub(super) fn pass_barrier(&mut self, then: Then, is_durable: bool, context: &mut Context) {
+        let Leader { executor, workflows, effects, split, .. } = self;
+        match (then, is_durable) {
+            // One notice can release any number of these, and each may log a large value.
+            (then @ (Then::Step { .. } | Then::Record { .. } | Then::Ask { .. }), _) if executor.is_entry_full() => {
+                executor.wait(executor.point().into(), true, then, context);
+            }
+            (Then::Step { chain, waits }, _) => self.run_step(context.now, chain, waits, context),
+            (Then::Record { step, answer, waits }, _) => effects.record_answer(step, answer, waits, executor, context),
+            (Then::PassOn { to, message }, true) => context.send_to_leader(to, without_tag(message)),
+            (Then::Call { step, intent }, _) => effects.make_call(step, intent, is_durable, executor, context),
+            (Then::Finish { run, end }, true) => workflows.finish(run, end, executor, context),
+            (Then::Respond { client, response, .. }, true) => context.respond(client, response),
+            (Then::Respond { client, request: Some(request), .. }, false) => {
+                self.pass_barrier(Then::Ask { client, request }, false, context);
+            }
+            (Then::Ask { client, request }, _) => self.answer(client, request, context),
+            (Then::Scan { client, table, after }, true) if !split.has_unsaved_release(executor, &context.fates) => {
+                executor.answer_scan(client, &table, after, context);
+            }
+            (Then::Scan { client, table, after }, _) => {
+                self.answer(client, ShardRequest::Scan { table, after }, context);
+            }
+            (Then::Send { to, message }, true) => context.send(to, message),
+            // The rollback that the same cut caused has dealt with the rest.
+            (_, false) => {}
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! Takes each message, tick and ended wait to the part of the shard that it is for, and decides when work must wait.
+//!
+//! [`dispatch`] routes steps, requests and ended waits. [`replica`] is what replication and the coordinator see.
+
+mod dispatch;
+mod replica;
+
+use bytes::Bytes;
+
+use super::{
+    admission::Admission, backup::Backup, effects::Effects, executor::Executor, queue::Queue, split::Split,
+    watermarks::Watermarks, workflows::Workflows,
+};
+use crate::{
+    NodeId, Response, ShardId, ShardRequest, Unavailable,
+    context::{Context, Environment},
+    message::LeaderMessage,
+    speculation::Fate,
+    state_machine::StateMachine,
+};
+
+pub struct Leader {
+    executor: Executor,
+    workflows: Workflows,
+    effects: Effects,
+    admission: Admission,
+    watermarks: Watermarks,
+    split: Split,
+    backup: Backup,
+    /// Work that came while none was being taken.
+    held: Queue<LeaderMessage>,
+    /// It is handing over, and takes no new work.
+    is_draining: bool,
+}
+
+impl Leader {
+    /// The state machine must reflect the whole log, which must end in a committed entry of this incarnation.
+    pub fn new(state_machine: StateMachine, context: &mut Context) -> Leader {
+        let split = Split::new(&state_machine, context);
+        let mut executor = Executor::new(state_machine, context);
+        Leader {
+            workflows: Workflows::recover(&mut executor, context),
+            executor,
+            effects: Effects::default(),
+            admission: Admission::default(),
+            watermarks: Watermarks::default(),
+            split,
+            backup: Backup::default(),
+            held: Queue::default(),
+            is_draining: false,
+        }
+    }
+
+    pub fn receive(&mut self, from: NodeId, message: LeaderMessage, context: &mut Context) {
+        let takes_work = self.takes_work(context);
+        let Leader { executor, workflows, effects, watermarks, split, backup, held, .. } = self;
+        match message {
+            LeaderMessage::Watch(wanted) => executor.answer_watch(from, wanted, context),
+            LeaderMessage::Rewind { run, attempt, lost } => workflows.rewind(run, attempt, lost, executor, context),
+            LeaderMessage::Unsupported(refusal) => workflows.note_unsupported(refusal, context),
+            LeaderMessage::AskWatermark { asker } => workflows.tell_watermark(asker, context),
+            // It may pass a run that is still live in its own shard's capture. Low watermarks are sent again.
+            LeaderMessage::LowWatermark(_) if backup.is_holding() => {}
+            LeaderMessage::LowWatermark(watermark) => watermarks.note(watermark),
+            LeaderMessage::Split(_) if !takes_work => {}
+            LeaderMessage::Split(message) => {
+                split.receive(*message, effects, workflows, executor, context);
+                split.move_unblocked_to(held);
+            }
+            LeaderMessage::Request { client, request: ShardRequest::Backup(step) } => {
+                backup.answer(client, step, executor, context);
+            }
+            work if held.is_empty() && takes_work => self.work_on(work, context),
+            work if held.has_room() => held.push(work.size(), work),
+            LeaderMessage::Request { client, .. } => {
+                context.respond(client, Response::Unavailable(Unavailable::Overloaded));
+            }
+            _ => {}
+        }
+    }
+
+    fn takes_work(&self, env: &Environment) -> bool {
+        !self.is_draining && !self.backup.is_holding() && self.executor.has_room(env)
+    }
+
+    /// Goes on with whatever the barrier has released or the log has made room for. Says whether there was any.
+    pub fn resume(&mut self, context: &mut Context) -> bool {
+        self.split.resume(self.is_draining, &self.effects, &mut self.workflows, &mut self.executor, context);
+        self.split.move_unblocked_to(&mut self.held);
+
+        let released = self.executor.take_released();
+        let mut has_worked = !released.is_empty() || (!self.held.is_empty() && self.takes_work(context));
+        if released.iter().any(|(then, _)| then.reads_again()) {
+            self.workflows.sweep(&mut self.executor, context);
+        }
+        for (then, fate) in released {
+            self.pass_barrier(then, fate == Fate::Durable, context);
+        }
+        while self.takes_work(context)
+            && let Some((since, chain)) = self.effects.next_from_backlog(context)
+        {
+            self.run_step(since, chain, 0, context);
+        }
+        while self.takes_work(context)
+            && let Some(work) = self.held.pop()
+        {
+            self.work_on(work, context);
+        }
+        while let Some(run) = self.workflows.due_alarm(context)
+            && self.takes_work(context)
+        {
+            self.workflows.ring_alarm(run, &mut self.executor, context);
+            has_worked = true;
+        }
+        if self.executor.is_crowded(context) {
+            self.sweep_and_ask(context);
+        }
+        has_worked
+    }
+
+    /// More of these shards is known durable. Says whether that ended any wait.
+    pub fn learn_durable(&mut self, shards: &[ShardId], context: &Context) -> bool {
+        self.executor.learn_durable(shards, &context.fates)
+    }
+
+    /// These shards have new leaders, and so new cuts. This must run before any further action does.
+    pub fn learn_cuts(&mut self, shards: &[ShardId], context: &mut Context) {
+        self.executor.learn_cuts(&context.fates);
+        self.workflows.learn_cuts(shards, &mut self.executor, context);
+    }
+
+    pub fn outside_answered(&mut self, ticket: u64, answer: Option<&Bytes>, context: &mut Context) {
+        if let Some(record) = self.effects.outside_answered(ticket, answer, context) {
+            self.pass_barrier(record, true, context);
+        }
+    }
+
+    pub fn tick(&mut self, context: &mut Context) {
+        self.executor.tend_waiters(context);
+        if self.executor.is_sweep_due(context.now) {
+            self.sweep_and_ask(context);
+        }
+        self.watermarks.ask_if_stalled(&self.executor, &self.effects, context);
+        self.workflows.tick(&mut self.executor, context);
+        self.admission.tick(&self.workflows, context);
+        self.workflows.expire_endings(self.takes_work(context), &mut self.executor, context);
+        self.effects.resolve_unclear_calls(&mut self.executor, context);
+        self.split.tick(self.takes_work(context), &self.effects, &mut self.executor, context);
+        self.split.move_unblocked_to(&mut self.held);
+        self.backup.tick(context.now);
+        self.executor.tick(context.now);
+    }
+
+    /// Low watermarks go first, so that the steps of runs that are over leave no dedup record when they settle.
+    fn sweep_and_ask(&mut self, context: &mut Context) {
+        self.watermarks.log(&mut self.executor, context);
+        self.executor.sweep_and_ask(context);
+    }
+}

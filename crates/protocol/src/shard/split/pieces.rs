@@ -1,0 +1,59 @@
+//! What a parent reads to fill its child: the moving slots' rows and, once those slots are quiet, all else about them.
+
+use std::collections::VecDeque;
+
+use crate::{
+    Slots,
+    context::{Context, StoreReader},
+    shard::{effects::Effects, executor::Executor, workflows::Workflows},
+    speculation::{Fate, Fates, Tag},
+    state_machine::{Head, Piece, Rows, Start, Walk, is_in},
+};
+
+pub fn next_rows(walk: &mut Walk, moving: Slots, limit: usize, rows: &Rows, store: &mut StoreReader) -> Vec<Piece> {
+    let rows = walk.next(rows, limit, store).into_iter();
+    let moving = rows.filter(|(_, value)| value.as_ref().is_none_or(|value| is_in(moving, value)));
+    moving.map(|(key, value)| Piece::Row(key, value)).collect()
+}
+
+fn steps_on(slots: Slots, head: &Head) -> impl Iterator<Item = Tag> {
+    let actions = head.undecided.values();
+    actions.filter(move |it| slots.contains(it.record().slot)).map(|it| it.full_tag())
+}
+
+pub fn undecided_on(slots: Slots, head: &Head) -> Tag {
+    let mut all = Tag::default();
+    steps_on(slots, head).for_each(|tag| all.merge(&tag));
+    all
+}
+
+pub fn is_quiet(slots: Slots, head: &Head, effects: &Effects, fates: &Fates) -> bool {
+    !effects.any_on(slots) && steps_on(slots, head).all(|tag| fates.of(&tag) != Fate::Undecided)
+}
+
+/// Dedup records do not know their slots, so all are sent. The child never meets the others' steps, and forgets them.
+pub fn last_pieces(
+    moving: Slots,
+    workflows: &Workflows,
+    executor: &mut Executor,
+    context: &mut Context,
+) -> VecDeque<Piece> {
+    let mut changed: Walk = executor.take_changed_keys().collect();
+    let mut pieces =
+        VecDeque::from(next_rows(&mut changed, moving, usize::MAX, &executor.state_machine().rows, &mut context.store));
+    let head = executor.head();
+    pieces.push_back(Piece::Age(workflows.age(context)));
+    pieces.extend(head.watermarks.values().cloned().map(Piece::LowWatermark));
+    pieces.extend(head.dedup_records.iter().map(|(&step, dedup)| Piece::DedupRecord(step, dedup.clone())));
+    pieces.extend(head.discarded.iter().map(|(&run, &attempts)| Piece::Discarded(run, attempts)));
+
+    // A run's identity names its home, so it stays, however long it lasts. One whose end has settled is a row already.
+    let is_unsettled = |action: u64| head.undecided.contains(action);
+    let running =
+        workflows.live().filter(|run| run.progress.ending.is_none() || run.progress.newest.is_some_and(is_unsettled));
+    let running = running.map(|run| (&run.start.key, executor.shard()));
+    let delegated = running.chain(head.share.delegated.iter().map(|(key, &shard)| (key, shard)));
+    let moves = |key: &[u8]| moving.contains(context.layout.slot_of(executor.shard(), Start::id_in(key)));
+    pieces.extend(delegated.filter(|(key, _)| moves(key)).map(|(key, shard)| Piece::Delegated(key.clone(), shard)));
+    pieces
+}

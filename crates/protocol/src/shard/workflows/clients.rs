@@ -1,0 +1,102 @@
+//! Clients that start a workflow, or ask how it stands. Each answer is a settled fact, or waits at the barrier.
+
+use bytes::Bytes;
+
+use super::Workflows;
+use crate::{
+    HandlerId, Response, RunId, ShardRequest, Until,
+    application::KEY_BYTES,
+    context::Context,
+    message::ClientId,
+    shard::executor::{Executor, Then},
+    speculation::Tag,
+    state_machine::{EndedRun, Ending, Start},
+};
+
+impl Workflows {
+    /// Answers about the workflow with this id. But if there is none and the client brings an `input`, gives back
+    /// what [`start_for`](Self::start_for) would start, for admission to decide.
+    #[must_use]
+    pub fn answer_about(
+        &mut self,
+        client: ClientId,
+        (workflow, id): (HandlerId, &str),
+        input: Option<Bytes>,
+        until: Until,
+        executor: &mut Executor,
+        context: &mut Context,
+    ) -> Option<Start> {
+        if id.len() > KEY_BYTES {
+            context.respond(client, Response::NotFound);
+            return None;
+        }
+        let key = Start::key(workflow, id);
+        if let Some(run) = self.unfinished_run(&key, executor, context) {
+            self.answer_about_run(client, run, input, until, executor, context);
+            return None;
+        }
+        let (ended, is_in_doubt) = executor.past_of(&key, &mut context.store);
+        match (ended, input) {
+            (Some(ended), Some(input)) if !context.application.is_same_input(workflow, &input, &ended.input) => {
+                context.respond(client, Response::Conflict);
+            }
+            (Some(EndedRun { ending: Ending { outcome, rollbacks, .. }, .. }), _) => {
+                context.respond(client, Response::Ended { outcome, rollbacks });
+            }
+            (None, None) => executor.vouch(client, Response::NotFound, context),
+            (None, Some(input)) => return Some(Start { key, input, parent: None, is_in_doubt }),
+        }
+        None
+    }
+
+    pub fn start_for(
+        &mut self,
+        client: ClientId,
+        start: Start,
+        until: Until,
+        executor: &mut Executor,
+        context: &mut Context,
+    ) {
+        let run = self.start_run(start, None, executor, context);
+        self.join(client, run, until, executor, context);
+    }
+
+    fn answer_about_run(
+        &mut self,
+        client: ClientId,
+        run: RunId,
+        input: Option<Bytes>,
+        until: Until,
+        executor: &mut Executor,
+        context: &mut Context,
+    ) {
+        let start = &self.live[&run].start;
+        let (workflow, id) = (start.workflow(), start.id());
+        if let Some(doubt) = self.doubt_about_start(run, executor.head()).or_else(|| self.doubt_about_end(run, until)) {
+            let request = match input {
+                Some(input) => ShardRequest::Start { workflow, id: id.into(), input, until },
+                None => ShardRequest::Look { workflow, id: id.into(), until },
+            };
+            executor.wait(doubt, false, Then::Ask { client, request }, context);
+        } else if input.is_some_and(|input| !context.application.is_same_input(workflow, &input, &start.input)) {
+            executor.vouch(client, Response::Conflict, context);
+        } else {
+            self.join(client, run, until, executor, context);
+        }
+    }
+
+    /// An earlier leader may have reported an end that this one has yet to settle, so it must not say "running".
+    fn doubt_about_end(&self, run: RunId, until: Until) -> Option<Tag> {
+        let progress = &self.live[&run].progress;
+        (until == Until::Accepted && progress.ending.is_some()).then(|| progress.tag.clone())
+    }
+
+    fn join(&mut self, client: ClientId, run: RunId, until: Until, executor: &mut Executor, context: &mut Context) {
+        if until == Until::Accepted {
+            return executor.vouch(client, Response::Running, context);
+        }
+        let (clients, timeout) = (&mut self.run(run).clients, context.settings.request_timeout());
+        clients.retain(|(other, since)| *other != client && context.now - *since < timeout);
+        clients.push((client, context.now));
+    }
+}

@@ -1,0 +1,189 @@
+//! The workflows whose home is this shard. Whatever they log or wait for goes through the executor.
+//!
+//! - [`runs`] journals a result and runs the code, [`sending`] sends its chains, and [`replay`] rebuilds its
+//!   [`progress`].
+//! - [`rollback`] rewinds the runs whose work was discarded.
+//! - [`alarms`], [`children`] and [`orders`] bring them time, other workflows, and signals. [`killing`] ends them by
+//!   force.
+//! - [`clients`] start and await them, and [`listing`] shows them to operators.
+//! - [`unsupported`] steps pause them, [`retention`] forgets them, and [`tracing`] describes them to the simulator.
+
+mod alarms;
+mod children;
+mod clients;
+mod killing;
+mod listing;
+mod orders;
+mod progress;
+mod replay;
+mod retention;
+mod rollback;
+mod runs;
+mod sending;
+mod tracing;
+mod unsupported;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use self::retention::Retention;
+pub use self::{
+    progress::Progress,
+    runs::ChainTime,
+    unsupported::{Unsupported, refuse_unsupported},
+};
+use super::{executor::Executor, watermarks::LONG};
+use crate::{
+    Incarnation, Micros, Point, RunId, ShardId, StepId, WallTime,
+    context::{Context, Environment},
+    message::{ClientId, Handoff, LeaderMessage},
+    state_machine::{Aging, LowWatermark, Start},
+};
+
+pub struct Workflows {
+    shard: ShardId,
+    incarnation: Incarnation,
+    /// Every run whose end is not settled yet.
+    live: BTreeMap<RunId, Box<Run>>,
+    by_key: FxHashMap<Bytes, RunId>,
+    next_serial: u64,
+    /// Runs up to this one have been waiting unusually long. No tick looks at them, unless the agenda says so.
+    stalled_through: Option<RunId>,
+    stalled: usize,
+    /// When stalled runs may have a chain to send again.
+    agenda: BTreeSet<(Micros, RunId)>,
+    /// When runs have an awaitable to be completed, and how many were since the last tick.
+    alarms: BTreeSet<(WallTime, RunId)>,
+    alarms_rung: usize,
+    retention: Retention,
+}
+
+pub struct Run {
+    pub start: Start,
+    pub since: Micros,
+    /// Who waits for the end, and since when.
+    clients: SmallVec<[(ClientId, Micros); 1]>,
+    /// Likewise the steps of other workflows.
+    parents: Vec<Handoff>,
+    /// The action that started it, unless that was settled before this leader came.
+    first_action: Option<u64>,
+    /// For the trace.
+    started_by: Option<StepId>,
+    /// Its place among the alarms.
+    alarm: Option<WallTime>,
+    attempt: u8,
+    /// One bit for each attempt of which work was discarded.
+    discarded: u64,
+    /// A lost point for each cut that has been counted among those.
+    losses: Vec<Point>,
+    pub progress: Progress,
+}
+
+impl Run {
+    fn new(start: Start, since: Micros) -> Box<Run> {
+        let progress = Progress::default();
+        Box::new(Run {
+            start,
+            since,
+            clients: SmallVec::new(),
+            parents: vec![],
+            first_action: None,
+            started_by: None,
+            alarm: None,
+            attempt: 0,
+            discarded: 0,
+            losses: vec![],
+            progress,
+        })
+    }
+}
+
+impl Workflows {
+    /// Takes over the runs that earlier leaders have left in the log.
+    pub fn recover(executor: &mut Executor, context: &mut Context) -> Workflows {
+        let mut workflows = Workflows {
+            shard: executor.shard(),
+            incarnation: executor.incarnation(),
+            live: BTreeMap::new(),
+            by_key: FxHashMap::default(),
+            next_serial: 0,
+            stalled_through: None,
+            stalled: 0,
+            agenda: BTreeSet::new(),
+            alarms: BTreeSet::new(),
+            alarms_rung: 0,
+            retention: Retention::new(&executor.head().aging, context),
+        };
+        // Replaying the rewound runs ahead of the rest would send chains whose low watermark passes runs not yet
+        // listed.
+        workflows.decide(executor, context);
+        workflows.replay_runs(|_| true, executor, context);
+        workflows
+    }
+
+    pub fn tick(&mut self, executor: &mut Executor, context: &mut Context) {
+        self.send_overdue_chains(executor, context);
+        self.alarms_rung = 0;
+    }
+
+    /// Oldest first.
+    pub fn live(&self) -> impl DoubleEndedIterator<Item = &Run> + ExactSizeIterator + Clone {
+        self.live.values().map(Box::as_ref)
+    }
+
+    /// How many of the live runs have been waiting unusually long.
+    pub fn stalled(&self) -> usize {
+        self.stalled
+    }
+
+    pub fn expire_endings(&mut self, may_log: bool, executor: &mut Executor, context: &mut Context) {
+        self.retention.expire_endings(self.next_serial, may_log, executor, context);
+    }
+
+    /// The shard's own count of time, with which endings are stamped.
+    pub fn age(&self, env: &Environment) -> Micros {
+        self.retention.age(env)
+    }
+
+    /// A new shard goes on from its parent's age.
+    pub fn inherit_age(&mut self, aging: &Aging, env: &Environment) {
+        self.retention = Retention::new(aging, env);
+    }
+
+    fn next_run(&self) -> RunId {
+        RunId { home: self.shard, incarnation: self.incarnation, serial: self.next_serial }
+    }
+
+    /// Its end is settled or its start discarded, so low watermarks may pass it.
+    fn remove_run(&mut self, id: RunId) -> Option<Box<Run>> {
+        let run = self.live.remove(&id)?;
+        self.by_key.remove(&run.start.key);
+        self.stalled -= usize::from(Some(id) <= self.stalled_through);
+        run.alarm.into_iter().for_each(|time| _ = self.alarms.remove(&(time, id)));
+        Some(run)
+    }
+
+    fn run(&mut self, id: RunId) -> &mut Run {
+        self.live.get_mut(&id).expect("the run is live")
+    }
+
+    pub fn tell_watermark(&self, asker: ShardId, context: &mut Context) {
+        let mut watermark = LowWatermark::at(self.next_run());
+        for (&id, run) in &self.live {
+            if context.now - run.since < LONG {
+                watermark.below = id;
+                break;
+            }
+            watermark.except.insert(id);
+        }
+        context.send_to_leader(asker, LeaderMessage::LowWatermark(watermark));
+    }
+
+    /// No run below this one is live.
+    fn plain_watermark(&self) -> RunId {
+        self.live.first_key_value().map_or(self.next_run(), |(&id, _)| id)
+    }
+}

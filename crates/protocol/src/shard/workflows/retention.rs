@@ -1,0 +1,127 @@
+//! Forgetting workflows that ended long ago.
+//!
+//! An ending is what keeps an id from running twice, so no wall clock may decide this: one that jumped would forget
+//! everything. A monotonic clock can jump too, as when a virtual machine is moved. So a shard counts its own age, tick
+//! by tick, and no tick counts for much more than its usual length.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+
+use crate::{
+    MILLISECOND, Micros, SECOND, codec,
+    context::{Context, Environment},
+    message::LeaderMessage,
+    shard::executor::Executor,
+    state_machine::{Aging, EndedRun, Item, Start, StateMachine, key_after},
+};
+
+/// The most age that a change of leader loses.
+const LOG_INTERVAL: Micros = 60 * SECOND;
+
+/// The most age that passes between two ticks, and so the most that a jump of the clock can add.
+const LONGEST_TICK: Micros = 200 * MILLISECOND;
+
+/// A tick looks at this many endings, and a few more for each run started since the last, so that it keeps up.
+const LEAST_ROWS: u64 = 64;
+const ROWS_FOR_A_RUN: u64 = 4;
+
+pub struct Retention {
+    /// The shard's age at the last tick, and when that was.
+    counted: Micros,
+    ticked: Micros,
+    /// How far this leader has got, which may be ahead of the log.
+    aging: Aging,
+    next_log: Micros,
+    runs_started: u64,
+}
+
+impl Retention {
+    pub fn new(aging: &Aging, env: &Environment) -> Retention {
+        let (ticked, next_log) = (env.now, env.now + log_interval(env));
+        Retention { counted: aging.age, ticked, aging: aging.clone(), next_log, runs_started: 0 }
+    }
+
+    pub fn age(&self, env: &Environment) -> Micros {
+        self.counted + (env.now - self.ticked).min(LONGEST_TICK)
+    }
+
+    fn tick(&mut self, env: &Environment) -> Micros {
+        (self.counted, self.ticked) = (self.age(env), env.now);
+        self.counted
+    }
+
+    /// The age to mark an ending with, in seconds, rounded up.
+    pub fn stamp(&self, env: &Environment) -> u32 {
+        self.age(env).div_ceil(SECOND) as u32
+    }
+
+    /// The age is counted whether or not it `may_log`. `started` is the serial of the next run.
+    pub fn expire_endings(&mut self, started: u64, may_log: bool, executor: &mut Executor, context: &mut Context) {
+        let new_runs = started - std::mem::replace(&mut self.runs_started, started);
+        let age = self.tick(context);
+        let horizon = age.checked_sub(context.settings.retention).filter(|_| age >= self.aging.next_pass);
+        let service = context.layout.service_of(executor.shard());
+        let is_log_due = context.now >= self.next_log;
+        if !(horizon.is_some() || is_log_due) || !may_log || !executor.state_machine().is_serving(&context.layout) {
+            return;
+        } else if !context.application.runs_workflows(&service.name) {
+            return self.next_log = Micros::MAX;
+        }
+        self.aging.age = age;
+        let rows = LEAST_ROWS + ROWS_FOR_A_RUN * new_runs;
+        let expired = horizon
+            .map_or(vec![], |horizon| self.find_expired(horizon, rows as usize, executor.state_machine(), context));
+        if is_log_due || !expired.is_empty() {
+            self.next_log = context.now + log_interval(context);
+            executor.log(Item::Aged { aging: self.aging.clone(), expired }, context);
+        }
+    }
+
+    /// Goes on with the pass through the endings. Those that have not reached the store yet wait for the next.
+    fn find_expired(
+        &mut self,
+        horizon: Micros,
+        most: usize,
+        state_machine: &StateMachine,
+        context: &mut Context,
+    ) -> Vec<Bytes> {
+        let aging = &mut self.aging;
+        let stored = context.store.view(state_machine.shard, (&aging.cursor[..]).max(Start::KEYS)).rows;
+        let rows = stored.map_while(|row| context.store.check(row)).take_while(|(key, _)| key.starts_with(Start::KEYS));
+        let rows: Vec<_> = rows.take(most).collect();
+        match rows.last().filter(|_| rows.len() == most) {
+            Some((last, _)) => aging.cursor = key_after(last).into(),
+            None => (aging.cursor, aging.next_pass) = (Bytes::new(), aging.age + context.settings.retention / 8),
+        }
+        let is_old = |ending: &Bytes| codec::decode::<u32>(ending).is_ok_and(|at| Micros::from(at) * SECOND <= horizon);
+        // The store lags: the id may have expired already, and have been used again since.
+        let mut is_still_old =
+            |key: &Bytes| state_machine.rows.get_once(key, &mut context.store).is_some_and(|it| is_old(&it));
+        let old = rows.into_iter().filter(|(_, ending)| is_old(ending)).filter(|(key, _)| is_still_old(key)).collect();
+        spare_children_of_live_runs(old, state_machine, context)
+    }
+}
+
+fn log_interval(env: &Environment) -> Micros {
+    LOG_INTERVAL.min(env.settings.retention / 4)
+}
+
+/// A parent may be paused or cut off for any time, and then send its step again, which would start the child anew.
+fn spare_children_of_live_runs(
+    old: Vec<(Bytes, Bytes)>,
+    state_machine: &StateMachine,
+    context: &mut Context,
+) -> Vec<Bytes> {
+    let (mut expired, mut homes) = (vec![], BTreeSet::new());
+    for (key, row) in old {
+        match codec::decode::<EndedRun>(&row).ok().and_then(|ended| ended.parent) {
+            Some(parent) if !state_machine.head.is_over(parent.run) => drop(homes.insert(parent.run.home)),
+            _ => expired.push(key),
+        }
+    }
+    // The answers are for the next pass.
+    let asker = state_machine.shard;
+    homes.into_iter().for_each(|home| context.send_to_leader(home, LeaderMessage::AskWatermark { asker }));
+    expired
+}

@@ -1,0 +1,85 @@
+//! What a rollback means for workflows: their homes hear of each orphan, replay what is left, and send the rest again.
+
+use std::collections::BTreeSet;
+
+use super::{Run, Workflows};
+use crate::{
+    Point, RunId, ShardId,
+    context::Context,
+    message::{LeaderMessage, Trail},
+    shard::{chain::origin, executor::Executor},
+    speculation::Tag,
+    state_machine::{Origin, Record, Write},
+};
+
+impl Workflows {
+    /// These shards have new leaders, and so new cuts.
+    pub fn learn_cuts(&mut self, shards: &[ShardId], executor: &mut Executor, context: &mut Context) {
+        let rewound = self.sweep(executor, context);
+        self.send_again_through(shards, &rewound, executor, context);
+    }
+
+    /// Decides what can be decided, replays those of this shard's own runs that this rewound, and gives them.
+    pub fn sweep(&mut self, executor: &mut Executor, context: &mut Context) -> BTreeSet<RunId> {
+        let rewound = self.decide(executor, context);
+        if !rewound.is_empty() {
+            self.replay_runs(|run| rewound.contains(&run), executor, context);
+        }
+        rewound
+    }
+
+    /// Gives the runs that must now be replayed.
+    pub(super) fn decide(&mut self, executor: &mut Executor, context: &mut Context) -> BTreeSet<RunId> {
+        let (mut rewound, mut unborn) = (BTreeSet::new(), vec![]);
+        let on_discard = |record: &Record, lost, context: &mut Context| {
+            if let Some(origin) = record.origin {
+                rewound.extend(record.advances_run().then_some(origin.run));
+                unborn.extend(matches!(record.writes.first(), Some(Write::Start(_))).then_some(origin.run));
+                self.report_orphan(origin, &record.tag, lost, 1, context);
+            }
+        };
+        executor.decide(on_discard, context);
+        // Only a child has a start that can be discarded. Its parent, if it still wants it, starts another.
+        unborn.into_iter().for_each(|run| drop(self.remove_run(run)));
+        rewound
+    }
+
+    /// A refused chain would otherwise leave its workflow waiting for its timer.
+    pub fn refuse_orphan(&mut self, trail: &Trail, lost: Point, context: &mut Context) {
+        self.report_orphan(origin(trail), &trail.tag, lost, 0, context);
+    }
+
+    /// Tells the workflow, which holds the inputs that a rollback loses, and counts the loss for the recovery's report.
+    fn report_orphan(&mut self, origin: Origin, tag: &Tag, lost: Point, actions: u64, context: &mut Context) {
+        let reporter = (self.shard, self.incarnation);
+        context.tallies.after(origin.previous, lost, reporter).discarded += actions;
+        for &point in tag.points().iter().filter(|&&point| context.fates.of_point(point).is_lost()) {
+            context.tallies.note_loss(point, reporter);
+        }
+        if origin.run.home == self.shard {
+            self.count_rollback(origin.run, origin.attempt, lost, context);
+        }
+        let rewind = LeaderMessage::Rewind { run: origin.run, attempt: origin.attempt, lost };
+        context.send_to_leader(origin.run.home, rewind);
+    }
+
+    pub fn rewind(&mut self, id: RunId, attempt: u8, lost: Point, executor: &mut Executor, context: &mut Context) {
+        self.count_rollback(id, attempt, lost, context);
+        if let Some(run) = self.live.get_mut(&id).filter(|run| run.attempt == attempt && attempt < u8::MAX) {
+            run.attempt += 1;
+            self.send_chains(id, |_| true, executor, context);
+        }
+    }
+
+    /// One cut counts once, though copies of a chain from several attempts may each come back as its orphan.
+    fn count_rollback(&mut self, id: RunId, attempt: u8, lost: Point, context: &mut Context) {
+        let is_new = |run: &Run| !run.losses.iter().any(|counted| counted.shares_incarnation_with(&lost));
+        let Some(run) = self.live.get_mut(&id).filter(|run| is_new(run)) else { return };
+        run.losses.push(lost);
+        let bit = Origin::attempt_bit(attempt);
+        if run.discarded & bit == 0 {
+            run.discarded |= bit;
+            context.tallies.of(lost, (self.shard, self.incarnation)).rewound += 1;
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! Driving the workflows whose home is this shard: journal a result, run the code, and wait for its end.
+
+use super::{Run, Workflows, progress::Progress, tracing::trace_advance};
+use crate::{
+    Event, Micros, Response, RunId,
+    application::Command,
+    codec,
+    context::Context,
+    message::{Handoff, Hop, Return},
+    shard::{
+        chain::origin,
+        executor::{Executor, Then},
+    },
+    speculation::Fate,
+    state_machine::{Ending, Origin, Record, Start, Write},
+};
+
+/// A chain that has come back.
+pub struct ChainTime {
+    command: Command,
+    succeeded: u32,
+    /// Without the time spent in outside calls.
+    pub took: Micros,
+}
+
+impl ChainTime {
+    pub fn visited(&self) -> &[Hop] {
+        &self.command.hops[..self.command.hops.len().min(self.succeeded as usize + 1)]
+    }
+}
+
+impl Workflows {
+    pub(super) fn start_run(
+        &mut self,
+        start: Start,
+        parent: Option<&Handoff>,
+        executor: &mut Executor,
+        context: &mut Context,
+    ) -> RunId {
+        self.next_serial = executor.timeline.choose_serial(self.next_serial, &start.key, &context.settings);
+        let id = self.next_run();
+        self.next_serial += 1;
+        self.by_key.insert(start.key.clone(), id);
+        self.live.insert(id, Run::new(start.clone(), context.now));
+        self.begin(id, context);
+        let (number, run) = (executor.head().next_number, self.run(id));
+        run.first_action = Some(number);
+        if let Some(parent) = parent {
+            (run.progress.tag, run.progress.unannounced) = (parent.trail.tag.clone(), true);
+            run.started_by = Some(parent.step());
+        }
+        let previous = parent.map_or(self.shard, |parent| parent.trail.previous);
+        let origin = Origin { run: id, attempt: 0, previous, listener: self.shard };
+        self.advance(origin, Some(Write::Start(start)), executor, context);
+        id
+    }
+
+    pub(super) fn begin(&mut self, id: RunId, context: &mut Context) {
+        let Run { start, progress, .. } = self.run(id);
+        let execution = context.application.begin(start.workflow(), start.id(), start.input.clone(), &context.layout);
+        *progress = Progress { execution, ..Progress::default() };
+        if progress.execution.is_none() {
+            self.pause(id, "this build has no such workflow".into(), context);
+        }
+    }
+
+    /// Says how long the chain took, if that says anything about the cluster.
+    pub fn take_result(
+        &mut self,
+        Return { mut trail, result }: Return,
+        executor: &mut Executor,
+        context: &mut Context,
+    ) -> Option<ChainTime> {
+        if let Fate::Lost(lost) = context.fates.prune(&mut trail.tag) {
+            // Until a child's home knows the cut, it would answer each retry with the same orphan.
+            context.tell_descriptor(context.leader_of(trail.previous), lost.shard);
+            self.refuse_orphan(&trail, lost, context);
+            return None;
+        }
+        let run = self.live.get_mut(&trail.run)?;
+        let command = run.progress.accept(trail.position, &result)?.command;
+        run.discarded |= trail.discarded;
+        run.progress.tag.merge(&trail.tag);
+        run.progress.unannounced |= !trail.announced || trail.listener != self.shard;
+        // A child may take days.
+        let is_child = context.application.is_workflow(result.last);
+        let time = ChainTime { command, succeeded: result.succeeded, took: trail.time_taken(context.now) };
+        let origin = Origin { attempt: trail.attempt, listener: self.shard, ..origin(&trail) };
+        self.advance(origin, Some(Write::Journal { position: trail.position, result }), executor, context);
+        (!is_child).then_some(time)
+    }
+
+    /// One action of a run: the code goes on from what it has just been given, if anything, and that is logged.
+    pub(super) fn advance(
+        &mut self,
+        origin: Origin,
+        cause: Option<Write>,
+        executor: &mut Executor,
+        context: &mut Context,
+    ) {
+        let (id, point, ended_at) = (origin.run, executor.point(), self.retention.stamp(context));
+        let progress = &mut self.run(id).progress;
+        context.fates.prune(&mut progress.tag);
+        progress.tag.add(point);
+        let drops_values = progress.execution.as_ref().is_some_and(|execution| execution.usage().drops_values());
+        if cause.is_none() {
+            progress.tag_chains_from(progress.journaled_digest.steps);
+        } else if let Err(why) = progress.advance(&context.application) {
+            self.pause(id, why, context);
+        }
+
+        let Run { start, started_by, discarded, progress, .. } = self.run(id);
+        let ended = progress.is_finished();
+        let action =
+            context.settings.trace.then(|| trace_advance(id, start, *started_by, cause.as_ref(), progress, context));
+        let cause = match cause {
+            Some(Write::Journal { position, result }) if drops_values => {
+                Some(Write::Journal { position, result: result.without_value() })
+            }
+            cause => cause,
+        };
+        // An ended run is never replayed, so its last result need not be kept.
+        let mut writes: Vec<Write> = cause.into_iter().filter(|it| !ended || matches!(it, Write::Start(_))).collect();
+        if let Some(outcome) = progress.returned.take_if(|_| ended) {
+            let ending = Ending { ended_at, outcome, rollbacks: discarded.count_ones() };
+            writes.push(Write::End(codec::encode(progress.ending.insert(ending))));
+        } else {
+            progress.record_digest(&mut writes);
+        }
+        let after = progress.newest.into_iter().collect();
+        let record = Record { tag: progress.tag.clone(), after, origin: Some(origin), writes, slot: 0 };
+        let number = executor.act(record, || action.expect("it was made for the trace"), context);
+        self.run(id).progress.newest = Some(number);
+        self.carry_on(id, executor, context);
+    }
+
+    /// Waits for the run's end to settle, or sends the chains that it has not sent yet.
+    pub(super) fn carry_on(&mut self, id: RunId, executor: &mut Executor, context: &mut Context) {
+        self.set_alarm(id);
+        let Run { progress, parents, .. } = self.run(id);
+        if let (Some(_), Some(end)) = (&progress.ending, progress.newest) {
+            let (tag, announced) = (progress.tag.clone(), !progress.unannounced);
+            if !parents.is_empty() {
+                self.tell_parents(id, executor, context);
+            }
+            executor.wait(tag, announced, Then::Finish { run: id, end }, context);
+        } else {
+            self.send_chains(id, |sent| sent.due == 0, executor, context);
+        }
+    }
+
+    pub fn finish(&mut self, id: RunId, end: u64, executor: &mut Executor, context: &mut Context) {
+        executor.settle_released(id, end, context);
+        let Some(run) = self.remove_run(id) else { return };
+        let Ending { outcome, rollbacks, .. } = run.progress.ending.expect("a settled end is never rolled back");
+        for (client, _) in run.clients {
+            context.respond(client, Response::Ended { outcome: outcome.clone(), rollbacks });
+        }
+    }
+
+    /// A sweep may settle an end before the barrier releases it. The run is then finished here, because a request that
+    /// waited for that end would be released at once, and wait again, for ever.
+    pub(super) fn unfinished_run(
+        &mut self,
+        key: &[u8],
+        executor: &mut Executor,
+        context: &mut Context,
+    ) -> Option<RunId> {
+        let id = *self.by_key.get(key)?;
+        let progress = &self.live[&id].progress;
+        match progress.newest.filter(|&end| progress.ending.is_some() && !executor.head().undecided.contains(end)) {
+            Some(end) => {
+                self.finish(id, end, executor, context);
+                None
+            }
+            None => Some(id),
+        }
+    }
+
+    /// The run keeps its journal and does nothing more, until it is resumed or a leader with mended code replays it.
+    pub(super) fn pause(&mut self, id: RunId, why: String, context: &mut Context) {
+        let Run { start, progress, .. } = self.run(id);
+        (progress.execution, progress.returned, progress.paused) = (None, None, Some(why.clone()));
+        progress.sent.clear();
+        context.report(Event::Paused { run: id, id: start.id().into(), why });
+    }
+}

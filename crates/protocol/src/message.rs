@@ -22,6 +22,8 @@ pub use crate::{
 pub const MAX_MESSAGE_BYTES: usize = 96 << 20;
 /// While this much waits to go to one peer, a link drops whatever else is sent there.
 pub const BACKLOG_BYTES: usize = 32 << 20;
+/// For how long a message that [may wait](Message::may_wait) does so.
+pub const LONGEST_WAIT: Micros = 3_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -218,6 +220,15 @@ impl Trail {
 }
 
 impl Message {
+    /// Whether a link should keep it for the next write to the same peer. A write costs as much as a dozen messages.
+    pub fn may_wait(&self) -> bool {
+        match self {
+            Message::ForReplica { message: ReplicaMessage::Raft(message), .. } => message.may_wait,
+            Message::PullNotices { .. } => true,
+            _ => false,
+        }
+    }
+
     /// The tag that travels with it, if one does.
     pub fn tag(&self) -> Option<&Tag> {
         match self {

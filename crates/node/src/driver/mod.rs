@@ -6,7 +6,9 @@ mod leaving;
 use std::{io, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{Boot, Input, Message, Micros, Node, NodeId, Output, Recovered, StoreError, ThreadId, codec};
+use tidewater_protocol::{
+    Boot, Input, Message, Micros, Node, NodeId, Output, Recovered, StoreError, ThreadId, codec, message::LONGEST_WAIT,
+};
 use tidewater_storage::{Disk, DiskError};
 use tokio::sync::oneshot;
 
@@ -165,7 +167,7 @@ impl<'host> Driver<'host> {
         let shards_due = self.shards.poll(&mut self.outputs)?;
         self.shards.send_envelopes();
         let mut outputs = std::mem::take(&mut self.outputs);
-        outputs.drain(..).for_each(|output| self.carry_out(output));
+        outputs.drain(..).for_each(|output| self.carry_out(now, output));
         self.outputs = outputs;
 
         let links_due = self.links.write(now, &mut self.host.counters);
@@ -217,7 +219,7 @@ impl<'host> Driver<'host> {
         self.shards.read_mail(now, &mut envelopes);
         for envelope in envelopes.drain(..) {
             match envelope {
-                ForMain::Output(output) => self.carry_out(output),
+                ForMain::Output(output) => self.carry_out(now, output),
                 ForMain::Failed(fault) => return Err(fault),
                 ForMain::Census(reply) => self.join_census(now, reply),
                 ForMain::Adopt(shape, reply) => {
@@ -250,12 +252,13 @@ impl<'host> Driver<'host> {
         census.add_asker(reply);
     }
 
-    fn carry_out(&mut self, output: Output) {
+    fn carry_out(&mut self, now: Micros, output: Output) {
         let Host { handle, counters, .. } = &mut *self.host;
         match output {
             Output::Send { to, message } => {
                 counters.tag_bytes_sent += message.tag().map_or(0, codec::size) as u64;
-                self.send(to, &Frame::Message(message));
+                let deadline = if message.may_wait() { now + LONGEST_WAIT } else { 0 };
+                self.links.send_by(deadline, to, &Frame::Message(message), counters);
             }
             Output::Flush { number, bytes } => {
                 counters.flushes += 1;

@@ -125,6 +125,11 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
 
     /// Queues a value until the next [`Links::write`].
     pub fn send(&mut self, to: NodeId, value: &T, counters: &mut Counters) {
+        self.send_by(0, to, value, counters);
+    }
+
+    /// Queues a value until something else is written to this peer, or else until `deadline`.
+    pub fn send_by(&mut self, deadline: Micros, to: NodeId, value: &T, counters: &mut Counters) {
         let Some(peer) = self.peers.get_mut(usize::from(to.0)) else { return };
         let queued = peer.outbox.len();
         let unsent = peer.sending_on.map_or(0, |id| self.links[id].unsent_bytes());
@@ -144,6 +149,7 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
         peer.is_backlogged &= queued + unsent > 0;
         counters.messages_sent += 1;
         counters.bytes_sent += (peer.outbox.len() - queued) as u64;
+        peer.write_by = if queued == 0 { deadline } else { peer.write_by.min(deadline) };
         if queued == 0 && !self.to_write.contains(&to) {
             self.to_write.push(to);
         }
@@ -159,15 +165,20 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
             return now;
         }
         let waiting = self.to_write.iter().map(|node| &self.peers[usize::from(node.0)]);
-        let due = |peer: &Peer| peer.dialling.is_none().then_some(peer.next_dial);
+        let due = |peer: &Peer| match peer.write_by > now {
+            true => Some(peer.write_by),
+            false => peer.dialling.is_none().then_some(peer.next_dial),
+        };
         waiting.filter_map(due).fold(self.next_sweep, Micros::min)
     }
 
-    /// Says whether the peer's outbox still waits for a link.
+    /// Says whether the peer's outbox still waits, for its time or for a link.
     fn write_peer(&mut self, now: Micros, node: NodeId, counters: &mut Counters) -> bool {
         let peer = &mut self.peers[usize::from(node.0)];
         if peer.outbox.is_empty() {
             return false;
+        } else if now < peer.write_by {
+            return true;
         }
         let Some(id) = peer.sending_on else {
             if peer.dialling.is_none() && now >= peer.next_dial {

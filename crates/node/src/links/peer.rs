@@ -15,6 +15,7 @@ const CROSSING: Micros = SECOND;
 pub struct Peer {
     /// Whole frames, not yet given to a link.
     pub outbox: Vec<u8>,
+    pub write_by: Micros,
     /// Messages have been dropped since its backlog was last empty, and the log has said so.
     pub is_backlogged: bool,
     /// The open link that frames go out on.

@@ -5,8 +5,12 @@ mod members;
 
 use std::collections::VecDeque;
 
+use bytes::BytesMut;
 pub use entry::{Entry, EntryId, Payload};
 pub use members::Members;
+
+/// Small entries are packed in blocks of this size. They stay for seconds, and would otherwise scatter the heap.
+const BLOCK_BYTES: usize = 16 << 10;
 
 /// The entries from about the last checkpoint but one.
 #[derive(Clone, Debug, Default)]
@@ -15,6 +19,8 @@ pub struct Log {
     base: EntryId,
     entries: VecDeque<Entry>,
     bytes: usize,
+    /// What is left of the last block.
+    block: BytesMut,
 }
 
 impl Log {
@@ -54,11 +60,20 @@ impl Log {
     }
 
     /// Replaces any entry at its index, and all after that.
-    pub fn append(&mut self, entry: Entry) {
+    pub fn append(&mut self, mut entry: Entry) {
         while let Some(replaced) = self.entries.pop_back_if(|last| last.id.index >= entry.id.index) {
             self.bytes -= replaced.size();
         }
         assert_eq!(entry.id.index, self.last().index + 1, "a log has no gaps");
+        if let Payload::Items(items) = &mut entry.payload
+            && (1..BLOCK_BYTES / 8).contains(&items.len())
+        {
+            if self.block.capacity() < items.len() {
+                self.block = BytesMut::with_capacity(BLOCK_BYTES);
+            }
+            self.block.extend_from_slice(items);
+            *items = self.block.split().freeze();
+        }
         self.bytes += entry.size();
         self.entries.push_back(entry);
     }

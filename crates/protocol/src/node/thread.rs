@@ -193,6 +193,6 @@ impl ShardThread {
         }
         let mut queue = self.log.queue();
         queue.start_if_due(context.now).into_iter().for_each(|flush| context.emit(flush));
-        if queue.has_waiting() { queue.next_start() } else { Micros::MAX }
+        queue.next_start()
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::{
     Incarnation, Layout, ShardId,
@@ -17,7 +18,7 @@ pub struct DiskRecord {
     pub commit: u64,
     /// The entry before `entries`. If the log so far lacks it, the log starts afresh from here.
     pub previous: EntryId,
-    pub entries: Vec<Entry>,
+    pub entries: SmallVec<[Entry; 2]>,
 }
 
 impl DiskRecord {

@@ -10,7 +10,7 @@ use std::{
 };
 
 use super::DiskRecord;
-use crate::{Micros, Output, Settings, ShardId, ThreadId, codec};
+use crate::{Micros, Output, Settings, ShardId, ThreadId, codec, message::LONGEST_WAIT};
 
 /// On a disk with no delay to speak of, closer flushes would spend wake-ups to save microseconds.
 const LEAST_SPACING: Micros = 150;
@@ -26,7 +26,7 @@ pub struct LogWriter {
     thread: ThreadId,
     /// The flushes that this thread's replicas wait for, oldest first.
     awaited: VecDeque<(u64, ShardId)>,
-    /// It added the first record of a flush, which the main thread may not know is there to be started.
+    /// It has made a flush due, or due sooner, which the main thread may not know.
     has_begun_a_flush: bool,
 }
 
@@ -39,10 +39,11 @@ impl LogWriter {
         FlushQueue::lock(&self.queue)
     }
 
-    /// Gives the number of the flush that will hold the record.
-    pub fn append(&mut self, record: &DiskRecord) -> u64 {
+    /// Gives the number of the flush that will hold the record. Unless it `is_urgent`, it waits a moment for one that is.
+    pub fn append(&mut self, record: &DiskRecord, is_urgent: bool) -> u64 {
         let mut queue = FlushQueue::lock(&self.queue);
-        self.has_begun_a_flush |= !queue.has_waiting();
+        self.has_begun_a_flush |= !queue.has_waiting() || (is_urgent && !queue.is_urgent);
+        queue.is_urgent |= is_urgent;
         codec::append(record, &mut queue.waiting);
         queue.writers |= self.thread.bit();
         self.awaited.push_back((queue.next_number, record.shard));
@@ -78,6 +79,7 @@ pub struct FlushQueue {
     depth: usize,
     next_number: u64,
     waiting: Vec<u8>,
+    is_urgent: bool,
     /// One bit for each thread that has a record among those waiting.
     writers: u64,
     /// When each flush in flight started, and its writers.
@@ -98,6 +100,7 @@ impl FlushQueue {
             depth: settings.flush_depth.max(1),
             next_number,
             waiting: vec![],
+            is_urgent: false,
             writers: 0,
             needed: vec![0; threads],
             in_flight: VecDeque::new(),
@@ -118,7 +121,7 @@ impl FlushQueue {
         self.next_number - self.in_flight.len() as u64
     }
 
-    pub fn has_waiting(&self) -> bool {
+    fn has_waiting(&self) -> bool {
         !self.waiting.is_empty()
     }
 
@@ -129,24 +132,33 @@ impl FlushQueue {
     }
 
     /// The earliest that another flush may start.
-    pub fn next_start(&self) -> Micros {
+    fn earliest_start(&self) -> Micros {
         if self.in_flight.len() < self.depth { self.last_start + self.spacing() } else { Micros::MAX }
+    }
+
+    /// When the records that are waiting start their flush.
+    pub fn next_start(&self) -> Micros {
+        match (self.has_waiting(), self.is_urgent) {
+            (false, _) => Micros::MAX,
+            (true, false) => self.earliest_start().max(self.last_start + LONGEST_WAIT),
+            (true, true) => self.earliest_start(),
+        }
     }
 
     /// When a leader that wants to seal an entry at `now` should do so: when a flush can start.
     pub fn next_seal(&self, now: Micros) -> Micros {
         // One that would start a flush for its own sake keeps a slightly slower pace than its followers may, so that
         // their flushes start as its entries arrive and do not queue behind their own pacing.
-        let paced = self.next_start().saturating_add(if self.has_waiting() { 0 } else { self.spacing() / 4 });
+        let paced = self.earliest_start().saturating_add(if self.is_urgent { 0 } else { self.spacing() / 4 });
         // Two followers are a quorum, so a disk that has stalled is not waited for.
         let stalled = now + 2 * (self.duration / self.depth as u64).max(self.spacing()).max(LEAST_SPACING);
         if self.waiting.len() < MOST_WAITING_BYTES { paced.min(stalled) } else { paced }
     }
 
     pub fn start_if_due(&mut self, now: Micros) -> Option<Output> {
-        (self.has_waiting() && now >= self.next_start()).then(|| {
+        (now >= self.next_start()).then(|| {
             self.in_flight.push_back((now, std::mem::take(&mut self.writers)));
-            (self.last_start, self.next_number) = (now, self.next_number + 1);
+            (self.last_start, self.next_number, self.is_urgent) = (now, self.next_number + 1, false);
             let room = Vec::with_capacity(self.waiting.len().min(1 << 16));
             Output::Flush { number: self.next_number - 1, bytes: std::mem::replace(&mut self.waiting, room) }
         })

@@ -62,11 +62,14 @@ pub struct RaftMessage {
     /// With a hint of where the logs might agree.
     pub rejection: Option<u64>,
     pub is_handover: bool,
+    /// A quorum is expected to do without this append, or this answer to one.
+    pub may_wait: bool,
 }
 
 impl RaftMessage {
     pub(super) fn new(kind: RaftKind, term: Incarnation, at: EntryId) -> RaftMessage {
-        RaftMessage { kind, term, at, entries: vec![], commit: EntryId::default(), rejection: None, is_handover: false }
+        let (entries, commit, rejection, is_handover, may_wait) = Default::default();
+        RaftMessage { kind, term, at, entries, commit, rejection, is_handover, may_wait }
     }
 
     pub(super) fn is_from_leader(&self) -> bool {

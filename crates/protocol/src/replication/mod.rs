@@ -41,7 +41,7 @@ pub use status::ReplicaStatus;
 use self::{
     checkpoint::Checkpoints,
     commit_history::CommitHistory,
-    consensus::{AfterFlush, Consensus},
+    consensus::{AfterFlush, Consensus, FollowUps},
     last_service::LastService,
     moves::Moves,
     recovery_election::RecoveryElections,
@@ -255,7 +255,7 @@ impl Replica {
         self.carry_out(after_flush, context);
     }
 
-    fn carry_out(&mut self, after_flush: Vec<AfterFlush>, context: &mut Context) {
+    fn carry_out(&mut self, after_flush: FollowUps, context: &mut Context) {
         for item in after_flush {
             match item {
                 AfterFlush::Send(to, message) => {

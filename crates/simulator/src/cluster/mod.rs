@@ -93,6 +93,7 @@ pub struct Cluster {
 /// What can be on the agenda. Whatever names a [`BootId`] lapses when that boot ends.
 enum Due {
     Arrival(Packet),
+    Departure(NodeId, NodeId),
     OutsideArrival(CallUnderWay),
     Input(BootId, Input),
     Poll(BootId, ThreadId),
@@ -214,6 +215,7 @@ impl Cluster {
     fn carry_on(&mut self, due: Due) {
         match due {
             Due::Arrival(packet) => self.arrive(packet),
+            Due::Departure(from, to) => self.depart(from, to),
             Due::OutsideArrival(call) => self.arrive_outside(call),
             Due::Input(boot_id, input) if self.is_current(boot_id) => self.give(boot_id.node, input),
             Due::Poll(boot_id, thread) if self.is_current(boot_id) => self.poll(boot_id, thread),

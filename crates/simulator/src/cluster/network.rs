@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewater_protocol::{
     Input, Layout, MILLISECOND, Message, Micros, NodeId, SECOND, codec,
-    message::{BACKLOG_BYTES, MAX_MESSAGE_BYTES, RaftKind, ReplicaMessage},
+    message::{BACKLOG_BYTES, LONGEST_WAIT, MAX_MESSAGE_BYTES, RaftKind, ReplicaMessage},
 };
 
 use super::{Cluster, Due};
@@ -37,6 +37,8 @@ pub(super) struct Packet {
 pub(super) struct Wire {
     link: Link,
     held: Vec<Packet>,
+    /// Those that wait for another to be sent.
+    waiting: Vec<Packet>,
     /// Of the packets that are under way or held.
     backlog_bytes: usize,
     last_arrival: Micros,
@@ -113,16 +115,30 @@ impl Cluster {
             self.wire(from, to).backlog_bytes += bytes.len();
             self.agenda.add(at, Due::Arrival(Packet { from, to, bytes: bytes.clone(), layout: layout.clone() }));
         }
+        let wire = self.wire(from, to);
+        wire.waiting.push(Packet { from, to, bytes, layout });
+        if !message.may_wait() {
+            self.depart(from, to);
+        } else if wire.waiting.len() == 1 {
+            self.agenda.add(self.now + LONGEST_WAIT, Due::Departure(from, to));
+        }
+    }
+
+    pub(super) fn depart(&mut self, from: NodeId, to: NodeId) {
+        std::mem::take(&mut self.wire(from, to).waiting).into_iter().for_each(|packet| self.transmit(packet));
+    }
+
+    fn transmit(&mut self, packet: Packet) {
         let mut at = self.now + self.conditions.latency + self.dice.within(0..=self.conditions.jitter);
         if self.dice.chance(self.conditions.stragglers) {
             at += self.dice.magnitude(MILLISECOND / 4..=LATEST_STRAGGLER);
             self.last_straggler = self.last_straggler.max(at);
         } else {
-            let wire = self.wire(from, to);
+            let wire = self.wire(packet.from, packet.to);
             at = at.max(wire.last_arrival);
             wire.last_arrival = at;
         }
-        self.agenda.add(at, Due::Arrival(Packet { from, to, bytes, layout }));
+        self.agenda.add(at, Due::Arrival(packet));
     }
 
     pub(super) fn arrive(&mut self, packet: Packet) {

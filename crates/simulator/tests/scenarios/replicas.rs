@@ -1,5 +1,6 @@
 //! Disks that lose, tear or go back in time.
 
+use tidewater_protocol::message::LONGEST_WAIT;
 use tidewater_protocol::{Event, MILLISECOND, SECOND};
 use tidewater_simulator::{DiskCopy, Link, generated::Operation::*};
 
@@ -63,7 +64,8 @@ fn a_flush_that_landed_beyond_a_hole_stays_lost_after_the_log_has_grown_past_it(
     stage.stall_disks(ALPHA);
     for id in ["one", "two"] {
         stage.start(id, [step(ALPHA, [GiveBack { key: 1, amount: 1 }])]);
-        stage.run_for(A_MOMENT);
+        // Long enough for the follower that is in no hurry to give each step a flush of its own too.
+        stage.run_for(A_MOMENT + 2 * LONGEST_WAIT);
     }
     stage.run_for(10 * MILLISECOND);
     for node in stage.members(ALPHA) {

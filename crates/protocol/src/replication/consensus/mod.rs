@@ -3,17 +3,19 @@
 mod election;
 mod library;
 mod ready;
+mod steady;
 mod suspicion;
 
 use std::collections::{BTreeMap, VecDeque};
 
 use raft::{ProgressState, RawNode, StateRole};
-pub use ready::AfterFlush;
+pub use ready::{AfterFlush, FollowUps};
 
 use self::{
     election::Timers,
     library::{Storage, node_id, proposal, raft_id, to_raft_message},
-    ready::Unflushed,
+    ready::{Acknowledgement, Unflushed},
+    steady::PromptFollowers,
 };
 use super::{
     RecoveredLog,
@@ -38,9 +40,16 @@ pub struct Consensus {
     /// The term that the disk has been given, if it has been given any in this boot.
     written_term: Option<Incarnation>,
     whereabouts: Whereabouts,
+    /// The first entries of the log that have not been given to the disk, and that a leader has not sent.
+    unwritten: Option<u64>,
+    unsent: Option<u64>,
+    /// Whether a commit waits for what is unwritten.
+    is_write_urgent: bool,
     unflushed: VecDeque<Unflushed>,
     /// To be done once the log and the term, as they are now, are on disk.
     deferred: Vec<AfterFlush>,
+    owed: Option<Acknowledgement>,
+    prompt: PromptFollowers,
     /// When each follower last answered this leader.
     answered: BTreeMap<NodeId, Micros>,
 }
@@ -72,8 +81,13 @@ impl Consensus {
             applicable: checkpoint.last.index,
             written_term: None,
             whereabouts: recovered.whereabouts,
+            unwritten: None,
+            unsent: None,
+            is_write_urgent: false,
             unflushed: VecDeque::new(),
             deferred: vec![],
+            owed: None,
+            prompt: PromptFollowers::default(),
             answered: BTreeMap::new(),
         }
     }
@@ -133,7 +147,7 @@ impl Consensus {
         id.index <= self.commit() && self.holds(id)
     }
 
-    /// It lacks what has been appended since the last [`take_ready`](Self::take_ready).
+    /// It may lack what has been appended since the last [`take_ready`](Self::take_ready).
     pub fn log(&self) -> &Log {
         &self.raw.store().log
     }
@@ -162,15 +176,17 @@ impl Consensus {
     }
 
     /// Says whether the message came from the present leader.
-    pub fn step(&mut self, from: NodeId, message: RaftMessage, now: Micros) -> bool {
+    pub fn step(&mut self, from: NodeId, mut message: RaftMessage, now: Micros) -> bool {
         if matches!(message.kind, RaftKind::AppendResponse | RaftKind::HeartbeatResponse) {
             self.answered.insert(from, now);
         }
-        if !self.is_credible(&message) {
-            return false;
+        if !self.try_step(from, &mut message) {
+            if !self.is_credible(&message) {
+                return false;
+            }
+            // An error means that the sender is not a member, and then the message is rightly ignored.
+            let _ = self.raw.step(to_raft_message(from, self.raw.raft.id, &message));
         }
-        // An error means that the sender is not a member, and then the message is rightly ignored.
-        let _ = self.raw.step(to_raft_message(from, self.raw.raft.id, &message));
         let is_from_leader = message.is_from_leader() && message.term == self.term();
         if is_from_leader {
             self.timers.suspicion.hear_leader(message.term);
@@ -193,13 +209,18 @@ impl Consensus {
 
     /// Appends without acknowledging, and says how far the log is now known to agree with the leader's.
     pub fn append_silently(&mut self, from: NodeId, append: RaftMessage, now: Micros) -> Option<u64> {
-        let queued = self.raw.raft.msgs.len();
+        let (queued, owed) = (self.raw.raft.msgs.len(), self.owed.take());
         let is_current = self.step(from, append, now);
-        let answer = self.raw.raft.msgs.drain(queued..).next()?;
-        (is_current && !answer.reject).then_some(answer.index)
+        let answer = self.raw.raft.msgs.drain(queued..).next().filter(|it| !it.reject).map(|it| it.index);
+        std::mem::replace(&mut self.owed, owed).map(|it| it.index).or(answer).filter(|_| is_current)
     }
 
-    pub fn propose(&mut self, payload: Payload) -> EntryId {
+    pub fn propose(&mut self, mut payload: Payload) -> EntryId {
+        if let Payload::Items(items) = &mut payload
+            && let Some(id) = self.try_propose(items)
+        {
+            return id;
+        }
         let proposed = match payload {
             Payload::Items(items) => self.raw.propose(vec![], items.into()),
             Payload::Members(members) => {

@@ -1,6 +1,7 @@
 //! Handing Raft's writes to the node's flushes, which overlap, and holding back what must wait for them.
 
 use raft::eraftpb::ConfChangeV2;
+use smallvec::SmallVec;
 
 use super::{
     Consensus,
@@ -8,8 +9,8 @@ use super::{
 };
 use crate::{
     Incarnation, NodeId,
-    log::{Entry, Payload},
-    replication::{DiskRecord, LogWriter, ReplicaMessage, message::RaftKind},
+    log::{Entry, EntryId, Payload},
+    replication::{DiskRecord, LogWriter, RaftKind, RaftMessage, ReplicaMessage},
 };
 
 /// How many flushes an idle replica's last record may pin before it is written again.
@@ -24,9 +25,33 @@ pub enum AfterFlush {
     Report,
 }
 
+pub type FollowUps = SmallVec<[AfterFlush; 2]>;
+
+/// This follower's log agrees with the leader's up to `index`.
+#[derive(Clone, Copy)]
+pub struct Acknowledgement {
+    pub leader: NodeId,
+    pub term: Incarnation,
+    pub index: u64,
+    pub may_wait: bool,
+}
+
+impl Acknowledgement {
+    pub fn replacing(self, earlier: Option<Acknowledgement>) -> Acknowledgement {
+        Acknowledgement { may_wait: self.may_wait && earlier.is_none_or(|it| it.may_wait), ..self }
+    }
+
+    fn into_send(self) -> AfterFlush {
+        let response = RaftMessage::new(RaftKind::AppendResponse, self.term, EntryId { term: 0, index: self.index });
+        AfterFlush::Send(self.leader, ReplicaMessage::Raft(RaftMessage { may_wait: self.may_wait, ..response }))
+    }
+}
+
+/// What a flush will make true, and what waits for that.
 pub struct Unflushed {
     flush: u64,
-    ready: u64,
+    last: EntryId,
+    owed: Option<Acknowledgement>,
     after_flush: Vec<AfterFlush>,
 }
 
@@ -36,83 +61,108 @@ impl Consensus {
     }
 
     pub fn has_ready(&self) -> bool {
-        self.raw.has_ready() || !self.deferred.is_empty() || self.written_term.is_none()
+        let raft = &self.raw.raft;
+        self.unwritten.is_some()
+            || self.owed.is_some()
+            || self.applicable < raft.raft_log.committed.min(raft.raft_log.persisted)
+            || self.written_term != Some(raft.term)
+            || !(raft.msgs.is_empty() && raft.raft_log.unstable.entries.is_empty() && self.deferred.is_empty())
     }
 
     /// Gives what may be done at once, and whether a change of members has committed.
-    pub fn take_ready(&mut self, flushes: &mut LogWriter) -> (Vec<AfterFlush>, bool) {
+    ///
+    /// It stands in for the library's `Ready`, which copies every entry twice more than this log needs.
+    pub fn take_ready(&mut self, flushes: &mut LogWriter) -> (FollowUps, bool) {
+        let mut now = FollowUps::new();
         if !self.has_ready() {
-            return (vec![], false);
+            return (now, false);
         }
-        let mut ready = self.raw.ready();
-        let send = |(to, message)| AfterFlush::Send(to, ReplicaMessage::Raft(message));
-        let mut now: Vec<AfterFlush> =
-            ready.take_messages().into_iter().filter_map(from_raft_message).map(send).collect();
-        let mut later = std::mem::take(&mut self.deferred);
-        for (to, message) in ready.take_persisted_messages().into_iter().filter_map(from_raft_message) {
+        self.take_entries();
+        self.take_messages(&mut now);
+        if let Some(first) = self.unsent.take().filter(|_| self.is_leader()) {
+            self.send_proposed(first, &mut now);
+            self.take_messages(&mut now);
+        }
+        if self.unwritten.is_some() || self.written_term != Some(self.term()) {
+            self.write(flushes);
+        }
+        match self.unflushed.back_mut() {
+            Some(last) => {
+                last.owed = self.owed.take().map(|owed| owed.replacing(last.owed)).or(last.owed);
+                last.after_flush.append(&mut self.deferred);
+            }
+            None => {
+                now.extend(self.owed.take().map(Acknowledgement::into_send).into_iter().chain(self.deferred.drain(..)))
+            }
+        }
+        (now, self.note_committed())
+    }
+
+    /// Moves the entries that the library has added, or put in others' places, to the log.
+    fn take_entries(&mut self) {
+        let raft_log = &mut self.raw.raft.raft_log;
+        let entries: Vec<Entry> = raft_log.unstable_entries().iter().cloned().map(from_raft_entry).collect();
+        let (Some(first), Some(last)) = (entries.first(), entries.last()) else { return };
+        raft_log.stable_entries(last.id.index, last.id.term);
+        self.unwritten = Some(self.unwritten.map_or(first.id.index, |index| index.min(first.id.index)));
+        self.is_write_urgent = true;
+        entries.into_iter().for_each(|entry| raft_log.store.log.append(entry));
+    }
+
+    fn take_messages(&mut self, now: &mut FollowUps) {
+        let is_leader = self.is_leader();
+        for (to, message) in self.raw.raft.msgs.drain(..).filter_map(from_raft_message) {
             // These promise nothing, and held behind a slow disk they would make a live replica look dead.
             let is_free =
                 matches!(message.kind, RaftKind::HeartbeatResponse | RaftKind::PreVote | RaftKind::PreVoteResponse);
-            if is_free { &mut now } else { &mut later }.push(send((to, message)));
+            let item = AfterFlush::Send(to, ReplicaMessage::Raft(message));
+            if is_leader || is_free { now.push(item) } else { self.deferred.push(item) }
         }
-        let entries: Vec<Entry> = ready.take_entries().into_iter().map(from_raft_entry).collect();
-        let must_write = !entries.is_empty() || self.written_term.is_none_or(|written| written < self.term());
-        let written = must_write.then(|| self.write(entries, flushes));
-        let (number, committed) = (ready.number(), ready.take_committed_entries());
-        self.raw.advance_append_async(ready);
-
-        match (written, self.unflushed.back_mut()) {
-            (_, Some(last)) if written.is_none_or(|flush| flush == last.flush) => {
-                last.ready = number;
-                last.after_flush.append(&mut later);
-            }
-            (Some(flush), _) => self.unflushed.push_back(Unflushed { flush, ready: number, after_flush: later }),
-            (None, _) => {
-                self.raw.on_persist_ready(number);
-                now.append(&mut later);
-            }
-        }
-        (now, self.note_committed(committed))
     }
 
-    fn record_of(&self, entries: Vec<Entry>) -> DiskRecord {
-        let previous = entries.first().map_or(self.log().last().index, |first| first.id.index - 1);
-        let previous = self.log().id_at(previous).expect("new entries follow one in the log");
-        let commit = self.commit().min(previous.index + entries.len() as u64);
-        DiskRecord { shard: self.shard, term: self.term(), commit, previous, entries }
+    /// With the log's entries after `previous`.
+    fn record_after(&self, previous: u64) -> DiskRecord {
+        let entries = self.log().entries_after(previous).cloned().collect();
+        let previous = self.log().id_at(previous).expect("nothing unsaved is trimmed");
+        DiskRecord { shard: self.shard, term: self.term(), commit: self.commit(), previous, entries }
     }
 
-    fn write(&mut self, entries: Vec<Entry>, flushes: &mut LogWriter) -> u64 {
-        let record = self.record_of(entries);
-        let flush = flushes.append(&record);
+    fn write(&mut self, flushes: &mut LogWriter) {
+        let last = self.log().last();
+        let previous = self.unwritten.take().map_or(last.index, |first| first - 1);
+        let record = self.record_after(previous);
+        let is_new_term = self.written_term.replace(record.term) != Some(record.term);
+        let flush = flushes.append(&record, std::mem::take(&mut self.is_write_urgent) || is_new_term);
         self.whereabouts.note(flush, &record);
-        self.written_term = Some(record.term);
-        record.entries.into_iter().for_each(|entry| self.raw.mut_store().log.append(entry));
-        flush
+        match self.unflushed.back_mut().filter(|it| it.flush == flush) {
+            Some(unflushed) => unflushed.last = last,
+            None => self.unflushed.push_back(Unflushed { flush, last, owed: None, after_flush: vec![] }),
+        }
     }
 
-    fn note_committed(&mut self, committed: Vec<raft::eraftpb::Entry>) -> bool {
+    fn note_committed(&mut self) -> bool {
         let before = self.members.version;
-        for entry in committed.into_iter().map(from_raft_entry) {
-            self.applicable = entry.id.index;
-            if let Payload::Members(members) = entry.payload {
+        while self.applicable < self.commit().min(self.flushed_index()) {
+            self.applicable += 1;
+            if let Payload::Members(members) = &self.log().entry(self.applicable).payload {
+                let members = (**members).clone();
                 // Given several at once, even of learners, the library would log a joint change of its own.
                 for change in conf_change(&self.members, &members).changes {
                     let alone = ConfChangeV2 { changes: vec![change].into(), ..Default::default() };
                     self.raw.apply_conf_change(&alone).expect("one voter changes at a time");
                 }
-                self.members = *members;
+                self.members = members;
             }
         }
         self.raw.advance_apply_to(self.applicable);
         self.members.version != before
     }
 
-    pub fn flushed(&mut self, number: u64) -> Vec<AfterFlush> {
-        let mut after_flush = vec![];
-        while let Some(mut done) = self.unflushed.pop_front_if(|unflushed| unflushed.flush <= number) {
-            self.raw.on_persist_ready(done.ready);
-            after_flush.append(&mut done.after_flush);
+    pub fn flushed(&mut self, number: u64) -> FollowUps {
+        let mut after_flush = FollowUps::new();
+        while let Some(done) = self.unflushed.pop_front_if(|unflushed| unflushed.flush <= number) {
+            self.raw.raft.on_persist_entries(done.last.index, done.last.term);
+            after_flush.extend(done.owed.map(Acknowledgement::into_send).into_iter().chain(done.after_flush));
         }
         after_flush
     }
@@ -129,9 +179,8 @@ impl Consensus {
         let Some((flush, last)) = self.whereabouts.oldest_needed(saved, flushes.ended_below()) else { return u64::MAX };
         let limit = if last <= saved { PINNED_FLUSHES } else { PINNED_BY_ENTRIES };
         if flush + limit < flushes.next_number() && self.is_flushed() && !self.whereabouts.is_copying() {
-            let unsaved = self.log().entries_after(saved.max(self.log().base().index));
-            let record = self.record_of(unsaved.cloned().collect());
-            self.whereabouts.note_copy(flushes.append(&record), &record);
+            let record = self.record_after(saved.max(self.log().base().index));
+            self.whereabouts.note_copy(flushes.append(&record, false), &record);
         }
         flush
     }

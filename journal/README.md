@@ -1,7 +1,8 @@
 # The journal
 
 Why Tidewater is as it is. Each page gives a problem, the options with their figures, and what failed. Figures are from
-the build of the time; [docs/performance.md](../docs/performance.md) has the present ones.
+the build of the time; [docs/performance.md](../docs/performance.md) has the present ones. Older pages use some older
+words, which [ownership](ownership.md#words) translates.
 
 ## Speculation
 
@@ -75,6 +76,7 @@ the build of the time; [docs/performance.md](../docs/performance.md) has the pre
 
 | | |
 |---|---|
+| [ownership](ownership.md) | Who owns a shard's state, and showing that a refactor changed nothing |
 | [simulation](simulation.md) | The simulator, and what it found |
 | [model-checks](model-checks.md) | Exhaustive searches of two small models |
 | [independent-check](independent-check.md) | Every promise, checked from outside |

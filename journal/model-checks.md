@@ -28,7 +28,7 @@ Admission by a fresh entry held in every search. The ballot as first written did
    and is trusted again through A's ballot for term 2. A then loses its disk and grants B's. *Now a ballot names the
    life of each voter that it asks.* We had guessed that the first fix would cover this; the search said no.
 
-Each fix also has a story in `scenarios/ballots.rs`, which fails without it. The third fix also stops the first execution. The first fix is still needed: without it, a vote given to an earlier life
+Each fix also has a story in `scenarios/recovery_elections.rs`, which fails without it. The third fix also stops the first execution. The first fix is still needed: without it, a vote given to an earlier life
 of a candidate makes two leaders in 22 steps.
 
 ### Bounds with no violation

@@ -71,8 +71,8 @@ Each break is a patch in `crates/simulator/mutations`. A sweep of 2,000 seeds st
 |---|---|---|---|---|
 | absent-key-depends-on-nothing | 3 | 10 of 312 | 1 3 5 6 | 0 |
 | acknowledge-before-the-flush | 0 | 39 of 41 | 1 2 3 4 5 6 7 | 31 |
-| ballot-by-majority | 5 | 12 of 310 | 1 2 3 4 5 6 8 | 7 |
-| ballot-without-the-register | none | 0 of 2000 |  | 3 |
+| recovery-election-by-majority | 5 | 12 of 310 | 1 2 3 4 5 6 8 | 7 |
+| recovery-election-without-the-register | none | 0 of 2000 |  | 3 |
 | call-again | 1 | 22 of 62 | 2 | 3 |
 | call-before-the-barrier | 1 | 24 of 49 | 1 2 3 5 6 | 7 |
 | count-on-unsettled-returns | 55 | 10 of 1904 | 3 | 0 |

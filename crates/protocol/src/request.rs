@@ -46,7 +46,7 @@ pub enum ShardRequest {
     /// For the coordinator. Answers `Recoveries`.
     Recoveries,
     /// For the coordinator: moves all replicas off these nodes, or lets them come back.
-    /// Answers `Done` once the wish is saved, or `Conflict` if a node that is to come back has been decommissioned.
+    /// Answers `Done` once the request is saved, or `Conflict` if a node that is to come back has been decommissioned.
     Drain { nodes: Vec<NodeId>, drained: bool },
     /// For the coordinator: drains these nodes for good, so that its restart never waits for them.
     /// Answers `Done` once that is so, and until then `Running`, after which it must be sent again.

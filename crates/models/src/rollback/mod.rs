@@ -1,5 +1,5 @@
 //! Chains of speculative steps across three shards whose leaders crash: `speculation/` and
-//! `leader/{steps,transaction,verdicts}.rs` in the protocol.
+//! `shard/executor/{steps,transaction,verdicts}.rs` in the protocol.
 //!
 //! Leaders log verdicts, not fates, so a new leader knows nothing of other shards. Whoever knows a point durable drops
 //! it from a tag. Each shard's log is taken to be sound, which is what [`rejoin`](crate::rejoin) checks.

@@ -27,9 +27,9 @@ pub struct GrowArgs {
 }
 
 impl Session {
-    pub(super) fn grow(&mut self, wish: &GrowArgs) -> Result<(), Error> {
-        match (&wish.config, self.is_local) {
-            (None, true) => self.grow_locally(wish)?,
+    pub(super) fn grow(&mut self, args: &GrowArgs) -> Result<(), Error> {
+        match (&args.config, self.is_local) {
+            (None, true) => self.grow_locally(args)?,
             (Some(file), false) => self.grow_by_file(file)?,
             (None, false) => {
                 return Err(Error::CannotGrow("add a `[[growth]]` section to its file, and give --config"));
@@ -39,13 +39,13 @@ impl Session {
         self.rebalance()
     }
 
-    fn grow_locally(&mut self, wish: &GrowArgs) -> Result<(), Error> {
+    fn grow_locally(&mut self, args: &GrowArgs) -> Result<(), Error> {
         let layout = &self.shape.layout;
-        let machines = wish.machines.map_or(layout.machines.len(), usize::from);
+        let machines = args.machines.map_or(layout.machines.len(), usize::from);
         if machines < layout.machines.len() {
             return Err(Error::CannotGrow("it has more machines than that already; `drain` empties one"));
         }
-        let (counts, services) = (wish.shards.clone().unwrap_or_default(), &layout.services[1..]);
+        let (counts, services) = (args.shards.clone().unwrap_or_default(), &layout.services[1..]);
         if let Some((name, _)) = counts.named.iter().find(|(name, _)| services.iter().all(|it| it.name != *name)) {
             return Err(Error::unknown("service", name, services.iter().map(|service| &service.name)));
         }

@@ -27,7 +27,7 @@ pub enum ReshapeCommand {
     /// Add machines or shards, and move their share of the work to them
     Grow {
         #[command(flatten)]
-        wish: GrowArgs,
+        args: GrowArgs,
         #[command(flatten)]
         watch: Watch,
     },
@@ -87,7 +87,7 @@ struct Session {
 impl ReshapeCommand {
     pub(super) fn run(self) -> Result<(), Error> {
         match self {
-            Self::Grow { wish, watch } => Session::open(watch)?.grow(&wish),
+            Self::Grow { args, watch } => Session::open(watch)?.grow(&args),
             Self::Drain { machine, watch } => Session::open(watch)?.drain(&machine),
             Self::Undrain { machine, watch } => Session::open(watch)?.undrain(&machine),
             Self::Decommission { machine, watch } => Session::open(watch)?.decommission(&machine),

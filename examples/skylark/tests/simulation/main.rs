@@ -3,6 +3,7 @@
 mod audit;
 mod awaited_steps;
 mod gateway;
+mod latency;
 mod restore;
 mod scale;
 mod travelers;

@@ -3,8 +3,6 @@
 //! A message is traced to its sender by its bytes. A key is traced to its writers by working out which actions the
 //! leader held at that moment, and had not discarded.
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tidewater_protocol::{Action, Cause, ChildStep, Occurrence, Outcome, Purpose, RunId, ShardId, StepId, Use, value};
@@ -22,7 +20,7 @@ pub(super) type Source = Vec<ActId>;
 pub(super) struct Lineage {
     /// The act must not outlive any of these.
     pub sources: Vec<Source>,
-    /// Strangers whose fate could have changed its answer. It may depend on them, or have waited for them.
+    /// Strangers whose loss could have made its answer wrong. It depends on as many of them as it needs.
     pub contenders: Vec<ActId>,
     /// It is lost, or has a source that is surely doomed.
     pub is_doomed: bool,
@@ -227,26 +225,26 @@ impl<'a> Past<'a> {
     }
 }
 
-/// The undecided writers of a counter or pool whose fate matters to this use of it. A take that fits has none.
+/// The undecided writers of a counter or pool whose loss could make this answer wrong: returns for a grant, and takes
+/// for a refusal. An answer that is right whichever of them survive has none.
 fn contenders<'a>(used: &Use, own: impl Iterator<Item = &'a Use>, writes: Vec<(ActId, &'a Use, Held)>) -> Vec<ActId> {
     let held_as = |wanted| writes.iter().filter(move |(.., held)| *held == wanted);
-    let undecided = || held_as(Held::Undecided).map(|(_, write, _)| *write);
-    let all_if = |matter: bool| held_as(Held::Undecided).filter(|_| matter).map(|(writer, ..)| *writer).collect();
-    match used {
-        Use::Take { amount, limit, .. } => {
+    let those = |matters: &dyn Fn(&Use) -> bool| {
+        held_as(Held::Undecided).filter(|(_, write, _)| matters(write)).map(|(writer, ..)| *writer).collect()
+    };
+    let is_return = |write: &Use| matches!(write, Use::GiveBack(_) | Use::PutBack(_));
+    let shares_an_item = |write: &Use| items(write).iter().any(|item| items(used).contains(item));
+    match *used {
+        Use::Take { amount, limit, granted } => {
             let sure = amount + held_as(Held::Settled).map(|(_, write, _)| *write).chain(own).map(change).sum::<i64>();
-            let at_worst = sure + undecided().map(|write| change(write).max(0)).sum::<i64>();
-            let at_best = sure + undecided().map(|write| change(write).min(0)).sum::<i64>();
-            all_if((at_best..at_worst).contains(limit))
+            let against = held_as(Held::Undecided).filter(|(_, write, _)| is_return(write) != granted);
+            let at_worst = sure + against.map(|(_, write, _)| change(write)).sum::<i64>();
+            those(&|write| is_return(write) == granted && (at_worst <= limit) != granted)
         }
-        Use::TakeAny { granted, .. } => {
-            let touched: BTreeSet<&u32> = undecided().chain(own).flat_map(items).collect();
-            all_if(granted.as_ref().is_none_or(|granted| granted.iter().any(|item| touched.contains(item))))
-        }
-        _ => {
-            let shares_an_item = |write: &Use| items(write).iter().any(|item| items(used).contains(item));
-            held_as(Held::Undecided).filter(|(_, write, _)| shares_an_item(write)).map(|(writer, ..)| *writer).collect()
-        }
+        Use::TakeAny { granted: None, .. } => those(&|write| !is_return(write)),
+        Use::TakeThese { granted: false, .. } => those(&|write| !is_return(write) && shares_an_item(write)),
+        Use::TakeAny { .. } | Use::TakeThese { .. } => those(&|write| is_return(write) && shares_an_item(write)),
+        _ => those(&shares_an_item),
     }
 }
 

@@ -9,6 +9,7 @@ mod catching_up;
 mod commit_probe;
 mod cut_off;
 mod effects;
+mod end_of_stock;
 mod endings;
 mod fates;
 mod overriding;

@@ -27,6 +27,13 @@ const RATE: u64 = 30_000;
 const OUTAGE: Micros = 300 * MILLISECOND;
 
 #[test]
+fn a_charge_waits_for_one_flush_while_stock_sells_out_and_comes_back() {
+    let figures = Trial::new(Steps::Chained, Supply::Short, 3, 1).run(400 * MILLISECOND, None);
+    assert!(figures.sold_out > figures.charges.len() / 4, "{figures}");
+    assert!(percentile(&figures.charges, 99) < 12.0, "{figures}");
+}
+
+#[test]
 fn a_charge_waits_for_one_flush_when_each_step_is_awaited() {
     let figures = Trial::new(Steps::Awaited, Supply::Ample, 3, 1).run(200 * MILLISECOND, None);
     assert!(percentile(&figures.charges, 99) < 14.0, "{figures}");

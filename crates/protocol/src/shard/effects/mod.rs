@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use self::rooms::Rooms;
 use super::{
     chain::{listener, next_hop, origin},
-    executor::{Executor, Footprint, Then, wait_policy},
+    executor::{Executor, Footprint, Then},
 };
 use crate::{
     Action, Failure, MILLISECOND, Micros, Outcome, Output, OutsideCall, OutsideKind, RunId, Slots, StepId,
@@ -184,7 +184,7 @@ impl Effects {
     pub fn outside_answered(&mut self, ticket: u64, answer: Option<&Bytes>, context: &mut Context) -> Option<Then> {
         let step = self.tickets.remove(&ticket)?;
         if let Some(answer) = answer {
-            return Some(Then::Record { step, answer: answer.clone(), waits: 0 });
+            return Some(Then::Record { step, answer: answer.clone() });
         }
         let call = self.open.get_mut(&step).expect("a call stays open until its answer is logged");
         let pause = (20 * MILLISECOND) << call.unclear_answers.min(6);
@@ -207,19 +207,12 @@ impl Effects {
         }
     }
 
-    pub fn record_answer(
-        &mut self,
-        step: StepId,
-        answer: Bytes,
-        waits: u8,
-        executor: &mut Executor,
-        context: &mut Context,
-    ) {
+    pub fn record_answer(&mut self, step: StepId, answer: Bytes, executor: &mut Executor, context: &mut Context) {
         let chain = &self.open.get(&step).expect("a call stays open until its answer is logged").chain;
         let (handler, input) = (next_hop(chain).handler, chain.input.clone());
-        match executor.execute(handler, Some(step), (&input, &answer), wait_policy(waits), context) {
+        match executor.execute(handler, Some(step), (&input, &answer), context) {
             (_, Footprint { wait_for: Some(tag), .. }) => {
-                executor.wait(tag, false, Then::Record { step, answer, waits: waits.saturating_add(1) }, context);
+                executor.wait(tag, false, Then::Record { step, answer }, context);
             }
             (outcome, footprint) => {
                 let call = self.end(step);

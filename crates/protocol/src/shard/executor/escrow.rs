@@ -1,75 +1,101 @@
 //! Counters and pools, which let strangers share inventory without depending on one another.
 //!
-//! An answer that would be the same whichever undecided takes and returns survive depends on none of them. Only an
-//! answer that hangs on their fate waits for it, or at last depends on them.
+//! Every answer is the one that is right if all undecided actions survive. Far from the end of the stock it stays right
+//! whichever of them do, and depends on none. At the end, a grant depends on just enough returns to make room for it,
+//! and a refusal on just enough takes to leave none. Neither waits, so neither costs a flush.
 
 use bytes::Bytes;
 
 use super::{
-    transaction::{Transaction, WaitPolicy},
+    transaction::Transaction,
     versions::{escrow_amount, written_key},
 };
 use crate::state_machine::{Items, Write};
 
+/// An undecided action, and how much of the stock it takes or returns.
+type Share = (u64, i128);
+
 impl Transaction<'_> {
     pub(super) fn fits(&mut self, key: &Bytes, amount: i128, limit: i128) -> bool {
-        let wanted = self.state_machine.rows.counter(key, self.store) + self.own_change(key) + amount;
-        let Some(writers) = self.writers(key) else { return wanted <= limit };
-        let (at_worst, at_best) = (wanted + writers.takes, wanted - writers.returns);
-        if at_best <= limit && limit < at_worst {
-            writers.numbers.iter().for_each(|&number| self.contend_with(number));
+        let room = limit - self.state_machine.rows.counter(key, self.store) - self.own_change(key) - amount;
+        let Some(writers) = self.writers(key) else { return room >= 0 };
+        let fits = room - writers.takes + writers.returns >= 0;
+        // At worst a grant sees every take survive, and a refusal every return.
+        let (sign, needed) = if fits { (-1, writers.takes - room) } else { (1, room + writers.returns + 1) };
+        if needed > 0 {
+            let shares = writers.writes.iter().map(|write| (write.number, sign * i128::from(write.amount)));
+            self.build_on_enough(shares.filter(|&(_, share)| share > 0).collect(), needed);
         }
-        wanted + writers.takes - writers.returns <= limit
+        fits
     }
 
     /// What all undecided actions, and this one, add to the settled amount.
     pub(super) fn exact_change(&mut self, key: &Bytes) -> i128 {
         let Some(writers) = self.writers(key) else { return self.own_change(key) };
-        writers.numbers.iter().for_each(|&number| self.build_on(number));
+        writers.writes.iter().for_each(|write| self.build_on(write.number));
         writers.takes - writers.returns + self.own_change(key)
     }
 
-    /// The lowest free items. Those that undecided actions have touched are a last resort.
+    /// The lowest free items. Those that undecided actions have returned are a last resort.
     pub(super) fn find_free(&mut self, key: &Bytes, count: usize, capacity: u32) -> Option<Vec<u32>> {
-        let writers = self.writers(key);
-        let touched = writers.and_then(|writers| writers.items.as_deref());
         let own = self.own_marks(key);
+        let is_own = |item: u32| own.iter().any(|&(marked, _)| marked == item);
+        let touched = self.writers(key).and_then(|writers| writers.items.as_deref());
         let settled = self.state_machine.rows.pool(key, self.store);
         let (mut free, mut next) = (Vec::with_capacity(count.min(16)), 1);
         while free.len() < count && next <= u64::from(capacity) {
-            if let Some(range) = settled.get(&next).or_else(|| touched?.ranges.get(&next)) {
-                next = range.end;
-                continue;
+            match settled.get(&next).or_else(|| touched?.ranges.get(&next)) {
+                Some(range) => next = range.end,
+                None => {
+                    free.extend(Some(next as u32).filter(|&item| !is_own(item)));
+                    next += 1;
+                }
             }
-            if own.iter().all(|&(item, _)| u64::from(item) != next) {
-                free.push(next as u32);
-            }
-            next += 1;
         }
-        if free.len() < count {
-            let mut doubtful: Vec<u32> = own.iter().map(|&(item, _)| item).collect();
-            doubtful.extend(touched.iter().flat_map(|touched| touched.marks.keys()));
-            doubtful.retain(|item| (1..=capacity).contains(item));
-            doubtful.sort_unstable();
-            doubtful.dedup();
-            if free.len() + doubtful.len() < count {
-                return None;
+        for &(item, _) in own.iter().filter(|(item, _)| (1..=capacity).contains(item)) {
+            if free.len() < count && !free.contains(&item) && !self.is_taken(key, item) {
+                free.push(item);
             }
-            writers.iter().flat_map(|writers| &writers.numbers).for_each(|&number| self.contend_with(number));
-            let wanted = count - free.len();
-            free.extend(doubtful.into_iter().filter(|&item| !self.is_taken(key, item)).take(wanted));
         }
-        (free.len() == count).then_some(free)
+        if free.len() == count {
+            return Some(free);
+        }
+
+        let (mut taken, mut returned) = (vec![], vec![]);
+        for (item, marker, is_taken) in touched?.last_marks() {
+            if (1..=capacity).contains(&item) && !is_own(item) {
+                if is_taken { &mut taken } else { &mut returned }.push((marker, item));
+            }
+        }
+        let missing = count - free.len();
+        if returned.len() < missing {
+            let needed = (taken.len() + returned.len() + 1).saturating_sub(missing);
+            self.build_on_enough(shares_of(&mut taken), needed as i128);
+            return None;
+        }
+        let chosen = self.build_on_enough(shares_of(&mut returned), missing as i128);
+        let is_chosen = |marker| chosen.iter().any(|&(number, _)| number == marker);
+        free.extend(returned.into_iter().filter(|&(marker, _)| is_chosen(marker)).map(|(_, item)| item).take(missing));
+        Some(free)
     }
 
     pub(super) fn are_free(&mut self, key: &Bytes, items: &[u32]) -> bool {
-        if items.iter().any(|&item| self.last_marker(key, item).is_none() && self.is_taken(key, item)) {
-            return false;
-        }
+        let own = self.own_marks(key);
+        let (mut takers, mut returners) = (vec![], vec![]);
         for &item in items {
-            self.last_marker(key, item).into_iter().for_each(|(number, _)| self.contend_with(number));
+            match self.last_marker(key, item).filter(|_| own.iter().all(|&(marked, _)| marked != item)) {
+                Some((number, true)) => takers.push((number, 1)),
+                Some((number, false)) => returners.push(number),
+                None if self.is_taken(key, item) => return false,
+                None => {}
+            }
         }
-        items.iter().all(|&item| !self.is_taken(key, item))
+        if takers.is_empty() {
+            returners.into_iter().for_each(|number| self.build_on(number));
+            return true;
+        }
+        self.build_on_enough(takers, 1);
+        false
     }
 
     pub(super) fn held_among(&mut self, key: &Bytes, items: &[u32]) -> Items {
@@ -89,14 +115,17 @@ impl Transaction<'_> {
         }
     }
 
-    /// The answer hangs on a stranger's undecided action.
-    fn contend_with(&mut self, number: u64) {
-        if self.wait_policy == WaitPolicy::Full { self.wait_for(number) } else { self.build_on(number) }
-    }
-
-    fn build_on(&mut self, number: u64) {
-        self.wait_if_stale(number);
-        self.depend_on(number);
+    /// Builds on shares that add up to what is `needed`, and gives them. Those least likely to be lost go first.
+    fn build_on_enough(&mut self, mut shares: Vec<Share>, mut needed: i128) -> Vec<Share> {
+        if shares.iter().map(|&(_, share)| share).sum::<i128>() > needed {
+            shares.sort_by_cached_key(|&(number, _)| (self.risk_of(number), number));
+        }
+        shares.retain(|&(_, share)| {
+            needed -= share;
+            needed + share > 0
+        });
+        shares.iter().for_each(|&(number, _)| self.build_on(number));
+        shares
     }
 
     /// As things stand if every undecided action survives.
@@ -111,7 +140,8 @@ impl Transaction<'_> {
     }
 
     fn own_change(&self, key: &Bytes) -> i128 {
-        self.footprint.writes.iter().filter(|write| written_key(write) == Some(key)).map(escrow_amount).sum()
+        let own = self.footprint.writes.iter().filter(|write| written_key(write) == Some(key));
+        own.map(|write| i128::from(escrow_amount(write))).sum()
     }
 
     fn own_marks(&self, sought: &Bytes) -> Vec<(u32, bool)> {
@@ -125,4 +155,10 @@ impl Transaction<'_> {
         }
         marks
     }
+}
+
+/// Sorts the items by the action that marked them, and counts each action's.
+fn shares_of(marks: &mut [(u64, u32)]) -> Vec<Share> {
+    marks.sort_unstable();
+    marks.chunk_by(|one, next| one.0 == next.0).map(|own| (own[0].0, own.len() as i128)).collect()
 }

@@ -25,7 +25,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 
 use self::{open_entry::OpenEntry, timeline::Timeline, verdicts::Sweeps, versions::Versions};
-pub use self::{steps::wait_policy, transaction::Footprint, waiting::Then};
+pub use self::{transaction::Footprint, waiting::Then};
 use crate::{
     Action, Incarnation, Micros, NodeId, Point, ShardId, Slots, Trace, codec,
     context::{Context, Environment},
@@ -147,7 +147,7 @@ impl Executor {
 
     /// Writes a row that depends on nothing, for the coordinator.
     pub fn note(&mut self, key: Bytes, value: Bytes, context: &mut Context) {
-        let after = self.versions.writers(&key).and_then(|writers| writers.numbers.last().copied());
+        let after = self.versions.writers(&key).and_then(|writers| Some(writers.writes.last()?.number));
         let writes = vec![Write::Set { key, value: Some(value) }];
         self.act(Record { after: after.into_iter().collect(), writes, ..Record::default() }, || Action::Note, context);
     }

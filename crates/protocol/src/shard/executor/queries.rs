@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use super::{Executor, Then, transaction::WaitPolicy, versions::written_key};
+use super::{Executor, Then, versions::written_key};
 use crate::{
     HandlerId, Response, ShardRequest, Trace,
     application::table_prefix,
@@ -23,7 +23,7 @@ impl Executor {
         request: ShardRequest,
         context: &mut Context,
     ) {
-        let (outcome, read) = self.execute(handler, None, (input, &[]), WaitPolicy::None, context);
+        let (outcome, read) = self.execute(handler, None, (input, &[]), context);
         let point = self.fresh_point(context);
         if let Some(transcript) = read.transcript {
             context.trace(|| Trace::Queried { point, handler, transcript });

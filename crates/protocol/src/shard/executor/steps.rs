@@ -2,7 +2,7 @@
 
 use super::{
     Executor, Then,
-    transaction::{Footprint, Transaction, WaitPolicy},
+    transaction::{Footprint, Transaction},
 };
 use crate::{
     Action, Failure, HandlerId, Outcome, ShardId, State, StepId, Transcript,
@@ -17,9 +17,6 @@ use crate::{
     state_machine::{DedupRecord, Record, Write},
 };
 
-/// How often a step waits for strangers' takes before it depends on them instead.
-const MOST_WAITS: u8 = 3;
-
 impl Executor {
     /// A step comes twice only after trouble, so an undecided record of it may well be an orphan. Gives what must be
     /// decided to find out.
@@ -27,11 +24,11 @@ impl Executor {
         self.versions.dedup(step).map(|number| self.state_machine.head.undecided[number].full_tag())
     }
 
-    /// For a step that has not run before, and has waited this often for the fate of others' work.
-    pub fn run_handler(&mut self, mut chain: Box<Handoff>, waits: u8, context: &mut Context) {
+    /// For a step that has not run before.
+    pub fn run_handler(&mut self, mut chain: Box<Handoff>, context: &mut Context) {
         let (step, handler) = (chain.step(), next_hop(&chain).handler);
-        match self.execute(handler, Some(step), (&chain.input, &[]), wait_policy(waits), context) {
-            (_, Footprint { wait_for: Some(tag), .. }) => self.park(chain, tag, waits + 1, context),
+        match self.execute(handler, Some(step), (&chain.input, &[]), context) {
+            (_, Footprint { wait_for: Some(tag), .. }) => self.park(chain, tag, context),
             (outcome, footprint) => {
                 self.log_step(&mut chain, &outcome, footprint, context);
                 self.hand_on(chain, outcome, context);
@@ -45,14 +42,13 @@ impl Executor {
         handler: HandlerId,
         step: Option<StepId>,
         (input, answer): (&[u8], &[u8]),
-        wait_policy: WaitPolicy,
         context: &mut Context,
     ) -> (Outcome, Footprint) {
         let (env, fates, store) = context.for_reading();
         let (application, is_traced) = (&env.application, env.settings.trace);
         let (state_machine, versions) = (&mut self.state_machine, &self.versions);
         let mut transaction =
-            Transaction { state_machine, versions, env, fates, store, wait_policy, footprint: Footprint::default() };
+            Transaction { state_machine, versions, env, fates, store, footprint: Footprint::default() };
         let mut outcome = if is_traced {
             let transcript = Transcript::record(application, handler, step, (input, answer), &mut transaction);
             transaction.footprint.transcript.insert(Box::new(transcript)).outcome.clone()
@@ -136,13 +132,9 @@ impl Executor {
         }
     }
 
-    pub fn park(&mut self, chain: Box<Handoff>, until_decided: Tag, waits: u8, context: &mut Context) {
+    pub fn park(&mut self, chain: Box<Handoff>, until_decided: Tag, context: &mut Context) {
         if self.barrier.waiting() < MOST_WAITING {
-            self.wait(until_decided, false, Then::Step { chain, waits: waits.min(MOST_WAITS) }, context);
+            self.wait(until_decided, false, Then::Step(chain), context);
         }
     }
-}
-
-pub fn wait_policy(waits: u8) -> WaitPolicy {
-    if waits < MOST_WAITS { WaitPolicy::Full } else { WaitPolicy::Spent }
 }

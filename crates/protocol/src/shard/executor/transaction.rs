@@ -12,18 +12,17 @@ use crate::{
     state_machine::{StateMachine, Write},
 };
 
-/// Past this many points, a version is waited for instead of built upon.
+/// Past this many points, an action is waited for instead of built upon.
 const LARGEST_TAG: usize = 48;
 
-/// How ready an action is to build on undecided work rather than wait for its fate.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum WaitPolicy {
-    /// Waits for stale versions, and for strangers' takes whose fate would change its answer.
-    Full,
-    /// It has waited its turn. A stream of strangers' takes must not starve it.
-    Spent,
-    /// A query, which leaves nothing behind that others could build on.
+/// How likely an undecided action is to be discarded, from least to most.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Risk {
+    /// All that it rests on is known durable, and only its verdict is still to come.
     None,
+    Usual,
+    /// It has been unsaved for long, or rests on very many shards.
+    Stale,
 }
 
 /// What an action used and made.
@@ -33,7 +32,8 @@ pub struct Footprint {
     pub used: SmallVec<[u64; 2]>,
     /// The union of the used actions' tags and points.
     pub tag: Tag,
-    /// If set, the run counts for nothing, and is repeated once this is decided.
+    /// If set, a step's run counts for nothing, and is repeated once this is decided. A query need not wait, since it
+    /// leaves nothing behind that others could build on.
     pub wait_for: Option<Tag>,
     /// Only while tracing.
     pub transcript: Option<Box<Transcript>>,
@@ -55,7 +55,6 @@ pub struct Transaction<'a> {
     pub env: &'a Environment,
     pub fates: &'a Fates,
     pub store: &'a mut StoreReader,
-    pub wait_policy: WaitPolicy,
     pub footprint: Footprint,
 }
 
@@ -64,46 +63,51 @@ impl<'a> Transaction<'a> {
         self.versions.writers(key)
     }
 
-    pub fn depend_on(&mut self, number: u64) {
+    /// Depends on an undecided action, or waits for it if it is stale.
+    pub fn build_on(&mut self, number: u64) {
         if self.footprint.used.last() != Some(&number) {
-            let action = &self.state_machine.head.undecided[number];
-            self.footprint.tag.merge(&action.tag());
-            self.footprint.tag.add(action.point);
+            let tag = self.wait_if_stale(number);
+            self.footprint.tag.merge(&tag);
             self.footprint.used.push(number);
         }
     }
 
-    pub fn wait_for(&mut self, number: u64) {
+    pub fn risk_of(&self, number: u64) -> Risk {
+        self.assess(number).0
+    }
+
+    /// Also gives the points that whatever builds on the action depends on.
+    fn assess(&self, number: u64) -> (Risk, Tag) {
         let action = &self.state_machine.head.undecided[number];
-        let awaited = self.footprint.wait_for.get_or_insert_default();
-        awaited.merge(&action.tag());
-        awaited.add(action.point);
+        let mut tag = action.full_tag();
+        let is_old = self.env.now.saturating_sub(action.since) > self.env.settings.speculation_window();
+        match self.fates.prune(&mut tag) {
+            Fate::Durable => (Risk::None, tag),
+            _ if is_old || tag.points().len() > LARGEST_TAG => (Risk::Stale, tag),
+            _ => (Risk::Usual, tag),
+        }
     }
 
     /// Bounded speculation: work that has stayed unsaved for long is likely lost, and must not taint more.
-    pub fn wait_if_stale(&mut self, number: u64) {
-        let action = &self.state_machine.head.undecided[number];
-        let is_old = self.env.now.saturating_sub(action.since) > self.env.settings.speculation_window();
-        if self.wait_policy != WaitPolicy::None
-            && (is_old || action.tag().points().len() > LARGEST_TAG)
-            && self.fates.of(&action.full_tag()) != Fate::Durable
-        {
-            self.wait_for(number);
+    fn wait_if_stale(&mut self, number: u64) -> Tag {
+        let (risk, tag) = self.assess(number);
+        if risk == Risk::Stale {
+            self.footprint.wait_for.get_or_insert_default().merge(&tag);
         }
+        tag
     }
 
     /// Depends on the key's newest undecided version, and gives the action that wrote it.
     fn read_version(&mut self, key: &[u8]) -> Option<u64> {
-        let numbers = &self.writers(key)?.numbers;
-        let newest = *numbers.last()?;
+        let writes = &self.writers(key)?.writes;
+        let newest = writes.last()?.number;
         // Each version's tag covers those before it, so the newest of the old ones answers for all of them.
         let horizon = self.env.now.saturating_sub(self.env.settings.speculation_window());
-        let old = numbers.partition_point(|number| self.state_machine.head.undecided[*number].since < horizon);
+        let old = writes.partition_point(|write| self.state_machine.head.undecided[write.number].since < horizon);
         if let Some(last_old) = old.checked_sub(1) {
-            self.wait_if_stale(numbers[last_old]);
+            self.wait_if_stale(writes[last_old].number);
         }
-        self.wait_if_stale(newest);
-        self.depend_on(newest);
+        self.build_on(newest);
         Some(newest)
     }
 }

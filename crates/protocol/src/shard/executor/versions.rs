@@ -21,12 +21,19 @@ pub struct Versions {
 /// The undecided actions that wrote one key.
 #[derive(Default)]
 pub struct Writers {
-    /// Oldest first, once for each write.
-    pub numbers: SmallVec<[u64; 2]>,
+    /// Oldest first.
+    pub writes: SmallVec<[Written; 2]>,
     /// For a counter or a pool: how much they take, and how much they give back.
     pub takes: i128,
     pub returns: i128,
     pub items: Option<Box<TouchedItems>>,
+}
+
+pub struct Written {
+    /// Of the action.
+    pub number: u64,
+    /// How much it takes of a counter or a pool; negative if it gives back.
+    pub amount: i64,
 }
 
 /// The items of a pool that undecided actions took or put back.
@@ -50,7 +57,7 @@ impl Versions {
         for write in &record.writes {
             if let Some(key) = written_key(write) {
                 let writers = self.keys.entry(key.clone()).or_default();
-                writers.numbers.push(number);
+                writers.writes.push(Written { number, amount: escrow_amount(write) });
                 writers.count(write, 1);
                 if let Write::Mark { items, taken, .. } = write {
                     items.iter().for_each(|&item| writers.items.get_or_insert_default().insert(item, number, *taken));
@@ -65,11 +72,11 @@ impl Versions {
         for write in &record.writes {
             if let Some(key) = written_key(write) {
                 let writers = self.keys.get_mut(key).expect("it was indexed");
-                if writers.numbers.len() == 1 {
+                if writers.writes.len() == 1 {
                     self.keys.remove(key);
                     continue;
                 }
-                writers.numbers.remove(writers.numbers.binary_search(&number).expect("it was indexed"));
+                writers.writes.remove(writers.writes.partition_point(|earlier| earlier.number < number));
                 writers.count(write, -1);
                 if let (Write::Mark { items, .. }, Some(touched)) = (write, &mut writers.items) {
                     items.iter().for_each(|&item| touched.remove(item, number));
@@ -86,13 +93,18 @@ impl Versions {
 
 impl Writers {
     fn count(&mut self, write: &Write, sign: i128) {
-        let amount = escrow_amount(write);
+        let amount = i128::from(escrow_amount(write));
         self.takes += sign * amount.max(0);
         self.returns += sign * (-amount).max(0);
     }
 }
 
 impl TouchedItems {
+    /// Each item, the action that marked it last, and whether that took it.
+    pub fn last_marks(&self) -> impl Iterator<Item = (u32, u64, bool)> {
+        self.marks.iter().filter_map(|(&item, marks)| marks.last().map(|&(number, taken)| (item, number, taken)))
+    }
+
     fn insert(&mut self, item: u32, number: u64, taken: bool) {
         self.ranges.insert(u64::from(item)..u64::from(item) + 1);
         self.marks.entry(item).or_default().push((number, taken));
@@ -117,10 +129,10 @@ pub fn written_key(write: &Write) -> Option<&Bytes> {
 }
 
 /// How much a write takes; negative if it gives back.
-pub fn escrow_amount(write: &Write) -> i128 {
+pub fn escrow_amount(write: &Write) -> i64 {
     match write {
-        Write::Add { amount, .. } => i128::from(*amount),
-        Write::Mark { items, taken, .. } => items.len() as i128 * if *taken { 1 } else { -1 },
+        Write::Add { amount, .. } => *amount,
+        Write::Mark { items, taken, .. } => items.len() as i64 * if *taken { 1 } else { -1 },
         _ => 0,
     }
 }

@@ -13,15 +13,11 @@ use crate::{
 /// What happens when a wait at the barrier is over.
 pub enum Then {
     /// A step that waited for someone else's fate runs now, whatever that fate was.
-    Step {
-        chain: Box<Handoff>,
-        waits: u8,
-    },
+    Step(Box<Handoff>),
     /// Likewise the recording of an outside answer.
     Record {
         step: StepId,
         answer: Bytes,
-        waits: u8,
     },
     /// Without speculation, a result moves on only now.
     PassOn {
@@ -61,7 +57,7 @@ pub enum Then {
 impl Then {
     /// Whether it looks at the shard's state once more, and so must find the verdicts up to date.
     pub fn reads_again(&self) -> bool {
-        matches!(self, Then::Step { .. } | Then::Record { .. } | Then::Scan { .. } | Then::Ask { .. })
+        matches!(self, Then::Step(_) | Then::Record { .. } | Then::Scan { .. } | Then::Ask { .. })
     }
 
     fn is_for_client(&self) -> bool {

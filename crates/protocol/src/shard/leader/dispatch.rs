@@ -23,7 +23,7 @@ impl Leader {
             context.tallies.hear(trail.previous, trail.action_count);
         }
         match work {
-            LeaderMessage::Chain(chain) => self.run_step(context.now, chain, 0, context),
+            LeaderMessage::Chain(chain) => self.run_step(context.now, chain, context),
             LeaderMessage::Return(back) => {
                 if let Some(time) = self.workflows.take_result(*back, &mut self.executor, context) {
                     self.admission.time_chain(&time, context);
@@ -36,7 +36,7 @@ impl Leader {
     }
 
     /// Carries out a step at most once. `since` is when it reached this shard, from which an effect's deadline counts.
-    pub(super) fn run_step(&mut self, since: Micros, mut chain: Box<Handoff>, waits: u8, context: &mut Context) {
+    pub(super) fn run_step(&mut self, since: Micros, mut chain: Box<Handoff>, context: &mut Context) {
         let Leader { executor, workflows, effects, admission, watermarks, split, .. } = self;
         let (step, handler) = (chain.step(), next_hop(&chain).handler);
         if let Fate::Lost(lost) = context.fates.prune(&mut chain.trail.tag) {
@@ -56,7 +56,7 @@ impl Leader {
         chain.trail.discarded |= executor.head().discarded.get(&step.run).unwrap_or(&0);
 
         if let Some(doubt) = executor.doubt_about_step(step) {
-            return executor.park(chain, doubt, waits, context);
+            return executor.park(chain, doubt, context);
         }
         match (executor.head().dedup_records.get(&step).cloned(), context.application.kind_of(handler)) {
             (Some(DedupRecord::Done { handler: remembered, outcome }), _) if remembered == handler => {
@@ -74,7 +74,7 @@ impl Leader {
             (None, Some(kind @ (StepKind::AtMostOnce | StepKind::Idempotent))) => {
                 effects.intend(since, chain, kind, executor, context);
             }
-            (None, Some(StepKind::Handler)) => executor.run_handler(chain, waits, context),
+            (None, Some(StepKind::Handler)) => executor.run_handler(chain, context),
         }
     }
 
@@ -133,11 +133,11 @@ impl Leader {
         let Leader { executor, workflows, effects, split, .. } = self;
         match (then, is_durable) {
             // One notice can release any number of these, and each may log a large value.
-            (then @ (Then::Step { .. } | Then::Record { .. } | Then::Ask { .. }), _) if executor.is_entry_full() => {
+            (then @ (Then::Step(_) | Then::Record { .. } | Then::Ask { .. }), _) if executor.is_entry_full() => {
                 executor.wait(executor.point().into(), true, then, context);
             }
-            (Then::Step { chain, waits }, _) => self.run_step(context.now, chain, waits, context),
-            (Then::Record { step, answer, waits }, _) => effects.record_answer(step, answer, waits, executor, context),
+            (Then::Step(chain), _) => self.run_step(context.now, chain, context),
+            (Then::Record { step, answer }, _) => effects.record_answer(step, answer, executor, context),
             (Then::PassOn { to, message }, true) => context.send_to_leader(to, without_tag(message)),
             (Then::Call { step, intent }, _) => effects.make_call(step, intent, is_durable, executor, context),
             (Then::Finish { run, end }, true) => workflows.finish(run, end, executor, context),

@@ -99,7 +99,7 @@ impl Leader {
         while self.takes_work(context)
             && let Some((since, chain)) = self.effects.next_from_backlog(context)
         {
-            self.run_step(since, chain, 0, context);
+            self.run_step(since, chain, context);
         }
         while self.takes_work(context)
             && let Some(work) = self.held.pop()

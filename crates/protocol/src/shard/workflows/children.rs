@@ -44,7 +44,7 @@ impl Workflows {
             let start = &self.run(run).start;
             let is_meant = is_meant(start.parent, &start.input);
             return match self.doubt_about_start(run, executor.head()) {
-                Some(doubt) => executor.park(chain, doubt, 0, context),
+                Some(doubt) => executor.park(chain, doubt, context),
                 None if !is_meant => self.answer_parent(run, chain, conflict(), executor, context),
                 None => self.serve_parent(run, chain, purpose, executor, context),
             };

@@ -7,13 +7,17 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub type DecodeError = postcard::Error;
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    // Most values are small, and one allocation of the exact size is the cheapest kind of `Bytes`.
-    if let Ok(small) = postcard::to_slice(value, &mut [0; 256]) {
-        return Bytes::copy_from_slice(small);
-    }
-    let mut bytes = Vec::with_capacity(1 << 10);
-    append(value, &mut bytes);
-    bytes.into()
+    // One allocation of the exact size is the cheapest kind of `Bytes`.
+    with_small(value, Bytes::copy_from_slice).unwrap_or_else(|| {
+        let mut bytes = Vec::with_capacity(1 << 10);
+        append(value, &mut bytes);
+        bytes.into()
+    })
+}
+
+/// Lends the encoding, without allocating, if that has 256 bytes at most.
+pub fn with_small<T: Serialize + ?Sized, R>(value: &T, borrower: impl FnOnce(&[u8]) -> R) -> Option<R> {
+    postcard::to_slice(value, &mut [0; 256]).ok().map(|bytes| borrower(bytes))
 }
 
 pub fn append<T: Serialize + ?Sized>(value: &T, bytes: &mut Vec<u8>) {
@@ -57,16 +61,14 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     postcard::from_bytes(bytes)
 }
 
+/// Decodes the first value, and leaves what follows it. After an error it leaves nothing.
+pub fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, DecodeError> {
+    let (value, rest) = postcard::take_from_bytes(std::mem::take(bytes))?;
+    *bytes = rest;
+    Ok(value)
+}
+
 /// Decodes values that were appended one after another, stopping after the first error.
 pub fn decode_all<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iterator<Item = Result<T, DecodeError>> {
-    std::iter::from_fn(move || {
-        if bytes.is_empty() {
-            return None;
-        }
-        let taken = postcard::take_from_bytes(std::mem::take(&mut bytes));
-        Some(taken.map(|(value, rest)| {
-            bytes = rest;
-            value
-        }))
-    })
+    std::iter::from_fn(move || (!bytes.is_empty()).then(|| take(&mut bytes)))
 }

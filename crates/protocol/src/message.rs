@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    HandlerId, Layout, Micros, NodeId, Outcome, Point, Response, RunId, ShardId, ShardRequest, Slot, StepId, ThreadId,
+    Failure, HandlerId, Layout, Micros, NodeId, Point, Response, RunId, ShardId, ShardRequest, Slot, StepId, ThreadId,
     codec,
 };
 pub use crate::{
@@ -139,12 +139,14 @@ pub struct Hop {
     pub slot: Slot,
 }
 
+pub type Hops = SmallVec<[Hop; 10]>;
+
 /// A chain on its way from one service to the next.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Handoff {
     pub trail: Trail,
     /// The steps that remain, last first.
-    pub ahead: SmallVec<[Hop; 10]>,
+    pub ahead: Hops,
     /// How many steps have succeeded.
     pub done: u32,
     pub input: Bytes,
@@ -168,11 +170,11 @@ pub struct Return {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ChainResult {
+pub struct ChainResult<B = Bytes> {
     pub succeeded: u32,
     /// The step that the outcome came from.
     pub last: HandlerId,
-    pub outcome: Outcome,
+    pub outcome: Result<B, Failure>,
 }
 
 impl ChainResult {

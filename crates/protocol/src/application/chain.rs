@@ -55,7 +55,7 @@ pub struct Chain<First, Last> {
 
 impl<First: Value, Last: Value> Chain<First, Last> {
     pub(super) fn new(flow: Flow, input: Outcome) -> Self {
-        Chain { flow, input, route: Route::with_capacity(10), last: None, undos: vec![], types: PhantomData }
+        Chain { flow, input, route: Route::default(), last: None, undos: vec![], types: PhantomData }
     }
 
     /// Adds a step, on the shard that owns `key`. Its input is the output of the step before.

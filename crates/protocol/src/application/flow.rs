@@ -11,6 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 
 use super::{
     Chain, Failure, Occurrence, Step, Value,
@@ -24,7 +25,7 @@ use super::{
 };
 use crate::{
     HandlerId, Layout, Outcome, ShardId,
-    message::{ChainResult, Hop},
+    message::{ChainResult, Hop, Hops},
 };
 
 /// What a workflow does its steps through.
@@ -46,8 +47,9 @@ pub(super) struct Shared {
 #[derive(Default)]
 pub(super) struct Exchange {
     next_position: u32,
-    commands: Vec<(u32, Command)>,
-    results: Vec<(u32, ChainResult)>,
+    /// Most workflows await one thing at a time.
+    commands: SmallVec<[(u32, Command); 1]>,
+    results: SmallVec<[(u32, ChainResult); 1]>,
     wakers: Vec<(u32, Waker)>,
     pub debts: Debts,
     pub inbox: Inbox,
@@ -58,7 +60,7 @@ pub(super) struct Exchange {
 /// What a workflow waits for at one position.
 #[derive(Clone, Debug)]
 pub(crate) struct Command {
-    pub hops: Vec<Hop>,
+    pub hops: Hops,
     /// Of the steps' handlers and keys.
     pub digest: u64,
     pub input: Bytes,
@@ -202,7 +204,7 @@ impl Execution {
         }
     }
 
-    pub fn take_commands(&mut self) -> Vec<(u32, Command)> {
+    pub fn take_commands(&mut self) -> SmallVec<[(u32, Command); 1]> {
         std::mem::take(&mut self.flow.exchange().commands)
     }
 }

@@ -2,7 +2,7 @@
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::message::Hop;
+use crate::message::{Hop, Hops};
 
 /// One step, with a hash of its whole key. A hop alone cannot tell apart two keys that share a slot.
 #[derive(Clone, Copy)]
@@ -17,17 +17,14 @@ impl Target {
     }
 }
 
+#[derive(Default)]
 pub(super) struct Route {
-    pub hops: Vec<Hop>,
+    pub hops: Hops,
     /// Of each step's handler and key, in order.
     pub digest: u64,
 }
 
 impl Route {
-    pub fn with_capacity(steps: usize) -> Route {
-        Route { hops: Vec::with_capacity(steps), digest: 0 }
-    }
-
     pub fn push(&mut self, Target { hop, key }: Target) {
         self.digest =
             (self.digest ^ key ^ u64::from(hop.handler.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
@@ -37,7 +34,7 @@ impl Route {
 
 impl From<Target> for Route {
     fn from(target: Target) -> Route {
-        let mut route = Route::with_capacity(1);
+        let mut route = Route::default();
         route.push(target);
         route
     }

@@ -25,7 +25,7 @@ pub use rows::{Rows, Taken, Walk, is_in, key_after, labelled};
 use serde::{Deserialize, Serialize};
 pub use share::{Attempt, Piece, Share, ShareChange};
 pub use step_digest::StepDigest;
-pub use undecided::Undecided;
+pub use undecided::{RecordView, Undecided};
 pub use watermark::LowWatermark;
 
 use crate::{
@@ -80,9 +80,17 @@ pub enum Presence {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SavedRun {
     pub start: Start,
-    /// Results and occurrences, in the order in which the workflow saw them.
-    pub journal: Vec<Write>,
+    /// Encoded, since most are never read.
+    #[serde(with = "serde_bytes")]
+    journal: Vec<u8>,
     pub step_digest: StepDigest,
+}
+
+impl SavedRun {
+    /// Results and occurrences, in the order in which the workflow saw them.
+    pub fn journal(&self) -> impl Iterator<Item = Write> {
+        undecided::decode_writes(&self.journal)
+    }
 }
 
 impl Head {
@@ -148,8 +156,8 @@ impl StateMachine {
             Item::Action(record) => self.hold(Bytes::copy_from_slice(record), point, context.now),
             Item::Settled(numbers) => {
                 for number in numbers {
-                    let record = self.decide(number).record();
-                    self.settle(record, context);
+                    let action = self.decide(number);
+                    self.settle(&action.view(), |_| {}, context);
                 }
             }
             Item::Discarded(numbers) => numbers.into_iter().for_each(|number| self.discard(number)),
@@ -158,7 +166,7 @@ impl StateMachine {
                 self.head.aging = aging;
                 for key in expired {
                     let slot = self.label_for(Start::id_in(&key), context.layout);
-                    self.rows.set(key, None, slot);
+                    self.rows.set(&key, None, slot);
                 }
             }
             Item::Share(change) => self.change_share(*change, context),
@@ -170,35 +178,36 @@ impl StateMachine {
         self.head.next_number += 1;
     }
 
-    pub fn decide(&mut self, number: u64) -> Undecided {
+    fn decide(&mut self, number: u64) -> Undecided {
         self.head.undecided.remove(number).expect("an action gets one verdict")
     }
 
-    /// For the record of an action just [decided](Self::decide).
-    pub fn settle(&mut self, Record { origin, writes, slot, .. }: Record, context: &mut ApplyContext) {
-        let run = || origin.expect("only a run's actions write about a run").run;
-        for write in writes {
+    /// For an action that has just been taken from among the undecided.
+    pub fn settle(&mut self, record: &RecordView, mut on_write: impl FnMut(&Write<&[u8]>), context: &mut ApplyContext) {
+        let (run, slot) = (|| record.origin.expect("only a run's actions write about a run").run, record.slot);
+        for (write, encoded) in record.writes() {
+            on_write(&write);
             match write {
                 Write::Set { key, value } => self.rows.set(key, value, slot),
                 Write::Add { key, amount } => self.rows.add(key, amount, slot, context.store),
-                Write::Mark { key, items, taken } => self.rows.mark(&key, &items, taken, slot, context.store),
+                Write::Mark { key, items, taken } => self.rows.mark(key, &items, taken, slot, context.store),
                 Write::Remember { .. } if self.head.is_over(run()) => {}
                 Write::Remember { position, dedup } => {
-                    self.head.dedup_records.insert(StepId { run: run(), position }, dedup);
+                    self.head.dedup_records.insert(StepId { run: run(), position }, dedup.into_owned());
                 }
                 Write::Start(start) => {
                     self.head
                         .runs
                         .insert(run(), SavedRun { start, journal: vec![], step_digest: StepDigest::default() });
                 }
-                Write::Journal { .. } | Write::Occurred(_) => self.saved_run(run()).journal.push(write),
+                Write::Journal { .. } | Write::Occurred(_) => self.saved_run(run()).journal.extend_from_slice(encoded),
                 Write::Asked(step_digest) => self.saved_run(run()).step_digest = step_digest,
                 Write::End(ending) => {
                     let ended = self.head.runs.remove(&run()).expect("a start settles first");
                     self.head.discarded.remove(&run());
                     let slot = self.label_for(ended.start.id(), context.layout);
-                    let row = EndedRun::row(&ending, &ended.start);
-                    self.rows.set(ended.start.key, Some(row), slot);
+                    let row = EndedRun::row(ending, &ended.start);
+                    self.rows.set(&ended.start.key, Some(&row), slot);
                 }
             }
         }
@@ -209,7 +218,7 @@ impl StateMachine {
     }
 
     fn discard(&mut self, number: u64) {
-        if let Some(origin) = self.decide(number).tag_and_origin().1
+        if let Some(origin) = self.decide(number).view().origin
             && !self.head.is_over(origin.run)
         {
             *self.head.discarded.entry(origin.run).or_default() |= Origin::attempt_bit(origin.attempt);

@@ -6,8 +6,8 @@ use smallvec::SmallVec;
 
 use super::{LowWatermark, ShareChange, StepDigest};
 use crate::{
-    HandlerId, Micros, Occurrence, Outcome, RunId, SECOND, ShardId, Slot, StepId, application::StepKind, codec,
-    message::ChainResult, speculation::Tag,
+    Failure, HandlerId, Micros, Occurrence, Outcome, RunId, SECOND, ShardId, Slot, StepId, application::StepKind,
+    codec, message::ChainResult, speculation::Tag,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,8 +36,8 @@ pub struct Aging {
     pub next_pass: Micros,
 }
 
-/// One action. The tag and the origin come first, so that they can be decoded alone.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+/// One action.
+#[derive(Clone, Debug, Default)]
 pub struct Record {
     /// Without the action's own point, which is where the record stands.
     pub tag: Tag,
@@ -50,6 +50,13 @@ pub struct Record {
 }
 
 impl Record {
+    /// The tag comes first, after its length, so that it can be decoded alone or skipped. The writes fill the rest.
+    pub fn append_to(&self, bytes: &mut Vec<u8>) {
+        let Record { tag, origin, after, writes, slot } = self;
+        codec::append(&(codec::size(tag), tag, origin, after, slot), bytes);
+        writes.iter().for_each(|write| codec::append(write, bytes));
+    }
+
     /// Whether it is an action of a workflow, as against a step in a service.
     pub fn advances_run(&self) -> bool {
         matches!(
@@ -78,34 +85,35 @@ impl Origin {
 
 pub type Items = SmallVec<[u32; 4]>;
 
+/// With `&[u8]` for `B`, it is decoded in place.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Write {
+pub enum Write<B = Bytes> {
     Set {
-        key: Bytes,
-        value: Option<Bytes>,
+        key: B,
+        value: Option<B>,
     },
     /// To a counter.
     Add {
-        key: Bytes,
+        key: B,
         amount: i64,
     },
     /// Takes a pool's items, or puts them back.
     Mark {
-        key: Bytes,
+        key: B,
         items: Items,
         taken: bool,
     },
     Remember {
         position: u32,
-        dedup: DedupRecord,
+        dedup: DedupRecord<B>,
     },
     Start(Start),
     Journal {
         position: u32,
-        result: ChainResult,
+        result: ChainResult<B>,
     },
     /// The encoded [`Ending`].
-    End(Bytes),
+    End(B),
     Occurred(Box<Occurrence>),
     Asked(StepDigest),
 }
@@ -132,18 +140,31 @@ impl Write {
 
 /// What a service keeps of a step, so that sending it again is safe.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum DedupRecord {
+pub enum DedupRecord<B = Bytes> {
     /// An outside call may have been made.
     Intent {
         handler: HandlerId,
         /// A build that has the effect as another kind would not know how to finish the call safely.
         kind: StepKind,
-        input: Bytes,
+        input: B,
     },
     Done {
         handler: HandlerId,
-        outcome: Outcome,
+        outcome: Result<B, Failure>,
     },
+}
+
+impl DedupRecord<&[u8]> {
+    pub fn into_owned(self) -> DedupRecord {
+        match self {
+            Self::Intent { handler, kind, input } => {
+                DedupRecord::Intent { handler, kind, input: input.to_vec().into() }
+            }
+            Self::Done { handler, outcome } => {
+                DedupRecord::Done { handler, outcome: outcome.map(Bytes::copy_from_slice) }
+            }
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -211,7 +232,11 @@ pub struct EndedRun {
 
 impl EndedRun {
     /// From the encoded ending, and the start that the log has already, so that no input is logged twice.
-    pub fn row(ending: &[u8], start: &Start) -> Bytes {
-        [ending, &codec::encode(&(&start.input, start.parent))].concat().into()
+    pub fn row(ending: &[u8], start: &Start) -> Vec<u8> {
+        let rest = (&start.input, start.parent);
+        let mut row = Vec::with_capacity(ending.len() + codec::size(&rest));
+        row.extend_from_slice(ending);
+        codec::append(&rest, &mut row);
+        row
     }
 }

@@ -106,7 +106,7 @@ impl StateMachine {
                 let slots = self.slots(context.layout);
                 for key in kept {
                     let ending = self.rows.get_once(&key, context.store);
-                    self.rows.set(key, ending, slots.anchor());
+                    self.rows.set(&key, ending.as_deref(), slots.anchor());
                 }
             }
             ShareChange::Purge { keys, is_last } => {

@@ -2,9 +2,10 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
-use super::{Origin, Record};
-use crate::{Micros, Point, codec, speculation::Tag};
+use super::{Origin, Record, Write};
+use crate::{Micros, Point, Slot, codec, speculation::Tag};
 
 /// The record stays as the log has it. Most are looked at only once more, to be settled, and a thousand decoded ones
 /// would push everything else out of the processor's cache.
@@ -17,31 +18,59 @@ pub struct Undecided {
     pub since: Micros,
 }
 
+/// A record without its tag, read where it lies. Every action is settled on three replicas, so that must copy nothing.
+pub struct RecordView<'a> {
+    pub origin: Option<Origin>,
+    pub after: SmallVec<[u64; 2]>,
+    pub slot: Slot,
+    writes: &'a [u8],
+}
+
 impl Undecided {
+    pub fn view(&self) -> RecordView<'_> {
+        let mut rest = &self.encoded[..];
+        let (_tag, origin, after, slot): (&[u8], _, _, _) = take(&mut rest);
+        RecordView { origin, after, slot, writes: rest }
+    }
+
     pub fn record(&self) -> Record {
-        self.front()
+        let RecordView { origin, after, slot, writes } = self.view();
+        Record { tag: self.tag(), origin, after, slot, writes: decode_writes(writes).collect() }
     }
 
     pub fn replace_record(&mut self, record: &Record) {
-        self.encoded = codec::encode(record);
+        let mut encoded = vec![];
+        record.append_to(&mut encoded);
+        self.encoded = encoded.into();
     }
 
     /// Without the action's own point.
     pub fn tag(&self) -> Tag {
-        self.front()
-    }
-
-    pub fn tag_and_origin(&self) -> (Tag, Option<Origin>) {
-        self.front()
+        let (_length, tag): (usize, _) = take(&mut &self.encoded[..]);
+        tag
     }
 
     /// What anything that builds on this action depends on.
     pub fn full_tag(&self) -> Tag {
         self.tag().with(self.point)
     }
+}
 
-    /// Decodes the record's first fields.
-    fn front<Fields: serde::de::DeserializeOwned>(&self) -> Fields {
-        codec::decode(&self.encoded).expect("a leader of this format encoded it, and checksums have guarded it since")
+impl<'a> RecordView<'a> {
+    /// Each with its encoding.
+    pub fn writes(&self) -> impl Iterator<Item = (Write<&'a [u8]>, &'a [u8])> + use<'a> {
+        let mut rest = self.writes;
+        std::iter::from_fn(move || {
+            let from = Some(rest).filter(|rest| !rest.is_empty())?;
+            Some((take(&mut rest), &from[..from.len() - rest.len()]))
+        })
     }
+}
+
+pub(super) fn decode_writes(mut encoded: &[u8]) -> impl Iterator<Item = Write> {
+    std::iter::from_fn(move || (!encoded.is_empty()).then(|| take(&mut encoded)))
+}
+
+fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> T {
+    codec::take(bytes).expect("a leader of this format encoded it, and checksums have guarded it since")
 }

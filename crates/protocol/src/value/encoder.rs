@@ -1,6 +1,6 @@
 //! From serde's data model to CBOR.
 
-use std::any::type_name;
+use std::{any::type_name, cell::Cell};
 
 use bytes::Bytes;
 use serde::{Serialize, Serializer, ser};
@@ -12,6 +12,13 @@ use super::{
 
 type Done = Result<(), Error>;
 
+const SPARE_BYTES: usize = 16 << 10;
+
+thread_local! {
+    /// The last encoder's buffer, emptied.
+    static SPARE: Cell<Vec<u8>> = const { Cell::new(vec![]) };
+}
+
 #[derive(Default)]
 pub(super) struct Encoder {
     bytes: Vec<u8>,
@@ -22,14 +29,18 @@ pub(super) struct Encoder {
 
 impl Encoder {
     pub fn tagging_somes() -> Encoder {
-        Encoder { bytes: Vec::with_capacity(256), tags_somes: true, ..Encoder::default() }
+        Encoder { bytes: SPARE.take(), tags_somes: true, ..Encoder::default() }
     }
 
     /// Also says whether any `Some` was tagged.
     pub fn run(mut self, value: &impl Serialize) -> Result<(Bytes, bool), Error> {
         value.serialize(&mut self)?;
         // One allocation of the exact size is the cheapest kind of `Bytes` to keep.
-        Ok((Bytes::copy_from_slice(&self.bytes), self.has_some_tag))
+        let encoded = Bytes::copy_from_slice(&self.bytes);
+        self.bytes.clear();
+        self.bytes.shrink_to(SPARE_BYTES);
+        SPARE.set(self.bytes);
+        Ok((encoded, self.has_some_tag))
     }
 
     #[inline]

@@ -140,7 +140,7 @@ impl Transaction<'_> {
     }
 
     fn own_change(&self, key: &Bytes) -> i128 {
-        let own = self.footprint.writes.iter().filter(|write| written_key(write) == Some(key));
+        let own = self.footprint.writes.iter().filter(|write| written_key(write) == Some(&key[..]));
         own.map(|write| i128::from(escrow_amount(write))).sum()
     }
 

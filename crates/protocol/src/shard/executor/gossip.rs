@@ -43,7 +43,7 @@ impl Executor {
 }
 
 fn listener_of(action: &Undecided) -> Option<ShardId> {
-    action.tag_and_origin().1.map(|origin| origin.listener)
+    action.view().origin.map(|origin| origin.listener)
 }
 
 fn shards_of(action: &Undecided) -> Vec<ShardId> {

@@ -55,7 +55,7 @@ impl Executor {
     /// The state machine must reflect the whole log, which must end in a committed entry of this incarnation.
     pub fn new(state_machine: StateMachine, context: &mut Context) -> Executor {
         let (last, mut versions) = (state_machine.head.last, Versions::default());
-        state_machine.head.undecided.iter().for_each(|(number, action)| versions.insert(number, &action.record()));
+        state_machine.head.undecided.iter().for_each(|(number, action)| versions.insert(number, action.record()));
         let mut executor = Executor {
             shard: state_machine.shard,
             incarnation: last.term,
@@ -134,11 +134,11 @@ impl Executor {
     pub fn act(&mut self, mut record: Record, action: impl FnOnce() -> Action, context: &mut Context) -> u64 {
         let (point, number) = (self.fresh_point(context), self.state_machine.head.next_number);
         record.tag.retain(|other| !other.shares_incarnation_with(&point));
-        self.versions.insert(number, &record);
         self.timeline.acted(number, point.index, &record, context);
         let mut encoded = std::mem::take(&mut self.scratch);
         encoded.clear();
-        codec::append(&record, &mut encoded);
+        record.append_to(&mut encoded);
+        self.versions.insert(number, record);
         self.log(Item::Action(&encoded), context);
         self.scratch = encoded;
         context.trace(|| Trace::Acted { point, number, action: Box::new(action()) });

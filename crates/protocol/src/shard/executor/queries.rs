@@ -54,7 +54,8 @@ impl Executor {
     fn undecided_in(&self, table: &str) -> Tag {
         let (prefix, mut tag) = (table_prefix(table), Tag::default());
         for action in self.state_machine.head.undecided.values() {
-            if action.record().writes.iter().filter_map(written_key).any(|key| key.starts_with(&prefix)) {
+            if action.view().writes().any(|(write, _)| written_key(&write).is_some_and(|key| key.starts_with(&prefix)))
+            {
                 tag.merge(&action.tag());
             }
         }

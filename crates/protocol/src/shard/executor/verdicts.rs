@@ -3,12 +3,14 @@
 //! Rollback is nothing more than this. Tags are transitive, so every dependent of a lost point holds that point
 //! itself, and each shard decides alone.
 
+use std::collections::VecDeque;
+
 use super::Executor;
 use crate::{
     Event, MILLISECOND, Micros, Point, RunId, Trace,
     context::{Context, Environment},
     speculation::Fate,
-    state_machine::{Item, Record, Undecided},
+    state_machine::{Item, Record, Undecided, Write},
 };
 
 /// Nobody waits for these verdicts, so they are gathered: by time when the shard is quiet, by count when it is busy.
@@ -55,17 +57,15 @@ impl Executor {
         let is_durable = |action: &Undecided| context.fates.of(&action.full_tag()) == Fate::Durable;
         let settled: Vec<u64> =
             candidates.filter(|(_, action)| is_durable(action)).map(|(number, _)| number).take(most).collect();
-        self.settle(&settled, context);
+        let is_behind = settled.len() == most;
+        self.settle(settled, context);
         if context.now >= self.sweeps.next_question {
             self.sweeps.next_question = context.now + QUESTION_INTERVAL;
             self.ask_about_undecided(context);
         }
         // While another shard is down, actions pile up here, and looking at them all must not become the main work.
-        let actions = if settled.len() == most {
-            0
-        } else {
-            SWEEP_ACTIONS.max(self.state_machine.head.undecided.len() as u64 / 32)
-        };
+        let actions =
+            if is_behind { 0 } else { SWEEP_ACTIONS.max(self.state_machine.head.undecided.len() as u64 / 32) };
         self.sweeps.due_at = context.now + SWEEP_INTERVAL;
         self.sweeps.due_at_number = self.state_machine.head.next_number + actions;
     }
@@ -81,7 +81,7 @@ impl Executor {
                 _ => {}
             }
         }
-        self.settle(&settled, context);
+        self.settle(settled, context);
         if !orphans.is_empty() {
             self.discard(orphans, on_discard, context);
         }
@@ -89,7 +89,7 @@ impl Executor {
 
     /// For an action of this run that the barrier has just released.
     pub fn settle_released(&mut self, run: RunId, number: u64, context: &mut Context) {
-        self.settle(&[number], context);
+        self.settle(vec![number], context);
         self.timeline.passed_barrier(run, number, context);
     }
 
@@ -97,29 +97,24 @@ impl Executor {
     ///
     /// A point is dropped from a tag once *someone* knows it durable, so an action can look settled here while one that
     /// it built on does not. That one is settled too, and its writes must land first.
-    fn settle(&mut self, numbers: &[u64], context: &mut Context) {
-        let mut settled = Vec::with_capacity(numbers.len());
-        let mut waiting: Vec<(u64, Point, Record)> = vec![];
-        for &number in numbers {
-            let mut next = Some(number).filter(|number| self.state_machine.head.undecided.contains(*number));
-            loop {
-                if let Some(number) = next {
-                    let action = self.state_machine.decide(number);
-                    waiting.push((number, action.point, action.record()));
-                }
-                let Some((_, _, record)) = waiting.last_mut() else { break };
-                next = std::iter::from_fn(|| record.after.pop())
-                    .find(|it| self.state_machine.head.undecided.contains(*it));
-                if let Some((number, point, record)) = waiting.pop_if(|_| next.is_none()) {
-                    self.versions.remove(number, &record);
-                    self.state_machine.settle(record, &mut context.for_applying());
-                    context.trace(|| Trace::Settled { point, number });
-                    settled.push(number);
-                }
+    fn settle(&mut self, numbers: Vec<u64>, context: &mut Context) {
+        let (mut next, mut due) = (VecDeque::from(numbers), Vec::with_capacity(16));
+        while let Some(number) = next.pop_front() {
+            if let Some(action) = self.state_machine.head.undecided.remove(number) {
+                next.extend(action.view().after);
+                due.push((number, action));
             }
         }
-        if !settled.is_empty() {
-            self.open.append(&Item::Settled(settled), context.now);
+        // An action builds only on earlier ones.
+        due.sort_unstable_by_key(|(number, _)| *number);
+        for &(number, ref action) in &due {
+            let record = action.view();
+            let unindex = |write: &Write<&[u8]>| self.versions.remove(number, record.origin, write);
+            self.state_machine.settle(&record, unindex, &mut context.for_applying());
+            context.trace(|| Trace::Settled { point: action.point, number });
+        }
+        if !due.is_empty() {
+            self.open.append(&Item::Settled(due.iter().map(|(number, _)| *number).collect()), context.now);
         }
     }
 
@@ -132,7 +127,7 @@ impl Executor {
         for &(number, lost) in &orphans {
             let action = &self.state_machine.head.undecided[number];
             let record = action.record();
-            self.versions.remove(number, &record);
+            record.writes.iter().for_each(|write| self.versions.remove(number, record.origin, write));
             context.trace(|| Trace::Discarded { point: action.point, number });
             record.origin.into_iter().for_each(|origin| self.timeline.discarded(origin.run, number, context));
             on_discard(&record, lost, context);

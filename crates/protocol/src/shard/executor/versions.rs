@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use crate::{
     StepId,
-    state_machine::{Record, Taken, Write},
+    state_machine::{Origin, Record, Taken, Write},
 };
 
 #[derive(Default)]
@@ -53,47 +53,52 @@ impl Versions {
         self.steps.get(&step).copied()
     }
 
-    pub fn insert(&mut self, number: u64, record: &Record) {
-        for write in &record.writes {
-            if let Some(key) = written_key(write) {
-                let writers = self.keys.entry(key.clone()).or_default();
-                writers.writes.push(Written { number, amount: escrow_amount(write) });
-                writers.count(write, 1);
-                if let Write::Mark { items, taken, .. } = write {
-                    items.iter().for_each(|&item| writers.items.get_or_insert_default().insert(item, number, *taken));
+    pub fn insert(&mut self, number: u64, Record { origin, writes, .. }: Record) {
+        for write in writes {
+            let amount = escrow_amount(&write);
+            match write {
+                Write::Set { key, .. } | Write::Add { key, .. } => {
+                    self.keys.entry(key).or_default().add(number, amount)
                 }
-            } else if let Some(step) = remembered_step(record, write) {
-                self.steps.insert(step, number);
+                Write::Mark { key, items, taken } => {
+                    let writers = self.keys.entry(key).or_default();
+                    writers.add(number, amount);
+                    items.iter().for_each(|&item| writers.items.get_or_insert_default().insert(item, number, taken));
+                }
+                write => self.steps.extend(remembered_step(origin, &write).map(|step| (step, number))),
             }
         }
     }
 
-    pub fn remove(&mut self, number: u64, record: &Record) {
-        for write in &record.writes {
-            if let Some(key) = written_key(write) {
-                let writers = self.keys.get_mut(key).expect("it was indexed");
-                if writers.writes.len() == 1 {
-                    self.keys.remove(key);
-                    continue;
-                }
-                writers.writes.remove(writers.writes.partition_point(|earlier| earlier.number < number));
-                writers.count(write, -1);
-                if let (Write::Mark { items, .. }, Some(touched)) = (write, &mut writers.items) {
-                    items.iter().for_each(|&item| touched.remove(item, number));
-                }
-            } else if let Some(step) = remembered_step(record, write)
-                && let Entry::Occupied(newest) = self.steps.entry(step)
-                && *newest.get() == number
-            {
-                newest.remove();
+    /// For each write of an action that has got its verdict.
+    pub fn remove(&mut self, number: u64, origin: Option<Origin>, write: &Write<impl AsRef<[u8]>>) {
+        if let Some(key) = written_key(write) {
+            let writers = self.keys.get_mut(key).expect("it was indexed");
+            if writers.writes.len() == 1 {
+                return drop(self.keys.remove(key));
             }
+            let removed = writers.writes.remove(writers.writes.partition_point(|earlier| earlier.number < number));
+            writers.count(removed.amount, -1);
+            if let (Write::Mark { items, .. }, Some(touched)) = (write, &mut writers.items) {
+                items.iter().for_each(|&item| touched.remove(item, number));
+            }
+        } else if let Some(step) = remembered_step(origin, write)
+            && let Entry::Occupied(newest) = self.steps.entry(step)
+            && *newest.get() == number
+        {
+            newest.remove();
         }
     }
 }
 
 impl Writers {
-    fn count(&mut self, write: &Write, sign: i128) {
-        let amount = i128::from(escrow_amount(write));
+    fn add(&mut self, number: u64, amount: i64) {
+        self.writes.push(Written { number, amount });
+        self.count(amount, 1);
+    }
+
+    fn count(&mut self, amount: i64, sign: i128) {
+        let amount = i128::from(amount);
         self.takes += sign * amount.max(0);
         self.returns += sign * (-amount).max(0);
     }
@@ -121,9 +126,9 @@ impl TouchedItems {
     }
 }
 
-pub fn written_key(write: &Write) -> Option<&Bytes> {
+pub fn written_key(write: &Write<impl AsRef<[u8]>>) -> Option<&[u8]> {
     match write {
-        Write::Set { key, .. } | Write::Add { key, .. } | Write::Mark { key, .. } => Some(key),
+        Write::Set { key, .. } | Write::Add { key, .. } | Write::Mark { key, .. } => Some(key.as_ref()),
         _ => None,
     }
 }
@@ -137,7 +142,7 @@ pub fn escrow_amount(write: &Write) -> i64 {
     }
 }
 
-fn remembered_step(record: &Record, write: &Write) -> Option<StepId> {
+fn remembered_step<B>(origin: Option<Origin>, write: &Write<B>) -> Option<StepId> {
     let Write::Remember { position, .. } = write else { return None };
-    Some(StepId { run: record.origin?.run, position: *position })
+    Some(StepId { run: origin?.run, position: *position })
 }

@@ -18,7 +18,7 @@ pub fn next_rows(walk: &mut Walk, moving: Slots, limit: usize, rows: &Rows, stor
 
 fn steps_on(slots: Slots, head: &Head) -> impl Iterator<Item = Tag> {
     let actions = head.undecided.values();
-    actions.filter(move |it| slots.contains(it.record().slot)).map(|it| it.full_tag())
+    actions.filter(move |it| slots.contains(it.view().slot)).map(|it| it.full_tag())
 }
 
 pub fn undecided_on(slots: Slots, head: &Head) -> Tag {

@@ -1,5 +1,7 @@
 //! All of a run that follows from its journal, and is rebuilt when the journal is rolled back.
 
+use smallvec::SmallVec;
+
 use super::unsupported::Obstacle;
 use crate::{
     Application, Micros, Outcome,
@@ -19,7 +21,7 @@ pub struct Progress {
     pub tag: Tag,
     /// Whether some point in the tag will not reach this shard as a notice unless it asks.
     pub unannounced: bool,
-    pub sent: Vec<Sent>,
+    pub sent: SmallVec<[Sent; 1]>,
     /// The steps that the code has asked for, and those that the journal says it did.
     pub step_digest: StepDigest,
     pub journaled_digest: StepDigest,

@@ -11,7 +11,7 @@ use crate::{
     context::Context,
     shard::executor::Executor,
     speculation::Tag,
-    state_machine::{Head, SavedRun, Write},
+    state_machine::{Head, Write},
 };
 
 /// One write of a run, with the number and tag of its action if that is undecided.
@@ -19,9 +19,8 @@ type Line = (Write, Option<(u64, Tag)>);
 
 pub(super) fn journals(head: &Head, wanted: impl Fn(RunId) -> bool) -> BTreeMap<RunId, Vec<Line>> {
     let mut journals = BTreeMap::<RunId, Vec<Line>>::new();
-    for (&id, SavedRun { start, journal, step_digest }) in head.runs.iter().filter(|(id, _)| wanted(**id)) {
-        let writes =
-            [Write::Start(start.clone()), Write::Asked(*step_digest)].into_iter().chain(journal.iter().cloned());
+    for (&id, run) in head.runs.iter().filter(|(id, _)| wanted(**id)) {
+        let writes = [Write::Start(run.start.clone()), Write::Asked(run.step_digest)].into_iter().chain(run.journal());
         journals.insert(id, writes.map(|write| (write, None)).collect());
     }
     for (number, action) in head.undecided.iter() {

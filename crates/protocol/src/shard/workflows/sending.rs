@@ -2,13 +2,11 @@
 
 use std::{collections::BTreeSet, ops::Bound};
 
-use smallvec::SmallVec;
-
 use super::{Run, Workflows, progress::Sent};
 use crate::{
     RunId, ShardId,
     context::{Context, Environment},
-    message::{Handoff, LeaderMessage, Trail},
+    message::{Handoff, Hops, LeaderMessage, Trail},
     shard::{chain::listener, executor::Executor},
 };
 
@@ -35,7 +33,7 @@ impl Workflows {
             sent.due = context.now + context.random.u64(pause..pause + pause / 4);
             context.fates.prune(&mut sent.tag);
 
-            let ahead: SmallVec<[_; 10]> = sent.command.hops.iter().rev().map(|&hop| context.routed(hop)).collect();
+            let ahead: Hops = sent.command.hops.iter().rev().map(|&hop| context.routed(hop)).collect();
             let listener = listener(&ahead, home, context);
             let own = sent.tag.points().iter().find(|point| point.shard == home && point.incarnation == incarnation);
             let own = own.map(|point| point.index);

@@ -1,7 +1,5 @@
 //! Rows that were read lately. It outlasts checkpoints, because a store read costs as much as a whole step.
 
-use bytes::Bytes;
-
 use crate::{ChangedRows, context::StoreReader};
 
 const GENERATION_BYTES: usize = 4 << 20;
@@ -14,14 +12,13 @@ pub struct Cache {
 }
 
 impl Cache {
-    /// Without its label.
-    pub fn get(&mut self, key: &[u8]) -> Option<Option<Bytes>> {
+    pub fn read<T>(&mut self, key: &[u8], reader: impl FnOnce(Option<&[u8]>) -> T) -> Option<T> {
         if let Some(value) = self.young.get(key) {
-            return Some(without_label(value));
+            return Some(reader(value));
         }
         let value = self.old.get(key)?;
         self.young.insert(key, value);
-        Some(without_label(value))
+        Some(reader(value))
     }
 
     pub fn insert(&mut self, key: &[u8], value: Option<&[u8]>, store: &mut StoreReader) {
@@ -45,8 +42,4 @@ impl Cache {
     pub fn is_bloated(&self) -> bool {
         self.young.bytes() + self.old.bytes() > 4 * GENERATION_BYTES
     }
-}
-
-fn without_label(value: Option<&[u8]>) -> Option<Bytes> {
-    value.map(|value| Bytes::copy_from_slice(&value[..value.len().saturating_sub(1)]))
 }

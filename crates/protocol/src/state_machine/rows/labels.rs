@@ -104,9 +104,9 @@ impl Rows {
         self.watch = slots.map(|slots| Watch { slots, changed: FxHashSet::default() });
     }
 
-    pub(super) fn note_change(&mut self, key: &Bytes, slot: Slot) {
+    pub(super) fn note_change(&mut self, key: &[u8], slot: Slot) {
         if let Some(watch) = self.watch.as_mut().filter(|watch| watch.slots.contains(slot)) {
-            watch.changed.insert(key.clone());
+            watch.changed.insert(Bytes::copy_from_slice(key));
         }
     }
 

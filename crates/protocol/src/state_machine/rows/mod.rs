@@ -56,11 +56,16 @@ impl Rows {
         self.unsaved(key).unwrap_or_else(|| store.get(self.shard, key)).map(unlabelled)
     }
 
-    pub fn get(&mut self, key: &Bytes, store: &mut StoreReader) -> Option<Bytes> {
-        self.cache.get(key).unwrap_or_else(|| {
+    pub fn get(&mut self, key: &[u8], store: &mut StoreReader) -> Option<Bytes> {
+        self.read(key, store, Bytes::copy_from_slice)
+    }
+
+    fn read<T>(&mut self, key: &[u8], store: &mut StoreReader, reader: impl Fn(&[u8]) -> T) -> Option<T> {
+        let read = |labelled: Option<&[u8]>| labelled.map(|value| reader(&value[..value.len().saturating_sub(1)]));
+        self.cache.read(key, read).unwrap_or_else(|| {
             let value = self.unsaved(key).unwrap_or_else(|| store.get(self.shard, key));
             self.cache.insert(key, value.as_deref(), store);
-            value.map(unlabelled)
+            read(value.as_deref())
         })
     }
 
@@ -69,40 +74,40 @@ impl Rows {
         self.changed.insert_parts(key, labelled);
     }
 
-    pub fn set(&mut self, key: Bytes, value: Option<Bytes>, slot: Slot) {
-        self.note_change(&key, slot);
-        self.change(&key, value.as_deref().map(|value| [value, std::slice::from_ref(&slot)]));
+    pub fn set(&mut self, key: &[u8], value: Option<&[u8]>, slot: Slot) {
+        self.note_change(key, slot);
+        self.change(key, value.map(|value| [value, std::slice::from_ref(&slot)]));
     }
 
-    pub fn counter(&mut self, key: &Bytes, store: &mut StoreReader) -> i128 {
-        self.get(key, store).and_then(|bytes| store.check(codec::decode(&bytes))).unwrap_or(0)
+    pub fn counter(&mut self, key: &[u8], store: &mut StoreReader) -> i128 {
+        self.read(key, store, codec::decode).and_then(|sum| store.check(sum)).unwrap_or(0)
     }
 
-    pub fn add(&mut self, key: Bytes, amount: i64, slot: Slot, store: &mut StoreReader) {
-        let sum = self.counter(&key, store) + i128::from(amount);
-        self.set(key, Some(codec::encode(&sum)), slot);
+    pub fn add(&mut self, key: &[u8], amount: i64, slot: Slot, store: &mut StoreReader) {
+        let sum = self.counter(key, store) + i128::from(amount);
+        codec::with_small(&sum, |sum| self.set(key, Some(sum), slot)).expect("a number is small");
     }
 
-    fn pool_entry(&mut self, key: &Bytes, store: &mut StoreReader) -> &mut (Taken, Option<Slot>) {
+    fn pool_entry(&mut self, key: &[u8], store: &mut StoreReader) -> &mut (Taken, Option<Slot>) {
         if !self.pools.contains_key(key) {
             let stored = self.get_once(key, store).and_then(|bytes| store.check(codec::decode(&bytes)));
-            self.pools.insert(key.clone(), (stored.unwrap_or_default(), None));
+            self.pools.insert(Bytes::copy_from_slice(key), (stored.unwrap_or_default(), None));
         }
         self.pools.get_mut(key).expect("it was just loaded")
     }
 
-    pub fn pool(&mut self, key: &Bytes, store: &mut StoreReader) -> &Taken {
+    pub fn pool(&mut self, key: &[u8], store: &mut StoreReader) -> &Taken {
         &self.pool_entry(key, store).0
     }
 
-    pub fn mark(&mut self, key: &Bytes, items: &[u32], taken: bool, slot: Slot, store: &mut StoreReader) {
+    pub fn mark(&mut self, key: &[u8], items: &[u32], taken: bool, slot: Slot, store: &mut StoreReader) {
         self.note_change(key, slot);
         let (pool, changed) = self.pool_entry(key, store);
         let is_first_change = changed.replace(slot).is_none();
         for item in items.iter().map(|&item| u64::from(item)) {
             if taken { pool.insert(item..item + 1) } else { pool.remove(item..item + 1) }
         }
-        self.changed_pools.extend(is_first_change.then(|| key.clone()));
+        self.changed_pools.extend(is_first_change.then(|| Bytes::copy_from_slice(key)));
     }
 
     /// Up to about `limit` bytes of these slots' rows with this prefix, from `first` upward, and whether more may follow.

@@ -37,7 +37,9 @@ impl Workflows {
             let listener = listener(&ahead, home, context);
             let own = sent.tag.points().iter().find(|point| point.shard == home && point.incarnation == incarnation);
             let own = own.map(|point| point.index);
-            let announced = sent.tag.points().len() == own.iter().len() || (listener == home && !progress.unannounced);
+            // Notices for earlier steps are on their way to this thread, and serve every shard that it leads.
+            let is_near = listener == home || context.is_here(context.leader_of(listener), listener);
+            let announced = sent.tag.points().len() == own.iter().len() || (is_near && !progress.unannounced);
             let (position, tag, attempt) = (sent.position, sent.tag.clone(), *attempt);
             let trail = Trail {
                 run: id,

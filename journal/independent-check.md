@@ -12,18 +12,20 @@ More such readers extended it as the documents grew, and repeated it after fixes
 | 1, 5. Nothing leaves early | No acknowledgement or charge comes within one flush of the first request, and no outcome within one flush of the charge. A checkout begun while one of its shards has no quorum gets no further outside than that shard until it has one. |
 | 2. Acknowledged checkouts end, with at most one charge | All have ended a minute after the load and the faults, those whose client left too. Charges that the gateway failed or dropped count. |
 | 3. No effect of rolled-back work survives | All nine listings equal what the outcomes imply, line for line. Held seats, rooms, cars and spent points equal live bookings. No seat is sold twice. |
-| 6. Only dependent work is rolled back | A checkout that shares only ample stock has `rollbacks` > 0 only if one of its own shards changed leader meanwhile. This is a bound: exactness cannot be seen from outside. |
+| 6. Only dependent work is rolled back | A checkout that shares only ample stock has `rollbacks` > 0 only if one of its own shards changed leader meanwhile. In `exact-rollback`, one crash meets still leaders and a 300 ms flush: only a checkout that was in flight, with unsaved work on a shard that died, may be rolled back. Both are bounds: exactness cannot be seen from outside. |
 | 8. Faults cost time, never an answer | All of these rules, under every fault. Each refusal was possible at some instant, each price was in force, booking codes are unique, and `shards` follows the keys. A wiped machine and one that fell behind do not serve as a majority. |
 | Reads are durable and fresh | Each read of stock, price or points lies between what was confirmed before it and what was begun by its end. |
 | One machine or the coordinator may be away | Checkouts from the fault's first second end while it lasts, no request hangs for 30 s, and `/v1/cluster` answers. |
-| `caught_up` | False from 1 s after a replica's death, and true everywhere within 60 s of each mend, under load. |
+| `caught_up` | False from 1 s after a replica's death, or after a commit that a paused or cut-off replica missed, and true everywhere within 60 s of each mend, under load. |
 | `payment_unresolved` | Node faults cause it for at most 1% of a run. |
 | Former members' disks do not count | {A, B, C} becomes {A, D, E}. The first three come back alone, A with an old disk, and nothing gets past that shard, with the coordinator up or dead. |
-| Relays, splits and a coordinator that has moved change no answer | All of these rules. After a split, a key's shard may change only along its line of descent. |
+| Splits and a coordinator that has moved change no answer | All of these rules. After a split, a key's shard may change only along its line of descent. |
 | Planned changes lose no work | No checkout that meets a SIGTERM, rebalance, drain, undrain, rolling restart or split is rolled back or unresolved, and each command succeeds. |
-| Trunks change no answer, and go around a dead or paused node | All of these rules. Every shard serves within 3.5 s of killing or pausing the nodes that pass most on. |
-| `write_budget` | With no operator's questions, no node makes over a tenth more writes a second, over 5 s, than the budget and the most that [replication could explain](test-changes.md#the-independent-checks-rule-for-write_budget). |
-| How long things stall | Every shard serves within 0.3 s of a leader's death, and 3.5 s of a pause, a cut or a full disk. A request that needs a stopped shard is answered in 7.5 s, and one to a machine that has been cut off for 2.5 s in 1.2 s, or 2.2 s with a `write_budget` (`stalls-budget`). |
+| An unwell machine costs only time | All of these rules, and those for a machine that is away. What it costs the other ingresses' clients is printed, and not judged. |
+| Durable means synced on two machines | While no sync ends on two of a shard's machines, nothing gets past that shard. |
+| Awaited steps, and stock that sells out, change no answer | All of these rules, with `--await-steps`, and with 70% of the orders after stock that covers half of them. |
+| Leaders at rest are spread evenly | Within a minute of the start and of the last mend, machines differ by at most one leader and a tenth of a share. Each shard is on three machines. |
+| How long things stall | Every shard serves within 0.3 s of a leader's death, and 3.5 s of a pause, a cut or a full disk. A request that needs a stopped shard is answered in 7.5 s, and one to a machine that has been cut off for 2.5 s in 1.2 s. |
 | A stopped shard spares the others | `peak-outage` sends a dead shard 100,000 checkouts in 25 s. No confirmed checkout that does without it is refused, or takes over 5 s. There must be 500 such, and 500 others refused at once. |
 | So does an overloaded one | `peak-bottleneck` lets a leader run a fortieth of the time, and sends it 10,000 a second. After 2 s, the same rule holds for 15 s. |
 | One replica down and a second restarted | Nothing gets past that shard until the first returns, empty, or until an override. With sound disks the override loses nothing. |
@@ -34,7 +36,7 @@ More such readers extended it as the documents grew, and repeated it after fixes
 | Conduct | No node exits unasked. Errors are problem+json; the only 5xx is 503 with `Retry-After`. |
 | Rules without faults | 278 cases of validation, limits, statuses, both tokens, repeats and amounts, over both protocols; 1,000 streams on a connection; `up` restarts a node and rewrites its pid, stops all on SIGTERM, and resumes. |
 
-The judge's test doctors an honest record in 47 ways, and each breaks the rule that it should.
+The judge's test doctors an honest record in 50 ways, and each breaks the rule that it should.
 
 **Promised in the documents, and not checked here:** the 15 ms target and the other measured figures; seven days of retention;
 an override with a bad disk; a backup that meets a failover, and a restore on several machines; the 1,024 calls in doubt; timers, signals,
@@ -50,7 +52,20 @@ both ways and one way, with clients and the gateway still reaching it; empty, ol
 first two also with everything killed or with the only other witness dead; a gateway that is slow, fails and hangs up.
 Later additions: former members; crashes, pauses and cuts with `--direct-links 4`; crashes and a cut just after `grow`; and a
 restart with the coordinator's founders switched off. Then: most of the above with `--trunks` and `--write-budget`, on ten nodes or more a
-machine and once with TLS; a paused machine; a full disk; overrides; a new machine; and a restore. Last: a flood at a dead shard, and at a slowed one.
+machine and once with TLS; a paused machine; a full disk; overrides; a new machine; and a restore. Then a flood at a dead shard, and at a slowed one.
+
+With one node on each machine, the scenarios for relays and the write budget went, and those for trunks kept their other faults.
+Killing a shard now kills every shard on its three machines. So five scenarios also run as `-dedicated`, with `--nodes`, where one shard
+can still be harmed alone. Those named `-large` have 400 shards on 12 machines.
+
+Gray faults are made from outside, and each must show that it took hold:
+
+| fault | how | why not otherwise |
+|---|---|---|
+| A node runs a fifth of the time | SIGSTOP for 40 ms in every 50 | |
+| 5% or 30% loss; a machine that is mute or deaf; one link cut one way | `nft`, with counters | |
+| Packets leave 100 ms late | A route into a TUN device, from which the check hands them back | The test host's kernel has no netem. |
+| A sync takes 500 ms, or never ends | `strace --inject`, attached to the running node | A throttled device needs the real root, and FUSE a library. The price is that other system calls slow down too. |
 
 ## Can the check fail?
 
@@ -66,7 +81,38 @@ machine and once with TLS; a paused machine; a full disk; overrides; a new machi
 - **Four weak spots were closed.** A rollback before the first view of the cluster, or after the last, was always excused. The rule on stalls passed if there was no view.
   Nothing showed that a node had met its corrupt or full disk; now it must log that. A scenario that named a role with no shard hung; now it fails.
 
+## On shared nodes
+
+On one host of 32 cores, which other builds kept at a load of 60 to 130, so the waits and rates say little. There are 45 scenarios, and `rules`.
+**No answer, charge or book was wrong in any run. Three other promises were broken:** [findings 7 to 9](#found).
+
+| build | run | failed |
+|---|---|---|
+| `a032f60` | all but `peak-large` and `peak-silences` | `stuck-disk`, and the five `-dedicated` |
+| `12746cb` | `rules`, the 38 that are no peak, and those two peaks | the same |
+| `57c20e3` | `rules`, the 32 that had passed and are no peak, and `peak-crashes` | `awaited-steps` |
+
+At `57c20e3`, `peak-crashes` began 27,781 checkouts in its median second, and left 0.2% of 611,257 unresolved. The peaks before it shared
+the host, and those whose counts were read began only 12,000 to 18,000. `short` passes on two cores in 92 s. The whole was run in parts, which add up to about eleven minutes.
+
+What an unwell machine cost the clients of the other ingresses, at `57c20e3` and 1,000 a second, for 8 s or until its first checkouts had ended:
+
+| the machine | p99 to the gateway, 6 machines | refused | 12 machines | refused |
+|---|--:|--:|--:|--:|
+| runs a fifth of the time | 350 ms | 0 | 275 ms | 0 |
+| takes 500 ms for a sync | 105 ms | 0 | 254 ms | 0 |
+| sends 100 ms late | 1.0 s | 135 | 520 ms | 0 |
+| loses 5% | 740 ms | 0 | 331 ms | 0 |
+| loses 30% | 8.7 s | 912 | 3.9 s | 5 |
+| is mute | 2.3 s | 187 | 2.0 s | 88 |
+| is deaf | 595 ms | 137 | 1.4 s | 75 |
+| is not heard by one follower, for 4 s | 5.7 s | 57 | 4.8 s | 14 |
+
+The new rules were shown to fail on doctored records or on the findings, and not on broken builds. None of this was repeated on real machines.
+
 ## The last check
+
+This was the last with a node for each service instance.
 
 At `96ce5d5`, with the harness as it stood. **No promise was broken.** The runs on six machines were also made at `6b95f3e`, before the last fix,
 a small one to admission. Each was run once a build, but for the overload run, which was repeated to compare the two.
@@ -206,6 +252,12 @@ The first three in the first check.
 6. **One overloaded shard got other checkouts refused**, at `b705095`. `hotel/1`'s leader was slowed and sent 10,000 a second, beside 300 of ordinary traffic.
    Of 998 checkouts that never touch it, 565 were refused: none in the first 3 s, then 74% to 91%. By the author's account, most chains passed the slow shard, so the
    window for all of them closed. [Fixed](admission.md#which-shard-is-it) by `6b95f3e` and `96ce5d5`, and not seen in the last check.
+7. **A stuck disk freezes its node's ingress** (`stuck-disk`, at `a032f60`). Requests to it get no answer, not even a 503, until the sync ends: 828 waited
+   out their 30 s. The node's main thread is the one inside `fdatasync`. The other machines go on.
+8. **With `--nodes`, leaders at rest are not spread evenly** (the five `-dedicated`, at `a032f60`). A new cluster led 11, 2 and 8 shards on its three
+   machines. Another led 6, 0 and 5 a minute after its last fault.
+9. **A crash just after a stall left 1.36% of a run unresolved** (`awaited-steps`, at `57c20e3`; two runs on earlier builds passed). Cutting one of six machines
+   off stopped nearly all charges for 1.9 s. The backlog then reached payment at once, as two nodes were killed, and 917 were closed. It is what was left of finding 2.
 
 One thing in the harness was eased after its first run. Clients retried at a random ingress, so a few could meet a cut-off
 one, which takes five seconds to refuse, many times running. No check failed, but a cut took up to 35 s to judge. They now

@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -36,6 +37,8 @@ var (
 
 func main() {
 	flag.Parse()
+	// The record only grows, and tracing it takes cores from the cluster under test.
+	debug.SetGCPercent(300)
 	var err error
 	switch name := flag.Arg(0); name {
 	case "rules":

@@ -10,7 +10,7 @@ use crate::{NodeId, ShardId};
 /// One step of growth.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Growth {
-    /// The names of the failure domains to add.
+    /// The failure domain of each machine to add. It may be one that the cluster has.
     pub machines: Vec<String>,
     /// Services by name, each with the number of shards that it is to have.
     pub shards: Vec<(String, usize)>,
@@ -21,6 +21,7 @@ pub struct Growth {
 /// One of a shard's preferred members. The first is its leader.
 type Seat = (usize, usize);
 
+/// Adds the machines and the shards, and places those of the services that have nodes of their own.
 struct Grower<'a> {
     layout: Layout,
     without: &'a BTreeSet<NodeId>,
@@ -40,6 +41,9 @@ impl Layout {
             while grower.move_one(1..REPLICAS)? {}
         }
         let mut grown = grower.layout;
+        if !self.copysets.is_empty() {
+            grown.spread_shared_shards(&growth.without)?;
+        }
         grown.shards[self.shards.len()..].iter_mut().for_each(|shard| shard.founders = shard.preferred.clone());
         Ok(grown)
     }
@@ -59,16 +63,12 @@ impl Layout {
 impl<'a> Grower<'a> {
     fn new(layout: &Layout, growth: &'a Growth) -> Result<Grower<'a>, LayoutError> {
         let mut layout = Layout { version: layout.version + 1, ..layout.clone() };
-        for machine in &growth.machines {
-            if layout.machines.contains(machine) {
-                return Err(LayoutError::RepeatedMachine(machine.clone()));
+        for domain in &growth.machines {
+            let machine = layout.machines.iter().take_while(|known| *known != domain).count();
+            layout.machines.extend((machine == layout.machines.len()).then(|| domain.clone()));
+            if !layout.copysets.is_empty() {
+                add_node(&mut layout, None, machine)?;
             }
-            if layout.services[0].is_shared {
-                let (name, machine) = (format!("node-{}", layout.shared_nodes().count()), layout.machines.len());
-                id_after(layout.nodes.len())?;
-                layout.nodes.push(NodeLayout { name, service: None, machine });
-            }
-            layout.machines.push(machine.clone());
         }
         let is_open = |machine: &usize| {
             let mut nodes = layout.node_ids().filter(|&node| layout.node(node).machine == *machine).peekable();
@@ -98,7 +98,9 @@ impl<'a> Grower<'a> {
             let (shard, name) = (self.layout.shards.len(), format!("{name}/{number}"));
             self.layout.services[service].shards.push(ShardId(id_after(shard)?));
             self.layout.shards.push(ShardLayout { name, service, number, founders: vec![], preferred: vec![] });
-            (0..REPLICAS).try_for_each(|place| self.assign((shard, place), self.roomiest_for((shard, place))))?;
+            if !self.layout.services[service].is_shared {
+                (0..REPLICAS).try_for_each(|place| self.assign((shard, place), self.roomiest_for((shard, place))))?;
+            }
         }
         Ok(())
     }
@@ -138,7 +140,7 @@ impl<'a> Grower<'a> {
 
     /// As in a new cluster, a dedicated node leads one shard at most, and holds three replicas at most.
     fn assign(&mut self, seat @ (shard, place): Seat, machine: usize) -> Result<(), LayoutError> {
-        let service = Some(self.layout.shards[shard].service).filter(|&it| !self.layout.services[it].is_shared);
+        let service = Some(self.layout.shards[shard].service);
         let this = &*self;
         let held = |node: NodeId| this.seats().filter(move |&other| other != seat && this.node_in(other) == node);
         let has_room = |&node: &NodeId| held(node).count() < REPLICAS && (place > 0 || held(node).all(|it| it.1 > 0));
@@ -147,28 +149,16 @@ impl<'a> Grower<'a> {
             (found.service, found.machine) == (service, machine) && !self.without.contains(&node)
         };
         let seated = self.layout.shards[shard].preferred.get(place).copied();
-        let mut there = seated.into_iter().chain(self.layout.node_ids()).filter(is_there);
-        let found = match service {
-            Some(_) => there.find(has_room),
-            None => there.min_by_key(|&node| (Some(node) != seated, held(node).count())),
-        };
-        let node = found.map_or_else(|| self.add_node(service, machine), Ok)?;
+        let found = seated.into_iter().chain(self.layout.node_ids()).filter(is_there).find(has_room);
+        let node = found.map_or_else(|| add_node(&mut self.layout, service, machine), Ok)?;
         let preferred = &mut self.layout.shards[shard].preferred;
         preferred.resize(preferred.len().max(place + 1), node);
         preferred[place] = node;
         Ok(())
     }
 
-    fn add_node(&mut self, service: Option<usize>, machine: usize) -> Result<NodeId, LayoutError> {
-        let Layout { nodes, services, .. } = &mut self.layout;
-        let (id, number) = (id_after(nodes.len())?, nodes.iter().filter(|node| node.service == service).count());
-        let kind = service.map_or("node", |service| &services[service].name);
-        nodes.push(NodeLayout { name: format!("{kind}-{number}"), service, machine });
-        Ok(NodeId(id))
-    }
-
     fn seats(&self) -> impl Iterator<Item = Seat> {
-        let shards = self.layout.shards.iter().enumerate();
+        let shards = self.layout.shards.iter().enumerate().filter(|(_, it)| !self.layout.services[it.service].is_shared);
         shards.flat_map(|(shard, layout)| (0..layout.preferred.len()).map(move |place| (shard, place)))
     }
 
@@ -191,6 +181,14 @@ impl<'a> Grower<'a> {
     fn machine_of(&self, seat: Seat) -> usize {
         self.layout.node(self.node_in(seat)).machine
     }
+}
+
+fn add_node(layout: &mut Layout, service: Option<usize>, machine: usize) -> Result<NodeId, LayoutError> {
+    let Layout { nodes, services, .. } = layout;
+    let (id, number) = (id_after(nodes.len())?, nodes.iter().filter(|node| node.service == service).count());
+    let kind = service.map_or("node", |service| &services[service].name);
+    nodes.push(NodeLayout { name: format!("{kind}-{number}"), service, machine });
+    Ok(NodeId(id))
 }
 
 fn id_after(count: usize) -> Result<u16, LayoutError> {

@@ -4,6 +4,7 @@ mod dedicated;
 mod growth;
 mod shared;
 mod slots;
+mod spreading;
 
 pub use growth::Growth;
 use serde::{Deserialize, Serialize};
@@ -29,7 +30,7 @@ pub struct ServicePlan {
 }
 
 /// A cluster's services, shards and nodes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
     /// How often it has grown.
     #[serde(rename = "edition")]
@@ -42,6 +43,8 @@ pub struct Layout {
     pub nodes: Vec<NodeLayout>,
     /// The names of the failure domains.
     pub machines: Vec<String>,
+    /// The shared nodes that are in use. Each three in a row replicate one another, and any left over join the last.
+    pub copysets: Vec<NodeId>,
 }
 
 /// One service, and where it runs.
@@ -97,8 +100,6 @@ pub enum LayoutError {
     Repeated(String),
     #[error("a cluster holds at most 65,535 shards and as many nodes; ask for fewer")]
     TooLarge,
-    #[error("the cluster already has a machine named `{0}`")]
-    RepeatedMachine(String),
     #[error("the application has no service named `{0}`")]
     NoSuchService(String),
     #[error("service `{service}` has {has} shards and cannot shrink; ask for {has} to {most}")]
@@ -110,7 +111,7 @@ impl Layout {
     ///
     /// `domains` has the failure domain of each machine. No two replicas of a shard are in the same one.
     pub fn plan(domains: &[String], services: &[ServicePlan]) -> Result<Layout, LayoutError> {
-        let mut layout = Layout { version: 0, services: vec![], shards: vec![], nodes: vec![], machines: vec![] };
+        let mut layout = Layout::default();
         for domain in domains {
             if !layout.machines.contains(domain) {
                 layout.machines.push(domain.clone());

@@ -33,6 +33,7 @@ impl Layout {
                 (shard.founders, shard.preferred) = (members.clone(), members.clone());
             }
         }
+        self.copysets = nodes;
     }
 
     /// The shards that each node leads. The nodes differ by one at most, and within that, partners stay together.
@@ -60,7 +61,7 @@ impl Layout {
     }
 
     /// The node in this place, and its followers. Nodes that are left over join the last copyset, which is then a ring.
-    fn copyset(&self, nodes: &[NodeId], place: usize) -> Vec<NodeId> {
+    pub(super) fn copyset(&self, nodes: &[NodeId], place: usize) -> Vec<NodeId> {
         let first = (place / REPLICAS).min(nodes.len() / REPLICAS - 1) * REPLICAS;
         let size = if first + 2 * REPLICAS > nodes.len() { nodes.len() - first } else { REPLICAS };
         let within = (0..size).map(|step| first + (place - first + step) % size);

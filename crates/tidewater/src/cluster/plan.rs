@@ -39,7 +39,7 @@ pub struct Tuning {
 }
 
 impl Plan {
-    const FORMAT: u32 = 2;
+    const FORMAT: u32 = 3;
 
     pub fn new(cluster: String, machine: Option<String>, layout: Layout, places: Vec<Place>) -> Plan {
         let (companions, tuning) = Default::default();

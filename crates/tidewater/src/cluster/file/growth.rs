@@ -46,11 +46,7 @@ impl ClusterFile {
 
         let section = &sections[sections.len() - 1];
         let mut growth = Growth::default();
-        for domain in section.get_ref().machines.iter().map(Machine::domain) {
-            if !shape.layout.machines.contains(domain) && !growth.machines.contains(domain) {
-                growth.machines.push(domain.clone());
-            }
-        }
+        growth.machines.extend(section.get_ref().machines.iter().map(Machine::domain).cloned());
         growth.shards.extend(section.get_ref().shards.iter().map(|(name, it)| (name.clone(), *it.get_ref() as usize)));
         let is_left_out = |place: &Place| left_out.iter().any(|name| *name.get_ref() == place.machine);
         let nodes = shape.layout.node_ids().zip(&shape.places);

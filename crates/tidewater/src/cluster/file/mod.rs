@@ -257,6 +257,15 @@ orders = 6
     }
 
     #[test]
+    fn a_machine_that_joins_an_old_domain_gets_a_node_and_its_share_of_leaders() {
+        let section = "[[growth]]\nmachines = [{ name = \"e\", host = \"10.0.0.5\", domain = \"left\" }]";
+        let Plan { layout, places, .. } = plan(&format!("{FILE}{section}")).unwrap();
+
+        assert!(places.iter().map(|place| &place.machine).eq(["a", "c", "d", "b", "e"]));
+        assert!(layout.shards.iter().any(|shard| places[usize::from(shard.preferred[0].0)].machine == "e"));
+    }
+
+    #[test]
     fn each_mistake_is_reported_with_its_line() {
         for (right, wrong, expected) in [
             ("flush_ms = 5", "flush_ms = 5000", "line 4: this must be from 0 to 1000"),

@@ -20,6 +20,7 @@ words, which [ownership](ownership.md#words) translates.
 | [workflow-model](workflow-model.md) | Async functions, chains and floors |
 | [call-or-chain](call-or-chain.md) | Calling each step, against handing on |
 | [workflow-features](workflow-features.md) | Timers, signals, children and the rest |
+| [values](values.md) | How inputs, outputs and rows are encoded, and compared |
 | [upgrades](upgrades.md) | Two builds side by side, and what replay compares |
 | [retention](retention.md) | Forgetting ids without trusting a clock |
 | [limits](limits.md) | What a run may send and receive, and how it is stopped |

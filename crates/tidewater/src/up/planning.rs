@@ -118,7 +118,7 @@ fn local_differences(saved: &Layout, wished: &Layout, args: &UpArgs) -> Vec<[Str
             let shards = |layout: &Layout| layout.service(name).map_or(0, |service| service.shards.len());
             figures.push(figure(format!("--shards {name}="), &shards));
         }
-        if args.nodes.as_ref().is_some_and(|counts| counts.of(name).is_some()) {
+        if name != &saved.services[0].name && args.nodes.as_ref().is_some_and(|counts| counts.of(name).is_some()) {
             let nodes = |layout: &Layout| layout.node_ids().filter(|&node| layout.role(node) == name).count();
             let [created, asked] = figure(format!("--nodes {name}="), &nodes);
             figures.push([if nodes(saved) == 0 { format!("{name} on shared nodes") } else { created }, asked]);

@@ -53,6 +53,7 @@ fn main() -> ExitCode {
         mistakes::a_stalled_shard_is_overridden_only_with_consent,
         reshaping::shards_split_under_load_and_the_first_flags_still_resume_the_cluster,
         reshaping::a_machine_is_added_and_another_drained_under_load,
+        reshaping::three_more_machines_become_a_second_copyset_with_half_of_the_leaders,
         reshaping::a_rolling_restart_under_load_brings_every_node_onto_the_new_build,
         reshaping::a_machine_that_slept_through_the_growth_catches_up_with_its_old_cluster_file,
         watching::one_ingress_gives_the_metrics_of_every_node_but_only_to_the_operator,

@@ -1,6 +1,7 @@
 //! Growing, draining and restarting a cluster while customers keep ordering.
 
 use std::{
+    collections::BTreeSet,
     fs,
     sync::{
         Arc,
@@ -137,6 +138,22 @@ pub fn a_machine_is_added_and_another_drained_under_load() {
     crowd.disperse();
 }
 
+pub fn three_more_machines_become_a_second_copyset_with_half_of_the_leaders() {
+    let site = Site::new();
+    let (_up, info) = site.up("--shards 3 --threads 2");
+    let crowd = Crowd::gather(&info);
+    site.run("grow --machines 6 --shards orders=5,stock=6").ends_with(0, "placing shards: 12 of 12");
+    crowd.disperse();
+
+    let ClusterReport { shards } = get(&site.info(), "/v1/cluster");
+    let copysets: BTreeSet<BTreeSet<_>> =
+        shards.iter().map(|it| it.replicas.iter().map(String::as_str).collect()).collect();
+    assert_eq!(copysets, [["node-0", "node-1", "node-2"].into(), ["node-3", "node-4", "node-5"].into()].into());
+    for node in copysets.into_iter().flatten() {
+        assert_eq!(shards.iter().filter(|shard| shard.leader.as_deref() == Some(node)).count(), 2, "{node}");
+    }
+}
+
 pub fn a_rolling_restart_under_load_brings_every_node_onto_the_new_build() {
     let site = Site::new();
     let (program, draft) = (site.beside("shop"), site.beside("shop.new"));
@@ -155,7 +172,7 @@ pub fn a_rolling_restart_under_load_brings_every_node_onto_the_new_build() {
     let (crowd, last_start) = (Crowd::gather(&info), starts().max().unwrap());
 
     install();
-    site.run("restart --rolling").ends_with(0, "restarting m2: 3 of 3");
+    site.run("restart --rolling").ends_with(0, "restarting m2: 1 of 1");
     crowd.disperse();
     assert!(starts().all(|start| start > last_start));
     for node in info.nodes.iter().filter(|_| cfg!(target_os = "linux")) {

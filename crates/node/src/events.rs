@@ -22,6 +22,9 @@ pub fn record(event: Event, layout: &Layout, counters: &mut Counters) {
                 "no leader until these nodes answer; if they never will, see `override --help`"
             );
         }
+        Event::Damaged { shard, reason } => {
+            error!(shard = name(shard), reason, "its saved state is damaged; it will catch up. Check the disk");
+        }
         Event::SnapshotInstalled { shard, index } => info!(shard = name(shard), index, "installed a snapshot"),
         Event::MembersChanged { shard, voters, .. } => {
             let voters: Vec<_> = voters.iter().map(|&node| &layout.node(node).name).collect();

@@ -22,6 +22,11 @@ pub enum Event {
         shard: ShardId,
         nodes: Vec<NodeId>,
     },
+    /// A replica has dropped its state, and rejoins like one with an empty disk.
+    Damaged {
+        shard: ShardId,
+        reason: String,
+    },
     SnapshotInstalled {
         shard: ShardId,
         index: u64,

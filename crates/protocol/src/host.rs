@@ -26,6 +26,9 @@ pub enum Input {
     Appended,
     /// The oldest unanswered [`Output::Store`] of this shard is on disk, and visible to reads.
     Stored { shard: ShardId },
+    /// The store has met damage in the shard's rows. It answers that shard's checkpoints without saving them, until an
+    /// install has replaced the rows.
+    Damaged { shard: ShardId, reason: String },
     /// What the wall clock shows now. Give it at the start, and again now and then, since the clock may be set.
     WallClock(WallTime),
     /// `None` if the outside call's outcome is unclear.
@@ -116,8 +119,20 @@ pub enum StoreChange {
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
-#[error("the settled store failed: {0}")]
-pub struct StoreError(pub String);
+pub enum StoreError {
+    /// The node cannot go on.
+    #[error("the settled store failed: {0}")]
+    Failed(String),
+    /// What was read is not what was written. The shard's replica starts over, and the others go on.
+    #[error("the saved state of shard {} is damaged: {reason}", shard.0)]
+    Damaged { shard: ShardId, reason: String },
+}
+
+impl StoreError {
+    pub(crate) fn damaged_shard(&self) -> Option<ShardId> {
+        if let StoreError::Damaged { shard, .. } = self { Some(*shard) } else { None }
+    }
+}
 
 /// Reads of the settled store. They may or may not see a change that has not been answered yet.
 pub trait Store {

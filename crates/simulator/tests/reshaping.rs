@@ -20,15 +20,19 @@ struct Busy {
     closed: Vec<NodeId>,
 }
 
+/// For each service: nodes of its own, or none, so that all share one on each machine.
+const NODES: [usize; 2] = [3, 0];
+
 impl Busy {
-    fn start(seed: u64) -> Busy {
+    fn start(seed: u64, nodes: usize) -> Busy {
         let mut dice = Dice::new(seed);
         let workload = Generated::splittable(&mut dice);
         let application = workload.application();
-        let plan = |name: &&str| ServicePlan { name: name.to_string(), shards: 2, nodes: 3, beside: None };
+        let plan = |name: &&str| ServicePlan { name: name.to_string(), shards: 2, nodes, beside: None };
         let services: Vec<_> = application.services().iter().map(plan).collect();
         let layout = Arc::new(Layout::plan(&["m0", "m1", "m2"].map(String::from), &services).unwrap());
-        let (application, settings, conditions) = (Arc::new(application), Settings::default(), Conditions::default());
+        let (application, settings) = (Arc::new(application), Settings::default());
+        let conditions = Conditions { threads: if nodes == 0 { (2, 4) } else { (1, 1) }, ..Conditions::default() };
         let blueprint = Blueprint { seed, layout, application, settings, conditions, narration: narration() };
         let mut busy = Busy { cluster: Cluster::start(blueprint), workload, dice, closed: vec![] };
         busy.cluster.run_for(2 * SECOND);
@@ -79,8 +83,8 @@ impl Busy {
 
 #[test]
 fn shards_split_twice_over_and_no_request_fails_or_is_rolled_back() {
-    for seed in 0..4 {
-        let mut busy = Busy::start(seed);
+    for (seed, nodes) in (0..4).flat_map(|seed| NODES.map(|nodes| (seed, nodes))) {
+        let mut busy = Busy::start(seed, nodes);
         let before = busy.cluster.layout().shards.len();
         busy.grow(&[], 7);
         busy.work_for(4 * SECOND);
@@ -91,8 +95,8 @@ fn shards_split_twice_over_and_no_request_fails_or_is_rolled_back() {
 
 #[test]
 fn a_split_waits_for_a_slow_outside_call_and_its_keys_are_served_meanwhile() {
-    let is_thawed = |seed| {
-        let mut busy = Busy::start(seed);
+    let is_thawed = |seed, nodes| {
+        let mut busy = Busy::start(seed, nodes);
         busy.cluster.nodes().into_iter().for_each(|node| busy.cluster.hold_outside_calls(node));
         busy.grow(&[], 4);
         busy.work_for(2 * SECOND);
@@ -101,12 +105,17 @@ fn a_split_waits_for_a_slow_outside_call_and_its_keys_are_served_meanwhile() {
         busy.assert_no_harm_was_done();
         is_thawed
     };
-    assert!((0..4).filter(|&seed| is_thawed(seed)).count() > 0, "no seed had a call under way");
+    for nodes in NODES {
+        assert!((0..4).filter(|&seed| is_thawed(seed, nodes)).count() > 0, "no seed had a call under way");
+    }
 }
 
 #[test]
 fn a_new_machine_takes_its_share_and_then_all_of_a_drained_one() {
-    let mut busy = Busy::start(1);
+    NODES.into_iter().for_each(|nodes| add_a_machine_and_drain_another(Busy::start(1, nodes)));
+}
+
+fn add_a_machine_and_drain_another(mut busy: Busy) {
     busy.grow(&["m3"], 2);
     busy.work_for(8 * SECOND);
     busy.cluster.submit(NodeId(0), Request::Rebalance);
@@ -127,7 +136,10 @@ fn a_new_machine_takes_its_share_and_then_all_of_a_drained_one() {
 
 #[test]
 fn machines_that_hand_over_before_they_restart_lose_nothing() {
-    let mut busy = Busy::start(2);
+    NODES.into_iter().for_each(|nodes| restart_each_machine(Busy::start(2, nodes)));
+}
+
+fn restart_each_machine(mut busy: Busy) {
     for machine in 0..3 {
         let nodes = busy.nodes_on(machine);
         busy.closed.clone_from(&nodes);

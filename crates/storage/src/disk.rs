@@ -1,7 +1,6 @@
 //! The one handle that a host needs: it takes the protocol's disk outputs, and gives back its disk inputs.
 
 use std::{
-    io,
     path::PathBuf,
     time::{Duration, Instant},
 };
@@ -10,7 +9,7 @@ use tidewater_protocol::{Input, Recovered, ShardId, Store, StoreChange};
 
 use crate::{
     Wake,
-    error::{DiskError, Fault, OpenError},
+    error::{DiskError, OpenError},
     flush::Flusher,
     folder::DataFolder,
     store::SettledStore,
@@ -38,11 +37,11 @@ pub struct Disk {
 }
 
 impl Disk {
-    /// Locks the folder and recovers what it holds. A missing or damaged folder opens as an empty one.
+    /// Locks the folder and recovers what it holds. What is missing or damaged opens as empty.
     pub fn open(config: DiskConfig, wake: Wake) -> Result<(Disk, Recovered), OpenError> {
         let failed = |error| OpenError::from_io(config.folder.clone(), error);
         let folder = DataFolder::claim(&config.folder, &config.cluster, &config.node)?;
-        let store = open_store(&folder, &wake).map_err(failed)?;
+        let store = SettledStore::open(&folder.store(), wake.clone()).map_err(failed)?;
         let (flusher, log) = Flusher::open(&folder.log(), &config, wake).map_err(failed)?;
         let recovered = Recovered { heads: store.heads(), ..log };
         Ok((Disk { flusher, store, failure: None, _folder: folder }, recovered))
@@ -82,23 +81,11 @@ impl Disk {
         self.flusher.next_due()
     }
 
-    /// Appends the `Flushed` and `Stored` inputs that are ready. Once it fails, it always fails.
+    /// Appends the `Flushed`, `Stored` and `Damaged` inputs that are ready. Once it fails, it always fails.
     pub fn take_done(&mut self, inputs: &mut Vec<Input>) -> Result<(), DiskError> {
         if self.failure.is_none() {
             self.failure = self.flusher.take_done(inputs).and_then(|()| self.store.take_done(inputs)).err();
         }
         self.failure.clone().map_or(Ok(()), Err)
     }
-}
-
-fn open_store(folder: &DataFolder, wake: &Wake) -> io::Result<SettledStore> {
-    let mut opened = SettledStore::open(&folder.store(), wake.clone());
-    if let Err(Fault::Damage(reason)) = &opened {
-        folder.wipe(reason)?;
-        opened = SettledStore::open(&folder.store(), wake.clone());
-    }
-    opened.map_err(|fault| match fault {
-        Fault::Disk(error) => error,
-        damage => io::Error::other(damage),
-    })
 }

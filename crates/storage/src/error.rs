@@ -45,8 +45,6 @@ pub enum DiskError {
     Log(Arc<io::Error>),
     #[error("the settled store's disk failed: {0}")]
     Store(Arc<io::Error>),
-    #[error("the settled store is damaged ({0}): the node will start again empty, and catch up")]
-    Damaged(String),
 }
 
 impl DiskError {

@@ -53,7 +53,7 @@ impl DataFolder {
 
     /// The log and the store go together, since neither is whole without the other. The identity goes first and
     /// comes back last, so an interrupted wipe is finished by the next start.
-    pub fn wipe(&self, reason: &str) -> io::Result<()> {
+    fn wipe(&self, reason: &str) -> io::Result<()> {
         if self.log().exists() || self.store().exists() {
             tracing::warn!(folder = %self.path.display(), reason, "emptying the data folder; the node will catch up");
         }

@@ -88,7 +88,9 @@ impl Context {
     }
 
     pub fn send(&mut self, to: NodeId, message: Message) {
-        self.outbox.send(to, message, &self.fates, &self.env);
+        if !self.store.has_failed() {
+            self.outbox.send(to, message, &self.fates, &self.env);
+        }
     }
 
     pub fn gossip_to(&mut self, to: NodeId) {
@@ -146,6 +148,16 @@ impl Context {
     /// Asks the host for something other than a message, which must go through [`send`](Self::send).
     pub fn emit(&mut self, output: Output) {
         self.outbox.emit(output);
+    }
+
+    /// Takes back this turn's outside calls and changes to the store for one shard. Says how many changes there were.
+    pub fn withdraw_outputs_of(&mut self, shard: ShardId) -> usize {
+        let is_own = |output: &mut Output| match output {
+            Output::Store { shard: owner, .. } => *owner == shard,
+            Output::CallOutside { ticket, .. } => shard_of_ticket(*ticket) == shard,
+            _ => false,
+        };
+        self.outbox.withdraw(is_own).filter(|output| matches!(output, Output::Store { .. })).count()
     }
 
     /// It ends in the shard's id, so that an answer finds its way back.

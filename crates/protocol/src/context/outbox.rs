@@ -33,6 +33,10 @@ impl Outbox {
         self.outputs.push(output);
     }
 
+    pub fn withdraw(&mut self, is_unwanted: impl FnMut(&mut Output) -> bool) -> impl Iterator<Item = Output> {
+        self.outputs.extract_if(.., is_unwanted)
+    }
+
     /// Cuts travel ahead of whatever was decided in their light, so a retry always finds its way cleared.
     pub fn send(&mut self, to: NodeId, message: Message, fates: &Fates, env: &Environment) {
         if to != env.id {

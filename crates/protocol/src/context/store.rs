@@ -4,19 +4,19 @@ use bytes::Bytes;
 
 use crate::{ShardId, Store, StoreError, StoreView};
 
-/// Reads the store, and keeps the first failure for the node to find before it lets any output go.
+/// Reads the store, and keeps its failures for the thread to find. Until it has, it logs and sends nothing.
 ///
 /// So a failed read can pass as "absent" and spare every caller an error path: nothing that follows from it is seen.
 pub struct StoreReader {
     store: Box<dyn Store>,
-    failure: Option<StoreError>,
+    failures: Vec<StoreError>,
     /// Large caches that have been let go, to be freed away from this thread.
     garbage: Vec<Box<dyn Send>>,
 }
 
 impl StoreReader {
     pub fn new(store: Box<dyn Store>) -> StoreReader {
-        StoreReader { store, failure: None, garbage: vec![] }
+        StoreReader { store, failures: vec![], garbage: vec![] }
     }
 
     pub fn get(&mut self, shard: ShardId, key: &[u8]) -> Option<Bytes> {
@@ -30,11 +30,26 @@ impl StoreReader {
     }
 
     pub fn check<T>(&mut self, result: Result<T, impl Into<StoreError>>) -> Option<T> {
-        result.map_err(|error| self.failure.get_or_insert(error.into())).ok()
+        result.map_err(|error| self.fail(error.into())).ok()
     }
 
-    pub fn failure(&self) -> Option<&StoreError> {
-        self.failure.as_ref()
+    #[cold]
+    pub fn fail(&mut self, error: StoreError) {
+        if self.failures.iter().all(|known| known.damaged_shard() != error.damaged_shard()) {
+            self.failures.push(error);
+        }
+    }
+
+    pub fn has_failed(&self) -> bool {
+        !self.failures.is_empty()
+    }
+
+    pub fn first_failure(&self) -> Option<StoreError> {
+        self.failures.first().cloned()
+    }
+
+    pub fn forget_first_failure(&mut self) {
+        self.failures.remove(0);
     }
 
     pub fn evict(&mut self, cache: impl Send + 'static) {
@@ -48,6 +63,6 @@ impl StoreReader {
 
 impl From<crate::codec::DecodeError> for StoreError {
     fn from(error: crate::codec::DecodeError) -> StoreError {
-        StoreError(format!("saved bytes cannot be decoded: {error}"))
+        StoreError::Failed(format!("saved bytes cannot be decoded: {error}"))
     }
 }

@@ -107,7 +107,7 @@ impl Coordinator {
     }
 
     pub fn hear(&mut self, from: NodeId, status: Status, leader: &mut Leader, context: &mut Context) {
-        self.health.hear(from, status.boot, context);
+        self.health.hear(from, &status, context);
         status.descriptors.into_iter().for_each(|descriptor| context.fates.learn_common_descriptor(descriptor));
         let is_new = |shard: &ShardId| context.fates.descriptor(*shard).incarnation == 0;
         let may_found: Vec<ShardId> = status.empty.into_iter().filter(is_new).collect();

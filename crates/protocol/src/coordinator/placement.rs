@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use super::reporter::STATUS_INTERVAL;
+use super::reporter::{STATUS_INTERVAL, Status};
 use crate::{
     Micros, NodeId, REPLICAS, SECOND, ShardId, context::Context, replication::Order, speculation::ShardDescriptor,
 };
@@ -16,9 +16,12 @@ const SETTLING: Micros = 5 * SECOND;
 const MOST_MOVES: usize = 16;
 
 /// Counted in the coordinator's own rounds, so that a pause of the coordinator makes nobody look dead.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct Pulse {
     boot: Option<u64>,
+    /// By thread, so that those that work do not vouch for one that is stuck.
+    silences: Vec<Micros>,
+    /// That of the thread that has been silent longest.
     silent_for: Micros,
     alive_for: Micros,
 }
@@ -42,12 +45,17 @@ impl Health {
         Health { pulses: vec![Pulse::default(); context.layout.nodes.len()], drained: BTreeSet::new(), next_round: 0 }
     }
 
-    pub fn hear(&mut self, node: NodeId, boot: u64, context: &Context) {
+    pub fn hear(&mut self, node: NodeId, status: &Status, context: &Context) {
         self.pulses.resize(context.layout.nodes.len(), Pulse::default());
         let has_lapsed = !self.is_alive(node);
         let pulse = &mut self.pulses[usize::from(node.0)];
-        let alive_for = if has_lapsed || pulse.boot != Some(boot) { 0 } else { pulse.alive_for };
-        *pulse = Pulse { boot: Some(boot), silent_for: 0, alive_for };
+        if pulse.boot.replace(status.boot) != Some(status.boot) {
+            (pulse.silences, pulse.alive_for) = (vec![0; status.threads.into()], 0);
+        } else if has_lapsed {
+            pulse.alive_for = 0;
+        }
+        pulse.silences.get_mut(status.thread.index()).into_iter().for_each(|silence| *silence = 0);
+        pulse.silent_for = pulse.silences.iter().copied().max().unwrap_or(0);
     }
 
     pub fn tick(&mut self, context: &Context) -> Vec<(ShardId, Order)> {
@@ -59,8 +67,8 @@ impl Health {
         self.drained.extend(&context.fates.descriptor(ShardId::COORDINATOR).members.decommissioned);
         self.pulses.resize(context.layout.nodes.len(), Pulse::default());
         for pulse in &mut self.pulses {
-            (pulse.silent_for, pulse.alive_for) =
-                (pulse.silent_for + STATUS_INTERVAL, pulse.alive_for + STATUS_INTERVAL);
+            let spans = pulse.silences.iter_mut().chain([&mut pulse.silent_for, &mut pulse.alive_for]);
+            spans.for_each(|span| *span += STATUS_INTERVAL);
         }
         let descriptors = context.layout.shard_ids().map(|shard| context.fates.descriptor(shard));
         let mut loads = vec![Load::default(); self.pulses.len()];
@@ -68,7 +76,7 @@ impl Health {
             descriptor.members.all().for_each(|node| loads[usize::from(node.0)].replicas += 1);
             loads[usize::from(descriptor.leader.0)].leaders += 1;
         }
-        let working = descriptors.filter(|it| it.incarnation > 0 && self.is_alive(it.leader));
+        let working = descriptors.filter(|it| it.incarnation > 0 && self.may_take_orders(it.leader));
         let mut moves = working.clone().filter(|it| it.members.joining.is_some_and(|node| self.is_alive(node))).count();
         let mut orders = vec![];
         for descriptor in working {
@@ -88,6 +96,11 @@ impl Health {
     fn is_alive(&self, node: NodeId) -> bool {
         let pulse = &self.pulses[usize::from(node.0)];
         pulse.boot.is_some() && pulse.silent_for <= 3 * STATUS_INTERVAL
+    }
+
+    /// A node with a stuck thread still leads shards on its others.
+    fn may_take_orders(&self, node: NodeId) -> bool {
+        self.pulses[usize::from(node.0)].silences.iter().any(|&silence| silence <= 3 * STATUS_INTERVAL)
     }
 
     fn is_welcome(&self, node: NodeId) -> bool {

@@ -24,6 +24,8 @@ pub struct Bookmark {
 pub struct Status {
     pub boot: u64,
     pub thread: ThreadId,
+    /// How many the node has. Each speaks for itself alone.
+    pub threads: u8,
     /// Shards of which this node holds an empty replica.
     pub empty: Vec<ShardId>,
     /// Of the shards that it leads.
@@ -92,6 +94,7 @@ impl Reporter {
         let status = Status {
             boot: context.boot,
             thread: context.thread,
+            threads: context.router.threads().len() as u8,
             empty,
             descriptors,
             served: served.collect(),

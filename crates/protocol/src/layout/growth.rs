@@ -158,7 +158,8 @@ impl<'a> Grower<'a> {
     }
 
     fn seats(&self) -> impl Iterator<Item = Seat> {
-        let shards = self.layout.shards.iter().enumerate().filter(|(_, it)| !self.layout.services[it.service].is_shared);
+        let shards =
+            self.layout.shards.iter().enumerate().filter(|(_, it)| !self.layout.services[it.service].is_shared);
         shards.flat_map(|(shard, layout)| (0..layout.preferred.len()).map(move |place| (shard, place)))
     }
 

@@ -64,7 +64,7 @@ impl Node {
             for record in codec::decode_all::<DiskRecord>(&bytes) {
                 let record = record?;
                 if !record.fits(&boot.layout) {
-                    return Err(StoreError(format!("flush {number} holds a record that makes no sense")));
+                    return Err(StoreError::Failed(format!("flush {number} holds a record that makes no sense")));
                 }
                 found.entry(record.shard).or_default().1.replay(number, record);
             }
@@ -94,7 +94,7 @@ impl Node {
                 all.filter(|it| waiting & it.bit() != 0).for_each(|thread| deliver(thread, Input::Flushed { number }));
             }
             Input::Appended => deliver(ThreadId::MAIN, input),
-            Input::Stored { shard } => deliver(router.thread_of(shard), input),
+            Input::Stored { shard } | Input::Damaged { shard, .. } => deliver(router.thread_of(shard), input),
             Input::OutsideAnswered { ticket, .. } => deliver(router.thread_of(shard_of_ticket(ticket)), input),
             Input::LinkLost(peer) => all.for_each(|thread| deliver(thread, Input::LinkLost(peer))),
             Input::WallClock(time) => all.for_each(|thread| deliver(thread, Input::WallClock(time))),

@@ -88,7 +88,7 @@ impl Replicas {
 
     fn advance_one(&mut self, shard: ShardId, log: &mut LogWriter, context: &mut Context) {
         // What follows from a failed read must not reach the log, which another thread may flush at any time.
-        if context.store.failure().is_some() {
+        if context.store.has_failed() {
             return;
         }
         let slot = slot(&mut self.slots, shard);

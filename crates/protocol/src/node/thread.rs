@@ -78,6 +78,7 @@ impl ShardThread {
                 self.next_seal = self.next_seal.map(|due| due.min(self.log.queue().next_seal(context.now)));
             }
             Input::Stored { shard } => self.replicas.get_mut(shard).into_iter().for_each(|it| it.stored(context)),
+            Input::Damaged { shard, reason } => context.store.fail(StoreError::Damaged { shard, reason }),
             Input::OutsideAnswered { ticket, answer } => {
                 if let Some(leader) = self.replicas.get_mut(shard_of_ticket(ticket)).and_then(Replica::leader) {
                     leader.outside_answered(ticket, answer.as_ref(), context);
@@ -89,6 +90,7 @@ impl ShardThread {
                 self.replicas.for_each(|replica| replica.hand_over_if_leaving(context));
             }
         }
+        self.drop_damaged_replicas();
     }
 
     /// Runs what is due, appends what the host must do to `outputs`, and says when to poll again at the latest.
@@ -112,13 +114,24 @@ impl ShardThread {
         if let Some(inspection) = self.inspection.take_if(|inspection| inspection.is_over(self.context.now)) {
             inspection.answer(&mut self.context);
         }
-        if let Some(failure) = self.context.store.failure() {
-            return Err(failure.clone());
+        self.drop_damaged_replicas();
+        if let Some(failure) = self.context.store.first_failure() {
+            return Err(failure);
         }
         let next_flush = self.tend_log();
         let next_seal = if self.is_seal_due() { 0 } else { self.next_seal.unwrap_or(Micros::MAX) };
         self.context.drain_into(outputs);
         Ok(self.replicas.deadline().min(self.next_tick).min(next_seal).min(next_flush).max(self.context.now))
+    }
+
+    fn drop_damaged_replicas(&mut self) {
+        let context = &mut self.context;
+        while let Some(StoreError::Damaged { shard, reason }) = context.store.first_failure() {
+            if let Some(replica) = self.replicas.get_mut(shard) {
+                replica.drop_damaged_state(reason, context);
+            }
+            context.store.forget_first_failure();
+        }
     }
 
     fn tick(&mut self) {

@@ -54,6 +54,11 @@ impl Checkpoints {
     pub fn unanswered(&self) -> usize {
         self.unanswered.len()
     }
+
+    /// The last few changes never went to the store, and the answers to the others no longer say that they are saved.
+    pub fn disregard_unanswered(&mut self, withdrawn: usize) {
+        self.unanswered = (withdrawn..self.unanswered.len()).map(|_| Asked::Staging).collect();
+    }
 }
 
 impl Replica {

@@ -7,7 +7,7 @@
 //! - [`rejoin`] keeps a restarted replica out of every quorum until it has caught up, and [`recovery_election`]
 //!   restarts a group that has too few trusted replicas left. [`overriding`] lets an operator waive its unanimity.
 //! - [`checkpoint`] saves the state machine, and [`snapshot`] copies it, in [`chunks`], to a replica that is far
-//!   behind.
+//!   behind. One that finds [`damage`] in what it saved starts over.
 //! - [`moves`] changes who the replicas are, and who leads. [`register`] has the coordinator remember it,
 //!   and a [`commit_probe`] of all nodes stands in for that in the coordinator's own shard.
 
@@ -16,6 +16,7 @@ mod chunks;
 mod commit_history;
 mod commit_probe;
 mod consensus;
+mod damage;
 mod disk_record;
 mod flush_queue;
 mod last_service;
@@ -100,7 +101,7 @@ impl Replica {
         let saved = saved.unwrap_or_else(|| codec::encode(&Head::empty(Members::founding(&context.layout, shard))));
         let head: Head = codec::decode(&saved)?;
         if !head.fits(&context.layout) {
-            return Err(StoreError(format!("the head of shard {} makes no sense", shard.0)));
+            return Err(StoreError::Failed(format!("the head of shard {} makes no sense", shard.0)));
         }
         Ok(Replica {
             shard,

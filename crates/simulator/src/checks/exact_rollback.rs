@@ -1,12 +1,13 @@
 //! Promise 6: the actions discarded are those that used lost work, no more and no fewer.
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tidewater_protocol::{Action, Request, Response, RunId, ShardRequest};
+use tidewater_protocol::{Action, Failure, Request, Response, RunId, ShardRequest};
 
 use super::{
     demand,
     evidence::{Act, Evidence, Verdict},
 };
+use crate::Moment;
 
 pub(super) fn check(evidence: &Evidence) -> Result<(), String> {
     for act in &evidence.acts {
@@ -39,21 +40,23 @@ fn check_counts(evidence: &Evidence) -> Result<(), String> {
     let (mut runs, mut ends) = (FxHashMap::<RunId, Vec<&Act>>::default(), FxHashMap::default());
     for act in &evidence.acts {
         act.run().into_iter().for_each(|run| runs.entry(run).or_default().push(act));
-        if let (Some(Action::Advance { run, id, ending: Some(_), .. }), true) =
+        if let (Some(Action::Advance { run, id, ending: Some(outcome), .. }), true) =
             (act.action(), act.was(Verdict::Settled))
         {
-            ends.insert(id, (run, act.point.incarnation));
+            // A kill does not wait for the steps under way, so it cannot count what becomes of them afterwards.
+            let counted_until = if outcome.as_ref().is_err_and(Failure::is_killed) { act.moment } else { Moment::MAX };
+            ends.insert(id, (run, act.point.incarnation, counted_until));
         }
     }
     for exchange in &evidence.exchanges {
         if let Request::Shard(_, ShardRequest::Start { id, .. } | ShardRequest::Look { id, .. }) = exchange.request
             && let Some((_, Response::Ended { rollbacks, .. })) = exchange.answered
-            && let Some((run, last_incarnation)) = ends.remove(id)
+            && let Some((run, last_incarnation, counted_until)) = ends.remove(id)
         {
             let undone = undone_in(&runs[run], evidence);
             demand!(*rollbacks as usize <= undone, "{id} counts {rollbacks} rollbacks, but lost {undone} actions");
             if *rollbacks == 0 && last_incarnation == run.incarnation {
-                let redone = runs[run].iter().find(|act| was_redone(act, &runs[run]));
+                let redone = runs[run].iter().find(|act| was_redone(act, &runs[run], counted_until));
                 redone.map_or(Ok(()), |act| Err(format!("{id} counts no rollback, though {act} was done again")))?;
             }
         }
@@ -72,11 +75,11 @@ fn undone_in(run: &[&Act], evidence: &Evidence) -> usize {
     run.iter().copied().chain(of_children).filter(|act| !act.was(Verdict::Settled)).count()
 }
 
-fn was_redone(act: &Act, run: &[&Act]) -> bool {
+fn was_redone(act: &Act, run: &[&Act], before: Moment) -> bool {
     let step_of = |act: &Act| match act.action()? {
         Action::Step { step, .. } => Some((act.root, *step)),
         _ => None,
     };
-    let is_redo = |other: &&Act| other.was(Verdict::Settled) && step_of(other) == step_of(act);
+    let is_redo = |other: &&Act| other.moment < before && other.was(Verdict::Settled) && step_of(other) == step_of(act);
     act.is_durable && act.was(Verdict::Discarded) && step_of(act).is_some() && run.iter().any(is_redo)
 }

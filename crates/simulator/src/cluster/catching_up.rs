@@ -22,6 +22,7 @@ impl Cluster {
                 Observation::OnDisk(point) => raise(logged.entry((point.shard, sighting.node)).or_default(), point),
                 // It may come back with another disk, and then tells again what it holds.
                 Observation::Crashed => logged.retain(|(_, node), _| *node != sighting.node),
+                Observation::Reported(Event::Damaged { shard, .. }) => _ = logged.remove(&(shard, sighting.node)),
                 _ => {}
             }
         }

@@ -11,8 +11,8 @@ pub struct Conditions {
     pub jitter: Micros,
     /// The longest that a thread takes to get round to an input. Inputs that come meanwhile join the batch.
     pub busy: Micros,
-    /// A node runs up to this many threads, drawn anew at each start.
-    pub most_threads: u64,
+    /// The fewest and the most threads that a node runs, drawn anew at each start.
+    pub threads: (u64, u64),
     /// The longest that one change to the settled store takes.
     pub store_time: Micros,
     /// The longest that an outside call, or its answer, is under way.
@@ -35,7 +35,7 @@ impl Default for Conditions {
             latency: 100,
             jitter: 100,
             busy: 20,
-            most_threads: 1,
+            threads: (1, 1),
             store_time: 2 * MILLISECOND,
             outside_time: MILLISECOND,
             loss: 0.0,

@@ -1,6 +1,6 @@
 //! What can be done to a disk.
 
-use tidewater_protocol::NodeId;
+use tidewater_protocol::{Input, NodeId, ShardId};
 use tidewater_storage::log::{LogFiles, MemoryFiles};
 
 use super::{Cluster, store::MemoryStore};
@@ -50,11 +50,36 @@ impl Cluster {
         }
     }
 
+    /// Makes every read of the shard's saved rows fail its checksum, if the node has any.
+    pub fn damage_table(&mut self, node: NodeId, shard: ShardId) {
+        if self.host(node).disk.store.damage(shard) {
+            self.note(|cluster| format!("{} has a damaged table of shard {}", cluster.names(&[node]), shard.0));
+        }
+    }
+
+    /// Whether the node has a damaged table of this shard, found or not.
+    pub fn has_damaged_table(&self, node: NodeId, shard: ShardId) -> bool {
+        self.host(node).disk.store.is_damaged(shard)
+    }
+
+    /// Has the store come upon the damage by itself, as it does in a merge.
+    pub fn merge_tables(&mut self, node: NodeId, shard: ShardId) {
+        if self.has_damaged_table(node, shard) {
+            self.give(node, Input::Damaged { shard, reason: "a simulated merge failed".into() });
+        }
+    }
+
     /// The node's disk as it is now, to be put back later.
     pub fn copy_disk(&self, node: NodeId) -> DiskCopy {
         self.note(|cluster| format!("{}'s disk is copied", cluster.names(&[node])));
         let disk = &self.host(node).disk;
         DiskCopy { files: disk.files.clone(), store: disk.store.copy() }
+    }
+
+    /// The size of the node's log files.
+    pub fn log_bytes(&self, node: NodeId) -> usize {
+        let files = &self.host(node).disk.files;
+        files.list().into_iter().flatten().flat_map(|segment| files.read(segment)).map(|bytes| bytes.len()).sum()
     }
 
     /// Panics unless the node is down.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Application, Boot, Input, Layout, Micros, Node, NodeId, Response, Router, SECOND, ShardThread, StoreError,
+    Application, Boot, Input, Layout, Micros, Node, NodeId, Response, Router, SECOND, ShardId, ShardThread, StoreError,
     ThreadId, Unavailable, WallTime,
 };
 
@@ -43,8 +43,8 @@ pub(super) struct Host {
 
 pub(super) struct Process {
     node: Node,
+    router: Arc<Router>,
     threads: Vec<Thread>,
-    paused: bool,
     pub is_leaving: bool,
     pub open_tickets: Vec<u64>,
 }
@@ -56,6 +56,7 @@ struct Thread {
     /// Any other [`Due::Poll`] on the agenda has been overtaken.
     next_poll: Micros,
     told_wall_clock: bool,
+    paused: bool,
 }
 
 impl Host {
@@ -89,21 +90,21 @@ impl Cluster {
         let recovered = self.recover_disk(id);
         let (layout, application, settings) =
             (self.host(id).layout.clone(), self.application.clone(), self.settings.clone());
-        let threads =
-            if self.conditions.most_threads > 1 { self.dice.within(1..=self.conditions.most_threads) } else { 1 };
+        let (least, most) = self.conditions.threads;
+        let threads = if least < most { self.dice.within(least..=most) } else { least };
         let router = Arc::new(Router::new(&layout, id, threads as usize));
-        let boot = Boot { id, layout, router, application, settings, seed: self.dice.seed() };
+        let boot = Boot { id, layout, router: router.clone(), application, settings, seed: self.dice.seed() };
         self.observe(id, Observation::Started);
         let start = |part| {
             let shards = ShardThread::start(self.clock(id), part, Box::new(self.host(id).disk.store.clone()))?;
-            Ok(Thread { shards, inbox: vec![], next_poll: Micros::MAX, told_wall_clock: false })
+            Ok(Thread { shards, inbox: vec![], next_poll: Micros::MAX, told_wall_clock: false, paused: false })
         };
         let (node, threads) = Node::recover(boot, recovered)
             .and_then(|(node, parts)| Ok((node, parts.into_iter().map(start).collect::<Result<_, StoreError>>()?)))
             .unwrap_or_else(|error| panic!("{} cannot start: {error}", self.names(&[id])));
         let host = self.host_mut(id);
         host.starts += 1;
-        host.process = Some(Process { node, threads, paused: false, is_leaving: false, open_tickets: vec![] });
+        host.process = Some(Process { node, router, threads, is_leaving: false, open_tickets: vec![] });
         self.poll_every_thread(id);
     }
 
@@ -133,16 +134,25 @@ impl Cluster {
     /// Stops the process. Its clock goes on, its inputs pile up, and writes that it has begun still end.
     pub fn pause(&mut self, node: NodeId) {
         self.note(|cluster| format!("{} pauses", cluster.names(&[node])));
-        if let Some(process) = &mut self.host_mut(node).process {
-            process.paused = true;
-        }
+        self.host_mut(node).process.iter_mut().flat_map(|it| &mut it.threads).for_each(|thread| thread.paused = true);
     }
 
-    /// Wakes a paused process.
+    /// Stops the one thread that has, or would have, the node's replica of this shard. The others go on.
+    pub fn pause_thread(&mut self, node: NodeId, shard: ShardId) {
+        let Some(id) = self.thread_of(node, shard) else { return };
+        self.note(|cluster| format!("{}'s thread {} pauses", cluster.names(&[node]), id.0));
+        self.thread(node, id).into_iter().for_each(|thread| thread.paused = true);
+    }
+
+    /// Which of the node's threads has this shard, if the node is up.
+    pub fn thread_of(&self, node: NodeId, shard: ShardId) -> Option<ThreadId> {
+        self.host(node).process.as_ref().map(|process| process.router.thread_of(shard))
+    }
+
+    /// Wakes whatever of the process is paused.
     pub fn resume(&mut self, node: NodeId) {
-        if let Some(process) = self.host_mut(node).process.as_mut().filter(|process| process.paused) {
-            process.paused = false;
-            process.threads.iter_mut().for_each(|thread| thread.next_poll = Micros::MAX);
+        let threads = self.host_mut(node).process.iter_mut().flat_map(|it| &mut it.threads);
+        if threads.filter(|it| it.paused).map(|it| (it.paused, it.next_poll) = (false, Micros::MAX)).count() > 0 {
             self.note(|cluster| format!("{} resumes", cluster.names(&[node])));
             self.poll_every_thread(node);
         }
@@ -221,10 +231,7 @@ impl Cluster {
     pub(super) fn poll(&mut self, boot_id: BootId, id: ThreadId) {
         let (now, clock) = (self.now, self.clock(boot_id.node));
         let wall_time = now + self.host(boot_id.node).wall_clock_base;
-        let process = self.host_mut(boot_id.node).process.as_mut().filter(|process| !process.paused);
-        let Some(thread) = process.map(|it| &mut it.threads[id.index()]).filter(|it| it.next_poll == now) else {
-            return;
-        };
+        let Some(thread) = self.thread(boot_id.node, id).filter(|it| !it.paused && it.next_poll == now) else { return };
         thread.next_poll = Micros::MAX;
         if !std::mem::replace(&mut thread.told_wall_clock, true) {
             thread.shards.handle(clock, Input::WallClock(wall_time));

@@ -105,6 +105,7 @@ impl Cluster {
             Event::MembersChanged { shard, index, voters } if *index > self.members[usize::from(shard.0)].0 => {
                 self.members[usize::from(shard.0)] = (*index, voters.clone());
             }
+            Event::Damaged { .. } => self.coverage.mark("damaged table"),
             _ => {}
         }
         self.observe(node, Observation::Reported(event));

@@ -18,6 +18,7 @@ type Rows = BTreeMap<Bytes, Bytes>;
 struct Contents {
     head: Option<Bytes>,
     rows: Rc<Rows>,
+    is_damaged: bool,
 }
 
 #[derive(Clone, Default)]
@@ -63,7 +64,8 @@ impl MemoryStore {
                 }
             }
             StoreChange::FinishInstall { head } => {
-                store.visible = Contents { head: Some(head), rows: Rc::new(std::mem::take(&mut store.staged)) };
+                store.visible =
+                    Contents { head: Some(head), rows: Rc::new(std::mem::take(&mut store.staged)), is_damaged: false };
             }
         }
     }
@@ -94,20 +96,37 @@ impl MemoryStore {
         self.shards.borrow().iter().filter_map(|(shard, store)| Some((*shard, store.saved.head.clone()?))).collect()
     }
 
-    fn check_health(&self) -> Result<(), StoreError> {
-        if self.fails_reads.get() { Err(StoreError("a simulated read error".into())) } else { Ok(()) }
+    /// Says whether there was anything to damage.
+    pub fn damage(&self, shard: ShardId) -> bool {
+        let mut shards = self.shards.borrow_mut();
+        let store = shards.get_mut(&shard).filter(|store| !store.saved.rows.is_empty());
+        store.map(|store| (store.visible.is_damaged, store.saved.is_damaged) = (true, true)).is_some()
+    }
+
+    pub fn is_damaged(&self, shard: ShardId) -> bool {
+        self.shards.borrow().get(&shard).is_some_and(|store| store.visible.is_damaged || store.saved.is_damaged)
+    }
+
+    fn check_health(&self, shard: ShardId) -> Result<(), StoreError> {
+        if self.fails_reads.get() {
+            Err(StoreError::Failed("a simulated read error".into()))
+        } else if self.shards.borrow().get(&shard).is_some_and(|store| store.visible.is_damaged) {
+            Err(StoreError::Damaged { shard, reason: "a simulated bad checksum".into() })
+        } else {
+            Ok(())
+        }
     }
 }
 
 impl Store for MemoryStore {
     fn get(&self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
-        self.check_health()?;
+        self.check_health(shard)?;
         Ok(self.shards.borrow().get(&shard).and_then(|store| store.visible.rows.get(key).cloned()))
     }
 
     fn view(&self, shard: ShardId, first: &[u8]) -> Result<StoreView, StoreError> {
-        self.check_health()?;
-        let Contents { head, rows } =
+        self.check_health(shard)?;
+        let Contents { head, rows, .. } =
             self.shards.borrow().get(&shard).map(|store| store.visible.clone()).unwrap_or_default();
         let mut from = Bound::Included(Bytes::copy_from_slice(first));
         let rows = std::iter::from_fn(move || {

@@ -25,12 +25,8 @@ impl BadDisks {
 
     /// Spoils the disk of a node that is down, unless another in one of its groups is still bad.
     pub fn spoil(&mut self, cluster: &mut Cluster, dice: &mut Dice, node: NodeId) {
-        let groups = cluster.layout().shard_ids().map(|shard| (shard, cluster.members(shard)));
-        let is_bad = |shard, member| member != node && self.unhealed.contains(&(shard, member));
-        if groups
-            .filter(|(_, voters)| voters.contains(&node))
-            .any(|(shard, voters)| voters.iter().any(|&voter| is_bad(shard, voter)))
-        {
+        let mut groups = cluster.layout().shard_ids().filter(|&shard| cluster.members(shard).contains(&node));
+        if groups.any(|shard| self.is_another_bad(cluster, node, shard)) {
             return;
         }
         // It may be on its way into any group.
@@ -47,9 +43,24 @@ impl BadDisks {
         }
     }
 
-    pub fn notice(&mut self, node: NodeId, event: &Event) {
-        if let Event::Trusted { shard } | Event::Retired { shard } = event {
-            self.unhealed.remove(&(*shard, node));
+    /// Damages one shard's saved rows, unless another disk in its group is still bad.
+    pub fn damage_table(&self, cluster: &mut Cluster, node: NodeId, shard: ShardId) {
+        if cluster.members(shard).contains(&node) && !self.is_another_bad(cluster, node, shard) {
+            cluster.damage_table(node, shard);
         }
+    }
+
+    fn is_another_bad(&self, cluster: &Cluster, node: NodeId, shard: ShardId) -> bool {
+        let is_unhealed = |other| cluster.members(shard).contains(&other) && self.unhealed.contains(&(shard, other));
+        let mut others = cluster.nodes().into_iter().filter(|&other| other != node);
+        others.any(|other| is_unhealed(other) || cluster.has_damaged_table(other, shard))
+    }
+
+    pub fn notice(&mut self, node: NodeId, event: &Event) {
+        match event {
+            Event::Damaged { shard, .. } => self.unhealed.insert((*shard, node)),
+            Event::Trusted { shard } | Event::Retired { shard } => self.unhealed.remove(&(*shard, node)),
+            _ => false,
+        };
     }
 }

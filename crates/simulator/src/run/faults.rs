@@ -12,12 +12,14 @@ pub(super) enum Fault {
     LoseUnsavedWork,
     CrashOnOccasion,
     Pause,
+    PauseThread,
     Partition,
     /// Cuts a leader off from its followers alone, so that it goes on handing out doomed results.
     StrandLeader,
     StallDisk,
     FillDisk,
     FailReads,
+    DamageTable,
     /// These two are no faults, but they move replicas and leaders while there is work in flight.
     Drain,
     Rebalance,
@@ -35,13 +37,14 @@ pub(super) enum Sequel {
     OpenLinks(Vec<NodeId>, Vec<NodeId>),
     ReleaseFlushes(Vec<NodeId>),
     MendDisk(NodeId),
+    MergeTables(NodeId, ShardId),
     Undrain(Vec<NodeId>),
     ReleaseOutsideCalls(Vec<NodeId>),
 }
 
 impl Fault {
     /// Those that lose work are listed more than once.
-    pub const MENU: [Fault; 20] = [
+    pub const MENU: [Fault; 22] = [
         Fault::Crash,
         Fault::Crash,
         Fault::Crash,
@@ -50,12 +53,14 @@ impl Fault {
         Fault::CrashOnOccasion,
         Fault::CrashOnOccasion,
         Fault::Pause,
+        Fault::PauseThread,
         Fault::Partition,
         Fault::StrandLeader,
         Fault::StrandLeader,
         Fault::StallDisk,
         Fault::FillDisk,
         Fault::FailReads,
+        Fault::DamageTable,
         Fault::Drain,
         Fault::Rebalance,
         Fault::JumpClock,
@@ -78,6 +83,10 @@ impl<W: Workload> Run<W> {
                 victims.iter().for_each(|&node| self.cluster.pause(node));
                 self.mend_later(Sequel::Resume(victims));
             }
+            Fault::PauseThread => {
+                victims.iter().for_each(|&node| self.cluster.pause_thread(node, shard));
+                self.mend_later(Sequel::Resume(victims));
+            }
             Fault::Partition => {
                 let others = self.cluster.nodes().into_iter().filter(|node| !victims.contains(node)).collect();
                 self.separate(victims, others);
@@ -96,6 +105,10 @@ impl<W: Workload> Run<W> {
             Fault::FailReads => {
                 self.cluster.set_reads_failing(victim, true);
                 self.mend_later(Sequel::MendDisk(victim));
+            }
+            Fault::DamageTable => {
+                self.bad_disks.damage_table(&mut self.cluster, victim, shard);
+                self.mend_later(Sequel::MergeTables(victim, shard));
             }
             Fault::Drain => {
                 self.send(drain(victims.clone(), true));
@@ -137,6 +150,7 @@ impl<W: Workload> Run<W> {
                 cluster.set_disk_full(node, false);
                 cluster.set_reads_failing(node, false);
             }
+            Sequel::MergeTables(node, shard) => cluster.merge_tables(node, shard),
             Sequel::Undrain(nodes) => self.send(drain(nodes, false)),
             Sequel::ReleaseOutsideCalls(nodes) => {
                 nodes.into_iter().for_each(|node| cluster.release_outside_calls(node))

@@ -51,7 +51,7 @@ fn draw_speeds(dice: &mut Dice) -> Conditions {
         latency: dice.magnitude(20..=2 * MILLISECOND),
         jitter: dice.magnitude(1..=2 * MILLISECOND),
         busy: dice.magnitude(1..=MILLISECOND),
-        most_threads: dice.pick(&[1, 2, 4]),
+        threads: (1, dice.pick(&[1, 2, 4])),
         store_time: dice.magnitude(100..=30 * MILLISECOND),
         outside_time: dice.magnitude(100..=50 * MILLISECOND),
         ..Conditions::default()

@@ -18,5 +18,6 @@ mod register;
 mod replicas;
 mod reports;
 mod rollback;
+mod shared_nodes;
 mod splits;
 mod stage;

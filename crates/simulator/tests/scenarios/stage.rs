@@ -26,7 +26,7 @@ pub const A_MOMENT: Micros = 2 * MILLISECOND;
 pub struct Stage {
     cluster: Cluster,
     pub outside: Witness,
-    /// The node that clients talk to. It holds no replica.
+    /// The node that clients talk to. Unless nodes are shared, it holds no replica.
     pub ingress: NodeId,
 }
 
@@ -50,15 +50,24 @@ impl Stage {
 
     /// Each service has six nodes on six machines, of which three are spare.
     pub fn with(settings: Settings) -> Stage {
-        let machines: Vec<String> = (0..6).map(|number| format!("m{number}")).collect();
-        let services = SERVICES.map(|name| ServicePlan { name: name.into(), shards: 1, nodes: 6, beside: None });
+        Stage::laid_out(6, 6, Conditions::default(), settings)
+    }
+
+    /// Each machine has one node, with this many threads.
+    pub fn on_shared_nodes(machines: usize, threads: u64, settings: Settings) -> Stage {
+        Stage::laid_out(machines, 0, Conditions { threads: (threads, threads), ..Conditions::default() }, settings)
+    }
+
+    fn laid_out(machines: usize, nodes: usize, conditions: Conditions, settings: Settings) -> Stage {
+        let machines: Vec<String> = (0..machines).map(|number| format!("m{number}")).collect();
+        let services = SERVICES.map(|name| ServicePlan { name: name.into(), shards: 1, nodes, beside: None });
         let (layout, outside) = (Layout::plan(&machines, &services).unwrap(), Witness::default());
-        let ingress = layout.node_ids().filter(|node| !layout.shard(GAMMA).founders.contains(node)).last().unwrap();
+        let ingress = layout.node_ids().max_by_key(|node| !layout.shard(GAMMA).founders.contains(node)).unwrap();
         let mut cluster = Cluster::start(Blueprint {
             seed: 1,
             layout: Arc::new(layout),
             application: Arc::new(generated::application(SERVICES.len(), outside.clone())),
-            conditions: Conditions::default(),
+            conditions,
             narration: narration(),
             settings,
         });

@@ -21,6 +21,7 @@ fn generated_applications_keep_every_promise() {
         "vote in a recovery election",
         "vote asked for in a handover",
         "failed read",
+        "damaged table",
         "old disk",
         "empty disk",
         "corrupt log",

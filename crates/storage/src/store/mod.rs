@@ -15,6 +15,7 @@ mod table;
 mod worker;
 
 use std::{
+    io,
     path::Path,
     sync::{
         Arc,
@@ -30,10 +31,7 @@ use reader::Reader;
 use tidewater_protocol::{Input, ShardId, StoreChange};
 use worker::{Job, Outcome, Worker};
 
-use crate::{
-    Wake,
-    error::{DiskError, Fault},
-};
+use crate::{Wake, error::DiskError};
 
 pub struct SettledStore {
     reader: Reader,
@@ -43,7 +41,7 @@ pub struct SettledStore {
 }
 
 impl SettledStore {
-    pub fn open(folder: &Path, wake: Wake) -> Result<SettledStore, Fault> {
+    pub fn open(folder: &Path, wake: Wake) -> io::Result<SettledStore> {
         let (jobs, job_queue) = mpsc::channel();
         let (answers, outcomes) = mpsc::channel();
         let worker = Worker::open(folder, jobs)?;
@@ -77,7 +75,7 @@ impl SettledStore {
     }
 
     pub fn take_done(&self, inputs: &mut Vec<Input>) -> Result<(), DiskError> {
-        self.outcomes.try_iter().try_for_each(|outcome| outcome.map(|shard| inputs.push(Input::Stored { shard })))
+        self.outcomes.try_iter().try_for_each(|outcome| outcome.map(|input| inputs.push(input)))
     }
 
     fn assign(&self, job: Job) {

@@ -20,25 +20,30 @@ pub struct Reader {
 }
 
 impl Reader {
-    /// A failed read fails the whole store, since the node cannot go on without the row.
-    fn report(&self, fault: Fault) -> StoreError {
-        let error = StoreError(fault.to_string());
-        let _ = self.jobs.send(Job::Fail(fault));
-        error
+    /// A disk that refuses a read fails the whole store. Damage is left to the shard's replica.
+    fn report(&self, shard: ShardId, fault: Fault) -> StoreError {
+        match fault {
+            Fault::Damage(reason) => StoreError::Damaged { shard, reason },
+            Fault::Disk(error) => {
+                let failure = StoreError::Failed(error.to_string());
+                let _ = self.jobs.send(Job::Fail(error));
+                failure
+            }
+        }
     }
 }
 
 impl Store for Reader {
     fn get(&self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
         let published = self.published.load();
-        published.get(&shard).map_or(Ok(None), |snapshot| snapshot.get(key)).map_err(|fault| self.report(fault))
+        published.get(&shard).map_or(Ok(None), |snapshot| snapshot.get(key)).map_err(|fault| self.report(shard, fault))
     }
 
     fn view(&self, shard: ShardId, first: &[u8]) -> Result<StoreView, StoreError> {
         let snapshot = self.published.load().get(&shard).cloned().unwrap_or_default();
-        let rows = snapshot.rows_from(first).map_err(|fault| self.report(fault))?;
+        let rows = snapshot.rows_from(first).map_err(|fault| self.report(shard, fault))?;
         let reader = self.clone();
-        let rows = Box::new(rows.map(move |row| row.map_err(|fault| reader.report(fault))));
+        let rows = Box::new(rows.map(move |row| row.map_err(|fault| reader.report(shard, fault))));
         Ok(StoreView { head: snapshot.head.clone(), rows })
     }
 }

@@ -2,8 +2,7 @@
 
 use std::{
     collections::hash_map::Entry,
-    fs::File,
-    io,
+    fs, io,
     panic::{AssertUnwindSafe, catch_unwind},
     path::{Path, PathBuf},
     sync::{
@@ -13,8 +12,8 @@ use std::{
     },
 };
 
-use rustc_hash::FxHashMap;
-use tidewater_protocol::{ShardId, StoreChange};
+use rustc_hash::{FxHashMap, FxHashSet};
+use tidewater_protocol::{Input, ShardId, StoreChange};
 
 use super::{
     memory::TableMemory,
@@ -24,23 +23,23 @@ use super::{
 };
 use crate::{
     error::{DiskError, Fault},
-    system::{create_folder, lower_thread_priority, numbered_entries, sync_folder},
+    system::{create_folder, lower_thread_priority, numbered_entries, sync_folder, unless_missing},
 };
 
-/// Opening does not read every block, so damage found later is noted in this file for the next start.
-const DAMAGE_MARK: &str = "damaged";
+/// A damaged shard's folder gets this name first, so that a crash cannot leave half of it in place.
+const DISCARDED: &str = "discarded";
 const PRIORITY_STEPS: i32 = 5;
 
 pub enum Job {
     Change(ShardId, StoreChange),
     MergeEnded(ShardId),
     Dispose(Box<dyn Send>),
-    Fail(Fault),
+    Fail(io::Error),
     Stop,
 }
 
-/// A shard whose oldest unanswered change is done, or the failure that ended the thread.
-pub type Outcome = Result<ShardId, DiskError>;
+/// What the protocol must hear, or the failure that ended the thread.
+pub type Outcome = Result<Input, DiskError>;
 
 /// Kept out of the worker because a table that is being written cannot move between threads.
 type Staged = FxHashMap<ShardId, Staging>;
@@ -49,23 +48,28 @@ pub struct Worker {
     folder: PathBuf,
     memory: Arc<TableMemory>,
     shards: FxHashMap<ShardId, ShardStore>,
+    /// Their checkpoints are answered but not saved, until an install has replaced their rows.
+    damaged: FxHashSet<ShardId>,
     published: Arc<Published>,
     jobs: Sender<Job>,
 }
 
 impl Worker {
-    pub fn open(folder: &Path, jobs: Sender<Job>) -> Result<Worker, Fault> {
+    /// A shard that is found damaged is left out, like one that was never saved.
+    pub fn open(folder: &Path, jobs: Sender<Job>) -> io::Result<Worker> {
         create_folder(folder)?;
         sync_folder(folder)?;
-        if folder.join(DAMAGE_MARK).try_exists()? {
-            return Err(Fault::Damage("the settled store was found damaged while it was in use".into()));
-        }
         let memory = Arc::new(TableMemory::new());
         let mut shards = FxHashMap::default();
         for shard in numbered_entries(folder)?.into_iter().flat_map(u16::try_from).map(ShardId) {
-            shards.insert(shard, ShardStore::open(folder, shard, memory.clone())?);
+            match ShardStore::open(folder, shard, memory.clone()) {
+                Ok(store) => _ = shards.insert(shard, store),
+                Err(Fault::Damage(reason)) => discard(folder, shard, &reason)?,
+                Err(Fault::Disk(error)) => return Err(error),
+            }
         }
-        let mut worker = Worker { folder: folder.into(), memory, shards, published: Arc::default(), jobs };
+        let (damaged, published) = Default::default();
+        let mut worker = Worker { folder: folder.into(), memory, shards, damaged, published, jobs };
         worker.publish();
         Ok(worker)
     }
@@ -78,32 +82,43 @@ impl Worker {
         lower_thread_priority(PRIORITY_STEPS);
         // The host must hear of a panic, or its shards would wait for ever.
         let ending = catch_unwind(AssertUnwindSafe(|| self.serve(&jobs, is_stopping, &answer)));
-        match ending.unwrap_or_else(|_| Err(Fault::Disk(io::Error::other("the store's thread panicked")))) {
-            Ok(()) => {}
-            Err(Fault::Disk(error)) => answer(Err(DiskError::Store(Arc::new(error)))),
-            Err(Fault::Damage(reason)) => {
-                // If the mark is lost, the damage will be found again.
-                let _ = File::create(self.folder.join(DAMAGE_MARK));
-                answer(Err(DiskError::Damaged(reason)));
-            }
+        if let Err(error) = ending.unwrap_or_else(|_| Err(io::Error::other("the store's thread panicked"))) {
+            answer(Err(DiskError::Store(Arc::new(error))));
         }
     }
 
-    fn serve(&mut self, jobs: &Receiver<Job>, is_stopping: &AtomicBool, answer: impl Fn(Outcome)) -> Result<(), Fault> {
+    fn serve(&mut self, jobs: &Receiver<Job>, is_stopping: &AtomicBool, answer: &impl Fn(Outcome)) -> io::Result<()> {
         let mut staged = Staged::default();
         for job in jobs {
             match job {
                 Job::Stop => break,
-                Job::Fail(fault) => return Err(fault),
+                Job::Fail(error) => return Err(error),
                 _ if is_stopping.load(Ordering::Relaxed) => {}
                 Job::Dispose(garbage) => drop(garbage),
-                Job::MergeEnded(shard) => self.keep_merging(shard)?,
+                Job::MergeEnded(shard) => self.attempt(shard, answer, |it| it.keep_merging(shard))?,
                 Job::Change(shard, change) => {
-                    self.apply(shard, change, &mut staged)?;
-                    self.publish();
-                    answer(Ok(shard));
-                    self.keep_merging(shard)?;
+                    self.attempt(shard, answer, |it| it.apply(shard, change, &mut staged))?;
+                    answer(Ok(Input::Stored { shard }));
+                    self.attempt(shard, answer, |it| it.keep_merging(shard))?;
                 }
+            }
+        }
+        Ok(())
+    }
+
+    /// Damage is the one shard's trouble. Only a disk that refuses ends the thread.
+    fn attempt(
+        &mut self,
+        shard: ShardId,
+        answer: impl Fn(Outcome),
+        work: impl FnOnce(&mut Worker) -> Result<(), Fault>,
+    ) -> io::Result<()> {
+        match work(self) {
+            Ok(()) => self.publish(),
+            Err(Fault::Disk(error)) => return Err(error),
+            Err(Fault::Damage(reason)) => {
+                self.damaged.insert(shard);
+                answer(Ok(Input::Damaged { shard, reason }));
             }
         }
         Ok(())
@@ -111,22 +126,36 @@ impl Worker {
 
     fn apply(&mut self, shard: ShardId, change: StoreChange, staged: &mut Staged) -> Result<(), Fault> {
         const BEGUN: &str = "an install starts with BeginInstall";
+        let is_damaged = self.damaged.contains(&shard);
         let store = self.shard(shard)?;
         match change {
-            StoreChange::Checkpoint { rows, head } => store.checkpoint(&rows, head),
+            StoreChange::Checkpoint { .. } if is_damaged => {}
+            StoreChange::Checkpoint { rows, head } => store.checkpoint(&rows, head)?,
             StoreChange::BeginInstall => {
-                staged.insert(shard, Staging::new(store.folder.clone())).map_or(Ok(()), Staging::abandon)
+                staged.remove(&shard).map_or(Ok(()), Staging::abandon)?;
+                staged.insert(shard, Staging::new(store.folder.clone()));
             }
-            StoreChange::InstallRows(rows) => staged.get_mut(&shard).expect(BEGUN).add(rows),
-            StoreChange::FinishInstall { head } => store.install(staged.remove(&shard).expect(BEGUN).finish()?, head),
+            // The rest of an install that has met damage.
+            _ if is_damaged && !staged.contains_key(&shard) => {}
+            StoreChange::InstallRows(rows) => {
+                let mut staging = staged.remove(&shard).expect(BEGUN);
+                staging.add(rows)?;
+                staged.insert(shard, staging);
+            }
+            StoreChange::FinishInstall { head } => {
+                store.install(staged.remove(&shard).expect(BEGUN).finish()?, head)?;
+                self.damaged.remove(&shard);
+            }
         }
+        Ok(())
     }
 
     fn keep_merging(&mut self, shard: ShardId) -> Result<(), Fault> {
+        if self.damaged.contains(&shard) {
+            return Ok(());
+        }
         let jobs = self.jobs.clone();
-        self.shard(shard)?.keep_merging(move || drop(jobs.send(Job::MergeEnded(shard))))?;
-        self.publish();
-        Ok(())
+        self.shard(shard)?.keep_merging(move || drop(jobs.send(Job::MergeEnded(shard))))
     }
 
     fn shard(&mut self, shard: ShardId) -> Result<&mut ShardStore, Fault> {
@@ -141,4 +170,12 @@ impl Worker {
         self.published.store(Arc::new(snapshots.collect()));
         self.shards.values_mut().for_each(ShardStore::close_replaced_runs);
     }
+}
+
+fn discard(store: &Path, shard: ShardId, reason: &str) -> io::Result<()> {
+    tracing::error!(shard = shard.0, reason, "a shard's saved state is damaged; its replica starts empty");
+    unless_missing(fs::remove_dir_all(store.join(DISCARDED)))?;
+    fs::rename(store.join(shard.0.to_string()), store.join(DISCARDED))?;
+    sync_folder(store)?;
+    fs::remove_dir_all(store.join(DISCARDED))
 }

@@ -3,9 +3,10 @@
 use std::{fs, path::Path};
 
 use tempfile::{TempDir, tempdir};
+use tidewater_protocol::ShardId;
 use tidewater_storage::{DiskConfig, OpenError};
 
-use crate::host::{Host, config, describe, flip_byte, numbered_files};
+use crate::host::{Host, checkpoint, config, describe, flip_byte, numbered_files};
 
 fn used_folder() -> TempDir {
     let folder = tempdir().unwrap();
@@ -73,20 +74,34 @@ fn a_file_in_place_of_the_folder_is_the_operators_to_fix() {
 
 #[test]
 fn a_folder_that_cannot_be_trusted_starts_empty_and_keeps_files_that_are_not_ours() {
-    let damages: [fn(&Path, &Path); 6] = [
-        |folder, _| flip_byte(&folder.join("identity"), 20),
-        |folder, _| fs::remove_file(folder.join("identity")).unwrap(),
-        |_, shard| flip_byte(&shard.join("manifest"), 2),
-        |_, shard| fs::remove_file(shard.join("manifest")).unwrap(),
-        |_, shard| fs::remove_file(&numbered_files(shard)[0]).unwrap(),
-        |_, shard| fs::write(&numbered_files(shard)[0], "half a copy").unwrap(),
-    ];
+    let damages: [fn(&Path); 2] = [|identity| flip_byte(identity, 20), |identity| fs::remove_file(identity).unwrap()];
     for damage in damages {
         let folder = used_folder();
         fs::write(folder.path().join("notes.txt"), "the operator's").unwrap();
-        damage(folder.path(), &folder.path().join("settled-store/7"));
+        damage(&folder.path().join("identity"));
 
         assert!(Host::start(folder.path()).found_nothing());
         assert!(folder.path().join("notes.txt").exists());
+    }
+}
+
+#[test]
+fn a_shard_that_cannot_be_trusted_starts_empty_and_the_others_and_the_log_are_kept() {
+    let damages: [fn(&Path); 4] = [
+        |shard| flip_byte(&shard.join("manifest"), 2),
+        |shard| fs::remove_file(shard.join("manifest")).unwrap(),
+        |shard| fs::remove_file(&numbered_files(shard)[0]).unwrap(),
+        |shard| fs::write(&numbered_files(shard)[0], "half a copy").unwrap(),
+    ];
+    for damage in damages {
+        let (folder, unlucky) = (used_folder(), ShardId(8));
+        Host::start(folder.path()).change(unlucky, checkpoint("other", &[("room", Some("held"))]));
+        damage(&folder.path().join("settled-store/8"));
+
+        let mut host = Host::start(folder.path());
+        assert_eq!(describe(host.disk.reader().view(unlucky, b"").unwrap()), "none:");
+        host.change(unlucky, checkpoint("again", &[]));
+        drop(host);
+        assert_untouched(folder.path());
     }
 }

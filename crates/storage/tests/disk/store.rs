@@ -6,8 +6,7 @@ use std::{
 };
 
 use tempfile::tempdir;
-use tidewater_protocol::{ShardId, StoreChange};
-use tidewater_storage::DiskError;
+use tidewater_protocol::{Input, ShardId, StoreChange, StoreError};
 
 use crate::host::{Host, SHARD, bytes, checkpoint, describe, eventually, flip_byte, numbered_files};
 
@@ -124,23 +123,47 @@ fn merging_frees_deleted_rows_along_with_the_marks_that_deleted_them() {
     assert_eq!(describe(host.view("")), "deleted:");
 }
 
-#[test]
-fn a_damaged_row_is_an_error_and_never_an_older_value_and_the_node_then_starts_empty() {
-    let folder = tempdir().unwrap();
-    let mut host = Host::start(folder.path());
-    host.flush(0, b"record");
+fn host_with_a_damaged_seat(folder: &Path) -> Host {
+    let mut host = Host::start(folder);
     host.checkpoint("first", &[("seat", Some("free"))]);
     host.checkpoint("second", &[("seat", Some(&"sold".repeat(5000)))]);
     drop(host);
-    flip_byte(&tables(folder.path())[1], 100);
+    flip_byte(&tables(folder)[1], 100);
+    Host::start(folder)
+}
 
-    let mut host = Host::start(folder.path());
-    assert!(host.disk.reader().get(SHARD, b"seat").is_err());
-    assert!(host.disk.reader().view(SHARD, b"").is_err());
-    assert!(matches!(host.wait_for(|_| true), Err(DiskError::Damaged(_))));
+#[test]
+fn a_damaged_row_is_an_error_of_its_own_shard_and_never_an_older_value() {
+    let folder = tempdir().unwrap();
+    let mut host = host_with_a_damaged_seat(folder.path());
+    assert!(matches!(host.disk.reader().get(SHARD, b"seat"), Err(StoreError::Damaged { shard: SHARD, .. })));
+    assert!(matches!(host.disk.reader().view(SHARD, b""), Err(StoreError::Damaged { shard: SHARD, .. })));
+
+    host.change(ShardId(8), checkpoint("other", &[("room", Some("held"))]));
+    assert_eq!(describe(host.disk.reader().view(ShardId(8), b"").unwrap()), "other: room=held");
+}
+
+#[test]
+fn a_shard_whose_checkpoint_met_damage_saves_no_later_one_until_an_install() {
+    let folder = tempdir().unwrap();
+    let mut host = host_with_a_damaged_seat(folder.path());
+    // A deletion looks for the row beneath it.
+    host.disk.change(SHARD, checkpoint("third", &[("seat", None)]));
+    host.disk.change(SHARD, StoreChange::BeginInstall);
+    host.disk.change(SHARD, checkpoint("fourth", &[("zone", Some("east"))]));
+    let mut heard = vec![];
+    let hear = |input: &Input| {
+        heard.push(matches!(input, Input::Damaged { shard: SHARD, .. }));
+        heard.len() == 4
+    };
+    host.wait_for(hear).unwrap();
+    assert_eq!(heard, [true, false, false, false], "the damage is told ahead of every answer");
+    assert_eq!(describe(host.view("z")), "second:");
+
+    host.change(SHARD, StoreChange::FinishInstall { head: bytes("empty") });
+    host.checkpoint("fifth", &[("seat", Some("held"))]);
     drop(host);
-
-    assert!(Host::start(folder.path()).found_nothing());
+    assert_eq!(describe(Host::start(folder.path()).view("")), "fifth: seat=held");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Clusters that start, stop, resume, and lose processes or disks.
 
-use std::{collections::BTreeSet, fs};
+use std::{collections::BTreeSet, fs, os::unix::fs::FileExt};
 
 use nix::sys::signal::Signal::{SIGINT, SIGKILL, SIGSTOP, SIGTERM};
 use tidewater::{ClusterInfo, NodeInfo};
@@ -124,6 +124,24 @@ pub fn an_outside_call_that_panics_is_resolved_like_any_unclear_one() {
     let (_up, info) = site.up("--no-restart");
     assert_eq!(ask(&info, "PUT", "/orders/explosive"), "resolved");
     assert_eq!(ask(&info, "PUT", "/orders/harmless"), "sent");
+}
+
+pub fn a_damaged_table_is_rebuilt_while_its_node_goes_on_with_the_other_shards() {
+    let site = Site::new();
+    let (_up, info) = site.up("--shards 1 --threads 2");
+    assert_eq!(ask(&info, "PUT", "/orders/first"), "sent");
+    let victim = leader(&info, "stock/0");
+    // A shard's first table has the row, and its second a later one.
+    let table = |number: u32| victim.data.join(format!("settled-store/2/{number}"));
+    eventually("the row is saved", || table(0).exists().then_some(()));
+    assert_eq!(ask(&info, "PUT", "/orders/second"), "sent");
+    eventually("that table is whole", || table(1).exists().then_some(()));
+    fs::File::options().write(true).open(table(0)).unwrap().write_all_at(b"rot", 40).unwrap();
+
+    assert_eq!(ask(&info, "GET", "/taken"), r#"["first","second"]"#);
+    site.wait_for_status(0);
+    let log = site.log(&victim.name);
+    assert!(log.matches("it will catch up").count() == 1 && !log.contains("has stepped down"), "{log}");
 }
 
 pub fn three_machines_form_a_cluster_from_one_file() {

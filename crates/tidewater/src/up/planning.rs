@@ -113,12 +113,12 @@ fn local_differences(saved: &Layout, wished: &Layout, args: &UpArgs) -> Vec<[Str
     if args.machines.is_some() {
         figures.push(figure("--machines ".into(), &|layout| layout.machines.len()));
     }
-    for name in wished.services.iter().map(|service| &service.name) {
+    for name in wished.services[1..].iter().map(|service| &service.name) {
         if args.shards.as_ref().is_some_and(|counts| counts.of(name).is_some()) {
             let shards = |layout: &Layout| layout.service(name).map_or(0, |service| service.shards.len());
             figures.push(figure(format!("--shards {name}="), &shards));
         }
-        if name != &saved.services[0].name && args.nodes.as_ref().is_some_and(|counts| counts.of(name).is_some()) {
+        if args.nodes.as_ref().is_some_and(|counts| counts.of(name).is_some()) {
             let nodes = |layout: &Layout| layout.node_ids().filter(|&node| layout.role(node) == name).count();
             let [created, asked] = figure(format!("--nodes {name}="), &nodes);
             figures.push([if nodes(saved) == 0 { format!("{name} on shared nodes") } else { created }, asked]);

@@ -37,6 +37,7 @@ words, which [ownership](ownership.md#words) translates.
 | [flush](flush.md) | The log's files, and overlapping flushes |
 | [pace](pace.md) | When to seal an entry |
 | [settled-store](settled-store.md) | Where settled rows are kept |
+| [shared-faults](shared-faults.md) | Keeping one replica's trouble from the others on its node |
 | [real-disks](real-disks.md) | Thirty busy nodes on one disk |
 
 ## Speed and size

@@ -29,6 +29,16 @@ when it comes to lead. A link is ordered, so sending the layout first closes it,
 **Running workflows stay behind.** Waiting for them would never end for one that sleeps a week, and moving one would
 change its identity. The child keeps a list of their ids. It is never trimmed; it is as long as the runs live at the split.
 
+**On shared nodes, a leader's place decides its followers.** The first growth moved each seat by itself to the emptiest
+machine. That evened the counts and scattered the followers, so a grown cluster lost the batching that copysets are for,
+and a machine added to an old domain got no node at all. Planning afresh would have moved nearly every replica. Now the
+layout keeps its nodes in a line, each three a copyset. Leaders stay where they are unless the counts must be evened, and a gap
+in the line is filled by a new node or by the last. A cluster that grew by one machine at a time has the copysets of one
+that began at that size. The price: while the last copyset is a ring of four or five, some followers move twice.
+
+**Nodes of a service's own stay possible.** They are the only way to keep one service's crash or stall from the others,
+and the only way to test on real processes that one shard's death rolls back nothing else. The price is a second placement.
+
 ## Figures
 
 One host of 32 cores, shared, at a load average of 34 to 46; folders on tmpfs, 8 ms flush, 2,000 checkouts a second, one

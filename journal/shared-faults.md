@@ -38,7 +38,9 @@ Not solved: a stuck thread keeps the shared log from being trimmed, until the no
 ## An idle shard, and a stalled disk
 
 An idle replica writes its last record again every 4,096 flushes, so the log before can go. A leader seals entries
-without waiting for its own disk, up to 64 MiB, since its two followers are a quorum.
+without waiting for its own disk, up to 64 MiB, since its two followers are a quorum. The story for this failed as soon
+as one follower's messages were allowed to wait, since every commit then waited with them. So a leader whose disk is behind
+its own commit index hurries both.
 
 ## What the simulator found
 

@@ -1,6 +1,6 @@
 //! Replicas that share a process, a log and a disk, and must not share more of their troubles than that.
 
-use tidewater_protocol::{Event, MILLISECOND, Message, NodeId, SECOND, Settings, ShardId};
+use tidewater_protocol::{Event, MILLISECOND, Message, NodeId, SECOND, Settings, ShardId, message::LONGEST_WAIT};
 use tidewater_simulator::generated::Operation::*;
 
 use crate::stage::*;
@@ -89,7 +89,9 @@ fn a_leader_whose_own_disk_stalls_goes_on_with_its_followers() {
     let mut stage = Stage::on_shared_nodes(3, 2, Settings::default());
     let (leader, usual) = (stage.leader_of(ALPHA), stage.write_on(ALPHA));
 
+    // The first commit shows that the follower that is usually in no hurry is needed.
     stage.hold_flushes(leader);
+    assert!(stage.write_on(ALPHA) < usual + 3 * LONGEST_WAIT);
     for _ in 0..100 {
         assert!(stage.write_on(ALPHA) < usual + 3 * MILLISECOND);
     }
@@ -97,7 +99,7 @@ fn a_leader_whose_own_disk_stalls_goes_on_with_its_followers() {
     // What the followers alone saved outlives it.
     stage.crash(leader);
     stage.heal_and_check_every_promise();
-    assert_eq!(stage.steps_on(ALPHA).len(), 101);
+    assert_eq!(stage.steps_on(ALPHA).len(), 102);
 }
 
 #[test]

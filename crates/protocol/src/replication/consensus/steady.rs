@@ -63,6 +63,8 @@ impl Consensus {
     pub(super) fn send_proposed(&mut self, first: u64, after_flush: &mut FollowUps) {
         let (term, last, commit, own) = (self.term(), self.log().last().index, self.commit(), self.raw.raft.id);
         self.prompt.choose_among(&self.members, own);
+        // The followers have committed without this leader's disk, so the next commit may need them all too.
+        let needs_all = self.flushed_index() < commit;
         for follower in self.members.all().filter(|&member| raft_id(member) != own) {
             let Some(progress) = self.raw.raft.mut_prs().get_mut(raft_id(follower)) else { continue };
             if progress.state != ProgressState::Replicate || progress.is_paused() || progress.next_idx != first {
@@ -76,7 +78,7 @@ impl Consensus {
             let append = RaftMessage {
                 entries: log.entries_after(first - 1).cloned().collect(),
                 commit: EntryId { term: 0, index: commit },
-                may_wait: !self.prompt.0.contains(&follower),
+                may_wait: !needs_all && !self.prompt.0.contains(&follower),
                 ..RaftMessage::new(RaftKind::Append, term, log.id_at(first - 1).expect("nothing unsaved is trimmed"))
             };
             after_flush.push(AfterFlush::Send(follower, ReplicaMessage::Raft(append)));

@@ -56,7 +56,7 @@ fn a_damaged_table_costs_one_replica_its_state_and_no_other_its_vote() {
         let (victim, before) = (stage.leader_of(ALPHA), stage.history().len());
 
         stage.damage_table(victim, ALPHA);
-        let reader = stage.start("reader", [step(ALPHA, [Get(1)]), effect(BETA)]);
+        let reader = stage.start("reader", [step(ALPHA, [Get(1)]), step(BETA, [Put(1)])]);
         assert!(stage.await_end(reader).0.is_ok());
         stage.run_for(2 * SECOND);
 

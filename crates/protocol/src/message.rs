@@ -1,4 +1,4 @@
-//! Everything that one node sends another. Hosts encode it with [`codec`](crate::codec) and need not look inside.
+//! Everything that one node sends another. Hosts encode it with [`codec`] and need not look inside.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

@@ -9,6 +9,7 @@
 //! nodes, `ingress` serves HTTP, and each thread has a `mailbox`.
 
 mod answers;
+mod applying;
 mod async_side;
 mod census;
 mod clock;

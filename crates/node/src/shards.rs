@@ -13,6 +13,7 @@ use tidewater_protocol::{
 };
 
 use crate::{
+    applying::Applying,
     async_side::{Jobs, OwedAnswer, Reply},
     clock::Clock,
     driver::Fault,
@@ -35,9 +36,13 @@ pub struct Wiring {
     pub clock: Clock,
 }
 
+/// Of the store: one for the thread, and one for the thread that applies its followers' entries.
+pub type Readers = [Box<dyn Store + Send>; 2];
+
 pub struct Shards {
     protocol: ShardThread,
     wiring: Wiring,
+    applying: Applying,
     replies: FxHashMap<u64, Reply>,
     is_leaving: bool,
     // These are empty between turns, and kept for their capacity.
@@ -48,8 +53,9 @@ pub struct Shards {
 }
 
 impl Shards {
-    pub fn start(part: ThreadBoot, store: Box<dyn Store>, wiring: Wiring) -> Result<Shards, StoreError> {
+    pub fn start(part: ThreadBoot, [store, second]: Readers, wiring: Wiring) -> Result<Shards, Fault> {
         Ok(Shards {
+            applying: Applying::start(wiring.thread, second)?,
             protocol: ShardThread::start(wiring.clock.now(), part, store)?,
             outgoing: wiring.mailboxes.iter().map(|_| vec![]).collect(),
             wiring,
@@ -61,7 +67,7 @@ impl Shards {
     }
 
     /// Runs them on a thread of their own, until the node's boot ends. If the thread fails, that ends the boot.
-    pub fn spawn(part: ThreadBoot, store: Box<dyn Store + Send>, wiring: Wiring, rests: Rests) -> io::Result<()> {
+    pub fn spawn(part: ThreadBoot, store: Readers, wiring: Wiring, rests: Rests) -> io::Result<()> {
         let (mailboxes, boot_id, name) =
             (wiring.mailboxes.clone(), wiring.boot_id, format!("shards-{}", wiring.thread.0));
         let live = move || Shards::start(part, store, wiring)?.run(rests);
@@ -108,6 +114,7 @@ impl Shards {
             }
         }
         self.wiring.jobs.hand_over();
+        self.applying.hand_over();
     }
 
     pub fn has_own_envelopes(&self) -> bool {
@@ -163,6 +170,7 @@ impl Shards {
                         jobs.respond(reply, response);
                     }
                 }
+                Output::Apply(batch) => self.applying.add(batch),
                 output => for_main.push(output),
             }
         }

@@ -75,6 +75,8 @@ pub enum Output {
         response: Response,
     },
     Event(Event),
+    /// For an [`Applier`](crate::Applier), away from the node's thread.
+    Apply(crate::Batch),
     /// Something large, to be freed away from the node's thread.
     Dispose(Box<dyn Send>),
 }

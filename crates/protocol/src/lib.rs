@@ -62,6 +62,7 @@ pub use layout::*;
 pub use message::Message;
 pub use names::*;
 pub use node::{Boot, Node, ShardThread, ThreadBoot};
+pub use replication::{Applier, Batch};
 pub use request::*;
 pub use router::{Router, ThreadId};
 pub use settings::*;

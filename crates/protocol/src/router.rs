@@ -1,5 +1,7 @@
 //! Which of a node's threads has which shard, and so which gets a message.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -48,12 +50,17 @@ impl Router {
             let (partner, leads) = (layout.partner(shard), is_led(shard));
             let thread = match leads && partner != shard && is_led(partner) {
                 true => router.thread_of(partner).index(),
-                false => (0..threads).min_by_key(|&thread| loads[thread]).expect("there is a thread"),
+                false => router.shard_threads().min_by_key(|&thread| loads[thread]).expect("there is a thread"),
             };
-            loads[thread] += if leads { 3 } else { 1 };
+            loads[thread] += if leads { 5 } else { 1 };
             router.shards[usize::from(shard.0)].0 = ThreadId(thread as u8);
         }
         router
+    }
+
+    /// Every message passes the main thread twice, so if there are threads enough it has no shards to make them wait.
+    fn shard_threads(&self) -> Range<usize> {
+        usize::from(self.threads > 2)..self.threads.into()
     }
 
     pub fn threads(&self) -> impl ExactSizeIterator<Item = ThreadId> + use<> {
@@ -61,7 +68,8 @@ impl Router {
     }
 
     pub fn thread_of(&self, shard: ShardId) -> ThreadId {
-        let by_number = || ThreadId((shard.0 % u16::from(self.threads)) as u8);
+        let threads = self.shard_threads();
+        let by_number = || ThreadId((threads.start + usize::from(shard.0) % threads.len()) as u8);
         self.shards.get(usize::from(shard.0)).map_or_else(by_number, |(thread, _)| *thread)
     }
 

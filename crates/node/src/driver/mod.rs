@@ -111,10 +111,10 @@ impl<'host> Driver<'host> {
         let mut parts = host.handle.0.router.threads().zip(parts);
         let (main, part) = parts.next().expect("a node has a main thread");
         for (thread, part) in parts {
-            Shards::spawn(part, disk.reader(), host.wiring(thread), Rests::new(cores.has_spare))?;
+            Shards::spawn(part, [disk.reader(), disk.reader()], host.wiring(thread), Rests::new(cores.has_spare))?;
         }
         Ok(Driver {
-            shards: Shards::start(part, disk.reader(), host.wiring(main))?,
+            shards: Shards::start(part, [disk.reader(), disk.reader()], host.wiring(main))?,
             host,
             links,
             census: None,
@@ -269,7 +269,7 @@ impl<'host> Driver<'host> {
             Output::Store { shard, change } => self.disk.change(shard, change),
             Output::Dispose(garbage) => self.disk.dispose(garbage),
             Output::Event(event) => events::record(event, &handle.shape().layout, counters),
-            Output::Local { .. } | Output::CallOutside { .. } | Output::Respond { .. } => {
+            Output::Local { .. } | Output::Apply(_) | Output::CallOutside { .. } | Output::Respond { .. } => {
                 unreachable!("each thread sees to these itself")
             }
         }

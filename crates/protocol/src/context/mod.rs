@@ -26,7 +26,7 @@ use crate::{
     Event, Message, Micros, NodeId, Output, Point, Response, SECOND, ShardId, Slot, Trace,
     message::{ClientId, Hop, LeaderMessage, Notice},
     speculation::{Fate, Fates, Tag},
-    state_machine::ApplyContext,
+    state_machine::{ApplyContext, HeardWatermarks},
     tallies::Tallies,
 };
 
@@ -34,6 +34,8 @@ pub struct Context {
     env: Environment,
     pub fates: Fates,
     pub tallies: Tallies,
+    /// The plain low watermarks that chains have brought to any leader on this thread.
+    pub watermarks: HeardWatermarks,
     pub random: fastrand::Rng,
     pub store: StoreReader,
     outbox: Outbox,

@@ -52,11 +52,15 @@ impl StoreReader {
         self.failures.remove(0);
     }
 
+    pub fn take_failures(&mut self) -> Vec<StoreError> {
+        std::mem::take(&mut self.failures)
+    }
+
     pub fn evict(&mut self, cache: impl Send + 'static) {
         self.garbage.push(Box::new(cache));
     }
 
-    pub(super) fn take_garbage(&mut self) -> impl Iterator<Item = Box<dyn Send>> {
+    pub fn take_garbage(&mut self) -> impl Iterator<Item = Box<dyn Send>> {
         self.garbage.drain(..)
     }
 }

@@ -16,6 +16,7 @@ impl Context {
             env: Environment::new(now, boot, thread),
             fates: Fates::default(),
             tallies: Tallies::default(),
+            watermarks: Default::default(),
             random: fastrand::Rng::with_seed(seed.wrapping_add(thread.0.into())),
             store: StoreReader::new(store),
             outbox: Outbox::default(),

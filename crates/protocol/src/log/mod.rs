@@ -12,7 +12,7 @@ pub use members::Members;
 /// Small entries are packed in blocks of this size. They stay for seconds, and would otherwise scatter the heap.
 const BLOCK_BYTES: usize = 16 << 10;
 
-/// The entries from about the last checkpoint but one.
+/// The entries from shortly before the last checkpoint.
 #[derive(Clone, Debug, Default)]
 pub struct Log {
     /// The entry before the first one held.

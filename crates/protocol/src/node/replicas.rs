@@ -135,12 +135,12 @@ impl Replicas {
             self.get_mut(shard).and_then(Replica::leader).map(|leader| leader.resume(context));
         });
         slot(&mut self.slots, shard).has_chores = false;
-        self.note_chores(shard, false);
+        self.note_chores(shard);
     }
 
-    fn note_chores(&mut self, shard: ShardId, in_a_batch: bool) {
+    fn note_chores(&mut self, shard: ShardId) {
         let slot = slot(&mut self.slots, shard);
-        if !slot.has_chores && slot.replica.has_chores(in_a_batch) {
+        if !slot.has_chores && slot.replica.has_chores() {
             slot.has_chores = true;
             self.chores.push_back(shard);
         }
@@ -148,7 +148,7 @@ impl Replicas {
 
     /// Ends a turn, and says when the next is due.
     pub fn deadline(&mut self) -> Micros {
-        (0..self.active.len()).for_each(|place| self.note_chores(self.active[place], true));
+        (0..self.active.len()).for_each(|place| self.note_chores(self.active[place]));
         let mut earliest = if self.chores.is_empty() { Micros::MAX } else { 0 };
         self.active.retain(|&shard| {
             let slot = slot(&mut self.slots, shard);
@@ -172,7 +172,7 @@ impl Replicas {
             replica.tick(context);
             let needed = replica.oldest_needed_flush(log).unwrap_or(u64::MAX);
             slot(&mut self.slots, shard).needed_flush = needed.min(ended_below);
-            self.note_chores(shard, false);
+            self.note_chores(shard);
         }
         self.next_slice = (self.next_slice + 1) % self.slices();
         self.next_slice == 0

@@ -4,8 +4,11 @@ use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 
-use super::{EntryId, Replica};
+use super::{EntryId, Follower, Replica};
 use crate::{ChangedRows, Micros, Output, StoreChange, codec, context::Context, state_machine::Head};
+
+/// Far more than one healthy replica is behind another, so that the next leader can bring both up to date from its log.
+const SLACK_ENTRIES: u64 = 256;
 
 pub struct Checkpoints {
     /// The head last given to the store. With the store's rows and the frozen ones, it is a state machine to go back
@@ -70,12 +73,13 @@ impl Replica {
     pub(super) fn checkpoint_if_due(&mut self, context: &mut Context) {
         let (due, given_index) = (self.checkpoints.due, self.checkpoints.given_index);
         let is_between_entries = self.leading.as_ref().is_none_or(|leader| !leader.has_open_items());
-        let state_machine = self.state_machine();
+        let state_machine = self.state_machine(context);
         let is_due = context.now >= due || state_machine.rows.changes() >= context.settings.checkpoint_rows;
         if is_due
             && is_between_entries
             && state_machine.head.last.index > given_index
             && !state_machine.rows.is_frozen()
+            && !context.store.has_failed()
         {
             self.checkpoints.uncommitted = Some((
                 state_machine.head.last,
@@ -98,7 +102,8 @@ impl Replica {
         match self.checkpoints.unanswered.pop_front() {
             Some(Asked::Checkpoint { index }) => {
                 self.checkpoints.saved = [self.checkpoints.saved[1], index];
-                context.dispose(self.state_machine().rows.thaw());
+                let saved = self.state_machine(context).rows.thaw();
+                context.dispose(saved);
             }
             Some(Asked::Staging) => self.pull_if_ready(context),
             Some(Asked::Install) => self.finish_install(context),
@@ -109,16 +114,19 @@ impl Replica {
     /// A deposed leader drops all that it held speculatively. The committed log then brings the state machine up again.
     pub(super) fn return_to_checkpoint(&mut self, context: &mut Context) {
         let head = codec::decode(&self.checkpoints.given).expect("it was decoded or encoded before");
+        let mut state_machine = self.following.take().expect("it has just been deposed").into_state_machine(context);
         if self.checkpoints.uncommitted.take().is_some() {
-            context.dispose(self.state_machine().rows.thaw());
+            context.dispose(state_machine.rows.thaw());
         }
-        context.dispose(self.state_machine().rows.forget_changes());
-        context.dispose(std::mem::replace(&mut self.state_machine().head, head));
+        context.dispose(state_machine.rows.forget_changes());
+        context.dispose(std::mem::replace(&mut state_machine.head, head));
+        self.following = Some(Follower::new(state_machine));
     }
 
-    /// Keeps one checkpoint's worth of slack, and more for a follower that lags, so that few need a snapshot.
+    /// Keeps some slack behind the last checkpoint, and more for a follower that lags, so that few need a snapshot.
     pub(super) fn trim_memory_log(&mut self, context: &mut Context) {
-        let mut index = self.checkpoints.saved[0];
+        let [before, last] = self.checkpoints.saved;
+        let mut index = before.max(last.saturating_sub(SLACK_ENTRIES));
         let (bytes, budget) = (self.consensus.log().bytes(), context.settings.retained_log_bytes);
         if self.consensus.is_leader() && bytes < budget {
             let followers = self.consensus.members().all().filter(|&member| member != context.id);

@@ -1,7 +1,7 @@
 //! The beginning and the end of an incarnation: the state machine passes to a [`Leader`], the cuts are proclaimed, and
 //! at last the state machine comes back.
 
-use super::Replica;
+use super::{Follower, Replica};
 use crate::{
     Event, Incarnation, Micros, NodeId, Point, ShardId, context::Context, log::EntryId, shard::Leader,
     speculation::ShardDescriptor, state_machine::Head,
@@ -23,14 +23,14 @@ impl Replica {
         context.report(Event::Deposed { shard: self.shard, incarnation: leader.incarnation() });
         self.heard_leader = context.now;
         let ran_ahead = leader.has_open_items() || !self.consensus.has_committed(leader.state_machine().head.last);
-        self.following = Some(leader.into_state_machine());
+        self.following = Some(Follower::new(leader.into_state_machine()));
         if ran_ahead {
             self.return_to_checkpoint(context);
         }
     }
 
     pub(super) fn lead(&mut self, context: &mut Context) {
-        let state_machine = self.following.take().expect("there is no leader to hold it");
+        let state_machine = self.following.take().expect("there is no leader to hold it").into_state_machine(context);
         self.led = self.consensus.term();
         self.commit_history = Default::default();
         context.report(Event::Leading { shard: self.shard, incarnation: self.led });

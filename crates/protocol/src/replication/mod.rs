@@ -1,6 +1,7 @@
 //! One replica of one shard: a Raft log, the state machine that it adds up to, and a leader while it has the role.
 //!
 //! - [`consensus`] is the only module that knows the Raft library.
+//! - [`follower`] applies the log until the replica leads.
 //! - [`leadership`] begins and ends an incarnation, and [`status`] says how the replica stands, from its
 //!   [`commit_history`]. A recovery is timed from the [`last_service`].
 //! - [`disk_record`] is what a replica adds to its node's [`flush_queue`], and [`message`] what it sends to the others.
@@ -19,6 +20,7 @@ mod consensus;
 mod damage;
 mod disk_record;
 mod flush_queue;
+mod follower;
 mod last_service;
 mod leadership;
 mod message;
@@ -34,6 +36,7 @@ use bytes::Bytes;
 pub use commit_probe::CommitProbe;
 pub use disk_record::{DiskRecord, RecoveredLog};
 pub use flush_queue::{FlushQueue, LogWriter};
+pub use follower::{Applier, Batch};
 pub use message::{RaftKind, RaftMessage, ReplicaMessage};
 pub use moves::Order;
 pub use register::Registration;
@@ -43,6 +46,7 @@ use self::{
     checkpoint::Checkpoints,
     commit_history::CommitHistory,
     consensus::{AfterFlush, Consensus, FollowUps},
+    follower::Follower,
     last_service::LastService,
     moves::Moves,
     recovery_election::RecoveryElections,
@@ -58,22 +62,13 @@ use crate::{
     state_machine::{Head, Rows, StateMachine},
 };
 
-/// Bytes of log applied in one turn, so that catching up does not starve the node's other replicas.
-const APPLY_BYTES: usize = 16 << 10;
-
-/// Nobody waits for a follower's state machine, so until it is this many entries behind it gets only spare turns, and
-/// short ones.
-const LONG_BEHIND: u64 = 64;
-const APPLY_BATCH: u64 = 12;
-const SPARE_APPLY_BYTES: usize = 4 << 10;
-
 pub struct Replica {
     shard: ShardId,
     /// Tells this boot of the replica from all others.
     boot: u64,
     consensus: Consensus,
     /// A leader takes the state machine, and gives it back when it is deposed.
-    following: Option<StateMachine>,
+    following: Option<Follower>,
     leading: Option<Box<Leader>>,
     /// The last incarnation that this replica led. None is led twice.
     led: Incarnation,
@@ -109,7 +104,7 @@ impl Replica {
             consensus: Consensus::new(shard, &head, recovered, context),
             checkpoints: Checkpoints::new(saved, &head, context),
             moves: Moves::new(&head),
-            following: Some(StateMachine { shard, head, rows: Rows::new(shard) }),
+            following: Some(Follower::new(StateMachine { shard, head, rows: Rows::new(shard) })),
             leading: None,
             led: 0,
             commit_history: CommitHistory::default(),
@@ -136,9 +131,10 @@ impl Replica {
         self.consensus.other_leader()
     }
 
-    fn state_machine(&mut self) -> &mut StateMachine {
+    fn state_machine(&mut self, context: &mut Context) -> &mut StateMachine {
         let led = self.leading.as_mut().map(|leader| leader.state_machine_mut());
-        led.or(self.following.as_mut()).expect("one role or the other holds the state machine")
+        let followed = self.following.as_mut().map(|follower| follower.state_machine(context));
+        led.or(followed).expect("one role or the other holds the state machine")
     }
 
     /// It is swapping its store for another, or is no longer a member, and takes part in nothing.
@@ -205,6 +201,7 @@ impl Replica {
             self.follow_consensus(context);
         }
         self.leading.iter_mut().for_each(|leader| leader.tick(context));
+        self.apply_as_follower(context);
         self.report_if_leaderless(context);
         self.call_recovery_election_if_due(context);
         self.warn_if_waiting(context);
@@ -233,7 +230,9 @@ impl Replica {
             return;
         }
         self.consensus.campaign_if_due(context);
-        self.checkpoint_if_due(context);
+        if self.is_leading() {
+            self.checkpoint_if_due(context);
+        }
         let known = self.consensus.applicable();
         let (after_flush, members_changed) = self.consensus.take_ready(flushes);
         for index in known + 1..=self.consensus.applicable() {
@@ -277,48 +276,39 @@ impl Replica {
     pub fn deadline(&self) -> Micros {
         match self.is_dormant() {
             true => Micros::MAX,
-            false if self.consensus.has_ready() || self.must_apply() => 0,
-            false => self.consensus.campaign_deadline(),
+            false if self.consensus.has_ready() => 0,
+            false => {
+                self.following.iter().map(Follower::next_batch).fold(self.consensus.campaign_deadline(), Micros::min)
+            }
         }
     }
 
-    /// How many committed entries a follower has yet to apply.
-    fn unapplied(&self) -> u64 {
-        self.following.as_ref().map_or(0, |it| self.consensus.applicable().saturating_sub(it.head.last.index))
-    }
-
-    fn must_apply(&self) -> bool {
-        self.unapplied() > if self.consensus.is_leader() { 0 } else { LONG_BEHIND }
-    }
-
-    /// Work that nobody waits for. A busy thread does it only once there is a batch of it.
-    pub fn has_chores(&self, in_a_batch: bool) -> bool {
-        let wants_sweep = self.leading.as_ref().is_some_and(|leader| leader.wants_sweep());
-        !self.is_dormant() && (wants_sweep || self.unapplied() >= if in_a_batch { APPLY_BATCH } else { 1 })
+    /// Work that nobody waits for.
+    pub fn has_chores(&self) -> bool {
+        self.leading.as_ref().is_some_and(|leader| leader.wants_sweep())
     }
 
     fn apply_committed(&mut self, context: &mut Context) {
-        if let Some(leader) = &mut self.leading {
-            return leader.committed(self.consensus.commit(), context);
-        }
-        let budget = match self.must_apply() {
-            true => APPLY_BYTES,
-            false if context.has_time_to_spare => SPARE_APPLY_BYTES,
-            false => 0,
+        let Some(follower) = &mut self.following else {
+            return self.leading.iter_mut().for_each(|leader| leader.committed(self.consensus.commit(), context));
         };
-        let state_machine = self.following.as_mut().expect("there is no leader to hold it");
-        let mut applied = 0;
-        while state_machine.head.last.index < self.consensus.applicable() && applied < budget {
-            let entry = self.consensus.log().entry(state_machine.head.last.index + 1);
-            applied += entry.size();
-            state_machine.apply_entry(entry, &mut context.for_applying());
+        if self.consensus.is_leader() {
+            follower.hurry_up_to(self.consensus.applicable(), self.consensus.log(), context);
+            // Only now are all earlier incarnations cut, and all that survived them in the state machine.
+            if self.consensus.term() > self.led && follower.given() == self.consensus.last().index {
+                self.lead(context);
+            }
+        } else if context.now >= follower.next_batch() {
+            self.apply_as_follower(context);
         }
-        // Only now are all earlier incarnations cut, and all that survived them in the state machine.
-        if self.consensus.is_leader()
-            && self.consensus.term() > self.led
-            && state_machine.head.last == self.consensus.last()
-        {
-            self.lead(context);
+    }
+
+    fn apply_as_follower(&mut self, context: &mut Context) {
+        if self.following.as_ref().is_some_and(|follower| follower.is_at_hand(context.now)) {
+            self.checkpoint_if_due(context);
+        }
+        if let Some(follower) = &mut self.following {
+            follower.apply_up_to(self.consensus.applicable(), self.consensus.log(), context);
         }
     }
 

@@ -95,8 +95,9 @@ impl Replica {
         self.seal();
         members.version = EntryId { term: self.consensus.term(), index: self.consensus.last().index + 1 };
         let entry = self.consensus.propose(Payload::Members(Box::new(members.clone())));
-        self.state_machine().head.members = members;
-        self.state_machine().close_entry(entry);
+        let state_machine = self.leading.as_mut().expect("only a leader proposes").state_machine_mut();
+        state_machine.head.members = members;
+        state_machine.close_entry(entry);
     }
 
     /// Takes the next step of a replacement, whichever leader began it.

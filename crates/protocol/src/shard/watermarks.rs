@@ -20,8 +20,10 @@ const FEW_RECORDS_A_HOME: usize = 16;
 
 #[derive(Default)]
 pub struct Watermarks {
-    /// Heard, and not logged yet.
+    /// Answers to this shard's questions, not logged yet.
     heard: BTreeMap<ShardId, LowWatermark>,
+    /// For each home, in order: the first and the last run that has had a step here, and is not logged as over.
+    awaited: Vec<(RunId, RunId)>,
     /// The oldest run of each home shard that was remembered at the last look.
     oldest: BTreeMap<ShardId, RunId>,
     last_look: Micros,
@@ -33,17 +35,30 @@ impl Watermarks {
         self.heard.entry(home).or_insert_with(|| LowWatermark::at(RunId::first(home))).raise(watermark);
     }
 
-    pub fn log(&mut self, executor: &mut Executor, context: &mut Context) {
-        for (home, mut watermark) in std::mem::take(&mut self.heard) {
-            let logged = executor.head().watermarks.get(&home);
-            if logged.is_some_and(|logged| logged.outruns(&watermark)) {
-                continue;
+    pub fn note_step_of(&mut self, run: RunId) {
+        match self.awaited.binary_search_by_key(&run.home, |(first, _)| first.home) {
+            Ok(place) => {
+                let (first, last) = self.awaited[place];
+                self.awaited[place] = (first.min(run), last.max(run));
             }
-            logged.into_iter().for_each(|logged| watermark.raise(logged.clone()));
-            if logged != Some(&watermark) {
-                executor.log(Item::LowWatermark(watermark), context);
-            }
+            Err(place) => self.awaited.insert(place, (run, run)),
         }
+    }
+
+    /// Logs those that chains have brought, if they pass a run that matters here.
+    pub fn log_plain(&mut self, executor: &mut Executor, context: &mut Context) {
+        self.awaited.retain_mut(|(first, last)| {
+            let below = context.watermarks.of(first.home);
+            if *first < below {
+                log_if_higher(LowWatermark::at(below), executor, context);
+                *first = below;
+            }
+            first <= last
+        });
+    }
+
+    pub fn log_answers(&mut self, executor: &mut Executor, context: &mut Context) {
+        std::mem::take(&mut self.heard).into_values().for_each(|it| log_if_higher(it, executor, context));
     }
 
     /// Chains carry a plain low watermark. It stalls when they stop coming, or behind one long run, and then this asks.
@@ -73,5 +88,16 @@ impl Watermarks {
                 context.send_to_leader(home, LeaderMessage::AskWatermark { asker: executor.shard() });
             }
         }
+    }
+}
+
+fn log_if_higher(mut watermark: LowWatermark, executor: &mut Executor, context: &mut Context) {
+    let logged = executor.head().watermarks.get(&watermark.below.home);
+    if logged.is_some_and(|logged| logged.outruns(&watermark)) {
+        return;
+    }
+    logged.into_iter().for_each(|logged| watermark.raise(logged.clone()));
+    if logged != Some(&watermark) {
+        executor.log(Item::LowWatermark(watermark), context);
     }
 }

@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 pub use share::{Attempt, Piece, Share, ShareChange};
 pub use step_digest::StepDigest;
 pub use undecided::{RecordView, Undecided};
-pub use watermark::LowWatermark;
+pub use watermark::{HeardWatermarks, LowWatermark};
 
 use crate::{
     Incarnation, Layout, Micros, Point, RunId, ShardId, StepId, codec,

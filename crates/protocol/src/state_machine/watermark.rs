@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::RunId;
+use crate::{RunId, ShardId};
 
 /// The runs of one home shard whose end is settled, or whose start was lost. It needs no tag: it is true for ever.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,5 +34,22 @@ impl LowWatermark {
             std::mem::swap(self, &mut other);
         }
         self.except.extract_if(..other.below, |&run| other.passes(run)).for_each(drop);
+    }
+}
+
+/// The highest plain low watermark of each home. Among many homes, one shard hears from each only seldom, but a
+/// thread's shards together soon know that a run is over.
+#[derive(Default)]
+pub struct HeardWatermarks(Vec<RunId>);
+
+impl HeardWatermarks {
+    pub fn note(&mut self, below: RunId) {
+        let home = usize::from(below.home.0);
+        self.0.extend((self.0.len()..=home).map(|home| RunId::first(ShardId(home as u16))));
+        self.0[home] = self.0[home].max(below);
+    }
+
+    pub fn of(&self, home: ShardId) -> RunId {
+        self.0.get(usize::from(home.0)).copied().unwrap_or(RunId::first(home))
     }
 }

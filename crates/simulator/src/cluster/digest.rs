@@ -41,7 +41,7 @@ impl Digest {
             Output::CallOutside { ticket, call } => (ticket, discriminant(&call.kind), &call.input).hash(hasher),
             Output::Respond { ticket, response } => (ticket, codec::encode(response)).hash(hasher),
             Output::Event(event) => discriminant(event).hash(hasher),
-            Output::Local { .. } | Output::Dispose(_) => {}
+            Output::Local { .. } | Output::Apply(_) | Output::Dispose(_) => {}
         }
     }
 }

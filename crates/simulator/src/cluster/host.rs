@@ -240,7 +240,7 @@ impl Cluster {
         let mut outputs = vec![];
         let again = match thread.shards.poll(clock, &mut outputs) {
             Ok(again) => again,
-            Err(_) if self.host(boot_id.node).disk.store.fails_reads.get() => {
+            Err(_) if self.host(boot_id.node).disk.store.has_failed_a_read.get() => {
                 self.coverage.mark("failed read");
                 return self.kill(boot_id.node);
             }

@@ -98,6 +98,7 @@ enum Due {
     Input(BootId, Input),
     Poll(BootId, ThreadId),
     FlushEnd(BootId, u64),
+    Apply(BootId, tidewater_protocol::Batch),
     StoreApply(BootId, ShardId),
     StoreSync(BootId, ShardId),
 }
@@ -220,6 +221,9 @@ impl Cluster {
             Due::Input(boot_id, input) if self.is_current(boot_id) => self.give(boot_id.node, input),
             Due::Poll(boot_id, thread) if self.is_current(boot_id) => self.poll(boot_id, thread),
             Due::FlushEnd(boot_id, number) if self.is_current(boot_id) => self.end_flush(boot_id.node, number),
+            Due::Apply(boot_id, batch) if self.is_current(boot_id) => {
+                tidewater_protocol::Applier::new(Box::new(self.host(boot_id.node).disk.store.clone())).apply(batch);
+            }
             Due::StoreApply(boot_id, shard) if self.is_current(boot_id) => self.apply_store_change(boot_id, shard),
             Due::StoreSync(boot_id, shard) if self.is_current(boot_id) => self.sync_store_change(boot_id, shard),
             _ => {}

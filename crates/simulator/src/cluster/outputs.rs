@@ -87,6 +87,11 @@ impl Cluster {
                     self.observe(boot_id.node, Observation::CalledOutside(call.clone()));
                     self.call_outside(boot_id, ticket, call);
                 }
+                Output::Apply(batch) => {
+                    // Some come so late that the shard's own thread has done the work.
+                    let at = self.now + self.dice.magnitude(10..=400_000);
+                    self.agenda.add(at, super::Due::Apply(boot_id, batch));
+                }
                 Output::Event(_) | Output::Dispose(_) => {}
             }
         }

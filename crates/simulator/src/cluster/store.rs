@@ -34,6 +34,8 @@ struct ShardStore {
 pub(crate) struct MemoryStore {
     shards: Rc<RefCell<BTreeMap<ShardId, ShardStore>>>,
     pub fails_reads: Rc<Cell<bool>>,
+    /// Since the last crash. A follower hears of it only when it next needs its state machine.
+    pub has_failed_a_read: Rc<Cell<bool>>,
 }
 
 impl MemoryStore {
@@ -78,6 +80,7 @@ impl MemoryStore {
 
     /// Each shard keeps or loses, as a whole, the change that was visible but not yet synced.
     pub fn crash(&self, dice: &mut Dice) {
+        self.has_failed_a_read.set(false);
         for store in self.shards.borrow_mut().values_mut() {
             let left = if dice.chance(0.5) { store.visible.clone() } else { store.saved.clone() };
             *store = ShardStore { visible: left.clone(), saved: left, ..ShardStore::default() };
@@ -109,6 +112,7 @@ impl MemoryStore {
 
     fn check_health(&self, shard: ShardId) -> Result<(), StoreError> {
         if self.fails_reads.get() {
+            self.has_failed_a_read.set(true);
             Err(StoreError::Failed("a simulated read error".into()))
         } else if self.shards.borrow().get(&shard).is_some_and(|store| store.visible.is_damaged) {
             Err(StoreError::Damaged { shard, reason: "a simulated bad checksum".into() })

@@ -1,6 +1,6 @@
 //! Former members, whose disks may hold anything, and the coordinator's register that keeps them out.
 
-use tidewater_protocol::{Message, NodeId, SECOND, ShardId, message::LeaderMessage};
+use tidewater_protocol::{MILLISECOND, Message, NodeId, SECOND, ShardId, message::LeaderMessage};
 use tidewater_simulator::{DiskCopy, Link, generated::Operation::*};
 
 use crate::stage::*;
@@ -15,6 +15,8 @@ fn move_on_and_forget_it(stage: &mut Stage) -> [NodeId; 3] {
     stage.until(|cluster| !cluster.members(ALPHA).contains(&b));
     let saved = stage.start("saved", [step(ALPHA, [Put(1)])]);
     assert!(stage.await_end(saved).0.is_ok());
+    // A and C alone are a quorum, and D's is about to be the only good disk.
+    stage.run_for(20 * MILLISECOND);
 
     stage.members(ALPHA).into_iter().for_each(|node| stage.crash(node));
     old_disks.into_iter().for_each(|(node, old_disk)| stage.replace_disk(node, old_disk));

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::Executor;
+use super::{Executor, verdicts::ripe_age};
 use crate::{Message, Micros, SECOND, ShardId, context::Context, speculation::Tag, state_machine::Undecided};
 
 /// How many actions' tags one round of questions draws on.
@@ -21,8 +21,9 @@ impl Executor {
         let (undecided, flush, now) = (&self.state_machine.head.undecided, context.settings.flush, context.now);
         let older_than = |age: Micros| undecided.values().take_while(move |it| now.saturating_sub(it.since) >= age);
 
+        // Only of those that a sweep has left: a thread that has a listener of its own seldom needs to ask.
         // Listeners take turns by chance, so that one that is down or ill-informed holds nothing up.
-        let (ripe, count) = (older_than(flush), older_than(flush).count());
+        let (ripe, count) = (older_than(ripe_age(context)), older_than(ripe_age(context)).count());
         let mut questions = BTreeMap::<ShardId, BTreeSet<ShardId>>::new();
         if let Some(listener) = ripe.clone().nth(context.random.usize(..=count / 2)).and_then(listener_of) {
             questions.entry(listener).or_default().extend(ripe.step_by(count.div_ceil(SAMPLE)).flat_map(shards_of));

@@ -18,6 +18,12 @@ const SWEEP_INTERVAL: Micros = 200 * MILLISECOND;
 const SWEEP_ACTIONS: u64 = 32;
 const QUESTION_INTERVAL: Micros = 15 * MILLISECOND;
 
+/// Young actions are left for later: most runs are then over before their steps settle, and those steps need never be
+/// remembered.
+pub(super) fn ripe_age(env: &Environment) -> Micros {
+    2 * env.settings.flush + 20 * MILLISECOND
+}
+
 #[derive(Default)]
 pub struct Sweeps {
     due_at: Micros,
@@ -48,10 +54,7 @@ impl Executor {
     }
 
     pub fn sweep_and_ask(&mut self, context: &mut Context) {
-        // Young actions are left for later: most runs are then over before their steps settle, and those steps need
-        // never be remembered.
-
-        let ripe = context.now.saturating_sub(2 * context.settings.flush + 20 * MILLISECOND);
+        let ripe = context.now.saturating_sub(ripe_age(context));
         let most = self.sweeps.most_to_settle(self.state_machine.head.next_number);
         let candidates = self.state_machine.head.undecided.iter().take_while(|(_, action)| action.since <= ripe);
         let is_durable = |action: &Undecided| context.fates.of(&action.full_tag()) == Fate::Durable;

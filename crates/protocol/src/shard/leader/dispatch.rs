@@ -14,7 +14,7 @@ use crate::{
         workflows::refuse_unsupported,
     },
     speculation::Fate,
-    state_machine::{DedupRecord, LowWatermark},
+    state_machine::DedupRecord,
 };
 
 impl Leader {
@@ -49,7 +49,8 @@ impl Leader {
         if !split.is_open_for(next_hop(&chain).slot) {
             return split.divert_step(chain, executor, context);
         }
-        watermarks.note(LowWatermark::at(chain.watermark));
+        context.watermarks.note(chain.watermark);
+        watermarks.note_step_of(step.run);
         if executor.head().is_over(step.run) {
             return;
         }

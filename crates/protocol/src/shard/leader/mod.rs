@@ -153,7 +153,11 @@ impl Leader {
 
     /// Low watermarks go first, so that the steps of runs that are over leave no dedup record when they settle.
     fn sweep_and_ask(&mut self, context: &mut Context) {
-        self.watermarks.log(&mut self.executor, context);
+        self.watermarks.log_answers(&mut self.executor, context);
+        // The thread's other leaders may have heard one that passes a run which is live in its home's capture.
+        if !self.backup.is_holding() {
+            self.watermarks.log_plain(&mut self.executor, context);
+        }
         self.executor.sweep_and_ask(context);
     }
 }

@@ -83,7 +83,8 @@ pub async fn run_through_crash(cluster: &mut LocalCluster, plan: Plan, victims: 
     Ok((report, crash))
 }
 
-fn calm_after(series: &[Bucket], crash: f64) -> Option<f64> {
+/// The seconds from `crash` to the start of a whole second in which every tenth has its p99 under the target.
+pub fn calm_after(series: &[Bucket], crash: f64) -> Option<f64> {
     let is_calm = |second: &&[Bucket]| second.iter().all(|bucket| bucket.to_gateway.all.p99_is_under(TARGET_P99));
     let mut seconds = series.windows((1.0 / BUCKET.as_secs_f64()).round() as usize);
     seconds.find(|second| second[0].at >= crash && is_calm(second)).map(|second| second[0].at - crash)

@@ -11,6 +11,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use http::{Request, header};
+use http_body_util::Full;
+use hyper_util::rt::TokioIo;
 use rustix::process::Signal;
 use tempfile::TempDir;
 use tidewater::{ClusterInfo, NodeInfo};
@@ -21,6 +25,7 @@ use super::{
     process::{self, Guarded},
     target::Target,
 };
+use crate::gateway::fake::FaultRule;
 
 const POLL: Duration = Duration::from_millis(20);
 
@@ -140,6 +145,19 @@ impl LocalCluster {
             self.pids.insert(name.clone(), child.id());
             self.restarted.insert(name.clone(), Guarded::new(child, Signal::KILL));
         }
+        Ok(())
+    }
+
+    /// An empty list mends the gateway.
+    pub async fn set_gateway_faults(&self, rules: &[FaultRule]) -> Result<()> {
+        let url = self.target.cluster.extra.get("gateway").and_then(|url| url.as_str()?.strip_prefix("http://"));
+        let address = url.context("cluster.json names no gateway")?;
+        let socket = tokio::net::TcpStream::connect(address).await?;
+        let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(socket)).await?;
+        tokio::spawn(connection);
+        let body = Full::new(Bytes::from(serde_json::to_vec(rules)?));
+        let response = sender.send_request(Request::put("/faults").header(header::HOST, address).body(body)?).await?;
+        ensure!(response.status().is_success(), "the gateway refused its faults with {}", response.status());
         Ok(())
     }
 

@@ -105,7 +105,7 @@ pub fn find_by_argument(path: &Path) -> Option<u32> {
     pids.find(|&pid| has_argument(pid, path.as_os_str()))
 }
 
-fn status_field(pid: u32, field: &str) -> Option<String> {
+pub fn status_field(pid: u32, field: &str) -> Option<String> {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
     Some(status.lines().find_map(|line| line.strip_prefix(field))?.split_whitespace().next()?.into())
 }

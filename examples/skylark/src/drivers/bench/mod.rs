@@ -1,7 +1,9 @@
 //! `skylark bench`: the table of figures that Tidewater is held to. Every run has a fresh cluster and checked books.
 
+mod cores;
 mod figures;
 mod overhead;
+mod overload;
 mod plots;
 mod rows;
 mod runner;
@@ -41,7 +43,7 @@ pub struct BenchArgs {
     /// The rates for the sweep row [default: from a tenth of the main rate up, until two in a row miss the target]
     #[arg(long, value_delimiter = ',', value_parser = options::rate)]
     sweep: Vec<f64>,
-    /// The highest rate, for an overload row without a sweep [default: the main rate]
+    /// The highest rate, for the overload rows [default: what the sweep row finds, or else a quick search]
     #[arg(long, value_parser = options::rate)]
     peak_rate: Option<f64>,
     /// The sizes for the instances row. The coordinator and storms rows use the last. All run at a tenth of the main rate
@@ -50,6 +52,9 @@ pub struct BenchArgs {
     /// As for `up` [default: what `up` picks for this host]
     #[arg(long)]
     shards: Option<String>,
+    /// Confine every cluster to this many cores, and the generator and the gateway to the rest
+    #[arg(long, value_name = "COUNT")]
+    cluster_cores: Option<NonZeroUsize>,
     /// The folder for results.json, table.md and the plots
     #[arg(long, value_name = "DIR", default_value = "target/bench")]
     out: PathBuf,
@@ -63,7 +68,7 @@ pub struct BenchArgs {
 pub async fn bench(args: BenchArgs) -> Result<()> {
     let out = &args.out;
     fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
-    let mut bench = Bench::new(&args);
+    let mut bench = Bench::new(&args)?;
     for row in Row::value_variants().iter().filter(|row| args.rows.is_empty() || args.rows.contains(row)) {
         row.measure(&mut bench).await?;
         // After each row, so that an interrupted benchmark leaves what it had.

@@ -1,4 +1,4 @@
-//! Latency against load, and latency through a crash, as SVG.
+//! Latency against load, and latency through a crash or an overload, as SVG.
 
 use std::path::Path;
 
@@ -62,6 +62,23 @@ fn through_crash(name: &str, report: &Report, crash: &Crash) -> Plot {
             ("on the hot shard", line(|bucket| bucket.to_gateway.hot)),
         ],
     }
+}
+
+/// `began` is when the trouble did, in seconds after the warm-up.
+pub fn draw_overload(name: &str, report: &Report, began: f64, out: &Path) -> Result<()> {
+    let line = |pick: fn(&Bucket) -> Percentiles| {
+        let sampled = report.series.iter().filter(|bucket| pick(bucket).count > 0);
+        sampled.map(|bucket| (bucket.at - began, pick(bucket).p99)).collect()
+    };
+    let plot = Plot {
+        title: format!("Admission to gateway, p99 of each 100 ms: {name}"),
+        x_label: "seconds from the start of the trouble to the first attempt",
+        lines: vec![
+            ("other checkouts", line(|bucket| bucket.admitted.others)),
+            ("on the hot shard", line(|bucket| bucket.admitted.hot)),
+        ],
+    };
+    plot.draw(&out.join(format!("latency-{}.svg", name.replace(' ', "-"))))
 }
 
 impl Plot {

@@ -6,7 +6,7 @@ use anyhow::Result;
 
 use super::{
     figures::{Limit, Measured},
-    overhead,
+    overhead, overload,
     runner::Bench,
     scale,
 };
@@ -48,8 +48,16 @@ pub enum Row {
     KillShard,
     /// Latency against load, and the highest rate that holds the target
     Sweep,
-    /// Twice the highest rate
+    /// Twice the highest rate, from clients that time out after 2 s and retry
     Overload,
+    /// The same with 400 instances, on 12 machines and on 80
+    OverloadMany,
+    /// A machine is lost at 80% of the highest rate
+    MachineLost,
+    /// The hot seat-hold shard alone is starved of CPU, or stopped
+    OneShard,
+    /// The gateway takes 500 ms for every charge
+    SlowGateway,
     /// A long run, and a restart after it
     Soak,
     /// Clusters of growing size: what they cost idle and for each checkout, and their highest rates
@@ -84,7 +92,11 @@ impl Row {
             Row::KillLeader => crash(bench, "leader killed", Victims::Leader).await,
             Row::KillShard => crash(bench, "shard killed", Victims::AllReplicas).await,
             Row::Sweep => sweep(bench).await,
-            Row::Overload => overload(bench).await,
+            Row::Overload => overload::surge(bench).await,
+            Row::OverloadMany => overload::surge_on_many(bench).await,
+            Row::MachineLost => overload::machine_lost(bench).await,
+            Row::OneShard => overload::one_shard(bench).await,
+            Row::SlowGateway => overload::slow_gateway(bench).await,
             Row::Soak => soak(bench).await,
             Row::Instances => scale::instances(bench).await,
             Row::Coordinator => scale::coordinator(bench).await,
@@ -164,21 +176,6 @@ async fn sweep(bench: &mut Bench<'_>) -> Result<()> {
     }
     bench.peak_rate = bench.peak_rate.or(highest);
     bench.results.add("highest rate tried with p99 under 15 ms", highest, "/s", Limit::AtLeast(main_rate));
-    Ok(())
-}
-
-async fn overload(bench: &mut Bench<'_>) -> Result<()> {
-    let peak = bench.peak_rate.unwrap_or(bench.results.rate);
-    let report = bench.steady("overload", &[], bench.plan_for(2.0 * peak, bench.args.seconds)).await?;
-    let offered = 2.0 * peak;
-    let mut add =
-        |what, value, unit, limit| bench.results.add(format!("{offered}/s offered: {what}"), value, unit, limit);
-    add("goodput, against the peak", Some(100.0 * report.goodput() / peak), "%", Limit::AtLeast(80.0));
-    add("neither answered nor refused", Some(report.counts.unanswered as f64), "", Limit::AtMost(0.0));
-    if report.counts.refused > 0 {
-        add("request to 503, p99", report.to_refusal.percentiles().p99, "ms", Limit::None);
-    }
-    add("largest node", Some(report.usage.peak_node_megabytes as f64), "MB", Limit::Under(1024.0));
     Ok(())
 }
 

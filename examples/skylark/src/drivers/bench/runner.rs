@@ -7,6 +7,7 @@ use tidewater::Counts;
 
 use super::{
     BenchArgs,
+    cores::Partition,
     figures::{Measured, Results},
     watchers::{self, Collector},
 };
@@ -15,7 +16,7 @@ use crate::drivers::{
     crash::{self, Crash, Victims},
     load::{Percentiles, Plan, Report, Run},
     local_cluster::LocalCluster,
-    options,
+    options, process,
 };
 
 pub struct Bench<'a> {
@@ -23,16 +24,18 @@ pub struct Bench<'a> {
     pub results: Results,
     /// The highest rate that held the target, once a sweep has found it.
     pub peak_rate: Option<f64>,
+    partition: Option<Partition>,
 }
 
 impl Bench<'_> {
-    pub fn new(args: &BenchArgs) -> Bench<'_> {
+    pub fn new(args: &BenchArgs) -> Result<Bench<'_>> {
         let cores = options::cores();
         let rate = args.rate.unwrap_or((30_000 * cores.min(32) / 32) as f64);
         let (seconds, scratch) = (args.seconds.as_secs_f64(), args.scratch.path());
         println!("{:<26}{}   reply p99   CPU ms", "milliseconds to the gateway", Percentiles::HEADING);
         let results = Results { cores, rate, seconds, scratch, figures: vec![], runs: vec![] };
-        Bench { args, results, peak_rate: args.peak_rate }
+        let partition = args.cluster_cores.map(|count| Partition::new(count.get())).transpose()?;
+        Ok(Bench { args, results, peak_rate: args.peak_rate, partition })
     }
 
     /// The main run, for a row to vary.
@@ -76,7 +79,13 @@ impl Bench<'_> {
     /// Also gives all the arguments that `up` got.
     pub async fn start(&self, arguments: &[&str]) -> Result<(LocalCluster, Vec<String>)> {
         let all = self.all_arguments(arguments);
-        Ok((LocalCluster::start(&self.results.scratch, &all).await?, all))
+        self.partition.iter().try_for_each(Partition::join_cluster)?;
+        let cluster = LocalCluster::start(&self.results.scratch, &all).await?;
+        if let Some(partition) = &self.partition {
+            let gateway = process::find_by_argument(&cluster.target.gateway_log);
+            gateway.into_iter().chain([std::process::id()]).try_for_each(|pid| partition.make_driver(pid))?;
+        }
+        Ok((cluster, all))
     }
 
     fn all_arguments(&self, arguments: &[&str]) -> Vec<String> {

@@ -2,11 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use anyhow::{Context, Result, ensure};
-use bytes::Bytes;
-use http::{Request, header};
-use http_body_util::Full;
-use hyper_util::rt::TokioIo;
+use anyhow::{Result, ensure};
 use rustix::process::Signal;
 use tidewater::NodeInfo;
 
@@ -105,16 +101,7 @@ impl Stage {
     /// An empty list mends the gateway.
     pub async fn set_gateway_faults(&self, rules: &[FaultRule]) -> Result<()> {
         self.trial.note(format!("the gateway's faults are {rules:?}"));
-        let url =
-            self.cluster.target.cluster.extra.get("gateway").and_then(|url| url.as_str()?.strip_prefix("http://"));
-        let address = url.context("cluster.json names no gateway")?;
-        let socket = tokio::net::TcpStream::connect(address).await?;
-        let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(socket)).await?;
-        tokio::spawn(connection);
-        let body = Full::new(Bytes::from(serde_json::to_vec(rules)?));
-        let response = sender.send_request(Request::put("/faults").header(header::HOST, address).body(body)?).await?;
-        ensure!(response.status().is_success(), "the gateway refused its faults with {}", response.status());
-        Ok(())
+        self.cluster.set_gateway_faults(rules).await
     }
 
     pub fn note_exits(&mut self) {

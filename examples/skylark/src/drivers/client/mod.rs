@@ -30,7 +30,7 @@ use super::contract::{ClusterView, Role};
 pub const PATIENCE: Duration = Duration::from_secs(60);
 
 /// Longer than an ingress takes to give up and answer 503.
-const TIMEOUT: Duration = Duration::from_secs(20);
+pub const TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Debug)]
 pub struct Call {

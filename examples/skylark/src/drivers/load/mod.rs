@@ -7,6 +7,7 @@ mod latency;
 mod pacer;
 mod parts;
 mod report;
+mod retries;
 mod routes;
 mod run;
 mod sender;
@@ -26,7 +27,9 @@ pub use counters::{COORDINATOR, Counted};
 pub use latency::Percentiles;
 pub use parts::{MergeArgs, Part, merge};
 pub use report::{BUCKET, Bucket, Report, Split};
+pub use retries::Retries;
 pub use run::{Plan, Run};
+pub use timetable::Surge;
 
 use super::{
     options::{self, write_json},
@@ -73,6 +76,8 @@ pub struct LoadArgs {
     /// The log of a `skylark gateway` on this host, if the cluster was given that with --gateway
     #[arg(long, value_name = "FILE", conflicts_with = "gateway_listen")]
     gateway_log: Option<PathBuf>,
+    #[command(flatten)]
+    retries: Retries,
     #[command(flatten, next_help_heading = "Orders")]
     mix: Mix,
     /// Be the gateway, at this address. Start the cluster with --gateway URL,URL,... in the order of the parts
@@ -100,6 +105,7 @@ pub async fn load(args: LoadArgs) -> Result<()> {
         follow_up_share: args.follow_up_share,
         http1: args.http1,
         answers_only: args.answers_only,
+        retries: args.retries,
         mix: args.mix,
         part,
         ..Plan::new(args.rate / f64::from(part.of), args.seconds)

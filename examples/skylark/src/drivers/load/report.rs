@@ -33,6 +33,9 @@ pub struct Report {
     pub follow_ups: FollowUpCounts,
     pub to_gateway: Split<Latencies>,
     pub to_reply: Split<Latencies>,
+    /// To the gateway, from the first attempt that was not refused.
+    pub admitted: Latencies,
+    /// Of every attempt that was refused.
     pub to_refusal: Latencies,
     pub send_lag: Latencies,
     /// By when the checkouts were due. In a merged report, each is that of the worst part.
@@ -73,6 +76,7 @@ pub struct Bucket {
     pub at: f64,
     pub to_gateway: Split<Percentiles>,
     pub to_reply: Split<Percentiles>,
+    pub admitted: Split<Percentiles>,
     pub rewound: u64,
     pub unresolved: u64,
 }
@@ -83,6 +87,7 @@ pub struct Tally {
     pub counts: Counts,
     pub to_gateway: Split<Latencies>,
     pub to_reply: Split<Latencies>,
+    pub admitted: Split<Latencies>,
 }
 
 impl Traffic {
@@ -95,7 +100,11 @@ impl Traffic {
             tally.to_reply.add(hot, to_reply);
             // A checkout that was rightly failed before its payment has no charge to wait for.
             if to_reply.is_none() || ending.is_some_and(|ending| ending.reached(Role::Payment)) {
-                tally.to_gateway.add(hot, to_reply.and(self.timetable.time_to_gateway(number)));
+                let charged = self.timetable.time_to_gateway(number);
+                tally.to_gateway.add(hot, to_reply.and(charged));
+                if let Some(after) = self.timetable.admitted_after(number) {
+                    tally.admitted.add(hot, charged.map(|charged| charged.saturating_sub(after)));
+                }
             }
 
             let counts = &mut tally.counts;
@@ -116,7 +125,8 @@ impl Traffic {
             let tally = self.tally(span.start + offset..span.start + offset + BUCKET);
             let (to_gateway, to_reply) = (tally.to_gateway.percentiles(), tally.to_reply.percentiles());
             let unresolved = tally.counts.failed.get(&Reason::PaymentUnresolved).copied().unwrap_or(0);
-            Bucket { at: offset.as_secs_f64(), to_gateway, to_reply, rewound: tally.counts.rewound, unresolved }
+            let (admitted, rewound) = (tally.admitted.percentiles(), tally.counts.rewound);
+            Bucket { at: offset.as_secs_f64(), to_gateway, to_reply, admitted, rewound, unresolved }
         };
         offsets.map(bucket).collect()
     }
@@ -158,7 +168,7 @@ impl Counts {
 }
 
 impl Report {
-    /// Checkouts a second that were answered the first time.
+    /// Checkouts a second that were answered.
     pub fn goodput(&self) -> f64 {
         self.counts.answered() as f64 / self.seconds
     }
@@ -176,11 +186,13 @@ impl Report {
         self.follow_ups.add(other.follow_ups);
         self.to_gateway.merge_with(&other.to_gateway, Latencies::merge);
         self.to_reply.merge_with(&other.to_reply, Latencies::merge);
+        self.admitted.merge(&other.admitted);
         self.to_refusal.merge(&other.to_refusal);
         self.send_lag.merge(&other.send_lag);
         for (bucket, other) in self.series.iter_mut().zip(&other.series) {
             bucket.to_gateway.merge_with(&other.to_gateway, |one, other| *one = one.worse(*other));
             bucket.to_reply.merge_with(&other.to_reply, |one, other| *one = one.worse(*other));
+            bucket.admitted.merge_with(&other.admitted, |one, other| *one = one.worse(*other));
             bucket.rewound += other.rewound;
             bucket.unresolved += other.unresolved;
         }
@@ -236,6 +248,7 @@ impl Report {
             ("  on the hot shard", &self.to_gateway.hot),
             ("  on the others", &self.to_gateway.others),
             ("request to reply", &self.to_reply.all),
+            ("admission to gateway", &self.admitted),
             ("request to refusal", &self.to_refusal),
             ("generator's lateness", &self.send_lag),
         ];

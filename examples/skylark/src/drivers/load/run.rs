@@ -11,13 +11,13 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 use super::{
-    Part, Report,
+    Part, Report, Retries,
     counters::Counted,
     follow_ups::FollowUps,
     report::Tally,
     routes::Routes,
     sender::{Senders, Traffic, checkout_call, enter_answer},
-    timetable::{Reception, Timetable},
+    timetable::{Reception, Surge, Timetable},
     usage::Usage,
 };
 use crate::drivers::{
@@ -51,6 +51,9 @@ pub struct Plan {
     pub rate: f64,
     pub warm_up: Duration,
     pub length: Duration,
+    /// Its span counts from the end of the warm-up.
+    pub surge: Option<Surge>,
+    pub retries: Retries,
     pub threads: Option<usize>,
     pub owner_ingress: bool,
     pub follow_up_share: f64,
@@ -71,6 +74,8 @@ impl Plan {
             rate,
             warm_up,
             length,
+            surge: None,
+            retries: Retries::NONE,
             threads: None,
             owner_ingress: false,
             follow_up_share: FOLLOW_UP_SHARE,
@@ -85,6 +90,16 @@ impl Plan {
     /// With the traffic of the fault tests, as `--gentle` gives. Their limits were set for it.
     pub fn gentle(self) -> Plan {
         Plan { mix: Mix::gentle(), owner_ingress: true, follow_up_share: 0.0, ..self }
+    }
+
+    fn rate_at(&self, time: Duration) -> f64 {
+        let is_on = |surge: &&Surge| time.checked_sub(self.warm_up).is_some_and(|time| surge.span.contains(&time));
+        self.surge.as_ref().filter(is_on).map_or(self.rate, |surge| surge.rate)
+    }
+
+    /// The most requests a second that it may come to send.
+    fn highest_rate(&self) -> f64 {
+        self.surge.as_ref().map_or(self.rate, |surge| self.rate.max(surge.rate * f64::from(self.retries.attempts)))
     }
 
     fn measured(&self) -> Range<Duration> {
@@ -108,7 +123,7 @@ impl<'a> Run<'a> {
     /// The timetable starts as this returns, so call [`Run::measure`] at once.
     pub async fn prepare(target: &'a Target, plan: Plan) -> Result<Run<'a>> {
         let progress = progress_bar("stocking up");
-        if plan.rate >= BUSY_RATE {
+        if plan.highest_rate() >= BUSY_RATE {
             tidewater::keep_memory_warm();
         }
         let client = Client::new(&target.cluster)?;
@@ -120,13 +135,14 @@ impl<'a> Run<'a> {
         if plan.part.index == 0 {
             books::stock_up(&client, &workload).await?;
         }
-        let timetable = Timetable::draw(plan.rate, plan.measured().end);
+        let timetable = Timetable::draw(|time| plan.rate_at(time), plan.measured().end);
         let ledger = Ledger::new(workload, plan.part.index, timetable.checkouts()).allowing_growth();
         let view_at_start = client.view().await?;
         routes.iter().for_each(|routes| _ = routes.update(&view_at_start));
         let (send_lag, refusals) = Default::default();
         let (follow_ups, traced) = (FollowUps::new(plan.follow_up_share, timetable.checkouts()), plan.traced);
-        let traffic = Arc::new(Traffic { timetable, ledger, follow_ups, routes, traced, send_lag, refusals });
+        let retries = plan.retries;
+        let traffic = Arc::new(Traffic { timetable, ledger, follow_ups, routes, traced, retries, send_lag, refusals });
 
         plan.part.meet(&client, &format!("{}-ready", plan.run)).await?;
         let start = Instant::now() + HEAD_START;
@@ -136,6 +152,17 @@ impl<'a> Run<'a> {
 
     pub fn warm_up_ends(&self) -> Instant {
         self.start + self.plan.warm_up
+    }
+
+    /// Sleeps until this long after the warm-up.
+    pub async fn wait_until(&self, moment: Duration) {
+        tokio::time::sleep_until((self.warm_up_ends() + moment).into()).await;
+    }
+
+    /// The answers a second that came in a span of time after the warm-up.
+    pub fn goodput(&self, span: Range<Duration>) -> f64 {
+        let answers = self.traffic.timetable.answers_in(self.plan.warm_up + span.start..self.plan.warm_up + span.end);
+        answers as f64 / (span.end - span.start).as_secs_f64()
     }
 
     /// The figures of the checkouts that were due in a span of time after the warm-up, once the run is measured.
@@ -165,7 +192,7 @@ impl<'a> Run<'a> {
         self.progress.finish_and_clear();
 
         let Traffic { ledger, follow_ups, send_lag, refusals, .. } = &*self.traffic;
-        let Tally { counts, to_gateway, to_reply } = self.traffic.tally(self.plan.measured());
+        let Tally { counts, to_gateway, to_reply, admitted } = self.traffic.tally(self.plan.measured());
         Ok(Report {
             recipe: ledger.workload.recipe.clone(),
             parts: vec![self.plan.part.index],
@@ -175,6 +202,7 @@ impl<'a> Run<'a> {
             follow_ups: follow_ups.counts(),
             to_gateway,
             to_reply,
+            admitted: admitted.all,
             to_refusal: refusals.lock().clone(),
             send_lag: send_lag.lock().clone(),
             series: self.traffic.series(self.plan.measured()),
@@ -189,7 +217,7 @@ impl<'a> Run<'a> {
     async fn send(&self) -> Result<Usage> {
         let cluster = &self.target.cluster;
         // One core is left for the gateway.
-        let usual = ((self.plan.rate / RATE_FOR_A_THREAD).ceil() as usize).min(options::cores() - 1).max(1);
+        let usual = ((self.plan.highest_rate() / RATE_FOR_A_THREAD).ceil() as usize).min(options::cores() - 1).max(1);
         let threads = self.plan.threads.unwrap_or(usual);
         let client = |_| Ok(Client::new(cluster)?.speaking_http1(self.plan.http1));
         let clients = (0..threads).map(client).collect::<Result<_>>()?;

@@ -16,6 +16,7 @@ use super::{
     follow_ups::{FollowUp, FollowUps, RETRY_AFTER},
     latency::Latencies,
     pacer::Pacer,
+    retries::{AFTER_REFUSAL, Retries},
     routes::Routes,
     timetable::{Reception, Timetable},
 };
@@ -35,6 +36,7 @@ pub struct Traffic {
     /// Without them, each checkout goes to an ingress picked at random.
     pub routes: Option<Routes>,
     pub traced: bool,
+    pub retries: Retries,
     /// How late checkouts left, through the generator's own fault.
     pub send_lag: Mutex<Latencies>,
     /// How long refusals took to come.
@@ -117,7 +119,7 @@ impl Sender {
         // Boxed, so that the checkouts without one do not carry the room for it.
         let follow = |follow_up| Box::pin(follow_ups.send(follow_up, number, ledger, &self.client, self.start));
         let first = async {
-            let answer = self.send(ingress, call).await;
+            let answer = self.keep_trying(number, ingress, call, due).await;
             self.receive(number, answer, due.elapsed());
         };
         let second = async {
@@ -130,6 +132,26 @@ impl Sender {
         let was_answered = matches!(timetable.reception(number), Reception::Answered(_));
         if let Some(later) = follow_up.filter(|&follow_up| was_answered && follow_up != FollowUp::RetryEarly) {
             follow(later).await;
+        }
+    }
+
+    /// Gives what the last attempt got. Each retry goes to an ingress picked at random.
+    async fn keep_trying(&self, number: usize, mut ingress: usize, call: Call, due: Instant) -> Option<Answer> {
+        let Traffic { timetable, retries, refusals, .. } = &*self.traffic;
+        let (mut sent, mut attempts) = (due, 1);
+        loop {
+            let answer = self.send(ingress, call.clone().within(retries.timeout)).await;
+            let is_refused = answer.as_ref().is_some_and(Answer::is_retryable);
+            match is_refused {
+                true => refusals.lock().add(Some(sent.elapsed())),
+                false => timetable.set_admitted(number, sent - due),
+            }
+            if attempts == retries.attempts || (answer.is_some() && !is_refused) {
+                return answer;
+            } else if is_refused {
+                Box::pin(tokio::time::sleep(AFTER_REFUSAL)).await;
+            }
+            (ingress, sent, attempts) = (fastrand::usize(..self.client.ingresses()), Instant::now(), attempts + 1);
         }
     }
 
@@ -156,12 +178,9 @@ impl Sender {
     }
 
     fn receive(&self, number: usize, answer: Option<Answer>, latency: Duration) {
-        let Traffic { timetable, ledger, routes, refusals, .. } = &*self.traffic;
+        let Traffic { timetable, ledger, routes, .. } = &*self.traffic;
         let reception = match answer {
-            Some(answer) if answer.is_retryable() => {
-                refusals.lock().add(Some(latency));
-                Reception::Refused
-            }
+            Some(answer) if answer.is_retryable() => Reception::Refused,
             Some(answer) if enter_answer(ledger, number, &answer) => Reception::Answered(latency),
             _ => Reception::Unanswered,
         };

@@ -2,13 +2,20 @@
 //! slow cluster cannot slow its own load.
 
 use std::{
-    ops::RangeInclusive,
+    ops::{Range, RangeInclusive},
     sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
 
 use rand::RngExt;
 use rand_distr::Exp1;
+
+/// Another rate, for a part of a run.
+#[derive(Clone, Debug)]
+pub struct Surge {
+    pub rate: f64,
+    pub span: Range<Duration>,
+}
 
 pub struct Timetable {
     slots: Vec<Slot>,
@@ -20,12 +27,14 @@ struct Slot {
     /// Microseconds after it was due, or one of the marks below.
     replied: AtomicU32,
     charged: AtomicU32,
+    /// When the first attempt left that was not refused.
+    admitted: AtomicU32,
 }
 
 const NEVER: u32 = u32::MAX;
 const REFUSED: u32 = u32::MAX - 1;
 
-/// What the scheduled request got.
+/// What the client got, at its last attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reception {
     Answered(Duration),
@@ -36,18 +45,21 @@ pub enum Reception {
 }
 
 impl Timetable {
-    pub fn draw(rate: f64, length: Duration) -> Timetable {
-        let gaps = rand::rng().sample_iter::<f64, _>(Exp1).map(|gap| gap / rate);
-        let times = gaps.scan(0.0, |time, gap| {
-            *time += gap;
+    pub fn draw(rate_at: impl Fn(Duration) -> f64, length: Duration) -> Timetable {
+        let times = rand::rng().sample_iter::<f64, _>(Exp1).scan(0.0, |time, gap| {
+            *time += gap / rate_at(Duration::from_secs_f64(*time));
             (*time < length.as_secs_f64()).then(|| Duration::from_secs_f64(*time))
         });
         Timetable::of(times)
     }
 
     pub fn of(times: impl Iterator<Item = Duration>) -> Timetable {
-        let slot =
-            |due: Duration| Slot { due_micros: due.as_micros() as u64, replied: NEVER.into(), charged: NEVER.into() };
+        let slot = |due: Duration| Slot {
+            due_micros: due.as_micros() as u64,
+            replied: NEVER.into(),
+            charged: NEVER.into(),
+            admitted: NEVER.into(),
+        };
         Timetable { slots: times.map(slot).collect(), finished: AtomicU64::new(0) }
     }
 
@@ -93,6 +105,25 @@ impl Timetable {
             Reception::Answered(latency) => due..=due + latency.as_micros() as u64,
             Reception::Refused | Reception::Unanswered => due..=u64::MAX,
         }
+    }
+
+    /// An attempt that left so long after the checkout was due was not refused.
+    pub fn set_admitted(&self, number: usize, after: Duration) {
+        self.slots[number].admitted.fetch_min(micros(after), Relaxed);
+    }
+
+    pub fn admitted_after(&self, number: usize) -> Option<Duration> {
+        let after = self.slots[number].admitted.load(Relaxed);
+        (after != NEVER).then(|| Duration::from_micros(after.into()))
+    }
+
+    /// How many answers came in this span, whenever their checkouts were due.
+    pub fn answers_in(&self, span: Range<Duration>) -> usize {
+        let came_then = |&number: &usize| match self.reception(number) {
+            Reception::Answered(latency) => span.contains(&(self.due(number) + latency)),
+            Reception::Refused | Reception::Unanswered => false,
+        };
+        (0..self.first_due_from(span.end)).filter(came_then).count()
     }
 
     pub fn set_charged(&self, number: usize, time: Duration) {

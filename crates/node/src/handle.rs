@@ -1,8 +1,8 @@
 //! The way into a running node, from any thread.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
-use tidewater_protocol::{NodeId, Request, Response, Router, ThreadId, Unavailable};
+use tidewater_protocol::{NodeId, Request, Response, Router, ShardRequest, ThreadId, Unavailable};
 use tokio::sync::oneshot;
 
 use crate::{
@@ -10,6 +10,7 @@ use crate::{
     async_side::Reply,
     mailbox::{Envelope, ForMain, Mailboxes},
     shape::Shapes,
+    shedding::Shedding,
 };
 
 #[derive(Clone)]
@@ -20,22 +21,29 @@ pub(crate) struct Shared {
     pub router: Arc<Router>,
     pub mailboxes: Mailboxes,
     pub shapes: Shapes,
+    shedding: Shedding,
 }
 
 impl Handle {
     pub(crate) fn new(node: NodeId, shape: Shape, threads: usize) -> Handle {
         let router = Arc::new(Router::new(&shape.layout, node, threads));
         let mailboxes = Mailboxes::new(router.threads().len());
-        Handle(Arc::new(Shared { router, mailboxes, shapes: Shapes::new(shape) }))
+        Handle(Arc::new(Shared { router, mailboxes, shapes: Shapes::new(shape), shedding: Shedding::default() }))
     }
 
     /// Answers in bounded time.
     pub async fn request(&self, request: Request) -> Response {
+        let home = if let Request::Shard(home, ShardRequest::Start { .. }) = request { Some(home) } else { None };
+        if home.is_some_and(|home| self.0.shedding.sheds(home, Instant::now)) {
+            return Response::Unavailable(Unavailable::Saturated);
+        }
         let ((reply, response), thread) = (Reply::new(), self.0.router.thread_for(&request));
-        match self.0.mailboxes.of(thread).ask(Envelope::Request(request, reply)) {
+        let response = match self.0.mailboxes.of(thread).ask(Envelope::Request(request, reply)) {
             Ok(()) => response.await.unwrap_or(Response::Unavailable(Unavailable::NodeDown)),
             Err(why) => Response::Unavailable(why),
-        }
+        };
+        home.inspect(|&home| self.0.shedding.note(home, &response, Instant::now));
+        response
     }
 
     /// Every node's counters in the layout's order, with `None` for a node that does not answer within a second.

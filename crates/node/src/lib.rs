@@ -29,6 +29,7 @@ mod poller;
 mod resting;
 mod shape;
 mod shards;
+mod shedding;
 mod socket;
 mod tls;
 mod warming;

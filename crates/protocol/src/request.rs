@@ -208,6 +208,9 @@ pub enum Unavailable {
     NodeDown,
     #[error("this node hears from no other machine; send the same request to another node")]
     CutOff,
+    /// Like `Overloaded`, but the home is refusing workflows wherever they are bound, so its ingresses may do so for it.
+    #[error("the cluster has more work than it can take; try again shortly")]
+    Saturated,
 }
 
 /// How one shard stands, as its replicas tell it.

@@ -155,9 +155,6 @@ impl Replica {
         }
         match message {
             ReplicaMessage::Raft(message) if self.rejoin.is_trusted => {
-                if let (RaftKind::HeartbeatResponse, Some(leader)) = (message.kind, self.leader()) {
-                    leader.heartbeat_answered(context.now);
-                }
                 let is_from_follower = self.is_leading() && message.term == self.led;
                 let is_from_leader = self.consensus.step(from, message, context.now);
                 if is_from_leader {
@@ -259,11 +256,6 @@ impl Replica {
         for item in after_flush {
             match item {
                 AfterFlush::Send(to, message) => {
-                    if let (ReplicaMessage::Raft(RaftMessage { kind: RaftKind::Heartbeat, .. }), Some(leader)) =
-                        (&message, self.leader())
-                    {
-                        leader.sent_heartbeat(context.now);
-                    }
                     self.send(to, message, context);
                 }
                 AfterFlush::Trust { term } => self.become_trusted(term, context),

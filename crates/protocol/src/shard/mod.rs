@@ -7,10 +7,9 @@
 //! |---|---|---|---|
 //! | [`leader`] | the parts below, and the work that is held back | all of them, by dispatching | |
 //! | [`split`] | the open slots, and a copy under way | executor, workflows, effects | |
-//! | [`admission`] | the windows for new workflows | | workflows |
 //! | [`watermarks`] | those heard and not logged yet | executor | effects |
 //! | [`backup`] | a hold, and a capture | executor | |
-//! | [`workflows`] | the live runs, their alarms, the shard's age | executor | |
+//! | [`workflows`] | the live runs, their alarms, the shard's age, their [`admission`] | executor | |
 //! | [`effects`] | the open outside calls, and their backlog | executor | |
 //! | [`executor`] | the state machine, the open log entry, the barrier | | |
 //!

@@ -17,6 +17,7 @@ mod network;
 mod outputs;
 mod outside;
 mod store;
+mod throttle;
 mod work;
 
 use std::sync::Arc;
@@ -29,13 +30,14 @@ use tidewater_protocol::{
 pub(crate) use self::{agenda::Agenda, clients::TIMEOUT};
 pub use self::{
     backup::Backup, conditions::Conditions, disk_faults::DiskCopy, narration::Narration, network::Link,
-    outputs::Occasion, work::Work,
+    outputs::Occasion, throttle::Throttle, work::Work,
 };
 use self::{
     digest::Digest,
     host::{BootId, Host},
     network::{Packet, Wire},
     outside::CallUnderWay,
+    throttle::Throttled,
 };
 use crate::{Coverage, Dice, History, Observation};
 
@@ -77,6 +79,7 @@ pub struct Cluster {
     /// By sender and receiver.
     wires: FxHashMap<(NodeId, NodeId), Wire>,
     is_lost: fn(&Message) -> bool,
+    throttled: Throttled,
     /// By ticket.
     responses: Vec<Option<Response>>,
     /// The newest incarnation of each shard that has served, and where.
@@ -120,6 +123,7 @@ impl Cluster {
             responses: vec![],
             digest: (narration == Narration::Digest).then(|| Digest::new(seed)),
             is_lost: |_| false,
+            throttled: Throttled::default(),
             now: 0,
             last_late_call: 0,
             last_straggler: 0,

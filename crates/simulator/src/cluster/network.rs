@@ -25,12 +25,14 @@ pub enum Link {
     Held,
 }
 
+#[derive(Clone)]
 pub(super) struct Packet {
     from: NodeId,
     to: NodeId,
     bytes: Bytes,
     /// The sender's, which a link brings ahead of the message.
     layout: Arc<Layout>,
+    throttled_for: Micros,
 }
 
 #[derive(Default)]
@@ -109,14 +111,15 @@ impl Cluster {
         }
         self.wire(from, to).backlog_bytes += bytes.len();
         self.count_message([from, to], bytes.len());
+        let packet = Packet { from, to, bytes, layout, throttled_for: self.throttle_delay(message) };
         if self.dice.chance(self.conditions.repeats) {
             let at = self.now + self.dice.magnitude(100..=LATEST_STRAGGLER);
             self.last_straggler = self.last_straggler.max(at);
-            self.wire(from, to).backlog_bytes += bytes.len();
-            self.agenda.add(at, Due::Arrival(Packet { from, to, bytes: bytes.clone(), layout: layout.clone() }));
+            self.wire(from, to).backlog_bytes += packet.bytes.len();
+            self.agenda.add(at, Due::Arrival(packet.clone()));
         }
         let wire = self.wire(from, to);
-        wire.waiting.push(Packet { from, to, bytes, layout });
+        wire.waiting.push(packet);
         if !message.may_wait() {
             self.depart(from, to);
         } else if wire.waiting.len() == 1 {
@@ -138,7 +141,7 @@ impl Cluster {
             at = at.max(wire.last_arrival);
             wire.last_arrival = at;
         }
-        self.agenda.add(at, Due::Arrival(packet));
+        self.agenda.add(at + packet.throttled_for, Due::Arrival(packet));
     }
 
     pub(super) fn arrive(&mut self, packet: Packet) {

@@ -3,10 +3,12 @@
 mod backup;
 mod children;
 mod counting;
+mod crowd;
 mod dead_outside;
 mod errands;
 mod large_state;
 mod limits;
+mod overload;
 mod stage;
 mod time;
 mod upgrades;

@@ -61,11 +61,20 @@ impl From<QueryRejection> for Problem {
     }
 }
 
+/// In an overload most responses are these, so no tree of values is built for one.
+#[derive(serde::Serialize)]
+struct Document<'a> {
+    title: Option<&'static str>,
+    status: u16,
+    detail: &'a str,
+}
+
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
         let Problem { status, detail } = self;
-        let body = serde_json::json!({"title": status.canonical_reason(), "status": status.as_u16(), "detail": detail});
-        let mut response = (status, body.to_string()).into_response();
+        let document = Document { title: status.canonical_reason(), status: status.as_u16(), detail: &detail };
+        let mut response = Response::new(serde_json::to_vec(&document).expect("it is valid JSON").into());
+        *response.status_mut() = status;
         let mut set = |name, value| response.headers_mut().insert(name, HeaderValue::from_static(value));
         set(header::CONTENT_TYPE, "application/problem+json");
         if status == StatusCode::SERVICE_UNAVAILABLE {

@@ -17,8 +17,9 @@ use tokio::{
 
 use super::{Charge, ChargeReply, ChargeStatus, GatewayUrl, connections::Connections};
 
-/// This also bounds the connections, since a call makes one only when none is idle.
-const MOST_CALLS: usize = 2048;
+/// This also bounds the connections, since a call makes one only when none is idle. It is about half of the ports that
+/// one address has for them, and enough for 30,000 charges a second that take half a second each.
+const MOST_CALLS: usize = 16_384;
 /// How long a call may wait for its turn and for a connection.
 const START_TIME: Duration = Duration::from_secs(20);
 const RECONNECT_AFTER: Duration = Duration::from_millis(100);

@@ -1,123 +1,190 @@
-//! Which new workflows a shard takes on. Past what the cluster can do, more would only queue, time out and be sent
-//! again, until nothing else got done.
+//! Which new workflows a home takes on. Past what the cluster can do, more would only queue, time out and be sent
+//! again, until nothing else got done. Work that has begun is never refused.
 //!
-//! A workflow needs room in the [`overall`] [`window`], and in that of any of the [`bottlenecks`] that it is bound for,
-//! which come from the [`suspects`]. In long [`outages`] it must not need a shard that has stopped. Those who were
-//! [`turned_away`] longest get in first. What counts as late goes by the [`round_trip`].
+//! There is one signal: how long chains take to come back, outside calls left out. It includes every queue on their way.
+//!
+//! Each run holds a place in a [`lane`]: that of a slow shard on its route, or else the main one. The [`suspects`] say
+//! which shards are slow. A lane is open until its [`delay`] shows a queue that will not go away by itself, which is
+//! known sooner if the [`demand`] has just risen. It then has a [`window`], which keeps the delay at its target.
+//! Those who were [`turned_away`] before get in first.
 
-mod bottlenecks;
-mod outages;
-mod overall;
-mod round_trip;
+mod delay;
+mod demand;
+mod lane;
 mod suspects;
 mod turned_away;
 mod window;
 
-use std::cell::LazyCell;
+use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
 
-use self::{
-    bottlenecks::Bottlenecks,
-    outages::Outages,
-    overall::{Overall, is_prompt},
-    round_trip::RoundTrip,
-    suspects::Suspects,
-    turned_away::TurnedAway,
-    window::is_late_on_any_network,
-};
-use super::workflows::{ChainTime, Progress, Run, Workflows};
-use crate::{Micros, ShardId, context::Context, message::Hop, state_machine::Start};
+pub use self::delay::Trip;
+use self::{demand::Demand, lane::Lane, suspects::Suspects, turned_away::TurnedAway};
+use crate::{MILLISECOND, Micros, SECOND, Settings, ShardId, Unavailable};
 
 /// Runs that wait for a stopped shard or a slow outside cost only memory, and have a limit of their own.
 const MOST_LIVE_RUNS: usize = 50_000;
+/// A chain that took longer was held up by an outage, which says nothing about the next.
+const LONGEST_COUNTED: Micros = 1_500 * MILLISECOND;
 
-#[derive(Default)]
+/// The shards that a chain passes, in order.
+pub type Route = SmallVec<[ShardId; 10]>;
+
+/// A run's claim on a lane, from its start until it ends or is [overdue](Admission::overdue_after).
+pub struct Place(Option<ShardId>);
+
 pub struct Admission {
-    overall: Overall,
+    main: Lane,
+    /// Nearly always empty.
+    lanes: BTreeMap<ShardId, Lane>,
     suspects: Suspects,
-    bottlenecks: Bottlenecks,
-    outages: Outages,
-    /// As of the last tick. It spares each request a search.
-    has_full_bottleneck: bool,
+    demand: Demand,
     turned_away: TurnedAway,
-    pub round_trip: RoundTrip,
+    /// The delay at which a window keeps its chains.
+    target: Micros,
+    least_timeout: Micros,
+    /// The longest that a chain has been away lately. It fades in about a second.
+    slowest: Micros,
+    last_tick: Micros,
 }
 
 impl Admission {
-    pub fn admits(&mut self, start: &Start, workflows: &Workflows, context: &Context) -> bool {
-        let (live, stalled, settings) = (workflows.live().len(), workflows.stalled(), &context.settings);
-        let Admission { overall, bottlenecks, outages, has_full_bottleneck, turned_away, .. } = self;
-        let stops = LazyCell::new(|| first_stops(start, context));
-        let is_full_after = |waited| {
-            live >= MOST_LIVE_RUNS
-                || overall.is_full_after(waited, live.saturating_sub(stalled), settings)
-                || (*has_full_bottleneck
-                    && stops.iter().any(|&shard| bottlenecks.is_full_after(waited, shard, settings)))
+    pub fn new(now: Micros, settings: &Settings) -> Admission {
+        let flushes_in_a_row = if settings.speculate { 2 } else { 20 };
+        Admission {
+            main: Lane::default(),
+            lanes: BTreeMap::new(),
+            suspects: Suspects::default(),
+            demand: Demand::new(now),
+            turned_away: TurnedAway::default(),
+            target: flushes_in_a_row * settings.flush + 10 * MILLISECOND,
+            least_timeout: settings.resend_after(),
+            slowest: 0,
+            last_tick: now,
+        }
+    }
+
+    /// Whether a workflow may start beside `live` others. Its `route` is dear to find, and seldom asked for.
+    pub fn admit(
+        &mut self,
+        key: &[u8],
+        live: usize,
+        route: impl FnOnce() -> Route,
+        now: Micros,
+    ) -> Result<(), Unavailable> {
+        let widest = self.demand.most_under_way(self.overdue_after(), now);
+        let limit = |lane: &Lane| if lane.is_stopped && live >= MOST_LIVE_RUNS / 2 { 1 } else { lane.limit(widest) };
+        let is_full = |lane: &Lane| lane.under_way >= limit(lane);
+        let place = if live >= MOST_LIVE_RUNS {
+            return Err(Unavailable::Overloaded);
+        } else if is_full(&self.main) || !self.lanes.values().any(is_full) {
+            None
+        } else {
+            self.lane_of(&route())
         };
-        let has_room = !is_full_after(0) || !is_full_after(turned_away.note(&start.key, context.now));
-        has_room && (!outages.is_any() || outages.lets_through(&stops))
+        let lane = place.and_then(|shard| self.lanes.get_mut(&shard)).unwrap_or(&mut self.main);
+        if !is_full(lane) {
+            return Ok(());
+        }
+        lane.was_full(now);
+        // They overfill the lane, which keeps newcomers out until their own turn comes.
+        let waited = if lane.is_stopped { 0 } else { self.turned_away.note(key, now) };
+        let earned = (limit(lane) as u64 * waited.min(16 * SECOND)).div_ceil(32 * SECOND);
+        match lane.under_way < limit(lane) + earned as usize {
+            true => Ok(()),
+            false if place.is_none() && lane.has_window() => Err(Unavailable::Saturated),
+            false => Err(Unavailable::Overloaded),
+        }
     }
 
     /// A child is work that was admitted with its parent. It has room to spare, or parents could fill every place.
-    pub fn has_room_for_child(&self, workflows: &Workflows) -> bool {
-        workflows.live().len() < 2 * MOST_LIVE_RUNS
+    pub fn has_room_for_child(live: usize) -> bool {
+        live < 2 * MOST_LIVE_RUNS
     }
 
-    pub fn time_chain(&mut self, chain: &ChainTime, context: &Context) {
-        let (visited, took) = (chain.visited(), chain.took);
-        let Admission { overall, suspects, bottlenecks, outages, round_trip, .. } = self;
-        let (route, round_trip, settings) = (route_of(visited, context), round_trip.quickest(), &context.settings);
-        suspects.chain_returned(&route, is_prompt(took, round_trip, settings));
-        if !bottlenecks.chain_returned(&route, is_late_on_any_network(took, settings), suspects, context.now) {
-            overall.chain_returned(took, round_trip, settings);
-        }
-        outages.chain_returned(&route, context.now);
+    pub fn enter(&mut self, route: impl FnOnce() -> Route) -> Place {
+        let place = Place(if self.lanes.is_empty() { None } else { self.lane_of(&route()) });
+        self.lane(&place).under_way += 1;
+        self.demand.add_one();
+        place
     }
 
-    pub fn tick(&mut self, workflows: &Workflows, context: &Context) {
-        let Admission { overall, suspects, bottlenecks, outages, has_full_bottleneck, turned_away, .. } = self;
-        let (now, settings) = (context.now, &context.settings);
-        overall.tick();
-        turned_away.tick(now);
-        suspects.review(now).into_iter().for_each(|shard| bottlenecks.suspect(shard, now));
-        bottlenecks.tick(now, settings);
-        let runs = workflows.live();
-        if bottlenecks.could_be_filled_by(runs.len(), settings) {
-            // Older runs may be waiting for some other shard that has stopped, and would keep the window shut for good.
-            let recent = runs.clone().rev().take_while(|run| now - run.since < 4 * settings.resend_after());
-            bottlenecks.count(bound_for(recent, context).map(|(shard, _)| shard));
-        }
-        if workflows.stalled() >= MOST_LIVE_RUNS / 2 {
-            outages.review(bound_for(runs, context), now);
-        } else {
-            outages.forget();
-        }
-        *has_full_bottleneck = bottlenecks.is_any_full(settings);
+    pub fn leave(&mut self, place: Place) {
+        self.lane(&place).under_way -= 1;
     }
-}
 
-/// Each shard that these hops pass, once.
-fn route_of(hops: &[Hop], context: &Context) -> SmallVec<[ShardId; 10]> {
-    let mut route: SmallVec<[_; 10]> = hops.iter().map(|&hop| context.routed(hop).shard).collect();
-    route.sort_unstable();
-    route.dedup();
-    route
-}
+    pub fn chain_returned(&mut self, trip: Trip, route: impl FnOnce() -> Route) {
+        self.slowest = self.slowest.max(trip.away.min(LONGEST_COUNTED));
+        let is_late = trip.delay > self.main.late_after(self.target);
+        let mut place = Place(None);
+        if is_late || self.suspects.is_watching() || !self.lanes.is_empty() {
+            let route = route();
+            place = Place(self.lane_of(&route));
+            self.suspects.heard_from(&route, !is_late, trip.sent + trip.away);
+            // A request can be refused only for where it goes first. A shard that has a window is dealt with.
+            if trip.is_first && (place.0.is_none() || !self.lane(&place).has_window()) {
+                self.suspects.count(&route, is_late);
+            }
+        }
+        // A workflow of nine chains is as late as the latest of them.
+        if trip.is_first || is_late {
+            let target = self.target;
+            self.lane(&place).chain_returned(trip, target);
+        }
+    }
 
-/// Each shard on the route of each chain of these runs, and when that run began. Children are left out: one may take
-/// days, and be in nobody's way.
-fn bound_for<'a>(runs: impl Iterator<Item = &'a Run>, context: &Context) -> impl Iterator<Item = (ShardId, Micros)> {
-    let chains = runs.flat_map(|run| run.progress.sent.iter().map(|sent| (&sent.command.hops, run.since)));
-    let of_steps = chains.filter(|(hops, _)| !context.application.is_workflow(hops[0].handler));
-    of_steps.flat_map(|(hops, since)| route_of(hops, context).into_iter().map(move |shard| (shard, since)))
-}
+    pub fn chain_overdue(&mut self, route: &[ShardId]) {
+        self.suspects.count_overdue(route);
+    }
 
-/// Runs a workflow's code up to its first wait, without sending or logging anything, to see where it would go.
-fn first_stops(start: &Start, context: &Context) -> Vec<ShardId> {
-    let execution = context.application.begin(start.workflow(), start.id(), start.input.clone(), &context.layout);
-    let mut trial = Progress { execution, ..Progress::default() };
-    // Code that fails here will fail again in earnest, and be reported then.
-    _ = trial.advance(&context.application);
-    trial.sent.iter().flat_map(|sent| route_of(&sent.command.hops, context)).collect()
+    /// Some shard has a new leader. Clients who were held up by whatever caused that will come all at once.
+    pub fn note_failover(&mut self, now: Micros) {
+        self.demand.expect_stragglers(now);
+    }
+
+    /// A run that is this old is waiting for something other than its turn, and gives up its place.
+    pub fn overdue_after(&self) -> Micros {
+        self.least_timeout + self.resend_delay()
+    }
+
+    /// How much longer than usual to wait before a chain is sent again. Copies of slow chains would only slow them more.
+    pub fn resend_delay(&self) -> Micros {
+        2 * self.slowest.saturating_sub(self.target)
+    }
+
+    pub fn tick(&mut self, now: Micros) {
+        self.last_tick = now;
+        self.slowest -= self.slowest / 16;
+        self.turned_away.tick(now);
+        let is_surge = self.demand.review(now);
+        self.main.review(is_surge, true, self.target, now);
+        for (shard, share) in self.suspects.review(now) {
+            self.lanes.entry(shard).or_insert_with(|| self.main.split_off(share, now)).suspect(now);
+        }
+        // While the whole cluster is overloaded, a slow shard's delay is not all its own.
+        let may_learn = !self.main.has_window();
+        self.lanes.retain(|&shard, lane| {
+            lane.is_stopped = self.suspects.is_stopped(shard);
+            lane.review(is_surge, may_learn, self.target, now);
+            !lane.is_retired(now) || lane.under_way > 0
+        });
+    }
+
+    /// Of several slow shards on a route, the worst: the others may only be on the way to it.
+    fn lane_of(&self, route: &[ShardId]) -> Option<ShardId> {
+        let lanes = route.iter().filter_map(|shard| self.lanes.get_key_value(shard));
+        let lanes = lanes.filter(|(_, lane)| !lane.is_retired(self.last_tick));
+        let badness = |&(&shard, lane): &(&ShardId, &Lane)| {
+            (lane.is_stopped, lane.has_window(), std::cmp::Reverse(self.suspects.last_prompt(shard)))
+        };
+        lanes.max_by_key(badness).map(|(&shard, _)| shard)
+    }
+
+    fn lane(&mut self, place: &Place) -> &mut Lane {
+        match place.0 {
+            Some(shard) => self.lanes.get_mut(&shard).expect("a lane lasts as long as its places"),
+            None => &mut self.main,
+        }
+    }
 }

@@ -1,78 +1,75 @@
-//! A limit on the work that is under way. It shrinks while most chains come back late, and grows again while most do not.
+//! A limit on the runs under way, which each chain that comes back moves towards the size that gives the target delay.
+//!
+//! A new run gets in only when an old one leaves, so a cluster that slows down is at once given less.
 
-use std::cmp::Ordering;
+use crate::Micros;
 
-use crate::{MILLISECOND, Micros, Settings};
-
-/// With an 8 ms flush. The widest rides out a hiccup of a tenth of a second at full speed.
-const NARROWEST: usize = 128;
-const WIDEST: usize = 4_096;
-
-/// The longest that a chain may spend outside flushes. Any more, and it would be sent again before it counted as late.
-pub const MOST_ALLOWANCE: Micros = 180 * MILLISECOND;
-
-/// How long a refused client tries to earn a place beyond the window. It can earn a thousand.
-const WAIT_FOR_A_PLACE: Micros = 16 * MILLISECOND;
-const LONGEST_COUNTED_WAIT: Micros = 16_000 * MILLISECOND;
+/// The share of its error that the size makes up in one round trip. More would overshoot.
+const GAIN: f32 = 0.5;
 
 pub struct Window {
-    size: usize,
-    /// Chains that came back since the last tick.
-    in_time: usize,
-    late: usize,
-}
-
-impl Default for Window {
-    fn default() -> Window {
-        Window { size: WIDEST, in_time: 0, late: 0 }
-    }
-}
-
-/// The flushes that a chain waits for, one after another.
-fn flush_time(settings: &Settings) -> Micros {
-    settings.flush * if settings.speculate { 1 } else { 10 }
-}
-
-/// How much of a chain's time counts against its allowance.
-pub fn spent_of(took: Micros, settings: &Settings) -> Micros {
-    took.saturating_sub(2 * flush_time(settings))
-}
-
-pub fn is_late_on_any_network(took: Micros, settings: &Settings) -> bool {
-    spent_of(took, settings) > MOST_ALLOWANCE
+    size: f32,
+    since: Micros,
+    /// The last time that it had room for more than one.
+    last_wider: Micros,
 }
 
 impl Window {
-    pub fn half_open() -> Window {
-        Window { size: WIDEST / 2, ..Window::default() }
+    pub fn new(size: f32, now: Micros) -> Window {
+        Window { size: size.max(1.0), since: now, last_wider: now }
     }
 
-    pub fn chain_returned(&mut self, is_late: bool) {
-        *if is_late { &mut self.late } else { &mut self.in_time } += 1;
+    pub fn size(&self) -> usize {
+        self.size as usize
     }
 
-    pub fn tick(&mut self) {
-        let size = match self.late.cmp(&self.in_time) {
-            Ordering::Greater => self.size - self.size / 6,
-            Ordering::Less => self.size + self.size / 10,
-            Ordering::Equal => self.size,
-        };
-        *self = Window { size: size.clamp(NARROWEST, WIDEST), ..Window::default() };
+    pub fn since(&self) -> Micros {
+        self.since
     }
 
-    pub fn is_narrowest(&self) -> bool {
-        self.size == NARROWEST
+    pub fn adjust(&mut self, delay: Micros, target: Micros, under_way: usize, now: Micros) {
+        let error = (target as f32 - delay as f32) / target.max(delay) as f32;
+        if error < 0.0 {
+            self.size = (self.size + GAIN * error).max(1.0);
+        } else if 2 * under_way >= self.size() {
+            // The second term is the same in a round trip for every home, and so evens out their shares.
+            self.size += GAIN * (error + 1.0 / self.size);
+        }
+        self.last_wider = if self.size() > 1 { now } else { self.last_wider };
     }
 
-    pub fn is_widest(&self) -> bool {
-        self.size == WIDEST
+    pub fn narrowest_for(&self, now: Micros) -> Micros {
+        if self.size() > 1 { 0 } else { now - self.last_wider }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TARGET: Micros = 26_000;
+
+    /// A round trip through a server that does one run a millisecond, and is 10 ms away.
+    fn round_trip(windows: &mut [Window]) -> Micros {
+        let delay = (1_000 * windows.iter().map(Window::size).sum::<usize>() as Micros).max(10_000);
+        for window in windows {
+            (0..window.size()).for_each(|_| window.adjust(delay, TARGET, window.size(), 0));
+        }
+        delay
     }
 
-    /// For a client that has been trying for `waited`. Those who have waited longest fill the window past its size,
-    /// which keeps newcomers out until their own turn comes.
-    pub fn is_full_after(&self, waited: Micros, under_way: usize, settings: &Settings) -> bool {
-        let earned = (waited.min(LONGEST_COUNTED_WAIT) / WAIT_FOR_A_PLACE) as usize;
-        let scale = (flush_time(settings) / (8 * MILLISECOND)).max(1);
-        under_way >= (self.size + earned) * scale as usize
+    #[test]
+    fn homes_that_start_far_apart_come_to_share_a_server_evenly_at_about_the_target_delay() {
+        let mut windows = [Window::new(1.0, 0), Window::new(500.0, 0)];
+        (0..200).for_each(|_| _ = round_trip(&mut windows));
+        assert!((20_000..32_000).contains(&round_trip(&mut windows)));
+        assert!(windows[0].size().abs_diff(windows[1].size()) <= 4);
+    }
+
+    #[test]
+    fn a_window_that_is_hardly_used_does_not_grow() {
+        let mut window = Window::new(100.0, 0);
+        (0..1_000).for_each(|_| window.adjust(1_000, TARGET, 10, 0));
+        assert_eq!(window.size(), 100);
     }
 }

@@ -69,13 +69,13 @@ impl Effects {
         let call = Call { chain, intent, since, called: None, unclear_answers: 0 };
         // After a rollback, the step's earlier call may not have left the barrier yet.
         if let Some(earlier) = self.open.insert(call.chain.step(), call) {
-            self.rooms.leave(next_hop(&earlier.chain).handler);
+            self.rooms.leave(next_hop(&earlier.chain).handler, earlier.called.is_some());
         }
     }
 
     fn end(&mut self, step: StepId) -> Call {
         let call = self.open.remove(&step).expect("a call ends once");
-        self.rooms.leave(next_hop(&call.chain).handler);
+        self.rooms.leave(next_hop(&call.chain).handler, call.called.is_some());
         call
     }
 
@@ -171,7 +171,10 @@ impl Effects {
             return drop(self.end(step));
         }
         let Call { chain, called, .. } = self.open.get_mut(&step).expect("the call is open");
-        called.get_or_insert(context.now);
+        if called.is_none() {
+            *called = Some(context.now);
+            self.rooms.called(next_hop(chain).handler);
+        }
         let ticket = context.new_ticket(executor.shard());
         let call = OutsideCall { effect: next_hop(chain).handler, step, kind, input: chain.input.clone() };
         self.tickets.insert(ticket, step);
@@ -216,6 +219,7 @@ impl Effects {
             }
             (outcome, footprint) => {
                 let call = self.end(step);
+                self.rooms.answered(handler, call.called.map_or(0, |called| context.now - called));
                 self.conclude(call, outcome, footprint, executor, context);
             }
         }

@@ -10,7 +10,11 @@ use crate::{
 };
 
 /// Any open call may be left in doubt by a failover, so a backlog must wait before its intents are logged, not after.
-const MOST_OPEN_CALLS: usize = 1_024;
+const LEAST_ROOM: usize = 1_024;
+/// An outside that answers slowly, but does answer, earns more room for calls that have been made: up to this much.
+const MOST_EARNED: usize = 32 * LEAST_ROOM;
+/// A quicker outside has no use for it, and would only be flooded after each stall.
+const SLOW_ANSWER: Micros = 50 * MILLISECOND;
 
 #[derive(Default)]
 pub struct Rooms(BTreeMap<HandlerId, Room>);
@@ -18,26 +22,49 @@ pub struct Rooms(BTreeMap<HandlerId, Room>);
 #[derive(Default)]
 struct Room {
     open_calls: usize,
+    /// Those of them that have not been made yet.
+    intents: usize,
+    earned: usize,
     /// Steps that found it full, and when. Nothing of them is logged yet.
     backlog: Queue<(Micros, Box<Handoff>)>,
 }
 
-/// A call stays open for at least a flush, so a very slow disk needs more of them.
-fn capacity(env: &Environment) -> usize {
-    MOST_OPEN_CALLS * (env.settings.flush / (100 * MILLISECOND)).max(1) as usize
+impl Room {
+    fn is_full(&self, env: &Environment) -> bool {
+        // A call stays open for at least a flush, so a very slow disk needs more of them.
+        let least = LEAST_ROOM * (env.settings.flush / (100 * MILLISECOND)).max(1) as usize;
+        self.intents >= least || self.open_calls >= least + self.earned
+    }
 }
 
 impl Rooms {
     pub fn is_full(&self, effect: HandlerId, env: &Environment) -> bool {
-        self.0.get(&effect).is_some_and(|room| room.open_calls >= capacity(env))
+        self.0.get(&effect).is_some_and(|room| room.is_full(env))
     }
 
     pub fn enter(&mut self, effect: HandlerId) {
-        self.0.entry(effect).or_default().open_calls += 1;
+        let room = self.0.entry(effect).or_default();
+        (room.open_calls, room.intents) = (room.open_calls + 1, room.intents + 1);
     }
 
-    pub fn leave(&mut self, effect: HandlerId) {
-        self.0.get_mut(&effect).expect("the call has entered").open_calls -= 1;
+    pub fn called(&mut self, effect: HandlerId) {
+        self.of(effect).intents -= 1;
+    }
+
+    /// A call got a clear answer after so long. While the room is in use, it triples in the time that a call takes.
+    pub fn answered(&mut self, effect: HandlerId, took: Micros) {
+        let room = self.of(effect);
+        let is_needed = took >= SLOW_ANSWER && 2 * room.open_calls >= LEAST_ROOM + room.earned;
+        room.earned = if is_needed { (room.earned + 2).min(MOST_EARNED) } else { room.earned.saturating_sub(1) };
+    }
+
+    pub fn leave(&mut self, effect: HandlerId, was_called: bool) {
+        let room = self.of(effect);
+        (room.open_calls, room.intents) = (room.open_calls - 1, room.intents - usize::from(!was_called));
+    }
+
+    fn of(&mut self, effect: HandlerId) -> &mut Room {
+        self.0.get_mut(&effect).expect("the call has entered")
     }
 
     pub fn queue(&mut self, since: Micros, chain: Box<Handoff>) {
@@ -53,10 +80,9 @@ impl Rooms {
 
     /// A step that need wait no longer: there is room for it, or its deadline has passed.
     pub fn next_due(&mut self, env: &Environment) -> Option<(Micros, Box<Handoff>)> {
-        self.0.iter_mut().find_map(|(&effect, Room { open_calls, backlog })| {
-            backlog.pop_if(|(since, _)| {
-                *open_calls < capacity(env) || env.application.call_limits(effect).is_late(*since, env.now)
-            })
+        self.0.iter_mut().find_map(|(&effect, room)| {
+            let has_room = !room.is_full(env);
+            room.backlog.pop_if(|(since, _)| has_room || env.application.call_limits(effect).is_late(*since, env.now))
         })
     }
 }

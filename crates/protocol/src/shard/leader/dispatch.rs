@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use super::Leader;
 use crate::{
-    HandlerId, Micros, Response, ShardRequest, Unavailable, Until,
+    HandlerId, Micros, Response, ShardRequest, Until,
     application::StepKind,
     context::Context,
     message::{ClientId, Handoff, LeaderMessage},
@@ -24,11 +24,7 @@ impl Leader {
         }
         match work {
             LeaderMessage::Chain(chain) => self.run_step(context.now, chain, context),
-            LeaderMessage::Return(back) => {
-                if let Some(time) = self.workflows.take_result(*back, &mut self.executor, context) {
-                    self.admission.time_chain(&time, context);
-                }
-            }
+            LeaderMessage::Return(back) => self.workflows.take_result(*back, &mut self.executor, context),
             LeaderMessage::Request { client, request } => self.answer(client, request, context),
             LeaderMessage::Delegated { client, request } => self.answer_here(client, request, context),
             _ => {}
@@ -37,7 +33,7 @@ impl Leader {
 
     /// Carries out a step at most once. `since` is when it reached this shard, from which an effect's deadline counts.
     pub(super) fn run_step(&mut self, since: Micros, mut chain: Box<Handoff>, context: &mut Context) {
-        let Leader { executor, workflows, effects, admission, watermarks, split, .. } = self;
+        let Leader { executor, workflows, effects, watermarks, split, .. } = self;
         let (step, handler) = (chain.step(), next_hop(&chain).handler);
         if let Fate::Lost(lost) = context.fates.prune(&mut chain.trail.tag) {
             return match chain.done {
@@ -70,7 +66,7 @@ impl Leader {
             }
             (Some(_), _) | (None, None) => refuse_unsupported(executor.shard(), &chain, context),
             (None, Some(StepKind::Workflow)) => {
-                workflows.run_child(chain, admission.has_room_for_child(workflows), executor, context);
+                workflows.run_child(chain, executor, context);
             }
             (None, Some(kind @ (StepKind::AtMostOnce | StepKind::Idempotent))) => {
                 effects.intend(since, chain, kind, executor, context);
@@ -121,12 +117,11 @@ impl Leader {
         until: Until,
         context: &mut Context,
     ) {
-        let Leader { executor, workflows, admission, .. } = self;
+        let Leader { executor, workflows, .. } = self;
         let Some(start) = workflows.answer_about(client, subject, input, until, executor, context) else { return };
-        if admission.admits(&start, workflows, context) {
-            workflows.start_for(client, start, until, executor, context);
-        } else {
-            context.respond(client, Response::Unavailable(Unavailable::Overloaded));
+        match workflows.admit(&start, context) {
+            Ok(()) => workflows.start_for(client, start, until, executor, context),
+            Err(why) => context.respond(client, Response::Unavailable(why)),
         }
     }
 

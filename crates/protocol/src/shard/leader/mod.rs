@@ -8,8 +8,8 @@ mod replica;
 use bytes::Bytes;
 
 use super::{
-    admission::Admission, backup::Backup, effects::Effects, executor::Executor, queue::Queue, split::Split,
-    watermarks::Watermarks, workflows::Workflows,
+    backup::Backup, effects::Effects, executor::Executor, queue::Queue, split::Split, watermarks::Watermarks,
+    workflows::Workflows,
 };
 use crate::{
     NodeId, Response, ShardId, ShardRequest, Unavailable,
@@ -23,7 +23,6 @@ pub struct Leader {
     executor: Executor,
     workflows: Workflows,
     effects: Effects,
-    admission: Admission,
     watermarks: Watermarks,
     split: Split,
     backup: Backup,
@@ -42,7 +41,6 @@ impl Leader {
             workflows: Workflows::recover(&mut executor, context),
             executor,
             effects: Effects::default(),
-            admission: Admission::default(),
             watermarks: Watermarks::default(),
             split,
             backup: Backup::default(),
@@ -142,7 +140,6 @@ impl Leader {
         }
         self.watermarks.ask_if_stalled(&self.executor, &self.effects, context);
         self.workflows.tick(&mut self.executor, context);
-        self.admission.tick(&self.workflows, context);
         self.workflows.expire_endings(self.takes_work(context), &mut self.executor, context);
         self.effects.resolve_unclear_calls(&mut self.executor, context);
         self.split.tick(self.takes_work(context), &self.effects, &mut self.executor, context);

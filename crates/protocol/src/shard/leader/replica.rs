@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use super::Leader;
 use crate::{
-    Incarnation, Message, Micros, NodeId, Response,
+    Incarnation, Message, NodeId, Response,
     context::{Context, Environment},
     log::EntryId,
     message::ClientId,
@@ -53,14 +53,6 @@ impl Leader {
 
     pub fn wants_sweep(&self) -> bool {
         self.executor.wants_sweep()
-    }
-
-    pub fn sent_heartbeat(&mut self, now: Micros) {
-        self.admission.round_trip.sent_heartbeat(now);
-    }
-
-    pub fn heartbeat_answered(&mut self, now: Micros) {
-        self.admission.round_trip.heartbeat_answered(now);
     }
 
     pub fn set_draining(&mut self, is_draining: bool) {

@@ -13,7 +13,7 @@ use crate::{
     codec,
     context::Context,
     message::{Handoff, LeaderMessage},
-    shard::{chain::next_hop, executor::Executor},
+    shard::{admission::Admission, chain::next_hop, executor::Executor},
     speculation::Tag,
     state_machine::{Head, Start},
 };
@@ -23,7 +23,7 @@ const MOST_PARENTS: usize = 64;
 
 impl Workflows {
     /// Without room for another run, a step that would start one is dropped, and its parent sends it again.
-    pub fn run_child(&mut self, chain: Box<Handoff>, has_room: bool, executor: &mut Executor, context: &mut Context) {
+    pub fn run_child(&mut self, chain: Box<Handoff>, executor: &mut Executor, context: &mut Context) {
         let step = codec::decode::<ChildStep>(&chain.input).ok().filter(|step| step.id.len() <= KEY_BYTES);
         let Some(ChildStep { id, input, purpose, awaited_at }) = step else {
             let why = format!("a child's id may have {KEY_BYTES} bytes at most");
@@ -57,7 +57,7 @@ impl Workflows {
                 Purpose::Start | Purpose::Cancel => Ok(Bytes::new()),
             };
             executor.hand_on(chain, outcome, context);
-        } else if has_room {
+        } else if Admission::has_room_for_child(self.live.len()) {
             let is_in_doubt = is_listed || chain.trail.is_in_doubt;
             let run = self.start_run(Start { key, input, parent: asker, is_in_doubt }, Some(&chain), executor, context);
             self.serve_parent(run, chain, purpose, executor, context);

@@ -29,15 +29,15 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use self::retention::Retention;
-pub use self::{
-    progress::Progress,
-    runs::ChainTime,
-    unsupported::{Unsupported, refuse_unsupported},
+pub use self::unsupported::{Unsupported, refuse_unsupported};
+use self::{progress::Progress, retention::Retention};
+use super::{
+    admission::{Admission, Place},
+    executor::Executor,
+    watermarks::LONG,
 };
-use super::{executor::Executor, watermarks::LONG};
 use crate::{
-    Incarnation, Micros, Point, RunId, ShardId, StepId, WallTime,
+    Incarnation, Micros, Point, RunId, ShardId, StepId, Unavailable, WallTime,
     context::{Context, Environment},
     message::{ClientId, Handoff, LeaderMessage},
     state_machine::{Aging, LowWatermark, Start},
@@ -52,18 +52,19 @@ pub struct Workflows {
     next_serial: u64,
     /// Runs up to this one have been waiting unusually long. No tick looks at them, unless the agenda says so.
     stalled_through: Option<RunId>,
-    stalled: usize,
     /// When stalled runs may have a chain to send again.
     agenda: BTreeSet<(Micros, RunId)>,
     /// When runs have an awaitable to be completed, and how many were since the last tick.
     alarms: BTreeSet<(WallTime, RunId)>,
     alarms_rung: usize,
     retention: Retention,
+    admission: Admission,
 }
 
 pub struct Run {
     pub start: Start,
-    pub since: Micros,
+    since: Micros,
+    place: Option<Place>,
     /// Who waits for the end, and since when.
     clients: SmallVec<[(ClientId, Micros); 1]>,
     /// Likewise the steps of other workflows.
@@ -88,6 +89,7 @@ impl Run {
         Box::new(Run {
             start,
             since,
+            place: None,
             clients: SmallVec::new(),
             parents: vec![],
             first_action: None,
@@ -111,11 +113,11 @@ impl Workflows {
             by_key: FxHashMap::default(),
             next_serial: 0,
             stalled_through: None,
-            stalled: 0,
             agenda: BTreeSet::new(),
             alarms: BTreeSet::new(),
             alarms_rung: 0,
             retention: Retention::new(&executor.head().aging, context),
+            admission: Admission::new(context.now, &context.settings),
         };
         // Replaying the rewound runs ahead of the rest would send chains whose low watermark passes runs not yet
         // listed.
@@ -126,17 +128,18 @@ impl Workflows {
 
     pub fn tick(&mut self, executor: &mut Executor, context: &mut Context) {
         self.send_overdue_chains(executor, context);
+        self.admission.tick(context.now);
         self.alarms_rung = 0;
     }
 
-    /// Oldest first.
-    pub fn live(&self) -> impl DoubleEndedIterator<Item = &Run> + ExactSizeIterator + Clone {
+    pub fn live(&self) -> impl Iterator<Item = &Run> {
         self.live.values().map(Box::as_ref)
     }
 
-    /// How many of the live runs have been waiting unusually long.
-    pub fn stalled(&self) -> usize {
-        self.stalled
+    /// Whether a client may start this workflow now.
+    pub fn admit(&mut self, start: &Start, context: &Context) -> Result<(), Unavailable> {
+        let route = || Progress::try_out(start, context).route(context);
+        self.admission.admit(&start.key, self.live.len(), route, context.now)
     }
 
     pub fn expire_endings(&mut self, may_log: bool, executor: &mut Executor, context: &mut Context) {
@@ -159,9 +162,9 @@ impl Workflows {
 
     /// Its end is settled or its start discarded, so low watermarks may pass it.
     fn remove_run(&mut self, id: RunId) -> Option<Box<Run>> {
-        let run = self.live.remove(&id)?;
+        let mut run = self.live.remove(&id)?;
         self.by_key.remove(&run.start.key);
-        self.stalled -= usize::from(Some(id) <= self.stalled_through);
+        run.place.take().into_iter().for_each(|place| self.admission.leave(place));
         run.alarm.into_iter().for_each(|time| _ = self.alarms.remove(&(time, id)));
         Some(run)
     }

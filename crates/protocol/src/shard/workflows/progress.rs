@@ -6,9 +6,11 @@ use super::unsupported::Obstacle;
 use crate::{
     Application, Micros, Outcome,
     application::{Command, Execution, Occurrence},
-    message::ChainResult,
+    context::Context,
+    message::{ChainResult, Hop},
+    shard::admission::Route,
     speculation::Tag,
-    state_machine::{Ending, StepDigest, Write},
+    state_machine::{Ending, Start, StepDigest, Write},
 };
 
 #[derive(Default)]
@@ -41,10 +43,35 @@ pub struct Sent {
     pub resends: u8,
     /// Zero until it is first sent.
     pub due: Micros,
+    pub first_sent: Micros,
     pub obstacle: Option<Box<Obstacle>>,
 }
 
+/// Each shard that these hops pass, once.
+pub fn route_of<'a>(hops: impl IntoIterator<Item = &'a Hop>, context: &Context) -> Route {
+    let mut route = Route::new();
+    for shard in hops.into_iter().map(|&hop| context.routed(hop).shard) {
+        route.extend((!route.contains(&shard)).then_some(shard));
+    }
+    route
+}
+
 impl Progress {
+    /// Runs a workflow's code up to its first wait, without sending or logging anything, to see where it would go.
+    pub fn try_out(start: &Start, context: &Context) -> Progress {
+        let execution = context.application.begin(start.workflow(), start.id(), start.input.clone(), &context.layout);
+        let mut trial = Progress { execution, ..Progress::default() };
+        // Code that fails here will fail again in earnest, and be reported then.
+        _ = trial.advance(&context.application);
+        trial
+    }
+
+    /// Where its chains are bound. Children are left out: one may take days, and be in nobody's way.
+    pub fn route(&self, context: &Context) -> Route {
+        let chains = self.sent.iter().map(|sent| &sent.command.hops);
+        route_of(chains.filter(|hops| !context.application.is_workflow(hops[0].handler)).flatten(), context)
+    }
+
     /// Runs the code as far as it goes. An error says why it cannot go on.
     pub fn advance(&mut self, application: &Application) -> Result<(), String> {
         let Some(execution) = &mut self.execution else { return Ok(()) };
@@ -60,7 +87,15 @@ impl Progress {
                     "its code asks for `{steps}` at step {position}, but up to there its journal has other steps or keys"
                 ));
             }
-            self.sent.push(Sent { position, command, tag: self.tag.clone(), resends: 0, due: 0, obstacle: None });
+            self.sent.push(Sent {
+                position,
+                command,
+                tag: self.tag.clone(),
+                resends: 0,
+                due: 0,
+                first_sent: 0,
+                obstacle: None,
+            });
         }
         Ok(())
     }

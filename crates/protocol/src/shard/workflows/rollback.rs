@@ -15,6 +15,7 @@ use crate::{
 impl Workflows {
     /// These shards have new leaders, and so new cuts.
     pub fn learn_cuts(&mut self, shards: &[ShardId], executor: &mut Executor, context: &mut Context) {
+        self.admission.note_failover(context.now);
         let rewound = self.sweep(executor, context);
         self.send_again_through(shards, &rewound, executor, context);
     }

@@ -1,33 +1,22 @@
 //! Driving the workflows whose home is this shard: journal a result, run the code, and wait for its end.
 
-use super::{Run, Workflows, progress::Progress, tracing::trace_advance};
+use super::{
+    Run, Workflows,
+    progress::{Progress, route_of},
+    tracing::trace_advance,
+};
 use crate::{
-    Event, Micros, Response, RunId,
-    application::Command,
-    codec,
+    Event, Response, RunId, codec,
     context::Context,
-    message::{Handoff, Hop, Return},
+    message::{Handoff, Return},
     shard::{
+        admission::Trip,
         chain::origin,
         executor::{Executor, Then},
     },
     speculation::Fate,
     state_machine::{Ending, Origin, Record, Start, Write},
 };
-
-/// A chain that has come back.
-pub struct ChainTime {
-    command: Command,
-    succeeded: u32,
-    /// Without the time spent in outside calls.
-    pub took: Micros,
-}
-
-impl ChainTime {
-    pub fn visited(&self) -> &[Hop] {
-        &self.command.hops[..self.command.hops.len().min(self.succeeded as usize + 1)]
-    }
-}
 
 impl Workflows {
     pub(super) fn start_run(
@@ -52,6 +41,8 @@ impl Workflows {
         let previous = parent.map_or(self.shard, |parent| parent.trail.previous);
         let origin = Origin { run: id, attempt: 0, previous, listener: self.shard };
         self.advance(origin, Some(Write::Start(start)), executor, context);
+        let run = self.live.get_mut(&id).expect("it has just begun");
+        run.place = Some(self.admission.enter(|| run.progress.route(context)));
         id
     }
 
@@ -64,30 +55,31 @@ impl Workflows {
         }
     }
 
-    /// Says how long the chain took, if that says anything about the cluster.
     pub fn take_result(
         &mut self,
         Return { mut trail, result }: Return,
         executor: &mut Executor,
         context: &mut Context,
-    ) -> Option<ChainTime> {
+    ) {
         if let Fate::Lost(lost) = context.fates.prune(&mut trail.tag) {
             // Until a child's home knows the cut, it would answer each retry with the same orphan.
             context.tell_descriptor(context.leader_of(trail.previous), lost.shard);
-            self.refuse_orphan(&trail, lost, context);
-            return None;
+            return self.refuse_orphan(&trail, lost, context);
         }
-        let run = self.live.get_mut(&trail.run)?;
-        let command = run.progress.accept(trail.position, &result)?.command;
+        let Some(run) = self.live.get_mut(&trail.run) else { return };
+        let Some(sent) = run.progress.accept(trail.position, &result) else { return };
         run.discarded |= trail.discarded;
         run.progress.tag.merge(&trail.tag);
         run.progress.unannounced |= !trail.announced || trail.listener != self.shard;
-        // A child may take days.
-        let is_child = context.application.is_workflow(result.last);
-        let time = ChainTime { command, succeeded: result.succeeded, took: trail.time_taken(context.now) };
+        // How long a child takes says nothing about the cluster.
+        if !context.application.is_workflow(result.last) {
+            let (delay, is_first) = (trail.time_taken(context.now), run.progress.lines == 1);
+            let trip = Trip { sent: sent.first_sent, away: context.now - sent.first_sent, delay, is_first };
+            let visited = sent.command.hops.iter().take(result.succeeded as usize + 1);
+            self.admission.chain_returned(trip, || route_of(visited, context));
+        }
         let origin = Origin { attempt: trail.attempt, listener: self.shard, ..origin(&trail) };
         self.advance(origin, Some(Write::Journal { position: trail.position, result }), executor, context);
-        (!is_child).then_some(time)
     }
 
     /// One action of a run: the code goes on from what it has just been given, if anything, and that is logged.

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, ops::Bound};
 use super::{Run, Workflows, progress::Sent};
 use crate::{
     RunId, ShardId,
-    context::{Context, Environment},
+    context::Context,
     message::{Handoff, Hops, LeaderMessage, Trail},
     shard::{chain::listener, executor::Executor},
 };
@@ -19,7 +19,7 @@ impl Workflows {
         context: &mut Context,
     ) {
         let (home, watermark, incarnation) = (self.shard, self.plain_watermark(), self.incarnation);
-        let action_count = executor.action_count();
+        let (action_count, resend_delay) = (executor.action_count(), self.admission.resend_delay());
         for which in 0..self.run(id).progress.sent.len() {
             let Run { start, attempt, progress, .. } = self.run(id);
             let sent = &mut progress.sent[which];
@@ -30,7 +30,8 @@ impl Workflows {
             // A child may take days, and answers unasked when it ends.
             let is_long_child = sent.resends > 3 && context.application.is_workflow(sent.command.hops[0].handler);
             let pause = context.settings.resend_after() << sent.resends.min(if is_long_child { 7 } else { 3 });
-            sent.due = context.now + context.random.u64(pause..pause + pause / 4);
+            sent.first_sent = if sent.due == 0 { context.now } else { sent.first_sent };
+            sent.due = context.now + resend_delay + context.random.u64(pause..pause + pause / 4);
             context.fates.prune(&mut sent.tag);
 
             let ahead: Hops = sent.command.hops.iter().rev().map(|&hop| context.routed(hop)).collect();
@@ -78,13 +79,16 @@ impl Workflows {
         overdue.into_iter().for_each(|id| self.send_chains(id, count_resend, executor, context));
     }
 
-    fn note_stalled_runs(&mut self, env: &Environment) {
-        let Workflows { incarnation, live, stalled_through, stalled, agenda, .. } = self;
+    fn note_stalled_runs(&mut self, context: &Context) {
+        let Workflows { incarnation, live, stalled_through, agenda, admission, .. } = self;
+        let overdue_after = admission.overdue_after();
         let is_stalled =
-            |id: &RunId, run: &Run| id.incarnation < *incarnation || env.now - run.since >= env.settings.resend_after();
+            |id: &RunId, run: &Run| id.incarnation < *incarnation || context.now - run.since >= overdue_after;
         let unnoted = (stalled_through.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
-        for (&id, run) in live.range(unnoted).take_while(|(id, run)| is_stalled(id, run)) {
-            (*stalled_through, *stalled) = (Some(id), *stalled + 1);
+        for (&id, run) in live.range_mut(unnoted).take_while(|(id, run)| is_stalled(id, run)) {
+            *stalled_through = Some(id);
+            run.place.take().into_iter().for_each(|place| admission.leave(place));
+            admission.chain_overdue(&run.progress.route(context));
             agenda.extend(run.progress.sent.iter().map(|sent| (sent.due, id)));
         }
     }

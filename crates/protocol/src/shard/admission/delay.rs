@@ -1,0 +1,134 @@
+//! Telling an overload from the other things that make chains late: a stall, which passes, and distance, which no
+//! refusal would shorten.
+
+use crate::{MILLISECOND, Micros, SECOND};
+
+/// Fewer chains than this could be late by chance.
+const LEAST_ROUND: usize = 16;
+/// A queue shorter than this is not worth a refusal, which costs its client a second.
+const LONG_QUEUE: Micros = 100 * MILLISECOND;
+/// Time for a stall's backlog to be worked off, or for a slow machine to lose its leaders.
+const WAIT_OUT: Micros = 2 * SECOND;
+/// Chains that are all equally late for this long have further to go.
+const LEVEL_FOR: Micros = 500 * MILLISECOND;
+
+/// One chain's way, from its home and back.
+#[derive(Clone, Copy)]
+pub struct Trip {
+    pub sent: Micros,
+    pub away: Micros,
+    /// The part of that which was not spent in outside calls, or before the chain was sent again.
+    pub delay: Micros,
+    /// Whether it was its run's first.
+    pub is_first: bool,
+}
+
+/// The delays of the chains that came back in one tick, or in as many as it took for enough of them.
+#[derive(Clone, Copy)]
+pub struct Round {
+    quickest: Micros,
+    lower_quartile: Micros,
+    /// The upper quartile.
+    pub typical: Micros,
+}
+
+#[derive(Default)]
+pub struct Delay {
+    samples: Vec<Micros>,
+    /// What chains take with no queue, if that has been found to be past the target.
+    distance: Option<Micros>,
+    late: Option<LateSpell>,
+}
+
+/// Rounds in a row that were late.
+struct LateSpell {
+    least_typical: Micros,
+    /// The quickest chain since some moment.
+    quickest: (Micros, Micros),
+    long_queue_since: Option<Micros>,
+}
+
+impl Delay {
+    pub fn late_after(&self, target: Micros) -> Micros {
+        target + self.distance.map_or(0, |distance| distance + distance / 4)
+    }
+
+    pub fn add(&mut self, delay: Micros) {
+        self.samples.push(delay);
+    }
+
+    pub fn end_round(&mut self, target: Micros) -> Option<Round> {
+        let count = Some(self.samples.len()).filter(|&count| count >= LEAST_ROUND)?;
+        let (quicker, &mut typical, _) = self.samples.select_nth_unstable(count * 3 / 4);
+        let (quickest, &mut lower_quartile, _) = quicker.select_nth_unstable(count / 4);
+        let round = Round { quickest: *quickest.iter().min()?, lower_quartile, typical };
+        self.samples.clear();
+        self.distance = self.distance.filter(|_| typical > target).map(|distance| distance.min(typical));
+        Some(round)
+    }
+
+    /// For a lane without a window. In a surge of demand, a queue that grows will go on growing.
+    pub fn is_overload(&mut self, round: Round, is_surge: bool, target: Micros, now: Micros) -> bool {
+        if round.typical <= self.late_after(target) {
+            self.late = None;
+            return false;
+        }
+        let begun = LateSpell { least_typical: round.typical, quickest: (round.quickest, now), long_queue_since: None };
+        let LateSpell { least_typical, quickest: (quickest, since), long_queue_since } = self.late.get_or_insert(begun);
+        (*least_typical, *quickest) = (round.typical.min(*least_typical), round.quickest.min(*quickest));
+        if now - *since >= LEVEL_FOR {
+            // Only once: a queue that grows slowly looks level too.
+            if self.distance.is_none() && round.typical - *quickest < LONG_QUEUE {
+                self.distance = Some(round.typical);
+            }
+            (*quickest, *since) = (Micros::MAX, now);
+        }
+        let is_long = round.typical > self.distance.unwrap_or(0) + LONG_QUEUE.max(2 * target);
+        *long_queue_since = long_queue_since.or(Some(now)).filter(|_| is_long);
+        (is_surge && round.typical > *least_typical + target)
+            || long_queue_since.is_some_and(|since| now - since >= WAIT_OUT)
+    }
+
+    /// Chains that are late even with next to nothing under way are late for some other reason than a queue.
+    pub fn learn_from_empty_lane(&mut self, round: Round, target: Micros) {
+        if round.lower_quartile > self.late_after(target) {
+            self.distance = Some(round.typical);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TARGET: Micros = 26 * MILLISECOND;
+
+    /// The first of a minute's milliseconds at which chains that take `millis_at` that time are an overload.
+    fn overload_at(is_surge: bool, millis_at: impl Fn(u64) -> u64) -> Option<u64> {
+        let mut delay = Delay::default();
+        (0..60_000).step_by(50).find(|&now| {
+            (0..LEAST_ROUND).for_each(|_| delay.add(millis_at(now) * MILLISECOND));
+            let round = delay.end_round(TARGET).unwrap();
+            delay.is_overload(round, is_surge, TARGET, now * MILLISECOND)
+        })
+    }
+
+    #[test]
+    fn a_growing_queue_is_an_overload_at_once_in_a_surge_and_otherwise_after_a_while() {
+        assert_eq!(overload_at(true, |now| 10 + now / 2), Some(150));
+        assert_eq!(overload_at(false, |now| 10 + now / 2), Some(2_200));
+    }
+
+    #[test]
+    fn a_queue_that_grows_slowly_is_not_taken_for_distance_again_and_again() {
+        assert!(overload_at(false, |now| 10 + now / 50).is_some_and(|at| at < 10_000));
+    }
+
+    #[test]
+    fn neither_distance_nor_the_backlog_of_a_stall_is_an_overload() {
+        for is_surge in [false, true] {
+            assert_eq!(overload_at(is_surge, |_| 700), None);
+            assert_eq!(overload_at(is_surge, |now| 10 + 900u64.saturating_sub(now / 2)), None);
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! Clients that come at a set rate whatever happens, wait two seconds for an answer, and try three times.
+
+use std::{collections::VecDeque, ops::Range, sync::Arc};
+
+use tidewater_protocol::{
+    Application, Effect, Failure, Flow, Handler, Idempotent, Layout, MILLISECOND, Micros, NodeId, Response, SECOND,
+    ServicePlan, Settings, ShardId, Unclear, Until, Workflow,
+};
+use tidewater_simulator::{Blueprint, Cluster, Conditions, Dice, Ticket, narration};
+
+const TIMEOUT: Micros = 2 * SECOND;
+const RETRY_AFTER: Micros = SECOND;
+const ATTEMPTS: u8 = 3;
+
+static BUY: Workflow<String, ()> = Workflow::new("home", "buy");
+static HOLD: Handler<(), ()> = Handler::new("stock", "hold", |_, ()| Ok(()));
+static PAY: Effect<(), (), ()> = Effect::new("till", "pay", |_, (), ()| Ok(()));
+
+async fn buy(flow: Flow, key: String) -> Result<(), Failure> {
+    flow.call(&HOLD, &key, &()).then(&PAY, &key).await
+}
+
+struct Bank;
+
+impl Idempotent<(), ()> for Bank {
+    async fn call(&self, _: String, (): ()) -> Result<(), Unclear> {
+        Ok(())
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Attempt {
+    client: usize,
+    number: u8,
+    sent: Micros,
+}
+
+/// An attempt that is over.
+struct Visit {
+    stock: ShardId,
+    sent: Micros,
+    ended: Micros,
+    is_refused: bool,
+}
+
+pub struct Crowd {
+    pub cluster: Cluster,
+    dice: Dice,
+    clients: usize,
+    waiting: Vec<(Attempt, Ticket)>,
+    refused: VecDeque<Attempt>,
+    visits: Vec<Visit>,
+}
+
+/// Of the attempts in some span of time.
+#[derive(Debug)]
+pub struct Figures {
+    /// Answers a second.
+    pub goodput: u64,
+    pub refused: usize,
+    /// To the answer, of those that were not refused.
+    pub p99_millis: u64,
+}
+
+impl Crowd {
+    /// A cluster with this many homes, at rest.
+    pub fn at(homes: usize) -> Crowd {
+        let machines: Vec<String> = (0..6).map(|number| format!("m{number}")).collect();
+        let plan =
+            |(name, shards): (&str, usize)| ServicePlan { name: name.into(), shards, nodes: shards, beside: None };
+        let services = [("home", homes), ("stock", 5), ("till", 3)].map(plan);
+        let application = Application::new().workflow(&BUY, buy).handler(&HOLD).idempotent_effect(&PAY, Bank);
+        let mut cluster = Cluster::start(Blueprint {
+            seed: 1,
+            layout: Arc::new(Layout::plan(&machines, &services).unwrap()),
+            application: Arc::new(application),
+            settings: Settings::default(),
+            conditions: Conditions::default(),
+            narration: narration(),
+        });
+        cluster.run_for(7 * SECOND);
+        Crowd { cluster, dice: Dice::new(1), clients: 0, waiting: vec![], refused: VecDeque::new(), visits: vec![] }
+    }
+
+    pub fn stock(&self) -> Vec<ShardId> {
+        self.cluster.layout().service("stock").unwrap().shards.clone()
+    }
+
+    /// So many new clients a second come for so many seconds. Gives that span of time.
+    pub fn come(&mut self, rate: u64, seconds: u64) -> Range<Micros> {
+        let began = self.cluster.now();
+        for _ in 0..1_000 * seconds {
+            let now = self.cluster.now();
+            for _ in 0..self.dice.within(0..=rate / 500) {
+                self.clients += 1;
+                self.send(Attempt { client: self.clients, number: 1, sent: now });
+            }
+            while let Some(again) = self.refused.pop_front_if(|again| again.sent <= now) {
+                self.send(again);
+            }
+            self.cluster.run_for(MILLISECOND);
+            self.collect_answers();
+            self.cluster.take_history();
+        }
+        began..self.cluster.now()
+    }
+
+    /// Of the clients whose stock is on one of these shards.
+    pub fn figures(&self, span: &Range<Micros>, stock: &[ShardId]) -> Figures {
+        let visits = || self.visits.iter().filter(|visit| stock.contains(&visit.stock));
+        let is_answered = |visit: &&Visit| !visit.is_refused && visit.ended - visit.sent < TIMEOUT;
+        let answers = visits().filter(is_answered).filter(|visit| span.contains(&visit.ended)).count() as u64;
+        let (refused, admitted): (Vec<_>, Vec<_>) =
+            visits().filter(|visit| span.contains(&visit.sent)).partition(|visit| visit.is_refused);
+        let mut waits: Vec<Micros> = admitted.iter().map(|visit| visit.ended - visit.sent).collect();
+        waits.sort_unstable();
+        let p99_millis = waits.get(waits.len() * 99 / 100).map_or(0, |wait| wait / MILLISECOND);
+        let figures =
+            Figures { goodput: answers * SECOND / (span.end - span.start), refused: refused.len(), p99_millis };
+        println!("{span:?} {stock:?}: {figures:?}");
+        figures
+    }
+
+    fn send(&mut self, attempt: Attempt) {
+        let (layout, key) = (self.cluster.layout(), attempt.client.to_string());
+        let (request, ingress) = (BUY.start(layout, &key, &key, Until::Ended), self.dice.below(layout.nodes.len()));
+        self.waiting.push((attempt, self.cluster.submit(NodeId(ingress as u16), request)));
+    }
+
+    fn collect_answers(&mut self) {
+        let (cluster, now) = (&self.cluster, self.cluster.now());
+        let is_over = |(attempt, ticket): &mut (Attempt, Ticket)| {
+            cluster.response(*ticket).is_some() || now - attempt.sent >= TIMEOUT
+        };
+        for (Attempt { client, number, sent }, ticket) in self.waiting.extract_if(.., is_over).collect::<Vec<_>>() {
+            let response = self.cluster.response(ticket);
+            let (is_refused, is_silent) = (matches!(response, Some(Response::Unavailable(_))), response.is_none());
+            let stock = self.cluster.layout().shard_of("stock", &client.to_string()).unwrap();
+            self.visits.push(Visit { stock, sent, ended: now, is_refused });
+            if number < ATTEMPTS && is_refused {
+                self.refused.push_back(Attempt { client, number: number + 1, sent: now + RETRY_AFTER });
+            } else if number < ATTEMPTS && is_silent {
+                self.send(Attempt { client, number: number + 1, sent: now });
+            }
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! More is asked than the cluster, or one shard, can do. A reply takes two flushes, so about 20 ms at best.
+
+use tidewater_protocol::{MILLISECOND, SECOND};
+use tidewater_simulator::Throttle;
+
+use crate::crowd::Crowd;
+
+const CAPACITY: u64 = 8_000;
+
+/// All its stock shards share one processor. It has been working at half of what that can do.
+fn half_busy(homes: usize) -> Crowd {
+    let mut crowd = Crowd::at(homes);
+    crowd.cluster.set_throttle(Throttle { shards: crowd.stock(), step_time: SECOND / CAPACITY, distance: 0 });
+    crowd.come(CAPACITY / 2, 2);
+    crowd
+}
+
+#[test]
+fn twice_the_capacity_costs_only_refusals_with_three_homes_and_with_forty() {
+    for homes in [3, 40] {
+        let mut crowd = half_busy(homes);
+        let (onset, overload) = (crowd.come(2 * CAPACITY, 1), crowd.come(2 * CAPACITY, 5));
+        // The clients' own backlog of retries takes this long to work off.
+        crowd.come(CAPACITY / 2, 4);
+        let after = crowd.come(CAPACITY / 2, 1);
+
+        let [onset, overload, after] = [onset, overload, after].map(|span| crowd.figures(&span, &crowd.stock()));
+        assert!(onset.p99_millis < 500 && onset.goodput > CAPACITY * 85 / 100, "{onset:?}");
+        assert!(overload.p99_millis < 60 && overload.goodput > CAPACITY * 95 / 100, "{overload:?}");
+        assert!(after.p99_millis < 25 && after.refused == 0, "{after:?}");
+    }
+}
+
+#[test]
+fn a_lasting_loss_of_capacity_is_an_overload_too() {
+    for homes in [3, 40] {
+        let mut crowd = half_busy(homes);
+        crowd.cluster.set_throttle(Throttle { shards: crowd.stock(), step_time: 3 * SECOND / CAPACITY, distance: 0 });
+        crowd.come(CAPACITY / 2, 5);
+        let settled = crowd.come(CAPACITY / 2, 3);
+
+        let settled = crowd.figures(&settled, &crowd.stock());
+        assert!(settled.p99_millis < 80 && settled.goodput > CAPACITY / 3 * 95 / 100, "{settled:?}");
+    }
+}
+
+#[test]
+fn a_stall_of_half_a_second_is_waited_out() {
+    for homes in [3, 40] {
+        let mut crowd = half_busy(homes);
+        crowd.cluster.stall_throttle(500 * MILLISECOND);
+        let (backlog, after) = (crowd.come(CAPACITY / 2, 2), crowd.come(CAPACITY / 2, 1));
+
+        let [backlog, after] = [backlog, after].map(|span| crowd.figures(&span, &crowd.stock()));
+        assert_eq!((backlog.refused, after.refused), (0, 0));
+        assert!(after.p99_millis < 25, "{after:?}");
+    }
+}
+
+#[test]
+fn one_overloaded_shard_does_what_it_can_and_the_others_notice_nothing() {
+    for homes in [3, 40] {
+        let (mut crowd, can_do) = (Crowd::at(homes), 2_000);
+        let stock = crowd.stock();
+        let (slow, others) = stock.split_at(1);
+        crowd.come(15_000, 2);
+        crowd.cluster.set_throttle(Throttle { shards: slow.into(), step_time: SECOND / can_do, distance: 0 });
+        let (onset, settled) = (crowd.come(15_000, 5), crowd.come(15_000, 3));
+
+        let others = crowd.figures(&(onset.start..settled.end), others);
+        assert!(others.refused == 0 && others.p99_millis < 25, "{others:?}");
+        let slow = crowd.figures(&settled, slow);
+        assert!(slow.goodput > can_do * 95 / 100 && slow.p99_millis < 100, "{slow:?}");
+    }
+}
+
+#[test]
+fn a_rush_on_one_shard_soon_stops_costing_the_others_their_places() {
+    let mut crowd = Crowd::at(3);
+    let stock = crowd.stock();
+    let (slow, others) = stock.split_at(1);
+    crowd.cluster.set_throttle(Throttle { shards: slow.into(), step_time: SECOND / 1_000, distance: 0 });
+    crowd.come(2_000, 2);
+    crowd.come(12_000, 2);
+    let settled = crowd.come(12_000, 2);
+
+    assert_eq!(crowd.figures(&settled, others).refused, 0);
+    assert!(crowd.figures(&settled, slow).goodput > 950);
+}
+
+#[test]
+fn a_shard_that_is_200_ms_further_away_is_refused_nothing_and_nor_are_all_of_them() {
+    for (homes, distant) in [(3, 1), (40, 1), (3, 5)] {
+        let mut crowd = Crowd::at(homes);
+        let stock = crowd.stock();
+        crowd.come(10_000, 2);
+        let shards = stock[..distant].into();
+        crowd.cluster.set_throttle(Throttle { shards, step_time: 0, distance: 200 * MILLISECOND });
+        let span = crowd.come(10_000, 5);
+
+        assert_eq!(crowd.figures(&span, &stock).refused, 0);
+        assert!(crowd.figures(&span, &stock[distant..]).p99_millis < 25);
+    }
+}
+
+#[test]
+fn an_overload_far_away_is_held_to_its_capacity_and_not_to_the_delay_that_a_near_one_would_have() {
+    let mut crowd = Crowd::at(3);
+    let throttle = Throttle { shards: crowd.stock(), step_time: SECOND / 4_000, distance: 60 * MILLISECOND };
+    crowd.cluster.set_throttle(throttle);
+    crowd.come(2_000, 2);
+    crowd.come(8_000, 6);
+    let settled = crowd.come(8_000, 2);
+
+    let settled = crowd.figures(&settled, &crowd.stock());
+    assert!(settled.goodput > 3_800 && settled.p99_millis < 200, "{settled:?}");
+}
+
+#[test]
+fn an_outside_that_takes_half_a_second_is_given_thousands_of_calls_at_once_and_no_chain_is_sent_twice() {
+    let mut crowd = Crowd::at(3);
+    crowd.come(15_000, 1);
+    crowd.cluster.take_work();
+    crowd.come(15_000, 1);
+    let messages = |crowd: &mut Crowd| crowd.cluster.take_work().iter().map(|work| work.messages).sum::<u64>();
+    let usual = messages(&mut crowd);
+
+    // Each way takes any time up to this.
+    crowd.cluster.conditions.outside_time = 500 * MILLISECOND;
+    let onset = crowd.come(15_000, 4);
+    messages(&mut crowd);
+    let settled = crowd.come(15_000, 1);
+
+    assert!(messages(&mut crowd) < usual * 3 / 2);
+    assert_eq!(crowd.figures(&(onset.start..settled.end), &crowd.stock()).refused, 0);
+    assert!(crowd.figures(&settled, &crowd.stock()).goodput > 14_500);
+}

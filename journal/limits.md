@@ -34,6 +34,22 @@ An entry takes no new work past 256 KiB, but what a barrier released, and outsid
 answers of a megabyte in one turn made one entry. They now wait for the next. The queues of work that waits in a leader
 hold 64 MiB as well as 50,000 messages, and a page of a listing ends at 64 KiB.
 
+## Children at the limit of live runs
+
+Children could start until a shard held 100,000 runs, and were dropped in silence after that, to be sent again. A hundred
+jobs of a thousand tasks filled it, each task then waited for a child, and nothing could end. A cancellation first starts
+its child, so that was dropped too.
+
+| option | why, or why not |
+|---|---|
+| Fail the child. | The outcome would depend on the load. And a refusal needs a record, or a late copy starts a child whose parent was told that it failed. |
+| Always let a parent have one child. | It never sticks, but a deep nest multiplies the limit by its depth. |
+| **Give each generation room that no earlier one can take.** | Chosen, as networks keep buffers by hop count. Generation *g* starts below 150,000 − 50,000 / *g* runs, and a cancellation below 150,000. It costs a byte in each chain. |
+
+A workflow that multiplies without end still fills its shard, as may a crowd of late generations that all join one early
+run. The shard then says so every five seconds, and `cancel` and `kill` work. A child that was put off is sent again
+at growing intervals, up to about 40 s, so it may start that long after there is room.
+
 ## Not bounded
 
 The sum over runs. Each of 50,000 runs may hold its full allowance, and admission does not yet count bytes. Nor do the

@@ -1,7 +1,7 @@
 //! Turns the protocol's events into log lines and counts.
 
 use tidewater_protocol::{Event, Layout, ShardId};
-use tracing::{error, info, trace};
+use tracing::{error, info, trace, warn};
 
 use crate::Counters;
 
@@ -36,6 +36,9 @@ pub fn record(event: Event, layout: &Layout, counters: &mut Counters) {
             info!(shard = name(shard), actions, "rolled back");
         }
         Event::Split { child, stage } => info!(new_shard = name(child), ?stage, "splitting"),
+        Event::ChildrenPutOff { shard, times } => {
+            warn!(shard = name(shard), times, "children wait for other runs to end; cancel some, or add shards");
+        }
         Event::Paused { run, id, why } => error!(shard = name(run.home), workflow = id, "a workflow is paused: {why}"),
         Event::Trace(step) => trace!(?step),
     }

@@ -51,6 +51,11 @@ pub enum Event {
         child: ShardId,
         stage: SplitStage,
     },
+    /// A shard holds so many runs that children wait to start. It repeats.
+    ChildrenPutOff {
+        shard: ShardId,
+        times: usize,
+    },
     /// A workflow cannot go on, because its code panicked or no longer matches its journal.
     Paused {
         run: RunId,

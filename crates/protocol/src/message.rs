@@ -203,6 +203,8 @@ pub struct Trail {
     pub listener: ShardId,
     /// Whether every point in the tag will reach the listener as a notice, unasked.
     pub announced: bool,
+    /// The run's, so that a child knows its own.
+    pub generation: u8,
     /// Whether the run is in doubt since a restore, so that its effects may only be resolved.
     pub is_in_doubt: bool,
     /// Goes up whenever the workflow hears of a cut that may have touched it.

@@ -29,6 +29,8 @@ pub struct Settings {
     pub retained_log_bytes: usize,
     /// Bytes of log or snapshot in one catch-up message. A page of a scan is half as long.
     pub chunk_bytes: usize,
+    /// The runs that a shard may hold before it refuses clients. Those that only wait cost nothing but memory.
+    pub live_runs: usize,
     /// The least time for which an ended workflow is kept. After that its id is free again.
     pub retention: Micros,
     /// Whether a few workflows a second are timed, for their timelines.
@@ -49,6 +51,7 @@ impl Default for Settings {
             checkpoint_rows: 40_000,
             retained_log_bytes: 128 << 20,
             chunk_bytes: 512 << 10,
+            live_runs: 50_000,
             retention: 7 * 24 * 3_600 * SECOND,
             timelines: true,
             trace: false,

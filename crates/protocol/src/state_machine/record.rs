@@ -174,6 +174,8 @@ pub struct Start {
     pub input: Bytes,
     /// The step that started it, if it is a child.
     pub parent: Option<StepId>,
+    /// How many ancestors it has, up to 255.
+    pub generation: u8,
     /// The cluster that this one was restored from may have made its outside calls already.
     pub is_in_doubt: bool,
 }

@@ -1,9 +1,12 @@
-//! A child runs ahead of its parent's disk.
+//! A child runs ahead of its parent's disk, and waits its turn on a shard that is full.
+
+use std::time::Duration;
 
 use tidewater_protocol::{
-    Action, Application, Cause, Event, Failure, Flow, MILLISECOND, Response, SECOND, Settings, ShardId, Signal, Trace,
-    Until, Workflow,
+    Action, Application, Cause, Event, Failure, Flow, MILLISECOND, Response, RunOrder, SECOND, Settings, ShardId,
+    Signal, Trace, Until, Workflow,
 };
+use tidewater_simulator::{Cluster, check};
 
 use crate::stage::{self, Role};
 
@@ -45,4 +48,51 @@ fn nobody_hears_of_a_child_whose_parent_is_never_saved() {
     cluster.run_for(4 * SECOND);
     assert_eq!([poll, signal].map(|ticket| cluster.response(ticket)), [Some(&Response::NotFound); 2]);
     assert_eq!(Role(CHILD, "child").start(&mut cluster, &()), Response::Running, "its id is free again");
+}
+
+/// Takes the number of children that each generation has.
+static FAMILY: Workflow<Vec<u32>, ()> = Workflow::new("parents", "family");
+const LIVE_RUNS: usize = 12;
+
+/// Each rests first, so that one generation fills the shard before the next asks for room.
+async fn family(flow: Flow, broods: Vec<u32>) -> Result<(), Failure> {
+    flow.sleep(Duration::from_secs(2)).await?;
+    let Some((&children, later)) = broods.split_first() else { return Ok(()) };
+    let (ids, later): (Vec<_>, _) = ((0..children).map(|it| format!("{}.{it}", flow.id())).collect(), later.to_vec());
+    flow.join_all(ids.iter().map(|id| flow.child(&FAMILY, id, &later))).await.into_iter().collect()
+}
+
+fn crowded_by(broods: &[u32]) -> Cluster {
+    let settings = Settings { live_runs: LIVE_RUNS, ..Settings::default() };
+    let mut cluster = stage::start(Application::new().workflow(&FAMILY, family), settings);
+    cluster.run_for(3 * SECOND);
+    Role(FAMILY, "first").start(&mut cluster, &broods.to_vec());
+    cluster.run_for(5 * SECOND);
+    let is_warning = |(_, event): (_, &Event)| matches!(event, Event::ChildrenPutOff { .. });
+    assert!(cluster.history().events(0).any(is_warning), "the shard is full, and says so");
+    cluster
+}
+
+#[test]
+fn children_that_fill_a_shard_leave_room_for_their_own_children_and_all_end() {
+    let mut cluster = crowded_by(&[2 * LIVE_RUNS as u32 + 3, 1, 1]);
+    stage::cut_power(&mut cluster);
+    cluster.run_for(300 * SECOND);
+    assert_eq!(Role(FAMILY, "first").result(&mut cluster), Ok(()));
+    assert_eq!(check(&mut cluster), []);
+}
+
+#[test]
+fn a_family_that_multiplies_without_end_fills_only_so_much_and_can_be_cancelled() {
+    let mut cluster = crowded_by(&[30; 50]);
+    cluster.run_for(60 * SECOND);
+    let is_adoption = |(_, event): &(_, &Event)| {
+        let Event::Trace(Trace::Acted { action, .. }) = event else { return false };
+        matches!(**action, Action::Advance { cause: Cause::Adoption { .. }, .. })
+    };
+    assert!(cluster.history().events(0).filter(is_adoption).count() < 3 * LIVE_RUNS);
+
+    Role(FAMILY, "first").order(&mut cluster, RunOrder::Cancel);
+    cluster.run_for(600 * SECOND);
+    assert!(Role(FAMILY, "first").result(&mut cluster).unwrap_err().is_cancelled());
 }

@@ -23,8 +23,6 @@ pub use self::delay::Trip;
 use self::{demand::Demand, lane::Lane, suspects::Suspects, turned_away::TurnedAway};
 use crate::{MILLISECOND, Micros, SECOND, Settings, ShardId, Unavailable};
 
-/// Runs that wait for a stopped shard or a slow outside cost only memory, and have a limit of their own.
-const MOST_LIVE_RUNS: usize = 50_000;
 /// A chain that took longer was held up by an outage, which says nothing about the next.
 const LONGEST_COUNTED: Micros = 1_500 * MILLISECOND;
 
@@ -44,6 +42,8 @@ pub struct Admission {
     /// The delay at which a window keeps its chains.
     target: Micros,
     least_timeout: Micros,
+    /// Runs that wait for a stopped shard or a slow outside cost only memory, and have a limit of their own.
+    most_live: usize,
     /// The longest that a chain has been away lately. It fades in about a second.
     slowest: Micros,
     last_tick: Micros,
@@ -60,6 +60,7 @@ impl Admission {
             turned_away: TurnedAway::default(),
             target: flushes_in_a_row * settings.flush + 10 * MILLISECOND,
             least_timeout: settings.resend_after(),
+            most_live: settings.live_runs,
             slowest: 0,
             last_tick: now,
         }
@@ -74,9 +75,10 @@ impl Admission {
         now: Micros,
     ) -> Result<(), Unavailable> {
         let widest = self.demand.most_under_way(self.overdue_after(), now);
-        let limit = |lane: &Lane| if lane.is_stopped && live >= MOST_LIVE_RUNS / 2 { 1 } else { lane.limit(widest) };
+        let is_half_full = live >= self.most_live / 2;
+        let limit = |lane: &Lane| if lane.is_stopped && is_half_full { 1 } else { lane.limit(widest) };
         let is_full = |lane: &Lane| lane.under_way >= limit(lane);
-        let place = if live >= MOST_LIVE_RUNS {
+        let place = if live >= self.most_live {
             return Err(Unavailable::Overloaded);
         } else if is_full(&self.main) || !self.lanes.values().any(is_full) {
             None
@@ -96,11 +98,6 @@ impl Admission {
             false if place.is_none() && lane.has_window() => Err(Unavailable::Saturated),
             false => Err(Unavailable::Overloaded),
         }
-    }
-
-    /// A child is work that was admitted with its parent. It has room to spare, or parents could fill every place.
-    pub fn has_room_for_child(live: usize) -> bool {
-        live < 2 * MOST_LIVE_RUNS
     }
 
     pub fn enter(&mut self, route: impl FnOnce() -> Route) -> Place {

@@ -13,7 +13,7 @@ use crate::{
     codec,
     context::Context,
     message::{Handoff, LeaderMessage},
-    shard::{admission::Admission, chain::next_hop, executor::Executor},
+    shard::{chain::next_hop, executor::Executor},
     speculation::Tag,
     state_machine::{Head, Start},
 };
@@ -22,7 +22,6 @@ use crate::{
 const MOST_PARENTS: usize = 64;
 
 impl Workflows {
-    /// Without room for another run, a step that would start one is dropped, and its parent sends it again.
     pub fn run_child(&mut self, chain: Box<Handoff>, executor: &mut Executor, context: &mut Context) {
         let step = codec::decode::<ChildStep>(&chain.input).ok().filter(|step| step.id.len() <= KEY_BYTES);
         let Some(ChildStep { id, input, purpose, awaited_at }) = step else {
@@ -50,6 +49,7 @@ impl Workflows {
             };
         }
         let (ended, is_listed) = executor.past_of(&key, &mut context.store);
+        let generation = chain.trail.generation.saturating_add(1);
         if let Some(ended) = ended {
             let outcome = match purpose {
                 _ if !is_meant(ended.parent, &ended.input) => conflict(),
@@ -57,9 +57,10 @@ impl Workflows {
                 Purpose::Start | Purpose::Cancel => Ok(Bytes::new()),
             };
             executor.hand_on(chain, outcome, context);
-        } else if Admission::has_room_for_child(self.live.len()) {
+        } else if self.child_room.admits(generation, purpose, self.live.len(), context) {
             let is_in_doubt = is_listed || chain.trail.is_in_doubt;
-            let run = self.start_run(Start { key, input, parent: asker, is_in_doubt }, Some(&chain), executor, context);
+            let start = Start { key, input, parent: asker, generation, is_in_doubt };
+            let run = self.start_run(start, Some(&chain), executor, context);
             self.serve_parent(run, chain, purpose, executor, context);
         }
     }

@@ -9,6 +9,7 @@
 //! - [`unsupported`] steps pause them, [`retention`] forgets them, and [`tracing`] describes them to the simulator.
 
 mod alarms;
+mod child_room;
 mod children;
 mod clients;
 mod killing;
@@ -30,7 +31,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 pub use self::unsupported::{Unsupported, refuse_unsupported};
-use self::{progress::Progress, retention::Retention};
+use self::{child_room::ChildRoom, progress::Progress, retention::Retention};
 use super::{
     admission::{Admission, Place},
     executor::Executor,
@@ -57,6 +58,7 @@ pub struct Workflows {
     /// When runs have an awaitable to be completed, and how many were since the last tick.
     alarms: BTreeSet<(WallTime, RunId)>,
     alarms_rung: usize,
+    child_room: ChildRoom,
     retention: Retention,
     admission: Admission,
 }
@@ -116,6 +118,7 @@ impl Workflows {
             agenda: BTreeSet::new(),
             alarms: BTreeSet::new(),
             alarms_rung: 0,
+            child_room: ChildRoom::default(),
             retention: Retention::new(&executor.head().aging, context),
             admission: Admission::new(context.now, &context.settings),
         };
@@ -130,6 +133,7 @@ impl Workflows {
         self.send_overdue_chains(executor, context);
         self.admission.tick(context.now);
         self.alarms_rung = 0;
+        self.child_room.warn_if_due(self.shard, context);
     }
 
     pub fn live(&self) -> impl Iterator<Item = &Run> {

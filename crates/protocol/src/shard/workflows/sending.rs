@@ -50,6 +50,7 @@ impl Workflows {
                 action_count,
                 listener,
                 announced,
+                generation: start.generation,
                 is_in_doubt: start.is_in_doubt,
                 attempt,
                 discarded: 0,

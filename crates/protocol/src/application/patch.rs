@@ -3,7 +3,7 @@
 //! A change goes through four builds: without the patch, with `patched`, with `retire_patch`, and without again. Each
 //! must be able to take over a run from its neighbours, so the journal has two kinds of mark.
 
-use std::collections::BTreeMap;
+use smallvec::SmallVec;
 
 use super::{Flow, Occurrence};
 
@@ -14,7 +14,7 @@ pub(crate) struct Patches {
     journaled: Vec<(String, bool)>,
     /// Met for the first time, and not yet journaled.
     fresh: Vec<Occurrence>,
-    answers: BTreeMap<&'static str, bool>,
+    answers: SmallVec<[(&'static str, bool); 2]>,
 }
 
 impl Patches {
@@ -46,7 +46,7 @@ impl Patches {
     }
 
     fn is_on_new_side(&mut self, name: &'static str, is_retired: bool) -> bool {
-        *self.answers.entry(name).or_insert_with(|| {
+        answer_once(&mut self.answers, name, || {
             let is_journaled = claim(&mut self.journaled, name);
             let is_fresh = !is_journaled && !self.is_replaying;
             self.fresh.extend(is_fresh.then(|| Occurrence::Patched { name: name.into(), is_retired }));
@@ -55,8 +55,20 @@ impl Patches {
     }
 
     fn was_on_new_side(&mut self, name: &'static str) -> bool {
-        *self.answers.entry(name).or_insert_with(|| claim(&mut self.journaled, name))
+        answer_once(&mut self.answers, name, || claim(&mut self.journaled, name))
     }
+}
+
+fn answer_once(
+    answers: &mut SmallVec<[(&'static str, bool); 2]>,
+    name: &'static str,
+    decide: impl FnOnce() -> bool,
+) -> bool {
+    answers.iter().find(|(known, _)| *known == name).map(|(_, answer)| *answer).unwrap_or_else(|| {
+        let answer = decide();
+        answers.push((name, answer));
+        answer
+    })
 }
 
 fn claim(journaled: &mut Vec<(String, bool)>, name: &str) -> bool {

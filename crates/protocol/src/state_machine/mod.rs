@@ -20,7 +20,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use numbered::Numbered;
-pub use record::{Aging, DedupRecord, EndedRun, Ending, Item, Items, Origin, Record, Start, Write};
+pub use record::{Aging, DedupRecord, EndedRun, Ending, Item, Items, Origin, Record, Start, Write, Writes};
 pub use rows::{Rows, Taken, Walk, is_in, key_after, labelled};
 use serde::{Deserialize, Serialize};
 pub use share::{Attempt, Piece, Share, ShareChange};
@@ -198,7 +198,7 @@ impl StateMachine {
                 Write::Start(start) => {
                     self.head
                         .runs
-                        .insert(run(), SavedRun { start, journal: vec![], step_digest: StepDigest::default() });
+                        .insert(run(), SavedRun { start: *start, journal: vec![], step_digest: StepDigest::default() });
                 }
                 Write::Journal { .. } | Write::Occurred(_) => self.saved_run(run()).journal.extend_from_slice(encoded),
                 Write::Asked(step_digest) => self.saved_run(run()).step_digest = step_digest,

@@ -44,7 +44,7 @@ pub struct Record {
     pub origin: Option<Origin>,
     /// The undecided actions of this shard that it built on. They settle first, whichever fate is learnt first.
     pub after: SmallVec<[u64; 2]>,
-    pub writes: Vec<Write>,
+    pub writes: Writes,
     /// Of a step's key. It labels the rows that the step writes. Other actions have slot zero, which never moves.
     pub slot: Slot,
 }
@@ -83,6 +83,9 @@ impl Origin {
     }
 }
 
+/// Room for a take, a row and the dedup record.
+pub type Writes = SmallVec<[Write; 3]>;
+
 pub type Items = SmallVec<[u32; 4]>;
 
 /// With `&[u8]` for `B`, it is decoded in place.
@@ -107,7 +110,7 @@ pub enum Write<B = Bytes> {
         position: u32,
         dedup: DedupRecord<B>,
     },
-    Start(Start),
+    Start(Box<Start>),
     Journal {
         position: u32,
         result: ChainResult<B>,

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use smallvec::smallvec;
 
 use self::rooms::Rooms;
 use super::{
@@ -118,7 +119,7 @@ impl Effects {
             return self.rooms.queue(since, chain);
         }
         let dedup = DedupRecord::Intent { handler, kind, input: chain.input.clone() };
-        let writes = vec![Write::Remember { position: step.position, dedup }];
+        let writes = smallvec![Write::Remember { position: step.position, dedup }];
         let (tag, slot) = (trail.tag.clone(), next_hop(&chain).slot);
         let record = Record { tag, origin: Some(origin(trail)), writes, slot, ..Record::default() };
         let intent = executor.act(record, || Action::Intent { step, handler, input: chain.input.clone() }, context);

@@ -23,6 +23,7 @@ mod waiting;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use smallvec::smallvec;
 
 use self::{open_entry::OpenEntry, timeline::Timeline, verdicts::Sweeps, versions::Versions};
 pub use self::{transaction::Footprint, waiting::Then};
@@ -148,7 +149,7 @@ impl Executor {
     /// Writes a row that depends on nothing, for the coordinator.
     pub fn note(&mut self, key: Bytes, value: Bytes, context: &mut Context) {
         let after = self.versions.writers(&key).and_then(|writers| Some(writers.writes.last()?.number));
-        let writes = vec![Write::Set { key, value: Some(value) }];
+        let writes = smallvec![Write::Set { key, value: Some(value) }];
         self.act(Record { after: after.into_iter().collect(), writes, ..Record::default() }, || Action::Note, context);
     }
 

@@ -9,7 +9,7 @@ use crate::{
     application::Access,
     context::{Environment, StoreReader},
     speculation::{Fate, Fates, Tag},
-    state_machine::{StateMachine, Write},
+    state_machine::{StateMachine, Write, Writes},
 };
 
 /// Past this many points, an action is waited for instead of built upon.
@@ -28,7 +28,7 @@ pub enum Risk {
 /// What an action used and made.
 #[derive(Default)]
 pub struct Footprint {
-    pub writes: Vec<Write>,
+    pub writes: Writes,
     pub used: SmallVec<[u64; 2]>,
     /// The union of the used actions' tags and points.
     pub tag: Tag,

@@ -10,7 +10,7 @@ use crate::{
     message::{ChainResult, Hop},
     shard::admission::Route,
     speculation::Tag,
-    state_machine::{Ending, Start, StepDigest, Write},
+    state_machine::{Ending, Start, StepDigest, Write, Writes},
 };
 
 #[derive(Default)]
@@ -101,7 +101,7 @@ impl Progress {
     }
 
     /// Adds to an action's writes what a replay must know of the code's latest run.
-    pub fn record_digest(&mut self, writes: &mut Vec<Write>) {
+    pub fn record_digest(&mut self, writes: &mut Writes) {
         let mut step_digest = self.journaled_digest;
         if let Some(execution) = &self.execution {
             writes.extend(execution.patches().take_fresh().into_iter().map(|patch| Write::Occurred(Box::new(patch))));

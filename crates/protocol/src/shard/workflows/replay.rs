@@ -20,7 +20,8 @@ type Line = (Write, Option<(u64, Tag)>);
 pub(super) fn journals(head: &Head, wanted: impl Fn(RunId) -> bool) -> BTreeMap<RunId, Vec<Line>> {
     let mut journals = BTreeMap::<RunId, Vec<Line>>::new();
     for (&id, run) in head.runs.iter().filter(|(id, _)| wanted(**id)) {
-        let writes = [Write::Start(run.start.clone()), Write::Asked(run.step_digest)].into_iter().chain(run.journal());
+        let writes =
+            [Write::Start(Box::new(run.start.clone())), Write::Asked(run.step_digest)].into_iter().chain(run.journal());
         journals.insert(id, writes.map(|write| (write, None)).collect());
     }
     for (number, action) in head.undecided.iter() {
@@ -45,7 +46,7 @@ impl Workflows {
         for (&id, journal) in &journals {
             let Some((Write::Start(start), undecided)) = journal.first() else { unreachable!("a start settles first") };
             self.by_key.insert(start.key.clone(), id);
-            let run = self.live.entry(id).or_insert_with(|| Run::new(start.clone(), context.now));
+            let run = self.live.entry(id).or_insert_with(|| Run::new((**start).clone(), context.now));
             run.discarded |= executor.head().discarded.get(&id).unwrap_or(&0);
             run.first_action = undecided.as_ref().map(|(number, _)| *number);
             run.attempt = run.attempt.saturating_add(1);

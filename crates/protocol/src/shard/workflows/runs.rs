@@ -15,7 +15,7 @@ use crate::{
         executor::{Executor, Then},
     },
     speculation::Fate,
-    state_machine::{Ending, Origin, Record, Start, Write},
+    state_machine::{Ending, Origin, Record, Start, Write, Writes},
 };
 
 impl Workflows {
@@ -40,7 +40,7 @@ impl Workflows {
         }
         let previous = parent.map_or(self.shard, |parent| parent.trail.previous);
         let origin = Origin { run: id, attempt: 0, previous, listener: self.shard };
-        self.advance(origin, Some(Write::Start(start)), executor, context);
+        self.advance(origin, Some(Write::Start(Box::new(start))), executor, context);
         let run = self.live.get_mut(&id).expect("it has just begun");
         run.place = Some(self.admission.enter(|| run.progress.route(context)));
         id
@@ -112,7 +112,7 @@ impl Workflows {
             cause => cause,
         };
         // An ended run is never replayed, so its last result need not be kept.
-        let mut writes: Vec<Write> = cause.into_iter().filter(|it| !ended || matches!(it, Write::Start(_))).collect();
+        let mut writes: Writes = cause.into_iter().filter(|it| !ended || matches!(it, Write::Start(_))).collect();
         if let Some(outcome) = progress.returned.take_if(|_| ended) {
             let ending = Ending { ended_at, outcome, rollbacks: discarded.count_ones() };
             writes.push(Write::End(codec::encode(progress.ending.insert(ending))));

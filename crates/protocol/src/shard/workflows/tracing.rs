@@ -18,9 +18,9 @@ pub fn trace_advance(
     env: &Environment,
 ) -> Action {
     let cause = match cause {
-        Some(Write::Start(Start { input, .. })) => match parent {
-            Some(by) => Cause::Adoption { by, input: input.clone() },
-            None => Cause::Start { input: input.clone() },
+        Some(Write::Start(_)) => match parent {
+            Some(by) => Cause::Adoption { by, input: start.input.clone() },
+            None => Cause::Start { input: start.input.clone() },
         },
         Some(Write::Occurred(occurrence)) => Cause::Occurrence((**occurrence).clone()),
         Some(Write::Journal { position, result: ChainResult { succeeded, outcome, .. } }) => {

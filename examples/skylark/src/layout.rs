@@ -34,9 +34,11 @@ pub fn plan_for_this_host() -> Vec<ServicePlan> {
     plan(std::thread::available_parallelism().map_or(2, usize::from))
 }
 
-/// Few shards batch well. These three get more, because they serve HTTP or hold the contended keys.
+/// Few shards batch well, but a shard has one thread. The workflow's is the busiest, twice over if it awaits each step,
+/// and the two services with its key go along with it. Seat-hold has the contended keys.
 fn shards(role: &str, cores: usize) -> usize {
     match (role, cores) {
+        (workflows::SERVICE | payment::SERVICE | confirmation::SERVICE, 24..) => 6,
         (workflows::SERVICE | seat_hold::SERVICE | payment::SERVICE, 16..) => 3,
         (workflows::SERVICE, 8..) | (seat_hold::SERVICE, _) => 2,
         _ => 1,

@@ -39,7 +39,7 @@ pub fn plan_for_this_host() -> Vec<ServicePlan> {
 fn shards(role: &str, cores: usize) -> usize {
     match (role, cores) {
         (workflows::SERVICE | payment::SERVICE | confirmation::SERVICE, 24..) => 6,
-        (workflows::SERVICE | seat_hold::SERVICE | payment::SERVICE, 16..) => 3,
+        (_, 16..) => 3,
         (workflows::SERVICE, 8..) | (seat_hold::SERVICE, _) => 2,
         _ => 1,
     }

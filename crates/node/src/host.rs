@@ -26,6 +26,7 @@ use crate::{
     cores::Cores,
     driver::{Driver, Fault},
     ingress::Ingress,
+    injected_faults,
     mailbox::Mailboxes,
     poller::{self, Poller},
     shards::Wiring,
@@ -72,6 +73,7 @@ impl Host {
     pub fn start(config: NodeConfig, shape: Shape) -> Result<Host, StartError> {
         let place = &shape.places[usize::from(config.id.0)];
         poller::sharpen_timers();
+        injected_faults::watch_if_asked(&shape.layout.node(config.id).name)?;
         let cores = Cores::of(config.id, &shape, config.threads);
         let mut host = Host {
             file_limit: socket::make_room_for_files()?,

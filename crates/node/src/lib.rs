@@ -23,6 +23,7 @@ pub mod fuzzing;
 mod handle;
 mod host;
 mod ingress;
+mod injected_faults;
 mod links;
 mod mailbox;
 mod poller;

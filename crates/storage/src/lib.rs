@@ -14,11 +14,13 @@ mod flush;
 mod folder;
 pub mod log;
 mod sealed_file;
+mod slow_syncs;
 mod store;
 mod system;
 
 pub use disk::{Disk, DiskConfig};
 pub use error::{DiskError, OpenError};
+pub use slow_syncs::slow_syncs_by;
 
 /// Tells the host, from any thread, that [`Disk::take_done`] has something for it.
 pub type Wake = std::sync::Arc<dyn Fn() + Send + Sync>;

@@ -22,6 +22,7 @@ pub fn replace(folder: &Path, name: &str, content: &[u8]) -> io::Result<()> {
     let mut file = File::create(&draft)?;
     file.write_all(content)?;
     file.write_all(seal(content).as_bytes())?;
+    crate::slow_syncs::before_sync();
     file.sync_all()?;
     fs::rename(draft, folder.join(name))?;
     sync_folder(folder)

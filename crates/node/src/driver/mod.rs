@@ -18,6 +18,7 @@ use crate::{
     Counters, Host, Shape, StartError,
     census::{Census, Tally},
     clock, events,
+    injected_faults::DelayLine,
     links::{Heard, Links},
     mailbox::ForMain,
     poller::Ready,
@@ -63,6 +64,7 @@ pub enum Fault {
 pub struct Driver<'host> {
     host: &'host mut Host,
     links: Links<Frame>,
+    delayed: DelayLine<Frame>,
     census: Option<Census>,
     rests: Rests,
     warming: Warming,
@@ -117,6 +119,7 @@ impl<'host> Driver<'host> {
             shards: Shards::start(part, [disk.reader(), disk.reader()], host.wiring(main))?,
             host,
             links,
+            delayed: DelayLine::new(),
             census: None,
             rests: Rests::new(cores.has_spare),
             warming: Warming::default(),
@@ -170,7 +173,10 @@ impl<'host> Driver<'host> {
         outputs.drain(..).for_each(|output| self.carry_out(now, output));
         self.outputs = outputs;
 
-        let links_due = self.links.write(now, &mut self.host.counters);
+        while let Some((to, frame)) = self.delayed.take_due(now) {
+            self.send(to, &frame);
+        }
+        let links_due = self.links.write(now, &mut self.host.counters).min(self.delayed.next_due());
         if let Some(census) = self.census.take_if(|census| census.deadline <= now) {
             census.finish();
         }
@@ -258,7 +264,10 @@ impl<'host> Driver<'host> {
             Output::Send { to, message } => {
                 counters.tag_bytes_sent += message.tag().map_or(0, codec::size) as u64;
                 let deadline = if message.may_wait() { now + LONGEST_WAIT } else { 0 };
-                self.links.send_by(deadline, to, &Frame::Message(message), counters);
+                match self.delayed.is_in_use() {
+                    true => self.delayed.hold(now, to, Frame::Message(message)),
+                    false => self.links.send_by(deadline, to, &Frame::Message(message), counters),
+                }
             }
             Output::Flush { number, bytes } => {
                 counters.flushes += 1;

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, time::Instant};
 
-use crate::log::LogWrite;
+use crate::{log::LogWrite, slow_syncs};
 
 /// About 100 µs of copying into tmpfs.
 const MOST_INLINE_BYTES: u64 = 256 << 10;
@@ -53,7 +53,7 @@ impl Queue {
     }
 
     fn is_for_host(&self, write: &LogWrite) -> bool {
-        self.is_inline && write.size() <= MOST_INLINE_BYTES
+        self.is_inline && write.size() <= MOST_INLINE_BYTES && !slow_syncs::are_slow()
     }
 }
 

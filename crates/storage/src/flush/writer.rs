@@ -13,6 +13,7 @@ use super::{locked, queue::Queue, segments::SegmentFolder};
 use crate::{
     DiskError, Wake,
     log::{LogWrite, write_and_sync},
+    slow_syncs,
     system::sharpen_thread_timers,
 };
 
@@ -102,6 +103,7 @@ impl Writer {
     fn write_batch<'a>(&'a self, mut state: Guard<'a>) -> Guard<'a> {
         let writes = state.queue.start_batch(Instant::now());
         drop(state);
+        slow_syncs::before_sync();
         let is_written = write_and_sync(&self.files, &writes).map_err(|error| self.fail(error)).is_ok();
         drop(writes);
         let mut state = locked(&self.state);

@@ -170,6 +170,7 @@ impl TableWriter {
         self.writer.write(entry)?;
         if self.unsynced_bytes >= SYNC_EVERY_BYTES {
             self.unsynced_bytes = 0;
+            crate::slow_syncs::before_sync();
             self.file.sync_data()?;
         }
         Ok(())

@@ -56,6 +56,8 @@ pub struct LocalCluster {
     pub client: Client,
     /// The nodes that should be running.
     pids: BTreeMap<String, u32>,
+    /// What `up` had in its environment, for the nodes that are restarted.
+    variables: Vec<(String, String)>,
     // In the order in which they must go.
     restarted: BTreeMap<String, Guarded>,
     _up: Guarded,
@@ -91,7 +93,8 @@ impl LocalCluster {
         let target = Target::attach(&dir, None)?;
         let client = Client::new(&target.cluster)?;
         let pids = target.cluster.nodes.iter().map(|node| (node.name.clone(), node.pid)).collect();
-        let cluster = LocalCluster { target, client, pids, restarted: BTreeMap::new(), _up: up, folder };
+        let variables = variables.iter().map(|&(name, value)| (name.into(), value.into())).collect();
+        let cluster = LocalCluster { target, client, pids, variables, restarted: BTreeMap::new(), _up: up, folder };
         ensure!(cluster.client.await_view(ClusterView::is_healthy).await, "the new cluster never became whole");
         Ok(cluster)
     }
@@ -140,7 +143,7 @@ impl LocalCluster {
         for name in names {
             let words = &self.node(name).command;
             let mut command = Command::new(&words[0]);
-            command.args(&words[1..]);
+            command.args(&words[1..]).envs(self.variables.iter().cloned());
             let child = spawn(command, &self.logs().join(format!("{name}.log")))?;
             self.pids.insert(name.clone(), child.id());
             self.restarted.insert(name.clone(), Guarded::new(child, Signal::KILL));

@@ -4,6 +4,7 @@ use std::{fmt, path::PathBuf};
 
 use serde::Serialize;
 
+use super::faults::Cost;
 use crate::drivers::{crash::Crash, load::Report};
 
 #[derive(Serialize)]
@@ -15,6 +16,7 @@ pub struct Results {
     pub scratch: PathBuf,
     pub figures: Vec<Figure>,
     pub runs: Vec<Measured>,
+    pub faults: Vec<Cost>,
 }
 
 #[derive(Serialize)]

@@ -1,6 +1,7 @@
 //! `skylark bench`: the table of figures that Tidewater is held to. Every run has a fresh cluster and checked books.
 
 mod cores;
+mod faults;
 mod figures;
 mod overhead;
 mod overload;
@@ -49,6 +50,9 @@ pub struct BenchArgs {
     /// The sizes for the instances row. The coordinator and storms rows use the last. All run at a tenth of the main rate
     #[arg(long, value_delimiter = ',', default_value = "40,100,400", value_parser = clap::value_parser!(u16).range(30..=1250))]
     instances: Vec<u16>,
+    /// The faults for the faults row [default: all]. It has six machines, unless `-- --machines N` says otherwise
+    #[arg(long, value_delimiter = ',')]
+    faults: Vec<faults::Fault>,
     /// As for `up` [default: what `up` picks for this host]
     #[arg(long)]
     shards: Option<String>,
@@ -68,7 +72,8 @@ pub struct BenchArgs {
 pub async fn bench(args: BenchArgs) -> Result<()> {
     let out = &args.out;
     fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
-    let mut bench = Bench::new(&args)?;
+    let has_faults = args.rows.is_empty() || args.rows.contains(&Row::Faults);
+    let mut bench = Bench::new(&args, has_faults.then(faults::enter_sandbox).flatten())?;
     for row in Row::value_variants().iter().filter(|row| args.rows.is_empty() || args.rows.contains(row)) {
         row.measure(&mut bench).await?;
         // After each row, so that an interrupted benchmark leaves what it had.

@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::Result;
 use plotters::prelude::*;
 
-use super::{figures::Results, rows::SWEEP};
+use super::{faults::Cost, figures::Results, rows::SWEEP};
 use crate::drivers::{
     crash::{Crash, TARGET_P99},
     load::{Bucket, Percentiles, Report},
@@ -35,7 +35,19 @@ pub fn draw_all(results: &Results, out: &Path) -> Result<()> {
             through_crash(&run.name, &run.report, crash).draw(&path)?;
         }
     }
+    for cost in &results.faults {
+        through_fault(cost, results.rate).draw(&out.join(format!("fault-{}.svg", cost.name)))?;
+    }
     Ok(())
+}
+
+fn through_fault(cost: &Cost, rate: f64) -> Plot {
+    let line = |pick: fn(&Percentiles) -> Option<f64>| cost.series.iter().map(|(at, it)| (*at, pick(it))).collect();
+    Plot {
+        title: format!("Request to gateway, each 100 ms: {} for {:.0} s at {rate}/s", cost.name, cost.lasted),
+        x_label: "seconds from the fault to the request",
+        lines: vec![("p50", line(|it| it.p50)), ("p99", line(|it| it.p99))],
+    }
 }
 
 fn against_load(sweep: &[&Report]) -> Plot {

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 
 use super::{
+    faults,
     figures::{Limit, Measured},
     overhead, overload,
     runner::Bench,
@@ -46,6 +47,8 @@ pub enum Row {
     KillLeader,
     /// All three replicas of the hot shard are killed, and restarted
     KillShard,
+    /// A machine dies, falls silent or turns slow; a second restart; a rolling restart; random faults
+    Faults,
     /// Latency against load, and the highest rate that holds the target
     Sweep,
     /// Twice the highest rate, from clients that time out after 2 s and retry
@@ -91,6 +94,7 @@ impl Row {
             Row::Overhead => overhead::measure(bench).await,
             Row::KillLeader => crash(bench, "leader killed", Victims::Leader).await,
             Row::KillShard => crash(bench, "shard killed", Victims::AllReplicas).await,
+            Row::Faults => faults::measure(bench).await,
             Row::Sweep => sweep(bench).await,
             Row::Overload => overload::surge(bench).await,
             Row::OverloadMany => overload::surge_on_many(bench).await,

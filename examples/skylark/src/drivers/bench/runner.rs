@@ -12,6 +12,7 @@ use super::{
     watchers::{self, Collector},
 };
 use crate::drivers::{
+    chaos::Sandbox,
     contract::Role,
     crash::{self, Crash, Victims},
     load::{Percentiles, Plan, Report, Run},
@@ -24,18 +25,19 @@ pub struct Bench<'a> {
     pub results: Results,
     /// The highest rate that held the target, once a sweep has found it.
     pub peak_rate: Option<f64>,
+    pub sandbox: Option<Sandbox>,
     partition: Option<Partition>,
 }
 
 impl Bench<'_> {
-    pub fn new(args: &BenchArgs) -> Result<Bench<'_>> {
+    pub fn new(args: &BenchArgs, sandbox: Option<Sandbox>) -> Result<Bench<'_>> {
         let cores = options::cores();
         let rate = args.rate.unwrap_or((30_000 * cores.min(32) / 32) as f64);
         let (seconds, scratch) = (args.seconds.as_secs_f64(), args.scratch.path());
         println!("{:<26}{}   reply p99   CPU ms", "milliseconds to the gateway", Percentiles::HEADING);
-        let results = Results { cores, rate, seconds, scratch, figures: vec![], runs: vec![] };
+        let results = Results { cores, rate, seconds, scratch, figures: vec![], runs: vec![], faults: vec![] };
         let partition = args.cluster_cores.map(|count| Partition::new(count.get())).transpose()?;
-        Ok(Bench { args, results, peak_rate: args.peak_rate, partition })
+        Ok(Bench { args, results, peak_rate: args.peak_rate, sandbox, partition })
     }
 
     /// The main run, for a row to vary.
@@ -88,7 +90,7 @@ impl Bench<'_> {
         Ok((cluster, all))
     }
 
-    fn all_arguments(&self, arguments: &[&str]) -> Vec<String> {
+    pub fn all_arguments(&self, arguments: &[&str]) -> Vec<String> {
         let has_own_shards = arguments.iter().any(|word| word.starts_with("--shards="));
         let shards = self.args.shards.iter().filter(|_| !has_own_shards).map(|shards| format!("--shards={shards}"));
         shards.chain(self.args.up.clone()).chain(arguments.iter().map(|&word| word.into())).collect()

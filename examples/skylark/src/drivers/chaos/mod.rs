@@ -20,7 +20,8 @@ use std::{
 
 use anyhow::{Result, ensure};
 
-use self::{sandbox::Sandbox, schedules::Schedule, stage::Stage, trial::Trial};
+pub use self::sandbox::Sandbox;
+use self::{schedules::Schedule, stage::Stage, trial::Trial};
 use super::{
     check::{
         judge,

@@ -45,6 +45,11 @@ impl Latencies {
         self.misses += other.misses;
     }
 
+    /// How many took longer than this many milliseconds, or were missed.
+    pub fn count_over(&self, millis: f64) -> u64 {
+        self.micros.len() - self.micros.count_between(0, (1000.0 * millis) as u64) + self.misses
+    }
+
     pub fn percentiles(&self) -> Percentiles {
         let (hits, count) = (self.micros.len(), self.micros.len() + self.misses);
         let at = |per_mille: u64| {

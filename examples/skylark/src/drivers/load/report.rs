@@ -92,8 +92,12 @@ pub struct Tally {
 
 impl Traffic {
     pub fn tally(&self, span: Range<Duration>) -> Tally {
-        let mut tally = Tally::default();
-        for number in self.timetable.first_due_from(span.start)..self.timetable.first_due_from(span.end) {
+        self.tally_of_some(span, |_| true)
+    }
+
+    pub fn tally_of_some(&self, span: Range<Duration>, is_counted: impl Fn(&usize) -> bool) -> Tally {
+        let (mut tally, due_from) = (Tally::default(), |time| self.timetable.first_due_from(time));
+        for number in (due_from(span.start)..due_from(span.end)).filter(is_counted) {
             let hot = self.ledger.workload.touches_hot_shard(&self.ledger.order(number));
             let (reception, ending) = (self.timetable.reception(number), self.ledger.ending(number));
             let to_reply = if let Reception::Answered(latency) = reception { Some(latency) } else { None };

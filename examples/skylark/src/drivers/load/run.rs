@@ -170,6 +170,13 @@ impl<'a> Run<'a> {
         self.traffic.tally(self.plan.warm_up + span.start..self.plan.warm_up + span.end)
     }
 
+    /// The same, for those whose ingress and due time pass the test.
+    pub fn tally_of_some(&self, span: Range<Duration>, is_counted: impl Fn(usize, Duration) -> bool) -> Tally {
+        let (timetable, warm_up) = (&self.traffic.timetable, self.plan.warm_up);
+        let is_counted = |&number: &usize| is_counted(timetable.ingress(number), timetable.due(number) - warm_up);
+        self.traffic.tally_of_some(warm_up + span.start..warm_up + span.end, is_counted)
+    }
+
     /// How long after `moment` the first charge came of a hot-shard checkout that was due after it.
     pub fn hot_shard_stall(&self, moment: Duration) -> Option<Duration> {
         let Traffic { timetable, ledger, .. } = &*self.traffic;

@@ -140,7 +140,7 @@ impl Sender {
         let Traffic { timetable, retries, refusals, .. } = &*self.traffic;
         let (mut sent, mut attempts) = (due, 1);
         loop {
-            let answer = self.send(ingress, call.clone().within(retries.timeout)).await;
+            let answer = self.send(number, ingress, call.clone().within(retries.timeout)).await;
             let is_refused = answer.as_ref().is_some_and(Answer::is_retryable);
             match is_refused {
                 true => refusals.lock().add(Some(sent.elapsed())),
@@ -156,8 +156,9 @@ impl Sender {
     }
 
     /// Like any client, it goes on to the next ingress when one is closed. The detour counts towards its latency.
-    async fn send(&self, first: usize, call: Call) -> Option<Answer> {
+    async fn send(&self, number: usize, first: usize, call: Call) -> Option<Answer> {
         for ingress in (first..self.client.ingresses()).chain(0..first) {
+            self.traffic.timetable.set_ingress(number, ingress);
             match self.client.send(ingress, call.clone()).await {
                 Err(why) if why.was_turned_away() => self.traffic.routes.iter().for_each(|routes| routes.doubt()),
                 answer => return answer.ok(),

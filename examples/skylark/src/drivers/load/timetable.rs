@@ -29,6 +29,8 @@ struct Slot {
     charged: AtomicU32,
     /// When the first attempt left that was not refused.
     admitted: AtomicU32,
+    /// The last that it was sent to.
+    ingress: AtomicU32,
 }
 
 const NEVER: u32 = u32::MAX;
@@ -59,6 +61,7 @@ impl Timetable {
             replied: NEVER.into(),
             charged: NEVER.into(),
             admitted: NEVER.into(),
+            ingress: 0.into(),
         };
         Timetable { slots: times.map(slot).collect(), finished: AtomicU64::new(0) }
     }
@@ -78,6 +81,14 @@ impl Timetable {
 
     pub fn first_due_from(&self, time: Duration) -> usize {
         self.slots.partition_point(|slot| u128::from(slot.due_micros) < time.as_micros())
+    }
+
+    pub fn set_ingress(&self, number: usize, ingress: usize) {
+        self.slots[number].ingress.store(ingress as u32, Relaxed);
+    }
+
+    pub fn ingress(&self, number: usize) -> usize {
+        self.slots[number].ingress.load(Relaxed) as usize
     }
 
     pub fn set_reception(&self, number: usize, reception: Reception) {

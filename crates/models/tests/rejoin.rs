@@ -8,6 +8,7 @@ const SMALL: Rejoin = Rejoin {
     writes: 1,
     bad_disks: 1,
     good_restarts: false,
+    receipts: false,
     replaces: false,
     witness: None,
     leaders_flush_late: false,
@@ -23,6 +24,22 @@ const PAST_COORDINATOR: Rejoin = Rejoin { witness: Some(Witness::Survivors), ..P
 #[test]
 fn replicas_may_restart_at_any_moment_with_their_votes_forgotten() {
     Rejoin { bad_disks: 2, ..RESTARTS }.verify();
+}
+
+#[test]
+fn a_replica_with_a_receipt_for_its_disk_may_keep_its_vote() {
+    Rejoin { receipts: true, bad_disks: 2, ..RESTARTS }.verify();
+    Rejoin { receipts: true, ..TWO_BAD_DISKS }.verify();
+    Rejoin { receipts: true, ..REPLACEMENT }.verify();
+    Rejoin { receipts: true, ..PAST_GROUP }.verify();
+}
+
+#[test]
+fn a_receipt_must_match_the_disk_and_give_no_vote_that_the_replica_lacked() {
+    let receipts = Rejoin { receipts: true, ..SMALL };
+    receipts.refute(Flaw::ReceiptForAnyDisk, COMMITS_LAST);
+    receipts.refute(Flaw::ReceiptForUntrusted, COMMITS_LAST);
+    receipts.refute(Flaw::ReceiptFreesVote, ONE_LEADER);
 }
 
 #[test]

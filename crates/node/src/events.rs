@@ -25,6 +25,10 @@ pub fn record(event: Event, layout: &Layout, counters: &mut Counters) {
         Event::Damaged { shard, reason } => {
             error!(shard = name(shard), reason, "its saved state is damaged; it will catch up. Check the disk");
         }
+        Event::PeerHealth { node, ailment: Some(ailment) } => {
+            tracing::warn!(peer = layout.node(node).name, "a peer is unwell: {}", ailment.describe());
+        }
+        Event::PeerHealth { node, ailment: None } => info!(peer = layout.node(node).name, "a peer is well again"),
         Event::SnapshotInstalled { shard, index } => info!(shard = name(shard), index, "installed a snapshot"),
         Event::MembersChanged { shard, voters, .. } => {
             let voters: Vec<_> = voters.iter().map(|&node| &layout.node(node).name).collect();

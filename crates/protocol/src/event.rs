@@ -1,6 +1,6 @@
 //! What a node tells its host about itself: for logs, metrics and the simulator's checks.
 
-use crate::{Incarnation, NodeId, RunId, ShardId, Trace};
+use crate::{Ailment, Incarnation, NodeId, RunId, ShardId, Trace};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
@@ -26,6 +26,11 @@ pub enum Event {
     Damaged {
         shard: ShardId,
         reason: String,
+    },
+    /// This node has changed its mind about a peer. `None` is well.
+    PeerHealth {
+        node: NodeId,
+        ailment: Option<Ailment>,
     },
     SnapshotInstalled {
         shard: ShardId,

@@ -3,13 +3,13 @@
 //! The host has the [`Node`](crate::Node) route each [`Input`] to its threads, and keeps their order. It feeds each
 //! [`ShardThread`](crate::ShardThread) its inputs, then polls it and carries out the [`Output`]s in order.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 
 use crate::{
     ChangedRows, Event, HandlerId, Layout, Message, NodeId, Request, Response, RunId, ShardId, StepId, ThreadId,
-    WallTime,
+    WallTime, health::Health,
 };
 
 #[derive(Debug)]
@@ -24,6 +24,8 @@ pub enum Input {
     Flushed { number: u64 },
     /// Another thread has added to the log, so a flush may be due.
     Appended,
+    /// From the main thread, which has changed its verdict on the node's peers.
+    Health(Arc<Health>),
     /// The oldest unanswered [`Output::Store`] of this shard is on disk, and visible to reads.
     Stored { shard: ShardId },
     /// The store has met damage in the shard's rows. It answers that shard's checkpoints without saving them, until an
@@ -55,6 +57,11 @@ pub enum Output {
     Flush {
         number: u64,
         bytes: Vec<u8>,
+    },
+    /// A replica has gained or lost its vote. A host that fills in [`Recovered::trusted`] must record this at once.
+    Trust {
+        shard: ShardId,
+        is_trusted: bool,
     },
     /// Flushes numbered below this are no longer needed.
     TrimLog {
@@ -158,4 +165,7 @@ pub struct Recovered {
     /// The number that the log expects next.
     pub next_flush: u64,
     pub heads: Vec<(ShardId, Bytes)>,
+    /// The replicas that had a vote when the last process ended, if the host can prove that these flushes are all that
+    /// it wrote. Otherwise none.
+    pub trusted: BTreeSet<ShardId>,
 }

@@ -6,7 +6,7 @@
 //! From the top down. Each of these builds only on those below it:
 //!
 //! - `node` has the threads that give turns to its replicas, and `router` says which thread has which.
-//! - `coordinator` watches over all nodes.
+//! - `coordinator` watches over all nodes, and `health` over the few that share shards with this one.
 //! - `replication` keeps one shard's log on three nodes.
 //! - `shard` runs the `application`'s code against the state machine, ahead of the log.
 //! - `state_machine` is what a log adds up to.
@@ -29,6 +29,7 @@ pub mod codec;
 mod context;
 mod coordinator;
 mod event;
+mod health;
 mod host;
 mod itinerary;
 #[warn(missing_docs)]
@@ -56,6 +57,7 @@ pub use application::{
 pub use backup::*;
 pub use changed_rows::ChangedRows;
 pub use event::*;
+pub use health::Ailment;
 pub use host::*;
 pub use itinerary::Itinerary;
 pub use layout::*;

@@ -10,6 +10,7 @@ use crate::{
 };
 pub use crate::{
     coordinator::{Status, StatusReply},
+    health::{Ping, Pong},
     log::{Entry, EntryId, Members, Payload},
     replication::{Order, RaftKind, RaftMessage, Registration, ReplicaMessage, ReplicaStatus},
     shard::{SplitMessage, Unsupported},
@@ -64,6 +65,8 @@ pub enum Message {
         replicas: Vec<ReplicaStatus>,
     },
     StatusReply(StatusReply),
+    Ping(Ping),
+    Pong(Pong),
     /// Asks what the node knows of the coordinator's shard, before its voters hold a recovery election.
     CommitProbe {
         round: u64,
@@ -258,6 +261,8 @@ impl Message {
             Message::StatusReply(reply) => reply.descriptors.iter().all(|descriptor| descriptor.fits(layout)),
             Message::Response { .. }
             | Message::Inspect { .. }
+            | Message::Ping(_)
+            | Message::Pong(_)
             | Message::CommitProbe { .. }
             | Message::CommitProbed { .. } => true,
         }

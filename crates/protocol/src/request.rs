@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BackupStep, Beat, Failure, HandlerId, Incarnation, Layout, Micros, NodeId, RunId, ShardId, Slot, TimelineOf,
-    WallTime,
+    Ailment, BackupStep, Beat, Failure, HandlerId, Incarnation, Layout, Micros, NodeId, RunId, ShardId, Slot,
+    TimelineOf, WallTime,
     application::{KEY_BYTES, check_size},
     codec,
 };
@@ -224,6 +224,8 @@ pub struct ShardStatus {
     pub caught_up: bool,
     /// The nodes that keep it from being caught up or, if it has no leader, from restarting.
     pub waiting_for: Vec<NodeId>,
+    /// The replicas that the others find unwell, and why.
+    pub unwell: Vec<(NodeId, Ailment)>,
     /// For how long its leader has had something to commit and has committed nothing, if that is over a second or so.
     pub stalled_for: Option<Micros>,
     /// Log entries that the leader has acted on and that are not durable yet.
@@ -232,6 +234,16 @@ pub struct ShardStatus {
     pub undecided_actions: u64,
     /// For a new shard that does not serve yet, the rows that it has got from its parent.
     pub filling: Option<u64>,
+}
+
+impl ShardStatus {
+    /// Each node that is unwell in any of these shards, with the gravest ailment found.
+    pub fn unwell_nodes(shards: &[ShardStatus]) -> Vec<(NodeId, Ailment)> {
+        let mut unwell: Vec<_> = shards.iter().flat_map(|shard| &shard.unwell).copied().collect();
+        unwell.sort_unstable();
+        unwell.dedup_by_key(|(node, _)| *node);
+        unwell
+    }
 }
 
 /// What the end of one incarnation cost.

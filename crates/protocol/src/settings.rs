@@ -17,7 +17,7 @@ pub struct Settings {
     pub flush_depth: usize,
     /// Whether a result may move on before it is durable.
     pub speculate: bool,
-    /// The least silence after which followers replace their leader.
+    /// How long a replica with no leader waits before it stands. The limits on a node's silence are shares of it.
     pub election_timeout: Micros,
     /// How long a node stays dead before its replicas are rebuilt elsewhere.
     pub replace_after: Micros,
@@ -70,6 +70,16 @@ impl Settings {
     /// The election timeout, as stretched.
     pub(crate) fn election_span(&self) -> Micros {
         self.tick() * Self::ELECTION_TICKS as u64
+    }
+
+    /// How often a busy node pings its peers.
+    pub(crate) fn ping_interval(&self) -> Micros {
+        (self.election_timeout / 15).max(MILLISECOND)
+    }
+
+    /// The least silence of a node after which its followers replace it.
+    pub(crate) fn least_silence(&self) -> Micros {
+        6 * self.ping_interval()
     }
 
     /// Past this age, unsaved work is waited for instead of built upon.

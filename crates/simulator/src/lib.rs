@@ -23,7 +23,9 @@ mod telling;
 mod workload;
 
 pub use checks::{Promise, Violation, check};
-pub use cluster::{Backup, Blueprint, Cluster, Conditions, DiskCopy, Link, Narration, Occasion, Throttle, Work};
+pub use cluster::{
+    Backup, Blueprint, Cluster, Conditions, DiskCopy, Handicap, Link, Narration, Occasion, Throttle, Work,
+};
 pub use coverage::Coverage;
 pub use dice::Dice;
 pub use history::{History, Moment, Observation, Sighting, Ticket};

@@ -13,6 +13,7 @@ mod error;
 mod flush;
 mod folder;
 pub mod log;
+mod receipt_file;
 mod sealed_file;
 mod slow_syncs;
 mod store;

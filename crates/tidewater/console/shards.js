@@ -7,7 +7,7 @@ const FULL_WINDOW = 16;
 const FEW_MACHINES = 12;
 
 /** Gives what is wrong, in words. */
-export function showShards({ shards }, { layout }, counters) {
+export function showShards({ shards, unwell = [] }, { layout }, counters) {
   const machineOf = new Map(layout.nodes.map((node) => [node.name, layout.machines[node.machine]]));
   const silent = layout.nodes.map((node) => node.name).filter((name) => !counters[name]);
   const services = [...Map.groupBy(shards, (shard) => serviceOf(shard.name))];
@@ -16,7 +16,8 @@ export function showShards({ shards }, { layout }, counters) {
 
   const led = Map.groupBy(shards, (shard) => machineOf.get(shard.leader));
   const silentOn = Map.groupBy(silent, (node) => machineOf.get(node));
-  const tile = (name) => machine(name, led.get(name) ?? [], silentOn.get(name) ?? [], machineOf);
+  const unwellOn = Map.groupBy(unwell, (node) => node.machine);
+  const tile = (name) => machine(name, ...[led, silentOn, unwellOn].map((all) => all.get(name) ?? []), machineOf);
   byId("machines").classList.toggle("few", layout.machines.length <= FEW_MACHINES);
   byId("machines").replaceChildren(...layout.machines.map(tile));
 
@@ -28,12 +29,18 @@ export function showShards({ shards }, { layout }, counters) {
     [shards.filter((shard) => shard.leader && !shard.caught_up).length, "degraded shard"],
     [shards.filter((shard) => shard.stalled_ms).length, "stalled shard"],
   ];
-  return troubles.filter(([number]) => number > 0).map(([number, noun]) => count(number, noun));
+  const slow = unwell.filter(({ node, ailment }) => ailment !== "recovering" && !silent.includes(node));
+  return [
+    ...troubles.filter(([number]) => number > 0).map(([number, noun]) => count(number, noun)),
+    ...new Set(slow.map(({ machine, ailment }) => `${machine} is unwell (${ailment.replace("_", " ")})`)),
+  ];
 }
 
-function machine(name, shards, silent, machineOf) {
-  const words = `${name} leads ${count(shards.length, "shard")}. Silent nodes: ${silent.join(", ") || "none"}.`;
-  const attributes = { class: `machine ${silent.length ? "ailing" : ""}`, onmouseover: () => point(words) };
+function machine(name, shards, silent, unwell, machineOf) {
+  const whys = unwell.map(({ node, why }) => ` ${node} is unwell: ${why}.`).join("");
+  const words = `${name} leads ${count(shards.length, "shard")}. Silent nodes: ${silent.join(", ") || "none"}.${whys}`;
+  const isAiling = silent.length > 0 || unwell.some(({ ailment }) => ailment !== "recovering");
+  const attributes = { class: `machine ${isAiling ? "ailing" : ""}`, onmouseover: () => point(words) };
   return html("div", attributes, html("div", {}, name), bars(shards, machineOf));
 }
 

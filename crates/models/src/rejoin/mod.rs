@@ -32,6 +32,8 @@ pub struct Rejoin {
     pub bad_disks: u8,
     /// Whether replicas also restart with their disks intact, any number of times.
     pub good_restarts: bool,
+    /// Whether they may keep their votes through such a restart, any number of times.
+    pub receipts: bool,
     /// Whether there is a learner, which becomes a fourth voter and takes the place of replica 2.
     pub replaces: bool,
     /// Who is asked before a recovery election. If anyone is, the disk of a replica that has left may go bad at any
@@ -73,6 +75,12 @@ pub enum Flaw {
     /// The coordinator's old voter is removed once a quorum holds the move.
     SurvivorLeftBehind,
     TwoBadDisksAtOnce,
+    /// A receipt is taken as proof whatever the disk holds.
+    ReceiptForAnyDisk,
+    /// It gives a vote to a replica that had none before the restart.
+    ReceiptForUntrusted,
+    /// The restarted replica may vote in the term that it finds.
+    ReceiptFreesVote,
 }
 
 impl Rejoin {

@@ -10,6 +10,10 @@ use super::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
     Restart,
+    /// Only the process ends, and the next one has proof that the disk is as it was left.
+    RestartWithReceipt,
+    /// The same for a candidate, which asks for votes before its new term is on disk.
+    RestartBeforeTermIsSaved,
     /// Also stands for every old disk, which is an empty one that goes on to copy part of some earlier leader's log.
     RestartEmpty,
     /// Takes one more entry from the log of this term's leader, dead or alive.
@@ -40,6 +44,11 @@ impl Rejoin {
         // Restarting an untrusted follower would only take options from it.
         if self.good_restarts && (replica.is_trusted || replica.role != Role::Follower) {
             offer(Step::Restart);
+        }
+        let keeps_trust = replica.is_trusted || self.has(Flaw::ReceiptForUntrusted);
+        if self.receipts && keeps_trust {
+            offer(Step::RestartWithReceipt);
+            (replica.role == Role::Candidate).then(|| offer(Step::RestartBeforeTermIsSaved));
         }
         if group.bad_disks_left > 0 && (self.may_go_bad(group, id) || self.has(Flaw::TwoBadDisksAtOnce)) {
             offer(Step::RestartEmpty);
@@ -176,10 +185,21 @@ impl Rejoin {
         let Replica { term, log, role, .. } = group.replicas[id];
         match step {
             Step::Restart => self.restart(group, id),
+            Step::RestartWithReceipt => {
+                self.restart(group, id);
+                group.trust(id);
+                group.replicas[id].has_voted = !self.has(Flaw::ReceiptFreesVote);
+            }
+            Step::RestartBeforeTermIsSaved => {
+                self.restart(group, id);
+                group.trust(id);
+                group.replicas[id].term -= 1;
+            }
             Step::RestartEmpty => {
                 self.restart(group, id);
                 group.replicas[id] = Replica::default();
                 (group.bad_disks, group.bad_disks_left) = (group.bad_disks.with(id), group.bad_disks_left - 1);
+                self.has(Flaw::ReceiptForAnyDisk).then(|| group.trust(id));
             }
             Step::Retire => {
                 self.restart(group, id);

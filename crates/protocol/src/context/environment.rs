@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{Application, Boot, Layout, Micros, NodeId, Router, Settings, ShardId, ThreadId, WallTime};
+use crate::{Application, Boot, Layout, Micros, NodeId, Router, Settings, ShardId, ThreadId, WallTime, health::Health};
 
 pub struct Environment {
     pub now: Micros,
@@ -16,6 +16,8 @@ pub struct Environment {
     pub layout: Arc<Layout>,
     pub application: Arc<Application>,
     pub settings: Settings,
+    /// What this node and its peers think of each other.
+    pub health: Arc<Health>,
     /// Nothing has come in since the last poll, and the replica at hand may use the time.
     pub has_time_to_spare: bool,
     /// The process is about to stop.
@@ -36,6 +38,7 @@ impl Environment {
             layout,
             application,
             settings,
+            health: Arc::default(),
             has_time_to_spare,
             is_leaving,
         }

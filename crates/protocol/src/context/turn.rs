@@ -6,7 +6,8 @@ use rustc_hash::FxHashSet;
 
 use super::{Context, Environment, Outbox, StoreReader};
 use crate::{
-    Boot, Layout, Message, Micros, NodeId, Output, Store, ThreadId, WallTime, speculation::Fates, tallies::Tallies,
+    Boot, Layout, Message, Micros, NodeId, Output, Store, ThreadId, WallTime, health::Health, speculation::Fates,
+    tallies::Tallies,
 };
 
 impl Context {
@@ -42,6 +43,10 @@ impl Context {
 
     pub fn set_wall_time(&mut self, time: WallTime) {
         self.env.wall_offset = time.wrapping_sub(self.now);
+    }
+
+    pub fn set_health(&mut self, health: Arc<Health>) {
+        self.env.health = health;
     }
 
     pub fn begin_leaving(&mut self) {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
-    MILLISECOND, Message, Micros, NodeId, Output, Response, ShardId, ShardStatus, ThreadId, context::Context,
+    Ailment, MILLISECOND, Message, Micros, NodeId, Output, Response, ShardId, ShardStatus, ThreadId, context::Context,
     replication::ReplicaStatus,
 };
 
@@ -79,10 +79,18 @@ impl Inspection {
             caught_up: waiting_for.is_empty()
                 && leader.is_some_and(|(_, it)| it.filling.is_none() && members.leaving.is_none()),
             waiting_for,
+            unwell: members.voters.iter().filter_map(|&voter| Some((voter, ailment_of(voter, replicas)?))).collect(),
             stalled_for: leader.and_then(|(_, it)| it.stalled_for),
             unsaved_entries: leader.map_or(0, |(_, it)| it.unsaved_entries),
             undecided_actions: leader.map_or(0, |(_, it)| it.undecided_actions),
             filling: leader.and_then(|(_, it)| it.filling),
         }
     }
+}
+
+/// One replica's word is not enough against a node that answers for itself: the fault may be with the accuser.
+fn ailment_of(node: NodeId, replicas: &[(NodeId, ReplicaStatus)]) -> Option<Ailment> {
+    let accusations = replicas.iter().flat_map(|(_, it)| &it.unwell).filter(|(accused, _)| *accused == node);
+    let needed = if replicas.iter().any(|(it, _)| *it == node) { 2 } else { 1 };
+    accusations.clone().map(|(_, ailment)| *ailment).min().filter(|_| accusations.count() >= needed)
 }

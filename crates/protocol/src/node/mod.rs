@@ -4,6 +4,7 @@
 mod clients;
 mod dispatch;
 mod inspection;
+mod pinging;
 mod replicas;
 mod reshaping;
 mod thread;
@@ -52,7 +53,7 @@ pub struct Node {
 impl Node {
     /// Divides what the disk holds among the threads. Fails if it cannot be understood.
     pub fn recover(boot: Boot, recovered: Recovered) -> Result<(Node, Vec<ThreadBoot>), StoreError> {
-        let Recovered { flushes, next_flush, heads } = recovered;
+        let Recovered { flushes, next_flush, heads, trusted } = recovered;
         let mut found = BTreeMap::<ShardId, (Option<_>, RecoveredLog)>::new();
         for shard in boot.layout.shard_ids().filter(|&it| boot.layout.shard(it).founders.contains(&boot.id)) {
             found.entry(shard).or_default();
@@ -69,6 +70,7 @@ impl Node {
                 found.entry(record.shard).or_default().1.replay(number, record);
             }
         }
+        found.iter_mut().for_each(|(shard, (_, log))| log.was_trusted = trusted.contains(shard));
         let router = boot.router.clone();
         let flushes = Arc::new(Mutex::new(FlushQueue::new(next_flush, router.threads().len(), &boot.settings)));
         let threads = router.threads().map(|thread| ThreadBoot {
@@ -99,6 +101,7 @@ impl Node {
             Input::LinkLost(peer) => all.for_each(|thread| deliver(thread, Input::LinkLost(peer))),
             Input::WallClock(time) => all.for_each(|thread| deliver(thread, Input::WallClock(time))),
             Input::Grow(layout) => all.for_each(|thread| deliver(thread, Input::Grow(layout.clone()))),
+            Input::Health(health) => all.for_each(|thread| deliver(thread, Input::Health(health.clone()))),
             Input::Leave => all.for_each(|thread| deliver(thread, Input::Leave)),
         }
     }

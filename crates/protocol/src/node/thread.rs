@@ -1,6 +1,6 @@
 //! One of a node's threads: its replicas and its clients, and the order in which they are given their turns.
 
-use super::{ThreadBoot, clients::Clients, inspection::Inspection, replicas::Replicas};
+use super::{ThreadBoot, clients::Clients, inspection::Inspection, pinging::Pinger, replicas::Replicas};
 use crate::{
     Input, MILLISECOND, Micros, Output, Store, StoreError, ThreadId,
     context::{Context, shard_of_ticket},
@@ -20,7 +20,8 @@ pub struct ShardThread {
     pub(super) reporter: Reporter,
     /// While this thread leads the coordinator's shard.
     pub(super) coordinator: Option<Coordinator>,
-    log: LogWriter,
+    pub(super) pinger: Option<Pinger>,
+    pub(super) log: LogWriter,
     /// Nothing has come in since the last poll.
     is_idle: bool,
     next_tick: Micros,
@@ -38,6 +39,7 @@ impl ShardThread {
             replicas.insert(shard, Replica::new(shard, head, recovered, &mut context)?);
         }
         Ok(ShardThread {
+            pinger: Pinger::for_main_thread(&context),
             context,
             replicas,
             clients: Clients::default(),
@@ -66,8 +68,10 @@ impl ShardThread {
             Input::LinkLost(peer) => {
                 context.lost_link_with(peer);
                 self.replicas.for_each(|replica| replica.link_lost(peer, context));
+                self.pinger.iter_mut().for_each(|pinger| pinger.link_lost(peer, context.now));
                 self.inspection.iter_mut().for_each(|inspection| inspection.give_up_on(peer));
             }
+            Input::Health(health) => self.take_health(health),
             Input::WallClock(time) => context.set_wall_time(time),
             Input::Request { ticket, request } => self.take_request(ticket, request),
             Input::Flushed { number } => {
@@ -97,6 +101,7 @@ impl ShardThread {
     /// Call it after every batch of inputs. After an error the whole node must be dropped and started anew.
     pub fn poll(&mut self, now: Micros, outputs: &mut Vec<Output>) -> Result<Micros, StoreError> {
         self.context.advance_clock(now);
+        self.ping_if_due();
         if self.context.now >= self.next_tick {
             self.tick();
         } else if self.is_idle && self.next_seal.is_none_or(|due| due > self.context.now) {
@@ -121,7 +126,8 @@ impl ShardThread {
         let next_flush = self.tend_log();
         let next_seal = if self.is_seal_due() { 0 } else { self.next_seal.unwrap_or(Micros::MAX) };
         self.context.drain_into(outputs);
-        Ok(self.replicas.deadline().min(self.next_tick).min(next_seal).min(next_flush).max(self.context.now))
+        let next_timer = self.next_tick.min(self.next_pings());
+        Ok(self.replicas.deadline().min(next_timer).min(next_seal).min(next_flush).max(self.context.now))
     }
 
     fn drop_damaged_replicas(&mut self) {

@@ -10,7 +10,7 @@ use crate::{
     log::{Entry, EntryId, Log},
 };
 
-/// There is no vote here. A restarted replica is never trusted with one, so it need not remember the last.
+/// There is no vote here. A restarted replica casts none in the term that it finds, so it need not remember the last.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct DiskRecord {
     pub shard: ShardId,
@@ -67,6 +67,8 @@ impl Whereabouts {
 
 #[derive(Default)]
 pub struct RecoveredLog {
+    /// See [`Recovered::trusted`](crate::Recovered::trusted).
+    pub was_trusted: bool,
     pub(super) term: Incarnation,
     pub(super) commit: u64,
     pub(super) log: Log,
@@ -81,6 +83,11 @@ impl RecoveredLog {
             self.log = Log::after(record.previous);
         }
         record.entries.into_iter().for_each(|entry| self.log.append(entry));
+    }
+
+    /// The host's proof is of the log alone. With a store that has gone back too far to meet it, entries are lost.
+    pub(super) fn keeps_trust(&self, checkpoint: EntryId) -> bool {
+        self.was_trusted && (self.log.holds(checkpoint) || checkpoint >= self.log.last())
     }
 
     /// The store and the log are written apart, so either may be ahead. A log that does not meet the store is dropped.

@@ -92,6 +92,8 @@ pub struct FlushQueue {
     delay: Micros,
     /// How much longer than the delay they have taken, which is mostly the real write and sync.
     sync: Micros,
+    /// When the last flush to end started, and ended.
+    last_ended: Option<(Micros, Micros)>,
 }
 
 impl FlushQueue {
@@ -108,6 +110,7 @@ impl FlushQueue {
             duration: settings.flush,
             delay: settings.flush,
             sync: 0,
+            last_ended: None,
         }
     }
 
@@ -123,6 +126,13 @@ impl FlushQueue {
 
     fn has_waiting(&self) -> bool {
         !self.waiting.is_empty()
+    }
+
+    /// How long flushes take at present, counting one that hangs. Zero only if there has been none lately.
+    pub fn latency(&self, now: Micros) -> Micros {
+        let ended = self.last_ended.filter(|(_, ended)| now < ended + crate::SECOND / 4);
+        let spans = ended.into_iter().chain(self.in_flight.front().map(|(started, _)| (*started, now)));
+        spans.map(|(started, ended)| ended.saturating_sub(started).max(1)).max().unwrap_or(0)
     }
 
     fn spacing(&self) -> Micros {
@@ -171,6 +181,7 @@ impl FlushQueue {
             && let Some((started, writers)) = self.in_flight.pop_front()
         {
             waiting |= writers;
+            self.last_ended = Some((started, now));
             // One stall, or a pause of the whole process, must not slow the flushes after it.
             let took = now.saturating_sub(started).min(2 * self.duration + LEAST_SPACING);
             self.duration = (self.duration * 31 + took) / 32;

@@ -15,7 +15,7 @@ impl LastService {
     /// A leader and a follower are in touch, and `commit` is of that leader's own term.
     pub fn note_contact(&mut self, commit: EntryId, last_index: u64, now: Micros) {
         if std::mem::replace(&mut self.commit, commit.index) < commit.index || commit.index == last_index {
-            self.seen = Some((commit.term, now));
+            self.seen = self.seen.max(Some((commit.term, now)));
         }
     }
 

@@ -9,6 +9,7 @@
 //!   restarts a group that has too few trusted replicas left. [`overriding`] lets an operator waive its unanimity.
 //! - [`checkpoint`] saves the state machine, and [`snapshot`] copies it, in [`chunks`], to a replica that is far
 //!   behind. One that finds [`damage`] in what it saved starts over.
+//! - [`failover`] takes the lead away from a node that is unwell.
 //! - [`moves`] changes who the replicas are, and who leads. [`register`] has the coordinator remember it,
 //!   and a [`commit_probe`] of all nodes stands in for that in the coordinator's own shard.
 
@@ -19,6 +20,7 @@ mod commit_probe;
 mod consensus;
 mod damage;
 mod disk_record;
+mod failover;
 mod flush_queue;
 mod follower;
 mod last_service;
@@ -86,7 +88,7 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// Whatever the disk holds, the replica starts untrusted: from inside, an old disk looks like a good one.
+    /// It starts untrusted unless its host has proof of the disk: from inside, an old disk looks like a good one.
     pub fn new(
         shard: ShardId,
         saved: Option<Bytes>,
@@ -98,7 +100,8 @@ impl Replica {
         if !head.fits(&context.layout) {
             return Err(StoreError::Failed(format!("the head of shard {} makes no sense", shard.0)));
         }
-        Ok(Replica {
+        let (was_trusted, keeps_trust) = (recovered.was_trusted, recovered.keeps_trust(head.last));
+        let mut replica = Replica {
             shard,
             boot: context.random.u64(..),
             consensus: Consensus::new(shard, &head, recovered, context),
@@ -115,7 +118,13 @@ impl Replica {
             register: Register::default(),
             commit_probe: CommitProbe::default(),
             snapshots: Snapshots::default(),
-        })
+        };
+        match keeps_trust && !replica.is_dormant() {
+            true => replica.resume_trusted(context),
+            false if was_trusted => replica.set_trusted(false, context),
+            false => {}
+        }
+        Ok(replica)
     }
 
     pub fn leader(&mut self) -> Option<&mut Leader> {
@@ -153,6 +162,18 @@ impl Replica {
         if let Some(term) = message.leaders_term() {
             self.distrust_if_overridden(from, term, context);
         }
+        match &message {
+            // A leader sends no reports, and one that was quiet would not be missed for a while.
+            ReplicaMessage::Report(_) => {
+                self.abandon_leader(from, context);
+                self.consensus.wake();
+            }
+            // A leader that is heard but cannot hear would otherwise keep this replica from voting.
+            ReplicaMessage::Raft(RaftMessage { kind: RaftKind::PreVote | RaftKind::Vote, .. }) => {
+                self.abandon_leader_if_unreachable(context);
+            }
+            _ => {}
+        }
         match message {
             ReplicaMessage::Raft(message) if self.rejoin.is_trusted => {
                 let is_from_follower = self.is_leading() && message.term == self.led;
@@ -170,7 +191,7 @@ impl Replica {
             ReplicaMessage::AskReport => self.send(from, ReplicaMessage::Report(self.own_report(context)), context),
             ReplicaMessage::CatchUp(catch_up) => self.catch_up(from, catch_up, context),
             ReplicaMessage::RecoveryElection(recovery_election) => {
-                self.consider_recovery_election(from, recovery_election)
+                self.consider_recovery_election(from, recovery_election, context)
             }
             ReplicaMessage::Granted(grant) => self.count_grant(from, grant, context),
             ReplicaMessage::Registered(registration) => self.take_registration(*registration, context),
@@ -183,17 +204,12 @@ impl Replica {
         self.follow_consensus(context);
     }
 
-    pub fn link_lost(&mut self, peer: NodeId, context: &mut Context) {
-        if self.rejoin.is_trusted && !self.is_dormant() {
-            self.consensus.link_lost(peer, context);
-        }
-    }
-
     pub fn tick(&mut self, context: &mut Context) {
         if self.is_dormant() {
             return;
         }
         if self.rejoin.is_trusted {
+            self.mind_health(context);
             self.consensus.tick(context);
             self.follow_consensus(context);
         }
@@ -259,6 +275,7 @@ impl Replica {
                     self.send(to, message, context);
                 }
                 AfterFlush::Trust { term } => self.become_trusted(term, context),
+                AfterFlush::CountVote(from, vote) => _ = self.consensus.step(from, vote, context.now),
                 AfterFlush::Report => self.report(context),
             }
         }

@@ -7,10 +7,13 @@ use super::{
     rejoin::Rejoin,
 };
 use crate::{
-    Event, Layout, Micros, NodeId, REPLICAS, SECOND, ShardId, StoreChange, codec,
+    Ailment, Event, Layout, Micros, NodeId, REPLICAS, SECOND, ShardId, StoreChange, codec,
     context::Context,
     state_machine::{Head, Presence},
 };
+
+/// A handover waits for outside calls for as long as they have been known to take, up to this.
+const LONGEST_CALL: Micros = 2 * SECOND;
 
 /// From the coordinator, or an operator, to a shard's leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -75,7 +78,9 @@ impl Replica {
                 }
             }
             Order::HandOver { to } if members.voters.contains(&to) && members.leaving.is_none() => {
-                self.begin_handover(to, context);
+                if context.health.ailment(to).is_none() {
+                    self.begin_handover(to, context);
+                }
             }
             Order::Decommission(nodes)
                 if members.leaving.is_none() && !nodes.iter().any(|&it| members.includes(it)) =>
@@ -134,14 +139,11 @@ impl Replica {
     }
 
     pub fn hand_over_if_leaving(&mut self, context: &Context) {
-        if context.is_leaving {
-            // The preferred leader if it can, which saves a second handover later.
-            let preferred = context.layout.shard(self.shard).preferred.iter();
-            let Members { mut voters, leaving, .. } = self.consensus.members().clone();
-            voters.retain(|&voter| Some(voter) != leaving);
-            for &successor in preferred.filter(|node| voters.contains(node)).chain(&voters) {
-                self.begin_handover(successor, context);
-            }
+        if context.is_leaving && self.is_leading() {
+            let mut successors = self.successors(context.id, context);
+            successors.retain(|&it| Some(it) != self.consensus.members().leaving);
+            successors.sort_by_key(|&it| context.health.ailment(it).is_some_and(|it| it != Ailment::Recovering));
+            successors.into_iter().for_each(|successor| self.begin_handover(successor, context));
         }
     }
 
@@ -205,19 +207,29 @@ impl Replica {
         }
     }
 
-    fn begin_handover(&mut self, to: NodeId, context: &Context) {
+    pub(super) fn begin_handover(&mut self, to: NodeId, context: &Context) {
+        let slowness = if self.is_unfit_to_lead(context) { 2 } else { 1 };
         if self.moves.handover.is_none()
             && self.keeps_up(to, context)
             && let Some(leader) = &mut self.leading
         {
             leader.set_draining(true);
-            self.moves.handover = Some((to, context.now + SECOND / 4 + 4 * context.settings.flush));
+            let span = slowness * SECOND / 4 + 4 * context.settings.flush + leader.longest_call().min(LONGEST_CALL);
+            self.moves.handover = Some((to, context.now + span));
         }
     }
 
-    /// A planned handover loses nothing and leaves no outside call in doubt. One that cannot drain is given up.
+    /// A planned handover loses nothing and leaves no outside call in doubt. One that cannot drain is given up,
+    /// unless the leader is unwell.
     pub(super) fn hand_over_if_drained(&mut self, context: &mut Context) {
-        let (Some((to, given_up)), Some(leader)) = (self.moves.handover, &mut self.leading) else { return };
+        let Some((to, given_up)) = self.moves.handover else { return };
+        if context.now >= given_up && self.is_unfit_to_lead(context) {
+            // Its report has the followers elect another, with no round trip over its own bad links.
+            self.consensus.step_down();
+            self.depose(context);
+            return self.report(context);
+        }
+        let Some(leader) = &mut self.leading else { return };
         if !leader.is_draining() || context.now >= given_up {
             leader.set_draining(false);
             self.moves.handover = None;
@@ -255,6 +267,7 @@ impl Replica {
     }
 
     fn start_empty(&mut self, presence: Presence, context: &mut Context) {
+        self.set_trusted(false, context);
         (self.boot, self.rejoin, self.recovery_elections) =
             (context.random.u64(..), Rejoin::default(), Default::default());
         let head = Head { presence, ..Head::empty(Members::founding(&context.layout, self.shard)) };

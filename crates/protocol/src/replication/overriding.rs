@@ -25,7 +25,7 @@ impl Replica {
         if self.rejoin.is_trusted && term >= self.consensus.last().term + OVERRIDE_TERMS / 2 {
             let heartbeat = RaftMessage::new(RaftKind::Heartbeat, term, Default::default());
             self.consensus.append_silently(leader, heartbeat, context.now);
-            self.rejoin.is_trusted = false;
+            self.set_trusted(false, context);
         }
     }
 

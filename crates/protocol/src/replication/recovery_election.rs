@@ -191,7 +191,12 @@ impl Replica {
         ))
     }
 
-    pub(super) fn consider_recovery_election(&mut self, from: NodeId, recovery_election: RecoveryElection) {
+    pub(super) fn consider_recovery_election(
+        &mut self,
+        from: NodeId,
+        recovery_election: RecoveryElection,
+        context: &mut Context,
+    ) {
         if recovery_election.voter_boot == self.boot
             && recovery_election.term > self.consensus.term()
             && recovery_election.last >= self.consensus.last()
@@ -200,7 +205,7 @@ impl Replica {
             self.consensus.vote_in(recovery_election.term, from);
             // The winner admits its voters without waiting for a commit. That is sound only if none of them votes again
             // before it holds the winner's first entry, and so refuses every candidate of an earlier boot.
-            self.rejoin.is_trusted = false;
+            self.set_trusted(false, context);
             let grant =
                 Grant { candidate_boot: recovery_election.boot, voter_boot: self.boot, term: recovery_election.term };
             self.consensus.once_flushed(AfterFlush::Send(from, ReplicaMessage::Granted(grant)));

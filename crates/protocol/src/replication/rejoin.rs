@@ -1,6 +1,6 @@
 //! How a restarted replica earns back its vote.
 //!
-//! Until then it takes no part in Raft: it sends reports, and the leader answers each with the entries that it lacks.
+//! It need not, if its host can prove that the disk is the one that it last wrote. Otherwise it takes no part in Raft: it sends reports, and the leader answers each with the entries that it lacks.
 //! On the first report of a new boot, the leader appends an entry. No earlier boot can have acknowledged that entry
 //! and this boot will not, so its commit proves that all the other voters still follow this leader. A replica that
 //! holds the log up to that entry holds everything that it ever acknowledged, and every vote that it ever cast is
@@ -15,7 +15,7 @@ use super::{
     consensus::AfterFlush,
     message::{CatchUp, RaftKind, RaftMessage, Report},
 };
-use crate::{Event, Incarnation, Micros, NodeId, context::Context};
+use crate::{Event, Incarnation, Micros, NodeId, Output, context::Context};
 
 #[derive(Default)]
 pub struct Rejoin {
@@ -189,13 +189,27 @@ impl Replica {
 
     pub(super) fn become_trusted(&mut self, term: Incarnation, context: &mut Context) {
         if term == self.consensus.term() && !self.rejoin.is_trusted && !self.is_dormant() {
-            self.rejoin.is_trusted = true;
+            self.set_trusted(true, context);
             self.consensus.forgo_vote();
             self.recovery_elections.forget_reports();
             self.commit_probe = Default::default();
             context.report(Event::Trusted { shard: self.shard });
             self.acknowledge_log();
         }
+    }
+
+    /// For a replica whose disk is proved to be as it left it. It has forgotten nothing but its vote.
+    pub(super) fn resume_trusted(&mut self, context: &mut Context) {
+        self.rejoin.is_trusted = true;
+        self.consensus.forgo_vote();
+        context.report(Event::Trusted { shard: self.shard });
+        let turn = self.consensus.members().voters.iter().take_while(|&&voter| voter != context.id).count();
+        self.consensus.campaign_in_turn(turn, context);
+    }
+
+    pub(super) fn set_trusted(&mut self, is_trusted: bool, context: &mut Context) {
+        self.rejoin.is_trusted = is_trusted;
+        context.emit(Output::Trust { shard: self.shard, is_trusted });
     }
 
     /// Tells the leader how far the log is sure to agree with its own, which saves it from probing.

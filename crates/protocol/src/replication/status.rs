@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Replica;
-use crate::{Incarnation, Layout, Micros, NodeId, SECOND, ShardId, context::Context, log::Members};
+use crate::{Ailment, Incarnation, Layout, Micros, NodeId, SECOND, ShardId, context::Context, log::Members};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReplicaStatus {
@@ -19,6 +19,8 @@ pub struct ReplicaStatus {
     /// From a replica with no leader: the nodes that it must hear from.
     pub waiting_for: Vec<NodeId>,
     pub stalled_for: Option<Micros>,
+    /// What its node finds wrong with the other members.
+    pub unwell: Vec<(NodeId, Ailment)>,
 }
 
 impl ReplicaStatus {
@@ -57,6 +59,7 @@ impl Replica {
                 true => self.consensus.members().voters.iter().copied().filter(is_behind).collect(),
                 false => self.awaited(context),
             },
+            unwell: self.consensus.members().all().filter_map(|it| Some((it, context.health.ailment(it)?))).collect(),
             stalled_for: (self.is_leading() && stuck_for > SECOND + 4 * context.settings.flush).then_some(stuck_for),
         })
     }

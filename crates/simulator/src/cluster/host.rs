@@ -7,7 +7,7 @@ use tidewater_protocol::{
     ThreadId, Unavailable, WallTime,
 };
 
-use super::{CallUnderWay, Cluster, Due, Occasion, Work, disk::Disk};
+use super::{CallUnderWay, Cluster, Due, Handicap, Occasion, Work, disk::Disk};
 use crate::{Dice, Observation};
 
 /// A paused process's sockets hold this many messages, and lose the rest.
@@ -32,6 +32,7 @@ pub(super) struct Host {
     pub held_calls: Option<Vec<CallUnderWay>>,
     /// The node crashes the next time that this comes up.
     pub doom: Option<Occasion>,
+    pub handicap: Option<Handicap>,
     pub process: Option<Process>,
     pub work: Work,
     starts: u64,
@@ -67,6 +68,7 @@ impl Host {
             layout,
             held_calls: None,
             doom: None,
+            handicap: None,
             process: None,
             work: Work::default(),
             starts: 0,
@@ -110,6 +112,11 @@ impl Cluster {
 
     /// Cuts the node's power. Its peers are told nothing.
     pub fn crash(&mut self, node: NodeId) {
+        self.host_mut(node).disk.receipt = None;
+        self.end_process(node);
+    }
+
+    fn end_process(&mut self, node: NodeId) {
         let host = &mut self.hosts[usize::from(node.0)];
         let Some(process) = host.process.take() else { return };
         host.doom = None;
@@ -120,9 +127,15 @@ impl Cluster {
         }
     }
 
-    /// Crashes the node and closes its connections, as `kill -9` does.
+    /// Crashes the node and closes its connections, as when its machine is rebooted or its container is replaced.
     pub fn kill(&mut self, node: NodeId) {
+        self.kill_process(node);
         self.crash(node);
+    }
+
+    /// Ends the process alone, as `kill -9` does. The machine's memory outlasts it, with the receipt for its disk.
+    pub fn kill_process(&mut self, node: NodeId) {
+        self.end_process(node);
         self.layout.node_ids().for_each(|peer| self.hint_link_lost(peer, node));
     }
 
@@ -231,8 +244,13 @@ impl Cluster {
     pub(super) fn poll(&mut self, boot_id: BootId, id: ThreadId) {
         let (now, clock) = (self.now, self.clock(boot_id.node));
         let wall_time = now + self.host(boot_id.node).wall_clock_base;
+        let threads = self.host(boot_id.node).process.as_ref().map_or(0, |process| process.threads.len());
+        let held_up = self.held_up_until(boot_id.node, id, threads);
         let Some(thread) = self.thread(boot_id.node, id).filter(|it| !it.paused && it.next_poll == now) else { return };
         thread.next_poll = Micros::MAX;
+        if let Some(until) = held_up {
+            return self.poll_by(boot_id.node, id, until);
+        }
         if !std::mem::replace(&mut thread.told_wall_clock, true) {
             thread.shards.handle(clock, Input::WallClock(wall_time));
         }
@@ -242,7 +260,7 @@ impl Cluster {
             Ok(again) => again,
             Err(_) if self.host(boot_id.node).disk.store.has_failed_a_read.get() => {
                 self.coverage.mark("failed read");
-                return self.kill(boot_id.node);
+                return self.kill_process(boot_id.node);
             }
             Err(error) => panic!("{} stopped on a sound store: {error}", self.names(&[boot_id.node])),
         };

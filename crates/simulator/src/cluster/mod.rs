@@ -11,6 +11,7 @@ mod digest;
 mod disk;
 mod disk_faults;
 mod growth;
+mod handicaps;
 mod host;
 mod narration;
 mod network;
@@ -29,8 +30,8 @@ use tidewater_protocol::{
 
 pub(crate) use self::{agenda::Agenda, clients::TIMEOUT};
 pub use self::{
-    backup::Backup, conditions::Conditions, disk_faults::DiskCopy, narration::Narration, network::Link,
-    outputs::Occasion, throttle::Throttle, work::Work,
+    backup::Backup, conditions::Conditions, disk_faults::DiskCopy, handicaps::Handicap, narration::Narration,
+    network::Link, outputs::Occasion, throttle::Throttle, work::Work,
 };
 use self::{
     digest::Digest,
@@ -185,6 +186,7 @@ impl Cluster {
         self.set_links(&nodes, &nodes, Link::Open);
         for node in nodes {
             self.crash_on(node, None);
+            self.set_handicap(node, None);
             self.set_disk_full(node, false);
             self.set_reads_failing(node, false);
             self.release_flushes(node);

@@ -133,6 +133,7 @@ impl Cluster {
 
     fn transmit(&mut self, packet: Packet) {
         let mut at = self.now + self.conditions.latency + self.dice.within(0..=self.conditions.jitter);
+        at += self.link_delay(packet.from, packet.to);
         if self.dice.chance(self.conditions.stragglers) {
             at += self.dice.magnitude(MILLISECOND / 4..=LATEST_STRAGGLER);
             self.last_straggler = self.last_straggler.max(at);

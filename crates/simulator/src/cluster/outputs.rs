@@ -1,6 +1,6 @@
 //! Carrying out what a node asks of its host, or dying halfway through.
 
-use tidewater_protocol::{Event, NodeId, Output, StoreChange};
+use tidewater_protocol::{Ailment, Event, NodeId, Output, StoreChange};
 
 use super::{BootId, Cluster};
 use crate::Observation;
@@ -80,6 +80,13 @@ impl Cluster {
                 Output::Send { to, message } => self.send(boot_id.node, to, &message),
                 Output::Local { thread, input } => self.give_thread(boot_id.node, thread, input),
                 Output::Flush { number, bytes } => self.begin_flush(boot_id, number, bytes),
+                Output::Trust { shard, is_trusted } => {
+                    self.host_mut(boot_id.node)
+                        .disk
+                        .receipt
+                        .iter_mut()
+                        .for_each(|it| it.set_trusted(shard, is_trusted));
+                }
                 Output::TrimLog { before } => self.trim_log(boot_id.node, before),
                 Output::Store { shard, change } => self.begin_store_change(boot_id, shard, change),
                 Output::Respond { ticket, response } => self.respond(boot_id.node, ticket, response),
@@ -96,7 +103,7 @@ impl Cluster {
             }
         }
         if doomed {
-            self.kill(boot_id.node);
+            if self.dice.chance(0.5) { self.kill(boot_id.node) } else { self.kill_process(boot_id.node) }
         }
     }
 
@@ -106,6 +113,8 @@ impl Cluster {
                 let newest = &mut self.leaders[usize::from(shard.0)];
                 *newest = (*newest).max(Some((*incarnation, node)));
             }
+            Event::PeerHealth { ailment: Some(Ailment::SlowAnswers), .. } => self.coverage.mark("peer found slow"),
+            Event::PeerHealth { ailment: Some(Ailment::SlowDisk), .. } => self.coverage.mark("disk found slow"),
             // A replica that replays its log tells of old changes too.
             Event::MembersChanged { shard, index, voters } if *index > self.members[usize::from(shard.0)].0 => {
                 self.members[usize::from(shard.0)] = (*index, voters.clone());

@@ -3,7 +3,7 @@
 use tidewater_protocol::{MILLISECOND, Micros, NodeId, Request, SECOND, ShardId, ShardRequest};
 
 use super::{Plan, Run, shape::draw_weather};
-use crate::{Link, Occasion, Workload};
+use crate::{Handicap, Link, Occasion, Workload};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Fault {
@@ -17,6 +17,8 @@ pub(super) enum Fault {
     /// Cuts a leader off from its followers alone, so that it goes on handing out doomed results.
     StrandLeader,
     StallDisk,
+    /// A slow disk, a starved or stuck thread, or a slow or lossy network, on a node that stays up.
+    SlowDown,
     FillDisk,
     FailReads,
     DamageTable,
@@ -38,13 +40,14 @@ pub(super) enum Sequel {
     ReleaseFlushes(Vec<NodeId>),
     MendDisk(NodeId),
     MergeTables(NodeId, ShardId),
+    SpeedUp(Vec<NodeId>),
     Undrain(Vec<NodeId>),
     ReleaseOutsideCalls(Vec<NodeId>),
 }
 
 impl Fault {
     /// Those that lose work are listed more than once.
-    pub const MENU: [Fault; 22] = [
+    pub const MENU: [Fault; 24] = [
         Fault::Crash,
         Fault::Crash,
         Fault::Crash,
@@ -58,6 +61,8 @@ impl Fault {
         Fault::StrandLeader,
         Fault::StrandLeader,
         Fault::StallDisk,
+        Fault::SlowDown,
+        Fault::SlowDown,
         Fault::FillDisk,
         Fault::FailReads,
         Fault::DamageTable,
@@ -98,6 +103,7 @@ impl<W: Workload> Run<W> {
                 victims.iter().for_each(|&node| self.cluster.hold_flushes(node));
                 self.mend_later(Sequel::ReleaseFlushes(victims));
             }
+            Fault::SlowDown => self.slow_down(victims),
             Fault::FillDisk => {
                 self.cluster.set_disk_full(victim, true);
                 self.mend_later(Sequel::MendDisk(victim));
@@ -140,12 +146,16 @@ impl<W: Workload> Run<W> {
     pub(super) fn follow_up(&mut self, sequel: Sequel) {
         let cluster = &mut self.cluster;
         match sequel {
+            Sequel::Crash(nodes) if self.dice.chance(0.3) => {
+                nodes.into_iter().for_each(|node| cluster.kill_process(node))
+            }
             Sequel::Crash(nodes) if self.dice.chance(0.5) => nodes.into_iter().for_each(|node| cluster.kill(node)),
             Sequel::Crash(nodes) => nodes.into_iter().for_each(|node| cluster.crash(node)),
             Sequel::Reprieve(nodes) => nodes.into_iter().for_each(|node| cluster.crash_on(node, None)),
             Sequel::Resume(nodes) => nodes.into_iter().for_each(|node| cluster.resume(node)),
             Sequel::OpenLinks(these, those) => cluster.set_links_between(&these, &those, Link::Open),
             Sequel::ReleaseFlushes(nodes) => nodes.into_iter().for_each(|node| cluster.release_flushes(node)),
+            Sequel::SpeedUp(nodes) => nodes.into_iter().for_each(|node| cluster.set_handicap(node, None)),
             Sequel::MendDisk(node) => {
                 cluster.set_disk_full(node, false);
                 cluster.set_reads_failing(node, false);
@@ -192,6 +202,21 @@ impl<W: Workload> Run<W> {
         let stall = self.dice.magnitude(MILLISECOND..=60 * MILLISECOND);
         self.plan(stall, Plan::FollowUp(Sequel::Crash(members.clone())));
         self.plan(stall, Plan::FollowUp(Sequel::ReleaseFlushes(members)));
+    }
+
+    fn slow_down(&mut self, victims: Vec<NodeId>) {
+        let time = self.dice.magnitude(10 * MILLISECOND..=600 * MILLISECOND);
+        let handicaps = [
+            Handicap::SlowDisk(time),
+            Handicap::Starved { runs: time / 5, every: time },
+            Handicap::StuckThread,
+            Handicap::Delay(time / 2),
+            Handicap::Loss(self.dice.within(1..=20) as f64 / 100.0),
+        ];
+        let handicap = self.dice.pick(&handicaps);
+        victims.iter().for_each(|&node| self.cluster.set_handicap(node, Some(handicap)));
+        let span = self.dice.within(SECOND / 4..=4 * SECOND);
+        self.plan(span, Plan::FollowUp(Sequel::SpeedUp(victims)));
     }
 
     fn lie_in_wait(&mut self) {

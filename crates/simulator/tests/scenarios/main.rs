@@ -13,6 +13,8 @@ mod end_of_stock;
 mod endings;
 mod fates;
 mod overriding;
+mod quiet_shards;
+mod receipts;
 mod recovery_elections;
 mod register;
 mod replicas;

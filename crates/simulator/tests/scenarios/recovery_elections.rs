@@ -3,7 +3,7 @@
 use tidewater_protocol::{
     Event, MILLISECOND, Message, Request, SECOND, Settings, ShardId, ShardRequest, message::ReplicaMessage,
 };
-use tidewater_simulator::{Conditions, DiskCopy, Link};
+use tidewater_simulator::{Conditions, DiskCopy, Link, Observation, Sighting};
 
 use crate::stage::*;
 
@@ -95,7 +95,9 @@ fn a_learner_with_the_best_log_restarts_a_shard_in_which_one_voter_takes_it_for_
     stage.ask(Request::Shard(ShardId::COORDINATOR, ShardRequest::Drain { nodes: vec![followers[1]], drained: true }));
     stage.await_event(|event| matches!(event, Event::Trusted { shard: ALPHA }));
     stage.set_links(&[a], &followers, Link::Cut);
-    stage.run_for(150 * MILLISECOND);
+    let (seen, d) = (stage.history().len(), stage.history().last().unwrap().node);
+    let is_saved_by = |node| move |it: &Sighting| it.node == node && matches!(it.observation, Observation::OnDisk(_));
+    stage.until(|cluster| [a, d].iter().all(|&node| cluster.history()[seen..].iter().any(is_saved_by(node))));
     stage.crash(a);
 
     // One of those two wins an election, and its first entry is saved by D alone.

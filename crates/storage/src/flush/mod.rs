@@ -21,10 +21,16 @@ use segments::{SEGMENT_BYTES, SegmentFolder};
 use tidewater_protocol::{Input, Recovered};
 use writer::Writer;
 
-use crate::{DiskConfig, DiskError, Wake, log::Log, system::is_in_memory};
+use crate::{
+    DiskConfig, DiskError, Wake,
+    log::{Log, Receipt},
+    receipt_file::ReceiptFile,
+    system::is_in_memory,
+};
 
 pub struct Flusher {
     log: Log,
+    receipt: Option<ReceiptFile>,
     delay: Duration,
     is_in_memory: bool,
     /// The last `Flushed` that the host was given.
@@ -47,7 +53,9 @@ impl Flusher {
     pub fn open(folder: &Path, config: &DiskConfig, wake: Wake) -> io::Result<(Flusher, Recovered)> {
         let files = SegmentFolder::open(folder)?;
         let life = RandomState::new().hash_one(std::process::id());
-        let (log, recovered) = Log::recover(&files, life, SEGMENT_BYTES)?;
+        let (log, mut recovered) = Log::recover(&files, life, SEGMENT_BYTES)?;
+        let renew = |receipts| ReceiptFile::renew(receipts, &config.folder, &log, &mut recovered);
+        let receipt = config.receipts.as_deref().map(renew).transpose()?.flatten();
         let is_in_memory = is_in_memory(folder);
         let prepared = files.first_unnamed();
         if !is_in_memory {
@@ -56,8 +64,17 @@ impl Flusher {
         let (chores, chore_queue) = mpsc::channel();
         let writer = Arc::new(Writer::new(files, wake));
         let delay = config.flush_delay;
-        let mut flusher =
-            Flusher { log, delay, is_in_memory, reported: None, prepared, writer, chores, threads: Vec::new() };
+        let mut flusher = Flusher {
+            log,
+            receipt,
+            delay,
+            is_in_memory,
+            reported: None,
+            prepared,
+            writer,
+            chores,
+            threads: Vec::new(),
+        };
         flusher.spawn("log-chores", move |writer| do_chores(writer, chore_queue))?;
         flusher.spawn("log-writer", Writer::run)?;
         Ok((flusher, recovered))
@@ -76,6 +93,8 @@ impl Flusher {
 
     pub fn trim(&mut self, before: u64) {
         let Some(flushed) = self.reported else { return };
+        // If this fails, the log merely ceases to match.
+        _ = self.update_receipt(|receipt| receipt.trimmed(before.min(flushed)));
         for segment in self.log.trim(before.min(flushed)) {
             self.assign(Chore::Retire(segment));
         }
@@ -94,10 +113,15 @@ impl Flusher {
     pub fn take_done(&mut self, inputs: &mut Vec<Input>) -> Result<(), DiskError> {
         let flushed = self.writer.poll()?;
         if flushed != self.reported {
+            self.update_receipt(|receipt| flushed.into_iter().for_each(|number| receipt.flushed(number)))?;
             self.reported = flushed;
             inputs.extend(flushed.map(|number| Input::Flushed { number }));
         }
         Ok(())
+    }
+
+    pub fn update_receipt(&mut self, change: impl FnOnce(&mut Receipt)) -> Result<(), DiskError> {
+        self.receipt.as_mut().map_or(Ok(()), |file| file.update(change).map_err(DiskError::log))
     }
 
     fn assign(&self, chore: Chore) {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tidewater_node::Counters;
-pub use tidewater_protocol::JournalLine;
+pub use tidewater_protocol::{Ailment, JournalLine};
 use tidewater_protocol::{Layout, Recovery, ShardStatus};
 
 pub use super::operator::{
@@ -21,6 +21,22 @@ pub use super::operator::{
 pub struct ClusterReport {
     /// Every shard, the coordinator's first.
     pub shards: Vec<ShardReport>,
+    /// The nodes that their peers find unwell. They are given no shard to lead.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unwell: Vec<UnwellReport>,
+}
+
+/// A node that its peers find unwell.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnwellReport {
+    /// Its name.
+    pub node: String,
+    /// The machine that it runs on.
+    pub machine: String,
+    /// What is wrong.
+    pub ailment: Ailment,
+    /// The same, as a sentence.
+    pub why: String,
 }
 
 /// A [`ShardStatus`].
@@ -90,6 +106,17 @@ pub struct CountersReport {
 }
 
 impl ClusterReport {
+    pub(super) fn new(layout: &Layout, shards: &[ShardStatus]) -> ClusterReport {
+        let unwell = ShardStatus::unwell_nodes(shards).into_iter().map(|(node, ailment)| {
+            let node = layout.node(node);
+            let machine = layout.machines[node.machine].clone();
+            UnwellReport { node: node.name.clone(), machine, ailment, why: ailment.describe().into() }
+        });
+        let (shards, unwell) =
+            (shards.iter().map(|status| ShardReport::new(layout, status)).collect(), unwell.collect());
+        ClusterReport { shards, unwell }
+    }
+
     /// The shards that have no leader, are not caught up, or commit nothing.
     pub fn unhealthy(&self) -> impl Iterator<Item = &ShardReport> {
         self.shards.iter().filter(|shard| shard.leader.is_none() || !shard.caught_up || shard.stalled_ms.is_some())
@@ -97,7 +124,7 @@ impl ClusterReport {
 }
 
 impl ShardReport {
-    pub(super) fn new(layout: &Layout, status: &ShardStatus) -> ShardReport {
+    fn new(layout: &Layout, status: &ShardStatus) -> ShardReport {
         let name = |&node| layout.node(node).name.clone();
         ShardReport {
             name: layout.shard(status.shard).name.clone(),

@@ -25,7 +25,10 @@ pub fn status(report: &ClusterReport) -> String {
     });
     let shards = table(["shard", "state", "leader", "incarnation", "unsaved", "undecided", "replicas"], rows);
     let waiting = report.shards.iter().filter(|shard| !shard.waiting_for.is_empty());
-    waiting.fold(shards, |text, shard| format!("{text}\n{} waits for {}.", shard.name, shard.waiting_for.join(", ")))
+    let waiting = waiting.map(|shard| format!("\n{} waits for {}.", shard.name, shard.waiting_for.join(", ")));
+    let unwell =
+        report.unwell.iter().map(|it| format!("\n{} on machine {} is unwell: {}.", it.node, it.machine, it.why));
+    [shards].into_iter().chain(waiting).chain(unwell).collect()
 }
 
 pub fn recoveries(report: &RecoveriesReport) -> String {

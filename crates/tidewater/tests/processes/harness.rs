@@ -161,7 +161,7 @@ pub fn node<'a>(info: &'a ClusterInfo, name: &str) -> &'a NodeInfo {
 /// The nodes that hold a shard, with its leader first. It waits for there to be one.
 pub fn replicas<'a>(info: &'a ClusterInfo, shard: &str) -> Vec<&'a NodeInfo> {
     let mut found = eventually("the shard has a leader", || {
-        let ClusterReport { shards } = serde_json::from_str(&ask(info, "GET", "/v1/cluster")).unwrap();
+        let ClusterReport { shards, .. } = serde_json::from_str(&ask(info, "GET", "/v1/cluster")).unwrap();
         shards.into_iter().find(|it| it.name == shard && it.leader.is_some())
     });
     found.replicas.sort_by_key(|name| Some(name) != found.leader.as_ref());

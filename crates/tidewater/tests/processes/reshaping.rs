@@ -112,7 +112,7 @@ pub fn shards_split_under_load_and_the_first_flags_still_resume_the_cluster() {
 
     up.stop(Signal::SIGTERM);
     let (_up, info) = site.up("--shards 2");
-    let ClusterReport { shards } = get(&info, "/v1/cluster");
+    let ClusterReport { shards, .. } = get(&info, "/v1/cluster");
     let newest = shards.iter().find(|shard| shard.name == "stock/4").unwrap();
     assert_eq!(newest.split_from.as_deref(), Some("stock/0"));
     assert_all_taken(&info, placed);
@@ -145,7 +145,7 @@ pub fn three_more_machines_become_a_second_copyset_with_half_of_the_leaders() {
     site.run("grow --machines 6 --shards orders=5,stock=6").ends_with(0, "placing shards: 12 of 12");
     crowd.disperse();
 
-    let ClusterReport { shards } = get(&site.info(), "/v1/cluster");
+    let ClusterReport { shards, .. } = get(&site.info(), "/v1/cluster");
     let copysets: BTreeSet<BTreeSet<_>> =
         shards.iter().map(|it| it.replicas.iter().map(String::as_str).collect()).collect();
     assert_eq!(copysets, [["node-0", "node-1", "node-2"].into(), ["node-3", "node-4", "node-5"].into()].into());

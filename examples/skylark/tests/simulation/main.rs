@@ -2,6 +2,7 @@
 
 mod audit;
 mod awaited_steps;
+mod faults;
 mod gateway;
 mod latency;
 mod restore;

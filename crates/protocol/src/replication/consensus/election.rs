@@ -2,11 +2,11 @@
 
 use raft::{INVALID_ID, StateRole};
 
-use super::{Consensus, library::raft_id, suspicion::Suspicion};
+use super::{Consensus, library::raft_id};
 use crate::{Incarnation, MILLISECOND, Micros, NodeId, Settings, context::Context};
 
-/// How often a follower tries for an early election after its link to the leader breaks.
-const HASTY_CAMPAIGNS: u8 = 4;
+/// For how many turns a follower that has abandoned its leader keeps asking, before it leaves that to Raft's timeout.
+const HASTY_TURNS: u64 = 8;
 
 #[derive(Default)]
 pub struct Timers {
@@ -14,25 +14,25 @@ pub struct Timers {
     /// The library would draw this itself, and then no run would repeat.
     election_ticks: Option<usize>,
     haste: Option<Haste>,
-    pub suspicion: Suspicion,
 }
 
 struct Haste {
     term: Incarnation,
     at: Micros,
-    tries_left: u8,
+    ends: Micros,
 }
 
 impl Consensus {
     /// Time that this node spent paused is not counted against its leader, whose heartbeats may be waiting to be read.
     pub fn tick(&mut self, context: &mut Context) {
-        let is_waiting = self.other_leader().is_some();
-        let tick = if is_waiting { self.timers.suspicion.tick(&context.settings) } else { context.settings.tick() };
+        let tick = context.settings.tick();
         if context.now + tick / 8 < self.timers.next_tick {
             return;
         }
         self.timers.next_tick = self.timers.next_tick.max(context.now.saturating_sub(tick / 2)) + tick;
-        self.timers.suspicion.pass(tick);
+        if self.skips_tick(context) {
+            return;
+        }
         let least = Settings::ELECTION_TICKS;
         let ticks = self.timers.election_ticks.filter(|_| self.raw.raft.election_elapsed > 0);
         let ticks =
@@ -47,21 +47,24 @@ impl Consensus {
         self.raw.tick();
     }
 
-    /// A killed process closes its sockets, so there is no need to wait out a timeout. If only the link is at fault,
-    /// the other follower still hears the leader and refuses, and a pre-vote disturbs nobody.
-    pub fn link_lost(&mut self, peer: NodeId, context: &Context) {
-        if self.other_leader() == Some(peer) {
-            self.raw.raft.leader_id = INVALID_ID;
-            let survivors = self.members.voters.iter().filter(|&&voter| voter != peer);
-            let turn = survivors.take_while(|&&voter| voter != context.id).count() as u64;
-            let at = context.now + MILLISECOND + turn * Self::haste_interval(context) / 2;
-            self.timers.haste = Some(Haste { term: self.term(), at, tries_left: HASTY_CAMPAIGNS });
+    /// Forgets the leader, and stands once this many others have had their turns.
+    pub fn campaign_in_turn(&mut self, turn: usize, context: &Context) {
+        self.raw.raft.leader_id = INVALID_ID;
+        let at = context.now + MILLISECOND + turn as u64 * Self::turn_length(context);
+        self.timers.haste = Some(Haste { term: self.term(), at, ends: at + HASTY_TURNS * Self::turn_length(context) });
+    }
+
+    /// A rival with a worse log has asked for a vote. It cannot win, so there is no point in waiting for it.
+    pub(super) fn campaign_at_once(&mut self, now: Micros) {
+        if self.raw.raft.leader_id == INVALID_ID && self.raw.raft.state != StateRole::Candidate {
+            let (term, ends) = (self.term(), self.timers.haste.as_ref().map_or(now, |haste| haste.ends));
+            self.timers.haste = Some(Haste { term, at: now, ends });
         }
     }
 
-    /// Long enough for a rival's vote request, which waits for a flush, to arrive first.
-    fn haste_interval(context: &Context) -> Micros {
-        2 * (context.settings.flush + context.settings.election_timeout / 30)
+    /// Long enough for a rival's vote request, which may wait for a flush, to arrive first.
+    fn turn_length(context: &Context) -> Micros {
+        context.settings.flush + context.settings.election_timeout / 30
     }
 
     pub fn campaign_deadline(&self) -> Micros {
@@ -70,11 +73,13 @@ impl Consensus {
 
     pub fn campaign_if_due(&mut self, context: &Context) {
         let Some(haste) = self.timers.haste.take_if(|haste| haste.at <= context.now) else { return };
-        if haste.term == self.term() && self.raw.raft.leader_id == INVALID_ID && self.raw.raft.promotable() {
+        // A leader that is heard but cannot hear may have made itself known again.
+        let has_leader = self.is_leader() || self.other_leader().is_some_and(|it| !context.health.is_unreachable(it));
+        if haste.term == self.term() && !has_leader && self.raw.raft.promotable() {
             self.raw.campaign().expect("a voter may campaign");
-            let next =
-                Haste { at: context.now + Self::haste_interval(context), tries_left: haste.tries_left - 1, ..haste };
-            self.timers.haste = Some(next).filter(|next| next.tries_left > 0);
+            // The other follower refuses until it too has noticed, which is within a ping or so.
+            let next = Haste { at: context.now + Self::turn_length(context) / 3, ..haste };
+            self.timers.haste = Some(next).filter(|next| next.at < next.ends);
         }
     }
 

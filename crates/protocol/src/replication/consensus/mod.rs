@@ -2,9 +2,9 @@
 
 mod election;
 mod library;
+mod quiescence;
 mod ready;
 mod steady;
-mod suspicion;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -14,6 +14,7 @@ pub use ready::{AfterFlush, FollowUps};
 use self::{
     election::Timers,
     library::{Storage, node_id, proposal, raft_id, to_raft_message},
+    quiescence::Quiescence,
     ready::{Acknowledgement, Unflushed},
     steady::PromptFollowers,
 };
@@ -35,6 +36,9 @@ pub struct Consensus {
     /// The members in force: those of the last committed change.
     members: Members,
     timers: Timers,
+    quiescence: Quiescence,
+    /// When a message last moved the commit index on.
+    last_commit: Option<Micros>,
     /// Committed, and on this replica's own disk.
     applicable: u64,
     /// The term that the disk has been given, if it has been given any in this boot.
@@ -78,6 +82,8 @@ impl Consensus {
             raw: RawNode::new(&config, storage, &silent).expect("the configuration is fixed and valid"),
             members: checkpoint.members.clone(),
             timers: Timers::default(),
+            quiescence: Quiescence::default(),
+            last_commit: None,
             applicable: checkpoint.last.index,
             written_term: None,
             whereabouts: recovered.whereabouts,
@@ -180,6 +186,12 @@ impl Consensus {
         if matches!(message.kind, RaftKind::AppendResponse | RaftKind::HeartbeatResponse) {
             self.answered.insert(from, now);
         }
+        // Its own vote counts only once its term is on disk.
+        if message.kind == RaftKind::VoteResponse && message.term == self.term() && !self.is_term_flushed() {
+            self.once_flushed(AfterFlush::CountVote(from, message));
+            return false;
+        }
+        let commit = self.commit();
         if !self.try_step(from, &mut message) {
             if !self.is_credible(&message) {
                 return false;
@@ -187,11 +199,13 @@ impl Consensus {
             // An error means that the sender is not a member, and then the message is rightly ignored.
             let _ = self.raw.step(to_raft_message(from, self.raw.raft.id, &message));
         }
-        let is_from_leader = message.is_from_leader() && message.term == self.term();
-        if is_from_leader {
-            self.timers.suspicion.hear_leader(message.term);
+        if self.commit() > commit {
+            self.last_commit = Some(now);
         }
-        is_from_leader
+        if message.kind == RaftKind::PreVote && message.at < self.last() {
+            self.campaign_at_once(now);
+        }
+        message.is_from_leader() && message.term == self.term()
     }
 
     /// The library asserts these. A message that breaks one is false, or was meant for an earlier boot of this replica.
@@ -261,6 +275,14 @@ impl Consensus {
 
     pub fn has_answered_since(&self, follower: NodeId, time: Micros) -> bool {
         self.answered.get(&follower).is_some_and(|&answered| answered >= time)
+    }
+
+    pub fn answering_followers(&self) -> impl Iterator<Item = NodeId> {
+        self.answered.keys().copied()
+    }
+
+    pub fn has_committed_since(&self, time: Micros) -> bool {
+        self.last_commit >= Some(time)
     }
 
     pub fn needs_snapshot(&self, follower: NodeId) -> bool {

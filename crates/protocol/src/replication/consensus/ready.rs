@@ -23,6 +23,7 @@ pub enum AfterFlush {
     Send(NodeId, ReplicaMessage),
     Trust { term: Incarnation },
     Report,
+    CountVote(NodeId, RaftMessage),
 }
 
 pub type FollowUps = SmallVec<[AfterFlush; 2]>;
@@ -110,11 +111,13 @@ impl Consensus {
     }
 
     fn take_messages(&mut self, now: &mut FollowUps) {
-        let is_leader = self.is_leader();
+        let (is_leader, is_log_flushed) = (self.is_leader(), self.flushed_index() == self.last().index);
         for (to, message) in self.raw.raft.msgs.drain(..).filter_map(from_raft_message) {
             // These promise nothing, and held behind a slow disk they would make a live replica look dead.
             let is_free =
                 matches!(message.kind, RaftKind::HeartbeatResponse | RaftKind::PreVote | RaftKind::PreVoteResponse);
+            // A candidate saves its term while the voters save theirs, which makes every election a flush shorter.
+            let is_free = is_free || (message.kind == RaftKind::Vote && is_log_flushed);
             let item = AfterFlush::Send(to, ReplicaMessage::Raft(message));
             if is_leader || is_free { now.push(item) } else { self.deferred.push(item) }
         }
@@ -169,6 +172,10 @@ impl Consensus {
 
     pub fn flushed_index(&self) -> u64 {
         self.raw.raft.raft_log.persisted
+    }
+
+    pub(super) fn is_term_flushed(&self) -> bool {
+        self.written_term == Some(self.term()) && self.unflushed.is_empty()
     }
 
     pub fn is_flushed(&self) -> bool {

@@ -63,6 +63,10 @@ impl Leader {
         self.is_draining
     }
 
+    pub fn longest_call(&self) -> crate::Micros {
+        self.effects.longest_call()
+    }
+
     /// Whether a handover would now leave no outside call in doubt.
     pub fn is_drained(&self) -> bool {
         self.effects.is_empty() && !self.executor.has_waiters()

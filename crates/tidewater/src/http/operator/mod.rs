@@ -14,7 +14,7 @@ use axum::{
 
 use super::{
     Ingress, Problem,
-    reports::{ClusterReport, CountersReport, RecoveriesReport, RecoveryReport, ShardReport},
+    reports::{ClusterReport, CountersReport, RecoveriesReport, RecoveryReport},
 };
 use crate::Client;
 
@@ -53,8 +53,8 @@ impl FromRequestParts<Ingress> for Operator {
 }
 
 async fn cluster(Operator(client): Operator) -> Result<Json<ClusterReport>, Problem> {
-    let shards = client.inspect().await?.iter().map(|status| ShardReport::new(client.layout(), status)).collect();
-    Ok(Json(ClusterReport { shards }))
+    let shards = client.inspect().await?;
+    Ok(Json(ClusterReport::new(client.layout(), &shards)))
 }
 
 async fn recoveries(Operator(client): Operator) -> Result<Json<RecoveriesReport>, Problem> {

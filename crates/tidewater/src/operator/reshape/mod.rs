@@ -132,7 +132,7 @@ impl Session {
     }
 
     fn shards(&self) -> Result<Vec<ShardReport>, Error> {
-        let ClusterReport { shards } = self.remote.get("/v1/cluster")?;
+        let ClusterReport { shards, .. } = self.remote.get("/v1/cluster")?;
         match shards.len() < self.shape.layout.shards.len() {
             true => Err(Error::Unreachable("the one that answered has not heard of the new shards".into())),
             false => Ok(shards),

@@ -10,7 +10,7 @@ use prometheus_client::{
     metrics::MetricType,
     registry::Registry,
 };
-use tidewater_protocol::{Layout, ShardStatus};
+use tidewater_protocol::{Ailment, Layout, NodeId, ShardStatus};
 
 use super::Operator;
 use crate::{Answers, Counters, http::Problem};
@@ -56,6 +56,7 @@ type Labels = [(&'static str, String); 3];
 #[derive(Debug)]
 struct Scrape {
     nodes: Vec<(Labels, Option<Counters>)>,
+    unwell: Vec<(NodeId, Ailment)>,
     shards: Vec<([(&'static str, String); 2], ShardStatus)>,
 }
 
@@ -81,7 +82,8 @@ impl Scrape {
             let shard = layout.shard(status.shard);
             ([("shard", shard.name.clone()), service(shard.service)], status)
         };
-        Scrape { nodes: labels.zip(nodes).collect(), shards: shards.into_iter().map(labelled).collect() }
+        let unwell = ShardStatus::unwell_nodes(&shards);
+        Scrape { nodes: labels.zip(nodes).collect(), unwell, shards: shards.into_iter().map(labelled).collect() }
     }
 
     fn text(self) -> String {
@@ -121,6 +123,12 @@ impl Collector for Scrape {
         let mut metric = encoder.encode_descriptor("node_up", "Whether the node answered", None, MetricType::Gauge)?;
         for (labels, counters) in &self.nodes {
             metric.encode_family(labels)?.encode_gauge(&i64::from(counters.is_some()))?;
+        }
+        let help = "Present while the node's peers find it unwell";
+        let mut metric = encoder.encode_descriptor("node_unwell", help, None, MetricType::Gauge)?;
+        for (node, ailment) in &self.unwell {
+            let Some((labels, _)) = self.nodes.get(usize::from(node.0)) else { continue };
+            metric.encode_family(&[&labels[..], &[("ailment", ailment.name().into())]].concat())?.encode_gauge(&1)?;
         }
         for (name, help, read) in NODE_COUNTERS {
             let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;

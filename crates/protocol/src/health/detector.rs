@@ -1,0 +1,183 @@
+//! Pinging the peers, and judging each against the others. What all of them do alike is nobody's fault.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{
+    Ailment, Health, Ping, Pong,
+    peer::{Peer, fade},
+    view::PeerHealth,
+};
+use crate::{Micros, NodeId, SECOND, Settings};
+
+/// Waking up is what an idle node's time goes on, and nobody waits for its shards. So it sends one ping in this many
+/// intervals, however many peers it has.
+const IDLE_SLOWDOWN: u64 = 5;
+
+/// On a crowded host or a bad network, patience grows to this many times the longest harmless wait, up to a limit.
+const MARGIN: u64 = 3;
+const MOST_STRETCH: u64 = 15;
+
+/// A stall of this node's own that is longer says nothing about the usual ways of its host.
+const LONGEST_STALL: Micros = SECOND / 2;
+
+/// Two followers are a quorum, so a slow disk delays nobody at first, and a passing stall is not worth a handover.
+const DISK_PATIENCE: Micros = SECOND;
+
+pub struct Detector {
+    boot: u64,
+    interval: Micros,
+    least_patience: Micros,
+    peers: BTreeMap<NodeId, Peer>,
+    last_round: Micros,
+    next_round: Micros,
+    /// The longest that this node has lately been kept from running.
+    own_stall: Micros,
+    is_busy: bool,
+}
+
+impl Detector {
+    pub fn new(boot: u64, settings: &Settings, now: Micros) -> Detector {
+        let (interval, least_patience) = (settings.ping_interval(), settings.least_silence());
+        Detector {
+            boot,
+            interval,
+            least_patience,
+            peers: BTreeMap::new(),
+            last_round: now,
+            next_round: now,
+            own_stall: 0,
+            is_busy: false,
+        }
+    }
+
+    pub fn watch(&mut self, nodes: BTreeSet<NodeId>) {
+        self.peers.retain(|node, _| nodes.contains(node));
+        nodes.into_iter().for_each(|node| _ = self.peers.entry(node).or_default());
+    }
+
+    pub fn next_round(&self) -> Micros {
+        self.next_round
+    }
+
+    /// Judges the peers, and gives the pings to send. `own_flush` is as in a [`Pong`].
+    pub fn round(&mut self, own_flush: Micros, now: Micros) -> Vec<(NodeId, Ping)> {
+        // Time for which this node did not run is not counted against its peers, whose answers may be waiting to be read.
+        let stall = now.saturating_sub(self.next_round);
+        let time = now - self.last_round - stall;
+        self.own_stall = fade(self.own_stall, time).max(if stall < LONGEST_STALL { stall } else { 0 });
+        self.is_busy = own_flush > 0;
+        // What an unwell node sees is its own doing, and no reason to be more patient with others.
+        if self.peers.values().filter(|peer| peer.complaint.is_some()).count() > self.peers.len() / 2 {
+            self.own_stall = 0;
+            self.peers.values_mut().for_each(|peer| peer.longest = 0);
+        }
+        for peer in self.peers.values_mut() {
+            peer.pass(time);
+            if own_flush > 0 && peer.flush > 4 * own_flush + self.interval && !peer.is_unreachable() {
+                peer.disk_lost = (peer.disk_lost + time).min(DISK_PATIENCE * 9 / 8);
+            }
+        }
+        let verdicts: Vec<_> = self.peers.iter().map(|(&node, peer)| self.judge(node, peer, now)).collect();
+        let reachable = verdicts.iter().filter(|verdict| !verdict.is_some_and(Ailment::is_unreachable)).count();
+
+        let (mut pings, idle_interval) = (vec![], self.idle_interval());
+        for ((&node, peer), verdict) in self.peers.iter_mut().zip(verdicts) {
+            peer.diagnose(verdict, reachable > 0, now);
+            let is_urgent = (self.is_busy || peer.is_awaited()) && !peer.is_unreachable();
+            if is_urgent || now >= peer.next_ping {
+                peer.next_ping = now + idle_interval;
+                pings.push((node, peer.ping(self.boot, now)));
+            }
+        }
+        (self.last_round, self.next_round) = (now, now + self.interval);
+        self.rest_if_idle();
+        pings
+    }
+
+    pub fn take_ping(&mut self, from: NodeId, ping: Ping, now: Micros) {
+        if let Some(peer) = self.peers.get_mut(&from) {
+            (peer.pinged_us, peer.complaint) = (Some(now), ping.complaint);
+            // It may be back, and be elected before the next slow ping would show that.
+            if peer.ailment == Some(Ailment::Silent) {
+                (peer.next_ping, self.next_round) = (now, self.next_round.min(now));
+            }
+        }
+    }
+
+    pub fn take_pong(&mut self, from: NodeId, pong: Pong, now: Micros) {
+        let others = self.well_peers_besides(from).map(|other| other.round_trip).min();
+        let (allowance, limit) = (self.interval / 2 + 2 * others.unwrap_or(0), self.slowness_limit(from));
+        let Some(peer) = self.peers.get_mut(&from).filter(|_| pong.boot == self.boot) else { return };
+        if let Some(wait) = peer.take_pong(pong, self.interval, now) {
+            let lost = wait.saturating_sub(allowance).min(limit * 2 / 3);
+            peer.answers_lost = (peer.answers_lost + lost).min(limit * 3 / 2);
+        }
+        self.rest_if_idle();
+    }
+
+    /// A killed process closes its sockets, so there is no need to wait for its silence.
+    pub fn link_lost(&mut self, node: NodeId, now: Micros) {
+        if let Some(peer) = self.peers.get_mut(&node).filter(|peer| !peer.is_unreachable()) {
+            peer.lose_link(now);
+            self.next_round = self.next_round.min(now);
+        }
+    }
+
+    pub fn health(&self) -> Health {
+        let known = self.peers.iter().filter(|(_, peer)| peer.answered.is_some() || peer.ailment.is_some());
+        let health = |peer: &Peer| PeerHealth {
+            ailment: peer.ailment,
+            complaint: peer.complaint.filter(|_| !peer.is_unreachable()),
+        };
+        Health(known.map(|(&node, peer)| (node, health(peer))).collect())
+    }
+
+    fn judge(&self, node: NodeId, peer: &Peer, now: Micros) -> Option<Ailment> {
+        let patience = self.patience(self.usual_hiccup(node).max(peer.longest).max(peer.last_round_trip));
+        if peer.silence >= patience || (peer.is_unreachable() && peer.answered < Some(self.last_round)) {
+            let lately = now.saturating_sub(2 * self.idle_interval());
+            let still_sends = peer.still_sends(lately, self.least_patience / 2);
+            return Some(if still_sends { Ailment::Unanswering } else { Ailment::Silent });
+        }
+        // Slowness is relative to a peer that is fit to lead. So at most one node of three is shunned at a time, and
+        // overload, which follows the leaders wherever they go, cannot drive them all onto one.
+        let stands_out = |lost: fn(&Peer) -> Micros, limit: Micros, ailment| {
+            let limit = if peer.ailment == Some(ailment) { limit / 2 } else { limit };
+            let is_much_better = |other: &Peer| 4 * lost(other) <= lost(peer);
+            (lost(peer) >= limit && self.well_peers_besides(node).any(is_much_better)).then_some(ailment)
+        };
+        stands_out(|peer| peer.answers_lost, self.slowness_limit(node), Ailment::SlowAnswers)
+            .or_else(|| stands_out(|peer| peer.disk_lost, DISK_PATIENCE, Ailment::SlowDisk))
+    }
+
+    fn idle_interval(&self) -> Micros {
+        IDLE_SLOWDOWN * self.interval * self.peers.len().max(1) as u64
+    }
+
+    /// With nothing to do and every answer in, the node can sleep until the next pings.
+    fn rest_if_idle(&mut self) {
+        if !self.is_busy && self.peers.values().all(|peer| !peer.is_awaited() || peer.is_unreachable()) {
+            let latest = self.last_round + self.idle_interval();
+            self.next_round = self.peers.values().map(|peer| peer.next_ping).fold(latest, Micros::min);
+        }
+    }
+
+    fn well_peers_besides(&self, node: NodeId) -> impl Iterator<Item = &Peer> {
+        let is_well = |peer: &Peer| peer.ailment.is_none() && peer.answered.is_some();
+        self.peers.iter().filter(move |(other, peer)| **other != node && is_well(peer)).map(|(_, peer)| peer)
+    }
+
+    /// The longest wait that well nodes other than this one have lately caused.
+    fn usual_hiccup(&self, node: NodeId) -> Micros {
+        self.well_peers_besides(node).map(|peer| peer.longest).fold(self.own_stall, Micros::max)
+    }
+
+    fn patience(&self, hiccup: Micros) -> Micros {
+        (MARGIN * hiccup).clamp(self.least_patience, MOST_STRETCH * self.least_patience)
+    }
+
+    /// How much time a peer's answers must have lost for it to be called slow.
+    fn slowness_limit(&self, node: NodeId) -> Micros {
+        self.patience(self.usual_hiccup(node))
+    }
+}

@@ -1,0 +1,84 @@
+//! Which nodes are unwell, as their peers see it.
+//!
+//! A node pings its *peers*: the few nodes with which it shares a shard, however many shards that is. A ping passes
+//! through every thread of the peer before it is answered, and the answer says how the peer's disk is doing. So one
+//! figure, the wait for an answer, covers a dead process, a stuck thread, a starved machine, and a link that is slow,
+//! lossy or cut in either direction.
+//!
+//! - [`peer`] is what the pings to one node have shown, and [`detector`] compares the peers with each other.
+//! - [`view`] is the verdict, which the replicas on every thread act on.
+//!
+//! One node's opinion moves nothing: an election needs both followers, and so does a leader before it gives way.
+//! Nothing here bears on safety. A wrong verdict costs a change of leader.
+
+mod detector;
+mod peer;
+mod view;
+
+pub use detector::Detector;
+use serde::{Deserialize, Serialize};
+pub use view::Health;
+
+use crate::Micros;
+
+/// What is wrong with a node, the gravest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ailment {
+    /// Nothing comes from it.
+    Silent,
+    /// Its own pings come, but no answers.
+    Unanswering,
+    /// It answers much later than other nodes do.
+    SlowAnswers,
+    /// Its flushes take much longer than those of other nodes.
+    SlowDisk,
+    /// It was unwell a moment ago, and is given no shard to lead until it has stayed well for a while.
+    Recovering,
+}
+
+impl Ailment {
+    /// As in JSON and in metrics.
+    pub fn name(self) -> &'static str {
+        match self {
+            Ailment::Silent => "silent",
+            Ailment::Unanswering => "unanswering",
+            Ailment::SlowAnswers => "slow_answers",
+            Ailment::SlowDisk => "slow_disk",
+            Ailment::Recovering => "recovering",
+        }
+    }
+
+    /// For an operator.
+    pub fn describe(self) -> &'static str {
+        match self {
+            Ailment::Silent => "it is silent: down, frozen or cut off",
+            Ailment::Unanswering => "it sends but does not answer: a thread is stuck, or it is cut off one way",
+            Ailment::SlowAnswers => "it answers slowly: it is short of CPU, or its network delays or loses packets",
+            Ailment::SlowDisk => "its disk syncs slowly",
+            Ailment::Recovering => "it seems well again, and leads nothing until that has lasted",
+        }
+    }
+
+    /// Whether a leader on such a node cannot be expected to hand over, and must be voted out.
+    pub(crate) fn is_unreachable(self) -> bool {
+        matches!(self, Ailment::Silent | Ailment::Unanswering)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Ping {
+    /// The sender's boot id and its clock, which come back in the answer.
+    pub boot: u64,
+    pub sent: Micros,
+    /// What the sender finds wrong with the receiver.
+    pub complaint: Option<Ailment>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Pong {
+    pub boot: u64,
+    pub sent: Micros,
+    /// How long the answering node's flushes take at present, or zero if it has had none lately.
+    pub flush: Micros,
+}

@@ -1,0 +1,116 @@
+//! What the pings to one peer have shown.
+
+use super::{Ailment, Ping, Pong};
+use crate::{Micros, SECOND};
+
+/// A node that has been unwell must stay well for this long. Each relapse doubles it, which is what ends flapping.
+const PROBATION: Micros = 2 * SECOND;
+const MOST_DOUBLINGS: u32 = 5;
+/// Falling ill again this long after a probation is no relapse.
+const FORGIVEN_AFTER: Micros = 15 * SECOND;
+
+const OUTAGE: Micros = 2 * SECOND;
+
+/// A long wait is half forgotten after about two thirds of this.
+const MEMORY: Micros = 60 * SECOND;
+
+/// A peer may lose this share of the time, for ever, without being called slow.
+const TOLERATED_SHARE: u64 = 8;
+
+#[derive(Default)]
+pub struct Peer {
+    pub ailment: Option<Ailment>,
+    /// What it finds wrong with this node.
+    pub complaint: Option<Ailment>,
+    /// When its last ping came, and the last answer to one of ours.
+    pub pinged_us: Option<Micros>,
+    pub answered: Option<Micros>,
+    pub next_ping: Micros,
+    /// When the first ping since the last sample was sent.
+    asked: Option<Micros>,
+    /// How long an answer has been awaited, less the time for which this node did not run.
+    pub silence: Micros,
+    /// The usual wait for an answer, and the longest silence lately that did no harm.
+    pub round_trip: Micros,
+    pub longest: Micros,
+    /// That of the last ping to be answered. Unlike the others it tells a distant peer from one that has just woken.
+    pub last_round_trip: Micros,
+    /// Leaky buckets: the time that its answers, and its disk, have lost against those of others.
+    pub answers_lost: Micros,
+    pub disk_lost: Micros,
+    pub flush: Micros,
+    relapses: u32,
+    probation_ends: Option<Micros>,
+}
+
+impl Peer {
+    pub fn is_awaited(&self) -> bool {
+        self.asked.is_some()
+    }
+
+    pub fn is_unreachable(&self) -> bool {
+        self.ailment.is_some_and(Ailment::is_unreachable)
+    }
+
+    /// Whether a ping of its own has come since `earliest`, and well into the wait for its answer.
+    pub fn still_sends(&self, earliest: Micros, into_the_wait: Micros) -> bool {
+        self.pinged_us.zip(self.asked).is_some_and(|(pinged, asked)| pinged >= earliest.max(asked + into_the_wait))
+    }
+
+    pub fn ping(&mut self, boot: u64, now: Micros) -> Ping {
+        self.asked.get_or_insert(now);
+        Ping { boot, sent: now, complaint: self.ailment.filter(|_| self.is_on_probation(now)) }
+    }
+
+    /// Gives the wait, if this answer ends one. Those that were held up together count once, so that a single pause
+    /// does not look like lasting slowness.
+    pub fn take_pong(&mut self, pong: Pong, interval: Micros, now: Micros) -> Option<Micros> {
+        let silence = std::mem::take(&mut self.silence);
+        (self.answered, self.flush) = (Some(now), pong.flush);
+        self.last_round_trip = now.saturating_sub(pong.sent);
+        let wait = now - self.asked.take_if(|asked| *asked <= pong.sent)?;
+        // A silence that it was blamed for, or a very long one, says nothing about the network's usual ways.
+        if self.is_unreachable() && (self.is_on_probation(now) || silence >= OUTAGE) {
+            return None;
+        }
+        self.round_trip = (7 * self.round_trip + wait.min(4 * self.round_trip + interval)) / 8;
+        self.longest = self.longest.max(wait.min(silence + interval));
+        Some(wait)
+    }
+
+    pub fn lose_link(&mut self, now: Micros) {
+        self.asked.get_or_insert(now);
+        (self.silence, self.pinged_us) = (self.silence.max(OUTAGE), None);
+    }
+
+    pub fn pass(&mut self, time: Micros) {
+        self.silence += if self.is_awaited() { time } else { 0 };
+        self.answers_lost = self.answers_lost.saturating_sub(time / TOLERATED_SHARE);
+        self.disk_lost = self.disk_lost.saturating_sub(time / TOLERATED_SHARE);
+        self.longest = fade(self.longest, time);
+    }
+
+    fn is_on_probation(&self, now: Micros) -> bool {
+        self.probation_ends.is_some_and(|ends| now < ends)
+    }
+
+    /// `is_alone` says that the fault is this peer's own, and not one that all peers seem to share.
+    pub fn diagnose(&mut self, ailment: Option<Ailment>, is_alone: bool, now: Micros) {
+        let is_on_probation = self.is_on_probation(now);
+        if ailment.is_some() && is_alone && self.answered.is_some() {
+            if !is_on_probation {
+                let has_relapsed = self.probation_ends.is_some_and(|ended| now - ended < FORGIVEN_AFTER);
+                self.relapses = if has_relapsed { (self.relapses + 1).min(MOST_DOUBLINGS) } else { 0 };
+            }
+            self.probation_ends = Some(now + (PROBATION << self.relapses));
+        } else if self.ailment == Some(Ailment::Recovering) && !is_on_probation {
+            // What it did while unwell says nothing of how patient to be from now on.
+            self.longest = 0;
+        }
+        self.ailment = ailment.or(is_on_probation.then_some(Ailment::Recovering));
+    }
+}
+
+pub fn fade(longest: Micros, time: Micros) -> Micros {
+    longest - longest * time.min(MEMORY) / MEMORY
+}

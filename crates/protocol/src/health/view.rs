@@ -1,0 +1,45 @@
+//! A node's verdict on its peers, and theirs on it. Each thread has a copy.
+
+use std::collections::BTreeMap;
+
+use super::Ailment;
+use crate::NodeId;
+
+/// A peer is left out until it has either answered or been silent for too long.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Health(pub(super) BTreeMap<NodeId, PeerHealth>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PeerHealth {
+    pub ailment: Option<Ailment>,
+    /// What it finds wrong with this node.
+    pub complaint: Option<Ailment>,
+}
+
+impl Health {
+    pub fn ailment(&self, node: NodeId) -> Option<Ailment> {
+        self.0.get(&node)?.ailment
+    }
+
+    pub(crate) fn changes_since(&self, earlier: &Health) -> Vec<(NodeId, Option<Ailment>)> {
+        let all = self.0.iter().map(|(&node, peer)| (node, peer.ailment));
+        all.filter(|&(node, ailment)| ailment != earlier.ailment(node)).collect()
+    }
+
+    /// Whether all its threads answer, if slowly. That stands in for the heartbeats of its quiet shards.
+    pub fn is_reachable(&self, node: NodeId) -> bool {
+        self.0.contains_key(&node) && !self.is_unreachable(node)
+    }
+
+    pub fn is_unreachable(&self, node: NodeId) -> bool {
+        self.ailment(node).is_some_and(Ailment::is_unreachable)
+    }
+
+    /// Whether the node finds this one too unwell to lead.
+    ///
+    /// A complaint of silence is out of date by the time that it is read, and a recovering node may keep what it has.
+    pub fn complains(&self, node: NodeId) -> bool {
+        let complaint = self.0.get(&node).and_then(|peer| peer.complaint);
+        matches!(complaint, Some(Ailment::Unanswering | Ailment::SlowAnswers | Ailment::SlowDisk))
+    }
+}

@@ -1,0 +1,84 @@
+//! A thread's part in its node's [`health`](crate::health). The main thread has the detector, and tells the others.
+
+use std::sync::Arc;
+
+use super::ShardThread;
+use crate::{
+    Event, Input, Message, Micros, NodeId, Output, ThreadId,
+    context::Context,
+    health::{Detector, Health, Ping, Pong},
+};
+
+pub struct Pinger {
+    detector: Detector,
+    /// The versions of the layout and of the shards' descriptors from which the peers were last worked out.
+    peers_as_of: Option<(usize, u64)>,
+}
+
+impl Pinger {
+    pub fn for_main_thread(context: &Context) -> Option<Pinger> {
+        let detector = Detector::new(context.boot, &context.settings, context.now);
+        (context.thread == ThreadId::MAIN).then_some(Pinger { detector, peers_as_of: None })
+    }
+
+    pub fn link_lost(&mut self, peer: NodeId, now: Micros) {
+        self.detector.link_lost(peer, now);
+    }
+
+    fn find_peers(&mut self, context: &Context) {
+        let versions = (context.layout.shards.len(), context.fates.version());
+        if self.peers_as_of.replace(versions) != Some(versions) {
+            let groups = context.layout.shard_ids().map(|shard| &context.fates.descriptor(shard).members);
+            let own = groups.filter(|members| members.includes(context.id));
+            self.detector.watch(own.flat_map(|members| members.all()).filter(|&node| node != context.id).collect());
+        }
+    }
+}
+
+impl ShardThread {
+    pub(super) fn next_pings(&self) -> Micros {
+        self.pinger.as_ref().map_or(Micros::MAX, |pinger| pinger.detector.next_round())
+    }
+
+    pub(super) fn ping_if_due(&mut self) {
+        let context = &mut self.context;
+        let Some(pinger) = self.pinger.as_mut().filter(|it| context.now >= it.detector.next_round()) else { return };
+        pinger.find_peers(context);
+        let own_flush = self.log.queue().latency(context.now);
+        for (peer, ping) in pinger.detector.round(own_flush, context.now) {
+            context.send(peer, Message::Ping(ping));
+        }
+        let health = pinger.detector.health();
+        if health != *context.health {
+            let health = Arc::new(health);
+            for (node, ailment) in health.changes_since(&context.health) {
+                context.report(Event::PeerHealth { node, ailment });
+            }
+            for thread in context.router.threads().skip(1) {
+                context.emit(Output::Local { thread, input: Input::Health(health.clone()) });
+            }
+            self.take_health(health);
+        }
+    }
+
+    pub(super) fn take_health(&mut self, health: Arc<Health>) {
+        self.context.set_health(health);
+        self.replicas.for_each(|replica| replica.mind_health(&self.context));
+    }
+
+    /// It waits its turn on one thread after another, so that the answer vouches for each.
+    pub(super) fn take_ping(&mut self, from: NodeId, ping: Ping) {
+        let context = &mut self.context;
+        self.pinger.iter_mut().for_each(|pinger| pinger.detector.take_ping(from, ping, context.now));
+        if let Some(thread) = context.router.threads().nth(context.thread.index() + 1) {
+            context.emit(Output::Local { thread, input: Input::Message { from, message: Message::Ping(ping) } });
+        } else {
+            let flush = self.log.queue().latency(context.now);
+            context.send(from, Message::Pong(Pong { boot: ping.boot, sent: ping.sent, flush }));
+        }
+    }
+
+    pub(super) fn take_pong(&mut self, from: NodeId, pong: Pong) {
+        self.pinger.iter_mut().for_each(|pinger| pinger.detector.take_pong(from, pong, self.context.now));
+    }
+}

@@ -1,0 +1,85 @@
+//! Taking leadership away from a node that is unwell.
+//!
+//! An election leaves outside calls in doubt, and a handover does not. So a leader that can still be reached is only
+//! told of its followers' complaints, and gives way by itself. One that cannot is voted out.
+
+use super::Replica;
+use crate::{Layout, NodeId, ShardId, context::Context, health::Ailment};
+
+impl Replica {
+    pub fn mind_health(&mut self, context: &Context) {
+        if !self.rejoin.is_trusted || self.is_dormant() {
+            return;
+        }
+        self.abandon_leader_if_unreachable(context);
+        // Its answers to this node's pings stand in for the heartbeats that a quiet leader leaves out.
+        if let Some(leader) = self.consensus.unexpired_leader().filter(|&it| context.health.is_reachable(it)) {
+            self.heard_leader = context.now;
+            self.note_contact(context.last_heard(leader));
+        } else if self.is_leading() {
+            let last_heard = self.consensus.answering_followers().map(|follower| context.last_heard(follower)).max();
+            last_heard.into_iter().for_each(|time| self.note_contact(time));
+        }
+        if self.is_unfit_to_lead(context) {
+            let is_well = |node: &NodeId| matches!(context.health.ailment(*node), None | Some(Ailment::Recovering));
+            self.successors(context.id, context)
+                .into_iter()
+                .filter(is_well)
+                .for_each(|it| self.begin_handover(it, context));
+        }
+    }
+
+    pub fn link_lost(&mut self, peer: NodeId, context: &Context) {
+        // For all that is known, a quiet leader served until this moment.
+        if self.consensus.unexpired_leader() == Some(peer) && context.health.is_reachable(peer) {
+            self.note_contact(context.now);
+        }
+        self.abandon_leader(peer, context);
+    }
+
+    /// With one thread stuck, a node answers no ping. The leaders on its other threads still commit, and hand over.
+    pub(super) fn abandon_leader_if_unreachable(&mut self, context: &Context) {
+        let lately = context.now.saturating_sub(context.settings.least_silence() / 2);
+        if let Some(leader) = self.follows().filter(|&leader| context.health.is_unreachable(leader))
+            // If everyone seems silent, the fault is here or everywhere, and an election would not help.
+            && self.consensus.members().voters.iter().any(|&voter| context.health.is_reachable(voter))
+            && (context.health.ailment(leader) == Some(Ailment::Silent) || !self.consensus.has_committed_since(lately))
+        {
+            self.abandon_leader(leader, context);
+        }
+    }
+
+    /// Stands for election without waiting out a timeout, if `node` was the leader. If it is wrong about that node, the
+    /// other follower refuses, and a pre-vote disturbs nobody.
+    pub(super) fn abandon_leader(&mut self, node: NodeId, context: &Context) {
+        if self.rejoin.is_trusted && !self.is_dormant() && self.follows() == Some(node) {
+            let turn = self.successors(node, context).into_iter().take_while(|&it| it != context.id).count();
+            self.consensus.campaign_in_turn(turn, context);
+        }
+    }
+
+    /// Both followers must say so. If only one link is bad, the shard commits over the other.
+    pub(super) fn is_unfit_to_lead(&self, context: &Context) -> bool {
+        let members = self.consensus.members();
+        let complaints = members.voters.iter().filter(|&&voter| context.health.complains(voter));
+        self.is_leading() && complaints.count() >= members.quorum()
+    }
+
+    /// Who should lead in place of `leader`, best first. The preferred leader saves a second handover later.
+    pub(super) fn successors(&self, leader: NodeId, context: &Context) -> Vec<NodeId> {
+        let members = self.consensus.members();
+        let mut voters: Vec<NodeId> = members.voters.iter().copied().filter(|&voter| voter != leader).collect();
+        let turn = rank_among_fellows(self.shard, &context.layout) % voters.len().max(1);
+        voters.rotate_left(turn);
+        let preferred = context.layout.shard(self.shard).preferred[0];
+        voters.sort_by_key(|&voter| (Some(voter) == members.leaving, voter != preferred));
+        voters
+    }
+}
+
+/// Numbers the shards that one node is meant to lead, so that they can be dealt out. Partners stay together.
+fn rank_among_fellows(shard: ShardId, layout: &Layout) -> usize {
+    let (first, leader) = (layout.partner(shard), |shard| layout.shard(shard).preferred[0]);
+    let earlier = layout.shard_ids().take_while(|&it| it != first);
+    earlier.filter(|&it| leader(it) == leader(first) && layout.partner(it) == it).count()
+}

@@ -1,0 +1,65 @@
+//! Ways in which one node can be slow, and yet alive.
+
+use tidewater_protocol::{MILLISECOND, Micros, NodeId, ThreadId};
+
+use super::Cluster;
+
+/// A lost packet is usually sent again at once. If that is lost too, or nothing follows it, TCP waits for a timeout.
+const RETRANSMISSION_TIMEOUT: Micros = 200 * MILLISECOND;
+const TIMEOUTS_AMONG_LOSSES: f64 = 0.1;
+
+/// It belongs to the machine, and outlasts a restart.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Handicap {
+    /// Each flush, and each change to its store, takes this much longer.
+    SlowDisk(Micros),
+    /// Its threads run only for the first part of each period.
+    Starved {
+        /// The length of that part.
+        runs: Micros,
+        /// And of the period.
+        every: Micros,
+    },
+    /// The last of its threads does not run at all.
+    StuckThread,
+    /// All that it sends takes this much longer.
+    Delay(Micros),
+    /// The chance that a packet to or from it is lost, which holds up its connection until the packet is sent again.
+    Loss(f64),
+}
+
+impl Cluster {
+    /// Replaces the node's handicap.
+    pub fn set_handicap(&mut self, node: NodeId, handicap: Option<Handicap>) {
+        if std::mem::replace(&mut self.host_mut(node).handicap, handicap) != handicap {
+            self.note(|cluster| format!("{}'s handicap: {handicap:?}", cluster.names(&[node])));
+        }
+    }
+
+    pub(super) fn disk_delay(&self, node: NodeId) -> Micros {
+        if let Some(Handicap::SlowDisk(extra)) = self.host(node).handicap { extra } else { 0 }
+    }
+
+    pub(super) fn link_delay(&mut self, from: NodeId, to: NodeId) -> Micros {
+        let handicaps = [from, to].map(|node| self.host(node).handicap);
+        let mut delay = if let Some(Handicap::Delay(extra)) = handicaps[0] { extra } else { 0 };
+        for handicap in handicaps {
+            if let Some(Handicap::Loss(chance)) = handicap
+                && self.dice.chance(chance)
+            {
+                let is_timeout = self.dice.chance(TIMEOUTS_AMONG_LOSSES);
+                delay += if is_timeout { RETRANSMISSION_TIMEOUT } else { MILLISECOND + 2 * self.conditions.latency };
+            }
+        }
+        delay
+    }
+
+    /// When the thread may next try to run, if not now.
+    pub(super) fn held_up_until(&self, node: NodeId, thread: ThreadId, threads: usize) -> Option<Micros> {
+        match self.host(node).handicap? {
+            Handicap::Starved { runs, every } if self.now % every >= runs => Some(self.now.next_multiple_of(every)),
+            Handicap::StuckThread if thread.index() + 1 == threads => Some(self.now + 10 * MILLISECOND),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! When leaders must stay where they are, and where they go when they do move.
+
+use std::collections::BTreeSet;
+
+use tidewater_protocol::{MILLISECOND, Micros, SECOND};
+use tidewater_simulator::{Dice, Handicap, Link};
+
+use super::{DELAY, SLOW_DISK, STARVED, peak::Peak};
+
+impl Peak {
+    /// A crowded host: five times a second some node is paused, seldom for long.
+    pub fn hiccup_for(&mut self, span: Micros, longest: Micros) {
+        let (mut dice, end) = (Dice::new(1), self.now() + span);
+        while self.now() < end {
+            let (node, [one, other]) =
+                (dice.pick(&self.nodes()), [(); 2].map(|()| dice.magnitude(MILLISECOND..=longest)));
+            self.pause(node);
+            self.pass(one.min(other));
+            self.resume(node);
+            self.pass(200 * MILLISECOND - one.min(other));
+        }
+    }
+}
+
+#[test]
+fn nothing_moves_when_every_machine_is_slow_alike() {
+    for handicap in [SLOW_DISK, STARVED, Handicap::Delay(40 * MILLISECOND)] {
+        let mut peak = Peak::new();
+        peak.nodes().into_iter().for_each(|node| peak.set_handicap(node, Some(handicap)));
+        peak.pass(4 * SECOND);
+        assert_eq!(peak.unwell(), [], "{handicap:?}");
+        peak.mend_everything();
+        peak.pass(2 * SECOND);
+        assert_eq!(peak.changes_of_leader, 0, "{handicap:?}");
+    }
+}
+
+#[test]
+fn nothing_moves_when_the_whole_host_pauses() {
+    let mut peak = Peak::new();
+    peak.nodes().into_iter().for_each(|node| peak.pause(node));
+    peak.run_for(2 * SECOND);
+    peak.mend_everything();
+    peak.pass(2 * SECOND);
+    assert_eq!(peak.changes_of_leader, 0);
+}
+
+#[test]
+fn nothing_moves_on_a_crowded_host() {
+    let mut peak = Peak::new();
+    peak.hiccup_for(30 * SECOND, 150 * MILLISECOND);
+    assert_eq!(peak.changes_of_leader, 0);
+}
+
+#[test]
+fn nothing_moves_for_one_short_stall_of_a_process_or_a_disk() {
+    let mut peak = Peak::new();
+    let victim = peak.pick_victim();
+    peak.pause(victim);
+    peak.pass(100 * MILLISECOND);
+    peak.resume(victim);
+    peak.hold_flushes(victim);
+    peak.pass(600 * MILLISECOND);
+    peak.release_flushes(victim);
+    peak.pass(2 * SECOND);
+    assert_eq!(peak.changes_of_leader, 0);
+}
+
+#[test]
+fn one_follower_that_cannot_reach_a_leader_does_not_unseat_it() {
+    let mut peak = Peak::new();
+    let victim = peak.pick_victim();
+    let follower = peak.followers(peak.led_by(victim)[0])[0];
+    peak.set_links_between(&[victim], &[follower], Link::Cut);
+    peak.pass(3 * SECOND);
+    assert_eq!((peak.unwell(), peak.changes_of_leader), (vec![], 0));
+}
+
+#[test]
+fn a_machine_that_is_slow_whenever_it_leads_is_tried_less_and_less_often() {
+    let mut peak = Peak::new();
+    let (victim, mut tries) = (peak.pick_victim(), vec![]);
+    while tries.len() < 4 {
+        if !peak.led_by(victim).is_empty() {
+            tries.push(peak.now());
+            peak.set_handicap(victim, Some(DELAY));
+            peak.pass(2 * SECOND);
+            assert_eq!(peak.led_by(victim), []);
+            peak.set_handicap(victim, None);
+        }
+        peak.pass(100 * MILLISECOND);
+    }
+    assert!(tries[3] - tries[2] > tries[1] - tries[0] + 5 * SECOND, "{tries:?}");
+}
+
+#[test]
+fn a_dead_machines_shards_are_shared_between_its_fellows() {
+    let mut peak = Peak::new();
+    let victim = peak.nodes().into_iter().max_by_key(|&node| peak.led_by(node).len()).unwrap();
+    let led = peak.led_by(victim);
+    peak.avoid(victim);
+    peak.crash(victim);
+    peak.pass(SECOND);
+    let heirs: BTreeSet<_> = led.into_iter().map(|shard| peak.leader(shard).unwrap()).collect();
+    assert!(heirs.len() == 2 && !heirs.contains(&victim), "{heirs:?}");
+}

@@ -49,6 +49,7 @@ fn lie(truth: EntryId, dice: &mut Rng) -> RaftMessage {
         commit: id_near(truth, dice),
         rejection: dice.bool().then(|| near(truth.index, dice)),
         is_handover: dice.bool(),
+        candidate_boot: 0,
         may_wait: dice.bool(),
         kind,
         term,

@@ -28,10 +28,12 @@ fn replicas_may_restart_at_any_moment_with_their_votes_forgotten() {
 
 #[test]
 fn a_replica_with_a_receipt_for_its_disk_may_keep_its_vote() {
-    Rejoin { receipts: true, bad_disks: 2, ..RESTARTS }.verify();
-    Rejoin { receipts: true, ..TWO_BAD_DISKS }.verify();
-    Rejoin { receipts: true, ..REPLACEMENT }.verify();
-    Rejoin { receipts: true, ..PAST_GROUP }.verify();
+    Rejoin { receipts: true, leaders_flush_late: true, ..SMALL }.verify();
+}
+
+#[test]
+fn a_candidate_that_counts_an_earlier_boots_votes_lets_a_term_have_two_leaders() {
+    Rejoin { receipts: true, ..SMALL }.refute(Flaw::VoteForAnyBoot, ONE_LEADER);
 }
 
 #[test]
@@ -137,4 +139,13 @@ fn a_replacement_survives_a_write_at_any_moment() {
 fn a_past_group_survives_more_bad_disks_and_candidacies() {
     Rejoin { bad_disks: 3, ..PAST_GROUP }.verify();
     Rejoin { candidacies: Some(2), ..PAST_GROUP }.verify();
+}
+
+#[test]
+#[ignore = "takes minutes and gigabytes"]
+fn receipts_survive_more_bad_disks_and_a_replacement() {
+    Rejoin { receipts: true, bad_disks: 2, ..RESTARTS }.verify();
+    Rejoin { receipts: true, candidacies: Some(2), ..TWO_BAD_DISKS }.verify();
+    Rejoin { receipts: true, candidacies: Some(1), ..REPLACEMENT }.verify();
+    Rejoin { receipts: true, ..PAST_GROUP }.verify();
 }

@@ -142,6 +142,15 @@ async fn a_benchmark_writes_its_figures_and_plots() {
 }
 
 #[tokio::test]
+async fn the_faults_row_slows_a_real_machine_down_and_its_leaders_leave_it() {
+    let (_turn, out) = (take_turn().await, TempDir::new().unwrap());
+    finish(start(out.path(), "bench faults --faults slow-disk --rate 100 --warm-up 0 --out . -- --machines 3"), true);
+    let cost = &read_json(&out.path().join("results.json"))["faults"][0];
+    assert!(cost["changes_of_leader"].as_u64() > Some(0) && cost["sent"].as_u64() > Some(0), "{cost}");
+    assert!(fs::read_to_string(out.path().join("fault-slow-disk.svg")).unwrap().contains("<polyline"));
+}
+
+#[tokio::test]
 async fn the_overhead_row_compares_a_watched_and_an_encrypted_cluster_with_a_bare_one() {
     let (_turn, out) = (take_turn().await, TempDir::new().unwrap());
     // Long enough for the first traces to be exported.

@@ -74,6 +74,8 @@ pub struct Campaign {
     pub candidate: u8,
     pub last: (Term, u8),
     pub votes: Set,
+    /// Its candidate has restarted, and counts no vote for it.
+    pub is_abandoned: bool,
 }
 
 impl Group {
@@ -172,13 +174,15 @@ impl Group {
     /// Drops what can have no more effect, so that states which differ only in that are one.
     pub fn forget_the_irrelevant(&mut self) {
         let replicas = &self.replicas;
-        // Only a bad disk lets a replica stand in one term twice.
+        // An abandoned one can still take up a vote, and raise its voter's term.
         self.campaigns.retain(|campaign| {
             let candidate = &replicas[usize::from(campaign.candidate)];
             let is_open = candidate.term == campaign.term && candidate.role == Role::Candidate;
             is_open || candidate.term < campaign.term || self.bad_disks_left > 0
         });
-        self.campaigns.sort_unstable_by_key(|it| (it.term, it.candidate, it.last));
+        self.campaigns.iter_mut().filter(|it| it.is_abandoned).for_each(|it| it.votes = Set::default());
+        self.campaigns.sort_unstable_by_key(|it| (it.term, it.candidate, it.last, it.is_abandoned));
+        self.campaigns.dedup();
         for (term, reign) in (1..).zip(&mut self.reigns) {
             let Some(reign) = reign else { continue };
             for id in (0..MOST_REPLICAS).filter(|&id| replicas[id].term > term) {

@@ -1,7 +1,7 @@
 //! Raft with disks that may come back old or empty:
 //! `replication/{rejoin,recovery_election,moves,register,commit_probe}.rs` in the protocol.
 //!
-//! Votes are not saved, and Raft's messages carry no boot id. Only one disk is bad at a time: the next may go bad
+//! Votes are not saved, and of Raft's messages only votes carry a boot id. Only one disk is bad at a time: the next may go bad
 //! once that replica is trusted again.
 
 mod group;
@@ -81,6 +81,8 @@ pub enum Flaw {
     ReceiptForUntrusted,
     /// The restarted replica may vote in the term that it finds.
     ReceiptFreesVote,
+    /// A candidate counts a vote that an earlier boot of its own asked for.
+    VoteForAnyBoot,
 }
 
 impl Rejoin {

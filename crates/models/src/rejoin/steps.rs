@@ -235,7 +235,13 @@ impl Rejoin {
             }
             Step::Stand(term) => {
                 vote_in(group, id, term, Role::Candidate);
-                group.campaigns.push(Campaign { term, candidate: id as u8, last: log.last(), votes: Set::default() });
+                group.campaigns.push(Campaign {
+                    term,
+                    candidate: id as u8,
+                    last: log.last(),
+                    votes: Set::default(),
+                    is_abandoned: false,
+                });
             }
             Step::Vote { campaign } => {
                 vote_in(group, id, group.campaigns[campaign].term, Role::Follower);
@@ -275,6 +281,8 @@ impl Rejoin {
         }
         group.follow(id, term);
         group.distrust(id);
+        let own = group.campaigns.iter_mut().filter(|it| usize::from(it.candidate) == id);
+        own.for_each(|it| it.is_abandoned = !self.has(Flaw::VoteForAnyBoot));
         group.restarted_since_witnessed = group.restarted_since_witnessed.map(|restarted| restarted.with(id));
         for replica in &mut group.replicas {
             if let Role::Recovering { same_boot, .. } = &mut replica.role {

@@ -62,6 +62,8 @@ pub struct RaftMessage {
     /// With a hint of where the logs might agree.
     pub rejection: Option<u64>,
     pub is_handover: bool,
+    /// In a request for a vote, and in its answer, the candidate's boot id.
+    pub candidate_boot: u64,
     /// A quorum is expected to do without this append, or this answer to one.
     pub may_wait: bool,
 }
@@ -69,7 +71,7 @@ pub struct RaftMessage {
 impl RaftMessage {
     pub(super) fn new(kind: RaftKind, term: Incarnation, at: EntryId) -> RaftMessage {
         let (entries, commit, rejection, is_handover, may_wait) = Default::default();
-        RaftMessage { kind, term, at, entries, commit, rejection, is_handover, may_wait }
+        RaftMessage { kind, term, at, entries, commit, rejection, is_handover, candidate_boot: 0, may_wait }
     }
 
     pub(super) fn is_from_leader(&self) -> bool {

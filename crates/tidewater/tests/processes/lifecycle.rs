@@ -160,3 +160,28 @@ pub fn three_machines_form_a_cluster_from_one_file() {
     assert_eq!(infos[0].ingress.len(), 3);
     assert_eq!(ask(&infos[2], "PUT", "/orders/first"), "sent");
 }
+
+pub fn with_one_node_down_a_second_may_restart_on_its_own_disk_but_not_on_an_empty_one() {
+    if !cfg!(target_os = "linux") {
+        return;
+    }
+    let site = Site::new();
+    let (_up, info) = site.up("--no-restart --shards 1");
+    let [_, gone, second] = &info.nodes[..] else { panic!("there are three machines") };
+    signal(gone.pid, SIGKILL);
+    assert_eq!(ask(&info, "PUT", "/orders/first"), "sent");
+
+    signal(second.pid, SIGKILL);
+    let mut restarted = Process::start(&second.command);
+    assert_eq!(ask(&info, "PUT", "/orders/second"), "sent");
+    assert_eq!(ask(&info, "GET", "/taken"), r#"["first","second"]"#);
+    site.run("status").ends_with(3, &format!("{} on machine {} is unwell: it is silent", gone.name, gone.machine));
+    assert!(ask(&info, "GET", "/metrics").lines().any(|it| it.contains("node_unwell") && it.contains(&gone.name)));
+
+    signal(restarted.pid(), SIGKILL);
+    restarted.wait();
+    fs::remove_dir_all(&second.data).unwrap();
+    let _emptied = Process::start(&second.command);
+    let (status, _) = http("PUT", &format!("{}/orders/third", info.ingress[0]), &info.token);
+    assert_eq!(status, 503);
+}

@@ -33,6 +33,7 @@ fn main() -> ExitCode {
         encryption::a_local_cluster_uses_tls_from_when_it_is_asked_until_it_is_told_not_to,
         encryption::machines_get_their_own_key_alone_and_no_secret_is_ever_logged,
         encryption::off_loopback_up_demands_certificates_for_the_machines_address,
+        lifecycle::with_one_node_down_a_second_may_restart_on_its_own_disk_but_not_on_an_empty_one,
         lifecycle::a_cluster_resumes_with_its_state_addresses_and_token,
         lifecycle::each_machine_has_its_own_address_and_secrets_stay_private,
         lifecycle::a_service_with_nodes_of_its_own_keeps_off_the_shared_ones,

@@ -78,6 +78,8 @@ pub fn from_raft_message(message: eraftpb::Message) -> Option<(NodeId, RaftMessa
         commit: EntryId { term: message.commit_term, index: message.commit },
         rejection: message.reject.then_some(message.reject_hint),
         is_handover: message.context == raft::CAMPAIGN_TRANSFER,
+        // The library has no use for this field in a vote.
+        candidate_boot: message.request_snapshot,
         may_wait: false,
     };
     Some((node_id(message.to)?, converted))

@@ -32,6 +32,7 @@ use crate::{
 
 pub struct Consensus {
     shard: ShardId,
+    boot: u64,
     raw: RawNode<Storage>,
     /// The members in force: those of the last committed change.
     members: Members,
@@ -79,6 +80,7 @@ impl Consensus {
         let silent = slog::Logger::root(slog::Discard, slog::o!());
         Consensus {
             shard,
+            boot: context.boot,
             raw: RawNode::new(&config, storage, &silent).expect("the configuration is fixed and valid"),
             members: checkpoint.members.clone(),
             timers: Timers::default(),
@@ -191,13 +193,16 @@ impl Consensus {
             self.once_flushed(AfterFlush::CountVote(from, message));
             return false;
         }
-        let commit = self.commit();
+        let (commit, queued) = (self.commit(), self.raw.raft.msgs.len());
         if !self.try_step(from, &mut message) {
             if !self.is_credible(&message) {
                 return false;
             }
             // An error means that the sender is not a member, and then the message is rightly ignored.
             let _ = self.raw.step(to_raft_message(from, self.raw.raft.id, &message));
+            if message.kind == RaftKind::Vote {
+                self.raw.raft.msgs[queued..].iter_mut().for_each(|it| it.request_snapshot = message.candidate_boot);
+            }
         }
         if self.commit() > commit {
             self.last_commit = Some(now);
@@ -215,8 +220,11 @@ impl Consensus {
             // A heartbeat's commit index is one that we acknowledged.
             RaftKind::Heartbeat => message.commit.index <= last,
             RaftKind::AppendResponse => message.term > self.term() || message.at.index <= last,
-            // Votes are asked for only once the log is on disk.
-            RaftKind::VoteResponse => message.term > self.term() || self.flushed_index() == last,
+            // Votes are asked for only once the log is on disk. An earlier boot may have stood in this very term, and
+            // its voter have lost its disk, rejoined and voted again since.
+            RaftKind::VoteResponse => {
+                message.term > self.term() || (self.flushed_index() == last && message.candidate_boot == self.boot)
+            }
             _ => true,
         }
     }

@@ -112,7 +112,10 @@ impl Consensus {
 
     fn take_messages(&mut self, now: &mut FollowUps) {
         let (is_leader, is_log_flushed) = (self.is_leader(), self.flushed_index() == self.last().index);
-        for (to, message) in self.raw.raft.msgs.drain(..).filter_map(from_raft_message) {
+        for (to, mut message) in self.raw.raft.msgs.drain(..).filter_map(from_raft_message) {
+            if message.kind == RaftKind::Vote {
+                message.candidate_boot = self.boot;
+            }
             // These promise nothing, and held behind a slow disk they would make a live replica look dead.
             let is_free =
                 matches!(message.kind, RaftKind::HeartbeatResponse | RaftKind::PreVote | RaftKind::PreVoteResponse);

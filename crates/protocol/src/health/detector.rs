@@ -148,6 +148,7 @@ impl Detector {
         };
         stands_out(|peer| peer.answers_lost, self.slowness_limit(node), Ailment::SlowAnswers)
             .or_else(|| stands_out(|peer| peer.disk_lost, DISK_PATIENCE, Ailment::SlowDisk))
+            .or(peer.is_stopping.then_some(Ailment::Stopping))
     }
 
     fn idle_interval(&self) -> Micros {

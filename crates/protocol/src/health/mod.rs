@@ -33,6 +33,8 @@ pub enum Ailment {
     SlowAnswers,
     /// Its flushes take much longer than those of other nodes.
     SlowDisk,
+    /// It has been told to stop, and must not be handed back what it has just handed over.
+    Stopping,
     /// It was unwell a moment ago, and is given no shard to lead until it has stayed well for a while.
     Recovering,
 }
@@ -45,6 +47,7 @@ impl Ailment {
             Ailment::Unanswering => "unanswering",
             Ailment::SlowAnswers => "slow_answers",
             Ailment::SlowDisk => "slow_disk",
+            Ailment::Stopping => "stopping",
             Ailment::Recovering => "recovering",
         }
     }
@@ -56,6 +59,7 @@ impl Ailment {
             Ailment::Unanswering => "it sends but does not answer: a thread is stuck, or it is cut off one way",
             Ailment::SlowAnswers => "it answers slowly: it is short of CPU, or its network delays or loses packets",
             Ailment::SlowDisk => "its disk syncs slowly",
+            Ailment::Stopping => "it has been told to stop",
             Ailment::Recovering => "it seems well again, and leads nothing until that has lasted",
         }
     }
@@ -81,4 +85,5 @@ pub struct Pong {
     pub sent: Micros,
     /// How long the answering node's flushes take at present, or zero if it has had none lately.
     pub flush: Micros,
+    pub is_stopping: bool,
 }

@@ -38,7 +38,9 @@ pub struct Peer {
     /// Leaky buckets: the time that its answers, and its disk, have lost against those of others.
     pub answers_lost: Micros,
     pub disk_lost: Micros,
+    /// As in its last answer.
     pub flush: Micros,
+    pub is_stopping: bool,
     relapses: u32,
     probation_ends: Option<Micros>,
 }
@@ -66,7 +68,7 @@ impl Peer {
     /// does not look like lasting slowness.
     pub fn take_pong(&mut self, pong: Pong, interval: Micros, now: Micros) -> Option<Micros> {
         let silence = std::mem::take(&mut self.silence);
-        (self.answered, self.flush) = (Some(now), pong.flush);
+        (self.answered, self.flush, self.is_stopping) = (Some(now), pong.flush, pong.is_stopping);
         self.last_round_trip = now.saturating_sub(pong.sent);
         let wait = now - self.asked.take_if(|asked| *asked <= pong.sent)?;
         // A silence that it was blamed for, or a very long one, says nothing about the network's usual ways.

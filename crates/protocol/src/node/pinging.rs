@@ -74,7 +74,10 @@ impl ShardThread {
             context.emit(Output::Local { thread, input: Input::Message { from, message: Message::Ping(ping) } });
         } else {
             let flush = self.log.queue().latency(context.now);
-            context.send(from, Message::Pong(Pong { boot: ping.boot, sent: ping.sent, flush }));
+            context.send(
+                from,
+                Message::Pong(Pong { boot: ping.boot, sent: ping.sent, flush, is_stopping: context.is_leaving }),
+            );
         }
     }
 

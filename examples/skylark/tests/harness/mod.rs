@@ -7,6 +7,7 @@ use std::{
     io::{BufRead, BufReader},
     path::Path,
     process::{Child, Command, Stdio},
+    sync::LazyLock,
     time::{Duration, Instant},
 };
 
@@ -25,10 +26,12 @@ pub const PROGRAM: &str = env!("CARGO_BIN_EXE_skylark");
 /// The time that a cluster has to finish everything once its faults are mended.
 pub const PATIENCE: Duration = Duration::from_secs(60);
 
-/// One cluster is enough for two cores.
-static TURN: Semaphore = Semaphore::const_new(1);
+/// One cluster is enough for two cores, and a larger host runs one for every eight.
+static TURN: LazyLock<Semaphore> = LazyLock::new(|| {
+    Semaphore::new(std::thread::available_parallelism().map_or(1, |cores| (cores.get() / 8).clamp(1, 4)))
+});
 
-/// Waits until no other test in this program runs a cluster.
+/// Waits until the other tests in this program leave room for a cluster.
 pub async fn take_turn() -> SemaphorePermit<'static> {
     TURN.acquire().await.unwrap()
 }

@@ -12,8 +12,6 @@ pub struct Cores {
     pub async_threads: usize,
     /// Whether a thread may look for work for a moment before it sleeps, without keeping another from a core.
     pub has_spare: bool,
-    /// Whether the main thread, which then has all the shards, leaves its writes to another.
-    pub has_writer: bool,
 }
 
 impl Cores {
@@ -29,6 +27,6 @@ impl Cores {
         let async_threads = (cores / 3).max(1);
         // Passing messages between threads costs as much as a second thread gains, so it takes three to be worth it.
         let shard_threads = if cores < 4 { 1 } else { (1 + cores / 2).min(MOST_SHARD_THREADS) };
-        Cores { shard_threads, async_threads, has_spare: cores >= 8, has_writer: cores >= 2 && shard_threads == 1 }
+        Cores { shard_threads, async_threads, has_spare: cores >= 8 }
     }
 }

@@ -106,10 +106,7 @@ impl<'host> Driver<'host> {
             keep_memory_small();
         }
         let addresses = shape.places.iter().map(|place| place.listen).collect();
-        let mut links = Links::new(config.id, config.key.clone(), addresses, listener, host.poller.registry()?)?;
-        if cores.has_writer {
-            links.write_on_another_thread()?;
-        }
+        let links = Links::new(config.id, config.key.clone(), addresses, listener, host.poller.registry()?)?;
 
         host.mailboxes().open_for(Some(host.boot_id()));
         host.mailboxes().of(ThreadId::MAIN).wake_with(host.boot_id(), host.waker());

@@ -1,12 +1,11 @@
 //! One TCP connection between two nodes: its handshake, and the bytes that wait on either side of it.
 
 use std::{
-    io::{ErrorKind, Read},
+    io::{self, ErrorKind, Read, Write},
     net::IpAddr,
-    sync::Arc,
 };
 
-use bytes::BytesMut;
+use bytes::{Buf, BytesMut};
 use mio::net::TcpStream;
 use serde::de::DeserializeOwned;
 use tidewater_protocol::{Micros, NodeId, SECOND};
@@ -14,7 +13,6 @@ use tidewater_protocol::{Micros, NodeId, SECOND};
 use super::{
     Broken, frame,
     handshake::{Handshake, Identity},
-    outlet::Outlet,
     session::Session,
 };
 use crate::{Counters, poller::Ready};
@@ -33,7 +31,7 @@ enum Phase {
 }
 
 pub struct Link {
-    pub outlet: Arc<Outlet>,
+    stream: TcpStream,
     session: Option<Box<Session>>,
     phase: Phase,
     /// Known from the start at the end that dialled, and after the handshake at the other.
@@ -45,6 +43,8 @@ pub struct Link {
     active_at: Micros,
     /// The start of a frame whose end has not come yet.
     partial: Vec<u8>,
+    /// What the socket has not taken yet. With TLS, it is encrypted already.
+    unsent: BytesMut,
     readable: bool,
     ended: bool,
 }
@@ -52,12 +52,13 @@ pub struct Link {
 impl Link {
     pub fn new(stream: TcpStream, identity: &Identity, dialled: Option<(NodeId, IpAddr)>, now: Micros) -> Link {
         let (dialled, address) = dialled.unzip();
-        let (handshake, outlet) = (Handshake::new(identity, dialled), Arc::new(Outlet::new(stream)));
+        let (handshake, mut unsent) = (Handshake::new(identity, dialled), BytesMut::new());
         let mut session = identity.key.tls.as_ref().map(|tls| Box::new(Session::new(tls, address)));
-        queue(&mut session, handshake.greeting(), &outlet);
+        queue(&mut session, handshake.greeting(), &mut unsent);
         Link {
-            outlet,
+            stream,
             session,
+            unsent,
             phase: Phase::Opening(Box::new(handshake)),
             peer: dialled,
             was_dialled: dialled.is_some(),
@@ -83,11 +84,11 @@ impl Link {
     }
 
     pub fn unsent_bytes(&self) -> usize {
-        self.outlet.unsent_bytes()
+        self.unsent.len()
     }
 
     pub fn remote_address(&self) -> String {
-        self.outlet.stream.peer_addr().map_or_else(|_| "unknown".into(), |address| address.to_string())
+        self.stream.peer_addr().map_or_else(|_| "unknown".into(), |address| address.to_string())
     }
 
     /// When an open link becomes idle, or any other is given up.
@@ -110,7 +111,7 @@ impl Link {
         deliver: impl FnMut(NodeId, T),
     ) -> Result<(), Broken> {
         counters.reads += 1;
-        let count = match (&self.outlet.stream).read(scratch) {
+        let count = match self.stream.read(scratch) {
             Ok(0) => return Err(Broken::Closed),
             Ok(count) => count,
             Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
@@ -139,10 +140,9 @@ impl Link {
             plain.extend_from_slice(received);
             return Ok(());
         };
-        let mut answer = BytesMut::new();
-        let decrypted = session.decrypt(received, plain, &mut answer);
-        self.outlet.queue(|unsent| unsent.extend_from_slice(&answer));
-        let written = if answer.is_empty() { Ok(()) } else { self.write_unsent() };
+        let waiting = self.unsent.len();
+        let decrypted = session.decrypt(received, plain, &mut self.unsent);
+        let written = if self.unsent.len() > waiting { self.write_unsent() } else { Ok(()) };
         decrypted.and(written)
     }
 
@@ -155,7 +155,7 @@ impl Link {
         mut deliver: impl FnMut(NodeId, T),
     ) -> Result<&'a [u8], Broken> {
         if let Phase::Opening(handshake) = &mut self.phase {
-            let send = |reply: &[u8]| queue(&mut self.session, reply, &self.outlet);
+            let send = |reply: &[u8]| queue(&mut self.session, reply, &mut self.unsent);
             let proved = handshake.advance(identity, &mut bytes, send);
             self.layout_version = handshake.peers_layout_version;
             // Even a peer that is being refused gets this end's half, so that its log tells the reason too.
@@ -173,25 +173,52 @@ impl Link {
         Ok(bytes)
     }
 
-    pub fn queue(&mut self, now: Micros, frames: &[u8]) {
+    /// Writes whole frames, keeping what the socket does not take.
+    pub fn write(&mut self, now: Micros, frames: &[u8]) -> Result<(), Broken> {
         self.active_at = now;
-        queue(&mut self.session, frames, &self.outlet);
+        if let Some(session) = &mut self.session {
+            let is_socket_full = !self.unsent.is_empty();
+            session.encrypt(frames, &mut self.unsent);
+            return if is_socket_full { Ok(()) } else { self.write_unsent() };
+        }
+        let written = if self.unsent.is_empty() { write_some(&mut self.stream, frames)? } else { 0 };
+        self.unsent.extend_from_slice(&frames[written..]);
+        Ok(())
     }
 
     pub fn write_unsent(&mut self) -> Result<(), Broken> {
-        Ok(self.outlet.write()?)
+        if !self.unsent.is_empty() {
+            let written = write_some(&mut self.stream, &self.unsent)?;
+            self.unsent.advance(written);
+            if self.unsent.is_empty() {
+                self.unsent = BytesMut::new();
+            }
+        }
+        Ok(())
     }
 
     pub fn say_goodbye(&mut self, now: Micros) -> Result<(), Broken> {
         self.phase = Phase::Closing;
-        self.queue(now, &frame::GOODBYE);
-        self.write_unsent()
+        self.write(now, &frame::GOODBYE)
     }
 }
 
-fn queue(session: &mut Option<Box<Session>>, plain: &[u8], outlet: &Outlet) {
-    outlet.queue(|unsent| match session {
+fn queue(session: &mut Option<Box<Session>>, plain: &[u8], unsent: &mut BytesMut) {
+    match session {
         Some(session) => session.encrypt(plain, unsent),
         None => unsent.extend_from_slice(plain),
-    });
+    }
+}
+
+/// Writes until all is written or the socket is full, since only a full socket reports when it has room again.
+fn write_some(stream: &mut TcpStream, bytes: &[u8]) -> io::Result<usize> {
+    let mut written = 0;
+    while written < bytes.len() {
+        match stream.write(&bytes[written..]) {
+            Ok(count) => written += count,
+            Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::NotConnected) => break,
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(written)
 }

@@ -7,13 +7,12 @@ mod broken;
 pub mod frame;
 pub mod handshake;
 mod link;
-mod outlet;
 mod peer;
 mod session;
 #[cfg(test)]
 mod tests;
 
-use std::{io, net::SocketAddr, os::fd::AsRawFd, sync::Arc};
+use std::{io, net::SocketAddr, sync::Arc};
 
 use broken::Broken;
 use handshake::{Identity, LayoutVersion};
@@ -21,9 +20,7 @@ use link::{KEPT_BUFFER_BYTES, Link};
 use mio::{
     Interest, Registry, Token,
     net::{TcpListener, TcpStream},
-    unix::SourceFd,
 };
-use outlet::Writer;
 use peer::Peer;
 use serde::{Serialize, de::DeserializeOwned};
 use slab::Slab;
@@ -39,8 +36,6 @@ const LISTENER: Token = Token(usize::MAX - 1);
 const READ_BYTES: usize = 512 << 10;
 /// Connections beyond two for each node, which only a stranger would make.
 const SPARE_LINKS: usize = 256;
-
-const HANDED_OVER: usize = 2;
 
 type LinkId = usize;
 
@@ -63,7 +58,6 @@ pub struct Links<T> {
     /// The peers whose outbox holds something, the longest waiting first.
     to_write: Vec<NodeId>,
     to_read: Vec<LinkId>,
-    writer: Option<Writer>,
     heard: Vec<Heard<T>>,
     scratch: Vec<u8>,
     next_sweep: Micros,
@@ -95,7 +89,6 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
             links: Slab::new(),
             to_write: vec![],
             to_read: vec![],
-            writer: None,
             heard: vec![],
             scratch: vec![0; READ_BYTES],
             next_sweep: Micros::MAX,
@@ -111,11 +104,6 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
             (self.peers.len(), LayoutVersion::of(&shape.layout));
         self.preface.clear();
         assert!(frame::append(preface, &mut self.preface), "the largest layout fits a frame");
-    }
-
-    pub fn write_on_another_thread(&mut self) -> io::Result<()> {
-        self.writer = Some(Writer::start()?);
-        Ok(())
     }
 
     /// Serves the sockets that are ready, and fills the empty `heard` with what came of it.
@@ -170,10 +158,7 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
     /// Writes once to each peer that has something queued, and says when to read and write again at the latest.
     pub fn write(&mut self, now: Micros, counters: &mut Counters) -> Micros {
         let mut to_write = std::mem::take(&mut self.to_write);
-        // Waking the other thread costs about as much as one write.
-        let is_busy =
-            to_write.iter().filter(|node| self.peers[usize::from(node.0)].write_by <= now).count() >= HANDED_OVER;
-        to_write.retain(|&node| self.write_peer(now, node, is_busy, counters));
+        to_write.retain(|&node| self.write_peer(now, node, counters));
         self.to_write = to_write;
         counters.open_links = self.links.len() as u64;
         if !self.heard.is_empty() || !self.to_read.is_empty() {
@@ -188,7 +173,7 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
     }
 
     /// Says whether the peer's outbox still waits, for its time or for a link.
-    fn write_peer(&mut self, now: Micros, node: NodeId, is_busy: bool, counters: &mut Counters) -> bool {
+    fn write_peer(&mut self, now: Micros, node: NodeId, counters: &mut Counters) -> bool {
         let peer = &mut self.peers[usize::from(node.0)];
         if peer.outbox.is_empty() {
             return false;
@@ -207,13 +192,10 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
             link.layout_version = self.identity.layout_version.number;
             peer.outbox.splice(..0, self.preface.iter().copied());
         }
-        link.queue(now, &peer.outbox);
+        let written = link.write(now, &peer.outbox);
         peer.outbox.clear();
         peer.outbox.shrink_to(KEPT_BUFFER_BYTES);
-        match self.writer.as_ref().filter(|_| is_busy) {
-            Some(writer) => writer.write(link.outlet.clone()),
-            None => link.write_unsent().unwrap_or_else(|why| self.close(now, id, why)),
-        }
+        written.unwrap_or_else(|why| self.close(now, id, why));
         false
     }
 
@@ -293,8 +275,6 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
 
     fn close(&mut self, now: Micros, id: LinkId, why: Broken) {
         let link = self.links.remove(id);
-        // The writer may hold the socket a moment longer, and its events must not be taken for the next link's.
-        self.registry.deregister(&mut SourceFd(&link.outlet.stream.as_raw_fd())).ok();
         if matches!(why, Broken::Refused(_) | Broken::Garbled) && self.may_warn(now) {
             tracing::warn!(peer = link.remote_address(), "refused a link: {why}");
         }

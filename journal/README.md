@@ -52,7 +52,7 @@ words, which [ownership](ownership.md#words) translates.
 | [many-instances](many-instances.md) | Hundreds of instances on one host |
 | [real-machines](real-machines.md) | What a real network taught |
 | [packets](packets.md) | Trunks and a write budget, for throughput on many machines |
-| [admission](admission.md) | Whom to refuse when one shard is slow or has stopped |
+| [admission](admission.md) | When to refuse, and whom: one signal in place of four mechanisms |
 | [comparison](comparison.md) | Giving Restate and DBOS their best case |
 
 ## Operating

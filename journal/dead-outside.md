@@ -10,6 +10,7 @@ paused runs.
 
 Each effect has its own 1,024, and its own backlog. One limit for the shard with a reserve for each effect would keep the
 number that a failover leaves in doubt at 1,024 in all, but a healthy effect would then run at the speed of its reserve.
+An outside that is slow but alive [earns more](admission.md#a-slow-outside).
 
 ## Giving up
 

@@ -11,7 +11,10 @@ use tokio::{
     sync::{mpsc, oneshot},
 };
 
-use crate::mailbox::{Envelope, Mailboxes};
+use crate::{
+    mailbox::{Envelope, Mailboxes},
+    run_queue,
+};
 
 /// An outside call that takes longer is dropped, and its outcome is unclear.
 const OUTSIDE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -96,6 +99,10 @@ impl Jobs {
 
 async fn work(mut batches: mpsc::UnboundedReceiver<Vec<Job>>, application: Arc<Application>) {
     while let Some(jobs) = batches.recv().await {
+        // A thread that keeps up seldom finds two.
+        if !batches.is_empty() {
+            run_queue::probe();
+        }
         for job in jobs {
             match job {
                 // The client may have gone.

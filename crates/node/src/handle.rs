@@ -9,6 +9,7 @@ use crate::{
     Counters, Shape,
     async_side::Reply,
     mailbox::{Envelope, ForMain, Mailboxes},
+    run_queue,
     shape::Shapes,
     shedding::Shedding,
 };
@@ -34,7 +35,7 @@ impl Handle {
     /// Answers in bounded time.
     pub async fn request(&self, request: Request) -> Response {
         let home = if let Request::Shard(home, ShardRequest::Start { .. }) = request { Some(home) } else { None };
-        if home.is_some_and(|home| self.0.shedding.sheds(home, Instant::now)) {
+        if home.is_some_and(|home| run_queue::is_behind() || self.0.shedding.sheds(home, Instant::now)) {
             return Response::Unavailable(Unavailable::Saturated);
         }
         let ((reply, response), thread) = (Reply::new(), self.0.router.thread_for(&request));

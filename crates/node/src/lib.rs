@@ -28,6 +28,7 @@ mod links;
 mod mailbox;
 mod poller;
 mod resting;
+mod run_queue;
 mod shape;
 mod shards;
 mod shedding;

@@ -5,11 +5,11 @@
 
 use std::{ffi::c_long, ops::Range, sync::Once, thread, time::Duration};
 
-use tidewater_protocol::{MILLISECOND, Micros};
+use tidewater_protocol::{MILLISECOND, Micros, SECOND};
 
 const LOOK_EVERY: Micros = 50 * MILLISECOND;
-/// A megabyte of log a second. Nodes that never reach it stay small.
-const BUSY_BYTES: u64 = 50 << 10;
+/// Of log, in a whole second. Nodes that never reach it stay small, though an overload begins with a burst.
+const BUSY_BYTES: u64 = 1 << 20;
 
 /// The allocator fills a region of address space chunk by chunk, and gives each chunk to one class of sizes.
 const REGION_BYTES: usize = 1 << 30;
@@ -32,7 +32,7 @@ impl Warming {
     /// Begins once the node turns busy.
     pub fn watch(&mut self, now: Micros, flushed: u64) {
         if now >= self.next_look {
-            self.next_look = now + LOOK_EVERY;
+            self.next_look = now + SECOND;
             if flushed - std::mem::replace(&mut self.flushed, flushed) >= BUSY_BYTES {
                 keep_memory_warm();
             }

@@ -38,6 +38,7 @@ struct Attempt {
 /// An attempt that is over.
 struct Visit {
     stock: ShardId,
+    ingress: NodeId,
     sent: Micros,
     ended: Micros,
     is_refused: bool,
@@ -47,7 +48,7 @@ pub struct Crowd {
     pub cluster: Cluster,
     dice: Dice,
     clients: usize,
-    waiting: Vec<(Attempt, Ticket)>,
+    waiting: Vec<(Attempt, NodeId, Ticket)>,
     refused: VecDeque<Attempt>,
     visits: Vec<Visit>,
 }
@@ -121,22 +122,29 @@ impl Crowd {
         figures
     }
 
+    pub fn refused_elsewhere_than(&self, ingress: NodeId) -> usize {
+        self.visits.iter().filter(|visit| visit.is_refused && visit.ingress != ingress).count()
+    }
+
     fn send(&mut self, attempt: Attempt) {
         let (layout, key) = (self.cluster.layout(), attempt.client.to_string());
         let (request, ingress) = (BUY.start(layout, &key, &key, Until::Ended), self.dice.below(layout.nodes.len()));
-        self.waiting.push((attempt, self.cluster.submit(NodeId(ingress as u16), request)));
+        let ingress = NodeId(ingress as u16);
+        self.waiting.push((attempt, ingress, self.cluster.submit(ingress, request)));
     }
 
     fn collect_answers(&mut self) {
         let (cluster, now) = (&self.cluster, self.cluster.now());
-        let is_over = |(attempt, ticket): &mut (Attempt, Ticket)| {
+        let is_over = |(attempt, _, ticket): &mut (Attempt, NodeId, Ticket)| {
             cluster.response(*ticket).is_some() || now - attempt.sent >= TIMEOUT
         };
-        for (Attempt { client, number, sent }, ticket) in self.waiting.extract_if(.., is_over).collect::<Vec<_>>() {
+        for (Attempt { client, number, sent }, ingress, ticket) in
+            self.waiting.extract_if(.., is_over).collect::<Vec<_>>()
+        {
             let response = self.cluster.response(ticket);
             let (is_refused, is_silent) = (matches!(response, Some(Response::Unavailable(_))), response.is_none());
             let stock = self.cluster.layout().shard_of("stock", &client.to_string()).unwrap();
-            self.visits.push(Visit { stock, sent, ended: now, is_refused });
+            self.visits.push(Visit { stock, ingress, sent, ended: now, is_refused });
             if number < ATTEMPTS && is_refused {
                 self.refused.push_back(Attempt { client, number: number + 1, sent: now + RETRY_AFTER });
             } else if number < ATTEMPTS && is_silent {

@@ -58,6 +58,20 @@ fn a_stall_of_half_a_second_is_waited_out() {
 }
 
 #[test]
+fn a_home_that_is_frozen_for_three_seconds_gets_nobody_refused_though_all_its_own_clients_then_come_at_once() {
+    let mut crowd = half_busy(3);
+    let home = crowd.cluster.layout().service("home").unwrap().shards[0];
+    let frozen = crowd.cluster.leader(home).unwrap();
+    crowd.cluster.pause(frozen);
+    crowd.come(CAPACITY / 2, 3);
+    crowd.cluster.resume(frozen);
+    crowd.come(CAPACITY * 5 / 4, 1);
+    crowd.come(CAPACITY / 2, 2);
+
+    assert_eq!(crowd.refused_elsewhere_than(frozen), 0);
+}
+
+#[test]
 fn one_overloaded_shard_does_what_it_can_and_the_others_notice_nothing() {
     for homes in [3, 40] {
         let (mut crowd, can_do) = (Crowd::at(homes), 2_000);
@@ -114,6 +128,17 @@ fn an_overload_far_away_is_held_to_its_capacity_and_not_to_the_delay_that_a_near
 
     let settled = crowd.figures(&settled, &crowd.stock());
     assert!(settled.goodput > 3_800 && settled.p99_millis < 200, "{settled:?}");
+}
+
+#[test]
+fn a_host_that_turns_jittery_in_an_overload_is_not_left_idle() {
+    let mut crowd = half_busy(3);
+    crowd.come(2 * CAPACITY, 1);
+    crowd.cluster.conditions.busy = 20 * MILLISECOND;
+    crowd.come(2 * CAPACITY, 5);
+    let settled = crowd.come(2 * CAPACITY, 1);
+
+    assert!(crowd.figures(&settled, &crowd.stock()).goodput > CAPACITY / 4);
 }
 
 #[test]

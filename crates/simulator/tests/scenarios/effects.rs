@@ -1,7 +1,7 @@
 //! Outside calls, and steps that must not be done twice.
 
 use tidewater_protocol::{MILLISECOND, NodeId, SECOND, ShardId};
-use tidewater_simulator::{Link, Observation, generated::Operation::*};
+use tidewater_simulator::{Link, Observation, Response, generated::Operation::*};
 
 use crate::stage::*;
 
@@ -127,4 +127,17 @@ fn a_leader_that_dies_or_stops_closes_one_flush_of_calls_and_one_that_goes_deaf_
     let is_in_range =
         [(killed, 10), (paused, 10), (deaf, 27)].iter().all(|&(closed, most)| (1..=most).contains(&closed));
     assert!(is_in_range, "{killed}, {paused} and {deaf}");
+}
+
+#[test]
+fn calls_that_wait_for_one_shards_disks_leave_room_for_those_that_do_not() {
+    let mut stage = Stage::new();
+    stage.stall_disks(ALPHA);
+    (0..1_500).for_each(|number| _ = stage.start(&format!("held-{number}"), [step(ALPHA, []), effect(BETA)]));
+    stage.run_for(100 * MILLISECOND);
+
+    let free = stage.start("free", [effect(BETA)]);
+    stage.run_for(100 * MILLISECOND);
+    assert!(matches!(stage.response(free), Some(Response::Ended { .. })));
+    stage.heal_and_check_every_promise();
 }

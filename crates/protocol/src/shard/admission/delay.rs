@@ -21,15 +21,17 @@ pub struct Trip {
     pub delay: Micros,
     /// Whether it was its run's first.
     pub is_first: bool,
+    pub went_all_the_way: bool,
 }
 
 /// The delays of the chains that came back in one tick, or in as many as it took for enough of them.
 #[derive(Clone, Copy)]
 pub struct Round {
     quickest: Micros,
-    lower_quartile: Micros,
     /// The upper quartile.
     pub typical: Micros,
+    /// The runs under way when it ended.
+    backlog: usize,
 }
 
 #[derive(Default)]
@@ -37,63 +39,85 @@ pub struct Delay {
     samples: Vec<Micros>,
     /// What chains take with no queue, if that has been found to be past the target.
     distance: Option<Micros>,
+    last_prompt: Option<Micros>,
     late: Option<LateSpell>,
 }
 
 /// Rounds in a row that were late.
 struct LateSpell {
+    /// The round before them counts too.
     least_typical: Micros,
-    /// The quickest chain since some moment.
-    quickest: (Micros, Micros),
+    /// That of the last.
+    backlog: usize,
+    quickest: Micros,
+    quickest_since: Micros,
     long_queue_since: Option<Micros>,
+}
+
+impl LateSpell {
+    /// After a hiccup chains are late too, but the backlog is shrinking by the time that they show it.
+    fn is_growing(&mut self, round: Round, target: Micros) -> bool {
+        self.least_typical = self.least_typical.min(round.typical);
+        std::mem::replace(&mut self.backlog, round.backlog) < round.backlog
+            && round.typical > self.least_typical + target
+    }
+
+    fn has_been_level(&mut self, round: Round, now: Micros) -> bool {
+        self.quickest = self.quickest.min(round.quickest);
+        if now - self.quickest_since < LEVEL_FOR {
+            return false;
+        }
+        self.quickest_since = now;
+        round.typical - std::mem::replace(&mut self.quickest, Micros::MAX) < LONG_QUEUE
+    }
 }
 
 impl Delay {
     pub fn late_after(&self, target: Micros) -> Micros {
-        target + self.distance.map_or(0, |distance| distance + distance / 4)
+        self.distance.map_or(target, |distance| target.max(distance + distance / 4))
     }
 
     pub fn add(&mut self, delay: Micros) {
         self.samples.push(delay);
     }
 
-    pub fn end_round(&mut self, target: Micros) -> Option<Round> {
+    pub fn end_round(&mut self, backlog: usize, target: Micros) -> Option<Round> {
         let count = Some(self.samples.len()).filter(|&count| count >= LEAST_ROUND)?;
         let (quicker, &mut typical, _) = self.samples.select_nth_unstable(count * 3 / 4);
-        let (quickest, &mut lower_quartile, _) = quicker.select_nth_unstable(count / 4);
-        let round = Round { quickest: *quickest.iter().min()?, lower_quartile, typical };
+        let round = Round { quickest: *quicker.iter().min()?, typical, backlog };
         self.samples.clear();
-        self.distance = self.distance.filter(|_| typical > target).map(|distance| distance.min(typical));
+        // A round that is only a little quicker is chance.
+        if self.distance.is_some_and(|distance| typical < distance * 2 / 3) {
+            self.distance = Some(typical).filter(|&typical| typical > target);
+        }
         Some(round)
     }
 
     /// For a lane without a window. In a surge of demand, a queue that grows will go on growing.
     pub fn is_overload(&mut self, round: Round, is_surge: bool, target: Micros, now: Micros) -> bool {
         if round.typical <= self.late_after(target) {
-            self.late = None;
+            (self.last_prompt, self.late) = (Some(round.typical), None);
             return false;
         }
-        let begun = LateSpell { least_typical: round.typical, quickest: (round.quickest, now), long_queue_since: None };
-        let LateSpell { least_typical, quickest: (quickest, since), long_queue_since } = self.late.get_or_insert(begun);
-        (*least_typical, *quickest) = (round.typical.min(*least_typical), round.quickest.min(*quickest));
-        if now - *since >= LEVEL_FOR {
-            // Only once: a queue that grows slowly looks level too.
-            if self.distance.is_none() && round.typical - *quickest < LONG_QUEUE {
-                self.distance = Some(round.typical);
-            }
-            (*quickest, *since) = (Micros::MAX, now);
-        }
-        let is_long = round.typical > self.distance.unwrap_or(0) + LONG_QUEUE.max(2 * target);
-        *long_queue_since = long_queue_since.or(Some(now)).filter(|_| is_long);
-        (is_surge && round.typical > *least_typical + target)
-            || long_queue_since.is_some_and(|since| now - since >= WAIT_OUT)
-    }
-
-    /// Chains that are late even with next to nothing under way are late for some other reason than a queue.
-    pub fn learn_from_empty_lane(&mut self, round: Round, target: Micros) {
-        if round.lower_quartile > self.late_after(target) {
+        let spell = self.late.get_or_insert(LateSpell {
+            least_typical: self.last_prompt.unwrap_or(round.typical),
+            backlog: usize::MAX,
+            quickest: round.quickest,
+            quickest_since: now,
+            long_queue_since: None,
+        });
+        // Only once: a queue that grows slowly looks level too.
+        if spell.has_been_level(round, now) && self.distance.is_none() {
             self.distance = Some(round.typical);
         }
+        let is_long = round.typical > self.distance.unwrap_or(0) + LONG_QUEUE.max(2 * target);
+        spell.long_queue_since = spell.long_queue_since.or(Some(now)).filter(|_| is_long);
+        (spell.is_growing(round, target) && is_surge)
+            || spell.long_queue_since.is_some_and(|since| now - since >= WAIT_OUT)
+    }
+
+    pub fn take_for_distance(&mut self, round: Round) {
+        self.distance = Some(round.typical);
     }
 }
 
@@ -108,14 +132,14 @@ mod tests {
         let mut delay = Delay::default();
         (0..60_000).step_by(50).find(|&now| {
             (0..LEAST_ROUND).for_each(|_| delay.add(millis_at(now) * MILLISECOND));
-            let round = delay.end_round(TARGET).unwrap();
+            let round = delay.end_round(millis_at(now) as usize, TARGET).unwrap();
             delay.is_overload(round, is_surge, TARGET, now * MILLISECOND)
         })
     }
 
     #[test]
     fn a_growing_queue_is_an_overload_at_once_in_a_surge_and_otherwise_after_a_while() {
-        assert_eq!(overload_at(true, |now| 10 + now / 2), Some(150));
+        assert_eq!(overload_at(true, |now| 10 + now / 2), Some(100));
         assert_eq!(overload_at(false, |now| 10 + now / 2), Some(2_200));
     }
 

@@ -18,6 +18,8 @@ pub struct Lane {
     /// Its shard sends nothing back.
     pub is_stopped: bool,
     delay: Delay,
+    /// The runs that it has under way while all is well, as a running mean.
+    usual: f32,
     /// Only in an overload.
     window: Option<Window>,
     last_full: Micros,
@@ -27,8 +29,9 @@ pub struct Lane {
 impl Lane {
     /// A lane for this `share` of the runs, which has that share of the window too.
     pub fn split_off(&self, share: f32, now: Micros) -> Lane {
-        let window = self.window.as_ref().map(|window| Window::new(share * window.size() as f32, now));
-        Lane { window, last_full: now, ..Lane::default() }
+        let usual = share * self.usual;
+        let window = self.window.as_ref().map(|window| Window::new(share * window.size() as f32, usual, now));
+        Lane { usual, window, last_full: now, ..Lane::default() }
     }
 
     pub fn limit(&self, widest: usize) -> usize {
@@ -69,16 +72,19 @@ impl Lane {
     /// Unless it `may_learn`, no delay is put down to distance while there is a window.
     pub fn review(&mut self, is_surge: bool, may_learn: bool, target: Micros, now: Micros) {
         self.window.take_if(|_| now - self.last_full > WINDOW_LINGERS);
-        let Some(round) = self.delay.end_round(target) else { return };
+        let Some(round) = self.delay.end_round(self.under_way, target) else { return };
         if let Some(window) = &mut self.window {
-            if may_learn && window.narrowest_for(now) >= DRAINS_IN {
-                self.delay.learn_from_empty_lane(round, target);
+            // Chains that are late with so few under way are late for some other reason than a queue.
+            if may_learn && window.stays_narrowest_for(DRAINS_IN, now) {
+                self.delay.take_for_distance(round);
             }
         } else if self.delay.is_overload(round, is_surge, target, now) {
             // By Little's law, this many would have come back in the target's time.
             let size = self.under_way as f32 * target as f32 / round.typical as f32;
-            (self.window, self.last_full) = (Some(Window::new(size, now)), now);
+            (self.window, self.last_full) = (Some(Window::new(size, self.usual, now)), now);
             self.delay = Delay::default();
+        } else if round.typical <= self.delay.late_after(target) {
+            self.usual += (self.under_way as f32 - self.usual) / 16.0;
         }
     }
 }

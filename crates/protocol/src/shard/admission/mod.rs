@@ -25,6 +25,8 @@ use crate::{MILLISECOND, Micros, SECOND, Settings, ShardId, Unavailable};
 
 /// A chain that took longer was held up by an outage, which says nothing about the next.
 const LONGEST_COUNTED: Micros = 1_500 * MILLISECOND;
+/// Any less, and a host's scheduler alone would make chains late.
+const LEAST_TARGET: Micros = 20 * MILLISECOND;
 
 /// The shards that a chain passes, in order.
 pub type Route = SmallVec<[ShardId; 10]>;
@@ -44,7 +46,7 @@ pub struct Admission {
     least_timeout: Micros,
     /// Runs that wait for a stopped shard or a slow outside cost only memory, and have a limit of their own.
     most_live: usize,
-    /// The longest that a chain has been away lately. It fades in about a second.
+    /// The longest that a chain has been away lately. It fades in a few seconds.
     slowest: Micros,
     last_tick: Micros,
 }
@@ -58,7 +60,7 @@ impl Admission {
             suspects: Suspects::default(),
             demand: Demand::new(now),
             turned_away: TurnedAway::default(),
-            target: flushes_in_a_row * settings.flush + 10 * MILLISECOND,
+            target: (flushes_in_a_row * settings.flush + 6 * MILLISECOND).max(LEAST_TARGET),
             least_timeout: settings.resend_after(),
             most_live: settings.live_runs,
             slowest: 0,
@@ -78,13 +80,12 @@ impl Admission {
         let is_half_full = live >= self.most_live / 2;
         let limit = |lane: &Lane| if lane.is_stopped && is_half_full { 1 } else { lane.limit(widest) };
         let is_full = |lane: &Lane| lane.under_way >= limit(lane);
-        let place = if live >= self.most_live {
+        if live >= self.most_live {
             return Err(Unavailable::Overloaded);
-        } else if is_full(&self.main) || !self.lanes.values().any(is_full) {
-            None
-        } else {
-            self.lane_of(&route())
-        };
+        } else if !is_full(&self.main) && !self.lanes.values().any(is_full) {
+            return Ok(());
+        }
+        let place = self.lane_of(route);
         let lane = place.and_then(|shard| self.lanes.get_mut(&shard)).unwrap_or(&mut self.main);
         if !is_full(lane) {
             return Ok(());
@@ -92,7 +93,7 @@ impl Admission {
         lane.was_full(now);
         // They overfill the lane, which keeps newcomers out until their own turn comes.
         let waited = if lane.is_stopped { 0 } else { self.turned_away.note(key, now) };
-        let earned = (limit(lane) as u64 * waited.min(16 * SECOND)).div_ceil(32 * SECOND);
+        let earned = (limit(lane) as u64 + 8) * waited.min(16 * SECOND) / (32 * SECOND);
         match lane.under_way < limit(lane) + earned as usize {
             true => Ok(()),
             false if place.is_none() && lane.has_window() => Err(Unavailable::Saturated),
@@ -101,7 +102,7 @@ impl Admission {
     }
 
     pub fn enter(&mut self, route: impl FnOnce() -> Route) -> Place {
-        let place = Place(if self.lanes.is_empty() { None } else { self.lane_of(&route()) });
+        let place = Place(self.lane_of(route));
         self.lane(&place).under_way += 1;
         self.demand.add_one();
         place
@@ -113,26 +114,34 @@ impl Admission {
 
     pub fn chain_returned(&mut self, trip: Trip, route: impl FnOnce() -> Route) {
         self.slowest = self.slowest.max(trip.away.min(LONGEST_COUNTED));
-        let is_late = trip.delay > self.main.late_after(self.target);
+        let late_after = self.main.late_after(self.target);
+        let is_late = trip.delay > late_after;
         let mut place = Place(None);
         if is_late || self.suspects.is_watching() || !self.lanes.is_empty() {
             let route = route();
-            place = Place(self.lane_of(&route));
+            place = Place(self.lane_of(|| route.clone()));
             self.suspects.heard_from(&route, !is_late, trip.sent + trip.away);
-            // A request can be refused only for where it goes first. A shard that has a window is dealt with.
-            if trip.is_first && (place.0.is_none() || !self.lane(&place).has_window()) {
+            // A request can be refused only for where it goes first. A chain that turned back early is prompt for that
+            // reason, and would make suspects of all the shards that it missed.
+            let is_evidence = trip.is_first && (is_late || trip.went_all_the_way);
+            let is_explained = place.0.is_some() && self.lane(&place).has_window();
+            if is_evidence && !is_explained {
                 self.suspects.count(&route, is_late);
             }
         }
         // A workflow of nine chains is as late as the latest of them.
         if trip.is_first || is_late {
-            let target = self.target;
+            let target = if place.0.is_some() { late_after } else { self.target };
             self.lane(&place).chain_returned(trip, target);
         }
     }
 
     pub fn chain_overdue(&mut self, route: &[ShardId]) {
         self.suspects.count_overdue(route);
+    }
+
+    pub fn needs_stopped_shard(&self, route: impl FnOnce() -> Route) -> bool {
+        self.lane_of(route).is_some_and(|shard| self.suspects.is_stopped(shard))
     }
 
     /// Some shard has a new leader. Clients who were held up by whatever caused that will come all at once.
@@ -152,7 +161,7 @@ impl Admission {
 
     pub fn tick(&mut self, now: Micros) {
         self.last_tick = now;
-        self.slowest -= self.slowest / 16;
+        self.slowest -= self.slowest / 48;
         self.turned_away.tick(now);
         let is_surge = self.demand.review(now);
         self.main.review(is_surge, true, self.target, now);
@@ -160,16 +169,17 @@ impl Admission {
             self.lanes.entry(shard).or_insert_with(|| self.main.split_off(share, now)).suspect(now);
         }
         // While the whole cluster is overloaded, a slow shard's delay is not all its own.
-        let may_learn = !self.main.has_window();
+        let (may_learn, target) = (!self.main.has_window(), self.main.late_after(self.target));
         self.lanes.retain(|&shard, lane| {
             lane.is_stopped = self.suspects.is_stopped(shard);
-            lane.review(is_surge, may_learn, self.target, now);
+            lane.review(is_surge, may_learn, target, now);
             !lane.is_retired(now) || lane.under_way > 0
         });
     }
 
     /// Of several slow shards on a route, the worst: the others may only be on the way to it.
-    fn lane_of(&self, route: &[ShardId]) -> Option<ShardId> {
+    fn lane_of(&self, route: impl FnOnce() -> Route) -> Option<ShardId> {
+        let route = (!self.lanes.is_empty()).then(route)?;
         let lanes = route.iter().filter_map(|shard| self.lanes.get_key_value(shard));
         let lanes = lanes.filter(|(_, lane)| !lane.is_retired(self.last_tick));
         let badness = |&(&shard, lane): &(&ShardId, &Lane)| {

@@ -117,6 +117,10 @@ impl Effects {
             return executor.refuse_step(chain, failure, context);
         } else if self.rooms.is_full(handler, context) {
             return self.rooms.queue(since, chain);
+        } else if !trail.tag.points().is_empty() && self.rooms.is_crowded(handler, context) {
+            // Intents that wait for one slow shard must not take the last places from those that need not.
+            let unsaved = trail.tag.clone();
+            return executor.park(chain, unsaved, context);
         }
         let dedup = DedupRecord::Intent { handler, kind, input: chain.input.clone() };
         let writes = smallvec![Write::Remember { position: step.position, dedup }];

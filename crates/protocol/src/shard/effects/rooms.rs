@@ -29,17 +29,25 @@ struct Room {
     backlog: Queue<(Micros, Box<Handoff>)>,
 }
 
+/// A call stays open for at least a flush, so a very slow disk needs more of them.
+fn least_room(env: &Environment) -> usize {
+    LEAST_ROOM * (env.settings.flush / (100 * MILLISECOND)).max(1) as usize
+}
+
 impl Room {
     fn is_full(&self, env: &Environment) -> bool {
-        // A call stays open for at least a flush, so a very slow disk needs more of them.
-        let least = LEAST_ROOM * (env.settings.flush / (100 * MILLISECOND)).max(1) as usize;
-        self.intents >= least || self.open_calls >= least + self.earned
+        self.intents >= least_room(env) || self.open_calls >= least_room(env) + self.earned
     }
 }
 
 impl Rooms {
     pub fn is_full(&self, effect: HandlerId, env: &Environment) -> bool {
         self.0.get(&effect).is_some_and(|room| room.is_full(env))
+    }
+
+    /// Whether what room is left should be kept for steps that wait for no other shard.
+    pub fn is_crowded(&self, effect: HandlerId, env: &Environment) -> bool {
+        self.0.get(&effect).is_some_and(|room| room.intents >= least_room(env) * 3 / 4)
     }
 
     pub fn enter(&mut self, effect: HandlerId) {

@@ -74,7 +74,9 @@ impl Workflows {
         // How long a child takes says nothing about the cluster.
         if !context.application.is_workflow(result.last) {
             let (delay, is_first) = (trail.time_taken(context.now), run.progress.lines == 1);
-            let trip = Trip { sent: sent.first_sent, away: context.now - sent.first_sent, delay, is_first };
+            let went_all_the_way = result.succeeded as usize + 1 >= sent.command.hops.len();
+            let trip =
+                Trip { sent: sent.first_sent, away: context.now - sent.first_sent, delay, is_first, went_all_the_way };
             let visited = sent.command.hops.iter().take(result.succeeded as usize + 1);
             self.admission.chain_returned(trip, || route_of(visited, context));
         }

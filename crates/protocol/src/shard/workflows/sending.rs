@@ -4,11 +4,13 @@ use std::{collections::BTreeSet, ops::Bound};
 
 use super::{Run, Workflows, progress::Sent};
 use crate::{
-    RunId, ShardId,
+    RunId, SECOND, ShardId,
     context::Context,
     message::{Handoff, Hops, LeaderMessage, Trail},
     shard::{chain::listener, executor::Executor},
 };
+
+const PROBE_WITH_ONE_IN: u8 = 16;
 
 impl Workflows {
     pub(super) fn send_chains(
@@ -77,7 +79,17 @@ impl Workflows {
             sent.resends = sent.resends.saturating_add(u8::from(sent.due <= now));
             sent.due <= now
         };
-        overdue.into_iter().for_each(|id| self.send_chains(id, count_resend, executor, context));
+        for id in overdue {
+            // Copies of all that waits for a stopped shard would cost those before it as much as all their other work.
+            let progress = &self.live[&id].progress;
+            let is_futile = progress.sent.iter().all(|sent| sent.resends > 0)
+                && self.admission.needs_stopped_shard(|| progress.route(context));
+            if is_futile && context.random.u8(..PROBE_WITH_ONE_IN) > 0 {
+                self.agenda.insert((now + context.random.u64(SECOND / 2..SECOND), id));
+            } else {
+                self.send_chains(id, count_resend, executor, context);
+            }
+        }
     }
 
     fn note_stalled_runs(&mut self, context: &Context) {

@@ -14,7 +14,7 @@ use super::{
 use crate::{
     drivers::{
         crash::{TARGET_P99, calm_after, separate_replicas},
-        load::{Bucket, Plan, Report, Retries, Run, Surge},
+        load::{BUCKET, Bucket, Plan, Report, Retries, Run, Surge},
         local_cluster::LocalCluster,
         workload::Workload,
     },
@@ -34,7 +34,7 @@ const GOODPUT: Limit = Limit::AtLeast(85.0);
 /// Twice the highest rate, between two spans at half of it.
 pub async fn surge(bench: &mut Bench<'_>) -> Result<()> {
     let peak = peak_rate(bench).await?;
-    twice(bench, "overload", &[], peak).await
+    overload(bench, "overload", &[], peak).await
 }
 
 /// The same with 400 instances, each of which sees a sliver of the traffic.
@@ -43,16 +43,24 @@ pub async fn surge_on_many(bench: &mut Bench<'_>) -> Result<()> {
         let (name, flag) = (format!("overload on {machines} machines"), format!("--machines={machines}"));
         let arguments = [flag.as_str(), "--shards=40"];
         match search_for_peak(bench, &name, &arguments).await? {
-            Some(peak) => twice(bench, &name, &arguments, peak).await?,
+            Some(peak) => overload(bench, &name, &arguments, peak).await?,
             None => bench.results.add(format!("{name}: goodput"), None, "%", GOODPUT),
         }
     }
     Ok(())
 }
 
-async fn twice(bench: &mut Bench<'_>, name: &str, arguments: &[&str], peak: f64) -> Result<()> {
+/// Batches grow with the load, so a cluster may well carry twice what it can carry quickly. It is then given more.
+async fn overload(bench: &mut Bench<'_>, name: &str, arguments: &[&str], peak: f64) -> Result<()> {
+    if !is_refused_at(bench, name, arguments, peak, 2.0).await? {
+        is_refused_at(bench, &format!("{name}, five times"), arguments, peak, 5.0).await?;
+    }
+    Ok(())
+}
+
+async fn is_refused_at(bench: &mut Bench<'_>, name: &str, arguments: &[&str], peak: f64, times: f64) -> Result<bool> {
     let span = BEFORE..BEFORE + bench.args.seconds.min(30 * SECOND);
-    let surge = Some(Surge { rate: 2.0 * peak, span: span.clone() });
+    let surge = Some(Surge { rate: times * peak, span: span.clone() });
     let (cluster, arguments) = bench.start(arguments).await?;
     let run = Run::prepare(&cluster.target, Plan { surge, ..plan(bench, peak / 2.0, &span) }).await?;
     let report = run.measure().await?;
@@ -60,14 +68,21 @@ async fn twice(bench: &mut Bench<'_>, name: &str, arguments: &[&str], peak: f64)
     let mut add = |what, value, unit, limit| bench.results.add(format!("{name}: {what}"), value, unit, limit);
     add("goodput, against the highest rate", Some(100.0 * run.goodput(span.clone()) / peak), "%", GOODPUT);
     add("p99 of the admitted", run.tally(span.clone()).admitted.all.percentiles().p99, "ms", ADMITTED_P99);
-    if report.to_refusal.percentiles().count > 0 {
+    let is_refused = report.to_refusal.percentiles().count > 0;
+    if is_refused {
+        let settled = run.tally(span.start + SECOND..span.end).admitted.all.percentiles();
+        add("the same without the first second", settled.p99, "ms", Limit::None);
         add("request to 503, p99", report.to_refusal.percentiles().p99, "ms", ADMITTED_P99);
     }
     let backlog_ends = last_retried(&report).max(span.end);
     add("the clients' retries are worked off after", Some((backlog_ends - span.end).as_secs_f64()), "s", Limit::None);
     add("and then it is back under 15 ms after", back_after(&report, backlog_ends), "s", Limit::AtMost(1.0));
-    add("memory of all nodes", Some(report.usage.all_nodes_megabytes as f64), "MB", Limit::None);
-    keep(bench, name, arguments, report, span)
+    let megabytes = &report.usage.largest_node_megabytes;
+    let growth = megabytes.iter().max().zip(megabytes.get(BEFORE.as_secs() as usize));
+    let growth = growth.map(|(&most, &usual)| most as f64 / usual as f64);
+    add("largest node, against before", growth, "times", Limit::AtMost(2.0));
+    keep(bench, name, arguments, report, span)?;
+    Ok(is_refused)
 }
 
 /// When the last checkout was due that had to be sent again.
@@ -114,7 +129,10 @@ pub async fn one_shard(bench: &mut Bench<'_>) -> Result<()> {
         let (report, ()) = tokio::try_join!(run.measure(), harm)?;
 
         let others = |span| run.tally(span).to_gateway.others.percentiles().p99;
-        let slowdown = others(span.clone()).zip(others(Duration::ZERO..span.start)).map(|(now, usual)| now / usual);
+        // Those of the last moment meet the backlog.
+        let slowdown = others(span.start..span.end - BUCKET)
+            .zip(others(Duration::ZERO..span.start))
+            .map(|(now, usual)| now / usual);
         let mut add = |what, value, unit, limit| bench.results.add(format!("{name}: {what}"), value, unit, limit);
         add("p99 of the others, against the usual", slowdown, "times", Limit::AtMost(1.5));
         if !is_stopped {
@@ -133,11 +151,12 @@ pub async fn slow_gateway(bench: &mut Bench<'_>) -> Result<()> {
     let (name, rate, span) = ("gateway takes 500 ms", bench.results.rate, Duration::ZERO..trouble(bench).end);
     let (cluster, arguments) = bench.start(&[]).await?;
     cluster.set_gateway_faults(&[FaultRule { fault: Fault::SlowMs(500), probability: 1.0 }]).await?;
-    let run = Run::prepare(&cluster.target, Plan { length: span.end, ..plan(bench, rate, &span) }).await?;
-    let report = run.measure().await?;
+    let plan = Plan { length: span.end, ..plan(bench, rate, &span) };
+    let report = Run::prepare(&cluster.target, plan).await?.measure().await?;
 
     let mut add = |what, value, unit, limit| bench.results.add(format!("{name}: {what}"), value, unit, limit);
-    add("goodput", Some(run.goodput(span.clone()).round()), "/s", Limit::AtLeast(0.99 * rate));
+    add("goodput", Some(report.goodput().round()), "/s", Limit::AtLeast(0.99 * rate));
+    add("refusals, warm-up included", Some(report.to_refusal.percentiles().count as f64), "", Limit::None);
     add("request to gateway, p99", report.to_gateway.all.percentiles().p99, "ms", Limit::None);
     add("CPU for a checkout", Some(report.node_cpu_millis()), "ms", Limit::None);
     keep(bench, name, arguments, report, span)
@@ -178,28 +197,23 @@ async fn peak_rate(bench: &mut Bench<'_>) -> Result<f64> {
 /// A quick sweep: the rate doubles or halves until the target is crossed, and the last step is then halved twice.
 async fn search_for_peak(bench: &mut Bench<'_>, name: &str, arguments: &[&str]) -> Result<Option<f64>> {
     let (cluster, _) = bench.start(arguments).await?;
-    let (mut held, mut missed, mut rate) = (None::<(f64, u64)>, None, bench.results.rate);
-    while rate >= bench.results.rate / 32.0 && held.zip(missed).is_none_or(|((low, _), high)| high > 1.2 * low) {
-        match megabytes_if_it_holds(&cluster, rate).await? {
-            Some(megabytes) => held = Some((rate, megabytes)),
-            None => missed = Some(rate),
-        }
+    let (mut held, mut missed, mut rate) = (None::<f64>, None, bench.results.rate);
+    while rate >= bench.results.rate / 32.0 && held.zip(missed).is_none_or(|(low, high)| high > 1.2 * low) {
+        *if holds(&cluster, rate).await? { &mut held } else { &mut missed } = Some(rate);
         rate = match (held, missed) {
-            (Some((low, _)), Some(high)) => (low * high).sqrt().round(),
+            (Some(low), Some(high)) => (low * high).sqrt().round(),
             (Some(_), None) => 2.0 * rate,
             (None, _) => rate / 2.0,
         };
     }
-    let (peak, megabytes) = held.unzip();
-    bench.results.add(format!("{name}: highest rate"), peak, "/s", Limit::None);
-    bench.results.add(format!("{name}: memory at that rate"), megabytes.map(|it| it as f64), "MB", Limit::None);
-    Ok(peak)
+    bench.results.add(format!("{name}: highest rate"), held, "/s", Limit::None);
+    Ok(held)
 }
 
 /// It goes by the typical tenth of a second, since one hiccup would decide so short a run.
-async fn megabytes_if_it_holds(cluster: &LocalCluster, rate: f64) -> Result<Option<u64>> {
+async fn holds(cluster: &LocalCluster, rate: f64) -> Result<bool> {
     let plan = Plan { warm_up: SECOND, answers_only: true, ..Plan::new(rate, 2 * SECOND) };
-    let Report { series, usage, .. } = Run::prepare(&cluster.target, plan).await?.measure().await?;
+    let Report { series, .. } = Run::prepare(&cluster.target, plan).await?.measure().await?;
     let calm = series.iter().filter(|bucket| bucket.to_gateway.all.p99_is_under(TARGET_P99)).count();
-    Ok((4 * calm >= 3 * series.len()).then_some(usage.all_nodes_megabytes))
+    Ok(4 * calm >= 3 * series.len())
 }

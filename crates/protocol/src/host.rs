@@ -31,8 +31,9 @@ pub enum Input {
     /// The store has met damage in the shard's rows. It answers that shard's checkpoints without saving them, until an
     /// install has replaced the rows.
     Damaged { shard: ShardId, reason: String },
-    /// What the wall clock shows now. Give it at the start, and again now and then, since the clock may be set.
-    WallClock(WallTime),
+    /// How far the wall clock is ahead of the node's own, wrapping around. Unlike a time, that stays true while it waits
+    /// for a busy thread. Give it at the start, and again now and then, since the clock may be set.
+    WallClock { ahead: WallTime },
     /// `None` if the outside call's outcome is unclear.
     OutsideAnswered { ticket: u64, answer: Option<Bytes> },
     /// A later version of the layout. The host must give it ahead of any message from a node that has it, and must

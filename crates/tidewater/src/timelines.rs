@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeMap};
 
 use futures_util::future::join_all;
-use tidewater_protocol::{Beat, Request, Response, RunId, ShardId, ShardRequest, TimelineOf};
+use tidewater_protocol::{Beat, BeatKind, Request, Response, RunId, ShardId, ShardRequest, TimelineOf};
 
 use crate::{Client, ClientError, cluster::Shape};
 
@@ -32,8 +32,19 @@ pub async fn gather(client: &Client, mut runs: Vec<RunId>) -> Gathered {
             gathered.runs.entry(beat.run).or_default().push(Action { what, shard, beat });
         }
     }
-    gathered.runs.values_mut().for_each(|actions| actions.sort_by_key(|action| action.beat.ran));
+    gathered.runs.values_mut().for_each(|actions| actions.sort_by_key(|it| (it.beat.ran, place_in_run(it.beat.kind))));
     gathered
+}
+
+/// Shards on one thread may run several actions of a workflow in one turn, and so at one time.
+fn place_in_run(kind: BeatKind) -> (u8, u32, bool) {
+    match kind {
+        BeatKind::Start => (0, 0, false),
+        BeatKind::Intent { position, .. } => (1, position, false),
+        BeatKind::Step { position, .. } => (1, position, true),
+        BeatKind::Advance => (2, 0, false),
+        BeatKind::End => (3, 0, false),
+    }
 }
 
 pub async fn beats(client: &Client, shard: ShardId, of: TimelineOf) -> Result<Vec<(String, Beat)>, ClientError> {

@@ -155,7 +155,7 @@ impl<'host> Driver<'host> {
         let now = clock.now();
         if now >= self.wall_clock_due {
             self.wall_clock_due = now + WALL_CLOCK_INTERVAL;
-            self.inputs.push(Input::WallClock(clock::wall_time()));
+            self.inputs.push(Input::WallClock { ahead: clock::wall_time().wrapping_sub(clock.now()) });
         }
         self.warming.watch(now, self.host.counters.bytes_flushed);
         self.disk.take_done(&mut self.inputs)?;

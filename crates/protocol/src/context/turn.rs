@@ -41,8 +41,8 @@ impl Context {
         self.env.now = now.max(self.now);
     }
 
-    pub fn set_wall_time(&mut self, time: WallTime) {
-        self.env.wall_offset = time.wrapping_sub(self.now);
+    pub fn set_wall_offset(&mut self, offset: WallTime) {
+        self.env.wall_offset = offset;
     }
 
     pub fn set_health(&mut self, health: Arc<Health>) {

@@ -99,7 +99,7 @@ impl Node {
             Input::Stored { shard } | Input::Damaged { shard, .. } => deliver(router.thread_of(shard), input),
             Input::OutsideAnswered { ticket, .. } => deliver(router.thread_of(shard_of_ticket(ticket)), input),
             Input::LinkLost(peer) => all.for_each(|thread| deliver(thread, Input::LinkLost(peer))),
-            Input::WallClock(time) => all.for_each(|thread| deliver(thread, Input::WallClock(time))),
+            Input::WallClock { ahead } => all.for_each(|thread| deliver(thread, Input::WallClock { ahead })),
             Input::Grow(layout) => all.for_each(|thread| deliver(thread, Input::Grow(layout.clone()))),
             Input::Health(health) => all.for_each(|thread| deliver(thread, Input::Health(health.clone()))),
             Input::Leave => all.for_each(|thread| deliver(thread, Input::Leave)),

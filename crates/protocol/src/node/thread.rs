@@ -72,7 +72,7 @@ impl ShardThread {
                 self.inspection.iter_mut().for_each(|inspection| inspection.give_up_on(peer));
             }
             Input::Health(health) => self.take_health(health),
-            Input::WallClock(time) => context.set_wall_time(time),
+            Input::WallClock { ahead } => context.set_wall_offset(ahead),
             Input::Request { ticket, request } => self.take_request(ticket, request),
             Input::Flushed { number } => {
                 while let Some(shard) = self.log.take_flushed(number) {

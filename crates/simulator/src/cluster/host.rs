@@ -252,7 +252,7 @@ impl Cluster {
             return self.poll_by(boot_id.node, id, until);
         }
         if !std::mem::replace(&mut thread.told_wall_clock, true) {
-            thread.shards.handle(clock, Input::WallClock(wall_time));
+            thread.shards.handle(clock, Input::WallClock { ahead: wall_time.wrapping_sub(clock) });
         }
         thread.inbox.drain(..).for_each(|input| thread.shards.handle(clock, input));
         let mut outputs = vec![];

@@ -282,7 +282,8 @@ impl Rejoin {
         group.follow(id, term);
         group.distrust(id);
         let own = group.campaigns.iter_mut().filter(|it| usize::from(it.candidate) == id);
-        own.for_each(|it| it.is_abandoned = !self.has(Flaw::VoteForAnyBoot));
+        // A grant that keeps its trust is known to do harm only where an earlier boot's votes count too.
+        own.for_each(|it| it.is_abandoned = !self.has(Flaw::VoteForAnyBoot) && !self.has(Flaw::GrantKeepsTrust));
         group.restarted_since_witnessed = group.restarted_since_witnessed.map(|restarted| restarted.with(id));
         for replica in &mut group.replicas {
             if let Role::Recovering { same_boot, .. } = &mut replica.role {

@@ -70,3 +70,34 @@ at the median, and calls meet the target too. What a chain buys here is capacity
 **A first try misled us.** At `788297339caecdf430c577a29b61f2870333e17c`, in runs of 6 s, the chosen design itself built a
 backlog in seven runs of twelve at 30,000/s. That drowned the differences between designs, so we fixed it (`latency.md`)
 and measured all three trade-offs again.
+
+## Making calls hold the full rate
+
+**Problem.** Most people will await each step, and at 30,000/s that had a p99 of 45 ms and up.
+
+It waits for no more flushes: in virtual time its p99 is 10.3 ms, against a chain's 10.0 (`simulation/latency.rs`). The
+cause is the thread of the workflow's shard, which takes ten turns for a checkout instead of two. It needed about 100 µs
+for a checkout on a busy host, so three shards had no slack. Once it is behind, each run's state has left the cache before its
+next turn, and it falls further behind.
+
+The profile is flat. The workflow's own code, with decoding and encoding its values, is about half of a turn.
+
+| change | effect |
+|---|---|
+| Settle an action from its encoded record, and keep saved journals encoded. It was decoded into fresh buffers on all three replicas. Keep small lists inline. | Allocations for a checkout, the simulator's own included: 694 to 388 with calls, and 520 to 294 in a chain. About a tenth less CPU in the simulator, within much noise. A small part of both is from a change to replication that came between the runs. |
+| An effect led on the workflow's thread does not ask for notices that are coming there anyway. | One message fewer of 18, and six fewer of 65 among 400 shards. |
+| Keep the keys of undecided versions inline. | Nothing measurable; not kept. |
+| Six workflow shards on a host of 24 cores or more, instead of three. | See below. This is what mattered. |
+
+Runs of 8 s at 30,000/s, on a host that other work shared. A shard still has one thread, so an application must give its
+workflows about one shard for every 50,000 awaited steps a second.
+
+| workflow shards | build | cores that other work took | p50 | p99 |
+|--:|---|--:|--:|--:|
+| 3 | just before the next | 5 or more | 59 to 1,640 | 207, and refusals in three runs of four |
+| 6 | `e5918f5` | 7 to 13 | 13 to 23 | 35 to 78; a chain had 47 to 181, with 8 to 20 taken |
+| 6 | `a2562f1` | 1.1 and 1.6 | 10.1 and 11.5 | 12.1 and 23.4 |
+| 6 | `a2562f1` | about 24 | 64 and 1,400 | 810, and refusals |
+
+**Not built:** leaving results out of the journal, since services remember them. A turn must still log which step it asks
+for before that is sent, or changed code could send the same position elsewhere. So it would save bytes, and no action.

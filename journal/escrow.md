@@ -60,3 +60,56 @@ Escrow.
 - **A wrong guess:** in our first runs, rows built a backlog of seconds at 30,000/s, and we thought them fit only for
   moderate load. With the runtime's own backlog fixed they hold the full rate. Even a hot row is not slow, because
   speculation never holds a row across a flush. An application that can bear a wider rollback may use plain rows.
+
+## At the end of the stock: wait, or build
+
+**Problem.** With stock that kept selling out, another generator saw a p99 of 69 ms. A take whose answer hung on undecided
+takes or returns waited for all of them and ran again. By then there were new ones, so it waited three times, a flush each.
+
+Commit `ab75e5ef7b7de4be3f6340aeab39cf5ac56d4db2` has that side, and the measurement. The next commit replaces it.
+
+    cargo test --release -p skylark --test simulation latency -- --include-ignored --nocapture
+
+That is one second at 30,000/s in virtual time, where only flushes and hops count. A tenth of the cards are declined, and
+a third of the checkouts find something sold out. In a crash, all replicas of one seat-hold shard are down for 300 ms.
+*Strangers* never used that shard. Each crash ran with three seeds.
+
+| an answer that hangs on others | seat-hold shards | p99 to the gateway | to the reply | messages | rewound by a crash | of them strangers |
+|---|--:|--:|--:|--:|--:|--:|
+| waits for them all | 3 | 33.5 | 43.9 | 15.3 | 28 to 98 | 0 to 11 |
+| waits if a refusal, builds if a grant | 3 | 17.6 | 30.2 | 15.8 | 5 to 79 | 0 to 3 |
+| builds on them all | 3 | 10.0 | 20.7 | 16.5 | 279 to 305 | 210 to 240 |
+| **builds on those it needs** | 3 | 10.0 | 20.7 | 16.0 | 215 to 259 | 137 to 178 |
+| waits for them all | 40 | 34.5 | 45.4 | 55.0 | 27 to 41 | 0 to 2 |
+| waits if a refusal, builds if a grant | 40 | 17.8 | 29.8 | 57.3 | 31 to 49 | 0 to 12 |
+| builds on them all | 40 | 18.0 | 27.5 | 67.9 | 209 to 280 | 179 to 243 |
+| **builds on those it needs** | 40 | 10.0 | 20.6 | 63.4 | 263 to 392 | 236 to 355 |
+
+With ample stock the p99 is 10.0 too. The two middle designs were patches of a few lines, and were not kept.
+
+On real processes, two runs of each at 15,000/s with `--sell-out`. Other work kept the host busy, so the latencies are poor
+evidence. The crash killed the hot shard's three replicas. Every answer was checked, and right.
+
+| | p99, no crash | rewound by the crash | of them strangers |
+|---|--:|--:|--:|
+| waiting | 32, 41 | 51, 91 | 0, 0 |
+| building | 22, 43 | 88, 109 | 19, 23 |
+
+At 30,000/s and `a2562f1`, four runs of 8 s had a p99 of 14.7, 31, 31 and 51 ms, while other work took 6 to 30 cores. Ample
+stock had 23 and 123 beside them. None was made on a quiet host.
+
+### Choice
+
+Build, on as little as will do. The answer is the one that is right if every undecided action survives. A grant then
+depends on enough returns to make room for it should every take survive. A refusal depends on enough takes to leave no
+room should every return survive. Where there is a choice, those known durable go first, and stale ones last.
+
+- It costs no flush, and the count of waits has gone from the executor.
+- The price is a wider rollback while stock is at its end: three to ten times as many checkouts, or about 10 ms of traffic.
+  Each of those strangers did use lost work. It spreads no further because stale work is still waited for.
+- Building on all of them makes tags so large among 400 shards that they are waited for after all.
+- **A wrong guess:** that refusals could wait for free, since they never reach the gateway. One that waits is often
+  granted when it runs again, a flush late.
+
+The simulator's checker now excuses a discarded grant only by a return, and a discarded refusal only by a take. It does
+not check that the set is the smallest: `scenarios/end_of_stock.rs` does, for a few cases.

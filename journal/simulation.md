@@ -69,16 +69,17 @@ Each break is a patch in `crates/simulator/mutations`. A sweep of 2,000 seeds st
 
 | break | first failing seed | failing seeds | promises broken | failing scenarios |
 |---|---|---|---|---|
-| absent-key-depends-on-nothing | 3 | 10 of 312 | 1 3 5 6 | 0 |
+| absent-key-depends-on-nothing | 20 | 11 of 301 | 1 3 5 6 | 0 |
 | acknowledge-before-the-flush | 0 | 39 of 41 | 1 2 3 4 5 6 7 | 31 |
 | recovery-election-by-majority | 5 | 12 of 310 | 1 2 3 4 5 6 8 | 7 |
 | recovery-election-without-the-register | none | 0 of 2000 |  | 3 |
 | call-again | 1 | 22 of 62 | 2 | 3 |
 | call-before-the-barrier | 1 | 24 of 49 | 1 2 3 5 6 | 7 |
-| count-on-unsettled-returns | 55 | 10 of 1904 | 3 | 0 |
+| contend-with-everyone | none | 0 of 2000 |  | 1 |
+| count-on-unsettled-returns | none | 0 of 2000 |  | 2 |
 | cut-one-too-late | 3 | 26 of 56 | 1 2 3 5 6 | 7 |
 | deposed-leader-keeps-its-work | 3 | 13 of 82 | 3 | 0 |
-| drop-a-tag-entry | 9 | 24 of 76 | 1 3 5 6 8 | 2 |
+| drop-a-tag-entry | 1 | 20 of 67 | 1 3 5 6 | 5 |
 | forget-a-cut | 1 | 14 of a sweep that hung | 1 2 3 4 6 8 | 0 |
 | forget-refusals | 0 | 23 of 60 | 2 | 0 |
 | forget-steps-too-soon | 9 | 18 of 158 | 2 | 2 |
@@ -91,17 +92,18 @@ Each break is a patch in `crates/simulator/mutations`. A sweep of 2,000 seeds st
 | notice-vouches-for-any-incarnation | 374 | 1 of 2000 | 1 2 3 5 6 | 2 |
 | read-without-a-point | 0 | 39 of 39 | 1 5 | 0 |
 | recovery-does-not-sync | 18 | 10 of 1039 | 8 | 0 |
+| refuse-for-unsettled-takes | 214 | 7 of 2000 | 3 | 1 |
 | remove-before-confirming | none | 0 of 2000 |  | 1 |
 | remove-before-registering | none | 0 of 2000 |  | 1 |
 | reply-before-the-barrier | 1 | 32 of 48 | 1 2 3 4 5 6 | 10 |
 | roll-back-everything-after | 3 | 17 of 91 | 1 2 3 6 7 8 | 1 |
 | scan-names-an-unsaved-child | none | 0 of 2000 |  | 1 |
 | settle-out-of-order | 13 | 10 of 891 | 3 | 1 |
-| takes-depend-on-strangers | 30 | 14 of 360 | 6 | 1 |
+| takes-depend-on-strangers | 35 | 12 of 474 | 6 | 3 |
 | trust-an-old-disk | 3 | 12 of 175 | 1 2 3 4 5 6 7 8 | 0 |
 | trust-before-catching-up | none | 0 of 2000 |  | 1 |
 
-All 31 are caught, 8 of them by scenarios alone. CI checks only that the patches still apply (`run --check`).
+All 33 are caught, 10 of them by scenarios alone. CI checks only that the patches still apply (`run --check`).
 Six more came with mixed builds and long jumps of the clock. They are in [upgrades](upgrades.md), [retention](retention.md)
 and [recovery-reports](recovery-reports.md).
 

@@ -12,6 +12,7 @@ use tokio::{
 };
 
 use crate::{
+    cores,
     mailbox::{Envelope, Mailboxes},
     run_queue,
 };
@@ -62,6 +63,7 @@ impl AsyncSide {
             let working = runtime.spawn(work(arriving, application.clone()));
             thread::Builder::new().name(format!("async-{number}")).spawn(move || {
                 THIS_THREAD.set(number);
+                cores::ask_for_short_slices();
                 runtime.block_on(working)
             })?;
             Ok((handle, batches))

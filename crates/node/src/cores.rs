@@ -30,3 +30,20 @@ impl Cores {
         Cores { shard_threads, async_threads, has_spare: cores >= 8 }
     }
 }
+
+/// For a thread that works in short bursts. Woken onto a busy core, it then runs at once, and not milliseconds later.
+/// It needs no privilege, and kernels before 6.12 ignore it.
+pub fn ask_for_short_slices() {
+    #[cfg(target_os = "linux")]
+    {
+        use nix::libc::{SYS_sched_getattr, SYS_sched_setattr, sched_attr, syscall};
+        // SAFETY: all zeros are a valid `sched_attr`, and both calls are given its true size.
+        unsafe {
+            let mut attributes: sched_attr = std::mem::zeroed();
+            if syscall(SYS_sched_getattr, 0, &raw mut attributes, size_of::<sched_attr>(), 0) == 0 {
+                attributes.sched_runtime = 100_000;
+                syscall(SYS_sched_setattr, 0, &raw const attributes, 0);
+            }
+        }
+    }
+}

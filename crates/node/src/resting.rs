@@ -1,6 +1,6 @@
 //! How a thread passes the time between turns. Waking a thread costs its waker more than handling a message does.
 
-use std::{io, time::Duration};
+use std::{io, thread, time::Duration};
 
 use tidewater_protocol::Micros;
 
@@ -34,6 +34,8 @@ impl Rests {
         }
         let mut is_roused = false;
         while !is_roused && clock.now() < due.min(began + self.spin()) {
+            // A thread that was woken onto this core has real work.
+            thread::yield_now();
             is_roused = wait(Duration::ZERO)?;
         }
         if !is_roused {

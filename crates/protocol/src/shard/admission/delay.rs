@@ -39,6 +39,8 @@ pub struct Delay {
     samples: Vec<Micros>,
     /// What chains take with no queue, if that has been found to be past the target.
     distance: Option<Micros>,
+    /// Their typical delays.
+    last_rounds: [Option<Micros>; 2],
     last_prompt: Option<Micros>,
     late: Option<LateSpell>,
 }
@@ -86,6 +88,7 @@ impl Delay {
         let (quicker, &mut typical, _) = self.samples.select_nth_unstable(count * 3 / 4);
         let round = Round { quickest: *quicker.iter().min()?, typical, backlog };
         self.samples.clear();
+        self.last_rounds = [self.last_rounds[1], Some(typical)];
         // A round that is only a little quicker is chance.
         if self.distance.is_some_and(|distance| typical < distance * 2 / 3) {
             self.distance = Some(typical).filter(|&typical| typical > target);
@@ -116,8 +119,11 @@ impl Delay {
             || spell.long_queue_since.is_some_and(|since| now - since >= WAIT_OUT)
     }
 
-    pub fn take_for_distance(&mut self, round: Round) {
-        self.distance = Some(round.typical);
+    /// It goes by the quicker of the last two rounds, since one may have met the end of a backlog.
+    pub fn take_for_distance(&mut self) {
+        if let [Some(earlier), Some(later)] = self.last_rounds {
+            self.distance = self.distance.max(Some(earlier.min(later)));
+        }
     }
 }
 

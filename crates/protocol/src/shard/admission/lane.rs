@@ -9,8 +9,6 @@ use crate::{Micros, SECOND};
 /// A window that has turned nobody away for this long is given up. It outlasts the pause before a client's retry.
 const WINDOW_LINGERS: Micros = 2 * SECOND;
 const SUSPICION_LINGERS: Micros = SECOND;
-/// By then every home has closed its window, and any queue is gone.
-const DRAINS_IN: Micros = 2 * SECOND;
 
 #[derive(Default)]
 pub struct Lane {
@@ -64,7 +62,7 @@ impl Lane {
             if trip.sent < window.since() {
                 return;
             }
-            window.adjust(trip.delay, self.delay.late_after(target), self.under_way, trip.sent + trip.away);
+            window.adjust(trip.delay, self.delay.late_after(target), self.under_way);
         }
         self.delay.add(trip.delay);
     }
@@ -72,13 +70,14 @@ impl Lane {
     /// Unless it `may_learn`, no delay is put down to distance while there is a window.
     pub fn review(&mut self, is_surge: bool, may_learn: bool, target: Micros, now: Micros) {
         self.window.take_if(|_| now - self.last_full > WINDOW_LINGERS);
-        let Some(round) = self.delay.end_round(self.under_way, target) else { return };
-        if let Some(window) = &mut self.window {
-            // Chains that are late with so few under way are late for some other reason than a queue.
-            if may_learn && window.stays_narrowest_for(DRAINS_IN, now) {
-                self.delay.take_for_distance(round);
-            }
-        } else if self.delay.is_overload(round, is_surge, target, now) {
+        let is_narrow = self.window.as_mut().is_some_and(Window::take_was_narrow);
+        // Chains that are late with so few under way are late for some other reason than a queue.
+        if is_narrow && may_learn {
+            self.delay.take_for_distance();
+        }
+        let round = self.delay.end_round(self.under_way, target);
+        let Some(round) = round.filter(|_| !self.has_window()) else { return };
+        if self.delay.is_overload(round, is_surge, target, now) {
             // By Little's law, this many would have come back in the target's time.
             let size = self.under_way as f32 * target as f32 / round.typical as f32;
             (self.window, self.last_full) = (Some(Window::new(size, self.usual, now)), now);

@@ -6,13 +6,15 @@ use crate::Micros;
 
 /// The share of its error that the size makes up in one round trip. More would overshoot.
 const GAIN: f32 = 0.5;
+/// About two seconds.
+const JUDGED_OVER_TICKS: u32 = 40;
 
 pub struct Window {
     size: f32,
     usual: f32,
     since: Micros,
-    /// The last time that it was well above its narrowest.
-    last_wider: Micros,
+    /// Their sum over some ticks, and how many.
+    sizes: (f32, u32),
 }
 
 /// On a host that is busy with other work, a window would otherwise shut.
@@ -23,7 +25,7 @@ fn narrowest(usual: f32) -> f32 {
 impl Window {
     /// So many runs are `usual`ly under way.
     pub fn new(size: f32, usual: f32, now: Micros) -> Window {
-        Window { size: size.max(narrowest(usual)), usual, since: now, last_wider: now }
+        Window { size: size.max(narrowest(usual)), usual, since: now, sizes: (0.0, 0) }
     }
 
     pub fn size(&self) -> usize {
@@ -34,7 +36,7 @@ impl Window {
         self.since
     }
 
-    pub fn adjust(&mut self, delay: Micros, target: Micros, under_way: usize, now: Micros) {
+    pub fn adjust(&mut self, delay: Micros, target: Micros, under_way: usize) {
         let error = (target as f32 - delay as f32) / target.max(delay) as f32;
         if error < 0.0 {
             self.size = (self.size + GAIN * error).max(narrowest(self.usual));
@@ -42,15 +44,17 @@ impl Window {
             // The second term is the same in a round trip for every home, and so evens out their shares.
             self.size += GAIN * (error + 1.0 / self.size);
         }
-        // One prompt chain is enough to lift a window from one place.
-        self.last_wider = if self.size >= (self.usual * 2.0 / 3.0).max(1.5) { now } else { self.last_wider };
     }
 
-    /// Whether it has been about as narrow as it can be for that long. If so, the time starts again.
-    pub fn stays_narrowest_for(&mut self, span: Micros, now: Micros) -> bool {
-        let is_so = now - self.last_wider >= span;
-        self.last_wider = if is_so { now } else { self.last_wider };
-        is_so
+    /// Call it at each tick. Now and then it says whether the window has, on average, been narrower than it would need
+    /// to be for the usual load. The margin keeps a home with only a few places from saying so by chance.
+    pub fn take_was_narrow(&mut self) -> bool {
+        self.sizes = (self.sizes.0 + self.size, self.sizes.1 + 1);
+        if self.sizes.1 < JUDGED_OVER_TICKS {
+            return false;
+        }
+        let mean = std::mem::take(&mut self.sizes).0 / JUDGED_OVER_TICKS as f32;
+        mean < (self.usual - 2.0).max(1.1)
     }
 }
 
@@ -64,7 +68,7 @@ mod tests {
     fn round_trip(windows: &mut [Window]) -> Micros {
         let delay = (1_000 * windows.iter().map(Window::size).sum::<usize>() as Micros).max(10_000);
         for window in windows {
-            (0..window.size()).for_each(|_| window.adjust(delay, TARGET, window.size(), 0));
+            (0..window.size()).for_each(|_| window.adjust(delay, TARGET, window.size()));
         }
         delay
     }
@@ -80,7 +84,7 @@ mod tests {
     #[test]
     fn a_window_that_is_hardly_used_does_not_grow() {
         let mut window = Window::new(100.0, 0.0, 0);
-        (0..1_000).for_each(|_| window.adjust(1_000, TARGET, 10, 0));
+        (0..1_000).for_each(|_| window.adjust(1_000, TARGET, 10));
         assert_eq!(window.size(), 100);
     }
 }

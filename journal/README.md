@@ -49,6 +49,8 @@ words, which [ownership](ownership.md#words) translates.
 | [latency](latency.md) | From 21 ms to under 15 |
 | [node-loop](node-loop.md) | How a node sleeps and talks |
 | [http-clients](http-clients.md) | Whether HTTP is the ceiling |
+| [shared-nodes](shared-nodes.md) | One node for each machine, and which thread does what |
+| [replication-cost](replication-cost.md) | Raft's path, on a node with a hundred replicas |
 | [many-instances](many-instances.md) | Hundreds of instances on one host |
 | [real-machines](real-machines.md) | What a real network taught |
 | [packets](packets.md) | Trunks and a write budget, for throughput on many machines |

@@ -35,6 +35,10 @@ impl Health {
         self.ailment(node).is_some_and(Ailment::is_unreachable)
     }
 
+    pub fn is_isolated(&self) -> bool {
+        !self.0.is_empty() && self.0.keys().all(|&node| self.is_unreachable(node))
+    }
+
     /// Whether the node finds this one too unwell to lead.
     ///
     /// A complaint of silence is out of date by the time that it is read, and a recovering node may keep what it has.

@@ -3,16 +3,25 @@
 use rustc_hash::FxHashMap;
 
 use crate::{
-    Micros, Output, Response, ShardId, ShardRequest, Unavailable,
+    Micros, Output, Response, SECOND, ShardId, ShardRequest, Unavailable,
     context::Context,
     message::{ClientId, LeaderMessage},
 };
 
 const MOST_PENDING: usize = 100_000;
 
+/// A node that was frozen or cut off for this long has a backlog of requests. Let in all at once, they would delay
+/// everyone else's, so for a while it takes only a few at a time, and sends the others elsewhere.
+const ABSENCE: Micros = SECOND / 2;
+const MOST_PENDING_AFTER_ABSENCE: usize = 128;
+const WARY_FOR: Micros = SECOND;
+
 #[derive(Default)]
 pub struct Clients {
     pending: FxHashMap<u64, Pending>,
+    /// When this thread last ran while some peer could be reached.
+    present: Option<Micros>,
+    wary_until: Micros,
 }
 
 struct Pending {
@@ -26,13 +35,24 @@ impl Clients {
     pub fn submit(&mut self, ticket: u64, shard: ShardId, request: ShardRequest, context: &mut Context) {
         if let Err(failure) = request.check_size() {
             return context.emit(Output::Respond { ticket, response: Response::Answer(Err(failure)) });
-        } else if self.pending.len() >= MOST_PENDING {
+        } else if self.pending.len() >= self.most_pending(context.now) {
             let response = Response::Unavailable(Unavailable::Overloaded);
             return context.emit(Output::Respond { ticket, response });
         }
         let mut pending = Pending { shard, request, since: context.now, sent: 0 };
         pending.send(ticket, context);
         self.pending.insert(ticket, pending);
+    }
+
+    fn most_pending(&mut self, now: Micros) -> usize {
+        self.note_absence(now);
+        if now < self.wary_until { MOST_PENDING_AFTER_ABSENCE } else { MOST_PENDING }
+    }
+
+    fn note_absence(&mut self, now: Micros) {
+        if self.present.is_some_and(|present| now - present >= ABSENCE) {
+            self.wary_until = now + WARY_FOR;
+        }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -55,6 +75,10 @@ impl Clients {
     }
 
     pub fn tick(&mut self, context: &mut Context) {
+        self.note_absence(context.now);
+        if !context.health.is_isolated() {
+            self.present = Some(context.now);
+        }
         if self.is_idle() {
             return;
         }

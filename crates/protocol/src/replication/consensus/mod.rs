@@ -2,6 +2,7 @@
 
 mod election;
 mod library;
+mod pacing;
 mod quiescence;
 mod ready;
 mod steady;
@@ -14,6 +15,7 @@ pub use ready::{AfterFlush, FollowUps};
 use self::{
     election::Timers,
     library::{Storage, node_id, proposal, raft_id, to_raft_message},
+    pacing::Pacing,
     quiescence::Quiescence,
     ready::{Acknowledgement, Unflushed},
     steady::PromptFollowers,
@@ -38,6 +40,7 @@ pub struct Consensus {
     members: Members,
     timers: Timers,
     quiescence: Quiescence,
+    pacing: Pacing,
     /// When a message last moved the commit index on.
     last_commit: Option<Micros>,
     /// Committed, and on this replica's own disk.
@@ -68,7 +71,7 @@ impl Consensus {
             election_tick: Settings::ELECTION_TICKS,
             max_election_tick: Settings::ELECTION_TICKS * 3 / 2,
             heartbeat_tick: 2,
-            max_size_per_msg: context.settings.chunk_bytes as u64,
+            max_size_per_msg: context.settings.chunk_bytes as u64 / 4,
             max_inflight_msgs: 64 + 2 * context.settings.flush_depth,
             check_quorum: true,
             pre_vote: true,
@@ -85,6 +88,7 @@ impl Consensus {
             members: checkpoint.members.clone(),
             timers: Timers::default(),
             quiescence: Quiescence::default(),
+            pacing: Pacing::default(),
             last_commit: None,
             applicable: checkpoint.last.index,
             written_term: None,
@@ -197,6 +201,9 @@ impl Consensus {
         if !self.try_step(from, &mut message) {
             if !self.is_credible(&message) {
                 return false;
+            }
+            if self.is_leader() {
+                self.pace(from, now);
             }
             // An error means that the sender is not a member, and then the message is rightly ignored.
             let _ = self.raw.step(to_raft_message(from, self.raw.raft.id, &message));

@@ -7,7 +7,7 @@ use crate::{
     Error,
     http::{
         operator::reshaping::{RESTART, RestartOrder},
-        reports::CountersReport,
+        reports::{Ailment, ClusterReport, CountersReport},
     },
 };
 
@@ -19,8 +19,20 @@ impl Session {
             let nodes = self.nodes_on(machine)?;
             self.wait_until_healthy(&format!("catching up before {machine}"))?;
             self.restart_nodes(machine, &nodes)?;
+            self.wait_until_recovered(machine, &nodes)?;
         }
         self.rebalance()
+    }
+
+    /// Until then it is still catching up, and would be a poor heir to the next machine's leaders.
+    fn wait_until_recovered(&self, machine: &str, nodes: &[NodeId]) -> Result<(), Error> {
+        self.wait_until(&format!("settling {machine}"), || {
+            let ClusterReport { unwell, .. } = self.remote.get("/v1/cluster")?;
+            let is_recovering =
+                |name: &String| unwell.iter().any(|it| it.node == *name && it.ailment == Ailment::Recovering);
+            let names = nodes.iter().map(|&node| &self.shape.layout.node(node).name);
+            Ok(names.map(|name| (name, is_recovering(name).then(|| "is recovering".into()))).collect())
+        })
     }
 
     /// A node that is down already, as on a drained machine that is switched off, is left alone.

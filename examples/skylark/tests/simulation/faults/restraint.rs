@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use skylark::workflows::checkout::CHECKOUT;
+use tidewater::Until;
 use tidewater_protocol::{MILLISECOND, Micros, SECOND};
-use tidewater_simulator::{Dice, Handicap, Link};
+use tidewater_simulator::{Dice, Handicap, Link, Response};
 
 use super::{DELAY, SLOW_DISK, STARVED, peak::Peak};
 
@@ -103,4 +105,21 @@ fn a_dead_machines_shards_are_shared_between_its_fellows() {
     peak.pass(SECOND);
     let heirs: BTreeSet<_> = led.into_iter().map(|shard| peak.leader(shard).unwrap()).collect();
     assert!(heirs.len() == 2 && !heirs.contains(&victim), "{heirs:?}");
+}
+
+#[test]
+fn a_machine_that_wakes_does_not_pour_its_clients_backlog_on_the_others() {
+    for (pause, is_all_taken) in [(300 * MILLISECOND, true), (3 * SECOND, false)] {
+        let mut peak = Peak::new();
+        let victim = peak.pick_victim();
+        peak.pause(victim);
+        peak.pass(pause);
+        let look = |number: usize| CHECKOUT.look(peak.layout(), &format!("unknown-{number}"), Until::Accepted);
+        let backlog: Vec<_> = (0..2_000).map(look).collect();
+        let tickets: Vec<_> = backlog.into_iter().map(|request| peak.submit(victim, request)).collect();
+        peak.resume(victim);
+        peak.pass(SECOND);
+        let taken = tickets.iter().filter(|&&ticket| peak.response(ticket) == Some(&Response::NotFound)).count();
+        assert!(if is_all_taken { taken == 2_000 } else { (1..500).contains(&taken) }, "{taken}");
+    }
 }

@@ -77,7 +77,7 @@ impl Fault {
     pub fn length(self, machines: usize) -> Duration {
         match self {
             Fault::SecondRestart => 5 * SECOND,
-            Fault::RollingRestart => 2 * SECOND * machines as u32 + 3 * SECOND,
+            Fault::RollingRestart => 4 * SECOND * machines as u32 + 3 * SECOND,
             Fault::Random => RANDOM_FAULTS * RANDOM_GAP,
             _ => self.harm().map_or(Duration::ZERO, |(_, span)| span),
         }

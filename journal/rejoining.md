@@ -108,6 +108,4 @@ the second half; the canvass itself, which matters from the second move on, has 
 ## Noticing a dead leader
 
 A killed process closes its sockets, so followers stand at once, in turn, through a pre-vote that disturbs nobody if only
-a link broke. Silence takes 300 to 450 ms. A follower stretches that to twice the longest silence that ended with the same
-leader speaking again, because on a starved host fixed timeouts gave elections, and each payment failover leaves charges
-in doubt.
+a link broke. Silence and slowness are now [noticed by node](gray-failure.md).

@@ -34,7 +34,7 @@ In the simulator (`features/overload.rs`), with clients that time out after 2 s 
 | a stall of 500 ms, or a shard 200 ms further away | nobody refused | nobody refused |
 
 On real processes, with `skylark bench` ([how](../docs/drivers.md#bench)). **The host was busy with builds and other clusters,** so these are
-single runs, and the rate marked \* was given, not found: it is about twice what held 15 ms that day. Times are to the gateway.
+single runs, and the rate marked \* was given, not found: it is about twice what held 15 ms that day. Times are to the gateway, and memory is the largest node's, against before.
 
 | | rate | offered | goodput | p99 of the admitted | 503, p99 | memory |
 |---|--:|--:|--:|--:|--:|--:|
@@ -52,7 +52,7 @@ and the new ones, without shedding at the ingress, 4,300 at 48 ms.
 
 ## Refusals are most of the work
 
-With three attempts each, twice the capacity is nearly six times the requests. A refusal that went to the home and back took about 36 µs, against
+With three attempts each, twice the capacity is nearly six times the requests. A refusal that went to the home and back took roughly 36 µs, against
 200 for a checkout, so refusals took more of the processor than the admitted did. An ingress now refuses for a saturated home, and sends it twice what
 it takes. Most of what is left is HTTP/2 itself. The median refusal takes about 1 ms; it was 5 to 9. We have no clean figure for the goodput that this saves.
 
@@ -87,7 +87,7 @@ Chains were also sent again after 274 ms, whatever they usually took. That would
 
 ## What is left
 
-- **With one shard starved or stopped, the others' p99 was 5 to 10 times the usual** on the busy host, against a limit of 1.5. None of them was refused while it lasted. While that room is crowded they wait
+- **With one shard starved or stopped, the others' p99 was 4 to 10 times the usual** on the busy host, against a limit of 1.5. While that room is crowded they wait
   for a second flush. What else slows them was not found: the profile is flat. When a shard returns from 12 s, everyone waits 2 to 3 s behind its backlog.
 - A shard that suddenly loses nine tenths of its capacity has a backlog of many seconds by the time that 2 s are waited out.
 - A surge within 5 s of any failover is not acted on for 2 s, since the clients of a frozen machine look like one.

@@ -14,11 +14,21 @@ can write small flushes itself, on its own timer. 30 nodes on tmpfs, 8 ms delay,
 
 | | p50 late | p99 late | CPU for a flush |
 |---|---|---|---|
-| writer thread | 60, 68 µs | 641, 626 µs | 43, 49 µs |
-| **inline** | 73, 82 µs | 210, 1,231 µs | 25, 25 µs |
+| **writer thread** | 60, 68 µs | 641, 626 µs | 43, 49 µs |
+| inline | 73, 82 µs | 210, 1,231 µs | 25, 25 µs |
 
 Inline nearly halves the CPU. The measuring loop has the default 50 µs of timer slack, which counts against it here.
-Flushes over 256 KiB, and all flushes on a real disk, go to a thread.
+Flushes over 256 KiB, and all flushes on a real disk, went to the thread.
+
+**We kept inline for a while, and then removed it** (3d6e2a7 still has it). The independent check's `stuck-disk` holds
+one node's `fdatasync`. The thread inside it was the main one, which also serves the sockets, so that machine's ingress
+answered nothing for 30 s, not even a 503. It was also a path that only a test host takes. With one node a machine
+there are few logs, and it saved little. Skylark on 12 machines at 30,000 a second, on a host shared with other work:
+
+| | p50 | p99 | CPU for a checkout |
+|---|---|---|---|
+| **writer thread** | 13.25 ms | 16.4 ms | 0.615 ms |
+| inline | 13.0 ms | 16.0 to 16.9 ms | 0.59 ms |
 
 ## Overlap or combine
 

@@ -16,11 +16,6 @@ impl Clock {
     pub fn now(self) -> Micros {
         self.0.elapsed().as_micros() as Micros
     }
-
-    /// Rounded up, so that a sleep until then does not end just short of `instant`.
-    pub fn at(self, instant: Instant) -> Micros {
-        instant.saturating_duration_since(self.0).as_micros() as Micros + 1
-    }
 }
 
 pub fn wall_time() -> WallTime {

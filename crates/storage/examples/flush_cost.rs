@@ -1,6 +1,6 @@
 //! Measures how late flushes end, and what they cost, with many nodes on one disk. See `journal/flush.md`.
 //!
-//!     cargo run --release --example flush_cost -- FOLDER NODES DELAY_MS [inline]
+//!     cargo run --release --example flush_cost -- FOLDER NODES DELAY_MS
 
 use std::{
     sync::Arc,
@@ -19,7 +19,7 @@ const FLUSHES_BETWEEN_TRIMS: usize = 2_000;
 
 fn main() {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let [parent, nodes, delay, mode @ ..] = &arguments[..] else { panic!("give FOLDER NODES DELAY_MS [inline]") };
+    let [parent, nodes, delay] = &arguments[..] else { panic!("give FOLDER NODES DELAY_MS") };
     let parent = tempfile::tempdir_in(parent).unwrap();
     let config = |node: usize| DiskConfig {
         receipts: None,
@@ -28,9 +28,8 @@ fn main() {
         node: node.to_string(),
         flush_delay: Duration::from_millis(delay.parse().unwrap()),
     };
-    let is_inline = mode == ["inline"];
     let configs = (0..nodes.parse().unwrap()).map(config);
-    let hosts: Vec<_> = configs.map(|config| thread::spawn(move || run_node(config, is_inline))).collect();
+    let hosts: Vec<_> = configs.map(|config| thread::spawn(move || run_node(config))).collect();
     let mut lateness: Vec<Duration> = hosts.into_iter().flat_map(|host| host.join().unwrap()).collect();
 
     lateness.sort_unstable();
@@ -40,12 +39,9 @@ fn main() {
 }
 
 /// Returns how long after its delay each flush was known to have ended.
-fn run_node(config: DiskConfig, is_inline: bool) -> Vec<Duration> {
+fn run_node(config: DiskConfig) -> Vec<Duration> {
     let (delay, host) = (config.flush_delay, thread::current());
     let (mut disk, _) = Disk::open(config, Arc::new(move || host.unpark())).unwrap();
-    if is_inline {
-        disk.allow_inline_flushes();
-    }
     let (mut starts, mut lateness, mut inputs) = (Vec::new(), Vec::new(), Vec::new());
     let mut next_start = Instant::now();
     while lateness.len() < FLUSHES {
@@ -55,8 +51,7 @@ fn run_node(config: DiskConfig, is_inline: bool) -> Vec<Duration> {
             disk.flush(starts.len() as u64 - 1, vec![1; FLUSH_BYTES]);
             disk.trim_log((lateness.len() - lateness.len() % FLUSHES_BETWEEN_TRIMS) as u64);
         }
-        let until = disk.next_due().map_or(next_start, |due| due.min(next_start));
-        thread::park_timeout(until.saturating_duration_since(Instant::now()));
+        thread::park_timeout(next_start.saturating_duration_since(Instant::now()));
         disk.take_done(&mut inputs).unwrap();
         if let Some(Input::Flushed { number }) = inputs.pop() {
             lateness.extend(starts[lateness.len()..=number as usize].iter().map(|start| start.elapsed() - delay));

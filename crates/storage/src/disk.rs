@@ -1,9 +1,6 @@
 //! The one handle that a host needs: it takes the protocol's disk outputs, and gives back its disk inputs.
 
-use std::{
-    path::PathBuf,
-    time::{Duration, Instant},
-};
+use std::{path::PathBuf, time::Duration};
 
 use tidewater_protocol::{Input, Recovered, ShardId, Store, StoreChange};
 
@@ -75,17 +72,6 @@ impl Disk {
 
     pub fn dispose(&mut self, garbage: Box<dyn Send>) {
         self.store.dispose(garbage);
-    }
-
-    /// Promises that the caller will call [`take_done`](Self::take_done) at each [`next_due`](Self::next_due).
-    /// If the folder is on tmpfs, that call then writes small flushes itself, which saves a wake-up for each.
-    pub fn allow_inline_flushes(&mut self) {
-        self.flusher.allow_inline();
-    }
-
-    /// When the next inline flush is due, if any. Ask again after each `flush` and `take_done`.
-    pub fn next_due(&self) -> Option<Instant> {
-        self.flusher.next_due()
     }
 
     /// Appends the `Flushed`, `Stored` and `Damaged` inputs that are ready. Once it fails, it always fails.

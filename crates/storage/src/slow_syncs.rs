@@ -12,12 +12,6 @@ pub fn slow_syncs_by(extra: Duration) {
     EXTRA_MICROS.store(extra.as_micros() as u64, Relaxed);
 }
 
-pub fn are_slow() -> bool {
-    EXTRA_MICROS.load(Relaxed) > 0
-}
-
 pub fn before_sync() {
-    if are_slow() {
-        std::thread::sleep(Duration::from_micros(EXTRA_MICROS.load(Relaxed)));
-    }
+    std::thread::sleep(Duration::from_micros(EXTRA_MICROS.load(Relaxed)));
 }

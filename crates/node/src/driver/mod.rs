@@ -85,10 +85,9 @@ impl<'host> Driver<'host> {
     pub fn boot(
         host: &'host mut Host,
         listener: std::net::TcpListener,
-        mut disk: Disk,
+        disk: Disk,
         recovered: Recovered,
     ) -> Result<Driver<'host>, Fault> {
-        disk.allow_inline_flushes();
         let (config, shape, cores) = (&host.config, host.handle.shape(), host.cores);
         let boot = Boot {
             id: config.id,
@@ -180,9 +179,8 @@ impl<'host> Driver<'host> {
         if let Some(census) = self.census.take_if(|census| census.deadline <= now) {
             census.finish();
         }
-        let disk_due = self.disk.next_due().map(|instant| clock.at(instant));
         let census_due = self.census.as_ref().map(|census| census.deadline);
-        Ok(disk_due.into_iter().chain(census_due).fold(shards_due.min(links_due), Micros::min))
+        Ok(census_due.into_iter().fold(shards_due.min(links_due), Micros::min))
     }
 
     fn give(&mut self, now: Micros, input: Input) {

@@ -32,7 +32,6 @@ pub struct Flusher {
     log: Log,
     receipt: Option<ReceiptFile>,
     delay: Duration,
-    is_in_memory: bool,
     /// The last `Flushed` that the host was given.
     reported: Option<u64>,
     /// The newest segment that has been asked for ahead of need.
@@ -56,25 +55,15 @@ impl Flusher {
         let (log, mut recovered) = Log::recover(&files, life, SEGMENT_BYTES)?;
         let renew = |receipts| ReceiptFile::renew(receipts, &config.folder, &log, &mut recovered);
         let receipt = config.receipts.as_deref().map(renew).transpose()?.flatten();
-        let is_in_memory = is_in_memory(folder);
         let prepared = files.first_unnamed();
-        if !is_in_memory {
+        if !is_in_memory(folder) {
             files.prepare(prepared)?;
         }
         let (chores, chore_queue) = mpsc::channel();
         let writer = Arc::new(Writer::new(files, wake));
         let delay = config.flush_delay;
-        let mut flusher = Flusher {
-            log,
-            receipt,
-            delay,
-            is_in_memory,
-            reported: None,
-            prepared,
-            writer,
-            chores,
-            threads: Vec::new(),
-        };
+        let mut flusher =
+            Flusher { log, receipt, delay, reported: None, prepared, writer, chores, threads: Vec::new() };
         flusher.spawn("log-chores", move |writer| do_chores(writer, chore_queue))?;
         flusher.spawn("log-writer", Writer::run)?;
         Ok((flusher, recovered))
@@ -83,7 +72,7 @@ impl Flusher {
     pub fn flush(&mut self, number: u64, bytes: Vec<u8>) {
         let due = Instant::now() + self.delay;
         let write = self.log.append(number, bytes);
-        // On tmpfs too: a fresh page can cost microseconds, and the event loop is the one that would touch it.
+        // On tmpfs too: a fresh page can cost microseconds, and a flush would wait for it.
         if write.segment >= self.prepared && write.offset >= SEGMENT_BYTES / 4 {
             self.prepared = write.segment + 1;
             self.assign(Chore::Prepare(self.prepared));
@@ -100,18 +89,8 @@ impl Flusher {
         }
     }
 
-    pub fn allow_inline(&self) {
-        if self.is_in_memory {
-            self.writer.allow_inline();
-        }
-    }
-
-    pub fn next_due(&self) -> Option<Instant> {
-        self.writer.due_inline()
-    }
-
     pub fn take_done(&mut self, inputs: &mut Vec<Input>) -> Result<(), DiskError> {
-        let flushed = self.writer.poll()?;
+        let flushed = self.writer.flushed()?;
         if flushed != self.reported {
             self.update_receipt(|receipt| flushed.into_iter().for_each(|number| receipt.flushed(number)))?;
             self.reported = flushed;

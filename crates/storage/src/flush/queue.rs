@@ -1,11 +1,8 @@
-//! Which flushes are due, who should write them, and which have ended. It is told the time, and does no I/O.
+//! Which flushes are due, and which have ended. It is told the time, and does no I/O.
 
 use std::{collections::VecDeque, time::Instant};
 
-use crate::{log::LogWrite, slow_syncs};
-
-/// About 100 µs of copying into tmpfs.
-const MOST_INLINE_BYTES: u64 = 256 << 10;
+use crate::log::LogWrite;
 
 #[derive(Default)]
 pub struct Queue {
@@ -15,8 +12,6 @@ pub struct Queue {
     writing: Option<u64>,
     /// The highest flush that has ended, with all before it.
     pub flushed: Option<u64>,
-    /// Whether the host's own thread writes the small flushes.
-    pub is_inline: bool,
 }
 
 impl Queue {
@@ -24,21 +19,14 @@ impl Queue {
         self.delayed.push_back((due, write));
     }
 
-    /// When the next batch is due, if it is the host's to write.
-    pub fn due_inline(&self) -> Option<Instant> {
-        self.next().and_then(|(due, write)| self.is_for_host(write).then_some(*due))
-    }
-
-    /// When the next batch is due, if it is the writer thread's.
-    pub fn due_for_thread(&self) -> Option<Instant> {
-        self.next().and_then(|(due, write)| (!self.is_for_host(write)).then_some(*due))
+    /// When the next batch is due. None is while one is being written.
+    pub fn next_due(&self) -> Option<Instant> {
+        self.delayed.front().filter(|_| self.writing.is_none()).map(|(due, _)| *due)
     }
 
     /// Starts a batch with the flushes that are due. The first must be.
     pub fn start_batch(&mut self, now: Instant) -> Vec<LogWrite> {
-        let is_for_host = self.is_for_host(&self.delayed[0].1);
-        let joins = |(due, write): &&(Instant, LogWrite)| *due <= now && self.is_for_host(write) == is_for_host;
-        let count = self.delayed.iter().take_while(joins).count();
+        let count = self.delayed.iter().take_while(|(due, _)| *due <= now).count();
         let writes: Vec<LogWrite> = self.delayed.drain(..count).map(|(_, write)| write).collect();
         self.writing = Some(writes[count - 1].number);
         writes
@@ -46,14 +34,6 @@ impl Queue {
 
     pub fn end_batch(&mut self) {
         self.flushed = self.writing.take();
-    }
-
-    fn next(&self) -> Option<&(Instant, LogWrite)> {
-        self.delayed.front().filter(|_| self.writing.is_none())
-    }
-
-    fn is_for_host(&self, write: &LogWrite) -> bool {
-        self.is_inline && write.size() <= MOST_INLINE_BYTES && !slow_syncs::are_slow()
     }
 }
 
@@ -84,8 +64,8 @@ mod tests {
     fn until_a_batch_ends_its_flushes_do_not_count_and_no_later_one_is_written() {
         let (mut queue, at) = queue_with(&[0, 500]);
         queue.start_batch(at(0));
-        assert_eq!((queue.flushed, queue.due_for_thread()), (None, None));
+        assert_eq!((queue.flushed, queue.next_due()), (None, None));
         queue.end_batch();
-        assert_eq!((queue.flushed, queue.due_for_thread()), (Some(0), Some(at(500))));
+        assert_eq!((queue.flushed, queue.next_due()), (Some(0), Some(at(500))));
     }
 }

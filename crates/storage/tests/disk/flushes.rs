@@ -2,11 +2,12 @@
 
 use std::{
     fs,
+    sync::{Arc, mpsc},
     time::{Duration, Instant},
 };
 
 use tempfile::tempdir;
-use tidewater_storage::{DiskConfig, DiskError};
+use tidewater_storage::{Disk, DiskConfig, DiskError};
 
 use crate::host::{Host, config, numbered_files};
 
@@ -59,19 +60,15 @@ fn a_node_that_stops_during_the_delay_loses_the_flush() {
 
 #[cfg(target_os = "linux")]
 #[test]
-fn on_tmpfs_flushes_that_the_host_writes_itself_and_large_ones_between_them_come_back_in_order() {
+fn even_on_tmpfs_a_flush_is_written_without_the_hosts_thread() {
     let folder = tempfile::tempdir_in("/dev/shm").unwrap();
-    let mut host = Host::with(DiskConfig { flush_delay: Duration::from_millis(2), ..config(folder.path()) }).unwrap();
-    host.disk.allow_inline_flushes();
-    for (number, size) in (0..).zip([20, MEBIBYTE, 20, 20, MEBIBYTE, 20]) {
-        host.disk.flush(number, vec![1; size]);
-    }
-    assert!(host.disk.next_due().is_some());
-    host.wait_for_flush(5);
-    assert_eq!(host.disk.next_due(), None);
-    drop(host);
+    let (wake, woken) = mpsc::channel();
+    let (mut disk, _) = Disk::open(config(folder.path()), Arc::new(move || _ = wake.send(()))).unwrap();
+    disk.flush(0, b"small".to_vec());
+    woken.recv_timeout(Duration::from_secs(30)).expect("the flush ends though the host never polls");
+    drop(disk);
 
-    assert_eq!(numbers(&Host::start(folder.path())), [0, 1, 2, 3, 4, 5]);
+    assert_eq!(numbers(&Host::start(folder.path())), [0]);
 }
 
 #[test]

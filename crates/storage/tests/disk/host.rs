@@ -41,13 +41,10 @@ impl Host {
         Ok(Host { disk, recovered, woken })
     }
 
-    /// Polls only when woken or due, so a missing wake-up fails the test.
+    /// Polls only when woken, so a missing wake-up fails the test.
     pub fn wait_for(&mut self, mut is_wanted: impl FnMut(&Input) -> bool) -> Result<(), DiskError> {
         loop {
-            match self.disk.next_due() {
-                Some(due) => drop(self.woken.recv_timeout(due.saturating_duration_since(Instant::now()))),
-                None => self.woken.recv_timeout(PATIENCE).expect("the disk never answered"),
-            }
+            self.woken.recv_timeout(PATIENCE).expect("the disk never answered");
             let mut inputs = Vec::new();
             self.disk.take_done(&mut inputs)?;
             if inputs.iter().any(&mut is_wanted) {

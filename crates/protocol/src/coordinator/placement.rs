@@ -33,11 +33,11 @@ pub struct Health {
     next_round: Micros,
 }
 
-/// What each node holds.
-#[derive(Clone, Copy, Default)]
-struct Load {
-    replicas: usize,
-    leaders: usize,
+/// What the nodes hold.
+struct Loads {
+    replicas_by_node: Vec<usize>,
+    /// A dedicated node seldom leads two shards, however many its machine does.
+    leaders_by_machine: Vec<usize>,
 }
 
 impl Health {
@@ -71,10 +71,13 @@ impl Health {
             spans.for_each(|span| *span += STATUS_INTERVAL);
         }
         let descriptors = context.layout.shard_ids().map(|shard| context.fates.descriptor(shard));
-        let mut loads = vec![Load::default(); self.pulses.len()];
+        let mut loads = Loads {
+            replicas_by_node: vec![0; self.pulses.len()],
+            leaders_by_machine: vec![0; context.layout.machines.len()],
+        };
         for descriptor in descriptors.clone() {
-            descriptor.members.all().for_each(|node| loads[usize::from(node.0)].replicas += 1);
-            loads[usize::from(descriptor.leader.0)].leaders += 1;
+            descriptor.members.all().for_each(|node| loads.replicas_by_node[usize::from(node.0)] += 1);
+            loads.leaders_by_machine[context.layout.node(descriptor.leader).machine] += 1;
         }
         let working = descriptors.filter(|it| it.incarnation > 0 && self.may_take_orders(it.leader));
         let mut moves = working.clone().filter(|it| it.members.joining.is_some_and(|node| self.is_alive(node))).count();
@@ -82,8 +85,8 @@ impl Health {
         for descriptor in working {
             let replacement = self.replacement(descriptor, &loads, context).filter(|_| moves < MOST_MOVES);
             if let Some((leaving, joining)) = replacement {
-                (moves, loads[usize::from(joining.0)].replicas) =
-                    (moves + 1, loads[usize::from(joining.0)].replicas + 1);
+                moves += 1;
+                loads.replicas_by_node[usize::from(joining.0)] += 1;
                 orders
                     .push((descriptor.shard, Order::Replace { version: descriptor.members.version, leaving, joining }));
             } else if let Some(to) = self.better_leader(descriptor, &loads, context) {
@@ -118,7 +121,7 @@ impl Health {
     }
 
     /// Which replica should leave, and for which node.
-    fn replacement(&self, descriptor: &ShardDescriptor, loads: &[Load], context: &Context) -> Option<(NodeId, NodeId)> {
+    fn replacement(&self, descriptor: &ShardDescriptor, loads: &Loads, context: &Context) -> Option<(NodeId, NodeId)> {
         let (layout, members) = (&context.layout, &descriptor.members);
         if members.voters.len() > REPLICAS || members.joining.is_some_and(|node| self.is_welcome(node)) {
             return None;
@@ -136,7 +139,7 @@ impl Health {
                     !shard.preferred.contains(&node),
                     !layout.is_meant_for(node, descriptor.shard),
                     layout.node(node).service == Some(0),
-                    loads[usize::from(node.0)].replicas,
+                    loads.replicas_by_node[usize::from(node.0)],
                 )
             };
             return Some((leaving, candidates.min_by_key(unfitness)?));
@@ -148,10 +151,10 @@ impl Health {
         })
     }
 
-    /// A handover stalls a shard for a few flushes, so it is ordered only if a node leads more than its share.
-    fn better_leader(&self, descriptor: &ShardDescriptor, loads: &[Load], context: &Context) -> Option<NodeId> {
+    /// A handover stalls a shard for a few flushes, so it is ordered only if the leader's machine leads others too.
+    fn better_leader(&self, descriptor: &ShardDescriptor, loads: &Loads, context: &Context) -> Option<NodeId> {
         let first = context.layout.shard(descriptor.shard).preferred[0];
-        let is_crowded = loads[usize::from(descriptor.leader.0)].leaders > 1;
+        let is_crowded = loads.leaders_by_machine[context.layout.node(descriptor.leader).machine] > 1;
         let can_lead = descriptor.members.voters.contains(&first) && self.is_steady(first);
         (descriptor.leader != first && is_crowded && can_lead).then_some(first)
     }

@@ -130,6 +130,7 @@ impl Layout {
             layout.add(service, &services[position + 1..])?;
         }
         layout.place_shared_shards();
+        layout.even_out_dedicated_leaders();
         Ok(layout)
     }
 

@@ -112,3 +112,16 @@ fn a_replaced_leader_cannot_vouch_for_a_replica_that_came_back_empty() {
     assert!(!stage.history().events(restarted).any(|(_, event)| matches!(event, Event::Trusted { .. })));
     stage.heal_and_check_every_promise();
 }
+
+#[test]
+fn a_dedicated_node_that_comes_back_leads_again_if_its_stand_ins_machine_has_other_leaders() {
+    let mut stage = Stage::on_three_machines();
+    let first = stage.leader_of(ALPHA);
+    stage.pause(first);
+    stage.await_new_leader(ALPHA);
+    stage.resume(first);
+
+    stage.run_for(10 * SECOND);
+    assert_eq!(stage.leader_of(ALPHA), first);
+    stage.heal_and_check_every_promise();
+}

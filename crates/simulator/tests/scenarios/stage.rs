@@ -53,6 +53,11 @@ impl Stage {
         Stage::laid_out(6, 6, Conditions::default(), settings)
     }
 
+    /// Each service has three nodes, on the same three machines.
+    pub fn on_three_machines() -> Stage {
+        Stage::laid_out(3, 3, Conditions::default(), Settings::default())
+    }
+
     /// Each machine has one node, with this many threads.
     pub fn on_shared_nodes(machines: usize, threads: u64, settings: Settings) -> Stage {
         Stage::laid_out(machines, 0, Conditions { threads: (threads, threads), ..Conditions::default() }, settings)

@@ -46,6 +46,10 @@ Quicker suspicion saves waiting in proportion, and saves no payment: a silent le
 replaced. It costs payments once it takes a live leader for dead. We chose the lowest floor that moved nothing needlessly.
 It is two fifths of `election_ms`.
 
+Real processes were kinder than those pauses. Three clusters of six, with floors of 30, 60 and 120 ms, ran side by side for 15 minutes at
+1,000 a second, on 32 cores with a load average of 100 to 270, mostly builds at idle priority. None had an election. So a lower floor
+may well do on good hosts. This has not been measured on separate machines.
+
 ## Figures
 
 In the simulator, where processors are never busy. Late is over 15 ms to the gateway, scaled to 30,000 a second on six machines.
@@ -72,6 +76,9 @@ building on, where the p50 was near 15 ms with no fault, so its counts of late c
 | cut off | 258 ms | 0.3 s | 0 | 42 |
 | runs a fifth of the time | 862 ms | 0.9 s | 0 | 0 |
 | 100 ms of delay | 868 ms | 1.2 s | 0 | 0 |
+
+With 400 shards on 12 machines, at 4,000 a second on the same host, the worst 100 ms had a p99 of 43 ms for a kill, 246 for a freeze
+and 44 for a slow disk. A rolling restart had a p99 of 21 ms, with none refused or unresolved.
 
 ## What we got wrong
 

@@ -41,6 +41,7 @@ Each fault's cell has the late checkouts and the unresolved payments, scaled to 
 | 30 ms | 1,100 and 90 | 2,100 and 67 | 1,000 and 0 | 26 |
 | 60 ms | 1,600 and 90 | 4,800 and 0 | 1,500 and 0 | 24 |
 | **120 ms** | 2,600 and 82 | 5,300 and 0 | 9,300 and 0 | 0 |
+| 300 ms | 5,900 and 75 | 38,500 and 0 | 20,600 and 0 | 0 |
 
 Quicker suspicion saves waiting in proportion, and saves no payment: a silent leader leaves one flush's worth in doubt whenever it is
 replaced. It costs payments once it takes a live leader for dead. We chose the lowest floor that moved nothing needlessly.

@@ -99,6 +99,38 @@ fn a_backlog_of_calls_is_not_all_left_in_doubt_by_a_failover() {
     stage.heal_and_check_every_promise();
 }
 
+#[test]
+fn a_crash_just_after_a_stall_closes_little_of_the_backlog_whenever_it_comes() {
+    for delay in [5, 10, 20, 40] {
+        let mut stage = Stage::new();
+        stage.set_link(HOME, ALPHA, Link::Held);
+        (0..900).for_each(|number| _ = stage.start(&format!("payment-{number}"), [effect(ALPHA)]));
+        stage.run_for(50 * MILLISECOND);
+        stage.set_link(HOME, ALPHA, Link::Open);
+        stage.run_for(delay * MILLISECOND);
+        let leader = stage.leader_of(ALPHA);
+        stage.kill(leader);
+
+        stage.run_for(3 * SECOND);
+        stage.heal_and_check_every_promise();
+        let closed = stage.outside.calls_closed();
+        assert!(closed <= 160, "{closed} calls were closed by a crash after {delay} ms");
+    }
+}
+
+#[test]
+fn a_lasting_rate_of_calls_widens_the_window_until_none_waits_for_it() {
+    let mut stage = Stage::new();
+    for number in 0..30_000 {
+        stage.start(&format!("payment-{number}"), [effect(ALPHA)]);
+        if number % 30 == 29 {
+            stage.run_for(MILLISECOND);
+        }
+    }
+    let uncalled = 30_000 - stage.outside.calls();
+    assert!(uncalled <= 30 * 12, "{uncalled} calls are more than those of one flush");
+}
+
 /// Offers a call every millisecond, strikes the shard that makes them halfway through, and counts those never made.
 fn calls_closed_by(fault: impl Fn(&mut Stage, NodeId)) -> usize {
     let mut stage = Stage::new();

@@ -178,7 +178,7 @@ impl Effects {
         let Call { chain, called, .. } = self.open.get_mut(&step).expect("the call is open");
         if called.is_none() {
             *called = Some(context.now);
-            self.rooms.called(next_hop(chain).handler);
+            self.rooms.called(next_hop(chain).handler, context);
         }
         let ticket = context.new_ticket(executor.shard());
         let call = OutsideCall { effect: next_hop(chain).handler, step, kind, input: chain.input.clone() };

@@ -15,6 +15,10 @@ const LEAST_ROOM: usize = 1_024;
 const MOST_EARNED: usize = 32 * LEAST_ROOM;
 /// A quicker outside has no use for it, and would only be flooded after each stall.
 const SLOW_ANSWER: Micros = 50 * MILLISECOND;
+/// Intents that a quiet effect may log at once, for each 8 ms of a flush. A crash closes all that await their flush.
+const FIRST_WINDOW: usize = 128;
+/// So slow a growth that a backlog is gone before the window is much wider, and only a lasting rate widens it.
+const CALLS_TO_WIDEN: usize = 16;
 
 #[derive(Default)]
 pub struct Rooms(BTreeMap<HandlerId, Room>);
@@ -25,6 +29,8 @@ struct Room {
     /// Those of them that have not been made yet.
     intents: usize,
     earned: usize,
+    /// Calls made while the window for intents was in use, less those made while it was not.
+    busy_calls: usize,
     /// Steps that found it full, and when. Nothing of them is logged yet.
     backlog: Queue<(Micros, Box<Handoff>)>,
 }
@@ -35,8 +41,14 @@ fn least_room(env: &Environment) -> usize {
 }
 
 impl Room {
+    /// How many intents may wait to be called. It settles at four times as many as usually do.
+    fn window(&self, env: &Environment) -> usize {
+        let first = FIRST_WINDOW * (env.settings.flush / (8 * MILLISECOND)).max(1) as usize;
+        (first + self.busy_calls / CALLS_TO_WIDEN).min(least_room(env))
+    }
+
     fn is_full(&self, env: &Environment) -> bool {
-        self.intents >= least_room(env) || self.open_calls >= least_room(env) + self.earned
+        self.intents >= self.window(env) || self.open_calls >= least_room(env) + self.earned
     }
 }
 
@@ -47,7 +59,7 @@ impl Rooms {
 
     /// Whether what room is left should be kept for steps that wait for no other shard.
     pub fn is_crowded(&self, effect: HandlerId, env: &Environment) -> bool {
-        self.0.get(&effect).is_some_and(|room| room.intents >= least_room(env) * 3 / 4)
+        self.0.get(&effect).is_some_and(|room| room.intents >= room.window(env) * 3 / 4)
     }
 
     pub fn enter(&mut self, effect: HandlerId) {
@@ -55,8 +67,15 @@ impl Rooms {
         (room.open_calls, room.intents) = (room.open_calls + 1, room.intents + 1);
     }
 
-    pub fn called(&mut self, effect: HandlerId) {
-        self.of(effect).intents -= 1;
+    pub fn called(&mut self, effect: HandlerId, env: &Environment) {
+        let room = self.of(effect);
+        let window = room.window(env);
+        if 4 * room.intents < window {
+            room.busy_calls = room.busy_calls.saturating_sub(1);
+        } else if window < least_room(env) {
+            room.busy_calls += 1;
+        }
+        room.intents -= 1;
     }
 
     /// A call got a clear answer after so long. While the room is in use, it triples in the time that a call takes.

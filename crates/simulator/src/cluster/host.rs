@@ -47,6 +47,8 @@ pub(super) struct Process {
     router: Arc<Router>,
     threads: Vec<Thread>,
     pub is_leaving: bool,
+    /// It is started again as soon as it stops on a failed read.
+    is_supervised: bool,
     pub open_tickets: Vec<u64>,
 }
 
@@ -106,7 +108,8 @@ impl Cluster {
             .unwrap_or_else(|error| panic!("{} cannot start: {error}", self.names(&[id])));
         let host = self.host_mut(id);
         host.starts += 1;
-        host.process = Some(Process { node, router, threads, is_leaving: false, open_tickets: vec![] });
+        host.process =
+            Some(Process { node, router, threads, is_leaving: false, is_supervised: false, open_tickets: vec![] });
         self.poll_every_thread(id);
     }
 
@@ -137,6 +140,21 @@ impl Cluster {
     pub fn kill_process(&mut self, node: NodeId) {
         self.end_process(node);
         self.layout.node_ids().for_each(|peer| self.hint_link_lost(peer, node));
+    }
+
+    /// A process may hear of a failed read after its disk is mended. It must still stop by itself.
+    pub(super) fn supervise(&mut self, node: NodeId) {
+        self.host_mut(node).process.iter_mut().for_each(|process| process.is_supervised = true);
+    }
+
+    fn stop_on_failed_read(&mut self, node: NodeId) {
+        let host = self.host(node);
+        let comes_back = host.process.as_ref().is_some_and(|it| it.is_supervised) && !host.disk.store.fails_reads.get();
+        self.coverage.mark("failed read");
+        self.kill_process(node);
+        if comes_back {
+            self.restart(node);
+        }
     }
 
     /// Makes the node crash in the middle of its outputs, the next time that `occasion` comes up.
@@ -259,8 +277,7 @@ impl Cluster {
         let again = match thread.shards.poll(clock, &mut outputs) {
             Ok(again) => again,
             Err(_) if self.host(boot_id.node).disk.store.has_failed_a_read.get() => {
-                self.coverage.mark("failed read");
-                return self.kill_process(boot_id.node);
+                return self.stop_on_failed_read(boot_id.node);
             }
             Err(error) => panic!("{} stopped on a sound store: {error}", self.names(&[boot_id.node])),
         };

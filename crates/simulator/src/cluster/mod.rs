@@ -193,10 +193,7 @@ impl Cluster {
             self.release_outside_calls(node);
             self.resume(node);
             self.finish_leaving(node);
-            // It is bound to stop when it hears of that read, and by then nobody would start it again.
-            if self.host(node).disk.store.has_failed_a_read.get() {
-                self.kill_process(node);
-            }
+            self.supervise(node);
             self.restart(node);
         }
     }

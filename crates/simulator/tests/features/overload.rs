@@ -160,3 +160,15 @@ fn an_outside_that_takes_half_a_second_is_given_thousands_of_calls_at_once_and_n
     assert_eq!(crowd.figures(&(onset.start..settled.end), &crowd.stock()).refused, 0);
     assert!(crowd.figures(&settled, &crowd.stock()).goodput > 14_500);
 }
+
+#[test]
+#[ignore = "fails: goodput is about 70% of the capacity, see journal/test-changes.md"]
+fn a_host_that_turns_a_little_jittery_in_an_overload_stays_nearly_full() {
+    let mut crowd = half_busy(3);
+    crowd.come(2 * CAPACITY, 1);
+    crowd.cluster.conditions.busy = 12 * MILLISECOND;
+    crowd.come(2 * CAPACITY, 4);
+    let settled = crowd.come(2 * CAPACITY, 1);
+
+    assert!(crowd.figures(&settled, &crowd.stock()).goodput > CAPACITY * 85 / 100);
+}

@@ -28,7 +28,7 @@ More such readers extended it as the documents grew, and repeated it after fixes
 | How long things stall | Every shard serves within 0.3 s of a leader's death, and 3.5 s of a pause, a cut or a full disk. A request that needs a stopped shard is answered in 7.5 s, and one to a machine that has been cut off for 2.5 s in 1.2 s. |
 | A stopped shard spares the others | `peak-outage` sends a dead shard 100,000 checkouts in 25 s. No confirmed checkout that does without it is refused, or takes over 5 s. There must be 500 such, and 500 others refused at once. |
 | So does an overloaded one | `peak-bottleneck` lets a leader run a fortieth of the time, and sends it 10,000 a second. After 2 s, the same rule holds for 15 s. |
-| One replica down and a second restarted | Nothing gets past that shard until the first returns, empty, or until an override. With sound disks the override loses nothing. |
+| One replica down and a second rebooted | Nothing gets past that shard until the first returns, empty, or until an override. With sound disks the override loses nothing. |
 | A coordinator that has moved is found | With its founders decommissioned and off, and no request sent, every shard has caught up 15 s after a restart. |
 | A gateway that refuses connections | Twelve seconds of it leave no charge unresolved. |
 | Backup and restore | The backup rolls nothing back. After a restore, all that was answered before it still holds, every checkout is sent again, none is charged twice, and the books match. Only those that called outside since may differ from their charge. |

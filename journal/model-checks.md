@@ -28,8 +28,9 @@ Admission by a fresh entry held in every search. The ballot as first written did
    and is trusted again through A's ballot for term 2. A then loses its disk and grants B's. *Now a ballot names the
    life of each voter that it asks.* We had guessed that the first fix would cover this; the search said no.
 
-Each fix also has a story in `scenarios/recovery_elections.rs`, which fails without it. The third fix also stops the first execution. The first fix is still needed: without it, a vote given to an earlier life
-of a candidate makes two leaders in 22 steps.
+Each fix also has a story in `scenarios/recovery_elections.rs`, which fails without it. The third fix also stops the first execution. Without the first fix, a vote given to an earlier life
+of a candidate made two leaders in 22 steps. Votes now name the boot that asked for them, and the model [no longer shows](test-changes.md#one-node-a-machine-and-what-came-with-it)
+that the first fix is needed by itself.
 
 ### Bounds with no violation
 

@@ -69,43 +69,56 @@ Each break is a patch in `crates/simulator/mutations`. A sweep of 2,000 seeds st
 
 | break | first failing seed | failing seeds | promises broken | failing scenarios |
 |---|---|---|---|---|
-| absent-key-depends-on-nothing | 20 | 11 of 301 | 1 3 5 6 | 0 |
-| acknowledge-before-the-flush | 0 | 39 of 41 | 1 2 3 4 5 6 7 | 31 |
-| recovery-election-by-majority | 5 | 12 of 310 | 1 2 3 4 5 6 8 | 7 |
-| recovery-election-without-the-register | none | 0 of 2000 |  | 3 |
-| call-again | 1 | 22 of 62 | 2 | 3 |
-| call-before-the-barrier | 1 | 24 of 49 | 1 2 3 5 6 | 7 |
-| contend-with-everyone | none | 0 of 2000 |  | 1 |
-| count-on-unsettled-returns | none | 0 of 2000 |  | 2 |
-| cut-one-too-late | 3 | 26 of 56 | 1 2 3 5 6 | 7 |
-| deposed-leader-keeps-its-work | 3 | 13 of 82 | 3 | 0 |
-| drop-a-tag-entry | 1 | 20 of 67 | 1 3 5 6 | 5 |
-| forget-a-cut | 1 | 14 of a sweep that hung | 1 2 3 4 6 8 | 0 |
-| forget-refusals | 0 | 23 of 60 | 2 | 0 |
-| forget-steps-too-soon | 9 | 18 of 158 | 2 | 2 |
-| freezes-stay-short | none | 0 of 2000 |  | 1 |
-| grant-keeps-trust | none | 0 of 2000 |  | 1 |
-| keep-the-lowest-index | 0 | 41 of 41 | 1 3 5 6 7 | 4 |
-| learner-never-stands | none | 0 of 2000 |  | 1 |
-| members-take-a-reserved-index | 10 | 11 of 213 | 5 | 1 |
-| never-send-again | 8 | 25 of 99 | 2 | 0 |
-| notice-vouches-for-any-incarnation | 374 | 1 of 2000 | 1 2 3 5 6 | 2 |
-| read-without-a-point | 0 | 39 of 39 | 1 5 | 0 |
-| recovery-does-not-sync | 18 | 10 of 1039 | 8 | 0 |
-| refuse-for-unsettled-takes | 214 | 7 of 2000 | 3 | 1 |
-| remove-before-confirming | none | 0 of 2000 |  | 1 |
-| remove-before-registering | none | 0 of 2000 |  | 1 |
-| reply-before-the-barrier | 1 | 32 of 48 | 1 2 3 4 5 6 | 10 |
-| roll-back-everything-after | 3 | 17 of 91 | 1 2 3 6 7 8 | 1 |
-| scan-names-an-unsaved-child | none | 0 of 2000 |  | 1 |
-| settle-out-of-order | 13 | 10 of 891 | 3 | 1 |
-| takes-depend-on-strangers | 35 | 12 of 474 | 6 | 3 |
-| trust-an-old-disk | 3 | 12 of 175 | 1 2 3 4 5 6 7 8 | 0 |
-| trust-before-catching-up | none | 0 of 2000 |  | 1 |
+| absent-key-depends-on-nothing | 32 | 11 of 266+2000 | 1 3 5 6 | 0 |
+| acknowledge-before-the-flush | 0 | 41 of 41+41 | 1 2 3 4 5 6 7 8 9 | 73 |
+| add-up-lost-actions | 1 | 36 of 61+148 | 6 | 2 |
+| age-by-the-clock | 2 | 21 of 422+570 | 2 8 9 | 0 |
+| call-again | 1 | 42 of 69+55 | 2 9 | 3 |
+| call-before-the-barrier | 0 | 45 of 52+44 | 1 2 3 5 6 7 9 | 7 |
+| commit-probe-ignores-the-silent | none | 0 of 2000+2000 |  | 3 |
+| contend-with-everyone | 1876 | 1 of 2000+2000 | 6 | 1 |
+| count-on-unsettled-returns | 1381 | 1 of 2000+2000 | 3 | 2 |
+| cut-one-too-late | 1 | 30 of 61+52 | 1 2 3 5 6 7 9 | 16 |
+| deposed-leader-keeps-its-work | 0 | 16 of 91+2000 | 3 | 0 |
+| drop-a-tag-entry | 1 | 18 of 78+2000 | 1 3 5 6 8 | 5 |
+| fail-an-unknown-step | 0 | 17 of 64+2000 | 3 5 9 | 0 |
+| forget-a-cut | 0 | 34 of a sweep that hung | 1 2 3 4 6 8 9 | 2 |
+| forget-refusals | 0 | 26 of 52+2000 | 2 | 0 |
+| forget-steps-too-soon | 1 | 28 of 184+1367 | 2 | 3 |
+| freezes-stay-short | none | 0 of 2000+2000 |  | 1 |
+| grant-keeps-trust | none | 0 of 2000+2000 |  | 2 |
+| idle-shard-pins-the-log | none | 0 of 2000+2000 |  | 1 |
+| keep-the-lowest-index | 0 | 42 of 41+43 | 1 3 4 5 6 | 23 |
+| learner-never-stands | none | 0 of 2000+2000 |  | 1 |
+| members-take-a-reserved-index | 2 | 30 of 170+162 | 5 | 3 |
+| never-offer | 0 | 17 of 156+2000 | 2 8 | 1 |
+| never-send-again | 6 | 24 of 118+2000 | 2 | 6 |
+| notice-vouches-for-any-incarnation | 705 | 2 of 2000+2000 | 1 3 5 6 | 4 |
+| one-thread-vouches-for-all | none | 0 of 2000+2000 |  | 1 |
+| read-without-a-point | 0 | 40 of 40+2000 | 1 5 | 1 |
+| receipt-for-an-older-log | 26 | 20 of 388+1393 | 1 2 3 4 5 6 7 8 9 | 1 |
+| recovery-does-not-sync | 9 | 21 of 147+515 | 8 | 0 |
+| recovery-election-by-majority | 6 | 25 of 137+238 | 1 2 3 4 5 6 7 8 9 | 11 |
+| recovery-election-without-the-register | none | 0 of 2000+2000 |  | 6 |
+| refuse-for-unsettled-takes | 154 | 5 of 2000+2000 | 3 | 1 |
+| remove-before-confirming | none | 0 of 2000+2000 |  | 2 |
+| remove-before-registering | none | 0 of 2000+2000 |  | 1 |
+| replay-ignores-keys | 0 | 18 of 61+2000 | 2 3 5 6 9 | 0 |
+| replay-runs-ahead | 0 | 13 of 171+2000 | 1 3 5 6 7 | 0 |
+| reply-before-the-barrier | 1 | 47 of 42+75 | 1 3 5 6 | 33 |
+| retire-without-a-mark | 8 | 13 of 226+2000 | 9 | 0 |
+| roll-back-everything-after | 1 | 33 of 136+116 | 1 2 3 4 5 6 7 8 | 2 |
+| scan-names-an-unsaved-child | none | 0 of 2000+2000 |  | 1 |
+| seal-waits-for-own-disk | none | 0 of 2000+2000 |  | 1 |
+| send-after-a-failed-read | 62 | 3 of 2000+2000 | 3 | 1 |
+| settle-out-of-order | 13 | 11 of 366+2000 | 3 9 | 1 |
+| survivor-left-behind | none | 0 of 2000+2000 |  | 1 |
+| takes-depend-on-strangers | 13 | 10 of 395+2000 | 6 | 3 |
+| trust-an-old-disk | 11 | 23 of 170+243 | 1 2 3 4 5 6 7 8 9 | 1 |
+| trust-before-catching-up | 1628 | 2 of 2000+2000 | 8 | 1 |
 
-All 33 are caught, 10 of them by scenarios alone. CI checks only that the patches still apply (`run --check`).
-Six more came with mixed builds and long jumps of the clock. They are in [upgrades](upgrades.md), [retention](retention.md)
-and [recovery-reports](recovery-reports.md).
+All 47 are caught, 12 of them by scenarios alone. The two counts of seeds are for one build and for mixed builds.
+CI checks only that the patches still apply (`run --check`), and not that they compile.
 
 The first round showed three gaps, since closed:
 

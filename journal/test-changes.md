@@ -274,3 +274,42 @@ What is not shown: neither story has a third shard with prompt work beside chain
 The author of the product's change read `ab36148`, which they did not write, and ran nothing for this. **It is stricter.** With views before and after a
 rollback, the rule is the same. Without one, it used to excuse the rollback, and now does so only if the incarnation changed or a split was under way. The
 rest adds checks. No limit, workload or seed changed, and `stalls` keeps its 1.2 s, now written as 0.6 s and 0.6 s of room.
+
+## One node a machine, and what came with it
+
+A second reader, who wrote none of the product's changes, read the changes to existing tests, checkers, models, deliberate breaks and
+schedules from `7177834` on. Rows with figures were run, on a crowded host. The rest were only read.
+
+### Weaker
+
+| change | verdict |
+|---|---|
+| `kill-during-recovery` gives payment its own processes again, after it failed with 1.2% unresolved | **The test was right, and the system still fails it.** The limit of 1% holds for any node fault. With payment among the victims it failed 6 runs of 7, at 2.9 to 3.9%, four of them with [the window for intents](doubt.md). Its flush is 200 ms and its run 10 s, so one flush of charges is already 2%. At `--rate 2000`, where the flush is short, it passed 3 of 3, at 0.12% or less. The schedule is no easier than at `7177834`, which never killed payment here, and `crashes` in the independent check does kill it, at 8 ms. Not restored. |
+| The story of a jittery host in an overload | **Eased twice before its first commit, and the system fails both earlier forms.** It asked for 85% of the capacity with turns up to 12 ms late, then for 50% with 20 ms, and now asks for 25%. It gets 69% and 38%. The first form is back, ignored, with that reason. |
+| Mending killed any node that had had a failed read (seed 1320) | **The harness was at fault, but the cure hid too much; tightened.** A node that swallowed the error, or hung on it, was cured by the test. Now it must stop by itself, and is restarted only then. |
+| The model's `GrantKeepsTrust` also counts an earlier boot's votes | **The same search as before, for a narrower claim.** By itself the flaw broke nothing in three searches: 3 terms with 2 bad disks (6.7 million states), 4 terms (3.1), and receipts (5.0). So that safeguard may now be spare. No verifying search was narrowed, and two scenarios still fail without it. |
+| Two stories decommission the coordinator's founders before the power cut (`register.rs`, and the independent `founders`) | **Easier, with the promise.** The coordinator now waits for all machines but one, where it used to give up on them. The guarantees say so, and `commit_probe.rs` demands the wait. |
+| Most chaos schedules run on three shared nodes | **Harsher faults, but they say little of promise 6,** since nearly every shard fails over. `kill-shard`, `kill-machine` and `kill-copyset` carry it, and the last two fail without bystanders. `kill-machine` now has four kills in which to lose work; it used not to have to lose any. |
+| Unit tests of the old admission and of suspicion went with their code | **Stories replace most.** The reader found none with the old claim that a follower is as quick as ever after ten seconds cut off. `bursts.rs` and `bottlenecks.rs` are untouched. With the windows turned off, four of the ten new overload stories fail; the other six guard against refusing too much. |
+
+### As strict
+
+| change | verdict |
+|---|---|
+| A killed run need not count a step that is redone after the kill | **The checker was wrong:** the count is part of the ending. It still bites. With killed runs made to count nothing, seed 42 fails, though alone of 1,500; with all runs, ten of the first 49. |
+| `register.rs` waits 20 ms before the crash | **The story was wrong.** At the answer, A and C had entry 7 on disk and D only 6. Spoiling both is two bad disks, which nothing promises to survive. Without the register, six scenarios fail. |
+| The learner's story waits for the disks, and the story of a hole for the second follower | **Staging only.** The first still fails under `learner-never-stands`. |
+| A node may stop on a store error if a read has failed in that boot | **As strict.** It is later in time, but needs a read that really failed. |
+| The checker's contenders; calm needs every replica to hold the commits; the coordinator's past groups get bad disks | **Stricter.** |
+| A killed run's holds may stay, mixed builds may pause, inputs are compared by meaning | **As loose as the new features, and no more.** Each excuse names the run or the workload. |
+| A damaged table empties one shard | **Stricter.** The log and the other shards must now survive. |
+| Process tests pick victims by what they lead, and the override's test deletes a receipt | **As strict.** A new test demands service when the receipt is kept. |
+| `.ci/run` sweeps the dev build, and runs clusters side by side | **As strict.** The seeds are the same, with overflow checks, and what its filter drops has just run. No seeds run on a release build there. |
+| The independent check on shared nodes | **As strict.** No limit or rate was eased, and five scenarios keep their old layout as `-dedicated`. `replacement`, `founders`, `planned`, `splits`, `slow-flush`, `no-speculation` and `peak-crashes` have no such twin. |
+
+### Mended by the reader, and read by nobody else
+
+- **`repairs` failed on main,** since it still demanded that a restart with a receipt stalls a shard. It now deletes the receipt, as a
+  reboot would. Its demands are unchanged, and both layouts pass.
+- **The sweep of deliberate breaks could not finish.** `never-send-again` no longer compiled, and undoing `grant-keeps-trust` put its line back in
+  the wrong place. `--check` sees neither. Files are now restored from the commit. [All 47](simulation.md#can-the-checkers-fail) are then caught.

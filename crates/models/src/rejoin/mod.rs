@@ -63,7 +63,8 @@ pub enum Flaw {
     MajorityRecoveryElection,
     /// A recovery election may be granted by a boot that began after it was called.
     RecoveryElectionForAnyBoot,
-    /// A trusted replica that grants a recovery election goes on voting and acknowledging.
+    /// A trusted replica that grants a recovery election goes on voting and acknowledging. This includes
+    /// [`Flaw::VoteForAnyBoot`], without which no search has found it to do harm.
     GrantKeepsTrust,
     /// The old voter is removed as soon as the leader knows that the new one's promotion has committed.
     RemovalUnconfirmed,

@@ -8,12 +8,6 @@ use std::cmp::Reverse;
 use super::{Layout, NodeLayout, REPLICAS};
 use crate::{NodeId, ShardId};
 
-/// For measuring scattered replicas against copysets: over how many others a node's followers are spread.
-/// Every machine of a cluster must be given the same.
-fn scatter_width() -> Option<usize> {
-    std::env::var("TIDEWATER_SCATTER_WIDTH").ok()?.parse().ok()
-}
-
 impl Layout {
     /// The domains take turns, so that neighbours can make a copyset.
     pub(super) fn add_shared_nodes(&mut self, domains: &[String]) {
@@ -33,14 +27,8 @@ impl Layout {
     pub(super) fn place_shared_shards(&mut self) {
         let nodes: Vec<NodeId> = self.shared_nodes().collect();
         for (place, led) in self.deal_leaders(nodes.len()).into_iter().enumerate() {
-            let mut partners: Vec<ShardId> = led.iter().map(|&shard| self.partner(shard)).collect();
-            partners.dedup();
+            let members = self.copyset(&nodes, place);
             for shard in led {
-                let turn = partners.iter().position(|&it| it == self.partner(shard)).expect("it was listed");
-                let members = match scatter_width() {
-                    Some(width) => self.scattered(&nodes, place, width, turn),
-                    None => self.copyset(&nodes, place),
-                };
                 let shard = &mut self.shards[usize::from(shard.0)];
                 (shard.founders, shard.preferred) = (members.clone(), members.clone());
             }
@@ -77,19 +65,6 @@ impl Layout {
         let first = (place / REPLICAS).min(nodes.len() / REPLICAS - 1) * REPLICAS;
         let size = if first + 2 * REPLICAS > nodes.len() { nodes.len() - first } else { REPLICAS };
         let within = (0..size).map(|step| first + (place - first + step) % size);
-        self.first_apart(nodes, place, within)
-    }
-
-    /// As [`Self::copyset`], in groups of `width + 1` nodes. At each turn a leader takes the next two of its fellows.
-    fn scattered(&self, nodes: &[NodeId], place: usize, width: usize, turn: usize) -> Vec<NodeId> {
-        let group = (width + 1).clamp(REPLICAS, nodes.len());
-        let first = (place / group).min(nodes.len() / group - 1) * group;
-        let size = if first + 2 * group > nodes.len() { nodes.len() - first } else { group };
-        let steps = (0..size - 1).map(|step| 1 + (step + turn * (REPLICAS - 1)) % (size - 1));
-        self.first_apart(nodes, place, [0].into_iter().chain(steps).map(|step| first + (place - first + step) % size))
-    }
-
-    fn first_apart(&self, nodes: &[NodeId], place: usize, within: impl Iterator<Item = usize>) -> Vec<NodeId> {
         // With uneven domains, a copyset may not span three.
         let beyond = (0..nodes.len()).map(|step| (place + step) % nodes.len());
         let mut members: Vec<NodeId> = vec![];
@@ -131,15 +106,6 @@ mod tests {
                 assert!(led_by(node).flat_map(|shard| &shard.founders).collect::<BTreeSet<_>>().len() <= REPLICAS);
             }
         }
-    }
-
-    #[test]
-    fn scattered_followers_cover_their_group_and_no_more() {
-        let layout = plan(0..10, 1);
-        let followers = |width| -> BTreeSet<_> {
-            (0..9).flat_map(|turn| layout.scattered(&layout.copysets, 7, width, turn)).map(|node| node.0).collect()
-        };
-        assert_eq!((followers(4), followers(9)), ((5..10).collect(), (0..10).collect()));
     }
 
     #[test]

@@ -54,7 +54,9 @@ words, which [ownership](ownership.md#words) translates.
 | [shared-nodes](shared-nodes.md) | One node for each machine, and which thread does what |
 | [replication-cost](replication-cost.md) | Raft's path, on a node with a hundred replicas |
 | [many-instances](many-instances.md) | Hundreds of instances on one host |
+| [copysets](copysets.md) | Replicas in fixed groups of machines, against scattered |
 | [real-machines](real-machines.md) | What a real network taught |
+| [scaling-by-process](scaling-by-process.md) | The figures for many instances and machines, when each instance was a process |
 | [packets](packets.md) | Trunks and a write budget, for throughput on many machines |
 | [admission](admission.md) | When to refuse, and whom: one signal in place of four mechanisms |
 | [comparison](comparison.md) | Giving Restate and DBOS their best case |

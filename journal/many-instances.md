@@ -48,7 +48,7 @@ The simulator counts each node's work, at a fixed rate for each instance. Bytes 
 |---|---|
 | A relay on each machine | Not built at first: it adds two hops, and links still follow the number of machines. Later built as [trunks](packets.md). |
 | Close the least used link | Not built. Traffic is spread evenly over the peers, so most messages would wait for a handshake. |
-| Two hops on a grid, past a limit | Built. Links grow with the square root. [scaling.md](../docs/scaling.md#connections) has its cost. |
+| Two hops on a grid, past a limit | Built. Links grow with the square root. [scaling-by-process.md](scaling-by-process.md#connections) has its cost. |
 
 With everything relayed, payment had 33 links instead of 293, for 14% more CPU and 0.8 ms of p99. On real machines a hop took over
 a millisecond, and a charge waits for eleven. An idle link costs next to nothing. So the default limit, 512, is one that 400

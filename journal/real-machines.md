@@ -1,9 +1,68 @@
 # On real machines
 
-One host hides the network, and a fault there is never silent. So we ran on 6, 10, 20 and 80 virtual machines of 8 cores.
-[docs/scaling.md](../docs/scaling.md#real-machines) has the results. This is what the runs taught.
+One host hides the network, and a fault there is never silent. So we ran on up to 80 virtual machines of 8 cores, once with a
+process for each instance and again with one node a machine. [docs/scaling.md](../docs/scaling.md#real-machines) has the present
+results, and [scaling-by-process.md](scaling-by-process.md#real-machines) the earlier ones. This is what the runs taught.
 
-## Where the time goes
+## With one node a machine
+
+The new shape was tuned on one host, and first met a network at the end. No answer was wrong. None of what follows is mended.
+
+### A lightly loaded node has too many threads
+
+Ten machines with 5 shards a service at 3,750 a second have the load of 80 at 30,000. Single runs of 10 s at `a2562f1`, with
+switches that were not kept:
+
+| | CPU, ms | writes | messages | floor, p50 | to the gateway, p50 | ratio |
+|---|--:|--:|--:|--:|--:|--:|
+| the defaults: five threads | 3.03 | 20.5 | 38 | 19.1 | 24.4 | 1.28 |
+| the same, with `load --gentle` | 2.87 | 17.9 | 34 | 19.6 | 23.7 | 1.21 |
+| never spinning | 2.61 | 18.3 | 37 | 20.1 | 26.8 | 1.33 |
+| never spinning, `--flush-depth 4` | 2.24 | 16.2 | 29 | 18.3 | 25.6 | 1.40 |
+| never spinning, and 150 µs of rest for each write | 2.67 | 14.9 | 39 | 17.4 | 25.1 | 1.44 |
+| **never spinning, `--threads 1`** | 1.60 | 15.6 | 36 | 19.2 | 24.0 | 1.25 |
+
+The main thread was always busy, so we took spinning for the cost. It is a seventh. The larger part is handing each message to a
+thread that sleeps, and back. The number of threads follows the cores, and would have to follow the load. We left the default, since a busy node needs them.
+
+### Overload
+
+Ten machines, 5 shards a service, even traffic, single runs of 6 or 8 s from a cold start, in thousands a second:
+
+| build | offered | answered | the admitted, p50 / p99 ms | new leaders |
+|---|--:|--:|--:|--:|
+| `a2562f1` | 150 | 30 | 29 / 60 | 0 |
+| `680cb63` | 70 | 34 | 78 / 4,649 | 19 |
+| `680cb63` | 110 | 12 | 55 / 2,402 | 16 |
+| the same, with a window that aims at twice the distance, not 1.25 times | 110 | 32 | 93 / 2,012 | 5 |
+| the same, with a target of 150 ms, not 22 | 110 | 53 | 206 / 3,127 | 0 |
+| that, and 100 µs of rest for each write | 110 | 34 | 212 / 2,204 | 6 |
+
+The first row looked like a window that is too narrow: a chain takes 30 ms here with no queue, which is already past the target.
+But no wider one came near the 91,000 of the old shape, and single runs differ too much to choose among them. Two more causes showed.
+
+- **A home shares its thread** with the payment and confirmation shards of the same keys. The busiest thread of such a machine was 70% busy at
+  10,000 a second. They used to be three processes.
+- **A busy machine is taken for an unwell one.** Its leaders move to a fellow that has a home already. Those that cannot
+  drain step down, which leaves payments unresolved: 153 in the second row, with no fault.
+
+### A mended disk cost more than the slow one
+
+While a disk is slow its machine falls behind, until 32 MB wait on a fellow's link to it. The other fellow then finds it well and hands its leaders back,
+while the first still finds it slow. At `3d6e2a7` that lasted 53 s, and the leaders went back twice, for 5 s and 14 s with a p99 of 2 to 4 s.
+We hoped that pacing the catching up (`324c878`) had mended it, but it came again in one of two runs at `e872a2e`. We infer that chains
+wait on the full link behind the old entries. A handover should perhaps need the word of both fellows.
+
+That first run had all four faults in a row. Each met the wake of the last, so it gives no figure for the other three. It left 211 payments unresolved.
+
+### Runs that were lost
+
+At `3d6e2a7` our script stopped the 80 machines under a third run. At `e872a2e` we failed to collect the reports of a third run, of one
+with `--threads 1` and of one with scattered replicas, and some generators' reports of three runs for throughput. So their answers count as unchecked.
+
+## With a process for each instance
+
+### Where the time goes
 
 We expected the real sync or the run queue to explain the time above the floor. The sync adds 2 ms. The rest is the hops, and
 the relay suffers from those as much as we do: each packet passes two single threads of the machine's tunnel, which were 60 to
@@ -19,7 +78,7 @@ are sure. We used 4 from then on, and it led to [pacing](pace.md), which did not
 
 Few machines batch well: 6 of them carried 30,000 a second at a p50 of 35.8 ms, with 5 writes a checkout. The 80 needed 34.
 
-## What broke
+### What broke
 
 **Admission took a slow network for overload.** A chain was late after 56 ms, a figure from one host. When 6 machines lost 40%
 of their time to their hosts, chains took 60 to 100 ms. The windows closed, which sped nothing up, and 70% of 10,000 a second
@@ -58,13 +117,13 @@ there. Of 6 machines, some had seven nodes and others four. It now keeps room fo
 **Generators kept sending to a dead machine.** They looked for new leaders after a refusal, and a machine without power refuses
 nothing. They went on for 3 s. Now a reply that is 300 ms overdue makes them look.
 
-## Left as it is
+### Left as it is
 
 - A request that is already on its way to a machine that dies is a miss. A client could send it again elsewhere, but the
   generator would then hide the fault.
 - One election was split three times, and took 1.4 s.
 
-## After those fixes
+### After those fixes
 
 **On 10 machines,** two runs without faults had no election. The power cut to two of three replicas stalled shards for 5.3 to 6.4 s, which is about as long as the
 machines were off. One election was needless: `hotel/2`, none of whose replicas was cut off,

@@ -52,6 +52,7 @@ words, which [ownership](ownership.md#words) translates.
 | [node-loop](node-loop.md) | How a node sleeps and talks |
 | [http-clients](http-clients.md) | Whether HTTP is the ceiling |
 | [shared-nodes](shared-nodes.md) | One node for each machine, and which thread does what |
+| [performance-by-process](performance-by-process.md) | The figures of the shape before that |
 | [replication-cost](replication-cost.md) | Raft's path, on a node with a hundred replicas |
 | [many-instances](many-instances.md) | Hundreds of instances on one host |
 | [copysets](copysets.md) | Replicas in fixed groups of machines, against scattered |

@@ -76,6 +76,9 @@ All on 12 machines.
 - **Fewer writes.** Holding notices for 0.3 ms saved one write in ten (13.2 / 16.9), and half as many flushes saved
   five messages in 45 (13.3 / 16.5). Each added as much waiting as it saved.
 
+Against `7177834`, in turn and on the same traffic, the default layout went from 10.9 / 17.0 to 10.3 / 12.6, and from 6.8 to 2.5 GB
+([docs/performance.md](../docs/performance.md)). On real machines the old shape is still ahead in throughput (`real-machines.md`).
+
 ## Not tried
 
 One Raft log for all shards that share their three nodes. Of a checkout's 45 messages, some 30 are appends and

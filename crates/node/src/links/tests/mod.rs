@@ -104,6 +104,23 @@ fn replies_come_back_on_the_same_link_in_one_write() {
 }
 
 #[test]
+fn a_frame_that_may_wait_leaves_with_the_next_write_or_else_at_its_deadline() {
+    let mut ends = linked_pair();
+    let mention = |end: &mut End, words: &'static str| {
+        end.links.send_by(3 * MILLISECOND, ANN, &words.into(), &mut end.counters);
+        assert_eq!(end.links.write(0, &mut end.counters), 3 * MILLISECOND, "it asks for a turn by then");
+    };
+    mention(&mut ends[1], "by the way");
+    ends[1].say(ANN, "urgent");
+    run_until(&mut ends, |[ann, _]| ann.heard == [from(BOB, "by the way"), from(BOB, "urgent")]);
+    assert_eq!(ends[1].counters.writes, 1);
+
+    mention(&mut ends[1], "one more thing");
+    ends[1].now = 3 * MILLISECOND;
+    run_until(&mut ends, |[ann, _]| ann.heard.last() == Some(&from(BOB, "one more thing")));
+}
+
+#[test]
 fn a_frame_far_larger_than_the_socket_buffers_arrives_whole_and_in_its_place() {
     let mut ends = linked_pair();
     let large: Bytes = (0..20_000_000_u32).map(|index| (index % 251) as u8).collect();

@@ -81,6 +81,42 @@ Gray faults are made from outside, and each must show that it took hold:
 - **Four weak spots were closed.** A rollback before the first view of the cluster, or after the last, was always excused. The rule on stalls passed if there was no view.
   Nothing showed that a node had met its corrupt or full disk; now it must log that. A scenario that named a role with no shard hung; now it fails.
 
+## The newest check
+
+At `61fa1f5`, by a reader who wrote none of the code. `checks/independent/run` ran once, whole and unchanged, and nothing was left out or run again.
+It had one host of 32 cores, shared with `.ci/run` and other work, at loads of 20 to 220. **Of the 45 scenarios and `rules`, 45 passed and `founders` failed.
+No answer, charge or book was wrong.**
+
+| faults | checkouts | requests | charges | rolled back | begun without a quorum | unresolved by node faults |
+|--:|--:|--:|--:|--:|--:|--:|
+| 373 | 4,854,581 | 14,132,130 | 3,991,710 | 9,839 | 257,071 | 4,268 |
+
+- **`founders` ended with uneven leaders:** 6, 3 and 2 on its three machines, a minute after its last fault. That is [finding 10](#found), and it is open. Its other rules held.
+- The scenarios that showed findings 7 to 9 all passed. `slow-flush` left most unresolved, 0.28%.
+- **The four peaks that offer 30,000 a second did not reach it.** They began 19,444 to 25,306 in their median seconds. In `peak-silences` no checkout was judged
+  as begun without a quorum, so it did not try the rule that nothing leaves early while the only witness is dead.
+- Not judged: in `peak-gray`, 5% loss at one machine got 24,575 of 79,369 checkouts at the other ingresses refused, with a p99 of 2.4 s to the gateway.
+  At 1,000 a second, one link cut one way gave p99s of 5.6 s on six machines and 2.4 s on twelve.
+
+### What no scenario checks
+
+Each of the eight promises has a rule, and promise 6 only a bound. Beside [those listed above](#the-promises-and-how-each-is-judged), a reading of the
+harness against [the guarantees](../docs/guarantees.md) leaves these. Other tests may cover them, but this check does not.
+
+| subject | not checked |
+|---|---|
+| Reboots | **Receipts narrowed the check.** Only `repairs` and its twin delete one, on one node. Every other kill, "kill everything" too, is now a restart of processes. So nothing reboots all three of a shard or of the coordinator, with sound disks or beside a bad one, as those faults did in effect before. |
+| Receipts | That a shard serves again within a few flushes when one replica is down and a second's process restarts. Old and empty disks do meet a kept receipt. |
+| Unsynced writes | None is ever lost: the data is in memory-backed files, and only processes die. Promises 1 and 4 rest here on the timing rules and on stuck syncs. Shared nodes have not had this check on real machines. |
+| Unwell machines | That a slow machine loses its leaders in about half a second, that none moves for one bad link, and what `unwell` and `status` say. A stuck thread. The limit of 128 requests after a freeze. |
+| Stalls | The 150 and 350 ms for a silent leader, and the 2 s at worst: the rule allows 3.5 s. |
+| Admission | Overload of the whole cluster: refusal within 0.2 s or 2 s, the wait of those let in, and that older clients go first. That nobody is refused for a backlog of under 2 s. Only one stopped or slowed shard is judged. |
+| `workflows kill` | All of it: that its answer waits for durability, what it lists as in doubt, and that the id stays taken. Nor is `cancel` or `resume` ever run. |
+| One damaged table | That the node's other replicas keep their votes. `corruption` harms half of a machine's files at once. |
+| Calls in doubt | One flush's worth at a failover, and the window of 128. The only rule is 1% of a whole run, which a long run dilutes. |
+| Promises 6 and 7 | Exact rollback for checkouts that share scarce stock or points. A late message from an earlier life comes only by chance, from pauses and cuts: none is held back across a restart on purpose. |
+| Clocks | Wrong or jumping ones, last tried on virtual machines before nodes were shared. |
+
 ## On shared nodes
 
 On one host of 32 cores, which other builds kept at a load of 60 to 130, so the waits and rates say little. There are 45 scenarios, and `rules`.
@@ -112,7 +148,7 @@ The new rules were shown to fail on doctored records or on the findings, and not
 
 ## The last check
 
-This was the last with a node for each service instance.
+This was the last with a node for each service instance. [The newest](#the-newest-check) is above.
 
 At `96ce5d5`, with the harness as it stood. **No promise was broken.** The runs on six machines were also made at `6b95f3e`, before the last fix,
 a small one to admission. Each was run once a build, but for the overload run, which was repeated to compare the two.
@@ -258,6 +294,10 @@ The first three in the first check.
    machines. Another led 6, 0 and 5 a minute after its last fault.
 9. **A crash just after a stall left 1.36% of a run unresolved** (`awaited-steps`, at `57c20e3`; two runs on earlier builds passed). Cutting one of six machines
    off stopped nearly all charges for 1.9 s. The backlog then reached payment at once, as two nodes were killed, and 917 were closed. It is what was left of finding 2.
+10. **After machines are decommissioned, leaders at rest are not spread evenly** (`founders`, at `61fa1f5`; open). Three of six machines went, and the rest restarted.
+    `m0` came up first and won eight of the eleven shards. It handed two back, and then nothing moved for over a minute: 6, 3 and 2. Four of its six had been on the machines that went.
+    By reading, `better_leader` in `coordinator/placement.rs` moves a leader only to its first preferred node, and decommissioning does not change that node. So such a shard stays
+    with whoever wins its election, and earlier passes were probably luck.
 
 One thing in the harness was eased after its first run. Clients retried at a random ingress, so a few could meet a cut-off
 one, which takes five seconds to refuse, many times running. No check failed, but a cut took up to 35 s to judge. They now

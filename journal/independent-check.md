@@ -91,7 +91,7 @@ No answer, charge or book was wrong.**
 |--:|--:|--:|--:|--:|--:|--:|
 | 373 | 4,854,581 | 14,132,130 | 3,991,710 | 9,839 | 257,071 | 4,268 |
 
-- **`founders` ended with uneven leaders:** 6, 3 and 2 on its three machines, a minute after its last fault. That is [finding 10](#found), and it is open. Its other rules held.
+- **`founders` ended with uneven leaders:** 6, 3 and 2 on its three machines, a minute after its last fault. That is [finding 10](#found), since mended. Its other rules held.
 - The scenarios that showed findings 7 to 9 all passed. `slow-flush` left most unresolved, 0.28%.
 - **The four peaks that offer 30,000 a second did not reach it.** They began 19,444 to 25,306 in their median seconds. In `peak-silences` no checkout was judged
   as begun without a quorum, so it did not try the rule that nothing leaves early while the only witness is dead.
@@ -294,10 +294,10 @@ The first three in the first check.
    machines. Another led 6, 0 and 5 a minute after its last fault.
 9. **A crash just after a stall left 1.36% of a run unresolved** (`awaited-steps`, at `57c20e3`; two runs on earlier builds passed). Cutting one of six machines
    off stopped nearly all charges for 1.9 s. The backlog then reached payment at once, as two nodes were killed, and 917 were closed. It is what was left of finding 2.
-10. **After machines are decommissioned, leaders at rest are not spread evenly** (`founders`, at `61fa1f5`; open). Three of six machines went, and the rest restarted.
+10. **After machines are decommissioned, leaders at rest are not spread evenly** (`founders`, at `61fa1f5`; mended). Three of six machines went, and the rest restarted.
     `m0` came up first and won eight of the eleven shards. It handed two back, and then nothing moved for over a minute: 6, 3 and 2. Four of its six had been on the machines that went.
     By reading, `better_leader` in `coordinator/placement.rs` moves a leader only to its first preferred node, and decommissioning does not change that node. So such a shard stays
-    with whoever wins its election, and earlier passes were probably luck.
+    with whoever wins its election, and earlier passes were probably luck. Such a shard now goes to the voter whose machine leads fewest.
 
 One thing in the harness was eased after its first run. Clients retried at a random ingress, so a few could meet a cut-off
 one, which takes five seconds to refuse, many times running. No check failed, but a cut took up to 35 s to judge. They now

@@ -91,6 +91,10 @@ impl Health {
                     .push((descriptor.shard, Order::Replace { version: descriptor.members.version, leaving, joining }));
             } else if let Some(to) = self.better_leader(descriptor, &loads, context) {
                 orders.push((descriptor.shard, Order::HandOver { to }));
+            } else if let Some(to) = self.less_busy_leader(descriptor, &loads, context) {
+                loads.leaders_by_machine[context.layout.node(descriptor.leader).machine] -= 1;
+                loads.leaders_by_machine[context.layout.node(to).machine] += 1;
+                orders.push((descriptor.shard, Order::HandOver { to }));
             }
         }
         orders
@@ -157,5 +161,13 @@ impl Health {
         let is_crowded = loads.leaders_by_machine[context.layout.node(descriptor.leader).machine] > 1;
         let can_lead = descriptor.members.voters.contains(&first) && self.is_steady(first);
         (descriptor.leader != first && is_crowded && can_lead).then_some(first)
+    }
+
+    /// For a shard whose preferred leader has gone. Each such move narrows a gap, so they come to an end.
+    fn less_busy_leader(&self, descriptor: &ShardDescriptor, loads: &Loads, context: &Context) -> Option<NodeId> {
+        let first = context.layout.shard(descriptor.shard).preferred[0];
+        let leads = |node: &NodeId| loads.leaders_by_machine[context.layout.node(*node).machine];
+        let steady = descriptor.members.voters.iter().copied().filter(|&voter| self.is_steady(voter));
+        steady.min_by_key(leads).filter(|to| self.must_go(first, context) && leads(to) + 1 < leads(&descriptor.leader))
     }
 }

@@ -141,3 +141,28 @@ fn a_hop_inside_a_node_carries_its_tag() {
         assert!(stage.discarded_on(HOME).contains(&orphan));
     }
 }
+
+#[test]
+fn leaders_whose_own_machines_are_gone_for_good_are_spread_over_the_rest() {
+    let mut stage = Stage::on_shared_nodes(6, 1, Settings { replace_after: SECOND, ..Settings::default() });
+    let (shards, gone) = ([ShardId::COORDINATOR, HOME, ALPHA, BETA, GAMMA], stage.members(HOME));
+    for &node in &gone {
+        stage.crash(node);
+        stage.until(|cluster| shards.iter().all(|&shard| !cluster.members(shard).contains(&node)));
+    }
+
+    // One of the rest restarts, and so loses every shard that it led.
+    let rest = stage.members(HOME);
+    let guest = rest.iter().find(|&&node| shards.iter().all(|&it| stage.layout().shard(it).preferred[0] != node));
+    let guest = *guest.expect("five shards leave one of six nodes without a leader of its own");
+    stage.kill(guest);
+    stage.run_for(SECOND / 2);
+    stage.restart(guest);
+
+    stage.run_for(15 * SECOND);
+    let mut led =
+        Vec::from_iter(rest.iter().map(|&node| shards.iter().filter(|&&it| stage.leader_of(it) == node).count()));
+    led.sort_unstable();
+    assert_eq!(led, [1, 2, 2]);
+    stage.heal_and_check_every_promise();
+}

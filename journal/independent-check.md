@@ -98,6 +98,13 @@ No answer, charge or book was wrong.**
 - Not judged: in `peak-gray`, 5% loss at one machine got 24,575 of 79,369 checkouts at the other ingresses refused, with a p99 of 2.4 s to the gateway.
   At 1,000 a second, one link cut one way gave p99s of 5.6 s on six machines and 2.4 s on twelve.
 
+**Repeated at `bc49498`,** which mends finding 10, by another such reader: once, whole and unchanged, on the same shared host. Every scenario ran.
+**45 passed, `founders` among them, and `exact-rollback-six` failed. No answer, charge or book was wrong.** It broke two rules, and is not mended.
+It left 1,472 of 85,873 checkouts unresolved, 1.7% against the limit of 1%. And 44 were rolled back that cannot have used a crash's lost work, against promise 6's rule.
+Most of the unresolved were begun while three machines were dead for 10 s. Two seconds after those came back, one was judged unwell by its peers, and then stopped leading
+`payment/2`, with no fault injected. The five rollbacks that were printed all used that shard. So a second failover into the backlog probably caused both, as in finding 9.
+Whether the backlog or the busy host stalled that node is not known. By reading, the mend is not involved: it acts only once a node is drained, or dead for 30 s.
+
 ### What no scenario checks
 
 Each of the eight promises has a rule, and promise 6 only a bound. Beside [those listed above](#the-promises-and-how-each-is-judged), a reading of the

@@ -81,18 +81,7 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
-    use crate::ServicePlan;
-
-    fn plan(domains: impl IntoIterator<Item = usize>, shards: usize) -> Layout {
-        let service = |(name, beside): (&str, Option<&str>)| ServicePlan {
-            name: name.into(),
-            shards,
-            nodes: 0,
-            beside: beside.map(Into::into),
-        };
-        let services = [("orders", None), ("stock", None), ("mail", None), ("bills", Some("orders"))].map(service);
-        Layout::plan(&domains.into_iter().map(|number| format!("m{number}")).collect::<Vec<_>>(), &services).unwrap()
-    }
+    use crate::layout::spreading::tests::plan;
 
     #[test]
     fn each_machine_has_one_node_with_its_share_of_leaders_and_only_two_followers() {

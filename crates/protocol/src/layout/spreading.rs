@@ -109,7 +109,7 @@ impl<'a> Leaders<'a> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
     use crate::{Growth, ServicePlan};
 
@@ -117,7 +117,7 @@ mod tests {
         numbers.into_iter().map(|number| format!("m{number}")).collect()
     }
 
-    fn plan(domains: impl IntoIterator<Item = usize>, shards: usize) -> Layout {
+    pub fn plan(domains: impl IntoIterator<Item = usize>, shards: usize) -> Layout {
         let service = |(name, beside): (&str, Option<&str>)| ServicePlan {
             name: name.into(),
             shards,

@@ -66,11 +66,11 @@ pub static HOLDS: Table<()> = Table::new("holds");
 pub static NOTES: Table<u64> = Table::new("notes");
 static KNOCKS: Table<u32> = Table::new("knocks");
 
-static HOLD: Handler<String, ()> = Handler::new("desk", "hold", |state, key| {
+pub static HOLD: Handler<String, ()> = Handler::new("desk", "hold", |state, key| {
     state.put(&HOLDS, &key, &());
     Ok(())
 });
-static RELEASE: Handler<String, ()> = Handler::new("desk", "release", |state, key| {
+pub static RELEASE: Handler<String, ()> = Handler::new("desk", "release", |state, key| {
     state.delete(&HOLDS, &key);
     Ok(())
 });

@@ -4,11 +4,14 @@ use std::time::Duration;
 
 use tidewater_protocol::{
     Application, Cursor, Effect, Failure, Flow, Handler, Idempotent, MILLISECOND, Request, Response, SECOND, Settings,
-    ShardId, ShardRequest, Table, Unclear, Until, Workflow, codec,
+    ShardId, ShardRequest, Unclear, Until, Workflow, codec,
 };
 use tidewater_simulator::{Cluster, check};
 
-use crate::stage::{self, Role};
+use crate::{
+    errands::{HOLD, HOLDS, RELEASE},
+    stage::{self, Role},
+};
 
 const MEGABYTE: usize = 1_000_000;
 const HOME: ShardId = ShardId(1);
@@ -17,15 +20,6 @@ const DESK: ShardId = ShardId(2);
 static GREEDY: Workflow<String, String> = Workflow::new("home", "greedy");
 static READER: Workflow<String, String> = Workflow::new("home", "reader");
 
-static HOLDS: Table<()> = Table::new("holds");
-static HOLD: Handler<String, ()> = Handler::new("desk", "hold", |state, key| {
-    state.put(&HOLDS, &key, &());
-    Ok(())
-});
-static RELEASE: Handler<String, ()> = Handler::new("desk", "release", |state, key| {
-    state.delete(&HOLDS, &key);
-    Ok(())
-});
 static PAGE: Handler<usize, String> = Handler::new("desk", "page", |_, bytes| Ok(text(bytes)));
 static FILE: Handler<String, ()> = Handler::new("desk", "file", |_, _| Ok(()));
 static ECHO: Handler<u8, u8> = Handler::new("desk", "echo", |_, number| Ok(number));

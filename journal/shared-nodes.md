@@ -10,7 +10,7 @@ ways to fail.
 
 Figures are p50 / p99 to the gateway in ms, and CPU ms a checkout, from runs of 10 s on a 32-core AMD virtual machine with
 the cluster on 27 cores. Most are single runs, and two quiet runs of one build differ by 1 ms at p99. Runs that lost more
-than half a core to the physical host are left out unless marked \*.
+than half a core to the physical host are left out, except that the allocators' CPU figures include one.
 
 ## Which thread does what
 
@@ -27,8 +27,8 @@ than half a core to the physical host are left out unless marked \*.
 | the same, once steps stopped copying records | 12.8 to 13.3 / 15.8 to 16.8 | 0.59 |
 | the same, with a thread that makes the writes (`eb79e79`) | 15.2 / 20.7 | 0.65 |
 
-Handing work to a thread that sleeps costs the sender an interrupt, and the work 20 to 30 µs. That is more than a step takes.
-So only work that nobody waits for, and that comes in batches, gains by it: a follower's entries go fifty at a time.
+Handing work to a thread that sleeps costs the sender an interrupt, and the work a wait, which we put at 20 to 30 µs from the threads' time in run queues.
+So only work that nobody waits for, and that comes in batches, gains by it: a follower's entries go 50 ms' worth at a time.
 
 The default layout has three machines, so a node has nine cores.
 
@@ -70,7 +70,7 @@ All on 12 machines.
 - **The allocator.** It was 10% of the profile. jemalloc, glibc's, and a last-in-first-out cache in front of mimalloc
   all gave 0.55 to 0.57 ms. The samples were cache misses that something else then took.
 - **The compiler.** Whole-program optimisation: 13.3 / 17.1 against 13.5 / 17.1, for a build three times as long.
-- **The hot flight.** Even traffic was no faster.
+- **The hot flight.** Even traffic was no faster, in one run on a host where the usual traffic had a p50 of 15 too.
 - **Pinning** each node's thread to a core: 13.1 / 16.5. A probe had shown the HTTP threads stalling, but it measured tokio's
   coarse timer, and showed the same with the threads pinned apart.
 - **Fewer writes.** Holding notices for 0.3 ms saved one write in ten (13.2 / 16.9), and half as many flushes saved
@@ -81,5 +81,5 @@ Against `7177834`, in turn and on the same traffic, the default layout went from
 
 ## Not tried
 
-One Raft log for all shards that share their three nodes. Of a checkout's 45 messages, some 30 are appends and
+One Raft log for all shards that share their three nodes. Of a checkout's 45 messages, we reckon that 25 to 30 are appends and
 acknowledgements of entries that hold a single action. That is where we would look next for the missing fifth of a thread.

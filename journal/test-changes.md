@@ -307,7 +307,11 @@ schedules from `7177834` on. Rows with figures were run, on a crowded host. The 
 | `.ci/run` sweeps the dev build, and runs clusters side by side | **As strict.** The seeds are the same, with overflow checks, and what its filter drops has just run. No seeds run on a release build there. |
 | The independent check on shared nodes | **As strict.** No limit or rate was eased, and five scenarios keep their old layout as `-dedicated`. `replacement`, `founders`, `planned`, `splits`, `slow-flush`, `no-speculation` and `peak-crashes` have no such twin. |
 
-### Mended by the reader, and read by nobody else
+### Mended by the reader
+
+A third reader judged `09fb884` (`repairs`) as strict, and `e4c9c09` (a simulated node that has had a failed read must stop by itself)
+stricter, from the code alone. Two gaps remain: nothing asserts that such a node does stop, and the independent check does not try a restart with
+a receipt while the leader is dead. Nobody else has read the change to the sweep.
 
 - **`repairs` failed on main,** since it still demanded that a restart with a receipt stalls a shard. It now deletes the receipt, as a
   reboot would. Its demands are unchanged, and both layouts pass.

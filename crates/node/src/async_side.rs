@@ -14,7 +14,7 @@ use tokio::{
 use crate::{
     cores,
     mailbox::{Envelope, Mailboxes},
-    run_queue,
+    reply, run_queue,
 };
 
 /// An outside call that takes longer is dropped, and its outcome is unclear.
@@ -27,18 +27,18 @@ thread_local! {
 /// Where a response is awaited.
 pub struct Reply {
     thread: usize,
-    sender: oneshot::Sender<Response>,
+    sender: reply::Sender<Response>,
 }
 
 impl Reply {
     pub fn new() -> (Reply, oneshot::Receiver<Response>) {
-        let (sender, receiver) = oneshot::channel();
+        let (sender, receiver) = reply::channel();
         (Reply { thread: THIS_THREAD.get(), sender }, receiver)
     }
 }
 
 enum Job {
-    Respond(oneshot::Sender<Response>, Response),
+    Respond(reply::Sender<Response>, Response),
     CallOutside(OwedAnswer, OutsideCall),
 }
 
@@ -107,15 +107,22 @@ async fn work(mut batches: mpsc::UnboundedReceiver<Vec<Job>>, application: Arc<A
         }
         for job in jobs {
             match job {
-                // The client may have gone.
-                Job::Respond(reply, response) => drop(reply.send(response)),
-                Job::CallOutside(owed, call) => drop(tokio::spawn(owed.await_from(application.call_outside(call)))),
+                Job::Respond(reply, response) => reply.send(response),
+                Job::CallOutside(owed, call) => drop(tokio::spawn(owed.await_from(answer(application.clone(), call)))),
             }
         }
     }
 }
 
-/// Posts its answer when dropped, so that a call that panics is answered too: as unclear.
+async fn answer(application: Arc<Application>, call: OutsideCall) -> Option<Bytes> {
+    let (effect, step) = (call.effect, call.step);
+    application.call_outside(call).await.unwrap_or_else(|failure| {
+        tracing::error!("the outcome of `{}` is unclear, in {step:?}: {failure}", application.name_of(effect));
+        None
+    })
+}
+
+/// Posts its answer when dropped, so that a call that is cut short is answered too: as unclear.
 pub struct OwedAnswer {
     mailboxes: Mailboxes,
     thread: ThreadId,

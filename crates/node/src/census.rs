@@ -1,9 +1,8 @@
 //! Gathers every node's counters.
 
 use tidewater_protocol::{Micros, NodeId, SECOND};
-use tokio::sync::oneshot;
 
-use crate::Counters;
+use crate::{Counters, reply};
 
 const TIMEOUT: Micros = SECOND;
 
@@ -13,7 +12,7 @@ pub type Tally = Vec<Option<Counters>>;
 /// One round of asking. Whoever asks while it is under way shares its result.
 pub struct Census {
     tally: Tally,
-    askers: Vec<oneshot::Sender<Tally>>,
+    askers: Vec<reply::Sender<Tally>>,
     /// When to answer with what has come in.
     pub deadline: Micros,
 }
@@ -23,7 +22,7 @@ impl Census {
         Census { tally: vec![None; nodes], askers: vec![], deadline: now + TIMEOUT }
     }
 
-    pub fn add_asker(&mut self, asker: oneshot::Sender<Tally>) {
+    pub fn add_asker(&mut self, asker: reply::Sender<Tally>) {
         self.askers.push(asker);
     }
 
@@ -36,7 +35,7 @@ impl Census {
 
     pub fn finish(self) {
         for asker in self.askers {
-            asker.send(self.tally.clone()).ok();
+            asker.send(self.tally.clone());
         }
     }
 }

@@ -3,13 +3,12 @@
 use std::{sync::Arc, time::Instant};
 
 use tidewater_protocol::{NodeId, Request, Response, Router, ShardRequest, ThreadId, Unavailable};
-use tokio::sync::oneshot;
 
 use crate::{
     Counters, Shape,
     async_side::Reply,
     mailbox::{Envelope, ForMain, Mailboxes},
-    run_queue,
+    reply, run_queue,
     shape::Shapes,
     shedding::Shedding,
 };
@@ -67,8 +66,8 @@ impl Handle {
         self.ask(|reply| ForMain::Restart(nodes, reply)).await
     }
 
-    async fn ask<T>(&self, envelope: impl FnOnce(oneshot::Sender<T>) -> ForMain) -> Result<T, Unavailable> {
-        let (reply, answer) = oneshot::channel();
+    async fn ask<T>(&self, envelope: impl FnOnce(reply::Sender<T>) -> ForMain) -> Result<T, Unavailable> {
+        let (reply, answer) = reply::channel();
         self.0.mailboxes.of(ThreadId::MAIN).ask(Envelope::ForMain(envelope(reply)))?;
         answer.await.map_err(|_| Unavailable::NodeDown)
     }

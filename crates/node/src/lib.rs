@@ -27,6 +27,7 @@ mod injected_faults;
 mod links;
 mod mailbox;
 mod poller;
+mod reply;
 mod resting;
 mod run_queue;
 mod shape;

@@ -8,9 +8,8 @@ use std::sync::{
 use parking_lot::Mutex;
 use tidewater_protocol::{Input, NodeId, Output, Request, ThreadId, Unavailable};
 use tidewater_storage::Wake;
-use tokio::sync::oneshot;
 
-use crate::{Shape, async_side::Reply, census::Tally, driver::Fault};
+use crate::{Shape, async_side::Reply, census::Tally, driver::Fault, reply};
 
 /// Clients' requests are refused at once while this many envelopes wait.
 const ROOM_FOR_REQUESTS: usize = 16_384;
@@ -28,9 +27,9 @@ pub enum ForMain {
     /// Of another thread, for the links or the disk.
     Output(Output),
     Failed(Fault),
-    Census(oneshot::Sender<Tally>),
-    Adopt(Box<Shape>, oneshot::Sender<()>),
-    Restart(Vec<(NodeId, u64)>, oneshot::Sender<()>),
+    Census(reply::Sender<Tally>),
+    Adopt(Box<Shape>, reply::Sender<()>),
+    Restart(Vec<(NodeId, u64)>, reply::Sender<()>),
 }
 
 /// One for each shard thread, by its id.

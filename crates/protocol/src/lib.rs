@@ -15,6 +15,7 @@
 //!
 //! All of them share one `context`, and speak in [`message`]s. `host`, `request` and `event` are what else goes in and
 //! out. `codec` encodes all of those, and [`value`] the application's own values inside them.
+//! Every call into the application's code goes through the [`door`].
 //! Beside them, `itinerary` leads a scan through the shards, `backup` copies them all, `tallies` and `timeline` keep
 //! figures for operators, and `trace` tells the simulator what happened.
 //!
@@ -28,6 +29,7 @@ mod changed_rows;
 pub mod codec;
 mod context;
 mod coordinator;
+pub mod door;
 mod event;
 mod health;
 mod host;

@@ -11,14 +11,16 @@ use std::{
     time::Duration,
 };
 
+use axum::response::IntoResponse;
 use hyper::service::{Service, service_fn};
 use signal_hook::consts::SIGTERM;
 use tidewater_node::{ClusterKey, Departure, Host, NodeConfig};
+use tidewater_protocol::door::Guarded;
 
 use crate::{
     Application, Client, Error, NodeId,
     cluster::{Certificates, Folder, PidFile, Place, Plan},
-    http::{Ingress, Request, Routes, Token, operator},
+    http::{Ingress, Problem, Request, Routes, StatusCode, Token, operator},
     telemetry::{self, Tracer},
 };
 
@@ -117,5 +119,11 @@ async fn answer<R: Routes>(
     if operator::owns(request.uri().path()) {
         return Ok(operator.answer(request).await);
     }
-    Ok(telemetry::observe(request, |request| application.answer(request)).await)
+    let answer = |request| async {
+        Guarded::new(async { application.answer(request).await }).await.unwrap_or_else(|panic| {
+            let detail = format!("the route {panic}; what it had asked of the cluster may have been done");
+            Problem::new(StatusCode::INTERNAL_SERVER_ERROR, detail).into_response()
+        })
+    };
+    Ok(telemetry::observe(request, answer).await)
 }

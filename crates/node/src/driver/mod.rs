@@ -10,7 +10,6 @@ use tidewater_protocol::{
     Boot, Input, Message, Micros, Node, NodeId, Output, Recovered, StoreError, ThreadId, codec, message::LONGEST_WAIT,
 };
 use tidewater_storage::{Disk, DiskError};
-use tokio::sync::oneshot;
 
 pub use self::leaving::Departure;
 use self::leaving::Leaving;
@@ -22,6 +21,7 @@ use crate::{
     links::{Heard, Links},
     mailbox::ForMain,
     poller::Ready,
+    reply,
     resting::Rests,
     shards::Shards,
     warming::{Warming, keep_memory_small, keep_memory_warm},
@@ -230,11 +230,11 @@ impl<'host> Driver<'host> {
                     self.adopt(now, *shape)?;
                     // The coordinator's replies would reach every node within a second. New nodes find them all ready.
                     self.send_to_all_others(&Frame::Hello);
-                    reply.send(()).ok();
+                    reply.send(());
                 }
                 ForMain::Restart(nodes, reply) => {
                     nodes.into_iter().for_each(|(node, started)| self.restart(now, node, started));
-                    reply.send(()).ok();
+                    reply.send(());
                 }
             }
         }
@@ -246,7 +246,7 @@ impl<'host> Driver<'host> {
         self.host.counters.snapshot(self.host.mailboxes())
     }
 
-    fn join_census(&mut self, now: Micros, reply: oneshot::Sender<Tally>) {
+    fn join_census(&mut self, now: Micros, reply: reply::Sender<Tally>) {
         if self.census.is_none() {
             self.send_to_all_others(&Frame::AskCounters);
         }

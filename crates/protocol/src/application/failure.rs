@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Value, value};
+use crate::{Value, door::Guarded, value};
 
 /// A reason goes into journals, endings and listings, and often quotes a value of any size.
 const REASON_BYTES: usize = 4 << 10;
@@ -26,6 +26,7 @@ enum Kind {
     OverLimit,
     InDoubt,
     Killed,
+    DefectAfterCall,
 }
 
 impl Failure {
@@ -52,7 +53,7 @@ impl Failure {
     /// Whether the code is at fault: it panicked, was given a value of another type, or made one that cannot be
     /// encoded.
     pub fn is_defect(&self) -> bool {
-        self.kind == Kind::Defect
+        matches!(self.kind, Kind::Defect | Kind::DefectAfterCall)
     }
 
     /// Whether the same step may succeed if it is tried again.
@@ -70,9 +71,9 @@ impl Failure {
         self.kind == Kind::OverLimit
     }
 
-    /// Whether an effect gave up on an outside that may have acted all the same.
+    /// Whether an effect's outside may have acted all the same: the effect gave up, or its answer met a defect.
     pub fn is_in_doubt(&self) -> bool {
-        self.kind == Kind::InDoubt
+        matches!(self.kind, Kind::InDoubt | Kind::DefectAfterCall)
     }
 
     /// Whether an operator killed the workflow, or a child of it. The reason says what was left behind.
@@ -100,9 +101,13 @@ impl Failure {
         Failure { kind: Kind::Defect, ..Failure::new(reason) }
     }
 
-    pub(crate) fn from_panic(panic: &(dyn std::any::Any + Send)) -> Failure {
-        let text = panic.downcast_ref::<&str>().copied().or_else(|| panic.downcast_ref::<String>().map(String::as_str));
-        Failure::defect(format!("panicked: {}", text.unwrap_or("no message")))
+    /// Too late to say that the step did not happen.
+    pub(crate) fn after_call(self) -> Failure {
+        if self.kind != Kind::Defect {
+            return self;
+        }
+        let reason = format!("the outside has answered, and may have acted, but that cannot be recorded: {self}");
+        Failure { kind: Kind::DefectAfterCall, ..Failure::new(reason) }
     }
 
     pub(crate) fn keeps_writes(&self) -> bool {
@@ -119,6 +124,11 @@ pub(crate) fn shorten(text: String, most_bytes: usize) -> String {
 
 pub(crate) fn encode<T: Value>(value: &T) -> Result<Bytes, Failure> {
     value::encode(value).map_err(|error| Failure::defect(error.to_string()))
+}
+
+/// For what the application's code returns, which may panic both in being encoded and in being dropped.
+pub(crate) fn encode_and_drop<T: Value>(value: T) -> Result<Bytes, Failure> {
+    Guarded::new(value).with(encode)?
 }
 
 pub(crate) fn decode<T: Value>(bytes: &[u8]) -> Result<T, Failure> {

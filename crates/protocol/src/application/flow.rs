@@ -3,7 +3,6 @@
 use std::{
     cell::{Ref, RefCell, RefMut},
     future::poll_fn,
-    panic::{AssertUnwindSafe, catch_unwind},
     pin::Pin,
     rc::Rc,
     sync::Arc,
@@ -25,6 +24,7 @@ use super::{
 };
 use crate::{
     HandlerId, Layout, Outcome, ShardId,
+    door::Guarded,
     message::{ChainResult, Hop, Hops},
 };
 
@@ -50,7 +50,7 @@ pub(super) struct Exchange {
     /// Most workflows await one thing at a time.
     commands: SmallVec<[(u32, Command); 1]>,
     results: SmallVec<[(u32, ChainResult); 1]>,
-    wakers: Vec<(u32, Waker)>,
+    wakers: Vec<(u32, KeptWaker)>,
     pub debts: Debts,
     pub inbox: Inbox,
     pub patches: Patches,
@@ -128,8 +128,25 @@ impl Flow {
             return Poll::Ready(exchange.results.swap_remove(found).1);
         }
         exchange.wakers.retain(|(at, _)| *at != position);
-        exchange.wakers.push((position, context.waker().clone()));
+        exchange.wakers.push((position, KeptWaker::of(context)));
         Poll::Pending
+    }
+}
+
+/// A workflow's own combinators may poll with wakers of their own.
+pub(super) struct KeptWaker(Guarded<Waker>);
+
+impl KeptWaker {
+    pub fn of(context: &Context) -> KeptWaker {
+        KeptWaker(Guarded::new(context.waker().clone()))
+    }
+
+    pub fn will_wake(&self, context: &Context) -> bool {
+        self.0.with(|waker| waker.will_wake(context.waker())) == Ok(true)
+    }
+
+    fn wake(self) -> Result<(), Failure> {
+        self.0.consume(Waker::wake)
     }
 }
 
@@ -139,14 +156,16 @@ pub(super) type WorkflowFuture = Pin<Box<dyn Future<Output = Outcome>>>;
 pub(crate) struct Execution {
     flow: Flow,
     /// `None` once the code has returned.
-    future: Option<WorkflowFuture>,
+    future: Option<Guarded<WorkflowFuture>>,
+    /// Of a waker, since the code last ran.
+    panic: Option<Failure>,
 }
 
 impl Execution {
     pub(super) fn new(id: &str, layout: Arc<Layout>, begin: impl FnOnce(Flow) -> WorkflowFuture) -> Execution {
         let shared = Rc::new(Shared { id: id.into(), layout, exchange: RefCell::default() });
         let flow = Flow { shared, is_shielded: false };
-        Execution { future: Some(begin(flow.clone())), flow }
+        Execution { future: Some(Guarded::new(begin(flow.clone()))), flow, panic: None }
     }
 
     pub fn deliver(&mut self, position: u32, result: ChainResult) {
@@ -157,19 +176,28 @@ impl Execution {
         exchange.results.push((position, result));
         let waker = exchange.wakers.extract_if(.., |(at, _)| *at == position).next();
         drop(exchange);
-        waker.into_iter().for_each(|(_, waker)| waker.wake());
-        next_in_turn.into_iter().for_each(Waker::wake);
+        self.wake(waker.map(|(_, waker)| waker).into_iter().chain(next_in_turn));
     }
 
     /// Says whether the code could have been waiting for it.
     pub fn witness(&mut self, occurrence: &Occurrence) -> bool {
         let mut exchange = self.flow.exchange();
+        let mut woken = vec![];
         if matches!(occurrence, Occurrence::Cancelled { .. }) {
             // A wait for a child must pass this on.
-            exchange.wakers.drain(..).for_each(|(_, waker)| waker.wake());
+            woken.extend(exchange.wakers.drain(..).map(|(_, waker)| waker));
         }
         exchange.usage.add_line(occurrence.size());
-        exchange.inbox.deliver(occurrence)
+        let fits = exchange.inbox.deliver(occurrence, &mut woken);
+        drop(exchange);
+        self.wake(woken);
+        fits
+    }
+
+    fn wake(&mut self, wakers: impl IntoIterator<Item = KeptWaker>) {
+        if let Err(panic) = wakers.into_iter().try_for_each(KeptWaker::wake) {
+            self.panic = Some(panic);
+        }
     }
 
     pub fn owed_undos(&self) -> Vec<HandlerId> {
@@ -191,17 +219,11 @@ impl Execution {
     /// Runs the code as far as it can go, and gives its outcome if it returned just now. An error is a panic.
     pub fn advance(&mut self) -> Result<Option<Outcome>, Failure> {
         let Some(future) = &mut self.future else { return Ok(None) };
-        match catch_unwind(AssertUnwindSafe(|| future.as_mut().poll(&mut Context::from_waker(Waker::noop())))) {
-            Ok(Poll::Pending) => Ok(None),
-            Ok(Poll::Ready(outcome)) => {
-                self.future = None;
-                Ok(Some(outcome))
-            }
-            Err(panic) => {
-                self.future = None;
-                Err(Failure::from_panic(&*panic))
-            }
-        }
+        let mut context = Context::from_waker(Waker::noop());
+        let polled = self.panic.take().map_or_else(|| Pin::new(future).poll(&mut context), |it| Poll::Ready(Err(it)));
+        let Poll::Ready(ending) = polled else { return Ok(None) };
+        self.future = None;
+        ending.map(Some)
     }
 
     pub fn take_commands(&mut self) -> SmallVec<[(u32, Command); 1]> {

@@ -8,13 +8,16 @@ use std::{
     fmt,
     future::poll_fn,
     mem::discriminant,
-    task::{Poll, Waker},
+    task::Poll,
 };
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Failure, Flow, flow::Exchange};
+use super::{
+    Failure, Flow,
+    flow::{Exchange, KeptWaker},
+};
 use crate::{StepId, WallTime};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,37 +77,37 @@ pub(crate) struct Inbox {
 struct Waiting {
     awaitable: Awaitable,
     granted: Option<u64>,
-    waker: Option<Waker>,
+    waker: Option<KeptWaker>,
 }
 
 impl Inbox {
-    /// Says whether the code could have been waiting for it.
-    pub fn deliver(&mut self, occurrence: &Occurrence) -> bool {
+    /// Says whether the code could have been waiting for it, and adds the wakers of those that were.
+    pub(super) fn deliver(&mut self, occurrence: &Occurrence, woken: &mut Vec<KeptWaker>) -> bool {
         match occurrence {
             Occurrence::Granted { number, awaitable, value } => {
                 let fits =
                     |it: &&mut Waiting| it.granted.is_none() && discriminant(&it.awaitable) == discriminant(awaitable);
                 let Some(waiting) = self.awaitables.get_mut(number).filter(fits) else { return false };
                 waiting.granted = Some(*value);
-                waiting.waker.take().into_iter().for_each(Waker::wake);
+                woken.extend(waiting.waker.take());
             }
             Occurrence::Signal { name, id, value } => {
                 self.signal_ids.insert(id.clone());
                 self.unread.push_back((name.clone(), value.clone()));
-                self.wake(|awaitable| matches!(awaitable, Awaitable::Signal(awaited) if awaited == name));
+                self.wake(woken, |awaitable| matches!(awaitable, Awaitable::Signal(awaited) if awaited == name));
             }
             Occurrence::Cancelled { .. } => {
                 self.is_cancelled = true;
-                self.wake(|_| true);
+                self.wake(woken, |_| true);
             }
             Occurrence::Patched { .. } => {}
         }
         true
     }
 
-    fn wake(&mut self, wanted: impl Fn(&Awaitable) -> bool) {
-        let woken = self.awaitables.values_mut().filter(|waiting| wanted(&waiting.awaitable));
-        woken.filter_map(|waiting| waiting.waker.take()).for_each(Waker::wake);
+    fn wake(&mut self, woken: &mut Vec<KeptWaker>, wanted: impl Fn(&Awaitable) -> bool) {
+        let waiting = self.awaitables.values_mut().filter(|waiting| wanted(&waiting.awaitable));
+        woken.extend(waiting.filter_map(|waiting| waiting.waker.take()));
     }
 
     pub fn open_awaitables(&self) -> impl Iterator<Item = (u32, &Awaitable)> {
@@ -162,7 +165,7 @@ impl Flow {
             self.check_cancelled()?;
             let inbox = &mut self.exchange().inbox;
             let waiting = inbox.awaitables.get_mut(&guard.1).expect("it stays until its future is dropped");
-            waiting.waker = Some(context.waker().clone());
+            waiting.waker = Some(KeptWaker::of(context));
             let granted = waiting.granted;
             take(inbox, granted).map_or(Poll::Pending, |value| Poll::Ready(Ok(value)))
         })

@@ -7,12 +7,13 @@
 use std::{
     future::{pending, poll_fn},
     pin::pin,
-    task::{Poll, Waker},
+    task::Poll,
 };
 
 use smallvec::SmallVec;
 
-use super::{Failure, Flow};
+use super::{Failure, Flow, flow::KeptWaker};
+use crate::door::{self, Guarded};
 
 /// Any input or output, and all that one step writes and returns. It keeps each message and log entry small.
 pub const VALUE_BYTES: usize = 1 << 20;
@@ -48,7 +49,7 @@ pub(crate) struct Usage {
     sent_bytes: usize,
     /// The positions of the chains that are not back yet.
     under_way: SmallVec<[u32; 4]>,
-    waiting_for_turn: Vec<Waker>,
+    waiting_for_turn: Vec<KeptWaker>,
     breach: Option<Failure>,
     is_code_gone: bool,
 }
@@ -103,7 +104,7 @@ impl Usage {
     }
 
     /// Gives the wakers of the chains that may go now. Waking them for every result would take quadratic time.
-    pub(super) fn chain_returned(&mut self, position: u32) -> Vec<Waker> {
+    pub(super) fn chain_returned(&mut self, position: u32) -> Vec<KeptWaker> {
         self.under_way.retain(|other| *other != position);
         if self.under_way.len() <= CHAINS_UNDER_WAY / 2 { std::mem::take(&mut self.waiting_for_turn) } else { vec![] }
     }
@@ -123,9 +124,9 @@ impl Usage {
 impl Flow {
     /// Runs a workflow's code until it returns, or has gone past a limit.
     pub(super) async fn within_limits<T>(&self, code: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
-        let mut code = pin!(code);
+        let mut code = pin!(Guarded::new(code));
         let result = poll_fn(|context| {
-            let polled = code.as_mut().poll(context);
+            let polled = code.as_mut().poll(context).map(|ending| ending.unwrap_or_else(door::pass_on));
             let usage = &self.exchange().usage;
             match &usage.breach {
                 Some(breach) if polled.is_ready() || usage.must_stop() => Poll::Ready(Err(breach.clone())),
@@ -144,8 +145,8 @@ impl Flow {
             if usage.under_way.len() < CHAINS_UNDER_WAY {
                 return Poll::Ready(());
             }
-            if !usage.waiting_for_turn.last().is_some_and(|last| last.will_wake(context.waker())) {
-                usage.waiting_for_turn.push(context.waker().clone());
+            if !usage.waiting_for_turn.last().is_some_and(|last| last.will_wake(context)) {
+                usage.waiting_for_turn.push(KeptWaker::of(context));
             }
             Poll::Pending
         })

@@ -1,11 +1,8 @@
 //! An application's code, gathered under ids with its types erased.
+//!
+//! Bytes go in, and bytes or a failure come out. All of it is behind the [`door`].
 
-use std::{
-    future::ready,
-    panic::{AssertUnwindSafe, catch_unwind},
-    pin::Pin,
-    sync::Arc,
-};
+use std::{future::ready, pin::Pin, sync::Arc};
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -14,16 +11,21 @@ use serde::{Deserialize, Serialize};
 use super::{
     CallLimits, Effect, Execution, Failure, Flow, Handler, Idempotent, Outside, State, Unclear, Value, Workflow,
     check_size,
-    failure::{decode, encode},
+    failure::{decode, encode, encode_and_drop},
     flow::WorkflowFuture,
 };
-use crate::{HandlerId, Layout, Outcome, OutsideCall, OutsideKind, value};
+use crate::{
+    HandlerId, Layout, Outcome, OutsideCall, OutsideKind,
+    door::{self, Guarded},
+    value,
+};
 
-type OutsideFuture = Pin<Box<dyn Future<Output = Option<Bytes>> + Send>>;
+type OutsideFuture = Pin<Box<dyn Future<Output = Result<Option<Bytes>, Failure>> + Send>>;
 /// Takes the step's input and, for an effect, the outside's answer.
 type RunStep = Box<dyn Fn(&mut State, &[u8], &[u8]) -> Outcome + Send + Sync>;
 type CallOutside = Box<dyn Fn(OutsideCall) -> OutsideFuture + Send + Sync>;
 type BeginWorkflow = Box<dyn Fn(Flow, Bytes) -> WorkflowFuture + Send + Sync>;
+type ReadInput = fn(&[u8]) -> Result<(), Failure>;
 type SameInput = fn(&[u8], &[u8]) -> bool;
 
 /// How a build carries out a step.
@@ -38,7 +40,7 @@ pub enum StepKind {
 
 enum Code {
     Handler(RunStep),
-    Effect(RunStep, CallOutside),
+    Effect(RunStep, CallOutside, ReadInput),
     Workflow(BeginWorkflow, SameInput),
 }
 
@@ -46,7 +48,7 @@ struct Registered {
     service: &'static str,
     name: &'static str,
     kind: StepKind,
-    code: Code,
+    code: Guarded<Code>,
 }
 
 /// All of an application's handlers, effects and workflows. Every node runs the same one.
@@ -66,7 +68,7 @@ impl Application {
     /// Adds a handler, and with it its service.
     pub fn handler<Input: Value, Output: Value>(self, handler: &Handler<Input, Output>) -> Self {
         let run = handler.run;
-        let run: RunStep = Box::new(move |state, input, _| encode(&run(state, decode(input)?)?));
+        let run: RunStep = Box::new(move |state, input, _| encode_and_drop(run(state, decode(input)?)?));
         self.register(handler.service, handler.name, StepKind::Handler, Code::Handler(run))
     }
 
@@ -112,17 +114,21 @@ impl Application {
         Calling: Future<Output = Result<Answer, Unclear>> + Send + 'static,
     {
         let record = effect.record;
-        let run: RunStep =
-            Box::new(move |state, input, answer| encode(&record(state, decode(input)?, decode_answer(answer)?)?));
+        let run: RunStep = Box::new(move |state, input, answer| {
+            let (input, answer) = (Guarded::new(decode(input)?), decode_answer(answer)?);
+            encode_and_drop(input.consume(|input| record(state, input, answer))??)
+        });
         let call: CallOutside = Box::new(move |call| {
             let calling = match decode(&call.input) {
                 Ok(input) => outside(call, input),
-                // A first call that is not made can fail. One that may have been made waits for a build that reads it.
-                Err(why) => return Box::pin(ready((call.kind == OutsideKind::Call).then(|| no_answer(why)))),
+                Err(why) => return Box::pin(ready(Err(why))),
             };
-            Box::pin(async move { calling.await.ok().map(|answer| encode(&answer).unwrap_or_else(no_answer)) })
+            Box::pin(
+                async move { Ok(calling.await.ok().map(|answer| encode_and_drop(answer).unwrap_or_else(no_answer))) },
+            )
         });
-        self.register(effect.service, effect.name, kind, Code::Effect(run, call))
+        let read: ReadInput = |input| decode::<Input>(input).map(drop);
+        self.register(effect.service, effect.name, kind, Code::Effect(run, call, read))
     }
 
     /// Gives a workflow its code: an `async fn(Flow, Input) -> Result<Output, Failure>`.
@@ -137,7 +143,7 @@ impl Application {
         let begin: BeginWorkflow = Box::new(move |flow, input| {
             Box::pin(async move {
                 let outcome = flow.within_limits(code(flow.clone(), decode(&input)?)).await.and_then(|output| {
-                    let output = encode(&output)?;
+                    let output = Guarded::new(output).with(encode).unwrap_or_else(door::pass_on)?;
                     check_size("the workflow's output", output.len()).map(|()| output)
                 });
                 if outcome.is_err() {
@@ -151,7 +157,7 @@ impl Application {
     }
 
     fn register(mut self, service: &'static str, name: &'static str, kind: StepKind, code: Code) -> Self {
-        let registered = Registered { service, name, kind, code };
+        let registered = Registered { service, name, kind, code: Guarded::new(code) };
         if let Some(other) = self.registered.insert(HandlerId::of(service, name), registered) {
             panic!("`{service}/{name}` has the same id as `{}/{}`; rename one", other.service, other.name);
         }
@@ -168,7 +174,7 @@ impl Application {
 
     /// Whether any workflow has its home in this service.
     pub fn runs_workflows(&self, service: &str) -> bool {
-        self.registered.values().any(|found| found.service == service && matches!(found.code, Code::Workflow(..)))
+        self.registered.values().any(|found| found.service == service && found.kind == StepKind::Workflow)
     }
 
     pub(crate) fn workflows_of(&self, service: &str) -> Vec<String> {
@@ -184,16 +190,23 @@ impl Application {
         }
     }
 
-    /// Makes the outside call that a node asked for. `None` means that its outcome is unclear.
-    pub fn call_outside(&self, call: OutsideCall) -> impl Future<Output = Option<Bytes>> + Send + use<> {
-        match self.code(call.effect) {
-            Some(Code::Effect(_, outside)) => outside(call),
-            _ => Box::pin(ready(None)),
-        }
+    /// Makes the outside call that a node asked for. Without an answer its outcome is unclear, even if the code failed:
+    /// this call may have left by then, or an earlier one.
+    pub fn call_outside(
+        &self,
+        call: OutsideCall,
+    ) -> impl Future<Output = Result<Option<Bytes>, Failure>> + Send + use<> {
+        let calling = self.enter(call.effect, |code| match code {
+            Code::Effect(_, outside, _) => Some(Guarded::new(outside(call))),
+            _ => None,
+        });
+        async move { calling?.await? }
     }
 
-    fn code(&self, id: HandlerId) -> Option<&Code> {
-        self.registered.get(&id).map(|found| &found.code)
+    /// The only way to the code. `entry` gives `None` if that is of another kind.
+    fn enter<T>(&self, id: HandlerId, entry: impl FnOnce(&Code) -> Option<T>) -> Result<T, Failure> {
+        let entered = self.registered.get(&id).map(|found| found.code.with(entry)).transpose()?;
+        entered.flatten().ok_or_else(|| Failure::defect(format!("this build has no {}", self.name_of(id))))
     }
 
     /// `None` if this build lacks it.
@@ -202,7 +215,7 @@ impl Application {
     }
 
     pub(crate) fn is_effect(&self, id: HandlerId) -> bool {
-        matches!(self.code(id), Some(Code::Effect(..)))
+        matches!(self.kind_of(id), Some(StepKind::AtMostOnce | StepKind::Idempotent))
     }
 
     pub(crate) fn call_limits(&self, effect: HandlerId) -> CallLimits {
@@ -210,29 +223,35 @@ impl Application {
     }
 
     pub(crate) fn is_workflow(&self, id: HandlerId) -> bool {
-        matches!(self.code(id), Some(Code::Workflow(..)))
+        self.kind_of(id) == Some(StepKind::Workflow)
     }
 
     pub(crate) fn run_step(&self, id: HandlerId, state: &mut State, input: &[u8], answer: &[u8]) -> Outcome {
-        let Some(Code::Handler(run) | Code::Effect(run, _)) = self.code(id) else {
-            return Err(Failure::defect(format!("this build has no {}", self.name_of(id))));
-        };
-        catch_unwind(AssertUnwindSafe(|| run(state, input, answer)))
-            .unwrap_or_else(|panic| Err(Failure::from_panic(&*panic)))
+        let outcome = self.enter(id, |code| match code {
+            Code::Handler(run) | Code::Effect(run, ..) => Some(run(state, input, answer)),
+            Code::Workflow(..) => None,
+        });
+        outcome.flatten().map_err(|failure| if self.is_effect(id) { failure.after_call() } else { failure })
+    }
+
+    /// Whether the effect's outside could be given this input.
+    pub(crate) fn check_input(&self, effect: HandlerId, input: &[u8]) -> Result<(), Failure> {
+        self.enter(effect, |code| if let Code::Effect(.., read) = code { Some(read(input)) } else { None })?
     }
 
     /// Whether the workflow's code would be given the same by both inputs.
     pub(crate) fn is_same_input(&self, workflow: HandlerId, left: &[u8], right: &[u8]) -> bool {
-        let same = match self.code(workflow) {
-            Some(Code::Workflow(_, same)) => *same,
-            _ => value::same,
-        };
-        catch_unwind(|| same(left, right)).unwrap_or(false)
+        self.enter(workflow, |code| if let Code::Workflow(_, same) = code { Some(same(left, right)) } else { None })
+            .unwrap_or_else(|_| value::same(left, right))
     }
 
+    /// None of the workflow's own code runs yet.
     pub(crate) fn begin(&self, workflow: HandlerId, id: &str, input: Bytes, layout: &Arc<Layout>) -> Option<Execution> {
-        let Code::Workflow(begin, _) = self.code(workflow)? else { return None };
-        Some(Execution::new(id, layout.clone(), |flow| begin(flow, input)))
+        let execution = self.enter(workflow, |code| match code {
+            Code::Workflow(begin, _) => Some(Execution::new(id, layout.clone(), |flow| begin(flow, input))),
+            _ => None,
+        });
+        execution.ok()
     }
 }
 

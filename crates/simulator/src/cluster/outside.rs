@@ -64,7 +64,7 @@ impl Cluster {
         };
         if let Some((boot_id, ticket)) = caller {
             let at = self.now + self.dice.within(1..=self.conditions.outside_time);
-            self.agenda.add(at, Due::Input(boot_id, Input::OutsideAnswered { ticket, answer }));
+            self.agenda.add(at, Due::Input(boot_id, Input::OutsideAnswered { ticket, answer: answer.unwrap_or(None) }));
         }
     }
 }

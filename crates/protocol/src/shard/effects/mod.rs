@@ -122,6 +122,10 @@ impl Effects {
             let unsaved = trail.tag.clone();
             return executor.park(chain, unsaved, context);
         }
+        // Now is the last time at which the step can simply fail. With an intent, it would need the outside's word.
+        if let (Err(failure), false) = (context.application.check_input(handler, &chain.input), trail.is_in_doubt) {
+            return executor.refuse_step(chain, failure, context);
+        }
         let dedup = DedupRecord::Intent { handler, kind, input: chain.input.clone() };
         let writes = smallvec![Write::Remember { position: step.position, dedup }];
         let (tag, slot) = (trail.tag.clone(), next_hop(&chain).slot);

@@ -48,8 +48,9 @@ impl Tls {
     pub fn new(authority: &str, certificate: &str, key: &str, address: IpAddr) -> Result<Tls, TlsError> {
         let provider = cryptography();
         let (chain, key) = (certificates(certificate)?, PrivateKeyDer::from_pem_slice(key.as_bytes())?);
-        verify_server_name(&ParsedCertificate::try_from(&chain[0])?, &address.into())
-            .map_err(|_| TlsError::WrongAddress(address))?;
+        if !is_for(&chain[0], address) {
+            return Err(TlsError::WrongAddress(address));
+        }
         let mut roots = RootCertStore::empty();
         certificates(authority)?.into_iter().try_for_each(|root| roots.add(root))?;
         let roots = Arc::new(roots);
@@ -73,6 +74,10 @@ impl Tls {
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds with a C compiler alone")]
 pub fn cryptography() -> Arc<CryptoProvider> {
     Arc::new(ring::default_provider())
+}
+
+pub(crate) fn is_for(certificate: &CertificateDer, address: IpAddr) -> bool {
+    ParsedCertificate::try_from(certificate).is_ok_and(|parsed| verify_server_name(&parsed, &address.into()).is_ok())
 }
 
 /// At least one.

@@ -4,6 +4,11 @@
 //! recorded proof is of no use on another connection. With TLS all of this happens inside it; without,
 //! what follows is neither encrypted nor signed.
 
+use std::{
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+};
+
 use tidewater_protocol::{Layout, NodeId, codec};
 
 use crate::ClusterKey;
@@ -29,6 +34,8 @@ pub enum Refusal {
     OtherGrowth,
     #[error("it says that it is node {}, which does not belong at that address; check the cluster file, and that `grow` has been run", .0.0)]
     WrongNode(NodeId),
+    #[error("it says that it is node {}, and its certificate is not for that node's address, {}; give every machine the same cluster file, and its own certificate", .0.0, .1)]
+    WrongCertificate(NodeId, IpAddr),
     #[error("it does not hold this cluster's secret; copy the same secret file to every machine")]
     WrongSecret,
     #[error("TLS failed ({0}); check that all machines agree on TLS, and have certificates from one authority")]
@@ -39,7 +46,8 @@ pub enum Refusal {
 pub struct Identity {
     pub node: NodeId,
     pub key: ClusterKey,
-    pub nodes_in_cluster: usize,
+    /// Where each node of the cluster listens.
+    pub addresses: Arc<[SocketAddr]>,
     pub layout_version: LayoutVersion,
 }
 
@@ -57,6 +65,10 @@ impl LayoutVersion {
 }
 
 impl Identity {
+    pub fn address_of(&self, node: NodeId) -> SocketAddr {
+        self.addresses[usize::from(node.0)]
+    }
+
     fn cluster_hash(&self) -> [u8; blake3::OUT_LEN] {
         blake3::hash(self.key.cluster.as_bytes()).into()
     }
@@ -127,7 +139,7 @@ impl Handshake {
             && !digest.starts_with(&identity.layout_version.digest)
         {
             Err(Refusal::OtherGrowth)
-        } else if usize::from(peer.0) >= identity.nodes_in_cluster || self.dialled.is_some_and(|node| node != peer) {
+        } else if usize::from(peer.0) >= identity.addresses.len() || self.dialled.is_some_and(|node| node != peer) {
             Err(Refusal::WrongNode(peer))
         } else {
             Ok(peer)

@@ -161,6 +161,7 @@ impl Link {
             // Even a peer that is being refused gets this end's half, so that its log tells the reason too.
             let written = self.write_unsent();
             let Some(peer) = proved? else { return written.map(|()| bytes) };
+            self.session.iter().try_for_each(|session| session.check_peer_is(peer, identity))?;
             (self.peer, self.phase) = (Some(peer), Phase::Open);
         }
         let peer = self.peer.expect("the handshake has named the peer");

@@ -48,7 +48,6 @@ pub enum Heard<T> {
 
 pub struct Links<T> {
     identity: Identity,
-    addresses: Arc<[SocketAddr]>,
     /// The frame that brings a peer up to this version of the layout.
     preface: Vec<u8>,
     registry: Registry,
@@ -75,15 +74,9 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
         let mut listener = TcpListener::from_std(listener);
         registry.register(&mut listener, LISTENER, Interest::READABLE)?;
         Ok(Links {
-            identity: Identity {
-                node,
-                key,
-                nodes_in_cluster: addresses.len(),
-                layout_version: LayoutVersion::default(),
-            },
             preface: vec![],
             peers: addresses.iter().map(|_| Peer::default()).collect(),
-            addresses,
+            identity: Identity { node, key, addresses, layout_version: LayoutVersion::default() },
             registry,
             listener,
             links: Slab::new(),
@@ -98,10 +91,9 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
 
     /// From now on, a peer that is not known to have this shape is sent `preface` ahead of anything else.
     pub fn grow(&mut self, shape: &Shape, preface: &T) {
-        self.addresses = shape.places.iter().map(|place| place.listen).collect();
-        self.peers.resize_with(self.addresses.len(), Peer::default);
-        (self.identity.nodes_in_cluster, self.identity.layout_version) =
-            (self.peers.len(), LayoutVersion::of(&shape.layout));
+        self.identity.addresses = shape.places.iter().map(|place| place.listen).collect();
+        self.peers.resize_with(self.identity.addresses.len(), Peer::default);
+        self.identity.layout_version = LayoutVersion::of(&shape.layout);
         self.preface.clear();
         assert!(frame::append(preface, &mut self.preface), "the largest layout fits a frame");
     }
@@ -133,7 +125,7 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
         let Some(peer) = self.peers.get_mut(usize::from(to.0)) else { return };
         let queued = peer.outbox.len();
         let unsent = peer.sending_on.map_or(0, |id| self.links[id].unsent_bytes());
-        let address = self.addresses[usize::from(to.0)];
+        let address = self.identity.address_of(to);
         if queued + unsent >= BACKLOG_BYTES {
             if !std::mem::replace(&mut peer.is_backlogged, true) {
                 tracing::warn!(peer = %address, "dropping messages, since {BACKLOG_BYTES} bytes already wait for this peer");
@@ -231,8 +223,9 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
     }
 
     fn dial(&mut self, now: Micros, node: NodeId) {
-        let (source, index) = (self.addresses[usize::from(self.identity.node.0)].ip(), usize::from(node.0));
-        match socket::dial(source, self.addresses[index]).and_then(|stream| self.add(now, stream, Some(node))) {
+        let (source, index) = (self.identity.address_of(self.identity.node).ip(), usize::from(node.0));
+        match socket::dial(source, self.identity.address_of(node)).and_then(|stream| self.add(now, stream, Some(node)))
+        {
             Ok(id) => self.peers[index].dialling = Some(id),
             Err(error) => {
                 let why = Broken::from(error);
@@ -240,7 +233,7 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
                 if why.suggests_death() {
                     self.heard.push(Heard::Lost(node));
                 } else if self.may_warn(now) {
-                    tracing::warn!(peer = %self.addresses[index], "cannot dial: {why}");
+                    tracing::warn!(peer = %self.identity.address_of(node), "cannot dial: {why}");
                 }
             }
         }
@@ -267,7 +260,7 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
     fn add(&mut self, now: Micros, mut stream: TcpStream, dialled: Option<NodeId>) -> io::Result<LinkId> {
         socket::tune_link((&stream).into())?;
         self.registry.register(&mut stream, Token(self.links.vacant_key()), Interest::READABLE | Interest::WRITABLE)?;
-        let dialled = dialled.map(|node| (node, self.addresses[usize::from(node.0)].ip()));
+        let dialled = dialled.map(|node| (node, self.identity.address_of(node).ip()));
         let link = Link::new(stream, &self.identity, dialled, now);
         self.next_sweep = self.next_sweep.min(link.deadline());
         Ok(self.links.insert(link))

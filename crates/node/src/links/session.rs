@@ -7,9 +7,13 @@ use std::{
 
 use bytes::{BufMut, BytesMut};
 use rustls::{ClientConnection, Connection, ServerConnection};
+use tidewater_protocol::NodeId;
 
-use super::{Broken, handshake::Refusal};
-use crate::Tls;
+use super::{
+    Broken,
+    handshake::{Identity, Refusal},
+};
+use crate::{Tls, tls::is_for};
 
 pub struct Session(Connection);
 
@@ -24,6 +28,12 @@ impl Session {
         // The backlog of each peer is bounded already.
         connection.set_buffer_limit(None);
         Session(connection)
+    }
+
+    /// Every machine has the secret, so only its certificate shows that a peer is the node that it says it is.
+    pub fn check_peer_is(&self, node: NodeId, identity: &Identity) -> Result<(), Refusal> {
+        let (address, shown) = (identity.address_of(node).ip(), self.0.peer_certificates().and_then(<[_]>::first));
+        if shown.is_some_and(|it| is_for(it, address)) { Ok(()) } else { Err(Refusal::WrongCertificate(node, address)) }
     }
 
     /// Until the TLS handshake is over, `plain` is held back.

@@ -29,7 +29,11 @@ impl Authority {
 
 #[track_caller]
 fn assert_never_heard(dialler: ClusterKey, listener: ClusterKey) {
-    let mut ends = pair(dialler, listener);
+    assert_bob_never_hears(pair(dialler, listener));
+}
+
+#[track_caller]
+fn assert_bob_never_hears(mut ends: [End; 2]) {
     ends[0].say(BOB, "let me in");
     ends[0].turn();
     let is_over = |end: &End| end.counters.open_links == 0;
@@ -69,4 +73,29 @@ fn a_certificate_is_not_enough_and_serves_only_at_its_own_address() {
     let ours = Authority::new();
     assert_never_heard(ClusterKey { secret: [2; 32], ..ours.member() }, ours.member());
     assert_never_heard(ours.member(), ours.certify("127.0.0.9", &ours));
+}
+
+#[test]
+fn one_machines_certificate_cannot_claim_the_node_of_another() {
+    let ours = Authority::new();
+    assert_never_heard(ours.certify("127.0.0.9", &ours), ours.member());
+}
+
+#[test]
+fn a_node_that_growth_added_is_held_to_its_certificate_too() {
+    let ours = Authority::new();
+    let newcomer_and_bob = |certified_for| {
+        let [ann, mut bob] = pair(ours.member(), ours.member());
+        let addresses = [ann.address(), bob.address(), ann.address()];
+        let key = ours.certify(certified_for, &ours);
+        let mut newcomer =
+            End::new(NodeId(2), key, addresses.into(), socket::listen(([127, 0, 0, 1], 0).into()).unwrap());
+        [&mut newcomer, &mut bob].into_iter().for_each(|end| grow_to(end, "d", &addresses));
+        [newcomer, bob]
+    };
+    assert_bob_never_hears(newcomer_and_bob("127.0.0.9"));
+
+    let mut ends = newcomer_and_bob("127.0.0.1");
+    ends[0].say(BOB, "hello");
+    run_until(&mut ends, |[_, bob]| bob.heard == [from(NodeId(2), "hello")]);
 }

@@ -145,7 +145,7 @@ fn a_peer_that_stops_reading_costs_bounded_memory() {
 #[test]
 fn last_words_are_heard_before_the_loss_and_a_restarted_peer_is_reached_without_waiting() {
     let [ann, mut bob] = linked_pair();
-    let (addresses, port) = (bob.links.addresses.clone(), bob.address());
+    let (addresses, port) = (bob.links.identity.addresses.clone(), bob.address());
     bob.say(ANN, "dying");
     bob.turn();
     drop(bob);
@@ -259,9 +259,13 @@ fn a_garbled_or_oversized_frame_ends_the_link() {
 }
 
 fn grow(end: &mut End, new_machine: &str) {
+    grow_to(end, new_machine, &end.links.identity.addresses.clone());
+}
+
+fn grow_to(end: &mut End, new_machine: &str, addresses: &[SocketAddr]) {
     let first = Layout::plan(&["a", "b", "c"].map(String::from), &[]).unwrap();
     let layout = first.grown(&Growth { machines: vec![new_machine.into()], ..Growth::default() }).unwrap();
-    let places = end.links.addresses.iter().map(|&listen| Place { machine: String::new(), listen, ingress: None });
+    let places = addresses.iter().map(|&listen| Place { machine: String::new(), listen, ingress: None });
     end.links.grow(&Shape { layout, places: places.collect() }, &"the new shape".into());
 }
 

@@ -60,9 +60,9 @@ async fn overload(bench: &mut Bench<'_>, name: &str, arguments: &[&str], peak: f
 
 async fn is_refused_at(bench: &mut Bench<'_>, name: &str, arguments: &[&str], peak: f64, times: f64) -> Result<bool> {
     let span = BEFORE..BEFORE + bench.args.seconds.min(30 * SECOND);
-    let surge = Some(Surge { rate: times * peak, span: span.clone() });
+    let surges = vec![Surge { rate: times * peak, span: span.clone() }];
     let (cluster, arguments) = bench.start(arguments).await?;
-    let run = Run::prepare(&cluster.target, Plan { surge, ..plan(bench, peak / 2.0, &span) }).await?;
+    let run = Run::prepare(&cluster.target, Plan { surges, ..plan(bench, peak / 2.0, &span) }).await?;
     let report = run.measure().await?;
 
     let mut add = |what, value, unit, limit| bench.results.add(format!("{name}: {what}"), value, unit, limit);

@@ -51,6 +51,9 @@ pub struct LoadArgs {
     /// Seconds of the same load beforehand, which are checked but not measured
     #[arg(long, default_value = "2", value_parser = options::seconds)]
     warm_up: Duration,
+    /// Another rate for some seconds after the warm-up: a burst, or an overload. It may be given several times
+    #[arg(long, value_name = "RATE@FROM..UNTIL")]
+    surge: Vec<Surge>,
     /// Sending threads [default: one for each 10,000 checkouts a second, on all cores but one at most]
     #[arg(long)]
     threads: Option<std::num::NonZeroUsize>,
@@ -97,7 +100,9 @@ pub async fn load(args: LoadArgs) -> Result<()> {
         None => Target::attach(&args.dir, args.gateway_listen)?,
     };
     let part = args.part.unwrap_or(Part::WHOLE);
+    let own_share = |rate: f64| rate / f64::from(part.of);
     let plan = Plan {
+        surges: args.surge.into_iter().map(|surge| Surge { rate: own_share(surge.rate), ..surge }).collect(),
         run: args.run.unwrap_or_else(Recipe::fresh_run_name),
         warm_up: args.warm_up,
         threads: args.threads.map(usize::from),
@@ -108,7 +113,7 @@ pub async fn load(args: LoadArgs) -> Result<()> {
         retries: args.retries,
         mix: args.mix,
         part,
-        ..Plan::new(args.rate / f64::from(part.of), args.seconds)
+        ..Plan::new(own_share(args.rate), args.seconds)
     };
     let report = Run::prepare(&target, plan).await?.measure().await?;
     let presented = present(&report, args.json.as_deref());

@@ -53,6 +53,9 @@ pub struct Report {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Counts {
     pub sent: u64,
+    /// Not let in at their first attempt.
+    pub deferred: u64,
+    /// At their last attempt.
     pub refused: u64,
     pub unanswered: u64,
     pub confirmed: u64,
@@ -79,6 +82,10 @@ pub struct Bucket {
     pub admitted: Split<Percentiles>,
     pub rewound: u64,
     pub unresolved: u64,
+    /// Those that were not let in at their first attempt.
+    pub deferred: u64,
+    /// The answers that came in this time, whenever their checkouts were due.
+    pub answers: u64,
 }
 
 /// The figures of the checkouts that were due in some span of time.
@@ -113,6 +120,7 @@ impl Traffic {
 
             let counts = &mut tally.counts;
             counts.sent += 1;
+            counts.deferred += u64::from(self.timetable.admitted_after(number) != Some(Duration::ZERO));
             counts.refused += u64::from(reception == Reception::Refused);
             counts.unanswered += u64::from(reception == Reception::Unanswered);
             let Some(ending) = ending else { continue };
@@ -130,9 +138,14 @@ impl Traffic {
             let (to_gateway, to_reply) = (tally.to_gateway.percentiles(), tally.to_reply.percentiles());
             let unresolved = tally.counts.failed.get(&Reason::PaymentUnresolved).copied().unwrap_or(0);
             let (admitted, rewound) = (tally.admitted.percentiles(), tally.counts.rewound);
-            Bucket { at: offset.as_secs_f64(), to_gateway, to_reply, admitted, rewound, unresolved }
+            let (at, deferred) = (offset.as_secs_f64(), tally.counts.deferred);
+            Bucket { at, to_gateway, to_reply, admitted, rewound, unresolved, deferred, answers: 0 }
         };
-        offsets.map(bucket).collect()
+        let mut series: Vec<Bucket> = offsets.map(bucket).collect();
+        for offset in self.timetable.answer_times().filter_map(|time| time.checked_sub(span.start)) {
+            series.get_mut(offset.div_duration_f64(BUCKET) as usize).into_iter().for_each(|it| it.answers += 1);
+        }
+        series
     }
 }
 
@@ -162,6 +175,7 @@ impl Counts {
 
     fn merge(&mut self, other: Counts) {
         self.sent += other.sent;
+        self.deferred += other.deferred;
         self.refused += other.refused;
         self.unanswered += other.unanswered;
         self.confirmed += other.confirmed;
@@ -199,6 +213,8 @@ impl Report {
             bucket.admitted.merge_with(&other.admitted, |one, other| *one = one.worse(*other));
             bucket.rewound += other.rewound;
             bucket.unresolved += other.unresolved;
+            bucket.deferred += other.deferred;
+            bucket.answers += other.answers;
         }
         self.usage.merge(other.usage);
         self.failed_over.extend(other.failed_over);
@@ -305,10 +321,13 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let Counts { sent, refused, unanswered, confirmed, failed, rewound, .. } = &self.counts;
+        let Counts { sent, deferred, refused, unanswered, confirmed, failed, rewound, .. } = &self.counts;
         writeln!(out, "{sent} checkouts in {} s, at {} a second", self.seconds, self.rate)?;
         writeln!(out, "  {confirmed} confirmed, {} failed {failed:?}", failed.values().sum::<u64>())?;
         writeln!(out, "  {refused} refused and {unanswered} unanswered at first (misses), {rewound} rewound")?;
+        if deferred > refused {
+            writeln!(out, "  {deferred} did not get in at their first attempt")?;
+        }
         if let FollowUpCounts { sent: sent @ 1.., missed } = self.follow_ups {
             writeln!(out, "  {sent} retries and reads besides, of which {missed} were refused or unanswered")?;
         }

@@ -13,8 +13,13 @@ pub struct Retries {
     #[arg(long, default_value = "20", value_parser = options::seconds)]
     pub timeout: Duration,
     /// How often a client sends its checkout: again at once after a timeout, and a second after a 503
-    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
-    pub attempts: u8,
+    #[arg(long, default_value = "1", value_name = "N|until-answered", value_parser = attempts)]
+    pub attempts: u32,
+}
+
+fn attempts(text: &str) -> Result<u32, &'static str> {
+    let number = if text == "until-answered" { Some(u32::MAX) } else { text.parse().ok() };
+    number.filter(|&number| number > 0).ok_or("give a number from 1 up, or `until-answered`")
 }
 
 impl Retries {

@@ -51,8 +51,8 @@ pub struct Plan {
     pub rate: f64,
     pub warm_up: Duration,
     pub length: Duration,
-    /// Its span counts from the end of the warm-up.
-    pub surge: Option<Surge>,
+    /// Their spans count from the end of the warm-up.
+    pub surges: Vec<Surge>,
     pub retries: Retries,
     pub threads: Option<usize>,
     pub owner_ingress: bool,
@@ -74,7 +74,7 @@ impl Plan {
             rate,
             warm_up,
             length,
-            surge: None,
+            surges: vec![],
             retries: Retries::NONE,
             threads: None,
             owner_ingress: false,
@@ -94,12 +94,12 @@ impl Plan {
 
     fn rate_at(&self, time: Duration) -> f64 {
         let is_on = |surge: &&Surge| time.checked_sub(self.warm_up).is_some_and(|time| surge.span.contains(&time));
-        self.surge.as_ref().filter(is_on).map_or(self.rate, |surge| surge.rate)
+        self.surges.iter().find(is_on).map_or(self.rate, |surge| surge.rate)
     }
 
     /// The most requests a second that it may come to send.
     fn highest_rate(&self) -> f64 {
-        self.surge.as_ref().map_or(self.rate, |surge| self.rate.max(surge.rate * f64::from(self.retries.attempts)))
+        self.surges.iter().map(|surge| surge.rate * f64::from(self.retries.attempts)).fold(self.rate, f64::max)
     }
 
     fn measured(&self) -> Range<Duration> {
@@ -161,7 +161,8 @@ impl<'a> Run<'a> {
 
     /// The answers a second that came in a span of time after the warm-up.
     pub fn goodput(&self, span: Range<Duration>) -> f64 {
-        let answers = self.traffic.timetable.answers_in(self.plan.warm_up + span.start..self.plan.warm_up + span.end);
+        let then = self.plan.warm_up + span.start..self.plan.warm_up + span.end;
+        let answers = self.traffic.timetable.answer_times().filter(|time| then.contains(time)).count();
         answers as f64 / (span.end - span.start).as_secs_f64()
     }
 

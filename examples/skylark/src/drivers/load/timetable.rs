@@ -3,6 +3,7 @@
 
 use std::{
     ops::{Range, RangeInclusive},
+    str::FromStr,
     sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
@@ -10,11 +11,23 @@ use std::{
 use rand::RngExt;
 use rand_distr::Exp1;
 
+use crate::drivers::options;
+
 /// Another rate, for a part of a run.
 #[derive(Clone, Debug)]
 pub struct Surge {
     pub rate: f64,
     pub span: Range<Duration>,
+}
+
+impl FromStr for Surge {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Surge, Self::Err> {
+        let parts = text.split_once('@').and_then(|(rate, span)| Some((rate, span.split_once("..")?)));
+        let (rate, (from, until)) = parts.ok_or("write RATE@FROM..UNTIL, such as 90000@10..10.5")?;
+        Ok(Surge { rate: options::rate(rate)?, span: options::seconds(from)?..options::seconds(until)? })
+    }
 }
 
 pub struct Timetable {
@@ -128,13 +141,12 @@ impl Timetable {
         (after != NEVER).then(|| Duration::from_micros(after.into()))
     }
 
-    /// How many answers came in this span, whenever their checkouts were due.
-    pub fn answers_in(&self, span: Range<Duration>) -> usize {
-        let came_then = |&number: &usize| match self.reception(number) {
-            Reception::Answered(latency) => span.contains(&(self.due(number) + latency)),
-            Reception::Refused | Reception::Unanswered => false,
-        };
-        (0..self.first_due_from(span.end)).filter(came_then).count()
+    /// When each answer came.
+    pub fn answer_times(&self) -> impl Iterator<Item = Duration> {
+        (0..self.checkouts()).filter_map(|number| match self.reception(number) {
+            Reception::Answered(latency) => Some(self.due(number) + latency),
+            Reception::Refused | Reception::Unanswered => None,
+        })
     }
 
     pub fn set_charged(&self, number: usize, time: Duration) {

@@ -317,3 +317,14 @@ a receipt while the leader is dead. Nobody else has read the change to the sweep
   reboot would. Its demands are unchanged, and both layouts pass.
 - **The sweep of deliberate breaks could not finish.** `never-send-again` no longer compiled, and undoing `grant-keeps-trust` put its line back in
   the wrong place. `--check` sees neither. Files are now restored from the commit. [All 47](simulation.md#can-the-checkers-fail) are then caught.
+
+## Values became JSON
+
+These followed [the change of what a value is](values.md). Nobody else has read them yet.
+
+| change | why |
+|---|---|
+| Two stories in `features/values.rs` get their conflict from another stop and another quantity | They used a reordered list, and a field that the first build lacked. Both now join, by rule. The unit tests demand that. |
+| Unit tests of NaN, compound keys and `Some(None)` demand a refusal, and the greatest depth is 100 | They demanded that these come back, from 400 levels. |
+| No test reads a number as `struct Endless(Option<Box<Endless>>)` | `serde_json` recurses for ever there. Only `null` can be written as that type. |
+| The checkers' `value::same` ignores the order of every array | It ignored that of sets alone, which JSON does not mark. So lineage would accept a list that was permuted on its way. |

@@ -1,5 +1,7 @@
 # Encoding an application's values
 
+Values were postcard, then CBOR through a mapping of our own, and [are now JSON](#json-after-all). The first three sections tell of the second choice.
+
 **Problem.** Values were encoded with postcard, like the runtime's own messages. It writes neither names nor types, so a
 field with `skip_serializing_if` shifted all those after it: an order of quantity 1 became one of 2, with a coupon. Tagged
 enums and `serde_json::Value` compiled and then failed, and adding a field made stored rows unreadable. And inputs were
@@ -12,7 +14,7 @@ it, and two inputs can be compared by meaning, sets included.
 
 Each encoded and decoded the twelve values of one chained checkout: the order, two `Checkout`s, five `Trip`s, the charge,
 `Paid`, the booking and the ending. A time is the best of 300 batches, and the range is over three to five runs on a busy
-host. The last column is from twelve types of the kinds in `crates/protocol/src/value/tests.rs`.
+host. The last column is from twelve types of the kinds in `crates/protocol/src/value/tests`.
 
 | encoding | bytes | µs | JSON gives it back, and this does not |
 |---|--:|--:|---|
@@ -39,8 +41,48 @@ Speed does not decide it: a checkout costs hundreds of microseconds of CPU, and 
 MessagePack with readable forms was the runner-up, and fails only on these. CBOR has standard tags for both, and
 `ciborium` reads all that we write in the tests. The cost is some 600 lines of our own.
 
-## What is still imperfect
+## What was still imperfect
 
-A set is known by its type's name, so one from another library counts as a list, and a retry that holds it may be a
-conflict. [docs/values.md](../docs/values.md) says so. The table was measured after the choice was made, with a throwaway
-program, and the cost of the extra bytes on a whole cluster was not measured by itself.
+A set was known by its type's name, so one from another library counted as a list. The table was measured after the choice
+was made, with a throwaway program, and the cost of the extra bytes on a whole cluster was not measured by itself.
+
+## JSON after all
+
+**Problem.** "Nothing" in the table's last row was a wrong guess. A fresh reader found five defects on real processes, all in
+our mapping or in what it kept beyond JSON:
+
+- Bytes in an untagged enum came back as text.
+- A row with integer keys, read in the way that is usual for JSON, could not be read.
+- A set inside a flattened enum lost its tag, so a retry was a conflict.
+- So was a retry of `0.1` after an `f32` had become an `f64`.
+- An infinite output reached its client as `null`, and a map with pairs as keys as a bare error.
+
+Serde's attributes are written against `serde_json`, and any other mapping is a list of differences from it. Python and
+TypeScript would have had to share each one. So a value is now `serde_json`'s text, and our encoder and decoder are gone.
+
+**What JSON loses.** `serde_json` writes NaN as `null` without a word, and its `Formatter` cannot tell that from `None`.
+Reading every value again cannot either, since values need not be `PartialEq`. So a *survey* walks the value first, and writes nothing.
+It refuses what no type could get back, and counts what only some types can. A value with any such count is read again, and must have the same counts.
+
+Twelve values shaped like one checkout's were encoded and decoded by a throwaway program, with short ids, so the bytes
+are not those of the table above. A time is the best of 300 batches, and the range is over five runs on a busy host.
+
+| | bytes | µs |
+|---|--:|--:|
+| before: CBOR, with our own mapping | 1,056 | 4.29 to 4.33 |
+| `serde_json` alone | 1,471 | 5.99 to 6.04 |
+| **with the survey** | 1,471 | 7.06 to 7.12 |
+| with the survey, and every value read again | 1,471 | 10.67 to 10.77 |
+
+So a checkout pays about 3 µs, and its values take 39% more bytes. What those bytes cost a cluster was not measured.
+The last row would also catch a type whose own two halves disagree, which is not JSON's doing, and fails at its first reading.
+
+**The same input.** A false conflict tells a client to pick a new id, and so to pay twice. A false join only fails to
+point out a client's mistake. So [any doubt joins](../docs/values.md#the-same-input).
+
+| option | verdict |
+|---|---|
+| Never compare | The simplest, but Skylark's contract demands 409 for another body. |
+| Know sets by their types' names | It failed twice: for other libraries, and wherever serde buffers. |
+| Read both, write both again, and compare | A field that the first build dropped, or whose default is random, makes a conflict. |
+| **Ignore order, and trust only the parts that this build would write as they are** | It needs no knowledge of types. The price is that `[1, 2]` joins `[2, 1]`, even as a tuple. |

@@ -87,7 +87,7 @@ fn a_log_whose_start_never_landed_is_not_mistaken_for_a_trimmed_one() {
     let mut node = Node::new();
     let (_never_lands, in_next_segment) = (node.begin(&[0; 80]), node.begin(&[1; 80]));
     node.land(in_next_segment);
-    assert_eq!(node.restart(), []);
+    assert_eq!(node.restart(), [0u64; 0]);
 }
 
 #[test]

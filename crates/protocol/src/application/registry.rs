@@ -239,10 +239,10 @@ impl Application {
         self.enter(effect, |code| if let Code::Effect(.., read) = code { Some(read(input)) } else { None })?
     }
 
-    /// Whether the workflow's code would be given the same by both inputs.
+    /// Whether both inputs may have come from one request. In any doubt they may, since the id is the key.
     pub(crate) fn is_same_input(&self, workflow: HandlerId, left: &[u8], right: &[u8]) -> bool {
         self.enter(workflow, |code| if let Code::Workflow(_, same) = code { Some(same(left, right)) } else { None })
-            .unwrap_or_else(|_| value::same(left, right))
+            .unwrap_or(true)
     }
 
     /// None of the workflow's own code runs yet.

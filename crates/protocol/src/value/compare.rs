@@ -1,45 +1,70 @@
-//! Comparing encoded values without knowing their type.
+//! Whether two inputs may be the same. A run's id is its key, so any doubt counts in favour.
 
-use super::{
-    DEEPEST, Error,
-    header::{Header, Reader, SET},
-};
+use std::collections::BTreeMap;
 
-/// Whether two encoded values differ at most in the order of their maps and sets.
-pub fn same(left: &[u8], right: &[u8]) -> bool {
-    let in_order = |bytes| {
-        let (mut reader, mut sorted) = (Reader(bytes), vec![]);
-        copy_sorted(&mut reader, false, 0, &mut sorted).ok().filter(|()| reader.0.is_empty()).map(|()| sorted)
-    };
-    left == right || in_order(left).is_some_and(|left| Some(left) == in_order(right))
+use super::{Value, read, write};
+
+/// JSON without order. That of an array goes too, since nothing tells a list from a set.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Unordered {
+    Scalar(String),
+    Array(Vec<Unordered>),
+    Object(BTreeMap<String, Unordered>),
 }
 
-/// Copies one item, with the entries of each map and the members of each set in the order of their bytes.
-fn copy_sorted(reader: &mut Reader, is_set: bool, depth: usize, sorted: &mut Vec<u8>) -> Result<(), Error> {
-    if depth > 2 * DEEPEST + 1 {
-        return Err(Error::too_deep());
+impl Unordered {
+    fn parse(text: &[u8]) -> Option<Unordered> {
+        read(text).ok().map(Unordered::of)
     }
-    let header = reader.header()?;
-    header.append(sorted);
-    let (entries, items_each) = match header {
-        Header::Map(entries) => (entries, 2),
-        Header::Array(members) if is_set => (members, 1),
-        Header::Array(items) => {
-            return (0..items).try_for_each(|_| copy_sorted(reader, false, depth + 1, sorted));
+
+    fn of(json: serde_json::Value) -> Unordered {
+        match json {
+            serde_json::Value::Array(items) => {
+                let mut items: Vec<_> = items.into_iter().map(Unordered::of).collect();
+                items.sort_unstable();
+                Unordered::Array(items)
+            }
+            serde_json::Value::Object(fields) => {
+                Unordered::Object(fields.into_iter().map(|(name, field)| (name, Unordered::of(field))).collect())
+            }
+            scalar => Unordered::Scalar(scalar.to_string()),
         }
-        Header::Tag(tag) => return copy_sorted(reader, tag == SET, depth + 1, sorted),
-        Header::Text(length) | Header::Bytes(length) => {
-            return reader.take(length).map(|content| sorted.extend(content));
-        }
-        _ => return Ok(()),
+    }
+
+    fn fields(&self) -> Option<&BTreeMap<String, Unordered>> {
+        if let Unordered::Object(fields) = self { Some(fields) } else { None }
+    }
+}
+
+/// Whether two encoded values differ at most in the order of their objects and arrays.
+pub fn same(left: &[u8], right: &[u8]) -> bool {
+    left == right || Unordered::parse(left).is_some_and(|left| Some(left) == Unordered::parse(right))
+}
+
+/// Whether both may have come from one request. Either may have been written by a build in which `T` was another type.
+pub(crate) fn same_as<T: Value>(left: &[u8], right: &[u8]) -> bool {
+    let readings = |text| {
+        let again = write(&read::<T>(text).ok()?).ok()?;
+        Some([Unordered::parse(text)?, Unordered::parse(&again)?])
     };
-    let mut unordered = vec![];
-    for _ in 0..entries {
-        let mut entry = vec![];
-        (0..items_each).try_for_each(|_| copy_sorted(reader, false, depth + 1, &mut entry))?;
-        unordered.push(entry);
+    left == right
+        || readings(left)
+            .zip(readings(right))
+            .is_none_or(|(left, right)| !surely_differ(left.each_ref(), right.each_ref()))
+}
+
+/// Each side is a part of an input as it was written, and as this build writes it again. If those two differ then
+/// another build wrote it, and what that one dropped or changed is not known. Its fields may still tell.
+fn surely_differ([left, left_again]: [&Unordered; 2], [right, right_again]: [&Unordered; 2]) -> bool {
+    if left == left_again && right == right_again {
+        return left != right;
     }
-    unordered.sort_unstable();
-    unordered.iter().for_each(|entry| sorted.extend(entry));
-    Ok(())
+    left.fields().into_iter().flat_map(BTreeMap::keys).any(|name| {
+        match [left, left_again, right, right_again].map(|part| part.fields()?.get(name)) {
+            [Some(left), Some(left_again), Some(right), Some(right_again)] => {
+                surely_differ([left, left_again], [right, right_again])
+            }
+            _ => false,
+        }
+    })
 }

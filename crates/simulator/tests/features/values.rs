@@ -40,19 +40,19 @@ fn cart(stops: [u32; 2]) -> Cart {
 static BUY: Workflow<Cart, ()> = Workflow::new("shop", "buy");
 
 #[test]
-fn a_retry_joins_its_run_whatever_the_order_of_its_maps_and_sets_but_not_of_its_lists() {
+fn a_retry_joins_its_run_whatever_the_order_of_its_maps_and_sets_and_another_input_does_not() {
     let mut cluster = stage::start(Application::new().workflow(&BUY, wait), Settings::default());
     let buy = Role(BUY, "one");
     for _ in 0..5 {
         assert_eq!(buy.start(&mut cluster, &cart([1, 2])), Response::Running);
     }
-    assert_eq!(buy.start(&mut cluster, &cart([2, 1])), Response::Conflict);
+    assert_eq!(buy.start(&mut cluster, &cart([1, 3])), Response::Conflict);
 
     go(&mut cluster, &buy);
     buy.result(&mut cluster).unwrap();
     stage::cut_power(&mut cluster);
     assert!(matches!(buy.start(&mut cluster, &cart([1, 2])), Response::Ended { .. }));
-    assert_eq!(buy.start(&mut cluster, &cart([2, 1])), Response::Conflict);
+    assert_eq!(buy.start(&mut cluster, &cart([1, 3])), Response::Conflict);
 }
 
 #[derive(Serialize, Deserialize)]
@@ -87,7 +87,7 @@ fn a_build_that_adds_fields_reads_the_old_rows_and_knows_the_old_requests() {
     let same = NewLine { quantity: 3, ..NewLine::default() };
     assert_eq!(cluster.table("shop", &Table::<NewLine>::new("lines")).unwrap()["one"], same);
     assert!(matches!(Role(NEW, "one").start(&mut cluster, &same), Response::Ended { .. }));
-    assert_eq!(Role(NEW, "one").start(&mut cluster, &NewLine { gift: 1, ..same }), Response::Conflict);
+    assert_eq!(Role(NEW, "one").start(&mut cluster, &NewLine { quantity: 4, ..same }), Response::Conflict);
 }
 
 static PARENT: Workflow<(), ()> = Workflow::new("parents", "parent");

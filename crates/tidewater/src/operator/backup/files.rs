@@ -16,7 +16,7 @@ use tidewater_protocol::{Capture, ShardId, codec};
 
 use crate::{Error, cluster::Shape};
 
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 const MANIFEST: &str = "manifest.json";
 
 #[derive(Serialize, Deserialize)]

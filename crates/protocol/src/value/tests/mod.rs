@@ -1,3 +1,5 @@
+mod properties;
+
 use std::{
     collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap, HashSet},
     fmt::Debug,
@@ -7,16 +9,17 @@ use std::{
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeSeq};
 use serde_json::{json, value::RawValue};
 
-use super::*;
+use super::{survey::DEEPEST, *};
 
-/// Another implementation must read it too.
 #[track_caller]
 fn comes_back<T: Value + Debug + PartialEq>(value: T) {
-    let bytes = encode(&value).unwrap();
-    assert_eq!(decode::<T>(&bytes), Ok(value));
-    let mut rest = &bytes[..];
-    ciborium::from_reader::<ciborium::Value, _>(&mut rest).unwrap();
-    assert!(rest.is_empty());
+    assert_eq!(decode::<T>(&encode(&value).unwrap()), Ok(value));
+}
+
+#[track_caller]
+fn is_refused<T: Value>(value: T, words: &str) {
+    let refusal = encode(&value).unwrap_err().to_string();
+    assert!(refusal.contains(words), "{refusal}");
 }
 
 fn are_same<T: Value>(left: &T, right: &T) -> bool {
@@ -70,7 +73,7 @@ struct Flattened {
     #[serde(flatten)]
     line: Line,
     #[serde(flatten)]
-    rest: HashMap<String, Option<()>>,
+    rest: HashMap<String, Option<bool>>,
 }
 
 #[test]
@@ -87,7 +90,7 @@ fn skipped_fields_and_every_kind_of_enum_come_back() {
 
 #[test]
 fn flattened_fields_and_json_itself_come_back() {
-    let rest = (0..300).map(|number| (format!("extra{number}"), (number % 2 == 0).then_some(()))).collect();
+    let rest = (0..300).map(|number| (format!("extra{number}"), (number % 2 == 0).then_some(true))).collect();
     comes_back(Flattened { line: Line { quantity: 2, ..Line::default() }, rest });
     comes_back(json!({"a": [1, -1, 1.0, 0.1, u64::MAX, i64::MIN, null, true, "", {}], "b": {"c": []}}));
     let raw = RawValue::from_string("{ \"spaced\": 1e2 }".into()).unwrap();
@@ -97,17 +100,13 @@ fn flattened_fields_and_json_itself_come_back() {
 #[test]
 fn numbers_keep_every_bit() {
     for bits in 0..64 {
-        let edges = [23, 24, (1u64 << bits) - 1, 1 << bits];
-        let mut theirs = vec![];
-        ciborium::into_writer(&edges, &mut theirs).unwrap();
-        assert_eq!(encode(&edges).unwrap(), theirs);
-        comes_back(edges);
+        comes_back([(1u64 << bits) - 1, 1 << bits]);
     }
     comes_back((u64::MAX, i64::MIN, (1u64 << 53) + 1));
     comes_back([0, u128::from(u64::MAX), u128::from(u64::MAX) + 1, u128::MAX]);
     comes_back([0, -1, i128::from(i64::MIN) - 1, -(1 << 64), -(1 << 64) - 1, i128::MIN, i128::MAX]);
-    comes_back([0.1, f32::MAX, f32::MIN_POSITIVE / 2.0, f32::INFINITY]);
-    for number in [0.1, -0.0, 1.0, 5e-324, f64::MAX, f64::NEG_INFINITY, f64::NAN] {
+    comes_back([0.1, f32::MAX, f32::MIN_POSITIVE / 2.0]);
+    for number in [0.1, -0.0, 1.0, 5e-324, f64::MAX] {
         assert_eq!(
             decode::<Option<f64>>(&encode(&Some(number)).unwrap()).unwrap().unwrap().to_bits(),
             number.to_bits()
@@ -116,18 +115,70 @@ fn numbers_keep_every_bit() {
 }
 
 #[test]
-fn a_map_may_have_any_keys() {
-    comes_back(HashMap::from([(1u64, 'a'), (u64::MAX, 'b')]));
-    comes_back(BTreeMap::from([((1, "a".to_string()), true), ((-1, "b".to_string()), false)]));
-    comes_back(BTreeMap::from([(None, 0), (Some(()), 1)]));
+fn numbers_that_json_lacks_are_refused() {
+    is_refused(Some(f64::INFINITY), "JSON has no number inf");
+    is_refused([f32::NEG_INFINITY], "JSON has no number -inf");
+    is_refused(HashMap::from([(1, f64::NAN)]), "JSON has no number NaN");
 }
 
 #[test]
-fn some_of_a_null_is_not_none() {
-    comes_back([None, Some(())]);
-    comes_back([None, Some(None), Some(Some(1))]);
-    comes_back([None, Some(None), Some(Some(None)), Some(Some(Some(())))]);
-    comes_back([None, Some(json!(null))]);
+fn a_key_is_a_string_a_number_or_a_boolean_and_comes_once() {
+    comes_back(HashMap::from([(1u64, 'a'), (u64::MAX, 'b')]));
+    comes_back(HashMap::from([(true, HashMap::from([("\"true\"".to_string(), 1), ("true".into(), 2)]))]));
+    is_refused(BTreeMap::from([((1, 2), 3)]), "JSON has no key like [1,2]");
+    is_refused(BTreeMap::from([(None, 0), (Some(1), 1)]), "JSON has no key like null");
+    is_refused(Flattened { line: Line::default(), rest: [("gift".into(), None)].into() }, "the key \"gift\" twice");
+
+    #[derive(Serialize, Deserialize)]
+    #[serde(tag = "quantity")]
+    enum Clash {
+        Line(Line),
+    }
+    is_refused(Clash::Line(Line::default()), "the key \"quantity\" twice");
+}
+
+#[test]
+fn some_of_a_null_is_refused_if_it_would_come_back_as_none() {
+    is_refused([None, Some(())], "would not give back `Some` of a null");
+    is_refused(Some(Some(None::<u8>)), "would not give back `Some` of a null");
+    is_refused(Some(json!(null)), "would not give back `Some` of a null");
+    is_refused(Some(RawValue::NULL.to_owned()), "would not give back raw JSON");
+    comes_back([None, Some(Some(1))]);
+}
+
+/// Serde buffers the content of these before it knows the type, and so cannot ask JSON for what it expects.
+#[test]
+fn what_a_tagged_or_untagged_enum_could_not_read_again_is_refused() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(tag = "kind")]
+    enum Tagged<T> {
+        Only { inner: T },
+    }
+    is_refused(Tagged::Only { inner: BTreeMap::from([(7, 2)]) }, "could not be read again");
+    is_refused(Tagged::Only { inner: u128::MAX }, "could not be read again");
+    is_refused(Tagged::Only { inner: RawValue::TRUE.to_owned() }, "could not be read again");
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Either<Left, Right> {
+        Left(Left),
+        Right(Right),
+    }
+    let bytes = || serde_bytes::ByteBuf::from(*b"hi");
+    comes_back(Either::<String, _>::Right(bytes()));
+    is_refused(Either::<Vec<u8>, _>::Right(bytes()), "would not give back a string of bytes");
+    is_refused(Either::<f64, _>::Right(u128::MAX), "would not give back an integer of 128 bits");
+    is_refused(Either::<HashMap<String, u8>, _>::Right(HashMap::from([(7, 2)])), "key that is not a string");
+}
+
+#[test]
+fn a_skipped_field_that_has_no_default_is_refused() {
+    #[derive(Serialize, Deserialize)]
+    struct Careless {
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        tags: Vec<u8>,
+    }
+    is_refused(Careless { tags: vec![] }, "could not be read again: missing field `tags`");
 }
 
 #[test]
@@ -142,10 +193,7 @@ fn a_field_that_tells_absent_from_null_as_in_json_comes_back() {
         name: Option<Option<serde_json::Value>>,
     }
     comes_back([None, Some(None), Some(Some(json!("ada")))].map(|name| Patch { name }));
-
-    // No one form suits both, and JSON would silently lose the second.
-    let refusal = encode(&(Patch { name: Some(None) }, Some(()))).unwrap_err();
-    assert!(refusal.to_string().contains("would not come back the same"), "{refusal}");
+    is_refused((Patch { name: Some(None) }, Some(())), "would not give back `Some` of a null");
 }
 
 #[test]
@@ -168,17 +216,33 @@ fn what_json_forgives_a_handwritten_serializer_is_forgiven() {
 fn fields_can_be_added_removed_and_reordered() {
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
     struct Before {
-        dropped: (u128, HashSet<u8>, Option<()>),
+        dropped: (u128, HashSet<u8>),
         quantity: u8,
     }
-    let before = encode(&Before { dropped: (u128::MAX, [1].into(), Some(())), quantity: 3 }).unwrap();
+    let before = encode(&Before { dropped: (u128::MAX, [1].into()), quantity: 3 }).unwrap();
     assert_eq!(decode(&before), Ok(Line { quantity: 3, ..Line::default() }));
-    assert!(same_as::<Line>(&before, &encode(&Line { quantity: 3, ..Line::default() }).unwrap()));
-    assert!(!same_as::<Line>(&before, &encode(&Line { quantity: 3, gift: 1, ..Line::default() }).unwrap()));
 }
 
 #[test]
-fn the_order_of_maps_and_sets_means_nothing() {
+fn inputs_differ_only_in_a_part_that_this_build_would_write_as_it_is() {
+    let joins = |left: &str, right: &str| {
+        let [one_way, other_way] = [[left, right], [right, left]].map(|[a, b]| same_as::<Line>(a.as_ref(), b.as_ref()));
+        assert_eq!(one_way, other_way);
+        one_way
+    };
+    let now = r#"{"quantity":3,"gift":1}"#;
+    assert!(!joins(now, r#"{"quantity":3,"gift":0}"#));
+    assert!(!joins(now, r#"{"quantity":3,"gift":1,"coupon":1}"#));
+    assert!(joins(now, r#"{"quantity":3}"#), "a build without gifts would have dropped this one");
+    assert!(!joins(now, r#"{"quantity":4}"#));
+    assert!(joins(now, r#"{"quantity":3,"gift":1,"removed":1}"#));
+    assert!(joins(now, r#"{"quantity":"three"}"#), "this build cannot tell what that meant");
+    assert!(same_as::<f64>(&encode(&0.1f32).unwrap(), &encode(&0.1f64).unwrap()));
+    assert!(same_as::<f64>(&encode(&1).unwrap(), &encode(&1.0).unwrap()));
+}
+
+#[test]
+fn the_order_of_objects_and_arrays_means_nothing() {
     let sets = || (0..20).map(|key| (key, vec![(key..40).collect::<HashSet<u8>>()])).collect::<HashMap<_, _>>();
     assert_ne!(encode(&sets()), encode(&sets()));
     assert!(are_same(&sets(), &sets()));
@@ -188,12 +252,12 @@ fn the_order_of_maps_and_sets_means_nothing() {
 
 #[test]
 fn everything_else_tells_values_apart() {
-    assert!(!are_same(&vec![1, 2], &vec![2, 1]));
-    assert!(!are_same(&vec![HashSet::from([1]), [2].into()], &vec![HashSet::from([2]), [1].into()]));
-    assert!(!are_same(&HashSet::from([vec![1, 2]]), &HashSet::from([vec![2, 1]])));
+    assert!(!are_same(&vec![1, 1, 2], &vec![1, 2, 2]));
+    assert!(!are_same(&vec![vec![1, 2], vec![3]], &vec![vec![1], vec![2, 3]]));
+    assert!(!are_same(&json!(1), &json!("1")));
+    assert!(!are_same(&u64::MAX, &(u64::MAX - 1)));
     assert!(!are_same(&HashMap::from([(1, 2), (3, 4)]), &HashMap::from([(1, 4), (3, 2)])));
     assert!(!are_same(&HashMap::from([(1, 2)]), &HashMap::from([(2, 1)])));
-    assert!(!are_same(&Some(()), &None));
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -205,22 +269,20 @@ enum Tree {
 #[test]
 fn whatever_is_shallow_enough_to_encode_can_be_read_and_compared() {
     let tree = |depth| (0..depth).fold(Tree::Leaf, |tree, _| Tree::Branch { only: Box::new(tree) });
-    let deepest = encode(&tree(DEEPEST)).unwrap();
+    let deepest = encode(&tree(DEEPEST / 2)).unwrap();
     assert!(decode::<Tree>(&deepest).is_ok() && decode::<serde_json::Value>(&deepest).is_ok());
-    assert!(!same_as::<Tree>(&deepest, &encode(&tree(DEEPEST - 1)).unwrap()));
-    let refusal = encode(&tree(DEEPEST + 1)).unwrap_err().to_string();
-    assert!(refusal.ends_with("Tree cannot be encoded: it is nested more than 400 levels deep"), "{refusal}");
+    assert!(!same_as::<Tree>(&deepest, &encode(&tree(DEEPEST / 2 - 1)).unwrap()));
+    is_refused(tree(DEEPEST / 2 + 1), "Tree cannot be encoded: it is nested more than 100 levels deep");
+
+    #[derive(Serialize, Deserialize)]
+    struct Endless(Option<Box<Endless>>);
+    is_refused((0..1_000).fold(Endless(None), |inner, _| Endless(Some(inner.into()))), "more than 400 options");
 }
 
 #[test]
 fn hostile_bytes_are_only_an_error() {
-    #[derive(Serialize, Deserialize)]
-    struct Endless(Option<Box<Endless>>);
-    assert!(decode::<Endless>(&[1]).is_err());
-
-    let endless_array = [0x9b, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff];
-    for bytes in [[0x81].repeat(1 << 20), [0xd9, 1, 2].repeat(1 << 20), endless_array.into(), vec![1, 1], vec![]] {
-        assert!(decode::<serde_json::Value>(&bytes).is_err() && !same(&bytes, &[1]));
+    for bytes in [b"[".repeat(1 << 20), b"{\"\":".repeat(1 << 20), b"1 1".into(), b"\"\xff\"".into(), vec![]] {
+        assert!(decode::<serde_json::Value>(&bytes).is_err() && !same(&bytes, b"1"));
     }
     let valid = encode(&json!({"a": [1, -1, 0.1, null, "text", {"b": [true]}]})).unwrap();
     let mut random = fastrand::Rng::with_seed(1);
@@ -232,11 +294,9 @@ fn hostile_bytes_are_only_an_error() {
     }
 }
 
-/// `docs/values.md` gives these to other languages.
+/// `docs/values.md` promises this to other languages.
 #[test]
-fn the_bytes_are_as_specified() {
-    assert_eq!(encode(&External::Tuple(1, "a".into())).unwrap(), &b"\xa1\x65Tuple\x82\x01\x61a"[..]);
-    assert_eq!(encode(&HashSet::from([1])).unwrap(), &b"\xd9\x01\x02\x81\x01"[..]);
-    assert_eq!(encode(&Some(())).unwrap(), &b"\xd8\x7a\xf6"[..]);
-    assert_eq!(encode(&(1u128 << 64)).unwrap(), &b"\xc2\x49\x01\0\0\0\0\0\0\0\0"[..]);
+fn a_value_is_plain_json() {
+    let value = (External::Tuple(1, "é".into()), HashSet::from([1]), BTreeMap::from([(7, 0.1f32)]), 1u128 << 64);
+    assert_eq!(encode(&value).unwrap(), r#"[{"Tuple":[1,"é"]},[1],{"7":0.1},18446744073709551616]"#);
 }

@@ -1,0 +1,293 @@
+//! A walk through a value that writes nothing, and finds what `serde_json` would lose without a word.
+
+use std::{borrow::Cow, fmt::Display};
+
+use serde::{
+    Serialize, Serializer,
+    ser::{self, Error as _},
+};
+use serde_json::{Error, Result};
+use smallvec::SmallVec;
+
+/// In arrays and objects. `serde_json` reads 127, and a reply puts a few around the value.
+pub(super) const DEEPEST: usize = 100;
+
+/// Serde recurses into options and newtypes too, and a stack overflow would end the process.
+const MOST_WRAPPERS: usize = 4 * DEEPEST;
+
+/// What JSON writes just as it writes something else. Only reading it again shows whether a type can tell them apart.
+#[derive(Clone, Copy)]
+enum Doubt {
+    SomeNull,
+    Key,
+    WideInteger,
+    ByteString,
+    SkippedField,
+    RawJson,
+}
+
+/// In the order of [`Doubt`].
+const DOUBTS: [&str; 6] = [
+    "`Some` of a null, such as `Some(None)` or `Some(())`",
+    "a map's key that is not a string",
+    "an integer of 128 bits",
+    "a string of bytes",
+    "a skipped field",
+    "raw JSON",
+];
+
+/// How many of each kind a value holds.
+#[derive(Default)]
+pub(super) struct Doubts([usize; DOUBTS.len()]);
+
+impl Doubts {
+    pub fn is_empty(&self) -> bool {
+        self.0 == [0; DOUBTS.len()]
+    }
+
+    pub fn demand_same(&self, read_again: &Doubts) -> Result<()> {
+        match (0..DOUBTS.len()).find(|&kind| self.0[kind] != read_again.0[kind]) {
+            Some(kind) => refuse(format_args!("JSON would not give back {}; use another type there", DOUBTS[kind])),
+            None => Ok(()),
+        }
+    }
+}
+
+/// Fails if the value holds something that JSON loses whatever the type.
+pub(super) fn doubts_about(value: &impl Serialize) -> Result<Doubts> {
+    let mut survey = Survey::default();
+    value.serialize(&mut survey).map(|_| survey.doubts)
+}
+
+#[cold]
+fn refuse<T>(why: impl Display) -> Result<T> {
+    Err(Error::custom(why))
+}
+
+#[derive(Default)]
+struct Survey {
+    doubts: Doubts,
+    depth: usize,
+    wrappers: usize,
+    /// Those of every object that is open, outermost first.
+    keys: SmallVec<[Cow<'static, str>; 16]>,
+}
+
+/// What a part of a value is written as.
+#[derive(PartialEq)]
+enum Written {
+    Null,
+    Other,
+}
+
+impl Survey {
+    fn doubt(&mut self, doubt: Doubt) -> Result<Written> {
+        self.doubts.0[doubt as usize] += 1;
+        Ok(Written::Other)
+    }
+
+    fn unwrap<T: Serialize + ?Sized>(&mut self, inner: &T) -> Result<Written> {
+        if self.wrappers == MOST_WRAPPERS {
+            return refuse(format_args!("it is nested in more than {MOST_WRAPPERS} options and newtypes"));
+        }
+        self.wrappers += 1;
+        let written = inner.serialize(&mut *self);
+        self.wrappers -= 1;
+        written
+    }
+
+    /// A variant with several fields opens two levels: its own, and the object that names it.
+    #[inline]
+    fn open(&mut self, levels: usize) -> Result<Collection<'_>> {
+        self.depth += levels;
+        if self.depth > DEEPEST {
+            return refuse(format_args!("it is nested more than {DEEPEST} levels deep"));
+        }
+        Ok(Collection { first_key: self.keys.len(), levels, survey: self })
+    }
+}
+
+macro_rules! plain {
+    ($($method:ident($($argument:ty),*)),* $(,)?) => {$(
+        #[inline]
+        fn $method(self, $(_: $argument),*) -> Result<Written> {
+            Ok(Written::Other)
+        }
+    )*};
+}
+
+macro_rules! collections {
+    ($($method:ident($($argument:ty),*) -> $name:ident, $levels:literal;)*) => {$(
+        type $name = Collection<'a>;
+
+        #[inline]
+        fn $method(self, $(_: $argument),*) -> Result<Collection<'a>> {
+            self.open($levels)
+        }
+    )*};
+}
+
+impl<'a> Serializer for &'a mut Survey {
+    type Ok = Written;
+    type Error = Error;
+    type SerializeStruct = Collection<'a>;
+
+    plain! {
+        serialize_u8(u8), serialize_u16(u16), serialize_u32(u32), serialize_u64(u64),
+        serialize_i8(i8), serialize_i16(i16), serialize_i32(i32), serialize_i64(i64),
+        serialize_bool(bool), serialize_char(char), serialize_str(&str), serialize_unit_variant(&str, u32, &str),
+    }
+
+    collections! {
+        serialize_seq(Option<usize>) -> SerializeSeq, 1;
+        serialize_tuple(usize) -> SerializeTuple, 1;
+        serialize_tuple_struct(&str, usize) -> SerializeTupleStruct, 1;
+        serialize_map(Option<usize>) -> SerializeMap, 1;
+        serialize_tuple_variant(&str, u32, &str, usize) -> SerializeTupleVariant, 2;
+        serialize_struct_variant(&str, u32, &str, usize) -> SerializeStructVariant, 2;
+    }
+
+    #[inline]
+    fn serialize_struct(self, name: &str, _: usize) -> Result<Collection<'a>> {
+        if name.starts_with("$serde_json") {
+            self.doubt(Doubt::RawJson)?;
+        }
+        self.open(1)
+    }
+
+    fn serialize_u128(self, _: u128) -> Result<Written> {
+        self.doubt(Doubt::WideInteger)
+    }
+
+    fn serialize_i128(self, _: i128) -> Result<Written> {
+        self.doubt(Doubt::WideInteger)
+    }
+
+    fn serialize_f32(self, number: f32) -> Result<Written> {
+        self.serialize_f64(number.into())
+    }
+
+    fn serialize_f64(self, number: f64) -> Result<Written> {
+        if number.is_finite() { Ok(Written::Other) } else { refuse(format_args!("JSON has no number {number}")) }
+    }
+
+    fn serialize_bytes(self, _: &[u8]) -> Result<Written> {
+        self.open(1)?.close()?;
+        self.doubt(Doubt::ByteString)
+    }
+
+    fn serialize_unit(self) -> Result<Written> {
+        Ok(Written::Null)
+    }
+
+    fn serialize_unit_struct(self, _: &str) -> Result<Written> {
+        Ok(Written::Null)
+    }
+
+    fn serialize_none(self) -> Result<Written> {
+        Ok(Written::Null)
+    }
+
+    fn serialize_some<T: Serialize + ?Sized>(self, inner: &T) -> Result<Written> {
+        let written = self.unwrap(inner)?;
+        if written == Written::Null {
+            self.doubt(Doubt::SomeNull)?;
+        }
+        Ok(written)
+    }
+
+    fn serialize_newtype_struct<T: Serialize + ?Sized>(self, _: &str, inner: &T) -> Result<Written> {
+        self.unwrap(inner)
+    }
+
+    fn serialize_newtype_variant<T: Serialize + ?Sized>(self, _: &str, _: u32, _: &str, inner: &T) -> Result<Written> {
+        let mut object = self.open(1)?;
+        object.item(inner)?;
+        object.close()
+    }
+}
+
+/// An open array or object.
+struct Collection<'a> {
+    survey: &'a mut Survey,
+    first_key: usize,
+    levels: usize,
+}
+
+impl Collection<'_> {
+    fn item<T: Serialize + ?Sized>(&mut self, item: &T) -> Result<()> {
+        item.serialize(&mut *self.survey).map(drop)
+    }
+
+    fn close(self) -> Result<Written> {
+        let keys = &mut self.survey.keys[self.first_key..];
+        // Lengths tell most names apart, and are quicker to compare.
+        keys.sort_unstable_by(|left, right| left.len().cmp(&right.len()).then_with(|| left.cmp(right)));
+        if let Some([key, _]) = keys.windows(2).find(|pair| pair[0] == pair[1]) {
+            return refuse(format_args!("it has the key {key:?} twice in one object"));
+        }
+        self.survey.keys.truncate(self.first_key);
+        self.survey.depth -= self.levels;
+        Ok(Written::Other)
+    }
+}
+
+macro_rules! implement {
+    ($($name:ident { $($methods:tt)* })*) => {$(
+        impl ser::$name for Collection<'_> {
+            type Ok = Written;
+            type Error = Error;
+
+            $($methods)*
+
+            fn end(self) -> Result<Written> {
+                self.close()
+            }
+        }
+    )*};
+}
+
+macro_rules! items {
+    ($method:ident) => {
+        fn $method<T: Serialize + ?Sized>(&mut self, item: &T) -> Result<()> {
+            self.item(item)
+        }
+    };
+}
+
+macro_rules! fields {
+    () => {
+        fn serialize_field<T: Serialize + ?Sized>(&mut self, name: &'static str, field: &T) -> Result<()> {
+            self.survey.keys.push(name.into());
+            self.item(field)
+        }
+
+        fn skip_field(&mut self, _: &'static str) -> Result<()> {
+            self.survey.doubt(Doubt::SkippedField).map(drop)
+        }
+    };
+}
+
+implement! {
+    SerializeSeq { items!(serialize_element); }
+    SerializeTuple { items!(serialize_element); }
+    SerializeTupleStruct { items!(serialize_field); }
+    SerializeTupleVariant { items!(serialize_field); }
+    SerializeStruct { fields!(); }
+    SerializeStructVariant { fields!(); }
+    SerializeMap {
+        items!(serialize_value);
+
+        fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<()> {
+            self.item(key)?;
+            let text = serde_json::to_string(key)?;
+            let name = match text.chars().next() {
+                Some('"') => serde_json::from_str(&text)?,
+                Some('[' | '{' | 'n') => return refuse(format_args!("JSON has no key like {text}; use a list of pairs")),
+                _ => self.survey.doubt(Doubt::Key).map(|_| text)?,
+            };
+            self.survey.keys.push(Cow::Owned(name));
+            Ok(())
+        }
+    }
+}

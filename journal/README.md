@@ -23,6 +23,7 @@ words, which [ownership](ownership.md#words) translates.
 | [values](values.md) | How inputs, outputs and rows are encoded, and compared |
 | [upgrades](upgrades.md) | Two builds side by side, and what replay compares |
 | [retention](retention.md) | Forgetting ids without trusting a clock |
+| [panics](panics.md) | One door into the application's code, and what a panic means at each place |
 | [limits](limits.md) | What a run may send and receive, and how it is stopped |
 | [dead-outside](dead-outside.md) | Room for each effect, giving up, and killing a run |
 

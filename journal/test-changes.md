@@ -328,3 +328,14 @@ These followed [the change of what a value is](values.md). Nobody else has read 
 | Unit tests of NaN, compound keys and `Some(None)` demand a refusal, and the greatest depth is 100 | They demanded that these come back, from 400 levels. |
 | No test reads a number as `struct Endless(Option<Box<Endless>>)` | `serde_json` recurses for ever there. Only `null` can be written as that type. |
 | The checkers' `value::same` ignores the order of every array | It ignored that of sets alone, which JSON does not mark. So lineage would accept a list that was permuted on its way. |
+
+## The minefield
+
+Its first run broke no promise, but failed its own demand that every mine goes off: none had in `resolve`, which only a
+fault in the middle of that run's call leads to. The outside now answers such a run's call with `Unclear`. Since one
+other place had been reached by a single seed, the sweep also went from seeds 0..100 to 0..300.
+
+Then values became JSON, and an input that cannot be read came to [differ from nothing](../docs/values.md#the-same-input). Seed 56
+and others failed, since the workload sent such a run another input, and the checker demands a conflict. The checker is unchanged.
+Those runs are now sent their own input in other bytes, which must join, and a story demands the join of another input, and
+the conflict once the build is mended. Nobody else has read either change yet.

@@ -4,28 +4,30 @@
 
 use std::{pin::pin, time::Duration};
 
-use futures_util::future;
 pub use futures_util::future::Either;
+use futures_util::{FutureExt, future};
 
 use super::{Failure, Flow};
+use crate::door::{self, Guarded};
 
 impl Flow {
     /// Runs both at once, and waits for both.
     pub async fn join<A: IntoFuture, B: IntoFuture>(&self, left: A, right: B) -> (A::Output, B::Output) {
-        future::join(left.into_future(), right.into_future()).await
+        let (left, right) = future::join(branch(left), branch(right)).await;
+        (hand_back(left), hand_back(right))
     }
 
     /// Runs all at once, and gives their results in the same order.
     pub async fn join_all<A: IntoFuture>(&self, all: impl IntoIterator<Item = A>) -> Vec<A::Output> {
-        future::join_all(all.into_iter().map(A::into_future)).await
+        future::join_all(all.into_iter().map(branch)).await.into_iter().map(hand_back).collect()
     }
 
     /// Runs both at once, until one is done. A losing timer is withdrawn, and a losing child is cancelled. A losing
     /// chain cannot be called back: it runs to its end before the workflow ends, and its undos are owed as usual.
     pub async fn race<A: IntoFuture, B: IntoFuture>(&self, left: A, right: B) -> Either<A::Output, B::Output> {
-        match future::select(pin!(left.into_future()), pin!(right.into_future())).await {
-            Either::Left((winner, _)) => Either::Left(winner),
-            Either::Right((winner, _)) => Either::Right(winner),
+        match future::select(pin!(branch(left)), pin!(branch(right))).await {
+            Either::Left((winner, _)) => Either::Left(hand_back(winner)),
+            Either::Right((winner, _)) => Either::Right(hand_back(winner)),
         }
     }
 
@@ -40,4 +42,13 @@ impl Flow {
             Either::Right(slept) => slept.map(|()| None),
         }
     }
+}
+
+/// Branches are often alike. If each held something that panics when dropped, dropping them together would abort.
+fn branch<A: IntoFuture>(work: A) -> impl Future<Output = Guarded<A::Output>> {
+    Guarded::new(work.into_future()).map(|ending| Guarded::new(ending.unwrap_or_else(door::pass_on)))
+}
+
+fn hand_back<T>(result: Guarded<T>) -> T {
+    result.consume(|result| result).unwrap_or_else(door::pass_on)
 }

@@ -9,6 +9,7 @@ mod errands;
 mod large_state;
 mod limits;
 mod overload;
+mod panics;
 mod stage;
 mod time;
 mod upgrades;

@@ -126,6 +126,14 @@ pub fn an_outside_call_that_panics_is_resolved_like_any_unclear_one() {
     assert_eq!(ask(&info, "PUT", "/orders/harmless"), "sent");
 }
 
+pub fn a_route_that_panics_fails_only_its_own_request_and_says_why() {
+    let site = Site::new();
+    let (_up, info) = site.up("--no-restart");
+    let (status, problem) = http("PUT", &format!("{}/orders/cursed", info.ingress[0]), &info.token);
+    assert!(status == 500 && problem.contains("the route has a bug"), "{status} {problem}");
+    assert_eq!(ask(&info, "PUT", "/orders/harmless"), "sent");
+}
+
 pub fn a_damaged_table_is_rebuilt_while_its_node_goes_on_with_the_other_shards() {
     let site = Site::new();
     let (_up, info) = site.up("--shards 1 --threads 2");

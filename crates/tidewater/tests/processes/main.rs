@@ -43,6 +43,7 @@ fn main() -> ExitCode {
         lifecycle::nodes_outlive_a_killed_up_and_the_next_up_replaces_them,
         lifecycle::a_node_whose_disk_fails_steps_down_and_comes_back_in_the_same_process,
         lifecycle::an_outside_call_that_panics_is_resolved_like_any_unclear_one,
+        lifecycle::a_route_that_panics_fails_only_its_own_request_and_says_why,
         lifecycle::a_damaged_table_is_rebuilt_while_its_node_goes_on_with_the_other_shards,
         lifecycle::three_machines_form_a_cluster_from_one_file,
         mistakes::bad_flags_leave_no_folder_behind,

@@ -45,6 +45,7 @@ fn routes(ingress: Ingress) -> Router {
 }
 
 async fn place(With(client): With<Client>, Path(id): Path<String>) -> Result<String, Problem> {
+    assert_ne!(id, "cursed", "the route has a bug");
     match client.start(&ORDER, &id, &id, Until::Ended).await? {
         Progress::Ended { result: Ok(receipt), .. } => Ok(receipt),
         other => Err(Problem::bad_request(format!("{other:?}"))),

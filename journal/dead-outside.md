@@ -24,6 +24,18 @@ and all that is lost without them is a few more repeats of a call that may be re
 An at-most-once effect cannot give up, because a paused node may still send a call that `resolve` has not closed. A run that
 went on to undo its steps would then be wrong. That choice is the operator's.
 
+## How long one attempt may take
+
+Every attempt was dropped after 30 s, so an outside that answers in 35 s was called for ever and never heard. An outside now
+gives its own `time_limit`. The question was what to do when it gives none.
+
+| option | |
+|---|---|
+| No limit | A connection that dies silently holds its run until the leader changes. |
+| A longer fixed limit | The same trap, further off. |
+| Double it with each unclear answer | A few refused connections would make the next hang last for hours. |
+| **A minute, or twice the longest attempt so far** | Chosen. Only attempts that were slow raise it. |
+
 ## Killing
 
 | option | why not |

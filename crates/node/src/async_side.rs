@@ -17,9 +17,6 @@ use crate::{
     reply, run_queue,
 };
 
-/// An outside call that takes longer is dropped, and its outcome is unclear.
-const OUTSIDE_TIMEOUT: Duration = Duration::from_secs(30);
-
 thread_local! {
     static THIS_THREAD: Cell<usize> = const { Cell::new(0) };
 }
@@ -108,7 +105,9 @@ async fn work(mut batches: mpsc::UnboundedReceiver<Vec<Job>>, application: Arc<A
         for job in jobs {
             match job {
                 Job::Respond(reply, response) => reply.send(response),
-                Job::CallOutside(owed, call) => drop(tokio::spawn(owed.await_from(answer(application.clone(), call)))),
+                Job::CallOutside(owed, call) => {
+                    drop(tokio::spawn(owed.await_from(call.time_limit, answer(application.clone(), call))))
+                }
             }
         }
     }
@@ -136,8 +135,8 @@ impl OwedAnswer {
         OwedAnswer { mailboxes, thread, boot_id, ticket, answer: None }
     }
 
-    async fn await_from(mut self, call: impl Future<Output = Option<Bytes>>) {
-        self.answer = tokio::time::timeout(OUTSIDE_TIMEOUT, call).await.ok().flatten();
+    async fn await_from(mut self, time_limit: Duration, call: impl Future<Output = Option<Bytes>>) {
+        self.answer = tokio::time::timeout(time_limit, call).await.ok().flatten();
     }
 }
 

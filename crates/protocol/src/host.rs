@@ -3,7 +3,7 @@
 //! The host has the [`Node`](crate::Node) route each [`Input`] to its threads, and keeps their order. It feeds each
 //! [`ShardThread`](crate::ShardThread) its inputs, then polls it and carries out the [`Output`]s in order.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 
@@ -95,6 +95,8 @@ pub struct OutsideCall {
     pub step: StepId,
     pub kind: OutsideKind,
     pub input: Bytes,
+    /// After so long, the host drops the call and answers that it is unclear.
+    pub time_limit: Duration,
 }
 
 impl OutsideCall {

@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use super::{Failure, State, Value};
-use crate::{HandlerId, Micros};
+use crate::{HandlerId, Micros, SECOND};
+
+/// Only so that a call whose connection has silently died is not waited for without end.
+const FIRST_TIME_LIMIT: Micros = 60 * SECOND;
 
 /// A step that calls outside, only when everything it depends on is durable: at most once with an [`Outside`], or
 /// until it is answered with an [`Idempotent`] one.
@@ -36,7 +39,7 @@ impl<Input: Value, Answer: Value, Output: Value> Effect<Input, Answer, Output> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Unclear;
 
-/// The outside half of an [`Effect`]. Both calls must give up after a bounded time.
+/// The outside half of an [`Effect`].
 pub trait Outside<Input, Answer>: Send + Sync + 'static {
     /// Runs at most once for a step. It must not retry by itself.
     fn call(&self, input: Input) -> impl Future<Output = Result<Answer, Unclear>> + Send;
@@ -44,13 +47,23 @@ pub trait Outside<Input, Answer>: Send + Sync + 'static {
     /// Runs, as often as it takes, when `call` may or may not have happened. If the call has not arrived, this must
     /// make the outside refuse it from now on, because a paused node may still send it.
     fn resolve(&self, input: Input) -> impl Future<Output = Result<Answer, Unclear>> + Send;
+
+    /// A `call` or a `resolve` that takes longer is dropped, and is unclear. By default the limit is a minute, and
+    /// doubles each time that it is reached, so that any outside that answers is heard in the end.
+    fn time_limit(&self) -> Option<Duration> {
+        None
+    }
 }
 
 /// The outside half of an [`Effect`] whose other side drops repeated calls by a key.
 pub trait Idempotent<Input, Answer>: Send + Sync + 'static {
-    /// Runs, with the same key and input, until it gives an answer. It must give up after a bounded time. No other
-    /// step in the cluster's life has this key.
+    /// Runs, with the same key and input, until it gives an answer. No other step in the cluster's life has this key.
     fn call(&self, key: String, input: Input) -> impl Future<Output = Result<Answer, Unclear>> + Send;
+
+    /// An attempt that takes longer is dropped, and is unclear. The default is as in [`Outside::time_limit`].
+    fn time_limit(&self) -> Option<Duration> {
+        None
+    }
 
     /// After this many unclear answers, the step fails [in doubt](Failure::is_in_doubt). A new leader counts afresh.
     fn attempts(&self) -> Option<u32> {
@@ -69,11 +82,21 @@ pub trait Idempotent<Input, Answer>: Send + Sync + 'static {
 pub(crate) struct CallLimits {
     attempts: Option<u32>,
     deadline: Option<Duration>,
+    time_limit: Option<Duration>,
 }
 
 impl CallLimits {
     pub fn of<Input, Answer>(outside: &impl Idempotent<Input, Answer>) -> CallLimits {
-        CallLimits { attempts: outside.attempts(), deadline: outside.deadline() }
+        CallLimits { attempts: outside.attempts(), deadline: outside.deadline(), time_limit: outside.time_limit() }
+    }
+
+    pub fn of_at_most_once<Input, Answer>(outside: &impl Outside<Input, Answer>) -> CallLimits {
+        CallLimits { time_limit: outside.time_limit(), ..CallLimits::default() }
+    }
+
+    /// For the next attempt, given the longest that an earlier one took.
+    pub fn time_limit(self, longest_attempt: Micros) -> Duration {
+        self.time_limit.unwrap_or(Duration::from_micros(FIRST_TIME_LIMIT.max(2 * longest_attempt)))
     }
 
     pub fn is_late(self, since: Micros, now: Micros) -> bool {

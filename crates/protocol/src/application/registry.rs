@@ -74,10 +74,11 @@ impl Application {
 
     /// An effect whose call is made at most once.
     pub fn effect<Input: Value + Send, Answer: Value, Output: Value>(
-        self,
+        mut self,
         effect: &Effect<Input, Answer, Output>,
         outside: impl Outside<Input, Answer>,
     ) -> Self {
+        self.call_limits.insert(effect.id, CallLimits::of_at_most_once(&outside));
         let outside = Arc::new(outside);
         self.register_effect(effect, StepKind::AtMostOnce, move |call, input| {
             let outside = outside.clone();

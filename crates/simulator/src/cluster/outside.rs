@@ -19,6 +19,7 @@ pub(super) struct CallUnderWay {
     call: OutsideCall,
     /// Who waits for the answer, and under which ticket.
     caller: Option<(BootId, u64)>,
+    left: Micros,
 }
 
 impl Cluster {
@@ -40,7 +41,7 @@ impl Cluster {
     }
 
     pub(super) fn call_outside(&mut self, boot_id: BootId, ticket: u64, call: OutsideCall) {
-        let awaited = CallUnderWay { call, caller: Some((boot_id, ticket)) };
+        let awaited = CallUnderWay { call, caller: Some((boot_id, ticket)), left: self.now };
         if let Some(held) = &mut self.host_mut(boot_id.node).held_calls {
             held.push(awaited);
         } else if self.dice.chance(self.conditions.outside_trouble) {
@@ -57,14 +58,17 @@ impl Cluster {
         }
     }
 
-    pub(super) fn arrive_outside(&mut self, CallUnderWay { call, caller }: CallUnderWay) {
+    pub(super) fn arrive_outside(&mut self, CallUnderWay { call, caller, left }: CallUnderWay) {
+        let dropped_at = left.saturating_add(call.time_limit.as_micros().try_into().unwrap_or(Micros::MAX));
         let answering = pin!(self.application.call_outside(call));
         let Poll::Ready(answer) = answering.poll(&mut Context::from_waker(Waker::noop())) else {
             panic!("a simulated outside must answer at once; the simulator adds the delays");
         };
         if let Some((boot_id, ticket)) = caller {
             let at = self.now + self.dice.within(1..=self.conditions.outside_time);
-            self.agenda.add(at, Due::Input(boot_id, Input::OutsideAnswered { ticket, answer: answer.unwrap_or(None) }));
+            let (at, answer) =
+                if at <= dropped_at { (at, answer.unwrap_or(None)) } else { (dropped_at.max(self.now), None) };
+            self.agenda.add(at, Due::Input(boot_id, Input::OutsideAnswered { ticket, answer }));
         }
     }
 }

@@ -10,6 +10,7 @@ mod large_state;
 mod limits;
 mod overload;
 mod panics;
+mod slow_outside;
 mod stage;
 mod time;
 mod upgrades;

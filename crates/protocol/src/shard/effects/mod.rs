@@ -45,6 +45,9 @@ struct Call {
     /// When the outside was first called.
     called: Option<Micros>,
     unclear_answers: u32,
+    /// When the latest attempt began, and the longest that an earlier one took.
+    attempted: Micros,
+    longest_attempt: Micros,
 }
 
 impl Call {
@@ -67,7 +70,8 @@ impl Effects {
 
     fn begin(&mut self, since: Micros, chain: Box<Handoff>, intent: Option<u64>) {
         self.rooms.enter(next_hop(&chain).handler);
-        let call = Call { chain, intent, since, called: None, unclear_answers: 0 };
+        let call =
+            Call { chain, intent, since, called: None, unclear_answers: 0, attempted: since, longest_attempt: 0 };
         // After a rollback, the step's earlier call may not have left the barrier yet.
         if let Some(earlier) = self.open.insert(call.chain.step(), call) {
             self.rooms.leave(next_hop(&earlier.chain).handler, earlier.called.is_some());
@@ -179,13 +183,17 @@ impl Effects {
             // It was killed, and nobody wants the answer.
             return drop(self.end(step));
         }
-        let Call { chain, called, .. } = self.open.get_mut(&step).expect("the call is open");
+        let Call { chain, called, attempted, longest_attempt, .. } =
+            self.open.get_mut(&step).expect("the call is open");
+        *attempted = context.now;
         if called.is_none() {
             *called = Some(context.now);
             self.rooms.called(next_hop(chain).handler, context);
         }
         let ticket = context.new_ticket(executor.shard());
-        let call = OutsideCall { effect: next_hop(chain).handler, step, kind, input: chain.input.clone() };
+        let effect = next_hop(chain).handler;
+        let time_limit = context.application.call_limits(effect).time_limit(*longest_attempt);
+        let call = OutsideCall { effect, step, kind, input: chain.input.clone(), time_limit };
         self.tickets.insert(ticket, step);
         context.emit(Output::CallOutside { ticket, call });
     }
@@ -201,6 +209,7 @@ impl Effects {
         let call = self.open.get_mut(&step).expect("a call stays open until its answer is logged");
         let pause = (20 * MILLISECOND) << call.unclear_answers.min(6);
         call.unclear_answers += 1;
+        call.longest_attempt = call.longest_attempt.max(context.now - call.attempted);
         self.unclear.push((context.now + context.random.u64(pause / 2..pause), step));
         None
     }

@@ -47,6 +47,9 @@ gives its own `time_limit`. The question was what to do when it gives none.
 At-most-once needs nothing new. A service forgets a step only when it logs the floor that passes its run, and from then on
 refuses every copy. What is left undone is the text of the run's failure, so a retry of the kill gets the same report.
 
+The report first had only the undos that the code knew it owed. A chain that came back after its timeout was in no list, and
+its bed stayed held. The report is now drawn from the journal's chains and results, so it does not matter what the code has seen.
+
 Services used to ask for a floor only if they remembered a step of that home. A step in a backlog has no memory, so it could
 have made its first call hours after its run was killed. They now ask for those too.
 

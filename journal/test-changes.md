@@ -339,3 +339,12 @@ Then values became JSON, and an input that cannot be read came to [differ from n
 and others failed, since the workload sent such a run another input, and the checker demands a conflict. The checker is unchanged.
 Those runs are now sent their own input in other bytes, which must join, and a story demands the join of another input, and
 the conflict once the build is mended. Nobody else has read either change yet.
+
+## Replay compares inputs
+
+These followed [that change](upgrades.md#inputs). Nobody else has read them yet.
+
+| change | why |
+|---|---|
+| The replayed parent in `features/values.rs` gives its child a set in a new order, and no longer a new number | Another input now pauses the parent, by rule, and `features/inputs.rs` demands that. The three stories demand what they did. |
+| `seeds/releases.rs` has two more parts, which swap their payees | They add to the workload, so its seeds have moved. The audit is the same. |

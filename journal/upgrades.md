@@ -20,7 +20,7 @@ The simulator saw none of it, because all its nodes ran one build.
 | Journal each step's shard, and send it there again | Nothing happens twice, but new code gets a result from a key that it did not ask for, and undoes it under the new one. |
 | Add the shard and slot to the digest | Free, but on a service of one shard it misses one change of key in 256, and a child then starts twice. |
 | **Add a hash of the whole key** | Chosen. The digest also went from 32 bits to 64. |
-| Compare inputs too | Adding an optional field would pause every run in flight. A step that has begun keeps its first input anyway. |
+| Compare inputs too | Turned down, since adding an optional field would pause every run in flight. That was [a mistake](#inputs). |
 
 The rule is now that the code must ask for just the steps that the journal has, and must not end where it had waited. The
 run is then as if that code had run it from the start. There is no override: `resume` on every paused run is what an
@@ -29,6 +29,31 @@ operator would try first, and it would pay without the approval.
 Mended code has to get further than the code that panicked. So the journal counts the lines at its end that no code has
 got through, and only on those may a replay ask for more. That is logged in an action of its own before it is sent. A chain
 carries the tag of the action that journaled it, even if other code asks for it a line earlier.
+
+## Inputs
+
+We had reasoned that a step which has begun keeps its first input anyway. So it does, but the code then believes that it has made
+another call than it has. An upgrade that sorted a list of payees paid one twice and the other never, and the run succeeded.
+
+| option | |
+|---|---|
+| Compare the inputs of effects alone | An effect may be given what a plain step returned, or be in a child. Swapping those pays twice too. |
+| Put a hash of the bytes in the digest | A `HashMap` would pause runs at any failover, and a new field at every upgrade. |
+| A hash that ignores nulls and all order | It takes `(payer, payee)` for `(payee, payer)`, and a new field with any other default pauses. |
+| Compare only the keys that both inputs have | Two carts with different items would agree. |
+| **Journal each input, and have the new build's type read both** | Chosen. Equal bytes, the usual case, need no reading. |
+
+JSON does not tell a set from a list, nor a struct from a map, and Rust's type names are lost inside serde's `flatten`. So the type is
+asked by experiment: an array is a set if a repeated member does not come back, and a field is new if it comes back without having been
+written. Each experiment reads the whole value, so there are at most 32 for arrays, shared out without regard to order. An array that
+gets none counts as a set, since a wrong guess the other way would pause runs whose code has not changed.
+
+One action can ask for 128 MiB of inputs, which no log entry could hold. So after 4 MiB a run keeps digests, which ignore only
+the new fields that are empty.
+
+An idempotency key had a hash of the input's bytes, so a `HashMap` changed it across a restore. It now has that same digest, and the
+effect's id. The step alone would not do, since a restored run may make another call there. The digest is logged with the intent, so a
+new build cannot change the key of a call that is under way.
 
 ## Retiring a patch
 
@@ -44,7 +69,17 @@ The price is that a handler which nobody registered pauses its runs, where it us
 
 ## Cost
 
-COST
+Instructions, counted by callgrind over 1,000 rounds of a microbenchmark on a release build. The chain has nine steps, and its input has
+eight fields in 137 bytes, with a list, a set and a `None`. Followers' work on the extra bytes is not counted, and no cluster was timed.
+
+| | instructions | bytes logged |
+|---|---|---|
+| building the route, with the hashes of its keys and the digest | 840 | 11 |
+| journaling the chain, if its input is the run's own, as a checkout's is | 1,160 | 39 |
+| the same, with any other input | 1,180 | 178 |
+| replaying it, if the bytes are equal | 90 | |
+| replaying it, if a field was added | 69,000 | |
+| the digest, for each idempotent call | 105,000 | |
 
 ## Can the simulator tell?
 
@@ -57,6 +92,8 @@ neighbours of the recipe, or the change with no patch. On the code before this p
 | replay-ignores-keys | 6 | 11 of 43 | 2 3 5, and its own audit |
 | replay-runs-ahead | 0 | 11 of 148 | 3 5 |
 | fail-an-unknown-step | 0 | 11 of 58 | 3 5, and its own audit |
+
+With its parts that swap two payees, `replay-ignores-inputs` fails 16 of the first 60 seeds, from seed 0 on.
 
 The harness first took an upgrade back if any run was still live after 8 s. In one seed of 1,500, timers were later than
 that, because of shifted wall clocks. It now goes back only for a run that is paused.

@@ -95,15 +95,17 @@ pub struct OutsideCall {
     pub step: StepId,
     pub kind: OutsideKind,
     pub input: Bytes,
+    /// Of what the input means, if the effect is idempotent.
+    pub(crate) digest: u64,
     /// After so long, the host drops the call and answers that it is unclear.
     pub time_limit: Duration,
 }
 
 impl OutsideCall {
-    /// The input's digest is in it so that two clusters, which count their steps alike, do not share keys by accident.
+    /// The step alone would not do: after a restore, a run may take another course and make another call at that step.
     pub(crate) fn idempotency_key(&self) -> String {
         let StepId { run: RunId { home, incarnation, serial }, position } = self.step;
-        format!("{}-{incarnation}-{serial}-{position}-{:016x}", home.0, xxhash_rust::xxh3::xxh3_64(&self.input))
+        format!("{}-{incarnation}-{serial}-{position}-{:08x}{:016x}", home.0, self.effect.0, self.digest)
     }
 }
 

@@ -6,9 +6,9 @@ use super::{
     Effect, Failure, Flow, Handler, Value,
     compensation::Undos,
     failure::decode,
-    route::{Route, Target},
+    route::{InputType, Route, Target},
 };
-use crate::{HandlerId, Outcome};
+use crate::{HandlerId, Outcome, value::Reader};
 
 /// A [`Handler`] or an [`Effect`].
 pub trait Step {
@@ -61,7 +61,7 @@ impl<First: Value, Last: Value> Chain<First, Last> {
     /// Adds a step, on the shard that owns `key`. Its input is the output of the step before.
     pub fn then<Next: Step<Input = Last>>(mut self, step: &Next, key: &str) -> Chain<First, Next::Output> {
         let (service, handler) = step.address();
-        let target = self.flow.target(service, handler, key);
+        let target = self.flow.target(service, handler, key, InputType::Step(Reader::of::<Last>()));
         self.route.push(target);
         let Chain { flow, input, route, undos, .. } = self;
         Chain { flow, input, route, last: Some(target), undos, types: PhantomData }
@@ -76,7 +76,7 @@ impl<First: Value, Last: Value> Chain<First, Last> {
             "`{}` must be in the service whose step it undoes",
             undo.name
         );
-        target.hop.handler = undo.id;
+        (target.hop.handler, target.input_type) = (undo.id, InputType::Step(Reader::of::<First>()));
         self.undos.push((self.route.hops.len() - 1, target));
         self
     }

@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 use super::{
     Failure, Flow, Value, Workflow,
     failure::{decode, encode},
-    route::Target,
+    route::{InputType, Target},
 };
-use crate::{Outcome, codec};
+use crate::{Outcome, codec, value::Reader};
 
 /// The input of a step that is a workflow. Whatever its purpose, it first starts the child unless that exists, so the
 /// order in which two of these arrive does not matter.
@@ -64,7 +64,7 @@ impl Flow {
         input: &Input,
     ) -> Result<Output, Failure> {
         self.check_cancelled()?;
-        let target = self.target(workflow.service, workflow.id, id);
+        let target = self.child_target(workflow, id);
         let step = ChildStep { id: id.into(), input: encode(input)?, purpose: Purpose::AwaitEnd, awaited_at: None };
         self.admit_child(id, &step.input).await;
         let position = self.send(target, codec::encode(&step));
@@ -92,7 +92,11 @@ impl Flow {
         self.check_cancelled()?;
         let step = ChildStep { id: id.into(), input: encode(input)?, purpose: Purpose::Start, awaited_at: None };
         self.admit_child(id, &step.input).await;
-        let position = self.send(self.target(workflow.service, workflow.id, id), codec::encode(&step));
+        let position = self.send(self.child_target(workflow, id), codec::encode(&step));
         self.result(position).await.outcome.map(drop)
+    }
+
+    fn child_target<Input: Value, Output>(&self, workflow: &Workflow<Input, Output>, id: &str) -> Target {
+        self.target(workflow.service, workflow.id, id, InputType::Child(Reader::of::<Input>()))
     }
 }

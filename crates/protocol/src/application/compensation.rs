@@ -2,36 +2,65 @@
 
 use bytes::Bytes;
 
-use super::{Failure, Flow, Step, route::Target};
-use crate::{HandlerId, message::ChainResult, value};
+use super::{
+    Failure, Flow, Step,
+    route::{InputType, Target},
+};
+use crate::{
+    HandlerId,
+    message::ChainResult,
+    value::{self, Reader},
+};
 
 #[derive(Default)]
-pub(super) struct Debts {
+pub(crate) struct Debts {
     owed: Vec<(Target, Bytes)>,
-    /// Chains that nobody waits for any more. What they owe is known only once they are back.
-    abandoned: Vec<Undos>,
+    /// Of chains whose results the code has not taken. What they owe is known only from those.
+    pending: Vec<Undos>,
+    /// The positions of those among them that nobody waits for any more.
+    abandoned: Vec<u32>,
+    /// The positions at which undos have been sent.
+    sent: Vec<u32>,
 }
 
 impl Debts {
     pub fn owed(&self) -> impl Iterator<Item = HandlerId> {
         self.owed.iter().map(|(undo, _)| undo.hop.handler)
     }
+
+    /// Each undo that is owed if its step has succeeded, with its chain's position and the step's number there.
+    pub fn pending(&self) -> impl Iterator<Item = (u32, u32, HandlerId)> {
+        self.pending.iter().flat_map(|Undos { position, undos, .. }| {
+            undos.iter().map(|(step, undo)| (*position, *step as u32, undo.hop.handler))
+        })
+    }
+
+    pub fn sent(&self) -> &[u32] {
+        &self.sent
+    }
+
+    fn settle(&mut self, position: u32, succeeded: u32) {
+        let Some(found) = self.pending.iter().rposition(|undos| undos.position == position) else { return };
+        let Undos { input, undos, .. } = self.pending.remove(found);
+        let owed = undos.into_iter().filter(|(step, _)| *step < succeeded as usize);
+        self.owed.extend(owed.map(|(_, undo)| (undo, input.clone())));
+    }
 }
 
 /// The undos of the chain at one position, each with the number of the step that it undoes.
-#[derive(Default)]
 pub(super) struct Undos {
     pub position: u32,
     pub input: Bytes,
     pub undos: Vec<(usize, Target)>,
 }
 
-struct UnderWay<'a>(&'a Flow, Undos);
+/// Abandons the chain at this position, if it is dropped with one.
+struct UnderWay<'a>(&'a Flow, Option<u32>);
 
 impl Drop for UnderWay<'_> {
     fn drop(&mut self) {
-        if !self.1.undos.is_empty() {
-            self.0.exchange().debts.abandoned.push(std::mem::take(&mut self.1));
+        if let Some(position) = self.1 {
+            self.0.exchange().debts.abandoned.push(position);
         }
     }
 }
@@ -40,11 +69,12 @@ impl Flow {
     /// Runs the undos of all steps that have succeeded, and returns the first failure among them. They are sent at
     /// once, newest first, and must not rely on one another. A workflow that returns an error does this by itself.
     pub async fn compensate(&self) -> Result<(), Failure> {
-        while let Some(undos) = self.pop_abandoned() {
-            self.result_owing(undos).await;
+        while let Some(position) = self.pop_abandoned() {
+            self.settle_debts(position).await;
         }
         let owed = std::mem::take(&mut self.exchange().debts.owed);
         let sent: Vec<u32> = owed.into_iter().rev().map(|(undo, input)| self.send(undo, input)).collect();
+        self.exchange().debts.sent.extend(&sent);
         let mut all = Ok(());
         for position in sent {
             all = all.and(self.result(position).await.outcome.map(drop));
@@ -57,7 +87,7 @@ impl Flow {
     pub fn undo_with<S: Step>(&self, step: &S, key: &str, input: &S::Input) {
         let (service, handler) = step.address();
         let input = value::encode(input).unwrap_or_else(|error| panic!("{error}"));
-        let undo = (self.target(service, handler, key), input);
+        let undo = (self.target(service, handler, key, InputType::Step(Reader::of::<S::Input>())), input);
         let mut exchange = self.exchange();
         if exchange.usage.add_undo(undo.1.len()) {
             exchange.debts.owed.push(undo);
@@ -74,17 +104,25 @@ impl Flow {
         Flow { is_shielded: true, ..self.clone() }
     }
 
-    fn pop_abandoned(&self) -> Option<Undos> {
+    fn pop_abandoned(&self) -> Option<u32> {
         self.exchange().debts.abandoned.pop()
     }
 
     /// Waits for a chain, and owes the undos of those of its steps that succeeded.
     pub(super) async fn result_owing(&self, undos: Undos) -> ChainResult {
-        let mut under_way = UnderWay(self, undos);
-        let result = self.result(under_way.1.position).await;
-        let Undos { input, undos, .. } = &mut under_way.1;
-        let owed = undos.drain(..).filter(|(step, _)| *step < result.succeeded as usize);
-        self.exchange().debts.owed.extend(owed.map(|(_, undo)| (undo, input.clone())));
+        let position = undos.position;
+        if undos.undos.is_empty() {
+            return self.result(position).await;
+        }
+        self.exchange().debts.pending.push(undos);
+        self.settle_debts(position).await
+    }
+
+    async fn settle_debts(&self, position: u32) -> ChainResult {
+        let mut under_way = UnderWay(self, Some(position));
+        let result = self.result(position).await;
+        under_way.1 = None;
+        self.exchange().debts.settle(position, result.succeeded);
         result
     }
 }

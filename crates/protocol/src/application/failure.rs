@@ -85,8 +85,9 @@ impl Failure {
         Failure { kind: Kind::InDoubt, ..Failure::new(reason) }
     }
 
-    pub(crate) fn killed(reason: impl Into<String>) -> Failure {
-        Failure { kind: Kind::Killed, ..Failure::new(reason) }
+    /// Its reason is not cut short, since it lists what an operator must mend.
+    pub(crate) fn killed(reason: String) -> Failure {
+        Failure { reason, keeps_writes: false, kind: Kind::Killed }
     }
 
     pub(crate) fn over_limit(reason: impl Into<String>) -> Failure {

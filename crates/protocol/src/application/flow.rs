@@ -13,19 +13,20 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::{
-    Chain, Failure, Occurrence, Step, Value,
+    Chain, ChildStep, Failure, Occurrence, Step, Value,
     compensation::Debts,
     failure::encode,
     handler::address,
     inbox::Inbox,
     limits::Usage,
     patch::Patches,
-    route::{Route, Target},
+    route::{InputType, Route, Target},
 };
 use crate::{
-    HandlerId, Layout, Outcome, ShardId,
+    HandlerId, Layout, Outcome, ShardId, codec,
     door::Guarded,
     message::{ChainResult, Hop, Hops},
+    value::Reader,
 };
 
 /// What a workflow does its steps through.
@@ -64,9 +65,18 @@ pub(crate) struct Command {
     /// Of the steps' handlers and keys.
     pub digest: u64,
     pub input: Bytes,
+    input_type: InputType,
 }
 
 impl Command {
+    /// The application's own value in the input, and the type that reads it.
+    pub fn value(&self) -> (Bytes, Reader) {
+        match self.input_type {
+            InputType::Step(reader) => (self.input.clone(), reader),
+            InputType::Child(reader) => (codec::decode::<ChildStep>(&self.input).expect("it is ours").input, reader),
+        }
+    }
+
     /// Whether the result names the step that it would have come from.
     pub fn could_give(&self, result: &ChainResult) -> bool {
         let succeeded = result.succeeded as usize;
@@ -99,9 +109,9 @@ impl Flow {
         self.shared.exchange.borrow_mut()
     }
 
-    pub(super) fn target(&self, service: &str, handler: HandlerId, key: &str) -> Target {
+    pub(super) fn target(&self, service: &str, handler: HandlerId, key: &str, input_type: InputType) -> Target {
         let (shard, slot) = address(&self.shared.layout, service, key);
-        Target::new(Hop { handler, shard, slot }, key)
+        Target::new(Hop { handler, shard, slot }, key, input_type)
     }
 
     pub(super) fn serves(&self, shard: ShardId, service: &str) -> bool {
@@ -110,11 +120,12 @@ impl Flow {
 
     /// Sends at once, whether or not the result is awaited, and gives the chain's position.
     pub(super) fn send(&self, route: impl Into<Route>, input: Bytes) -> u32 {
-        let Route { hops, digest } = route.into();
+        let Route { hops, digest, input_type } = route.into();
+        let input_type = input_type.expect("a route that is sent has a step");
         let mut exchange = self.exchange();
         let position = exchange.next_position;
         exchange.next_position += hops.len() as u32;
-        exchange.commands.push((position, Command { hops, digest, input }));
+        exchange.commands.push((position, Command { hops, digest, input, input_type }));
         position
     }
 
@@ -200,8 +211,8 @@ impl Execution {
         }
     }
 
-    pub fn owed_undos(&self) -> Vec<HandlerId> {
-        self.flow.exchange().debts.owed().collect()
+    pub fn debts(&self) -> Ref<'_, Debts> {
+        Ref::map(self.flow.shared.exchange.borrow(), |exchange| &exchange.debts)
     }
 
     pub fn usage(&self) -> Ref<'_, Usage> {

@@ -23,6 +23,7 @@ mod workflow;
 
 pub use chain::{Chain, Step};
 pub use child::{ChildStep, Purpose};
+pub(crate) use compensation::Debts;
 pub(crate) use effect::CallLimits;
 pub use effect::{Effect, Idempotent, Outside, Unclear};
 pub use failure::Failure;

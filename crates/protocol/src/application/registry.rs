@@ -57,6 +57,7 @@ pub struct Application {
     registered: FxHashMap<HandlerId, Registered>,
     services: Vec<&'static str>,
     call_limits: FxHashMap<HandlerId, CallLimits>,
+    idempotent_inputs: FxHashMap<HandlerId, value::Reader>,
 }
 
 impl Application {
@@ -98,6 +99,7 @@ impl Application {
         outside: impl Idempotent<Input, Answer>,
     ) -> Self {
         self.call_limits.insert(effect.id, CallLimits::of(&outside));
+        self.idempotent_inputs.insert(effect.id, value::Reader::of::<Input>());
         let outside = Arc::new(outside);
         self.register_effect(effect, StepKind::Idempotent, move |call, input| {
             let outside = outside.clone();
@@ -221,6 +223,11 @@ impl Application {
 
     pub(crate) fn call_limits(&self, effect: HandlerId) -> CallLimits {
         self.call_limits.get(&effect).copied().unwrap_or_default()
+    }
+
+    /// Zero for an effect that has no idempotency key.
+    pub(crate) fn digest_for_key(&self, effect: HandlerId, input: &[u8]) -> u64 {
+        self.idempotent_inputs.get(&effect).map_or(0, |reader| reader.digest(input))
     }
 
     pub(crate) fn is_workflow(&self, id: HandlerId) -> bool {

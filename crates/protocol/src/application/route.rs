@@ -2,18 +2,30 @@
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::message::{Hop, Hops};
+use crate::{
+    message::{Hop, Hops},
+    value::Reader,
+};
+
+/// How to read what a step is sent.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum InputType {
+    Step(Reader),
+    /// The value is inside a [`ChildStep`](super::ChildStep).
+    Child(Reader),
+}
 
 /// One step, with a hash of its whole key. A hop alone cannot tell apart two keys that share a slot.
 #[derive(Clone, Copy)]
 pub(super) struct Target {
     pub hop: Hop,
+    pub input_type: InputType,
     key: u64,
 }
 
 impl Target {
-    pub fn new(hop: Hop, key: &str) -> Target {
-        Target { hop, key: xxh3_64(key.as_bytes()) }
+    pub fn new(hop: Hop, key: &str, input_type: InputType) -> Target {
+        Target { hop, input_type, key: xxh3_64(key.as_bytes()) }
     }
 }
 
@@ -22,10 +34,13 @@ pub(super) struct Route {
     pub hops: Hops,
     /// Of each step's handler and key, in order.
     pub digest: u64,
+    /// That of the first step.
+    pub input_type: Option<InputType>,
 }
 
 impl Route {
-    pub fn push(&mut self, Target { hop, key }: Target) {
+    pub fn push(&mut self, Target { hop, key, input_type }: Target) {
+        self.input_type.get_or_insert(input_type);
         self.digest =
             (self.digest ^ key ^ u64::from(hop.handler.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
         self.hops.push(hop);

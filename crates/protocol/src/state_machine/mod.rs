@@ -20,7 +20,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use numbered::Numbered;
-pub use record::{Aging, DedupRecord, EndedRun, Ending, Item, Items, Origin, Record, Start, Write, Writes};
+pub use record::{Aging, DedupRecord, EndedRun, Ending, GivenInput, Item, Items, Origin, Record, Start, Write, Writes};
 pub use rows::{Rows, Taken, Walk, is_in, key_after, labelled};
 use serde::{Deserialize, Serialize};
 pub use share::{Attempt, Piece, Share, ShareChange};
@@ -87,7 +87,7 @@ pub struct SavedRun {
 }
 
 impl SavedRun {
-    /// Results and occurrences, in the order in which the workflow saw them.
+    /// Chains, results and occurrences, in the order in which the workflow sent and saw them.
     pub fn journal(&self) -> impl Iterator<Item = Write> {
         undecided::decode_writes(&self.journal)
     }
@@ -200,7 +200,9 @@ impl StateMachine {
                         .runs
                         .insert(run(), SavedRun { start: *start, journal: vec![], step_digest: StepDigest::default() });
                 }
-                Write::Journal { .. } | Write::Occurred(_) => self.saved_run(run()).journal.extend_from_slice(encoded),
+                Write::Journal { .. } | Write::Occurred(_) | Write::Chain { .. } => {
+                    self.saved_run(run()).journal.extend_from_slice(encoded)
+                }
                 Write::Asked(step_digest) => self.saved_run(run()).step_digest = step_digest,
                 Write::End(ending) => {
                     let ended = self.head.runs.remove(&run()).expect("a start settles first");

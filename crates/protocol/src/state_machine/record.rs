@@ -119,6 +119,20 @@ pub enum Write<B = Bytes> {
     End(B),
     Occurred(Box<Occurrence>),
     Asked(StepDigest),
+    /// One for each chain that the `Asked` before it has added, in order.
+    Chain {
+        steps: SmallVec<[HandlerId; 4]>,
+        input: GivenInput<B>,
+    },
+}
+
+/// What a journal keeps of a chain's first input.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum GivenInput<B = Bytes> {
+    /// It is the run's own input.
+    AsStarted,
+    Whole(B),
+    Digest(u64),
 }
 
 impl Write {
@@ -150,6 +164,8 @@ pub enum DedupRecord<B = Bytes> {
         /// A build that has the effect as another kind would not know how to finish the call safely.
         kind: StepKind,
         input: B,
+        /// For an idempotency key. It is kept, because another build may read the input differently.
+        digest: u64,
     },
     Done {
         handler: HandlerId,
@@ -160,8 +176,8 @@ pub enum DedupRecord<B = Bytes> {
 impl DedupRecord<&[u8]> {
     pub fn into_owned(self) -> DedupRecord {
         match self {
-            Self::Intent { handler, kind, input } => {
-                DedupRecord::Intent { handler, kind, input: input.to_vec().into() }
+            Self::Intent { handler, kind, input, digest } => {
+                DedupRecord::Intent { handler, kind, input: input.to_vec().into(), digest }
             }
             Self::Done { handler, outcome } => {
                 DedupRecord::Done { handler, outcome: outcome.map(Bytes::copy_from_slice) }

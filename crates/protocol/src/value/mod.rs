@@ -4,6 +4,7 @@
 //! `docs/values.md` has the rules, and `journal/values.md` the reasons.
 
 mod compare;
+mod meaning;
 mod survey;
 #[cfg(test)]
 mod tests;
@@ -13,6 +14,7 @@ use std::{any::type_name, cell::Cell};
 use bytes::Bytes;
 pub use compare::same;
 pub(crate) use compare::same_as;
+pub(crate) use meaning::Reader;
 use serde::ser::Error as _;
 
 /// Anything that can be an input, an output or a stored value.

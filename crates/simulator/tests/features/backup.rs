@@ -1,8 +1,10 @@
 //! Backups at chosen moments. Skylark's own simulation makes them at random ones.
 
+use std::collections::{HashMap, HashSet};
+
 use tidewater_protocol::{
-    Application, BackupStep, Effect, Failure, Flow, Handler, MILLISECOND, Outside, OutsideKind, Request, Response,
-    Restoration, SECOND, Settings, ShardId, ShardRequest, Signal, Unclear, Until, Workflow, codec,
+    Application, BackupStep, Effect, Failure, Flow, Handler, Idempotent, MILLISECOND, Outside, OutsideKind, Request,
+    Response, Restoration, SECOND, Settings, ShardId, ShardRequest, Signal, Unclear, Until, Workflow, codec,
 };
 use tidewater_simulator::{Backup, Blueprint, Cluster, Conditions, Observation, Sighting, narration};
 
@@ -37,8 +39,32 @@ impl Outside<(), String> for Courier {
     }
 }
 
+/// Amounts, labels, and the stops on the way.
+type Parcel = (HashMap<u8, u8>, HashSet<u8>, Vec<u8>);
+
+/// Each gives the idempotency key under which it reached the outside.
+static DELIVER: Workflow<(), String> = Workflow::new("orders", "deliver");
+static DISPATCH: Effect<Parcel, String, String> = Effect::new("post", "dispatch", |_, _, key| Ok(key));
+static RECALL: Effect<Parcel, String, String> = Effect::new("post", "recall", |_, _, key| Ok(key));
+/// Whether to recall the parcel, and its stops.
+static PLAN: Signal<(bool, Vec<u8>)> = Signal::new("plan");
+
+async fn deliver(flow: Flow, (): ()) -> Result<String, Failure> {
+    let (is_recalled, stops) = flow.signal(&PLAN).await?;
+    let parcel = ((0..8).zip(1..).collect(), (0..8).collect(), stops);
+    flow.call(if is_recalled { &RECALL } else { &DISPATCH }, "key", &parcel).await
+}
+
+impl Idempotent<Parcel, String> for Courier {
+    async fn call(&self, key: String, _: Parcel) -> Result<String, Unclear> {
+        Ok(key)
+    }
+}
+
 fn application() -> Application {
-    Application::new().workflow(&PARENT, parent).workflow(&ORDER, order).handler(&PACK).effect(&SEND, Courier)
+    let application = Application::new().workflow(&PARENT, parent).workflow(&ORDER, order).workflow(&DELIVER, deliver);
+    let application = application.handler(&PACK).effect(&SEND, Courier);
+    application.idempotent_effect(&DISPATCH, Courier).idempotent_effect(&RECALL, Courier)
 }
 
 fn start() -> Cluster {
@@ -69,6 +95,23 @@ fn a_child_started_after_the_restore_shares_its_parents_doubt() {
     new.insist(&PARENT.signal(new.layout(), "parent", &GO, "1", &())).unwrap();
     newcomer.start(&mut new, &());
     assert_eq!([parent.result(&mut new).unwrap(), newcomer.result(&mut new).unwrap()], ["resolved", "called"]);
+}
+
+#[test]
+fn a_call_keeps_its_idempotency_key_across_a_restore_and_no_other_call_gets_it() {
+    let (mut old, run) = (start(), Role(DELIVER, "parcel"));
+    run.start(&mut old, &());
+    let backup = old.back_up(|_| ()).unwrap();
+    let key_in = |cluster: &mut Cluster, plan| {
+        cluster.insist(&DELIVER.signal(cluster.layout(), "parcel", &PLAN, "1", &plan)).unwrap();
+        run.result(cluster).unwrap()
+    };
+    let key = key_in(&mut old, (false, vec![1, 2]));
+
+    assert_eq!(key_in(&mut restore(&old, &backup), (false, vec![1, 2])), key);
+    for other in [(false, vec![1, 3]), (false, vec![2, 1]), (true, vec![1, 2])] {
+        assert_ne!(key_in(&mut restore(&old, &backup), other), key);
+    }
 }
 
 #[test]

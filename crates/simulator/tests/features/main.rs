@@ -6,6 +6,8 @@ mod counting;
 mod crowd;
 mod dead_outside;
 mod errands;
+mod inputs;
+mod killing;
 mod large_state;
 mod limits;
 mod overload;

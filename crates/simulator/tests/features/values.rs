@@ -1,9 +1,6 @@
 //! An application's values keep their meaning, and are compared by it.
 
-use std::{
-    collections::{HashMap, HashSet},
-    sync::atomic::{AtomicU32, Ordering::Relaxed},
-};
+use std::collections::{HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
@@ -91,18 +88,17 @@ fn a_build_that_adds_fields_reads_the_old_rows_and_knows_the_old_requests() {
 }
 
 static PARENT: Workflow<(), ()> = Workflow::new("parents", "parent");
-static CHILD: Workflow<u32, ()> = Workflow::new("children", "child");
+static CHILD: Workflow<HashSet<String>, ()> = Workflow::new("children", "child");
 
-/// Its child's input is another in every replay, as one that follows a map's order would be.
+/// Its child's input is its own, and is written in another order in every replay.
 async fn fickle_parent(flow: Flow, (): ()) -> Result<(), Failure> {
-    static REPLAYS: AtomicU32 = AtomicU32::new(0);
-    let input = REPLAYS.fetch_add(1, Relaxed);
+    let input = (0..8).map(|number| format!("{} {number}", flow.id())).collect();
     match flow.race(flow.child(&CHILD, "child", &input), flow.signal(&GO)).await {
         Either::Left(result) | Either::Right(result) => result,
     }
 }
 
-fn family() -> (Cluster, Role<(), ()>, Role<u32, ()>) {
+fn family() -> (Cluster, Role<(), ()>, Role<HashSet<String>, ()>) {
     let application = Application::new().workflow(&PARENT, fickle_parent).workflow(&CHILD, wait);
     let (mut cluster, parent) = (stage::start(application, Settings::default()), Role(PARENT, "parent"));
     parent.start(&mut cluster, &());

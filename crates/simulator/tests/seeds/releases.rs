@@ -27,6 +27,9 @@ enum Part {
     Charge,
     Hold,
     Ship,
+    /// These two now pay their two payees in the other order, by the same steps and keys.
+    Wages,
+    Bonuses,
     /// A step with a handler that the old build lacks.
     Screen,
     /// These two are as they were.
@@ -92,6 +95,16 @@ async fn order<const BUILD: u8>(flow: Flow, parts: Vec<Part>) -> Result<(), Fail
             Part::Charge => flow.chain(&name).then(&PAY, &key("charge")).await?,
             Part::Hold => flow.call(&HOLD, &key("hold"), &name).undo_with(&RELEASE).await?,
             Part::Ship => flow.child(&SHIP, &key("ship"), &name).await?,
+            Part::Wages | Part::Bonuses => {
+                let payees = if is_new::<BUILD>(&flow, "sort") { ["ada", "zoe"] } else { ["zoe", "ada"] };
+                for (turn, payee) in payees.iter().map(|payee| format!("{name} {payee}")).enumerate() {
+                    match part {
+                        Part::Wages => flow.call(&PAY, &name, &payee).await?,
+                        _ => flow.child(&SHIP, &format!("{name} {turn}"), &payee).await?,
+                    }
+                    flow.sleep(Duration::from_millis(100)).await?;
+                }
+            }
             Part::Screen if is_new::<BUILD>(&flow, "screen") => flow.call(&SCREEN, &name, &name).await?,
             Part::Screen => {}
             Part::Nap => flow.sleep(Duration::from_millis(300)).await?,
@@ -184,7 +197,8 @@ impl Workload for Releases {
             return ORDER.signal(layout, &order, &APPROVAL, &dice.below(3).to_string(), &());
         }
         self.started += 1;
-        let menu = [Part::Payout, Part::Charge, Part::Hold, Part::Ship, Part::Screen, Part::Nap, Part::Fail];
+        use Part::*;
+        let menu = [Payout, Charge, Hold, Ship, Wages, Bonuses, Screen, Nap, Fail];
         let parts = (0..dice.within(1..=3)).map(|_| dice.pick(&menu)).collect();
         VISIT.start(layout, &format!("v{}", self.started), &parts, Until::Accepted)
     }

@@ -40,6 +40,8 @@ struct Call {
     chain: Box<Handoff>,
     /// The action that logged the intent, if this incarnation did.
     intent: Option<u64>,
+    /// Of the input, as the intent has it.
+    digest: u64,
     /// When the step reached this leader.
     since: Micros,
     /// When the outside was first called.
@@ -68,10 +70,18 @@ impl Effects {
         self.open.is_empty()
     }
 
-    fn begin(&mut self, since: Micros, chain: Box<Handoff>, intent: Option<u64>) {
+    fn begin(&mut self, since: Micros, chain: Box<Handoff>, intent: Option<u64>, digest: u64) {
         self.rooms.enter(next_hop(&chain).handler);
-        let call =
-            Call { chain, intent, since, called: None, unclear_answers: 0, attempted: since, longest_attempt: 0 };
+        let call = Call {
+            chain,
+            intent,
+            digest,
+            since,
+            called: None,
+            unclear_answers: 0,
+            attempted: since,
+            longest_attempt: 0,
+        };
         // After a rollback, the step's earlier call may not have left the barrier yet.
         if let Some(earlier) = self.open.insert(call.chain.step(), call) {
             self.rooms.leave(next_hop(&earlier.chain).handler, earlier.called.is_some());
@@ -130,13 +140,14 @@ impl Effects {
         if let (Err(failure), false) = (context.application.check_input(handler, &chain.input), trail.is_in_doubt) {
             return executor.refuse_step(chain, failure, context);
         }
-        let dedup = DedupRecord::Intent { handler, kind, input: chain.input.clone() };
+        let digest = context.application.digest_for_key(handler, &chain.input);
+        let dedup = DedupRecord::Intent { handler, kind, input: chain.input.clone(), digest };
         let writes = smallvec![Write::Remember { position: step.position, dedup }];
         let (tag, slot) = (trail.tag.clone(), next_hop(&chain).slot);
         let record = Record { tag, origin: Some(origin(trail)), writes, slot, ..Record::default() };
         let intent = executor.act(record, || Action::Intent { step, handler, input: chain.input.clone() }, context);
         executor.wait(trail.tag.clone().with(executor.point()), trail.announced, Then::Call { step, intent }, context);
-        self.begin(since, chain, Some(intent));
+        self.begin(since, chain, Some(intent), digest);
     }
 
     pub fn make_call(
@@ -164,7 +175,7 @@ impl Effects {
     pub fn take_over_call(
         &mut self,
         mut chain: Box<Handoff>,
-        intended: Bytes,
+        (intended, digest): (Bytes, u64),
         executor: &Executor,
         context: &mut Context,
     ) {
@@ -174,7 +185,7 @@ impl Effects {
         }
         chain.input = intended;
         chain.trail.announced = false;
-        self.begin(context.now, chain, None);
+        self.begin(context.now, chain, None, digest);
         self.call_outside(step, OutsideKind::Resolve, executor, context);
     }
 
@@ -183,7 +194,7 @@ impl Effects {
             // It was killed, and nobody wants the answer.
             return drop(self.end(step));
         }
-        let Call { chain, called, attempted, longest_attempt, .. } =
+        let Call { chain, digest, called, attempted, longest_attempt, .. } =
             self.open.get_mut(&step).expect("the call is open");
         *attempted = context.now;
         if called.is_none() {
@@ -193,7 +204,7 @@ impl Effects {
         let ticket = context.new_ticket(executor.shard());
         let effect = next_hop(chain).handler;
         let time_limit = context.application.call_limits(effect).time_limit(*longest_attempt);
-        let call = OutsideCall { effect, step, kind, input: chain.input.clone(), time_limit };
+        let call = OutsideCall { effect, step, kind, input: chain.input.clone(), digest: *digest, time_limit };
         self.tickets.insert(ticket, step);
         context.emit(Output::CallOutside { ticket, call });
     }

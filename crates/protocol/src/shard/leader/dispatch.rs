@@ -59,10 +59,10 @@ impl Leader {
             (Some(DedupRecord::Done { handler: remembered, outcome }), _) if remembered == handler => {
                 executor.hand_on(chain, outcome, context);
             }
-            (Some(DedupRecord::Intent { handler: remembered, kind: began, input }), Some(kind))
+            (Some(DedupRecord::Intent { handler: remembered, kind: began, input, digest }), Some(kind))
                 if (remembered, began) == (handler, kind) =>
             {
-                effects.take_over_call(chain, input, executor, context);
+                effects.take_over_call(chain, (input, digest), executor, context);
             }
             (Some(_), _) | (None, None) => refuse_unsupported(executor.shard(), &chain, context),
             (None, Some(StepKind::Workflow)) => {

@@ -3,26 +3,29 @@
 //! A kill is an end like any other, so it needs no rule of its own. The id stays taken, nothing is sent again, and once
 //! the low watermark passes the run, services refuse its late steps and stop asking the outside about its calls.
 
-use super::{Workflows, progress::Sent};
+use std::collections::BTreeMap;
+
+use super::{Workflows, progress::Sent, replay::journals};
 use crate::{
-    Application, Failure, JournalLine, RunId,
-    application::{ChildStep, Execution, Purpose, shorten},
+    Application, Failure, HandlerId, RunId,
+    application::{ChildStep, Debts, Purpose, shorten},
     codec,
-    context::{Context, Environment},
+    context::Context,
+    message::ChainResult,
     shard::executor::Executor,
-    state_machine::Head,
+    state_machine::{Head, Write},
 };
 
-/// Each list gets a share of a failure's reason.
-const LIST_BYTES: usize = 1_200;
+/// All the lists together must fit in an ending, which may be as large as any output.
+const LIST_BYTES: usize = 200 << 10;
 
 impl Workflows {
     /// What is left goes in the run's ending, so that it is as durable as the kill, and a retry finds it.
     pub(super) fn kill(&mut self, id: RunId, executor: &mut Executor, context: &mut Context) {
-        let run = &self.live[&id];
+        let (run, chains) = (&self.live[&id], Chains::of(id, executor.head(), &context.application));
         let left = match &run.progress.execution {
-            Some(execution) => left_by_run(&run.progress.sent, execution, &context.application),
-            None => self.left_by_paused_run(id, executor.head(), context),
+            Some(execution) => chains.left_by_run(&run.progress.sent, &execution.debts()),
+            None => chains.left_by_paused_run(),
         };
         let reason = format!("`{:.100}` was killed by an operator.{left}", run.start.id());
         let progress = &mut self.run(id).progress;
@@ -31,35 +34,93 @@ impl Workflows {
         let origin = self.own_origin(id);
         self.advance(origin, None, executor, context);
     }
+}
 
-    /// Only its code could name its undos and the steps under way, so the journal must do.
-    fn left_by_paused_run(&self, id: RunId, head: &Head, env: &Environment) -> String {
-        let done = |line: JournalLine| Some(format!("step {} `{}`", line.step?, line.what));
-        let done = list("Not undone", self.describe_run(id, head, env).journal.into_iter().filter_map(done).collect());
-        format!(
-            " It was paused, so any step or child that it had sent and that is not in its journal is in doubt.{done}"
-        )
+/// All that a run's journal says it has sent, by position.
+struct Chains<'a> {
+    steps: BTreeMap<u32, Vec<HandlerId>>,
+    results: BTreeMap<u32, ChainResult>,
+    application: &'a Application,
+}
+
+impl<'a> Chains<'a> {
+    fn of(id: RunId, head: &Head, application: &'a Application) -> Chains<'a> {
+        let (mut chains, mut next) = (Chains { steps: BTreeMap::new(), results: BTreeMap::new(), application }, 0);
+        for (write, _) in journals(head, |run| run == id).remove(&id).unwrap_or_default() {
+            match write {
+                Write::Chain { steps, .. } => {
+                    chains.steps.insert(next, steps.to_vec());
+                    next += steps.len() as u32;
+                }
+                Write::Journal { position, result } => drop(chains.results.insert(position, result)),
+                _ => {}
+            }
+        }
+        chains
+    }
+
+    fn left_by_run(&self, under_way: &[Sent], debts: &Debts) -> String {
+        let name = |undo| format!("`{}`", self.application.name_of(undo));
+        let (mut not_run, mut maybe_owed): (Vec<_>, _) = (debts.owed().map(name).collect(), vec![]);
+        for (position, step, undo) in debts.pending() {
+            match self.results.get(&position) {
+                Some(result) if step < result.succeeded => not_run.push(name(undo)),
+                Some(result) if step > result.succeeded || !is_in_doubt(result) => {}
+                _ => maybe_owed.push(format!("{} of step {}", name(undo), position + step)),
+            }
+        }
+        let has_failed = |position: &&u32| self.results.get(position).is_some_and(|result| result.outcome.is_err());
+        let failed =
+            debts.sent().iter().filter(has_failed).map(|&position| self.name(position, &self.steps[&position]));
+        [
+            list("In doubt", self.in_doubt(|first| !self.application.is_workflow(first))),
+            list("Undos not run", not_run),
+            list("Undos owed if their steps happened", maybe_owed),
+            list("Undos that failed", failed),
+            list("Children left running", under_way.iter().filter_map(|sent| self.child(sent))),
+        ]
+        .concat()
+    }
+
+    /// Only its code could name its undos and its children's ids.
+    fn left_by_paused_run(&self) -> String {
+        let done = self.steps.iter().flat_map(|(position, steps)| {
+            let succeeded = self.results.get(position).map_or(0, |result| result.succeeded as usize);
+            (*position..).zip(steps).take(succeeded).map(|(position, &step)| self.name(position, &[step]))
+        });
+        let lists = [list("In doubt", self.in_doubt(|_| true)), list("Not undone", done)].concat();
+        format!(" It was paused, so its undos are not known.{lists}")
+    }
+
+    /// The chains that are not back, and the effects that gave up. Code that timed out has heard of neither.
+    fn in_doubt(&self, is_wanted: impl Fn(HandlerId) -> bool) -> impl Iterator<Item = String> {
+        let wanted = self.steps.iter().filter(move |(_, steps)| is_wanted(steps[0]));
+        wanted.filter_map(|(&position, steps)| match self.results.get(&position) {
+            None => Some(self.name(position, steps)),
+            Some(result) => is_in_doubt(result).then(|| self.name(position + result.succeeded, &[result.last])),
+        })
+    }
+
+    fn child(&self, Sent { command, .. }: &Sent) -> Option<String> {
+        let workflow = Some(command.hops[0].handler).filter(|&first| self.application.is_workflow(first))?;
+        let ChildStep { id, purpose, .. } = codec::decode(&command.input).ok()?;
+        // Beside a cancellation, the wait for the same child is under way too.
+        (purpose != Purpose::Cancel).then(|| format!("`{}` `{id}`", self.application.name_of(workflow)))
+    }
+
+    fn name(&self, position: u32, steps: &[HandlerId]) -> String {
+        let steps: Vec<_> = steps.iter().map(|&step| self.application.name_of(step)).collect();
+        format!("step {position} `{}`", steps.join(" > "))
     }
 }
 
-fn left_by_run(under_way: &[Sent], execution: &Execution, application: &Application) -> String {
-    let (mut chains, mut children) = (vec![], vec![]);
-    for Sent { position, command, .. } in under_way {
-        let steps: Vec<_> = command.hops.iter().map(|hop| application.name_of(hop.handler)).collect();
-        let steps = steps.join(" > ");
-        match application.is_workflow(command.hops[0].handler).then(|| codec::decode(&command.input)) {
-            // The wait for the same child is under way too.
-            Some(Ok(ChildStep { purpose: Purpose::Cancel, .. })) => {}
-            Some(Ok(ChildStep { id, .. })) => children.push(format!("`{steps}` `{id}`")),
-            _ => chains.push(format!("step {position} `{steps}`")),
-        }
-    }
-    let undos = execution.owed_undos().into_iter().map(|undo| format!("`{}`", application.name_of(undo))).collect();
-    [list("In doubt", chains), list("Undos not run", undos), list("Children left running", children)].concat()
+fn is_in_doubt(result: &ChainResult) -> bool {
+    result.outcome.as_ref().is_err_and(Failure::is_in_doubt)
 }
 
 /// Counts them all, and names as many as fit.
-fn list(heading: &str, items: Vec<String>) -> String {
+fn list(heading: &str, items: impl IntoIterator<Item = String>) -> String {
+    let items: Vec<_> = items.into_iter().collect();
     if items.is_empty() {
         return String::new();
     }

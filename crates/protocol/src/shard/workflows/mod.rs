@@ -1,7 +1,7 @@
 //! The workflows whose home is this shard. Whatever they log or wait for goes through the executor.
 //!
 //! - [`runs`] journals a result and runs the code, [`sending`] sends its chains, and [`replay`] rebuilds its
-//!   [`progress`].
+//!   [`progress`], comparing its [`inputs`].
 //! - [`rollback`] rewinds the runs whose work was discarded.
 //! - [`alarms`], [`children`] and [`orders`] bring them time, other workflows, and signals. [`killing`] ends them by
 //!   force.
@@ -12,6 +12,7 @@ mod alarms;
 mod child_room;
 mod children;
 mod clients;
+mod inputs;
 mod killing;
 mod listing;
 mod orders;

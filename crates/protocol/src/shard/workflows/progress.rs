@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use super::unsupported::Obstacle;
+use super::{inputs::Inputs, unsupported::Obstacle};
 use crate::{
     Application, Micros, Outcome,
     application::{Command, Execution, Occurrence},
@@ -27,6 +27,7 @@ pub struct Progress {
     /// The steps that the code has asked for, and those that the journal says it did.
     pub step_digest: StepDigest,
     pub journaled_digest: StepDigest,
+    pub inputs: Inputs,
     pub lines: u32,
     pub is_cancelled: bool,
     /// What the code returned. The run ends once nothing that it sent is still under way.
@@ -80,12 +81,14 @@ impl Progress {
         }
         for (position, command) in execution.take_commands() {
             self.step_digest.add(command.hops.len(), command.digest);
-            if execution.patches().is_replaying() && self.step_digest.strays_from(self.journaled_digest) {
+            let misfit = if execution.patches().is_replaying() && self.step_digest.strays_from(self.journaled_digest) {
+                Some("up to there its journal has other steps or keys")
+            } else {
+                self.inputs.compare(&command).err()
+            };
+            if let Some(misfit) = misfit {
                 let steps: Vec<_> = command.hops.iter().map(|hop| application.name_of(hop.handler)).collect();
-                let steps = steps.join("`, `");
-                return Err(format!(
-                    "its code asks for `{steps}` at step {position}, but up to there its journal has other steps or keys"
-                ));
+                return Err(format!("its code asks for `{}` at step {position}, but {misfit}", steps.join("`, `")));
             }
             self.sent.push(Sent {
                 position,
@@ -109,8 +112,11 @@ impl Progress {
         } else {
             step_digest.lines_not_run += 1;
         }
-        if std::mem::replace(&mut self.journaled_digest, step_digest) != step_digest {
+        let before = std::mem::replace(&mut self.journaled_digest, step_digest);
+        if before != step_digest {
             writes.push(Write::Asked(step_digest));
+            let fresh = &self.sent[self.sent.partition_point(|sent| sent.position < before.steps)..];
+            writes.extend(fresh.iter().map(|sent| self.inputs.record(&sent.command)));
         }
     }
 

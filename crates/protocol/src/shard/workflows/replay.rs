@@ -1,7 +1,7 @@
 //! Rebuilding workflows from their journals: all of them in a new leader, and the rewound ones after a rollback.
 //!
-//! The code may not be the code that wrote the journal. It must ask for the very same steps, with the same keys, and
-//! for no more. The run is then as if this code had run it from the start. Otherwise it is paused.
+//! The code may not be the code that wrote the journal. It must ask for the very same steps, with the same keys and
+//! inputs, and for no more. The run is then as if this code had run it from the start. Otherwise it is paused.
 
 use std::collections::BTreeMap;
 
@@ -97,6 +97,7 @@ impl Replay {
             .rev()
             .find_map(|it| if let Write::Asked(step_digest) = it { Some(*step_digest) } else { None });
         progress.journaled_digest = step_digest.unwrap_or_default();
+        progress.inputs.expect(writes.clone());
         let lines = writes.clone().filter(|write| write.wakes_code()).count();
         let lines_run = lines.saturating_sub(progress.journaled_digest.lines_not_run as usize);
         if let Some(execution) = progress.execution.as_ref().filter(|_| lines_run > 0) {

@@ -2,6 +2,7 @@
 
 use super::{
     Run, Workflows,
+    inputs::Inputs,
     progress::{Progress, route_of},
     tracing::trace_advance,
 };
@@ -49,7 +50,7 @@ impl Workflows {
     pub(super) fn begin(&mut self, id: RunId, context: &mut Context) {
         let Run { start, progress, .. } = self.run(id);
         let execution = context.application.begin(start.workflow(), start.id(), start.input.clone(), &context.layout);
-        *progress = Progress { execution, ..Progress::default() };
+        *progress = Progress { execution, inputs: Inputs::new(start.input.clone()), ..Progress::default() };
         if progress.execution.is_none() {
             self.pause(id, "this build has no such workflow".into(), context);
         }

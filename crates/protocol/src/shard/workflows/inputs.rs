@@ -1,0 +1,66 @@
+//! What a run gave its chains, children and undos: journaled as they are sent, and compared when it is replayed.
+//!
+//! Steps and keys alone cannot tell two payments apart. Code that swapped them would take the first one's result for the
+//! second, and then make the first again. Plain steps count too, since an effect may be given what one of them returns.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+
+use crate::{
+    application::Command,
+    state_machine::{GivenInput, Write},
+};
+
+/// Past this, a run's inputs are kept as digests. One action may ask for far more than a log entry could hold.
+const WHOLE_BYTES: usize = 4 << 20;
+
+#[derive(Default)]
+pub struct Inputs {
+    started_with: Bytes,
+    whole_bytes: usize,
+    /// Those in the journal that a replay has yet to reach.
+    expected: VecDeque<GivenInput>,
+}
+
+impl Inputs {
+    pub fn new(started_with: Bytes) -> Inputs {
+        Inputs { started_with, ..Inputs::default() }
+    }
+
+    /// The journal's line for a chain that is about to be sent for the first time.
+    pub fn record(&mut self, command: &Command) -> Write {
+        let (value, reader) = command.value();
+        let input = if value == self.started_with {
+            GivenInput::AsStarted
+        } else if self.whole_bytes + value.len() <= WHOLE_BYTES {
+            self.whole_bytes += value.len();
+            GivenInput::Whole(value)
+        } else {
+            GivenInput::Digest(reader.digest(&value))
+        };
+        Write::Chain { steps: command.hops.iter().map(|hop| hop.handler).collect(), input }
+    }
+
+    /// Before a replay. Other code may ask for a chain at an earlier line than the one that journaled it.
+    pub fn expect<'a>(&mut self, journal: impl Iterator<Item = &'a Write>) {
+        for write in journal {
+            if let Write::Chain { input, .. } = write {
+                self.whole_bytes += if let GivenInput::Whole(value) = input { value.len() } else { 0 };
+                self.expected.push_back(input.clone());
+            }
+        }
+    }
+
+    /// Takes the code's next chain. An error says that the journal has another.
+    pub fn compare(&mut self, command: &Command) -> Result<(), &'static str> {
+        let Some(expected) = self.expected.pop_front() else { return Ok(()) };
+        let (value, reader) = command.value();
+        let agrees = match expected {
+            GivenInput::AsStarted => reader.agrees(&self.started_with, &value),
+            GivenInput::Whole(earlier) => reader.agrees(&earlier, &value),
+            GivenInput::Digest(digest) => reader.digest(&value) == digest,
+        };
+        if agrees { Ok(()) } else { Err("its journal has another input there") }
+    }
+}

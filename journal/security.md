@@ -35,6 +35,35 @@ TLS cost 0.8% and 1.3% of the CPU in two 5 s runs at 30,000 a second on a quiet 
 than at 5,000. A cold cluster that is given that rate at once still refused 959 checkouts in one run (0 to 2,044 in four
 before), where a plain one refused none.
 
+## Who a peer is
+
+Only the end that dialled compared the certificate with an address. With the secret and its own certificate, machine
+`m2` was given node 1's link, and with it node 1's votes. Now both ends ask that the certificate be for the address of
+the node that the greeting names. A node's name in the certificate was the other option. But growth and dedicated nodes
+add nodes to a machine without new certificates, and an operator's own authority would have had to learn our names.
+
+Votes, acknowledgements and pings are counted for the link's node, and carry no sender of their own. One message does: a
+follower that passes a message on to its leader names the `sender`, which says where the answer goes and, for a status,
+whose health it is. That is left as it is. Any peer may be a follower, so only signatures would close it, and gossip and
+orders would be as easy to forge as before.
+
+## Names that become paths
+
+A backup that named a node `../../victim` made `restore` empty that folder. A check in `restore` would have left
+`plan.json`, a peer's layout and the cluster file. So `Layout::check` covers names and indexes alike, and runs where a
+layout is planned or grown, where a `Shape` is decoded, and where a plan is read. A test forges each byte of a layout in
+every way. It also refuses a dedicated service named `node`, whose nodes had the shared nodes' folders. `restore` now
+decodes the whole backup once before it writes, at the cost of one more reading.
+
+Looking for neighbours of the gateway's open log found three: a restored `nodes` folder was open to all, so was data
+that had been moved behind a link, and any user could lock `up.pid` or `plan.lock`.
+
+## Expiry
+
+rustls ignores the dates of an authority, though other clients do not, so `x509-parser` reads them. `status` begins a TLS
+handshake with each other machine to see its certificate. A field in the nodes' reports would have gone missing just
+when it mattered, since a node whose certificate has expired gets no link.
+
 ## Slow clients
 
 hyper's own header timeout sets a timer for each HTTP/1.1 request, and covers neither HTTP/2, nor the wait for the bytes

@@ -18,6 +18,7 @@ mod cores;
 mod counters;
 mod driver;
 mod events;
+mod expiry;
 #[doc(hidden)]
 pub mod fuzzing;
 mod handle;
@@ -41,6 +42,7 @@ pub use answers::Answers;
 pub use config::{ClusterKey, NodeConfig};
 pub use counters::Counters;
 pub use driver::Departure;
+pub use expiry::Expiry;
 pub use handle::Handle;
 pub use host::{Host, StartError};
 pub use shape::{Place, Shape};

@@ -6,13 +6,30 @@
 use std::{net::SocketAddr, sync::OnceLock};
 
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{Layout, NodeId};
+use tidewater_protocol::{Layout, LayoutError, NodeId};
 
+/// One that is read, be it from a peer, a backup or over HTTP, has passed [`Shape::check`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Unchecked")]
 pub struct Shape {
     pub layout: Layout,
     /// In the order of the layout's nodes.
     pub places: Vec<Place>,
+}
+
+#[derive(Deserialize)]
+struct Unchecked {
+    layout: Layout,
+    places: Vec<Place>,
+}
+
+impl TryFrom<Unchecked> for Shape {
+    type Error = LayoutError;
+
+    fn try_from(Unchecked { layout, places }: Unchecked) -> Result<Shape, LayoutError> {
+        let shape = Shape { layout, places };
+        shape.check().map(|()| shape)
+    }
 }
 
 /// Where a node runs.
@@ -32,6 +49,10 @@ impl Place {
 }
 
 impl Shape {
+    pub fn check(&self) -> Result<(), LayoutError> {
+        if self.places.len() == self.layout.nodes.len() { self.layout.check() } else { Err(LayoutError::Unsound) }
+    }
+
     pub fn nodes_on(&self, machine: &str) -> Vec<NodeId> {
         let all = self.layout.node_ids().zip(&self.places);
         all.filter(|(_, place)| place.machine == machine).map(|(node, _)| node).collect()
@@ -66,5 +87,26 @@ impl Shapes {
 
     fn last(&self) -> &Shapes {
         std::iter::successors(Some(self), |shapes| shapes.next.get().map(Box::as_ref)).last().unwrap_or(self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_protocol::codec;
+
+    use super::*;
+
+    #[test]
+    fn a_peers_shape_cannot_be_read_if_a_node_lacks_a_place_or_is_named_like_a_path() {
+        let place = Place { machine: "a".into(), listen: ([127, 0, 0, 1], 1).into(), ingress: None };
+        let layout = Layout::plan(&["a", "b", "c"].map(String::from), &[]).unwrap();
+        let is_read = |forge: fn(&mut Shape)| {
+            let mut shape = Shape { layout: layout.clone(), places: vec![place.clone(); 3] };
+            forge(&mut shape);
+            codec::decode::<Shape>(&codec::encode(&shape)).is_ok()
+        };
+        assert!(is_read(|_| {}));
+        assert!(!is_read(|shape| shape.places.truncate(2)));
+        assert!(!is_read(|shape| shape.layout.nodes[2].name = "..".into()));
     }
 }

@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     io,
+    os::unix::fs::DirBuilderExt,
     path::Path,
 };
 
@@ -13,10 +14,10 @@ pub fn sync_folder(folder: &Path) -> io::Result<()> {
     File::open(folder)?.sync_all()
 }
 
-/// Creates the folder and any missing parents, durably.
+/// Creates the folder and any missing parents, durably. They are private, wherever the data folder has been moved to.
 pub fn create_folder(folder: &Path) -> io::Result<()> {
     let missing: Vec<&Path> = folder.ancestors().take_while(|path| !path.exists()).collect();
-    fs::create_dir_all(folder)?;
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
     missing.iter().filter_map(|path| path.parent()).try_for_each(sync_folder)
 }
 

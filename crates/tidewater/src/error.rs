@@ -78,8 +78,8 @@ pub enum Error {
     #[error("nothing has changed for a long time ({0}); see those nodes' logs, and then run the command again")]
     Stalled(String),
     /// This file of a backup failed its checks.
-    #[error("{0} is damaged; restore from another copy of the backup")]
-    DamagedBackup(PathBuf),
+    #[error("{path} is damaged ({problem}); restore from another copy of the backup")]
+    DamagedBackup { path: PathBuf, problem: String },
     /// The backup was taken by a build that stores things differently.
     #[error(
         "the backup in {folder} is in format {found} and this build reads format {expected}; restore it with the \

@@ -19,7 +19,7 @@ use tidewater_protocol::door::Guarded;
 
 use crate::{
     Application, Client, Error, NodeId,
-    cluster::{Certificates, Folder, PidFile, Place, Plan},
+    cluster::{Folder, PidFile, Place, Plan},
     http::{Ingress, Problem, Request, Routes, StatusCode, Token, operator},
     telemetry::{self, Tracer},
 };
@@ -65,8 +65,7 @@ pub fn run_node<R: Routes>(
     let folder = Folder::at(&args.dir)?;
     let (plan, secret) = (folder.plan()?, folder.secret()?);
     let (id, place) = args.find_in(&plan)?;
-    let machine = plan.machine.as_deref().unwrap_or(Certificates::LOOPBACK);
-    let tls = plan.tls.then(|| folder.certificates().load(machine, place.listen.ip())).transpose()?;
+    let tls = plan.tls.then(|| folder.certificates().load(plan.certified_machine(), place.listen.ip())).transpose()?;
     let running = PidFile::claim(&folder.pid_file(&args.name), &args.name, PREDECESSOR_GONE)?;
     running.sign(std::process::id());
     telemetry::start_logging();

@@ -9,6 +9,7 @@ pub mod drivers;
 pub mod gateway;
 pub mod layout;
 pub mod order;
+mod private_file;
 pub mod services;
 pub mod wire;
 pub mod workflows;

@@ -1,8 +1,10 @@
 //! The gateway client and the fake gateway, over real sockets but with no cluster.
 
 use std::{
+    fs,
     io::{BufRead, BufReader, Read, Write},
     net::{IpAddr, SocketAddr, TcpListener},
+    os::unix::fs::PermissionsExt,
     path::Path,
     sync::Arc,
     time::Duration,
@@ -37,6 +39,17 @@ fn calls(log: &Path) -> Vec<Call> {
     let mut calls = vec![];
     fake::read_log(log, |call| calls.push(call)).unwrap();
     calls
+}
+
+#[test]
+fn the_log_is_private_whether_it_is_new_or_was_open_to_all() {
+    let folder = tempfile::tempdir().unwrap();
+    let [new, old] = ["new", "old"].map(|name| folder.path().join(name));
+    fs::File::create(&old).unwrap().set_permissions(fs::Permissions::from_mode(0o666)).unwrap();
+    for log in [new, old] {
+        FakeGateway::with_log(&log).unwrap();
+        assert_eq!(fs::metadata(log).unwrap().permissions().mode() & 0o777, 0o600);
+    }
 }
 
 #[tokio::test]

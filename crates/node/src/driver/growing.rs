@@ -13,7 +13,7 @@ impl Driver<'_> {
         let (known, layout_version) = (self.host.handle.shape(), shape.layout.version);
         if layout_version <= known.layout.version {
             return Ok(());
-        } else if !shape.layout.extends(&known.layout) || shape.places.len() != shape.layout.nodes.len() {
+        } else if !shape.layout.extends(&known.layout) {
             tracing::error!(
                 layout_version,
                 "a peer has grown in another way; give every machine the same cluster file"

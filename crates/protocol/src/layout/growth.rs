@@ -45,7 +45,7 @@ impl Layout {
             grown.spread_shared_shards(&growth.without)?;
         }
         grown.shards[self.shards.len()..].iter_mut().for_each(|shard| shard.founders = shard.preferred.clone());
-        Ok(grown)
+        grown.check().map(|()| grown)
     }
 
     /// Whether this is a later version of `earlier`.

@@ -4,11 +4,13 @@ mod dedicated;
 mod growth;
 mod shared;
 mod slots;
+mod soundness;
 mod spreading;
 
 pub use growth::Growth;
 use serde::{Deserialize, Serialize};
 pub use slots::{Depth, Slot, Slots, grown_shard_number, shard_number};
+pub use soundness::check_file_name;
 
 use crate::{NodeId, ShardId};
 
@@ -104,6 +106,12 @@ pub enum LayoutError {
     NoSuchService(String),
     #[error("service `{service}` has {has} shards and cannot shrink; ask for {has} to {most}")]
     CannotGrowTo { service: String, has: usize, most: usize },
+    #[error("{0:?} cannot be a name, since files are named after it; choose one with no slash or control character")]
+    NotAFileName(String),
+    #[error("two nodes are named `{0}`, and would share a folder; a service with nodes of its own cannot be `node`")]
+    RepeatedNode(String),
+    #[error("the layout's services, shards and nodes do not fit together")]
+    Unsound,
 }
 
 impl Layout {
@@ -131,7 +139,7 @@ impl Layout {
         }
         layout.place_shared_shards();
         layout.even_out_dedicated_leaders();
-        Ok(layout)
+        layout.check().map(|()| layout)
     }
 
     fn add(&mut self, plan: &ServicePlan, later: &[ServicePlan]) -> Result<(), LayoutError> {

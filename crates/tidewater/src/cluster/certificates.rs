@@ -18,7 +18,7 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
     PKCS_ECDSA_P256_SHA256,
 };
-use tidewater_node::Tls;
+use tidewater_node::{Expiry, Tls};
 
 use super::private_file;
 use crate::Error;
@@ -71,6 +71,10 @@ impl Certificates {
     pub fn load(&self, machine: &str, address: IpAddr) -> Result<Tls, Error> {
         let ([certificate, key], authority) = (machine_files(machine), self.authority()?);
         Tls::new(&authority, &self.read(&certificate)?, &self.read(&key)?, address).map_err(|error| self.error(error))
+    }
+
+    pub fn expiry(&self, machine: &str) -> Option<Expiry> {
+        Expiry::of_pem(&self.read(&machine_files(machine)[0]).ok()?)
     }
 
     fn authority_key(&self) -> Result<KeyPair, Error> {

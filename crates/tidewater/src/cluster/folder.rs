@@ -13,9 +13,7 @@
 //! ```
 
 use std::{
-    fs::{self, File},
-    io,
-    os::unix::fs::DirBuilderExt,
+    fs, io,
     path::{Path, PathBuf},
 };
 
@@ -35,8 +33,7 @@ impl Folder {
     pub fn create(&self) -> Result<(), Error> {
         fs::create_dir_all(&self.0).map_err(Error::file(&self.0))?;
         // The application's data, and what its logs say about them, are no business of other users.
-        let create = |name| fs::DirBuilder::new().recursive(true).mode(0o700).create(self.0.join(name));
-        ["run", "logs", "nodes"].into_iter().try_for_each(create).map_err(Error::file(&self.0))
+        ["run", "logs", "nodes"].into_iter().try_for_each(|name| private_file::create_folder(&self.0.join(name)))
     }
 
     pub fn path(&self) -> &Path {
@@ -100,7 +97,8 @@ impl Folder {
             return Ok(());
         }
         let path = self.0.join("plan.lock");
-        let _held = File::create(&path).and_then(|file| file.lock().map(|()| file)).map_err(Error::file(&path))?;
+        let held = private_file::open_lock(&path)?;
+        held.lock().map_err(Error::file(&path))?;
         let Some(mut plan) = outdated()? else { return Ok(()) };
         plan.reshape(shape.clone());
         self.replace_json("plan.json", &plan)

@@ -2,13 +2,14 @@
 
 mod certificates;
 mod counts;
+pub(crate) mod expiry;
 mod file;
 mod folder;
 mod info;
 mod pid_file;
 mod plan;
 mod ports;
-mod private_file;
+pub(crate) mod private_file;
 mod proposal;
 mod secret;
 

@@ -8,6 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use super::private_file;
 use crate::Error;
 
 /// Locked until it, and every copy that a child inherited, is closed.
@@ -16,7 +17,7 @@ pub struct PidFile(File);
 impl PidFile {
     /// Waits up to `timeout` for a dying holder. `what` names the holder in the error.
     pub fn claim(path: &Path, what: &str, timeout: Duration) -> Result<PidFile, Error> {
-        let file = File::options().read(true).append(true).create(true).open(path).map_err(Error::file(path))?;
+        let file = private_file::open_lock(path)?;
         let began = Instant::now();
         loop {
             match file.try_lock() {

@@ -3,9 +3,11 @@
 use std::{collections::BTreeMap, io, net::SocketAddr, ops::RangeInclusive};
 
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{Application, Layout, MILLISECOND, NodeId, NodeLayout, SECOND, Settings, ThreadId};
+use tidewater_protocol::{
+    Application, Layout, MILLISECOND, NodeId, NodeLayout, SECOND, Settings, ThreadId, check_file_name,
+};
 
-use super::{Place, Shape};
+use super::{Certificates, Place, Shape};
 
 #[derive(Serialize, Deserialize)]
 pub struct Plan {
@@ -52,7 +54,11 @@ impl Plan {
             format: u32,
         }
         match serde_json::from_slice(json)? {
-            Header { format: Plan::FORMAT } => Ok(serde_json::from_slice(json)?),
+            Header { format: Plan::FORMAT } => {
+                let plan: Plan = serde_json::from_slice(json)?;
+                let checked = plan.shape().check().and(check_file_name(plan.certified_machine()));
+                checked.map(|()| plan).map_err(io::Error::other)
+            }
             Header { format } => Err(io::Error::other(format!(
                 "it is in format {format} and this build reads format {}; run the build that wrote it",
                 Plan::FORMAT
@@ -66,6 +72,11 @@ impl Plan {
 
     pub fn reshape(&mut self, shape: Shape) {
         (self.layout, self.places) = (shape.layout, shape.places);
+    }
+
+    /// The name on the certificate files that this folder's nodes use.
+    pub fn certified_machine(&self) -> &str {
+        self.machine.as_deref().unwrap_or(Certificates::LOOPBACK)
     }
 
     /// The nodes that run from this folder.

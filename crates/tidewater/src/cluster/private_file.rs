@@ -1,9 +1,9 @@
 //! Files that are for their owner alone.
 
 use std::{
-    fs::{self, File},
+    fs::{self, File, Permissions},
     io::Write,
-    os::unix::fs::{OpenOptionsExt, PermissionsExt},
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt},
     path::Path,
 };
 
@@ -16,6 +16,17 @@ pub fn read(path: &Path) -> Result<String, Error> {
         return Err(Error::Secret { path: path.into(), remedy });
     }
     fs::read_to_string(path).map_err(Error::file(path))
+}
+
+/// Creates the folder, or closes to others the one that is there.
+pub fn create_folder(path: &Path) -> Result<(), Error> {
+    let created = fs::DirBuilder::new().recursive(true).mode(0o700).create(path);
+    created.and_then(|()| fs::set_permissions(path, Permissions::from_mode(0o700))).map_err(Error::file(path))
+}
+
+/// A file to lock. Whoever could read it could lock it too.
+pub fn open_lock(path: &Path) -> Result<File, Error> {
+    File::options().read(true).append(true).create(true).mode(0o600).open(path).map_err(Error::file(path))
 }
 
 /// Atomic and durable.

@@ -18,7 +18,7 @@ use workflows::WorkflowCommand;
 
 use crate::{
     Error, ServicePlan,
-    cluster::Folder,
+    cluster::{Folder, expiry},
     http::reports::{ClusterReport, CountersReport, RecoveriesReport},
     remote::Remote,
 };
@@ -93,12 +93,7 @@ impl OperatorCommand {
     /// `services` is the default layout, as given to [`Up::prepare`](crate::Up::prepare).
     pub fn run(self, services: &[ServicePlan]) -> Result<(), Error> {
         match self {
-            Self::Status(target) => {
-                match target.show::<ClusterReport>("/v1/cluster", tables::status)?.unhealthy().count() {
-                    0 => Ok(()),
-                    count => Err(Error::Unhealthy(count)),
-                }
-            }
+            Self::Status(target) => target.status(),
             Self::Recoveries(target) => target.show::<RecoveriesReport>("/v1/recoveries", tables::recoveries).map(drop),
             Self::Counters(target) => target.show::<CountersReport>("/v1/counters", tables::counters).map(drop),
             Self::Watch(command) => command.run(),
@@ -123,6 +118,18 @@ impl Target {
         let report = self.remote()?.get(path)?;
         self.print(&report, as_text);
         Ok(report)
+    }
+
+    /// Certificates are spoken of even if the cluster does not answer, since they may be the reason.
+    fn status(&self) -> Result<(), Error> {
+        let folder = Folder::at(&self.dir)?;
+        let plan = folder.plan()?;
+        let report = self.show::<ClusterReport>("/v1/cluster", tables::status);
+        expiry::all_warnings(&plan, &folder).iter().for_each(|warning| eprintln!("{warning}"));
+        match report?.unhealthy().count() {
+            0 => Ok(()),
+            count => Err(Error::Unhealthy(count)),
+        }
     }
 
     fn override_shard(&self, shard: &str, confirmed: bool) -> Result<(), Error> {

@@ -116,6 +116,9 @@ impl Up {
     /// Starts everything, and looks after it until SIGINT or SIGTERM. Call it outside any async runtime.
     pub fn run(self) -> Result<(), Error> {
         self.folder.save(&self.plan, &self.secret)?;
+        if self.plan.tls {
+            encryption::keep_warning_of_expiry(&self.plan, &self.folder);
+        }
         let Up { program, node_arguments, ports, .. } = self;
         let roster = Roster { folder: self.folder.clone(), program, node_arguments, ports };
         let info = ClusterInfo {

@@ -3,6 +3,9 @@
 use std::{fs, path::Path};
 
 use nix::sys::signal::Signal;
+use serde_json::{Value, json};
+use tidewater_node::Place;
+use tidewater_protocol::{Capture, Layout, codec};
 
 use crate::harness::{Site, ask, eventually, free_ports, is_private, leader, shop, signal};
 
@@ -48,6 +51,68 @@ pub fn a_damaged_backup_an_unknown_workflow_and_a_used_folder_are_refused() {
     new.run(&format!("restore --from {backup} --in-doubt orders/odrer={ids}")).ends_with(1, "choose from orders/order");
     assert!(!new.dir().exists());
     old.run(&restore).ends_with(1, "it holds a cluster");
+}
+
+/// Changes the manifest, and gives it the checksum that it then needs.
+fn forge(manifest: &Path, change: impl FnOnce(&mut Value)) {
+    fn read<T: serde::de::DeserializeOwned>(value: &Value) -> T {
+        T::deserialize(value).unwrap()
+    }
+    let mut sealed: Value = serde_json::from_slice(&fs::read(manifest).unwrap()).unwrap();
+    let backup = &mut sealed["backup"];
+    change(backup);
+    let shape: (Layout, Vec<Place>) = (read(&backup["shape"]["layout"]), read(&backup["shape"]["places"]));
+    let shard =
+        |it: &Value| -> (Capture, u64, String) { (read(&it["capture"]), read(&it["bytes"]), read(&it["checksum"])) };
+    let shards: Vec<_> = backup["shards"].as_array().unwrap().iter().map(shard).collect();
+    let checksum = blake3::hash(&codec::encode(&(read::<u64>(&backup["began_micros"]), shape, shards)));
+    sealed["checksum"] = json!(checksum.to_string());
+    fs::write(manifest, sealed.to_string()).unwrap();
+}
+
+pub fn a_forged_backup_is_refused_before_anything_is_touched() {
+    let (old, new) = (Site::new(), Site::new());
+    let ((up, _), backup) = (old.up(""), old.beside("backup"));
+    back_up(&old, &backup);
+    up.stop(Signal::SIGTERM);
+    let [manifest, shard] = ["manifest.json", "1.shard"].map(|name| Path::new(&backup).join(name));
+    let (sound_manifest, sound_shard) = (fs::read(&manifest).unwrap(), fs::read(&shard).unwrap());
+    let (victim, precious) = (new.beside("victim"), new.beside("victim/flush-log/precious"));
+    fs::create_dir_all(&precious).unwrap();
+
+    let restore = format!("restore --from {backup} --nothing-in-doubt");
+    let is_refused = |why: &str| {
+        new.run(&restore).ends_with(1, why);
+        assert!(Path::new(&precious).exists() && !new.dir().exists());
+        fs::write(&manifest, &sound_manifest).unwrap();
+    };
+    for (field, forged, why) in [
+        ("/shape/layout/nodes/0/name", json!("../../victim"), "cannot be a name"),
+        ("/shape/layout/nodes/0/name", json!(victim), "cannot be a name"),
+        ("/shape/layout/nodes/0/name", json!("node-1"), "would share a folder"),
+        ("/shape/layout/services/1/name", json!("../victim"), "cannot be a name"),
+        ("/shape/layout/shards/1/founders/0", json!(9), "do not fit together"),
+        ("/shards", json!([]), "each shard once"),
+    ] {
+        forge(&manifest, |backup| *backup.pointer_mut(field).unwrap() = forged);
+        is_refused(why);
+    }
+    for (bytes, why) in [(&[][..], "lacks its last part"), (&[1, 0, 0, 0, 9], "cannot read the backup")] {
+        fs::write(&shard, bytes).unwrap();
+        forge(&manifest, |backup| {
+            let saved = backup["shards"].as_array_mut().unwrap().iter_mut().find(|it| it["capture"]["shard"] == 1);
+            saved.unwrap()["checksum"] = json!(blake3::hash(bytes).to_string());
+        });
+        is_refused(why);
+    }
+    fs::write(&shard, sound_shard).unwrap();
+    fs::rename(&shard, old.beside("elsewhere")).unwrap();
+    std::os::unix::fs::symlink(old.beside("elsewhere"), &shard).unwrap();
+    is_refused("it is a link");
+
+    fs::rename(old.beside("elsewhere"), &shard).unwrap();
+    new.run(&restore).ends_with(0, "Restored");
+    assert!(is_private(&new.dir().join("nodes")));
 }
 
 pub fn a_backup_during_failovers_is_whole_or_leaves_nothing() {

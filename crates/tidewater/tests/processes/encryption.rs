@@ -1,10 +1,15 @@
 //! TLS between nodes and at the ingress.
 
-use std::{fs, path::Path};
+use std::{
+    fs,
+    path::Path,
+    time::{Duration, SystemTime},
+};
 
 use nix::sys::signal::Signal;
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
 
-use crate::harness::{Site, eventually, free_ports, http, is_private, shop};
+use crate::harness::{Site, eventually, free_ports, http, is_private, shop, signal};
 
 pub fn a_local_cluster_uses_tls_from_when_it_is_asked_until_it_is_told_not_to() {
     let site = Site::new();
@@ -57,4 +62,53 @@ pub fn off_loopback_up_demands_certificates_for_the_machines_address() {
     fs::remove_dir_all(site.beside("cluster.certificates")).unwrap();
     up("").ends_with(1, "authority.pem is missing");
     up("--no-tls").ends_with(1, "the network can read");
+}
+
+pub fn up_and_status_tell_of_certificates_that_have_expired_or_soon_will() {
+    const DAY: Duration = Duration::from_secs(24 * 3_600);
+    let (sites, now) = ([(); 3].map(|()| Site::new()), SystemTime::now());
+    let (file, base_port) = (sites[0].beside("cluster.toml"), free_ports().to_string());
+    shop(["init-cluster", "127.0.0.1,127.0.0.1,127.0.0.1", "--base-port", &base_port, "--out", &file])
+        .ends_with(0, "Wrote");
+    let start = |number: usize| sites[number].run(&format!("up --tls --config {file} --machine m{number}"));
+
+    // The operator's own authority takes the place of the one that was made.
+    let put = |name: &str, text| fs::write(sites[0].beside(&format!("cluster.certificates/{name}")), text).unwrap();
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(rcgen::DnType::CommonName, "The operator");
+    (params.is_ca, params.not_after) = (IsCa::Ca(BasicConstraints::Unconstrained), (now + 20 * DAY).into());
+    let authority = CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap();
+    put("authority.pem", authority.pem());
+    let certify = |machine: &str, until: SystemTime| {
+        let (mut params, key) = (CertificateParams::new(["127.0.0.1".into()]).unwrap(), KeyPair::generate().unwrap());
+        params.not_after = until.into();
+        put(&format!("machine-{machine}.pem"), params.signed_by(&key, &authority).unwrap().pem());
+        put(&format!("machine-{machine}.key"), key.serialize_pem());
+    };
+    certify("m0", now - DAY);
+    start(0).ends_with(1, "the certificate of machine m0 expired on");
+
+    [("m0", 10), ("m1", 100), ("m2", 100)].into_iter().for_each(|(machine, days)| certify(machine, now + days * DAY));
+    let mut ups = [0, 1, 2].map(start);
+    sites.iter().zip(&mut ups).for_each(|(site, up)| drop(site.ready(up)));
+    let status_says = |number: usize, words: &str| {
+        eventually(words, || {
+            let mut status = sites[number].run("status");
+            status.wait();
+            Some(status.output()).filter(|said| said.contains(words))
+        })
+    };
+    for said in [ups[0].output(), status_says(1, "machine m0 expires soon")] {
+        assert!(said.contains("machine m0 expires soon") && said.contains("the authority expires soon"), "{said}");
+        assert!(!said.contains("of machine m1"), "{said}");
+    }
+
+    // As if time had passed: the node starts again with the copy that `up` took, which has run out since.
+    certify("m0", now - DAY);
+    for name in ["machine-m0.key", "machine-m0.pem"] {
+        let issued = sites[0].beside(&format!("cluster.certificates/{name}"));
+        fs::copy(issued, sites[0].dir().join("certificates").join(name)).unwrap();
+    }
+    sites[0].info().nodes.iter().for_each(|node| signal(node.pid, Signal::SIGKILL));
+    (0..2).for_each(|number| drop(status_says(number, "machine m0 expired on")));
 }

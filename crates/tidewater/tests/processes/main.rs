@@ -28,11 +28,13 @@ fn main() -> ExitCode {
     }
     let trials = trials![
         backup::a_damaged_backup_an_unknown_workflow_and_a_used_folder_are_refused,
+        backup::a_forged_backup_is_refused_before_anything_is_touched,
         backup::a_backup_during_failovers_is_whole_or_leaves_nothing,
         backup::three_machines_are_restored_under_a_new_id_and_resolve_the_ids_in_doubt,
         encryption::a_local_cluster_uses_tls_from_when_it_is_asked_until_it_is_told_not_to,
         encryption::machines_get_their_own_key_alone_and_no_secret_is_ever_logged,
         encryption::off_loopback_up_demands_certificates_for_the_machines_address,
+        encryption::up_and_status_tell_of_certificates_that_have_expired_or_soon_will,
         lifecycle::with_one_node_down_a_second_may_restart_on_its_own_disk_but_not_on_an_empty_one,
         lifecycle::a_cluster_resumes_with_its_state_addresses_and_token,
         lifecycle::each_machine_has_its_own_address_and_secrets_stay_private,
@@ -49,6 +51,7 @@ fn main() -> ExitCode {
         mistakes::bad_flags_leave_no_folder_behind,
         mistakes::a_second_up_or_a_second_copy_of_a_node_is_refused,
         mistakes::resuming_in_another_shape_or_on_a_taken_port_is_refused,
+        mistakes::a_plan_that_names_a_path_is_refused_and_open_folders_are_closed,
         mistakes::a_data_folder_from_another_cluster_stops_the_start,
         mistakes::a_data_folder_in_an_earlier_format_stops_the_start_and_is_left_alone,
         mistakes::a_cluster_file_is_never_overwritten_and_its_secret_must_be_private,

@@ -144,3 +144,17 @@ pub fn a_stalled_shard_is_overridden_only_with_consent() {
     up.stop(SIGTERM);
     site.run("recoveries").ends_with(4, "check that the cluster is up");
 }
+
+pub fn a_plan_that_names_a_path_is_refused_and_open_folders_are_closed() {
+    let site = Site::new();
+    let logs = site.dir().join("logs");
+    fs::create_dir_all(&logs).unwrap();
+    fs::set_permissions(&logs, fs::Permissions::from_mode(0o755)).unwrap();
+    site.up("").0.stop(SIGTERM);
+    assert!(["logs", "up.pid", "nodes/node-0/flush-log"].iter().all(|name| is_private(&site.dir().join(name))));
+
+    let plan = site.dir().join("plan.json");
+    fs::write(&plan, fs::read_to_string(&plan).unwrap().replace("node-0", "../../victim")).unwrap();
+    site.run("up").ends_with(1, "cannot be a name");
+    assert!(!std::path::Path::new(&site.beside("victim")).exists());
+}

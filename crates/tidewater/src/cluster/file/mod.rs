@@ -12,7 +12,7 @@ use std::{
 };
 
 use serde::Deserialize;
-use tidewater_protocol::{Application, Layout, LayoutError, ServicePlan};
+use tidewater_protocol::{Application, Layout, LayoutError, ServicePlan, check_file_name};
 use toml::Spanned;
 
 use super::{Place, Plan, Secret, Tuning, digest, is_ingress};
@@ -69,10 +69,13 @@ impl ClusterFile {
     }
 
     fn parse(path: &Path, text: String) -> Result<ClusterFile, Error> {
-        match toml::from_str(&text) {
-            Ok(contents) => Ok(ClusterFile { path: path.into(), text, contents }),
-            Err(error) => Err(located(path, &text, error.span().unwrap_or_default(), error.message().into())),
+        let contents = toml::from_str(&text)
+            .map_err(|error| located(path, &text, error.span().unwrap_or_default(), error.message().into()))?;
+        let file = ClusterFile { path: path.into(), text, contents };
+        for Machine { name, .. } in file.machines_at(file.versions()) {
+            check_file_name(name.get_ref()).map_err(|error| file.error(name.span(), error.to_string()))?;
         }
+        Ok(file)
     }
 
     /// A relative path is taken from beside the cluster file.
@@ -273,6 +276,7 @@ orders = 6
             ("flush_ms = 5", "flush_ms = ", "line 4: "),
             ("7000", "65535", "line 3: the nodes' ports"),
             ("name = \"d\"", "name = \"c\"", "line 9: machine `c` is named twice"),
+            ("name = \"d\"", "name = \"/../../d\"", "line 9: \"/../../d\" cannot be a name"),
             ("10.0.0.3\"", "10.0.0.3\", domain = \"left\"", "line 5: a shard's three replicas"),
             ("10.0.0.3", "127.0.1.1", "line 8: `127.0.1.1` and the first host"),
             ("orders = 6", "order = 6", "line 12: there is no service named `order`"),

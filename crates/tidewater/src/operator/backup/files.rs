@@ -12,12 +12,13 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize, de::IgnoredAny};
-use tidewater_protocol::{Capture, ShardId, codec};
+use tidewater_protocol::{Capture, Part, ShardId, codec};
 
 use crate::{Error, cluster::Shape};
 
 const FORMAT: u32 = 5;
 const MANIFEST: &str = "manifest.json";
+const WRONG_CHECKSUM: &str = "its checksum is wrong";
 
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
@@ -58,18 +59,25 @@ impl Manifest {
         write().map_err(Error::file(&path))
     }
 
-    /// Checks every file of the backup.
+    /// Checks every file of the backup. Anyone can compute the checksums, so they vouch for nothing that it says.
     pub fn read(folder: &Path) -> Result<Manifest, Error> {
         let path = folder.join(MANIFEST);
-        let json = fs::read(&path).map_err(Error::file(&path))?;
+        let mut json = vec![];
+        open(&path)?.read_to_end(&mut json).map_err(Error::file(&path))?;
         if let Ok(Sealed::<IgnoredAny> { format: found, .. }) = serde_json::from_slice(&json)
             && found != FORMAT
         {
             return Err(Error::OtherBackupFormat { folder: folder.into(), found, expected: FORMAT });
         }
-        let sealed = serde_json::from_slice::<Sealed<Manifest>>(&json);
-        let sealed = sealed.ok().filter(|it| it.checksum == it.backup.checksum());
-        let manifest = sealed.ok_or(Error::DamagedBackup(path))?.backup;
+        let Sealed::<Manifest> { checksum, backup: manifest, .. } =
+            serde_json::from_slice(&json).map_err(|error| damaged(&path, error))?;
+        let mut saved: Vec<_> = manifest.shards.iter().map(|shard| shard.capture.shard).collect();
+        saved.sort_unstable();
+        if checksum != manifest.checksum() {
+            return Err(damaged(&path, WRONG_CHECKSUM));
+        } else if !manifest.shape.layout.shard_ids().filter(|&shard| shard != ShardId::COORDINATOR).eq(saved) {
+            return Err(damaged(&path, "it does not list each shard once"));
+        }
         manifest.shards.iter().try_for_each(|shard| shard.check(folder))?;
         Ok(manifest)
     }
@@ -78,18 +86,33 @@ impl Manifest {
 impl SavedShard {
     fn check(&self, folder: &Path) -> Result<(), Error> {
         let path = path_of(folder, self.capture.shard);
-        let checksum = || Ok(blake3::Hasher::new().update_reader(File::open(&path)?)?.finalize().to_string());
-        if checksum().map_err(Error::file(&path))? == self.checksum { Ok(()) } else { Err(Error::DamagedBackup(path)) }
+        let checksum = blake3::Hasher::new().update_reader(open(&path)?).map_err(Error::file(&path))?.finalize();
+        if checksum.to_string() == self.checksum { Ok(()) } else { Err(damaged(&path, WRONG_CHECKSUM)) }
     }
 
     pub fn each_part(&self, folder: &Path, mut take: impl FnMut(&[u8]) -> Result<(), Error>) -> Result<(), Error> {
         let path = path_of(folder, self.capture.shard);
-        let mut file = BufReader::new(File::open(&path).map_err(Error::file(&path))?);
+        let (mut file, end) = (BufReader::new(open(&path)?), codec::encode(&Part::End));
         while let Some(part) = next_part(&mut file).map_err(Error::file(&path))? {
             take(&part)?;
+            if part == end {
+                return Ok(());
+            }
         }
-        Ok(())
+        Err(damaged(&path, "it lacks its last part"))
     }
+}
+
+/// A link could lead to any file that the operator can read, and a pipe or a device may never end.
+fn open(path: &Path) -> Result<File, Error> {
+    if !fs::symlink_metadata(path).map_err(Error::file(path))?.is_file() {
+        return Err(damaged(path, "it is a link, or otherwise not a plain file"));
+    }
+    File::open(path).map_err(Error::file(path))
+}
+
+fn damaged(path: &Path, problem: impl ToString) -> Error {
+    Error::DamagedBackup { path: path.into(), problem: problem.to_string() }
 }
 
 fn next_part(file: &mut BufReader<File>) -> io::Result<Option<Vec<u8>>> {

@@ -11,10 +11,10 @@ use std::{
 use tidewater_protocol::{Application, NodeId, Restoration, ServicePlan, ShardId, StoreChange, codec};
 use tidewater_storage::{Disk, DiskConfig};
 
-use super::files::Manifest;
+use super::files::{Manifest, SavedShard};
 use crate::{
     Error,
-    cluster::{ClusterFile, Folder, PidFile, Plan, Ports, Secret, random_hex},
+    cluster::{ClusterFile, Folder, PidFile, Plan, Ports, Secret, private_file, random_hex},
     operator::print,
 };
 
@@ -61,13 +61,15 @@ impl RestoreArgs {
         for (workflow, ids) in &lists {
             restoration.doubt(workflow, ids.lines().filter(|id| !id.is_empty()))?;
         }
+        // A rehearsal, of other machines' shards too, so that a bad backup is refused everywhere and changes nothing.
+        manifest.shards.iter().try_for_each(|saved| self.each_change(saved, &restoration, |_| Ok(())))?;
 
         let folder = Folder::at(&self.dir)?;
         let _running = claim_empty(&folder)?;
         // The data takes its place in one step, so that `up` never finds some of it.
         let draft = folder.path().join("restoring");
         fs::remove_dir_all(&draft).ok();
-        fs::create_dir(&draft).map_err(Error::file(&draft))?;
+        private_file::create_folder(&draft)?;
         for (node, _) in plan.local_nodes() {
             self.fill_node(&draft, node, &plan, &manifest, &restoration)?;
         }
@@ -98,13 +100,20 @@ impl RestoreArgs {
     ) -> Result<(), Error> {
         let mut store = NewStore::open(draft, &plan.cluster, &plan.layout.node(node).name)?;
         for saved in manifest.shards.iter().filter(|it| plan.layout.shard(it.capture.shard).founders.contains(&node)) {
-            let (shard, mut restoring) = (saved.capture.shard, restoration.shard(saved.capture.shard));
-            store.change(shard, StoreChange::BeginInstall)?;
-            saved.each_part(&self.from, |part| {
-                restoring.take(part)?.into_iter().try_for_each(|change| store.change(shard, change))
-            })?;
+            self.each_change(saved, restoration, |change| store.change(saved.capture.shard, change))?;
         }
         Ok(())
+    }
+
+    fn each_change(
+        &self,
+        saved: &SavedShard,
+        restoration: &Restoration,
+        mut make: impl FnMut(StoreChange) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let mut restoring = restoration.shard(saved.capture.shard);
+        make(StoreChange::BeginInstall)?;
+        saved.each_part(&self.from, |part| restoring.take(part)?.into_iter().try_for_each(&mut make))
     }
 }
 

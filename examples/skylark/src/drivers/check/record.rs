@@ -14,6 +14,7 @@ use crate::drivers::{
     contract::{ClusterView, Reply},
     workload::{ItemId, Recipe},
 };
+use crate::private_file;
 
 /// Microseconds since 1970, on the one clock that the clients and the gateway share.
 pub type Time = u64;
@@ -129,7 +130,7 @@ impl Record {
 
     pub fn write(&self, path: &Path) -> Result<()> {
         let write = || {
-            let mut file = BufWriter::new(File::create(path)?);
+            let mut file = BufWriter::new(private_file::open(File::options().write(true).truncate(true), path)?);
             writeln!(file, "{}", serde_json::to_string(&self.header)?)?;
             self.events.iter().try_for_each(|event| writeln!(file, "{}", serde_json::to_string(event)?))?;
             file.flush()

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::Fault;
 use crate::{
     gateway::{Charge, ChargeStatus},
+    private_file,
     wire::Id,
 };
 
@@ -66,7 +67,7 @@ struct Writer {
 impl Log {
     /// Opens a log to add to it, after visiting the calls that it already has.
     pub fn open(path: &Path, visit: impl FnMut(Call)) -> io::Result<Log> {
-        let file = File::options().create(true).append(true).open(path)?;
+        let file = private_file::open(File::options().append(true), path)?;
         file.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => io::Error::other("another gateway is using it; stop that one first"),
             TryLockError::Error(error) => error,

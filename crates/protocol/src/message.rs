@@ -152,6 +152,8 @@ pub struct Handoff {
     pub ahead: Hops,
     /// How many steps have succeeded.
     pub done: u32,
+    /// From step to step so far. Each of those values stays in a dedup record.
+    pub bytes_handed_on: u32,
     pub input: Bytes,
     /// No earlier run of the same home shard needs its steps remembered.
     pub watermark: RunId,
@@ -175,6 +177,7 @@ pub struct Return {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ChainResult<B = Bytes> {
     pub succeeded: u32,
+    pub bytes_handed_on: u32,
     /// The step that the outcome came from.
     pub last: HandlerId,
     pub outcome: Result<B, Failure>,
@@ -206,8 +209,8 @@ pub struct Trail {
     pub listener: ShardId,
     /// Whether every point in the tag will reach the listener as a notice, unasked.
     pub announced: bool,
-    /// The run's, so that a child knows its own.
-    pub generation: u8,
+    /// The run's, which decides how much room its children have.
+    pub tier: u8,
     /// Whether the run is in doubt since a restore, so that its effects may only be resolved.
     pub is_in_doubt: bool,
     /// Goes up whenever the workflow hears of a cut that may have touched it.

@@ -89,14 +89,15 @@ impl<First: Value, Last: Value> IntoFuture for Chain<First, Last> {
     fn into_future(self) -> Self::IntoFuture {
         let Chain { flow, input, route, undos, .. } = self;
         Box::pin(async move {
-            let input = input?;
-            if route.hops.is_empty() {
+            flow.begin_wait().await;
+            let (input, steps) = (input?, route.hops.len());
+            flow.admit_chain(steps, undos.len(), input.len()).await;
+            if steps == 0 {
                 return decode(&input);
             }
-            flow.admit_chain(route.hops.len(), undos.len(), input.len()).await;
             flow.check_cancelled()?;
             let position = flow.send(route, input.clone());
-            flow.exchange().usage.chain_left(position);
+            flow.exchange().usage.chain_left(position, steps);
             decode(&flow.result_owing(Undos { position, input, undos }).await.outcome?)
         })
     }

@@ -63,6 +63,7 @@ impl Flow {
         id: &str,
         input: &Input,
     ) -> Result<Output, Failure> {
+        self.begin_wait().await;
         self.check_cancelled()?;
         let target = self.child_target(workflow, id);
         let step = ChildStep { id: id.into(), input: encode(input)?, purpose: Purpose::AwaitEnd, awaited_at: None };
@@ -89,6 +90,7 @@ impl Flow {
         id: &str,
         input: &Input,
     ) -> Result<(), Failure> {
+        self.begin_wait().await;
         self.check_cancelled()?;
         let step = ChildStep { id: id.into(), input: encode(input)?, purpose: Purpose::Start, awaited_at: None };
         self.admit_child(id, &step.input).await;

@@ -69,6 +69,11 @@ impl Flow {
     /// Runs the undos of all steps that have succeeded, and returns the first failure among them. They are sent at
     /// once, newest first, and must not rely on one another. A workflow that returns an error does this by itself.
     pub async fn compensate(&self) -> Result<(), Failure> {
+        self.begin_wait().await;
+        self.run_undos().await
+    }
+
+    pub(super) async fn run_undos(&self) -> Result<(), Failure> {
         while let Some(position) = self.pop_abandoned() {
             self.settle_debts(position).await;
         }

@@ -2,6 +2,7 @@
 
 use std::{
     cell::{Ref, RefCell, RefMut},
+    collections::BTreeMap,
     future::poll_fn,
     pin::Pin,
     rc::Rc,
@@ -51,7 +52,7 @@ pub(super) struct Exchange {
     /// Most workflows await one thing at a time.
     commands: SmallVec<[(u32, Command); 1]>,
     results: SmallVec<[(u32, ChainResult); 1]>,
-    wakers: Vec<(u32, KeptWaker)>,
+    wakers: BTreeMap<u32, KeptWaker>,
     pub debts: Debts,
     pub inbox: Inbox,
     pub patches: Patches,
@@ -138,8 +139,7 @@ impl Flow {
         if let Some(found) = exchange.results.iter().position(|(at, _)| *at == position) {
             return Poll::Ready(exchange.results.swap_remove(found).1);
         }
-        exchange.wakers.retain(|(at, _)| *at != position);
-        exchange.wakers.push((position, KeptWaker::of(context)));
+        exchange.wakers.insert(position, KeptWaker::of(context));
         Poll::Pending
     }
 }
@@ -181,13 +181,12 @@ impl Execution {
 
     pub fn deliver(&mut self, position: u32, result: ChainResult) {
         let mut exchange = self.flow.exchange();
-        exchange.usage.add_line(result.size());
-        let next_in_turn = exchange.usage.chain_returned(position);
+        let next_in_turn = exchange.usage.chain_returned(position, &result);
         let result = if exchange.usage.drops_values() { result.without_value() } else { result };
         exchange.results.push((position, result));
-        let waker = exchange.wakers.extract_if(.., |(at, _)| *at == position).next();
+        let waker = exchange.wakers.remove(&position);
         drop(exchange);
-        self.wake(waker.map(|(_, waker)| waker).into_iter().chain(next_in_turn));
+        self.wake(waker.into_iter().chain(next_in_turn));
     }
 
     /// Says whether the code could have been waiting for it.
@@ -196,7 +195,7 @@ impl Execution {
         let mut woken = vec![];
         if matches!(occurrence, Occurrence::Cancelled { .. }) {
             // A wait for a child must pass this on.
-            woken.extend(exchange.wakers.drain(..).map(|(_, waker)| waker));
+            woken.extend(std::mem::take(&mut exchange.wakers).into_values());
         }
         exchange.usage.add_line(occurrence.size());
         let fits = exchange.inbox.deliver(occurrence, &mut woken);

@@ -154,6 +154,7 @@ impl Flow {
         awaitable: Awaitable,
         take: impl Fn(&mut Inbox, Option<u64>) -> Option<T>,
     ) -> Result<T, Failure> {
+        self.begin_wait().await;
         let guard = {
             let Exchange { inbox, usage, .. } = &mut *self.exchange();
             usage.check_open_waits(inbox.awaitables.len());

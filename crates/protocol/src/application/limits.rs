@@ -1,19 +1,26 @@
-//! How much one run may send and receive, and how it is stopped when it wants more.
+//! How much one run may do, send and receive, and how it is stopped when it wants more.
 //!
 //! Code cannot catch a breach, as it can a failed step: a loop that ignored the failure would never give up the thread.
-//! Nothing more is sent, the code is dropped, and the run undoes its steps and fails. All of this follows from the
-//! journal, so a replay stops at the same place.
+//! Instead no new wait ever ends. The code is dropped, and the run undoes its steps and fails. All of this follows from
+//! the journal, so a replay stops at the same place.
 
 use std::{
     future::{pending, poll_fn},
     pin::pin,
-    task::Poll,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    task::{Context, Poll, Wake, Waker},
 };
 
 use smallvec::SmallVec;
 
 use super::{Failure, Flow, flow::KeptWaker};
-use crate::door::{self, Guarded};
+use crate::{
+    door::{self, Guarded},
+    message::ChainResult,
+};
 
 /// Any input or output, and all that one step writes and returns. It keeps each message and log entry small.
 pub const VALUE_BYTES: usize = 1 << 20;
@@ -22,14 +29,19 @@ pub const VALUE_BYTES: usize = 1 << 20;
 const JOURNAL_LINES: usize = 10_000;
 const JOURNAL_BYTES: usize = 16 << 20;
 
-/// Inputs stay in memory until they are answered, and those of undos until the run ends.
+/// Inputs stay in memory until they are answered. Those of undos stay until the run ends, and so, in its dedup record,
+/// does what one step of a chain hands the next.
 const SENT_BYTES: usize = 64 << 20;
+
+/// A wait that ends at once leaves no line, and a chain leaves one however many dedup records it makes. So each wait
+/// and each step is counted too.
+const WAITS: usize = 200_000;
 
 const CHAIN_STEPS: usize = 100;
 
 /// A service remembers each result until the run is over, and a result's size is known only once it is back. So a wide
 /// fan-out goes a part at a time, and can be stopped part of the way.
-const CHAINS_UNDER_WAY: usize = 128;
+const STEPS_UNDER_WAY: usize = 128;
 
 /// Fails if this is too large to log or send.
 pub(crate) fn check_size(what: &str, bytes: usize) -> Result<(), Failure> {
@@ -42,13 +54,14 @@ pub(crate) fn check_size(what: &str, bytes: usize) -> Result<(), Failure> {
 /// What one run has used so far.
 #[derive(Default)]
 pub(crate) struct Usage {
+    waits: usize,
     lines: usize,
     journal_bytes: usize,
     /// Chains, children and undos. Each will take a line.
     requests: usize,
     sent_bytes: usize,
-    /// The positions of the chains that are not back yet.
-    under_way: SmallVec<[u32; 4]>,
+    /// The position and length of each chain that is not back yet.
+    under_way: SmallVec<[(u32, u32); 2]>,
     waiting_for_turn: Vec<KeptWaker>,
     breach: Option<Failure>,
     is_code_gone: bool,
@@ -62,6 +75,15 @@ impl Usage {
     /// Whether the values of further results should be left out: there is no room for them, and no code to read them.
     pub fn drops_values(&self) -> bool {
         self.is_code_gone && self.breach.is_some()
+    }
+
+    /// Says whether the code may go on.
+    pub(super) fn add_waits(&mut self, count: usize) -> bool {
+        self.waits += count;
+        if self.waits > WAITS {
+            self.exceed(format!("a run may have {WAITS} waits and steps"));
+        }
+        self.waits <= WAITS
     }
 
     pub(super) fn add_line(&mut self, bytes: usize) {
@@ -90,7 +112,11 @@ impl Usage {
             return;
         }
         self.requests += count;
-        self.sent_bytes += count * bytes_each;
+        self.add_sent(count * bytes_each);
+    }
+
+    fn add_sent(&mut self, bytes: usize) {
+        self.sent_bytes += bytes;
         if self.requests > JOURNAL_LINES || self.sent_bytes > SENT_BYTES {
             let mebibytes = SENT_BYTES >> 20;
             self.exceed(format!(
@@ -99,14 +125,20 @@ impl Usage {
         }
     }
 
-    pub(super) fn chain_left(&mut self, position: u32) {
-        self.under_way.push(position);
+    pub(super) fn chain_left(&mut self, position: u32, steps: usize) {
+        self.under_way.push((position, steps as u32));
+    }
+
+    fn steps_under_way(&self) -> usize {
+        self.under_way.iter().map(|&(_, steps)| steps as usize).sum()
     }
 
     /// Gives the wakers of the chains that may go now. Waking them for every result would take quadratic time.
-    pub(super) fn chain_returned(&mut self, position: u32) -> Vec<KeptWaker> {
-        self.under_way.retain(|other| *other != position);
-        if self.under_way.len() <= CHAINS_UNDER_WAY / 2 { std::mem::take(&mut self.waiting_for_turn) } else { vec![] }
+    pub(super) fn chain_returned(&mut self, position: u32, result: &ChainResult) -> Vec<KeptWaker> {
+        self.add_line(result.size());
+        self.add_sent(result.bytes_handed_on as usize);
+        self.under_way.retain(|(other, _)| *other != position);
+        if self.steps_under_way() <= STEPS_UNDER_WAY / 2 { std::mem::take(&mut self.waiting_for_turn) } else { vec![] }
     }
 
     fn exceed(&mut self, limit: String) {
@@ -121,12 +153,29 @@ impl Usage {
     }
 }
 
+/// Notes that the code has asked to be polled again, as a wide join does when it gives others a turn.
+#[derive(Default)]
+struct Woken(AtomicBool);
+
+impl Wake for Woken {
+    fn wake(self: Arc<Self>) {
+        self.0.store(true, Relaxed);
+    }
+}
+
 impl Flow {
     /// Runs a workflow's code until it returns, or has gone past a limit.
     pub(super) async fn within_limits<T>(&self, code: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
-        let mut code = pin!(Guarded::new(code));
-        let result = poll_fn(|context| {
-            let polled = code.as_mut().poll(context).map(|ending| ending.unwrap_or_else(door::pass_on));
+        let (mut code, woken) = (pin!(Guarded::new(code)), Arc::new(Woken::default()));
+        let waker = Waker::from(woken.clone());
+        let result = poll_fn(|_| {
+            let polled = loop {
+                woken.0.store(false, Relaxed);
+                let polled = code.as_mut().poll(&mut Context::from_waker(&waker));
+                if polled.is_ready() || !woken.0.load(Relaxed) || !self.exchange().usage.add_waits(1) {
+                    break polled.map(|ending| ending.unwrap_or_else(door::pass_on));
+                }
+            };
             let usage = &self.exchange().usage;
             match &usage.breach {
                 Some(breach) if polled.is_ready() || usage.must_stop() => Poll::Ready(Err(breach.clone())),
@@ -138,11 +187,23 @@ impl Flow {
         result
     }
 
+    /// Every wait that the code can ask for begins with this. After a breach it gets no further.
+    pub(super) async fn begin_wait(&self) {
+        let is_refused = {
+            let usage = &mut self.exchange().usage;
+            usage.add_waits(1);
+            usage.breach.is_some()
+        };
+        if is_refused {
+            pending().await
+        }
+    }
+
     /// Waits until a chain may be sent, which after a breach is never.
     pub(super) async fn admit_chain(&self, steps: usize, undos: usize, input_bytes: usize) {
         poll_fn(|context| {
             let usage = &mut self.exchange().usage;
-            if usage.under_way.len() < CHAINS_UNDER_WAY {
+            if usage.steps_under_way() < STEPS_UNDER_WAY {
                 return Poll::Ready(());
             }
             if !usage.waiting_for_turn.last().is_some_and(|last| last.will_wake(context)) {
@@ -154,6 +215,7 @@ impl Flow {
         if steps > CHAIN_STEPS {
             self.exchange().usage.exceed(format!("a chain may have {CHAIN_STEPS} steps"));
         }
+        self.exchange().usage.add_waits(steps);
         self.admit("the input of a step", 1 + undos, input_bytes).await;
     }
 

@@ -150,7 +150,7 @@ impl Application {
                     check_size("the workflow's output", output.len()).map(|()| output)
                 });
                 if outcome.is_err() {
-                    flow.compensate().await?;
+                    flow.run_undos().await?;
                 }
                 outcome
             })

@@ -31,6 +31,7 @@ impl Flow {
         retry: Retry,
         mut attempt: impl FnMut() -> Attempt,
     ) -> Result<T, Failure> {
+        self.begin_wait().await;
         let mut pause = retry.first_pause.min(retry.longest_pause);
         for _ in 1..retry.attempts {
             match attempt().await {

@@ -20,6 +20,7 @@ impl Flow {
 
     /// Waits, through any number of restarts. It fails only if the workflow is cancelled.
     pub async fn sleep(&self, span: Duration) -> Result<(), Failure> {
+        self.begin_wait().await;
         self.check_cancelled()?;
         let longest = Duration::from_micros(WallTime::MAX);
         self.sleep_until(self.now().await + span.min(longest)).await

@@ -193,8 +193,8 @@ pub struct Start {
     pub input: Bytes,
     /// The step that started it, if it is a child.
     pub parent: Option<StepId>,
-    /// How many ancestors it has, up to 255.
-    pub generation: u8,
+    /// Which part of a crowded shard's room it was let into. A client's run has the first, zero.
+    pub tier: u8,
     /// The cluster that this one was restored from may have made its outside calls already.
     pub is_in_doubt: bool,
 }

@@ -82,6 +82,25 @@ fn children_that_fill_a_shard_leave_room_for_their_own_children_and_all_end() {
     assert_eq!(check(&mut cluster), []);
 }
 
+/// Takes the number of heirs to come. The last has a large family.
+static DYNASTY: Workflow<u32, ()> = Workflow::new("parents", "dynasty");
+
+async fn dynasty(flow: Flow, heirs: u32) -> Result<(), Failure> {
+    match heirs.checked_sub(1) {
+        Some(left) => flow.spawn(&DYNASTY, &left.to_string(), &left).await,
+        None => flow.child(&FAMILY, "last", &vec![3 * LIVE_RUNS as u32, 1]).await,
+    }
+}
+
+#[test]
+fn the_last_of_a_long_line_of_successors_has_as_much_room_as_the_first() {
+    let application = Application::new().workflow(&FAMILY, family).workflow(&DYNASTY, dynasty);
+    let mut cluster = stage::start(application, Settings { live_runs: LIVE_RUNS, ..Settings::default() });
+    Role(DYNASTY, "founder").start(&mut cluster, &300);
+    cluster.run_for(300 * SECOND);
+    assert_eq!(Role(FAMILY, "last").result(&mut cluster), Ok(()));
+}
+
 #[test]
 fn a_family_that_multiplies_without_end_fills_only_so_much_and_can_be_cancelled() {
     let mut cluster = crowded_by(&[30; 50]);

@@ -1,10 +1,10 @@
 //! A run that wants too much fails alone, with a reason, and undoes its steps.
 
-use std::time::Duration;
+use std::{future::poll_fn, task::Poll, time::Duration};
 
 use tidewater_protocol::{
-    Application, Cursor, Effect, Failure, Flow, Handler, Idempotent, MILLISECOND, Request, Response, SECOND, Settings,
-    ShardId, ShardRequest, Unclear, Until, Workflow, codec,
+    Application, Cursor, Effect, Failure, Flow, Handler, Idempotent, MILLISECOND, Request, Response, Retry, RunOrder,
+    SECOND, Settings, ShardId, ShardRequest, Signal, Unclear, Until, Workflow, codec,
 };
 use tidewater_simulator::{Cluster, check};
 
@@ -18,9 +18,13 @@ const HOME: ShardId = ShardId(1);
 const DESK: ShardId = ShardId(2);
 
 static GREEDY: Workflow<String, String> = Workflow::new("home", "greedy");
+static STUBBORN: Workflow<String, String> = Workflow::new("home", "stubborn");
 static READER: Workflow<String, String> = Workflow::new("home", "reader");
 
+static GO: Signal<()> = Signal::new("go");
+
 static PAGE: Handler<usize, String> = Handler::new("desk", "page", |_, bytes| Ok(text(bytes)));
+static EDIT: Handler<String, String> = Handler::new("desk", "edit", |_, page| Ok(page));
 static FILE: Handler<String, ()> = Handler::new("desk", "file", |_, _| Ok(()));
 static ECHO: Handler<u8, u8> = Handler::new("desk", "echo", |_, number| Ok(number));
 static COMPLAIN: Handler<(), ()> = Handler::new("desk", "complain", |_, ()| Err(Failure::new("é".repeat(MEGABYTE))));
@@ -64,9 +68,61 @@ async fn greedy(flow: Flow, wish: String) -> Result<String, Failure> {
         "holds at once" => _ = flow.join_all((0..6_000).map(|number| hold_and_say_so(&flow, number))).await,
         "echoes at once" => _ = flow.join_all((0..1_000).map(|_| flow.call(&ECHO, "key", &0))).await,
         "fetch" => _ = flow.call(&FETCH, "key", &text(1)).await,
+        "edits" => loop {
+            _ = edit_ten_times(&flow).await;
+        },
+        "edits at once" => _ = flow.join_all((0..200).map(|_| edit_ten_times(&flow))).await,
+        "timers beside a call" => {
+            let ticking = async { while flow.sleep(Duration::ZERO).await.is_ok() {} };
+            _ = flow.race(flow.call(&FETCH, "key", &text(1)), ticking).await;
+        }
+        "nest" => {
+            let (flow, habit) = (&flow, &"signal".to_owned());
+            let child = |number: u32| async move { flow.child(&STUBBORN, &number.to_string(), habit).await };
+            let row = |row: u32| flow.join_all((0..40).map(move |column| child(40 * row + column)));
+            _ = flow.join_all((0..40).map(row)).await;
+        }
         other => panic!("no such wish: {other}"),
     }
     Ok("granted".into())
+}
+
+async fn edit_ten_times(flow: &Flow) -> Result<(), Failure> {
+    let edited = (0..10).fold(flow.call(&PAGE, "key", &(MEGABYTE / 2)), |chain, _| chain.then(&EDIT, "key"));
+    edited.then(&FILE, "key").await
+}
+
+/// Once it is cancelled, tries for ever something that is over at once.
+async fn stubborn(flow: Flow, habit: String) -> Result<String, Failure> {
+    flow.call(&HOLD, "key", &flow.id().into()).undo_with(&RELEASE).await?;
+    _ = flow.signal(&GO).await;
+    for _ in 0..1_000_000 {
+        match habit.as_str() {
+            "signal" => _ = flow.signal(&GO).await,
+            "sleep" => _ = flow.sleep(Duration::ZERO).await,
+            "step" => _ = flow.call(&ECHO, "key", &0).await,
+            "empty chain" => _ = flow.chain(&0).await,
+            "child" => _ = flow.child(&READER, "child", &text(1)).await,
+            "spawn" => _ = flow.spawn(&READER, "child", &text(1)).await,
+            "compensate" => _ = flow.compensate().await,
+            "join" => _ = flow.join(async {}, async {}).await,
+            "join all" => _ = flow.join_all([async {}]).await,
+            "race" => _ = flow.race(async {}, async {}).await,
+            "retry" => _ = flow.retry(Retry::default(), || async { flow.check_cancelled() }).await,
+            "yield" => yield_once().await,
+            other => panic!("no such habit: {other}"),
+        }
+    }
+    Ok("never stopped".into())
+}
+
+async fn yield_once() {
+    let mut has_yielded = false;
+    poll_fn(|context| {
+        context.waker().wake_by_ref();
+        if std::mem::replace(&mut has_yielded, true) { Poll::Ready(()) } else { Poll::Pending }
+    })
+    .await
 }
 
 async fn hold_and_say_so(flow: &Flow, number: u32) -> Result<(), Failure> {
@@ -77,6 +133,7 @@ async fn hold_and_say_so(flow: &Flow, number: u32) -> Result<(), Failure> {
 
 fn start() -> Cluster {
     let workflows = Application::new().workflow(&GREEDY, greedy).workflow(&READER, |_, it| async { Ok(it) });
+    let workflows = workflows.workflow(&STUBBORN, stubborn).handler(&EDIT);
     let handlers = workflows.handler(&HOLD).handler(&RELEASE).handler(&PAGE).handler(&FILE).handler(&ECHO);
     stage::start(handlers.handler(&COMPLAIN).idempotent_effect(&FETCH, Library), Settings::default())
 }
@@ -112,6 +169,48 @@ fn a_loop_that_ignores_every_failure_is_stopped_all_the_same() {
     fails_alone("pages", "a journal may have 10000 lines and 16 MiB");
     fails_alone("files", "with 64 MiB of input");
     fails_alone("timers", "a journal may have 10000 lines");
+}
+
+#[test]
+fn so_is_a_loop_over_any_wait_that_is_over_at_once() {
+    let mut cluster = start();
+    let waits = ["signal", "sleep", "step", "empty chain", "child", "spawn", "compensate"];
+    for habit in waits.into_iter().chain(["join", "join all", "race", "retry", "yield"]) {
+        let run = Role(STUBBORN, habit);
+        run.start(&mut cluster, &habit.into());
+        cluster.run_for(SECOND);
+        run.order(&mut cluster, RunOrder::Cancel);
+        assert!(run.result(&mut cluster).is_err_and(|failure| failure.is_over_limit()), "{habit}");
+    }
+    assert_eq!(cluster.table("desk", &HOLDS).unwrap().len(), 0, "their steps are undone");
+}
+
+#[test]
+fn a_journal_stops_growing_at_its_limit_though_a_chain_is_still_under_way() {
+    let (mut cluster, run) = (start(), Role(GREEDY, "ticking"));
+    cluster.nodes().into_iter().for_each(|node| cluster.hold_outside_calls(node));
+    run.start(&mut cluster, &"timers beside a call".into());
+    cluster.run_for(5 * SECOND);
+    assert_eq!(run.describe(&mut cluster).journal.len(), 10_001);
+
+    cluster.nodes().into_iter().for_each(|node| cluster.release_outside_calls(node));
+    assert!(run.result(&mut cluster).unwrap_err().is_over_limit());
+}
+
+#[test]
+fn what_steps_hand_one_another_counts_as_input() {
+    for wish in ["edits", "edits at once"] {
+        let cluster = fails_alone(wish, "with 64 MiB of input");
+        assert!(stage::points_of(&cluster, EDIT.id()).len() < 250, "{wish}");
+    }
+}
+
+#[test]
+fn a_nest_of_wide_joins_starts_all_its_members_at_once() {
+    let (mut cluster, run) = (start(), Role(GREEDY, "nest"));
+    run.start(&mut cluster, &"nest".into());
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.table("desk", &HOLDS).unwrap().len(), 1 + 40 * 40, "the parent and each child hold something");
 }
 
 #[test]

@@ -110,11 +110,13 @@ impl Executor {
         let resends = chain.resends;
         let (to, message) = match (outcome, chain.ahead.last()) {
             (Ok(output), Some(&next)) => {
+                chain.bytes_handed_on = chain.bytes_handed_on.saturating_add(output.len() as u32);
                 chain.input = output;
                 (next.shard, LeaderMessage::Chain(chain))
             }
             (outcome, _) => {
-                let result = ChainResult { succeeded: chain.done, last: hop.handler, outcome };
+                let Handoff { done: succeeded, bytes_handed_on, .. } = *chain;
+                let result = ChainResult { succeeded, bytes_handed_on, last: hop.handler, outcome };
                 (chain.trail.run.home, LeaderMessage::Return(Box::new(Return { trail: chain.trail, result })))
             }
         };

@@ -1,7 +1,8 @@
 //! How many runs a shard may hold when a child is to start.
 //!
-//! With one limit for all, runs that each wait for a child could fill it, and then none could end. So each generation
-//! has some room that no earlier one can take. The latest always gets to run, and its end frees the one before.
+//! With one limit for all, runs that each wait for a child could fill it, and then none could end. So the room comes
+//! in tiers, and a child may go one tier above its parent. The runs of the highest tier in use can then always go on,
+//! and their ends free the one below. A child goes up only if it must, so a long line of ancestors uses up no tiers.
 
 use crate::{
     Event, Micros, SECOND, ShardId,
@@ -19,14 +20,23 @@ pub struct ChildRoom {
 }
 
 impl ChildRoom {
-    /// A child that is put off is not lost: its parent sends it again.
-    pub fn admits(&mut self, generation: u8, purpose: Purpose, live: usize, env: &Environment) -> bool {
+    /// Gives the child's tier. A child that is put off is not lost: its parent sends it again.
+    pub fn admit(&mut self, parent_tier: u8, purpose: Purpose, live: usize, env: &Environment) -> Option<u8> {
         let of_clients = env.settings.live_runs;
-        // A cancellation starts its child too, and is how an operator makes room.
-        let kept_back = if purpose == Purpose::Cancel { 0 } else { of_clients.div_ceil(generation.into()) };
-        let has_room = live + kept_back < 3 * of_clients;
-        self.put_off += usize::from(!has_room);
-        has_room
+        let has_room = |tier: &u8| match *tier {
+            0 => live < of_clients,
+            tier => live + of_clients.div_ceil(tier.into()) < 3 * of_clients,
+        };
+        let highest = parent_tier.saturating_add(1);
+        let tier = match purpose {
+            // Nobody waits for its end, so it owes its parent's tier nothing.
+            Purpose::Start => (0..=highest).find(has_room),
+            Purpose::AwaitEnd => (parent_tier.max(1)..=highest).find(has_room),
+            // A cancellation starts its child too, and is how an operator makes room.
+            Purpose::Cancel => (live < 3 * of_clients).then_some(highest),
+        };
+        self.put_off += usize::from(tier.is_none());
+        tier
     }
 
     pub fn warn_if_due(&mut self, shard: ShardId, context: &mut Context) {

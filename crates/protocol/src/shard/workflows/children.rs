@@ -49,7 +49,6 @@ impl Workflows {
             };
         }
         let (ended, is_listed) = executor.past_of(&key, &mut context.store);
-        let generation = chain.trail.generation.saturating_add(1);
         if let Some(ended) = ended {
             let outcome = match purpose {
                 _ if !is_meant(ended.parent, &ended.input) => conflict(),
@@ -57,9 +56,9 @@ impl Workflows {
                 Purpose::Start | Purpose::Cancel => Ok(Bytes::new()),
             };
             executor.hand_on(chain, outcome, context);
-        } else if self.child_room.admits(generation, purpose, self.live.len(), context) {
+        } else if let Some(tier) = self.child_room.admit(chain.trail.tier, purpose, self.live.len(), context) {
             let is_in_doubt = is_listed || chain.trail.is_in_doubt;
-            let start = Start { key, input, parent: asker, generation, is_in_doubt };
+            let start = Start { key, input, parent: asker, tier, is_in_doubt };
             let run = self.start_run(start, Some(&chain), executor, context);
             self.serve_parent(run, chain, purpose, executor, context);
         }

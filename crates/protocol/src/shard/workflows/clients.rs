@@ -44,7 +44,7 @@ impl Workflows {
                 context.respond(client, Response::Ended { outcome, rollbacks });
             }
             (None, None) => executor.vouch(client, Response::NotFound, context),
-            (None, Some(input)) => return Some(Start { key, input, parent: None, generation: 0, is_in_doubt }),
+            (None, Some(input)) => return Some(Start { key, input, parent: None, tier: 0, is_in_doubt }),
         }
         None
     }

@@ -52,7 +52,7 @@ impl Workflows {
                 action_count,
                 listener,
                 announced,
-                generation: start.generation,
+                tier: start.tier,
                 is_in_doubt: start.is_in_doubt,
                 attempt,
                 discarded: 0,
@@ -60,7 +60,7 @@ impl Workflows {
             };
             let (first, input, resends) = (ahead[ahead.len() - 1].shard, sent.command.input.clone(), sent.resends);
             let due = sent.due;
-            let chain = Handoff { trail, ahead, done: 0, input, watermark, resends };
+            let chain = Handoff { trail, ahead, done: 0, bytes_handed_on: 0, input, watermark, resends };
             if Some(id) <= self.stalled_through {
                 self.agenda.insert((due, id));
             }

@@ -31,6 +31,8 @@ pub struct Settings {
     pub chunk_bytes: usize,
     /// The runs that a shard may hold before it refuses clients. Those that only wait cost nothing but memory.
     pub live_runs: usize,
+    /// How much a shard's workflows may do in one turn. A wait or a journal's line is one unit.
+    pub slice_units: usize,
     /// The least time for which an ended workflow is kept. After that its id is free again.
     pub retention: Micros,
     /// Whether a few workflows a second are timed, for their timelines.
@@ -52,6 +54,7 @@ impl Default for Settings {
             retained_log_bytes: 128 << 20,
             chunk_bytes: 512 << 10,
             live_runs: 50_000,
+            slice_units: 20_000,
             retention: 7 * 24 * 3_600 * SECOND,
             timelines: true,
             trace: false,

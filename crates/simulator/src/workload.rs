@@ -14,6 +14,9 @@ pub trait Workload {
     /// Set by [`Reshaped`](crate::Reshaped).
     const IS_RESHAPED: bool = false;
 
+    /// Whether a turn has room for so little that runs queue to be replayed, as otherwise only thousands would.
+    const HAS_SHORT_TURNS: bool = false;
+
     /// Called once for each seed.
     fn new(dice: &mut Dice) -> Self;
 

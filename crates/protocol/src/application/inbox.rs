@@ -124,6 +124,10 @@ impl Inbox {
         due.min_by_key(|&(time, number, _)| (time, number))
     }
 
+    pub fn waits(&self) -> usize {
+        self.awaitables.len()
+    }
+
     pub fn has_signal(&self, id: &str) -> bool {
         self.signal_ids.contains(id)
     }

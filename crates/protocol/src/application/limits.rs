@@ -72,6 +72,16 @@ impl Usage {
         self.lines < JOURNAL_LINES && self.journal_bytes + bytes <= JOURNAL_BYTES
     }
 
+    /// What it has sent and received. Most of that is kept, here or in dedup records, until the run is over.
+    pub fn bytes(&self) -> usize {
+        self.journal_bytes + self.sent_bytes
+    }
+
+    /// Its waits and lines, which a replay goes through again.
+    pub fn events(&self) -> usize {
+        self.waits + self.lines
+    }
+
     /// Whether the values of further results should be left out: there is no room for them, and no code to read them.
     pub fn drops_values(&self) -> bool {
         self.is_code_gone && self.breach.is_some()

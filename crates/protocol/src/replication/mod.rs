@@ -285,7 +285,7 @@ impl Replica {
     pub fn deadline(&self) -> Micros {
         match self.is_dormant() {
             true => Micros::MAX,
-            false if self.consensus.has_ready() => 0,
+            false if self.consensus.has_ready() || self.leading.as_ref().is_some_and(|it| it.wants_turn()) => 0,
             false => {
                 self.following.iter().map(Follower::next_batch).fold(self.consensus.campaign_deadline(), Micros::min)
             }

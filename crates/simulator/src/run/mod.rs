@@ -95,7 +95,11 @@ impl<W: Workload> Run<W> {
     fn new(seed: u64, narration: Narration) -> Run<W> {
         let mut dice = Dice::new(seed);
         let workload = W::new(&mut dice);
-        let cluster = Cluster::start(shape::draw_blueprint(&mut dice, workload.application(), narration));
+        let mut blueprint = shape::draw_blueprint(&mut dice, workload.application(), narration);
+        if W::HAS_SHORT_TURNS {
+            blueprint.settings.slice_units = dice.magnitude(1..=100) as usize;
+        }
+        let cluster = Cluster::start(blueprint);
         cluster.note(|cluster| format!("{:?}", cluster.settings()));
         for (id, shard) in cluster.layout().shards.iter().enumerate() {
             cluster.note(|cluster| format!("shard {id} is {}, on {}", shard.name, cluster.names(&shard.founders)));

@@ -15,6 +15,7 @@ mod panics;
 mod slow_outside;
 mod stage;
 mod time;
+mod turns;
 mod upgrades;
 mod values;
 mod workload;

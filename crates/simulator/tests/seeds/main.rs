@@ -1,6 +1,7 @@
 //! Random applications through random faults.
 
 mod releases;
+mod short_turns;
 
 use tidewater_simulator::{Narration, generated::Generated, simulate, sweep};
 
@@ -47,6 +48,11 @@ fn mixed_builds_keep_every_promise() {
     for rare in rare_paths {
         assert!(coverage.count(rare) > 0, "no seed reached `{rare}`");
     }
+}
+
+#[test]
+fn short_turns_keep_every_promise() {
+    sweep::<short_turns::ShortTurns>(0..100);
 }
 
 #[test]

@@ -128,9 +128,12 @@ impl Leader {
     pub(super) fn pass_barrier(&mut self, then: Then, is_durable: bool, context: &mut Context) {
         let Leader { executor, workflows, effects, split, .. } = self;
         match (then, is_durable) {
-            // One notice can release any number of these, and each may log a large value.
-            (then @ (Then::Step(_) | Then::Record { .. } | Then::Ask { .. }), _) if executor.is_entry_full() => {
-                executor.wait(executor.point().into(), true, then, context);
+            // One notice can release any number of these, and each may log a large value or run a workflow's code.
+            (then @ (Then::Step(_) | Then::Record { .. } | Then::Ask { .. }), _)
+                if executor.is_entry_full() || !workflows.has_time(context) =>
+            {
+                let point = executor.fresh_point(context);
+                executor.wait(point.into(), true, then, context);
             }
             (Then::Step(chain), _) => self.run_step(context.now, chain, context),
             (Then::Record { step, answer }, _) => effects.record_answer(step, answer, executor, context),

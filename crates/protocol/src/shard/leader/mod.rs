@@ -78,11 +78,12 @@ impl Leader {
     }
 
     fn takes_work(&self, env: &Environment) -> bool {
-        !self.is_draining && !self.backup.is_holding() && self.executor.has_room(env)
+        !self.is_draining && !self.backup.is_holding() && self.executor.has_room(env) && self.workflows.has_time(env)
     }
 
     /// Goes on with whatever the barrier has released or the log has made room for. Says whether there was any.
     pub fn resume(&mut self, context: &mut Context) -> bool {
+        self.workflows.begin_turn(context);
         self.split.resume(self.is_draining, &self.effects, &mut self.workflows, &mut self.executor, context);
         self.split.move_unblocked_to(&mut self.held);
 
@@ -108,6 +109,9 @@ impl Leader {
             && self.takes_work(context)
         {
             self.workflows.ring_alarm(run, &mut self.executor, context);
+            has_worked = true;
+        }
+        while self.takes_work(context) && self.workflows.replay_one(&mut self.executor, context) {
             has_worked = true;
         }
         if self.executor.is_crowded(context) {
@@ -139,11 +143,12 @@ impl Leader {
             self.sweep_and_ask(context);
         }
         self.watermarks.ask_if_stalled(&self.executor, &self.effects, context);
-        self.workflows.tick(&mut self.executor, context);
         self.workflows.expire_endings(self.takes_work(context), &mut self.executor, context);
         self.effects.resolve_unclear_calls(&mut self.executor, context);
         self.split.tick(self.takes_work(context), &self.effects, &mut self.executor, context);
         self.split.move_unblocked_to(&mut self.held);
+        // It may use up the slice, which would starve the others.
+        self.workflows.tick(&mut self.executor, context);
         self.backup.tick(context.now);
         self.executor.tick(context.now);
     }

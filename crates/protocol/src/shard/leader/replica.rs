@@ -51,6 +51,11 @@ impl Leader {
         self.executor.committed(index, context);
     }
 
+    /// Whether it has put work off only to let the thread's other shards have a turn.
+    pub fn wants_turn(&self) -> bool {
+        self.workflows.ran_out_of_time()
+    }
+
     pub fn wants_sweep(&self) -> bool {
         self.executor.wants_sweep()
     }

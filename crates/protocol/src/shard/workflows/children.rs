@@ -40,6 +40,7 @@ impl Workflows {
         let is_meant =
             |parent, started_with: &[u8]| parent == asker || application.is_same_input(workflow, &input, started_with);
         if let Some(&run) = self.by_key.get(&key) {
+            self.catch_up(run, executor, context);
             let start = &self.run(run).start;
             let is_meant = is_meant(start.parent, &start.input);
             return match self.doubt_about_start(run, executor.head()) {

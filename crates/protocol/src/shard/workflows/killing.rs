@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Workflows, progress::Sent, replay::journals};
+use super::{Workflows, backlog::journal_of, progress::Sent};
 use crate::{
     Application, Failure, HandlerId, RunId,
     application::{ChildStep, Debts, Purpose, shorten},
@@ -28,6 +28,7 @@ impl Workflows {
             None => chains.left_by_paused_run(),
         };
         let reason = format!("`{:.100}` was killed by an operator.{left}", run.start.id());
+        self.slice.spend(run.progress.lines as usize, context);
         let progress = &mut self.run(id).progress;
         (progress.execution, progress.returned) = (None, Some(Err(Failure::killed(reason))));
         progress.sent.clear();
@@ -46,7 +47,7 @@ struct Chains<'a> {
 impl<'a> Chains<'a> {
     fn of(id: RunId, head: &Head, application: &'a Application) -> Chains<'a> {
         let (mut chains, mut next) = (Chains { steps: BTreeMap::new(), results: BTreeMap::new(), application }, 0);
-        for (write, _) in journals(head, |run| run == id).remove(&id).unwrap_or_default() {
+        for (write, _) in journal_of(head, id) {
             match write {
                 Write::Chain { steps, .. } => {
                     chains.steps.insert(next, steps.to_vec());
@@ -59,7 +60,7 @@ impl<'a> Chains<'a> {
         chains
     }
 
-    fn left_by_run(&self, under_way: &[Sent], debts: &Debts) -> String {
+    fn left_by_run(&self, under_way: &[Box<Sent>], debts: &Debts) -> String {
         let name = |undo| format!("`{}`", self.application.name_of(undo));
         let (mut not_run, mut maybe_owed): (Vec<_>, _) = (debts.owed().map(name).collect(), vec![]);
         for (position, step, undo) in debts.pending() {

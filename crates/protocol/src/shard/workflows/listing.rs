@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use super::{Run, Workflows, replay::journals};
+use super::{Run, Workflows, backlog::journal_of};
 use crate::{
     Cursor, Failure, JournalLine, Response, RunId, RunReport, RunState, ShardRequest,
     application::shorten,
@@ -27,6 +27,10 @@ impl Workflows {
     pub fn list_runs(&self, client: ClientId, from: Cursor, executor: &mut Executor, context: &mut Context) {
         let mut tag = Tag::from(executor.fresh_point(context));
         let response = match &from {
+            // Only its replay tells whether a run is paused.
+            Cursor::Live(_) if !self.backlog.is_empty() => {
+                return executor.wait(tag, true, Then::Ask { client, request: ShardRequest::List(from) }, context);
+            }
             Cursor::Live(first) => {
                 let mut live = self.live.range(first.unwrap_or(RunId::first(self.shard))..);
                 let page = live.by_ref().inspect(|(_, run)| tag.merge(&run.progress.tag));
@@ -40,7 +44,7 @@ impl Workflows {
     }
 
     pub(super) fn describe_run(&self, id: RunId, head: &Head, env: &Environment) -> RunReport {
-        let lines = journals(head, |run| run == id).remove(&id).unwrap_or_default();
+        let lines = journal_of(head, id);
         let line = |write| match write {
             Write::Journal { position, result } => Some(JournalLine {
                 step: Some((position + result.succeeded).saturating_sub(result.outcome.is_ok().into())),

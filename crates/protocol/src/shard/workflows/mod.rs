@@ -2,6 +2,7 @@
 //!
 //! - [`runs`] journals a result and runs the code, [`sending`] sends its chains, and [`replay`] rebuilds its
 //!   [`progress`], comparing its [`inputs`].
+//! - A [`mod@slice`] bounds what they do in one turn, so runs wait in a [`backlog`] to be replayed.
 //! - [`rollback`] rewinds the runs whose work was discarded.
 //! - [`alarms`], [`children`] and [`orders`] bring them time, other workflows, and signals. [`killing`] ends them by
 //!   force.
@@ -9,6 +10,7 @@
 //! - [`unsupported`] steps pause them, [`retention`] forgets them, and [`tracing`] describes them to the simulator.
 
 mod alarms;
+mod backlog;
 mod child_room;
 mod children;
 mod clients;
@@ -22,6 +24,7 @@ mod retention;
 mod rollback;
 mod runs;
 mod sending;
+mod slice;
 mod tracing;
 mod unsupported;
 
@@ -32,7 +35,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 pub use self::unsupported::{Unsupported, refuse_unsupported};
-use self::{child_room::ChildRoom, progress::Progress, retention::Retention};
+use self::{child_room::ChildRoom, progress::Progress, retention::Retention, slice::Slice};
 use super::{
     admission::{Admission, Place},
     executor::Executor,
@@ -45,12 +48,20 @@ use crate::{
     state_machine::{Aging, LowWatermark, Start},
 };
 
+/// A run takes one more of the shard's places for each so many bytes, so that fewer large ones are let in.
+const BYTES_OF_A_PLACE: usize = 32 << 10;
+
 pub struct Workflows {
     shard: ShardId,
     incarnation: Incarnation,
     /// Every run whose end is not settled yet.
     live: BTreeMap<RunId, Box<Run>>,
     by_key: FxHashMap<Bytes, RunId>,
+    /// The sum of the runs' extra places.
+    extra_places: usize,
+    /// The runs that wait to be replayed, each with the numbers of its actions that were undecided.
+    backlog: BTreeMap<RunId, Vec<u64>>,
+    slice: Slice,
     next_serial: u64,
     /// Runs up to this one have been waiting unusually long. No tick looks at them, unless the agenda says so.
     stalled_through: Option<RunId>,
@@ -68,6 +79,7 @@ pub struct Run {
     pub start: Start,
     since: Micros,
     place: Option<Place>,
+    extra_places: usize,
     /// Who waits for the end, and since when.
     clients: SmallVec<[(ClientId, Micros); 1]>,
     /// Likewise the steps of other workflows.
@@ -93,6 +105,7 @@ impl Run {
             start,
             since,
             place: None,
+            extra_places: 0,
             clients: SmallVec::new(),
             parents: vec![],
             first_action: None,
@@ -114,6 +127,9 @@ impl Workflows {
             incarnation: executor.incarnation(),
             live: BTreeMap::new(),
             by_key: FxHashMap::default(),
+            extra_places: 0,
+            backlog: BTreeMap::new(),
+            slice: Slice::default(),
             next_serial: 0,
             stalled_through: None,
             agenda: BTreeSet::new(),
@@ -137,6 +153,29 @@ impl Workflows {
         self.child_room.warn_if_due(self.shard, context);
     }
 
+    pub fn begin_turn(&mut self, env: &Environment) {
+        self.slice.spend(0, env);
+    }
+
+    /// Whether this turn has room for more work.
+    pub fn has_time(&self, env: &Environment) -> bool {
+        self.slice.left(env) > 0
+    }
+
+    /// Whether the last turn may have left work for the next.
+    pub fn ran_out_of_time(&self) -> bool {
+        self.slice.was_used_up()
+    }
+
+    /// Counts what a run's code has done and gathered since it was last counted.
+    fn count_usage(&mut self, id: RunId, env: &Environment) {
+        let run = self.run(id);
+        let (units, places) = (run.progress.take_work(), run.progress.bytes() / BYTES_OF_A_PLACE);
+        let before = std::mem::replace(&mut run.extra_places, places);
+        self.extra_places = self.extra_places + places - before;
+        self.slice.spend(units, env);
+    }
+
     pub fn live(&self) -> impl Iterator<Item = &Run> {
         self.live.values().map(Box::as_ref)
     }
@@ -144,7 +183,7 @@ impl Workflows {
     /// Whether a client may start this workflow now.
     pub fn admit(&mut self, start: &Start, context: &Context) -> Result<(), Unavailable> {
         let route = || Progress::try_out(start, context).route(context);
-        self.admission.admit(&start.key, self.live.len(), route, context.now)
+        self.admission.admit(&start.key, self.live.len() + self.extra_places, route, context.now)
     }
 
     pub fn expire_endings(&mut self, may_log: bool, executor: &mut Executor, context: &mut Context) {
@@ -169,6 +208,8 @@ impl Workflows {
     fn remove_run(&mut self, id: RunId) -> Option<Box<Run>> {
         let mut run = self.live.remove(&id)?;
         self.by_key.remove(&run.start.key);
+        self.backlog.remove(&id);
+        self.extra_places -= run.extra_places;
         run.place.take().into_iter().for_each(|place| self.admission.leave(place));
         run.alarm.into_iter().for_each(|time| _ = self.alarms.remove(&(time, id)));
         Some(run)

@@ -73,6 +73,7 @@ impl Workflows {
             }
             RunOrder::Resume if progress.paused.is_some() => {
                 self.replay_runs(|run| run == id, executor, context);
+                self.catch_up(id, executor, context);
                 if let Some(why) = &self.run(id).progress.paused {
                     return refuse(&format!("it paused again: {why}"));
                 }
@@ -84,7 +85,9 @@ impl Workflows {
             }
             RunOrder::Cancel | RunOrder::Resume => {}
             RunOrder::Describe => {
-                return Response::Runs { runs: vec![self.describe_run(id, executor.head(), context)], next: None };
+                let report = self.describe_run(id, executor.head(), context);
+                self.slice.spend(report.journal.len(), context);
+                return Response::Runs { runs: vec![report], next: None };
             }
         }
         Response::Done

@@ -13,6 +13,10 @@ use crate::{
     state_machine::{Ending, Start, StepDigest, Write, Writes},
 };
 
+/// What counts as one unit of a [slice](super::slice): so many bytes, or a look at so many open waits.
+pub const BYTES_OF_A_UNIT: usize = 512;
+pub const LOOKS_OF_A_UNIT: usize = 16;
+
 #[derive(Default)]
 pub struct Progress {
     /// `None` while the run is paused.
@@ -23,12 +27,16 @@ pub struct Progress {
     pub tag: Tag,
     /// Whether some point in the tag will not reach this shard as a notice unless it asks.
     pub unannounced: bool,
-    pub sent: SmallVec<[Sent; 1]>,
+    /// In the order of their positions. Boxed, so that taking one from among thousands moves little.
+    pub sent: SmallVec<[Box<Sent>; 1]>,
     /// The steps that the code has asked for, and those that the journal says it did.
     pub step_digest: StepDigest,
     pub journaled_digest: StepDigest,
     pub inputs: Inputs,
     pub lines: u32,
+    /// The code's work in a slice's units, and how much of it has been taken from a slice.
+    pub work: usize,
+    pub counted_work: usize,
     pub is_cancelled: bool,
     /// What the code returned. The run ends once nothing that it sent is still under way.
     pub returned: Option<Outcome>,
@@ -76,7 +84,9 @@ impl Progress {
     /// Runs the code as far as it goes. An error says why it cannot go on.
     pub fn advance(&mut self, application: &Application) -> Result<(), String> {
         let Some(execution) = &mut self.execution else { return Ok(()) };
-        if let Some(outcome) = execution.advance().map_err(|panic| panic.to_string())? {
+        let advanced = execution.advance();
+        self.work = execution.usage().events() + execution.usage().bytes() / BYTES_OF_A_UNIT;
+        if let Some(outcome) = advanced.map_err(|panic| panic.to_string())? {
             self.returned = Some(outcome);
         }
         for (position, command) in execution.take_commands() {
@@ -90,7 +100,7 @@ impl Progress {
                 let steps: Vec<_> = command.hops.iter().map(|hop| application.name_of(hop.handler)).collect();
                 return Err(format!("its code asks for `{}` at step {position}, but {misfit}", steps.join("`, `")));
             }
-            self.sent.push(Sent {
+            self.sent.push(Box::new(Sent {
                 position,
                 command,
                 tag: self.tag.clone(),
@@ -98,9 +108,19 @@ impl Progress {
                 due: 0,
                 first_sent: 0,
                 obstacle: None,
-            });
+            }));
         }
         Ok(())
+    }
+
+    /// What has been done since this was last called, with the look at each open wait that follows an action.
+    pub fn take_work(&mut self) -> usize {
+        let open = self.execution.as_ref().map_or(0, |execution| execution.inbox().waits());
+        1 + self.work - std::mem::replace(&mut self.counted_work, self.work) + open / LOOKS_OF_A_UNIT
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.execution.as_ref().map_or(0, |execution| execution.usage().bytes())
     }
 
     /// Adds to an action's writes what a replay must know of the code's latest run.
@@ -123,7 +143,8 @@ impl Progress {
     /// Makes the chains from this position on depend on the newest action, which is the one that journals them. Were it
     /// lost while they were not, other code could use their positions again.
     pub fn tag_chains_from(&mut self, position: u32) {
-        self.sent.iter_mut().filter(|sent| sent.position >= position).for_each(|sent| sent.tag = self.tag.clone());
+        let later = self.sent.iter_mut().rev().take_while(|sent| sent.position >= position);
+        later.for_each(|sent| sent.tag = self.tag.clone());
     }
 
     pub fn why_paused(&self) -> Option<&str> {
@@ -131,9 +152,9 @@ impl Progress {
     }
 
     /// Gives the code a result, if it is one that the code is waiting for. Returns the chain that it answers.
-    pub fn accept(&mut self, position: u32, result: &ChainResult) -> Option<Sent> {
-        let awaited = self.sent.iter().position(|sent| sent.position == position && sent.command.could_give(result));
-        let (awaited, execution) = (awaited?, self.execution.as_mut()?);
+    pub fn accept(&mut self, position: u32, result: &ChainResult) -> Option<Box<Sent>> {
+        let awaited = self.sent.binary_search_by_key(&position, |sent| sent.position).ok()?;
+        let execution = self.execution.as_mut().filter(|_| self.sent[awaited].command.could_give(result))?;
         self.lines += 1;
         execution.deliver(position, result.clone());
         Some(self.sent.remove(awaited))

@@ -1,61 +1,15 @@
-//! Rebuilding workflows from their journals: all of them in a new leader, and the rewound ones after a rollback.
+//! Rebuilding a workflow from its journal.
 //!
 //! The code may not be the code that wrote the journal. It must ask for the very same steps, with the same keys and
 //! inputs, and for no more. The run is then as if this code had run it from the start. Otherwise it is paused.
 
-use std::collections::BTreeMap;
-
-use super::{Run, Workflows, progress::Progress};
-use crate::{
-    Application, RunId, codec,
-    context::Context,
-    shard::executor::Executor,
-    speculation::Tag,
-    state_machine::{Head, Write},
-};
-
-/// One write of a run, with the number and tag of its action if that is undecided.
-type Line = (Write, Option<(u64, Tag)>);
-
-pub(super) fn journals(head: &Head, wanted: impl Fn(RunId) -> bool) -> BTreeMap<RunId, Vec<Line>> {
-    let mut journals = BTreeMap::<RunId, Vec<Line>>::new();
-    for (&id, run) in head.runs.iter().filter(|(id, _)| wanted(**id)) {
-        let writes =
-            [Write::Start(Box::new(run.start.clone())), Write::Asked(run.step_digest)].into_iter().chain(run.journal());
-        journals.insert(id, writes.map(|write| (write, None)).collect());
-    }
-    for (number, action) in head.undecided.iter() {
-        let record = action.record();
-        if let Some(origin) = record.origin.filter(|origin| record.advances_run() && wanted(origin.run)) {
-            let lines = record.writes.into_iter().map(|write| (write, Some((number, action.full_tag()))));
-            journals.entry(origin.run).or_default().extend(lines);
-        }
-    }
-    journals
-}
+use super::{Workflows, backlog::Line, progress::Progress};
+use crate::{Application, RunId, codec, context::Context, shard::executor::Executor, state_machine::Write};
 
 impl Workflows {
-    pub(super) fn replay_runs(
-        &mut self,
-        wanted: impl Fn(RunId) -> bool,
-        executor: &mut Executor,
-        context: &mut Context,
-    ) {
-        let journals = journals(executor.head(), wanted);
-        // Every run must be listed before any sends a chain, because chains carry the low watermark.
-        for (&id, journal) in &journals {
-            let Some((Write::Start(start), undecided)) = journal.first() else { unreachable!("a start settles first") };
-            self.by_key.insert(start.key.clone(), id);
-            let run = self.live.entry(id).or_insert_with(|| Run::new((**start).clone(), context.now));
-            run.discarded |= executor.head().discarded.get(&id).unwrap_or(&0);
-            run.first_action = undecided.as_ref().map(|(number, _)| *number);
-            run.attempt = run.attempt.saturating_add(1);
-        }
-        journals.into_iter().for_each(|(id, journal)| self.replay(id, journal, executor, context));
-    }
-
-    fn replay(&mut self, id: RunId, journal: Vec<Line>, executor: &mut Executor, context: &mut Context) {
+    pub(super) fn replay(&mut self, id: RunId, journal: Vec<Line>, executor: &mut Executor, context: &mut Context) {
         self.begin(id, context);
+        self.slice.spend(journal.len(), context);
         let has_ended = matches!(journal.last(), Some((Write::End(_), _)));
         let mut replay = Replay::new(&journal, &mut self.run(id).progress);
         for (write, undecided) in journal {

@@ -3,7 +3,7 @@
 use super::{
     Run, Workflows,
     inputs::Inputs,
-    progress::{Progress, route_of},
+    progress::{BYTES_OF_A_UNIT, Progress, route_of},
     tracing::trace_advance,
 };
 use crate::{
@@ -51,7 +51,9 @@ impl Workflows {
         let Run { start, progress, .. } = self.run(id);
         let execution = context.application.begin(start.workflow(), start.id(), start.input.clone(), &context.layout);
         *progress = Progress { execution, inputs: Inputs::new(start.input.clone()), ..Progress::default() };
-        if progress.execution.is_none() {
+        let (is_unknown, input_bytes) = (progress.execution.is_none(), start.input.len());
+        self.slice.spend(input_bytes / BYTES_OF_A_UNIT, context);
+        if is_unknown {
             self.pause(id, "this build has no such workflow".into(), context);
         }
     }
@@ -67,6 +69,7 @@ impl Workflows {
             context.tell_descriptor(context.leader_of(trail.previous), lost.shard);
             return self.refuse_orphan(&trail, lost, context);
         }
+        self.catch_up(trail.run, executor, context);
         let Some(run) = self.live.get_mut(&trail.run) else { return };
         let Some(sent) = run.progress.accept(trail.position, &result) else { return };
         run.discarded |= trail.discarded;
@@ -131,6 +134,7 @@ impl Workflows {
 
     /// Waits for the run's end to settle, or sends the chains that it has not sent yet.
     pub(super) fn carry_on(&mut self, id: RunId, executor: &mut Executor, context: &mut Context) {
+        self.count_usage(id, context);
         self.set_alarm(id);
         let Run { progress, parents, .. } = self.run(id);
         if let (Some(_), Some(end)) = (&progress.ending, progress.newest) {
@@ -162,6 +166,7 @@ impl Workflows {
         context: &mut Context,
     ) -> Option<RunId> {
         let id = *self.by_key.get(key)?;
+        self.catch_up(id, executor, context);
         let progress = &self.live[&id].progress;
         match progress.newest.filter(|&end| progress.ending.is_some() && !executor.head().undecided.contains(end)) {
             Some(end) => {

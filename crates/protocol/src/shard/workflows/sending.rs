@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeSet, ops::Bound};
 
-use super::{Run, Workflows, progress::Sent};
+use super::{
+    Run, Workflows,
+    progress::{BYTES_OF_A_UNIT, LOOKS_OF_A_UNIT, Sent},
+};
 use crate::{
     RunId, SECOND, ShardId,
     context::Context,
@@ -22,7 +25,9 @@ impl Workflows {
     ) {
         let (home, watermark, incarnation) = (self.shard, self.plain_watermark(), self.incarnation);
         let (action_count, resend_delay) = (executor.action_count(), self.admission.resend_delay());
-        for which in 0..self.run(id).progress.sent.len() {
+        let under_way = self.run(id).progress.sent.len();
+        self.slice.spend(under_way / LOOKS_OF_A_UNIT, context);
+        for which in 0..under_way {
             let Run { start, attempt, progress, .. } = self.run(id);
             let sent = &mut progress.sent[which];
             if !wanted(sent) {
@@ -60,6 +65,7 @@ impl Workflows {
             };
             let (first, input, resends) = (ahead[ahead.len() - 1].shard, sent.command.input.clone(), sent.resends);
             let due = sent.due;
+            self.slice.spend(ahead.len() + input.len() / BYTES_OF_A_UNIT, context);
             let chain = Handoff { trail, ahead, done: 0, bytes_handed_on: 0, input, watermark, resends };
             if Some(id) <= self.stalled_through {
                 self.agenda.insert((due, id));
@@ -73,13 +79,19 @@ impl Workflows {
     pub(super) fn send_overdue_chains(&mut self, executor: &mut Executor, context: &mut Context) {
         let now = context.now;
         self.note_stalled_runs(context);
-        let due = self.agenda.extract_if(..(now + 1, RunId::first(self.shard)), |_| true);
-        let overdue: BTreeSet<RunId> = due.map(|(_, id)| id).filter(|id| self.live.contains_key(id)).collect();
         let count_resend = |sent: &mut Sent| {
             sent.resends = sent.resends.saturating_add(u8::from(sent.due <= now));
             sent.due <= now
         };
-        for id in overdue {
+        let mut seen = BTreeSet::new();
+        while self.has_time(context)
+            && let Some(&(due, id)) = self.agenda.first().filter(|(due, _)| *due <= now)
+        {
+            self.agenda.remove(&(due, id));
+            self.slice.spend(1, context);
+            if !self.live.contains_key(&id) || !seen.insert(id) {
+                continue;
+            }
             // Copies of all that waits for a stopped shard would cost those before it as much as all their other work.
             let progress = &self.live[&id].progress;
             let is_futile = progress.sent.iter().all(|sent| sent.resends > 0)
@@ -117,10 +129,19 @@ impl Workflows {
         // Hops name roots, and a chain may be anywhere in its root's family.
         let shards: Vec<ShardId> = shards.iter().map(|&shard| context.layout.root(shard)).collect();
         let passes = |sent: &Sent| sent.command.hops.iter().any(|hop| shards.contains(&hop.shard));
-        let touched = self.live.iter().filter(|(id, run)| !sent.contains(id) && run.progress.sent.iter().any(passes));
+        let touched = self
+            .live
+            .iter()
+            .filter(|(id, run)| !sent.contains(id) && run.progress.sent.iter().any(|sent| passes(sent)));
         for id in touched.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.run(id).attempt = self.run(id).attempt.saturating_add(1);
-            self.send_chains(id, |sent| passes(sent), executor, context);
+            if self.has_time(context) {
+                self.send_chains(id, |sent| passes(sent), executor, context);
+            } else {
+                let passing = self.run(id).progress.sent.iter_mut().filter(|sent| passes(sent));
+                passing.for_each(|sent| sent.due = context.now);
+                self.agenda.insert((context.now, id));
+            }
         }
     }
 }

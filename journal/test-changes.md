@@ -348,3 +348,10 @@ These followed [that change](upgrades.md#inputs). Nobody else has read them yet.
 |---|---|
 | The replayed parent in `features/values.rs` gives its child a set in a new order, and no longer a new number | Another input now pauses the parent, by rule, and `features/inputs.rs` demands that. The three stories demand what they did. |
 | `seeds/releases.rs` has two more parts, which swap their payees | They add to the workload, so its seeds have moved. The audit is the same. |
+
+## Short turns
+
+**Awaiting a reader.** Tiny slices were first drawn inside `generated_applications_keep_every_promise`. The extra draw moved all its
+seeds, and though they kept every promise, none of the 100 then reached `action discarded again after a failover`, which it demands
+(2,500 seeds reached it 185 times, and kept every promise). That sweep now draws what it always did, and tiny slices have a sweep of their own,
+`short_turns_keep_every_promise`, which checks every promise and demands no rare path.

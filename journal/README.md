@@ -33,7 +33,7 @@ words, which [ownership](ownership.md#words) translates.
 |---|---|
 | [replication-library](replication-library.md) | Which Raft, and how much of it |
 | [rejoining](rejoining.md) | Coming back with an old or an empty disk |
-| [receipts](receipts.md) | Keeping a vote through the restart of a process |
+| [receipts](receipts.md) | Why no replica keeps its vote through a restart, and what one with lost commits does |
 | [gray-failure](gray-failure.md) | Noticing a dead, silent or slow machine, and what it costs |
 | [catching-up](catching-up.md) | Snapshots of any size, and what `caught_up` means |
 | [cut-off](cut-off.md) | A machine that only its clients can reach |

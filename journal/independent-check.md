@@ -112,8 +112,6 @@ harness against [the guarantees](../docs/guarantees.md) leaves these. Other test
 
 | subject | not checked |
 |---|---|
-| Reboots | **Receipts narrowed the check.** Only `repairs` and its twin delete one, on one node. Every other kill, "kill everything" too, is now a restart of processes. So nothing reboots all three of a shard or of the coordinator, with sound disks or beside a bad one, as those faults did in effect before. |
-| Receipts | That a shard serves again within a few flushes when one replica is down and a second's process restarts. Old and empty disks do meet a kept receipt. |
 | Unsynced writes | None is ever lost: the data is in memory-backed files, and only processes die. Promises 1 and 4 rest here on the timing rules and on stuck syncs. Shared nodes have not had this check on real machines. |
 | Unwell machines | That a slow machine loses its leaders in about half a second, that none moves for one bad link, and what `unwell` and `status` say. A stuck thread. The limit of 128 requests after a freeze. |
 | Stalls | The 150 and 350 ms for a silent leader, and the 2 s at worst: the rule allows 3.5 s. |

@@ -96,7 +96,6 @@ Each break is a patch in `crates/simulator/mutations`. A sweep of 2,000 seeds st
 | notice-vouches-for-any-incarnation | 705 | 2 of 2000+2000 | 1 3 5 6 | 4 |
 | one-thread-vouches-for-all | none | 0 of 2000+2000 |  | 1 |
 | read-without-a-point | 0 | 40 of 40+2000 | 1 5 | 1 |
-| receipt-for-an-older-log | 26 | 20 of 388+1393 | 1 2 3 4 5 6 7 8 9 | 1 |
 | recovery-does-not-sync | 9 | 21 of 147+515 | 8 | 0 |
 | recovery-election-by-majority | 6 | 25 of 137+238 | 1 2 3 4 5 6 7 8 9 | 11 |
 | recovery-election-without-the-register | none | 0 of 2000+2000 |  | 6 |
@@ -117,7 +116,7 @@ Each break is a patch in `crates/simulator/mutations`. A sweep of 2,000 seeds st
 | trust-an-old-disk | 11 | 23 of 170+243 | 1 2 3 4 5 6 7 8 9 | 1 |
 | trust-before-catching-up | 1628 | 2 of 2000+2000 | 8 | 1 |
 
-All 47 are caught, 12 of them by scenarios alone. The two counts of seeds are for one build and for mixed builds.
+All 47 were caught (one has since gone with [receipts](receipts.md)), 12 of them by scenarios alone. The two counts of seeds are for one build and for mixed builds.
 CI checks only that the patches still apply (`run --check`), and not that they compile.
 
 The first round showed three gaps, since closed:

@@ -355,3 +355,16 @@ These followed [that change](upgrades.md#inputs). Nobody else has read them yet.
 seeds, and though they kept every promise, none of the 100 then reached `action discarded again after a failover`, which it demands
 (2,500 seeds reached it 185 times, and kept every promise). That sweep now draws what it always did, and tiny slices have a sweep of their own,
 `short_turns_keep_every_promise`, which checks every promise and demands no rare path.
+
+## Receipts are removed
+
+These went with [receipts](receipts.md). Nobody but their author has read them yet.
+
+| change | why |
+|---|---|
+| The independent `repairs`, and the override's process test, no longer delete a receipt | They are as they were before receipts. Every kill in every schedule again costs a node its votes. |
+| The scenario in which a second restart serves at once now demands that it waits, after a kill as after a power cut | The promise is withdrawn. The other two stories are unchanged, in `restarts.rs`, with a new one for a disk that missed a boot. |
+| The process test of a second restart now puts back a folder that missed a boot, and demands a 503 | Likewise. Its checks of `status` and the metrics stay. Its empty disk is still staged in the simulator. |
+| Skylark's `one_machine_stays_down_and_a_second_replicas_process_restarts` is ignored | **The system fails it.** It is kept as written, and `bench faults` keeps its limit of 2 s. |
+| The simulator has one kind of kill, and no longer demands the mark `vote kept through a restart` | It demands `disk that missed a boot`. A replica that stops as diverged fails any run. |
+| The model's three flaws of receipts, its large search of them, the break `receipt-for-an-older-log` and the receipt's unit tests are gone | They tested deleted code. Receipts are now themselves a flaw, which the model refutes. |

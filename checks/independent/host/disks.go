@@ -77,16 +77,3 @@ func hasUntracedThread(node *Node) bool {
 		return bytes.Contains(status, []byte("TracerPid:\t0\n"))
 	})
 }
-
-// loseReceipt makes a dead node's next start look like one after a reboot. A receipt begins with its data folder's path.
-func loseReceipt(node *Node) {
-	data, err := filepath.EvalSymlinks(node.Data)
-	must(err)
-	receipts, err := filepath.Glob("/dev/shm/tidewater-receipt-*")
-	must(err)
-	for _, receipt := range receipts {
-		if content, _ := os.ReadFile(receipt); bytes.HasPrefix(content, []byte(data+"\x00")) {
-			must(os.Remove(receipt))
-		}
-	}
-}

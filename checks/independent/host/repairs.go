@@ -36,16 +36,15 @@ func FillDisk(role string) Fault {
 	}
 }
 
-// stall kills a shard's leader and reboots a follower, after which every shard on those two must wait.
+// stall kills a shard's leader and restarts a follower, after which every shard on those two must wait.
 func (s *Saboteur) stall(shard record.Shard) (missing []*Node, stalled []string) {
 	missing = s.named(shard.Leader)
 	restarted := slices.DeleteFunc(s.named(shard.Replicas...), func(n *Node) bool { return n == missing[0] })[:1]
 	victims := slices.Concat(missing, restarted)
 	stalled = s.withoutQuorum(victims)
 	kill(victims)
-	loseReceipt(restarted[0])
 	s.start(restarted)
-	name := "kill one replica of " + shard.Name + " and reboot a second"
+	name := "kill one replica of " + shard.Name + " and restart a second"
 	s.hold(record.Fault{Name: name, Dead: names(missing), Unavailable: stalled}, 3*time.Second)
 	return missing, stalled
 }

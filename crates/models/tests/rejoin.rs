@@ -8,7 +8,7 @@ const SMALL: Rejoin = Rejoin {
     writes: 1,
     bad_disks: 1,
     good_restarts: false,
-    receipts: false,
+    unseen_boots: false,
     replaces: false,
     witness: None,
     leaders_flush_late: false,
@@ -27,21 +27,20 @@ fn replicas_may_restart_at_any_moment_with_their_votes_forgotten() {
 }
 
 #[test]
-fn a_replica_with_a_receipt_for_its_disk_may_keep_its_vote() {
-    Rejoin { receipts: true, leaders_flush_late: true, ..SMALL }.verify();
+fn a_disk_may_come_back_just_as_it_was_left_after_boots_that_it_never_saw() {
+    Rejoin { unseen_boots: true, writes: 2, ..SMALL }.verify();
+}
+
+#[test]
+fn a_receipt_for_the_disk_is_proof_only_until_a_boot_goes_unseen() {
+    Rejoin { flaw: Some(Flaw::Receipts), leaders_flush_late: true, ..SMALL }.verify();
+    let steps = Rejoin { unseen_boots: true, writes: 2, ..SMALL }.refute(Flaw::Receipts, COMMITS_LAST);
+    assert!(steps.iter().any(|(_, step)| *step == Step::RestartWhereItLeft));
 }
 
 #[test]
 fn a_candidate_that_counts_an_earlier_boots_votes_lets_a_term_have_two_leaders() {
-    Rejoin { receipts: true, ..SMALL }.refute(Flaw::VoteForAnyBoot, ONE_LEADER);
-}
-
-#[test]
-fn a_receipt_must_match_the_disk_and_give_no_vote_that_the_replica_lacked() {
-    let receipts = Rejoin { receipts: true, ..SMALL };
-    receipts.refute(Flaw::ReceiptForAnyDisk, COMMITS_LAST);
-    receipts.refute(Flaw::ReceiptForUntrusted, COMMITS_LAST);
-    receipts.refute(Flaw::ReceiptFreesVote, ONE_LEADER);
+    SMALL.refute(Flaw::VoteForAnyBoot, ONE_LEADER);
 }
 
 #[test]
@@ -139,13 +138,4 @@ fn a_replacement_survives_a_write_at_any_moment() {
 fn a_past_group_survives_more_bad_disks_and_candidacies() {
     Rejoin { bad_disks: 3, ..PAST_GROUP }.verify();
     Rejoin { candidacies: Some(2), ..PAST_GROUP }.verify();
-}
-
-#[test]
-#[ignore = "takes minutes and gigabytes"]
-fn receipts_survive_more_bad_disks_and_a_replacement() {
-    Rejoin { receipts: true, bad_disks: 2, ..RESTARTS }.verify();
-    Rejoin { receipts: true, candidacies: Some(2), ..TWO_BAD_DISKS }.verify();
-    Rejoin { receipts: true, candidacies: Some(1), ..REPLACEMENT }.verify();
-    Rejoin { receipts: true, ..PAST_GROUP }.verify();
 }

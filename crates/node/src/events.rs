@@ -25,6 +25,13 @@ pub fn record(event: Event, layout: &Layout, counters: &mut Counters) {
         Event::Damaged { shard, reason } => {
             error!(shard = name(shard), reason, "its saved state is damaged; it will catch up. Check the disk");
         }
+        Event::Diverged { shard, leader, commit } => error!(
+            shard = name(shard),
+            leader = layout.node(leader).name,
+            commit,
+            "this replica has stopped: it holds committed work that its leader lacks, so the shard has lost some. \
+             Copy this node's data folder before anything else, and see \"A diverged replica\" in docs/operating.md"
+        ),
         Event::PeerHealth { node, ailment: Some(ailment) } => {
             tracing::warn!(peer = layout.node(node).name, "a peer is unwell: {}", ailment.describe());
         }

@@ -184,7 +184,6 @@ impl Host {
             cluster: key.cluster.clone(),
             node: self.handle.shape().layout.node(*id).name.clone(),
             flush_delay: Duration::from_micros(settings.flush),
-            receipts: Some("/dev/shm".into()),
         };
         let open = || Disk::open(config.clone(), self.waker());
         Ok(outwait_predecessor(open, |error| matches!(error, OpenError::Locked { .. }))?)

@@ -27,6 +27,12 @@ pub enum Event {
         shard: ShardId,
         reason: String,
     },
+    /// A replica has committed entries, up to this index, that its leader lacks. It has stopped, and kept its disk.
+    Diverged {
+        shard: ShardId,
+        leader: NodeId,
+        commit: u64,
+    },
     /// This node has changed its mind about a peer. `None` is well.
     PeerHealth {
         node: NodeId,

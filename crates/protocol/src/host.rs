@@ -3,7 +3,7 @@
 //! The host has the [`Node`](crate::Node) route each [`Input`] to its threads, and keeps their order. It feeds each
 //! [`ShardThread`](crate::ShardThread) its inputs, then polls it and carries out the [`Output`]s in order.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 
@@ -58,11 +58,6 @@ pub enum Output {
     Flush {
         number: u64,
         bytes: Vec<u8>,
-    },
-    /// A replica has gained or lost its vote. A host that fills in [`Recovered::trusted`] must record this at once.
-    Trust {
-        shard: ShardId,
-        is_trusted: bool,
     },
     /// Flushes numbered below this are no longer needed.
     TrimLog {
@@ -170,7 +165,4 @@ pub struct Recovered {
     /// The number that the log expects next.
     pub next_flush: u64,
     pub heads: Vec<(ShardId, Bytes)>,
-    /// The replicas that had a vote when the last process ended, if the host can prove that these flushes are all that
-    /// it wrote. Otherwise none.
-    pub trusted: BTreeSet<ShardId>,
 }

@@ -224,6 +224,8 @@ pub struct ShardStatus {
     pub caught_up: bool,
     /// The nodes that keep it from being caught up or, if it has no leader, from restarting.
     pub waiting_for: Vec<NodeId>,
+    /// The replicas that have stopped, because they hold commits that the others lack.
+    pub diverged: Vec<NodeId>,
     /// The replicas that the others find unwell, and why.
     pub unwell: Vec<(NodeId, Ailment)>,
     /// For how long its leader has had something to commit and has committed nothing, if that is over a second or so.

@@ -22,7 +22,6 @@ fn main() {
     let [parent, nodes, delay] = &arguments[..] else { panic!("give FOLDER NODES DELAY_MS") };
     let parent = tempfile::tempdir_in(parent).unwrap();
     let config = |node: usize| DiskConfig {
-        receipts: None,
         folder: parent.path().join(node.to_string()),
         cluster: "measurement".into(),
         node: node.to_string(),

@@ -60,13 +60,7 @@ fn resident_megabytes() -> Option<u64> {
 
 fn open(folder: &std::path::Path) -> Disk {
     let (name, host) = (String::from("measurement"), thread::current());
-    let config = DiskConfig {
-        folder: folder.into(),
-        cluster: name.clone(),
-        node: name,
-        flush_delay: Duration::ZERO,
-        receipts: None,
-    };
+    let config = DiskConfig { folder: folder.into(), cluster: name.clone(), node: name, flush_delay: Duration::ZERO };
     Disk::open(config, Arc::new(move || host.unpark())).unwrap().0
 }
 

@@ -19,8 +19,6 @@ pub struct DiskConfig {
     pub node: String,
     /// Each flush waits this long before its real write and sync.
     pub flush_delay: Duration,
-    /// A folder in memory, such as `/dev/shm`, for the log's [`Receipt`](crate::log::Receipt).
-    pub receipts: Option<PathBuf>,
 }
 
 /// An open data folder. Only opening and dropping it wait for the disk.
@@ -59,11 +57,6 @@ impl Disk {
     /// Frees whole segments, so a restart may still find some flushes below `before`.
     pub fn trim_log(&mut self, before: u64) {
         self.flusher.trim(before);
-    }
-
-    /// If it fails, the host must carry out no further output.
-    pub fn set_trusted(&mut self, shard: ShardId, is_trusted: bool) -> Result<(), DiskError> {
-        self.flusher.update_receipt(|receipt| receipt.set_trusted(shard, is_trusted))
     }
 
     pub fn change(&mut self, shard: ShardId, change: StoreChange) {

@@ -13,7 +13,6 @@ mod error;
 mod flush;
 mod folder;
 pub mod log;
-mod receipt_file;
 mod sealed_file;
 mod slow_syncs;
 mod store;

@@ -17,6 +17,8 @@ pub struct Group {
     /// Those that have lost their disks' contents and have not been trusted since.
     pub bad_disks: Set,
     pub bad_disks_left: u8,
+    /// A replica as its last boot on some host left it, before it was moved.
+    pub left_behind: Option<(u8, Replica)>,
     /// Once the witness knows of the move, those that have restarted since. Only earlier boots can have been told
     /// that the first three are still the members.
     pub restarted_since_witnessed: Option<Set>,

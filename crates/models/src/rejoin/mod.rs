@@ -32,8 +32,8 @@ pub struct Rejoin {
     pub bad_disks: u8,
     /// Whether replicas also restart with their disks intact, any number of times.
     pub good_restarts: bool,
-    /// Whether they may keep their votes through such a restart, any number of times.
-    pub receipts: bool,
+    /// Whether one bad disk may be the very one that a boot left, after later boots have run on a copy elsewhere.
+    pub unseen_boots: bool,
     /// Whether there is a learner, which becomes a fourth voter and takes the place of replica 2.
     pub replaces: bool,
     /// Who is asked before a recovery election. If anyone is, the disk of a replica that has left may go bad at any
@@ -76,13 +76,10 @@ pub enum Flaw {
     /// The coordinator's old voter is removed once a quorum holds the move.
     SurvivorLeftBehind,
     TwoBadDisksAtOnce,
-    /// A receipt is taken as proof whatever the disk holds.
-    ReceiptForAnyDisk,
-    /// It gives a vote to a replica that had none before the restart.
-    ReceiptForUntrusted,
-    /// The restarted replica may vote in the term that it finds.
-    ReceiptFreesVote,
-    /// A candidate counts a vote that an earlier boot of its own asked for.
+    /// A replica keeps its vote through a restart if its host remembers that it left the disk just so.
+    Receipts,
+    /// A candidate counts a vote that an earlier boot of its own asked for. This includes [`Flaw::Receipts`],
+    /// without which no search has found it to do harm.
     VoteForAnyBoot,
 }
 
@@ -96,7 +93,7 @@ impl Rejoin {
     }
 
     fn has(&self, flaw: Flaw) -> bool {
-        self.flaw == Some(flaw)
+        self.flaw == Some(flaw) || (flaw, self.flaw) == (Flaw::Receipts, Some(Flaw::VoteForAnyBoot))
     }
 
     fn replicas(&self) -> usize {

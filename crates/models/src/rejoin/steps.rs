@@ -10,10 +10,14 @@ use super::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
     Restart,
-    /// Only the process ends, and the next one has proof that the disk is as it was left.
+    /// Only with [`Flaw::Receipts`].
     RestartWithReceipt,
-    /// The same for a candidate, which asks for votes before its new term is on disk.
+    /// A candidate asks for votes before its new term is on disk.
     RestartBeforeTermIsSaved,
+    /// On a copy of its disk. The host that it leaves sees none of the boots that follow.
+    RestartElsewhere,
+    /// Back on that host, with the disk that it left there.
+    RestartWhereItLeft,
     /// Also stands for every old disk, which is an empty one that goes on to copy part of some earlier leader's log.
     RestartEmpty,
     /// Takes one more entry from the log of this term's leader, dead or alive.
@@ -45,13 +49,18 @@ impl Rejoin {
         if self.good_restarts && (replica.is_trusted || replica.role != Role::Follower) {
             offer(Step::Restart);
         }
-        let keeps_trust = replica.is_trusted || self.has(Flaw::ReceiptForUntrusted);
-        if self.receipts && keeps_trust {
-            offer(Step::RestartWithReceipt);
-            (replica.role == Role::Candidate).then(|| offer(Step::RestartBeforeTermIsSaved));
+        let has_receipt = self.has(Flaw::Receipts) && replica.is_trusted;
+        has_receipt.then(|| offer(Step::RestartWithReceipt));
+        if (self.good_restarts || has_receipt) && replica.role == Role::Candidate {
+            offer(Step::RestartBeforeTermIsSaved);
+        }
+        if self.unseen_boots && group.bad_disks_left > 0 && group.left_behind.is_none() {
+            offer(Step::RestartElsewhere);
         }
         if group.bad_disks_left > 0 && (self.may_go_bad(group, id) || self.has(Flaw::TwoBadDisksAtOnce)) {
             offer(Step::RestartEmpty);
+            let has_moved = group.left_behind.is_some_and(|(moved, _)| usize::from(moved) == id);
+            has_moved.then(|| offer(Step::RestartWhereItLeft));
         }
         let is_new = |term, log| term >= replica.term && !replica.log.extends(log);
         group.reigns().filter(|(term, it)| is_new(*term, it.log)).for_each(|(term, _)| offer(Step::Copy(term)));
@@ -188,18 +197,23 @@ impl Rejoin {
             Step::RestartWithReceipt => {
                 self.restart(group, id);
                 group.trust(id);
-                group.replicas[id].has_voted = !self.has(Flaw::ReceiptFreesVote);
             }
             Step::RestartBeforeTermIsSaved => {
                 self.restart(group, id);
-                group.trust(id);
+                self.has(Flaw::Receipts).then(|| group.trust(id));
                 group.replicas[id].term -= 1;
             }
-            Step::RestartEmpty => {
+            Step::RestartElsewhere => {
+                let has_receipt = self.has(Flaw::Receipts) && group.replicas[id].is_trusted;
                 self.restart(group, id);
-                group.replicas[id] = Replica::default();
+                let disk = Replica { is_trusted: has_receipt, has_voted: has_receipt, ..group.replicas[id] };
+                group.left_behind = Some((id as u8, disk));
+            }
+            Step::RestartEmpty | Step::RestartWhereItLeft => {
+                self.restart(group, id);
+                let original = group.left_behind.take_if(|_| step == Step::RestartWhereItLeft);
+                group.replicas[id] = original.map_or(Replica::default(), |(_, disk)| disk);
                 (group.bad_disks, group.bad_disks_left) = (group.bad_disks.with(id), group.bad_disks_left - 1);
-                self.has(Flaw::ReceiptForAnyDisk).then(|| group.trust(id));
             }
             Step::Retire => {
                 self.restart(group, id);

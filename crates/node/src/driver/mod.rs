@@ -169,7 +169,7 @@ impl<'host> Driver<'host> {
         let shards_due = self.shards.poll(&mut self.outputs)?;
         self.shards.send_envelopes();
         let mut outputs = std::mem::take(&mut self.outputs);
-        outputs.drain(..).try_for_each(|output| self.carry_out(now, output))?;
+        outputs.drain(..).for_each(|output| self.carry_out(now, output));
         self.outputs = outputs;
 
         while let Some((to, frame)) = self.delayed.take_due(now) {
@@ -223,7 +223,7 @@ impl<'host> Driver<'host> {
         self.shards.read_mail(now, &mut envelopes);
         for envelope in envelopes.drain(..) {
             match envelope {
-                ForMain::Output(output) => self.carry_out(now, output)?,
+                ForMain::Output(output) => self.carry_out(now, output),
                 ForMain::Failed(fault) => return Err(fault),
                 ForMain::Census(reply) => self.join_census(now, reply),
                 ForMain::Adopt(shape, reply) => {
@@ -256,7 +256,7 @@ impl<'host> Driver<'host> {
         census.add_asker(reply);
     }
 
-    fn carry_out(&mut self, now: Micros, output: Output) -> Result<(), Fault> {
+    fn carry_out(&mut self, now: Micros, output: Output) {
         let Host { handle, counters, .. } = &mut *self.host;
         match output {
             Output::Send { to, message } => {
@@ -272,7 +272,6 @@ impl<'host> Driver<'host> {
                 counters.bytes_flushed += bytes.len() as u64;
                 self.disk.flush(number, bytes);
             }
-            Output::Trust { shard, is_trusted } => self.disk.set_trusted(shard, is_trusted)?,
             Output::TrimLog { before } => self.disk.trim_log(before),
             Output::Store { shard, change } => self.disk.change(shard, change),
             Output::Dispose(garbage) => self.disk.dispose(garbage),
@@ -281,7 +280,6 @@ impl<'host> Driver<'host> {
                 unreachable!("each thread sees to these itself")
             }
         }
-        Ok(())
     }
 }
 

@@ -79,6 +79,7 @@ impl Inspection {
             caught_up: waiting_for.is_empty()
                 && leader.is_some_and(|(_, it)| it.filling.is_none() && members.leaving.is_none()),
             waiting_for,
+            diverged: replicas.iter().filter(|(_, it)| it.has_diverged).map(|(node, _)| *node).collect(),
             unwell: members.voters.iter().filter_map(|&voter| Some((voter, ailment_of(voter, replicas)?))).collect(),
             stalled_for: leader.and_then(|(_, it)| it.stalled_for),
             unsaved_entries: leader.map_or(0, |(_, it)| it.unsaved_entries),

@@ -53,7 +53,7 @@ pub struct Node {
 impl Node {
     /// Divides what the disk holds among the threads. Fails if it cannot be understood.
     pub fn recover(boot: Boot, recovered: Recovered) -> Result<(Node, Vec<ThreadBoot>), StoreError> {
-        let Recovered { flushes, next_flush, heads, trusted } = recovered;
+        let Recovered { flushes, next_flush, heads } = recovered;
         let mut found = BTreeMap::<ShardId, (Option<_>, RecoveredLog)>::new();
         for shard in boot.layout.shard_ids().filter(|&it| boot.layout.shard(it).founders.contains(&boot.id)) {
             found.entry(shard).or_default();
@@ -70,7 +70,6 @@ impl Node {
                 found.entry(record.shard).or_default().1.replay(number, record);
             }
         }
-        found.iter_mut().for_each(|(shard, (_, log))| log.was_trusted = trusted.contains(shard));
         let router = boot.router.clone();
         let flushes = Arc::new(Mutex::new(FlushQueue::new(next_flush, router.threads().len(), &boot.settings)));
         let threads = router.threads().map(|thread| ThreadBoot {

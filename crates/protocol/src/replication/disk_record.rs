@@ -67,8 +67,6 @@ impl Whereabouts {
 
 #[derive(Default)]
 pub struct RecoveredLog {
-    /// See [`Recovered::trusted`](crate::Recovered::trusted).
-    pub was_trusted: bool,
     pub(super) term: Incarnation,
     pub(super) commit: u64,
     pub(super) log: Log,
@@ -83,11 +81,6 @@ impl RecoveredLog {
             self.log = Log::after(record.previous);
         }
         record.entries.into_iter().for_each(|entry| self.log.append(entry));
-    }
-
-    /// The host's proof is of the log alone. With a store that has gone back too far to meet it, entries are lost.
-    pub(super) fn keeps_trust(&self, checkpoint: EntryId) -> bool {
-        self.was_trusted && (self.log.holds(checkpoint) || checkpoint >= self.log.last())
     }
 
     /// The store and the log are written apart, so either may be ahead. A log that does not meet the store is dropped.

@@ -8,7 +8,8 @@
 //! - [`rejoin`] keeps a restarted replica out of every quorum until it has caught up, and [`recovery_election`]
 //!   restarts a group that has too few trusted replicas left. [`overriding`] lets an operator waive its unanimity.
 //! - [`checkpoint`] saves the state machine, and [`snapshot`] copies it, in [`chunks`], to a replica that is far
-//!   behind. One that finds [`damage`] in what it saved starts over.
+//!   behind. One that finds [`damage`] in what it saved starts over, and one that finds a [`divergence`] from the
+//!   others stops.
 //! - [`failover`] takes the lead away from a node that is unwell.
 //! - [`moves`] changes who the replicas are, and who leads. [`register`] has the coordinator remember it,
 //!   and a [`commit_probe`] of all nodes stands in for that in the coordinator's own shard.
@@ -20,6 +21,7 @@ mod commit_probe;
 mod consensus;
 mod damage;
 mod disk_record;
+mod divergence;
 mod failover;
 mod flush_queue;
 mod follower;
@@ -88,7 +90,7 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// It starts untrusted unless its host has proof of the disk: from inside, an old disk looks like a good one.
+    /// It starts untrusted: from inside, an old disk looks like a good one.
     pub fn new(
         shard: ShardId,
         saved: Option<Bytes>,
@@ -100,8 +102,7 @@ impl Replica {
         if !head.fits(&context.layout) {
             return Err(StoreError::Failed(format!("the head of shard {} makes no sense", shard.0)));
         }
-        let (was_trusted, keeps_trust) = (recovered.was_trusted, recovered.keeps_trust(head.last));
-        let mut replica = Replica {
+        Ok(Replica {
             shard,
             boot: context.random.u64(..),
             consensus: Consensus::new(shard, &head, recovered, context),
@@ -118,13 +119,7 @@ impl Replica {
             register: Register::default(),
             commit_probe: CommitProbe::default(),
             snapshots: Snapshots::default(),
-        };
-        match keeps_trust && !replica.is_dormant() {
-            true => replica.resume_trusted(context),
-            false if was_trusted => replica.set_trusted(false, context),
-            false => {}
-        }
-        Ok(replica)
+        })
     }
 
     pub fn leader(&mut self) -> Option<&mut Leader> {
@@ -146,9 +141,9 @@ impl Replica {
         led.or(followed).expect("one role or the other holds the state machine")
     }
 
-    /// It is swapping its store for another, or is no longer a member, and takes part in nothing.
+    /// It is swapping its store for another, is no longer a member or has diverged, and takes part in nothing.
     fn is_dormant(&self) -> bool {
-        self.snapshots.is_installing() || self.moves.is_retired()
+        self.snapshots.is_installing() || self.moves.is_retired() || self.rejoin.has_diverged
     }
 
     fn send(&self, to: NodeId, message: ReplicaMessage, context: &mut Context) {
@@ -159,9 +154,7 @@ impl Replica {
         if self.is_dormant() {
             return self.revive_if_wanted(&message, context);
         }
-        if let Some(term) = message.leaders_term() {
-            self.distrust_if_overridden(from, term, context);
-        }
+        self.distrust_if_in_doubt(from, &message, context);
         match &message {
             // A leader sends no reports, and one that was quiet would not be missed for a while.
             ReplicaMessage::Report(_) => {
@@ -191,7 +184,7 @@ impl Replica {
             ReplicaMessage::AskReport => self.send(from, ReplicaMessage::Report(self.own_report(context)), context),
             ReplicaMessage::CatchUp(catch_up) => self.catch_up(from, catch_up, context),
             ReplicaMessage::RecoveryElection(recovery_election) => {
-                self.consider_recovery_election(from, recovery_election, context)
+                self.consider_recovery_election(from, recovery_election)
             }
             ReplicaMessage::Granted(grant) => self.count_grant(from, grant, context),
             ReplicaMessage::Registered(registration) => self.take_registration(*registration, context),

@@ -267,7 +267,6 @@ impl Replica {
     }
 
     fn start_empty(&mut self, presence: Presence, context: &mut Context) {
-        self.set_trusted(false, context);
         (self.boot, self.rejoin, self.recovery_elections) =
             (context.random.u64(..), Rejoin::default(), Default::default());
         let head = Head { presence, ..Head::empty(Members::founding(&context.layout, self.shard)) };

@@ -1,14 +1,9 @@
-//! The operator's override, which lets a recovery election pass without a replica that does not answer, and that
-//! replica's return.
+//! The operator's override, which lets a recovery election pass without a replica that does not answer.
 //!
-//! It may come back with commits that the shard has given up. Raft never questions a committed entry: the replica would
-//! keep them, and acknowledge the leader's other entries at the same indexes without holding them.
+//! That replica may come back with commits that the shard has given up: see [`divergence`](super::divergence).
 
-use super::{
-    Replica,
-    message::{RaftKind, RaftMessage},
-};
-use crate::{Incarnation, NodeId, SECOND, context::Context};
+use super::Replica;
+use crate::{Incarnation, SECOND, context::Context};
 
 /// An override's term lies this far above all known ones, clear of any that a missing replica may have used.
 pub const OVERRIDE_TERMS: Incarnation = 1 << 20;
@@ -20,17 +15,8 @@ impl Replica {
         }
     }
 
-    /// A replica that missed an override must rejoin, as if it had restarted, so that its commits are looked at.
-    pub(super) fn distrust_if_overridden(&mut self, leader: NodeId, term: Incarnation, context: &mut Context) {
-        if self.rejoin.is_trusted && term >= self.consensus.last().term + OVERRIDE_TERMS / 2 {
-            let heartbeat = RaftMessage::new(RaftKind::Heartbeat, term, Default::default());
-            self.consensus.append_silently(leader, heartbeat, context.now);
-            self.set_trusted(false, context);
-        }
-    }
-
-    /// Whether the leader has an entry of a later term where this replica has a commit. Only an override does that.
-    pub(super) fn has_overridden_commits(&self, append: &RaftMessage) -> bool {
-        append.at.index <= self.consensus.commit() && append.at.term > self.consensus.last().term
+    /// Whether an override lies between the end of this replica's log and a leader of this term.
+    pub(super) fn has_missed_override(&self, term: Incarnation) -> bool {
+        term >= self.consensus.last().term + OVERRIDE_TERMS / 2
     }
 }

@@ -7,7 +7,7 @@
 //! That holds of one moment, and grants are given at different ones. So a recovery election asks only boots that had
 //! reported before it was called: otherwise two disks that were never bad together could both be bad when they answer.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use super::{
     Members, Replica, ReplicaMessage,
@@ -18,6 +18,10 @@ use super::{
 use crate::{Event, Incarnation, Micros, NodeId, SECOND, ShardId, context::Context};
 
 const WARNING_INTERVAL: Micros = 5 * SECOND;
+/// How far a recovery election's term lies above all known ones. If too many disks are old, they may all have forgotten
+/// some terms. Were one used again, nothing would tell its two logs apart, and their [`divergence`](super::divergence)
+/// would go unseen.
+const TERMS_SKIPPED: Range<Incarnation> = 100..1_000;
 
 #[derive(Default)]
 pub struct RecoveryElections {
@@ -90,6 +94,7 @@ impl Replica {
         if context.now >= self.recovery_elections.overridden_until && !self.are_still_members(&voters, context) {
             return;
         }
+        let term = if own.last.index == 0 { term } else { term + context.random.u64(TERMS_SKIPPED) };
         self.consensus.vote_in(term, context.id);
         for (&voter, voter_boot) in voters.iter().zip(boots) {
             let recovery_election =
@@ -143,7 +148,7 @@ impl Replica {
         is_voter(&own.members) || is_voter(in_force) || (in_force.joining == Some(context.id) && is_awaited)
     }
 
-    /// The term and the other voters, if a recovery election is needed and this replica would win it.
+    /// The least term and the other voters, if a recovery election is needed and this replica would win it.
     fn recovery_election_to_call(&self, own: &Report, context: &Context) -> Option<(Incarnation, Vec<NodeId>)> {
         let span = context.settings.election_span();
         let heard = |node: &NodeId| {
@@ -191,12 +196,7 @@ impl Replica {
         ))
     }
 
-    pub(super) fn consider_recovery_election(
-        &mut self,
-        from: NodeId,
-        recovery_election: RecoveryElection,
-        context: &mut Context,
-    ) {
+    pub(super) fn consider_recovery_election(&mut self, from: NodeId, recovery_election: RecoveryElection) {
         if recovery_election.voter_boot == self.boot
             && recovery_election.term > self.consensus.term()
             && recovery_election.last >= self.consensus.last()
@@ -205,7 +205,7 @@ impl Replica {
             self.consensus.vote_in(recovery_election.term, from);
             // The winner admits its voters without waiting for a commit. That is sound only if none of them votes again
             // before it holds the winner's first entry, and so refuses every candidate of an earlier boot.
-            self.set_trusted(false, context);
+            self.rejoin.is_trusted = false;
             let grant =
                 Grant { candidate_boot: recovery_election.boot, voter_boot: self.boot, term: recovery_election.term };
             self.consensus.once_flushed(AfterFlush::Send(from, ReplicaMessage::Granted(grant)));

@@ -1,6 +1,6 @@
 //! How a restarted replica earns back its vote.
 //!
-//! It need not, if its host can prove that the disk is the one that it last wrote. Otherwise it takes no part in Raft: it sends reports, and the leader answers each with the entries that it lacks.
+//! Until then it takes no part in Raft: it sends reports, and the leader answers each with the entries that it lacks.
 //! On the first report of a new boot, the leader appends an entry. No earlier boot can have acknowledged that entry
 //! and this boot will not, so its commit proves that all the other voters still follow this leader. A replica that
 //! holds the log up to that entry holds everything that it ever acknowledged, and every vote that it ever cast is
@@ -15,11 +15,12 @@ use super::{
     consensus::AfterFlush,
     message::{CatchUp, RaftKind, RaftMessage, Report},
 };
-use crate::{Event, Incarnation, Micros, NodeId, Output, context::Context};
+use crate::{Event, Incarnation, Micros, NodeId, context::Context};
 
 #[derive(Default)]
 pub struct Rejoin {
     pub is_trusted: bool,
+    pub has_diverged: bool,
     /// A leader that this replica's own log may not name.
     overheard: Option<NodeId>,
     /// Set while a catch-up is being flushed, after which a report goes out anyway.
@@ -170,8 +171,14 @@ impl Replica {
     pub(super) fn catch_up(&mut self, from: NodeId, catch_up: CatchUp, context: &mut Context) {
         if self.rejoin.is_trusted || catch_up.boot != self.boot || catch_up.append.kind != RaftKind::Append {
             return;
-        } else if self.has_overridden_commits(&catch_up.append) {
-            return self.start_over(context);
+        } else if self.is_contradicted_by(&catch_up.append) {
+            if self.has_missed_override(catch_up.append.term) {
+                self.start_over(context);
+            } else if catch_up.trusted_at.is_some() {
+                // Until then, this could be a deposed leader whose successor the disk has forgotten.
+                self.stop_diverged(from, context);
+            }
+            return;
         }
         let before = (self.consensus.last(), self.consensus.commit());
         let Some(agreed) = self.consensus.append_silently(from, catch_up.append, context.now) else { return };
@@ -189,27 +196,13 @@ impl Replica {
 
     pub(super) fn become_trusted(&mut self, term: Incarnation, context: &mut Context) {
         if term == self.consensus.term() && !self.rejoin.is_trusted && !self.is_dormant() {
-            self.set_trusted(true, context);
+            self.rejoin.is_trusted = true;
             self.consensus.forgo_vote();
             self.recovery_elections.forget_reports();
             self.commit_probe = Default::default();
             context.report(Event::Trusted { shard: self.shard });
             self.acknowledge_log();
         }
-    }
-
-    /// For a replica whose disk is proved to be as it left it. It has forgotten nothing but its vote.
-    pub(super) fn resume_trusted(&mut self, context: &mut Context) {
-        self.rejoin.is_trusted = true;
-        self.consensus.forgo_vote();
-        context.report(Event::Trusted { shard: self.shard });
-        let turn = self.consensus.members().voters.iter().take_while(|&&voter| voter != context.id).count();
-        self.consensus.campaign_in_turn(turn, context);
-    }
-
-    pub(super) fn set_trusted(&mut self, is_trusted: bool, context: &mut Context) {
-        self.rejoin.is_trusted = is_trusted;
-        context.emit(Output::Trust { shard: self.shard, is_trusted });
     }
 
     /// Tells the leader how far the log is sure to agree with its own, which saves it from probing.

@@ -9,6 +9,7 @@ use crate::{Ailment, Incarnation, Layout, Micros, NodeId, SECOND, ShardId, conte
 pub struct ReplicaStatus {
     pub shard: ShardId,
     pub is_trusted: bool,
+    pub has_diverged: bool,
     pub is_serving: bool,
     pub term: Incarnation,
     pub members: Members,
@@ -46,9 +47,10 @@ impl Replica {
         let due = self.commit_history.a_second_ago(context.now).unwrap_or(commit);
         let is_behind = |&voter: &NodeId| self.consensus.matched(voter) < due;
         let stuck_for = self.commit_history.stuck_for(context.now, commit);
-        (!self.is_dormant()).then(|| ReplicaStatus {
+        (!self.is_dormant() || self.rejoin.has_diverged).then(|| ReplicaStatus {
             shard: self.shard,
             is_trusted: self.rejoin.is_trusted,
+            has_diverged: self.rejoin.has_diverged,
             is_serving: self.leading.is_some(),
             term: self.consensus.term(),
             members: self.consensus.members().clone(),
@@ -57,6 +59,7 @@ impl Replica {
             filling: filling.map(|leader| leader.state_machine().head.share.rows),
             waiting_for: match self.is_leading() {
                 true => self.consensus.members().voters.iter().copied().filter(is_behind).collect(),
+                false if self.rejoin.has_diverged => vec![],
                 false => self.awaited(context),
             },
             unwell: self.consensus.members().all().filter_map(|it| Some((it, context.health.ailment(it)?))).collect(),

@@ -31,6 +31,9 @@ fn check_leaders(evidence: &Evidence) -> Result<(), String> {
         match sighting.observation {
             Observation::Started => trusted.retain(|(other, _)| *other != node),
             Observation::Reported(Event::Trusted { shard }) => drop(trusted.insert((node, shard))),
+            Observation::Reported(Event::Diverged { shard, .. }) => {
+                return Err(format!("at {}, {node:?} found its log of {shard:?} at odds with its leader's", when()));
+            }
             Observation::Reported(Event::Leading { shard, incarnation }) => {
                 let is_first = evidence.logs.reigns[&(shard, incarnation)] == moment;
                 demand!(is_first, "at {}, incarnation {incarnation} of {shard:?} got a second leader", when());

@@ -31,7 +31,6 @@ impl Digest {
                 (thread.0, codec::encode(message)).hash(hasher);
             }
             Output::Flush { number, bytes } => (number, bytes).hash(hasher),
-            Output::Trust { shard, is_trusted } => (shard, is_trusted).hash(hasher),
             Output::TrimLog { before } => before.hash(hasher),
             Output::Store { shard, change: StoreChange::Checkpoint { rows, head } } => {
                 (shard, head).hash(hasher);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidewater_protocol::{Input, Micros, NodeId, Point, Recovered, ShardId, StoreChange, points_in_flush};
-use tidewater_storage::log::{Log, LogFiles, LogWrite, MemoryFiles, Receipt, write_and_sync};
+use tidewater_storage::log::{Log, LogFiles, LogWrite, MemoryFiles, write_and_sync};
 
 use super::{BootId, Cluster, Due, store::MemoryStore};
 use crate::{Dice, Observation};
@@ -18,8 +18,6 @@ pub(super) struct Disk {
     pub held: Option<Vec<u64>>,
     /// The node has been told that it has every flush below this. Only a spoilt disk may go back on that.
     pub promised: u64,
-    /// In the machine's memory, so it stays when the disk is changed.
-    pub receipt: Option<Receipt>,
     segment_bytes: u64,
     /// Only while the node is up.
     log: Option<Log>,
@@ -42,7 +40,6 @@ impl Disk {
             is_full: false,
             held: None,
             promised: 0,
-            receipt: None,
             segment_bytes: dice.magnitude(256..=64 << 10),
             log: None,
             in_flight: BTreeMap::new(),
@@ -75,10 +72,8 @@ impl Cluster {
         let disk = &mut self.host_mut(node).disk;
         let (log, mut recovered) = Log::recover(&disk.files, boot_id, disk.segment_bytes).expect(SOUND);
         assert!(recovered.next_flush >= disk.promised, "a sound disk has lost flush {}", recovered.next_flush);
-        disk.receipt = Some(Receipt::renew(disk.receipt.take(), &log, &mut recovered));
         (disk.log, disk.promised) = (Some(log), recovered.next_flush);
         recovered.heads = disk.store.heads();
-        self.coverage.add("vote kept through a restart", recovered.trusted.len());
         // Some may have landed during the crash, with nobody told.
         self.observe_on_disk(node, recovered.flushes.iter().flat_map(|(_, bytes)| points_in_flush(bytes)).collect());
         recovered
@@ -99,7 +94,7 @@ impl Cluster {
     pub(super) fn end_flush(&mut self, node: NodeId, number: u64) {
         let disk = &mut self.host_mut(node).disk;
         if disk.is_full {
-            self.kill_process(node);
+            self.kill(node);
         } else if let Some(held) = &mut disk.held {
             held.push(number);
         } else {
@@ -121,7 +116,6 @@ impl Cluster {
         }
         if let Some(number) = last {
             disk.promised = number + 1;
-            disk.receipt.iter_mut().for_each(|receipt| receipt.flushed(number));
             self.observe_on_disk(node, points);
             self.give(node, Input::Flushed { number });
         }
@@ -131,7 +125,6 @@ impl Cluster {
         let disk = &mut self.host_mut(node).disk;
         // The log keeps its numbering only if a flush that has ended remains.
         let before = disk.in_flight.keys().next().map_or(before, |unended| before.min(unended.saturating_sub(1)));
-        disk.receipt.iter_mut().for_each(|receipt| receipt.trimmed(before));
         let unneeded = disk.log.as_mut().expect("the node is up").trim(before);
         unneeded.iter().for_each(|&segment| disk.files.remove(segment).expect(SOUND));
         self.coverage.add("log segment trimmed", unneeded.len());
@@ -160,7 +153,7 @@ impl Cluster {
     pub(super) fn sync_store_change(&mut self, boot_id: BootId, shard: ShardId) {
         let disk = &self.host(boot_id.node).disk;
         if disk.is_full {
-            return self.kill_process(boot_id.node);
+            return self.kill(boot_id.node);
         }
         disk.store.sync(shard);
         self.give(boot_id.node, Input::Stored { shard });

@@ -32,7 +32,7 @@ impl Cluster {
     /// A real process that was told to leave ends within seconds, whatever happens.
     pub(super) fn finish_leaving(&mut self, node: NodeId) {
         if self.host(node).process.as_ref().is_some_and(|process| process.is_leaving) {
-            self.kill_process(node);
+            self.kill(node);
         }
     }
 

@@ -115,11 +115,6 @@ impl Cluster {
 
     /// Cuts the node's power. Its peers are told nothing.
     pub fn crash(&mut self, node: NodeId) {
-        self.host_mut(node).disk.receipt = None;
-        self.end_process(node);
-    }
-
-    fn end_process(&mut self, node: NodeId) {
         let host = &mut self.hosts[usize::from(node.0)];
         let Some(process) = host.process.take() else { return };
         host.doom = None;
@@ -130,15 +125,9 @@ impl Cluster {
         }
     }
 
-    /// Crashes the node and closes its connections, as when its machine is rebooted or its container is replaced.
+    /// Crashes the node and closes its connections, as `kill -9` does.
     pub fn kill(&mut self, node: NodeId) {
-        self.kill_process(node);
         self.crash(node);
-    }
-
-    /// Ends the process alone, as `kill -9` does. The machine's memory outlasts it, with the receipt for its disk.
-    pub fn kill_process(&mut self, node: NodeId) {
-        self.end_process(node);
         self.layout.node_ids().for_each(|peer| self.hint_link_lost(peer, node));
     }
 
@@ -151,7 +140,7 @@ impl Cluster {
         let host = self.host(node);
         let comes_back = host.process.as_ref().is_some_and(|it| it.is_supervised) && !host.disk.store.fails_reads.get();
         self.coverage.mark("failed read");
-        self.kill_process(node);
+        self.kill(node);
         if comes_back {
             self.restart(node);
         }

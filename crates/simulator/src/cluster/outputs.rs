@@ -80,13 +80,6 @@ impl Cluster {
                 Output::Send { to, message } => self.send(boot_id.node, to, &message),
                 Output::Local { thread, input } => self.give_thread(boot_id.node, thread, input),
                 Output::Flush { number, bytes } => self.begin_flush(boot_id, number, bytes),
-                Output::Trust { shard, is_trusted } => {
-                    self.host_mut(boot_id.node)
-                        .disk
-                        .receipt
-                        .iter_mut()
-                        .for_each(|it| it.set_trusted(shard, is_trusted));
-                }
                 Output::TrimLog { before } => self.trim_log(boot_id.node, before),
                 Output::Store { shard, change } => self.begin_store_change(boot_id, shard, change),
                 Output::Respond { ticket, response } => self.respond(boot_id.node, ticket, response),
@@ -103,7 +96,7 @@ impl Cluster {
             }
         }
         if doomed {
-            if self.dice.chance(0.5) { self.kill(boot_id.node) } else { self.kill_process(boot_id.node) }
+            self.kill(boot_id.node);
         }
     }
 

@@ -11,6 +11,8 @@ use crate::{Cluster, Dice, DiskCopy};
 #[derive(Default)]
 pub(super) struct BadDisks {
     backups: BTreeMap<NodeId, DiskCopy>,
+    /// Disks just as a boot left them, when the next boot began on a copy. Nothing on them tells of that one.
+    left_behind: BTreeMap<NodeId, DiskCopy>,
     /// Replicas that got a bad disk, and have been neither trusted nor retired since.
     unhealed: BTreeSet<(ShardId, NodeId)>,
 }
@@ -23,6 +25,11 @@ impl BadDisks {
         }
     }
 
+    /// Moves a node that is down to a copy of its disk, as to another host, and keeps the original to put back later.
+    pub fn leave_behind(&mut self, cluster: &Cluster, node: NodeId) {
+        self.left_behind.entry(node).or_insert_with(|| cluster.copy_disk(node));
+    }
+
     /// Spoils the disk of a node that is down, unless another in one of its groups is still bad.
     pub fn spoil(&mut self, cluster: &mut Cluster, dice: &mut Dice, node: NodeId) {
         let mut groups = cluster.layout().shard_ids().filter(|&shard| cluster.members(shard).contains(&node));
@@ -31,7 +38,10 @@ impl BadDisks {
         }
         // It may be on its way into any group.
         self.unhealed.extend(cluster.layout().shard_ids().map(|shard| (shard, node)));
-        if let Some(backup) = self.backups.remove(&node) {
+        if let Some(original) = self.left_behind.remove(&node) {
+            cluster.coverage.mark("disk that missed a boot");
+            cluster.replace_disk(node, original);
+        } else if let Some(backup) = self.backups.remove(&node) {
             cluster.coverage.mark("old disk");
             cluster.replace_disk(node, backup);
         } else if dice.chance(0.5) {

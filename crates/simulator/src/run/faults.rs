@@ -146,9 +146,6 @@ impl<W: Workload> Run<W> {
     pub(super) fn follow_up(&mut self, sequel: Sequel) {
         let cluster = &mut self.cluster;
         match sequel {
-            Sequel::Crash(nodes) if self.dice.chance(0.3) => {
-                nodes.into_iter().for_each(|node| cluster.kill_process(node))
-            }
             Sequel::Crash(nodes) if self.dice.chance(0.5) => nodes.into_iter().for_each(|node| cluster.kill(node)),
             Sequel::Crash(nodes) => nodes.into_iter().for_each(|node| cluster.crash(node)),
             Sequel::Reprieve(nodes) => nodes.into_iter().for_each(|node| cluster.crash_on(node, None)),

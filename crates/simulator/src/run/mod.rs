@@ -191,6 +191,8 @@ impl<W: Workload> Run<W> {
     fn restart(&mut self, node: NodeId) {
         if !self.cluster.is_up(node) && self.dice.chance(self.bad_disk_chance) {
             self.bad_disks.spoil(&mut self.cluster, &mut self.dice, node);
+        } else if !self.cluster.is_up(node) && self.dice.chance(self.bad_disk_chance) {
+            self.bad_disks.leave_behind(&self.cluster, node);
         }
         self.draw_build();
         self.cluster.restart(node);

@@ -21,16 +21,10 @@ use segments::{SEGMENT_BYTES, SegmentFolder};
 use tidewater_protocol::{Input, Recovered};
 use writer::Writer;
 
-use crate::{
-    DiskConfig, DiskError, Wake,
-    log::{Log, Receipt},
-    receipt_file::ReceiptFile,
-    system::is_in_memory,
-};
+use crate::{DiskConfig, DiskError, Wake, log::Log, system::is_in_memory};
 
 pub struct Flusher {
     log: Log,
-    receipt: Option<ReceiptFile>,
     delay: Duration,
     /// The last `Flushed` that the host was given.
     reported: Option<u64>,
@@ -52,9 +46,7 @@ impl Flusher {
     pub fn open(folder: &Path, config: &DiskConfig, wake: Wake) -> io::Result<(Flusher, Recovered)> {
         let files = SegmentFolder::open(folder)?;
         let life = RandomState::new().hash_one(std::process::id());
-        let (log, mut recovered) = Log::recover(&files, life, SEGMENT_BYTES)?;
-        let renew = |receipts| ReceiptFile::renew(receipts, &config.folder, &log, &mut recovered);
-        let receipt = config.receipts.as_deref().map(renew).transpose()?.flatten();
+        let (log, recovered) = Log::recover(&files, life, SEGMENT_BYTES)?;
         let prepared = files.first_unnamed();
         if !is_in_memory(folder) {
             files.prepare(prepared)?;
@@ -62,8 +54,7 @@ impl Flusher {
         let (chores, chore_queue) = mpsc::channel();
         let writer = Arc::new(Writer::new(files, wake));
         let delay = config.flush_delay;
-        let mut flusher =
-            Flusher { log, receipt, delay, reported: None, prepared, writer, chores, threads: Vec::new() };
+        let mut flusher = Flusher { log, delay, reported: None, prepared, writer, chores, threads: Vec::new() };
         flusher.spawn("log-chores", move |writer| do_chores(writer, chore_queue))?;
         flusher.spawn("log-writer", Writer::run)?;
         Ok((flusher, recovered))
@@ -82,8 +73,6 @@ impl Flusher {
 
     pub fn trim(&mut self, before: u64) {
         let Some(flushed) = self.reported else { return };
-        // If this fails, the log merely ceases to match.
-        _ = self.update_receipt(|receipt| receipt.trimmed(before.min(flushed)));
         for segment in self.log.trim(before.min(flushed)) {
             self.assign(Chore::Retire(segment));
         }
@@ -92,15 +81,10 @@ impl Flusher {
     pub fn take_done(&mut self, inputs: &mut Vec<Input>) -> Result<(), DiskError> {
         let flushed = self.writer.flushed()?;
         if flushed != self.reported {
-            self.update_receipt(|receipt| flushed.into_iter().for_each(|number| receipt.flushed(number)))?;
             self.reported = flushed;
             inputs.extend(flushed.map(|number| Input::Flushed { number }));
         }
         Ok(())
-    }
-
-    pub fn update_receipt(&mut self, change: impl FnOnce(&mut Receipt)) -> Result<(), DiskError> {
-        self.receipt.as_mut().map_or(Ok(()), |file| file.update(change).map_err(DiskError::log))
     }
 
     fn assign(&self, chore: Chore) {

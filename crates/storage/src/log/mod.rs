@@ -6,7 +6,6 @@
 mod files;
 mod frame;
 mod memory;
-mod receipt;
 mod recovery;
 
 use std::{collections::VecDeque, io};
@@ -14,15 +13,12 @@ use std::{collections::VecDeque, io};
 pub use files::LogFiles;
 use frame::{FRAME_HEADER_BYTES, Header, SegmentHeader};
 pub use memory::MemoryFiles;
-pub use receipt::Receipt;
 
 /// The end of the log: where the next flush goes, and the checksum that it must follow.
 #[derive(Debug)]
 pub struct Log {
     segment_bytes: u64,
     life: u64,
-    /// The `life` of the last segment that recovery found.
-    found_writer: Option<u64>,
     /// The segments that have been begun and not trimmed, oldest first, each with its first flush's number.
     begun: VecDeque<(u64, u64)>,
     segment: u64,

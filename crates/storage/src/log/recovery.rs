@@ -15,16 +15,8 @@ impl Log {
     ///
     /// `life` must differ at each start. A segment takes flushes while they fit in `segment_bytes`, and always one.
     pub fn recover(files: &impl LogFiles, life: u64, segment_bytes: u64) -> io::Result<(Log, Recovered)> {
-        let mut log = Log {
-            segment_bytes,
-            life,
-            found_writer: None,
-            begun: VecDeque::new(),
-            segment: 0,
-            offset: 0,
-            chain: 0,
-            next_flush: 0,
-        };
+        let mut log =
+            Log { segment_bytes, life, begun: VecDeque::new(), segment: 0, offset: 0, chain: 0, next_flush: 0 };
         let mut flushes = Vec::new();
         let segments = files.list()?;
         for &segment in &segments {
@@ -34,7 +26,7 @@ impl Log {
             files.sync(segment)?;
         }
         segments[log.begun.len()..].iter().rev().try_for_each(|&segment| files.remove(segment))?;
-        let recovered = Recovered { flushes, next_flush: log.next_flush, ..Recovered::default() };
+        let recovered = Recovered { flushes, next_flush: log.next_flush, heads: Vec::new() };
         Ok((log, recovered))
     }
 
@@ -49,7 +41,6 @@ impl Log {
         self.begun.push_back((segment, header.first_flush));
         // A life never appends to an earlier life's segment.
         self.segment = segment + 1;
-        self.found_writer = Some(header.life);
         self.chain = checksum;
         self.next_flush = header.first_flush;
         while let Some((bytes, checksum)) = frame::decode(self.chain, &mut content) {

@@ -55,6 +55,9 @@ pub struct ShardReport {
     /// The nodes that keep it from being caught up or, if it has no leader, from restarting.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub waiting_for: Vec<String>,
+    /// The nodes whose replicas have stopped, because they hold committed work that the others lack.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub diverged: Vec<String>,
     /// For how long its leader has had something to commit and has committed nothing, if that is over a second or so.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stalled_ms: Option<u64>,
@@ -133,6 +136,7 @@ impl ShardReport {
             replicas: status.replicas.iter().map(name).collect(),
             caught_up: status.caught_up,
             waiting_for: status.waiting_for.iter().map(name).collect(),
+            diverged: status.diverged.iter().map(name).collect(),
             stalled_ms: status.stalled_for.map(|micros| micros / 1_000),
             unsaved_entries: status.unsaved_entries,
             undecided_actions: status.undecided_actions,

@@ -7,6 +7,7 @@ use crate::http::reports::{ClusterReport, CountersReport, RecoveriesReport, Time
 pub fn status(report: &ClusterReport) -> String {
     let rows = report.shards.iter().map(|shard| {
         let state = match (&shard.leader, shard.caught_up) {
+            _ if !shard.diverged.is_empty() => "DIVERGED",
             (None, _) => "NO LEADER",
             (Some(_), _) if shard.stalled_ms.is_some() => "COMMITS NOTHING",
             (Some(_), _) if shard.filling_rows.is_some() => "FILLING",
@@ -26,9 +27,13 @@ pub fn status(report: &ClusterReport) -> String {
     let shards = table(["shard", "state", "leader", "incarnation", "unsaved", "undecided", "replicas"], rows);
     let waiting = report.shards.iter().filter(|shard| !shard.waiting_for.is_empty());
     let waiting = waiting.map(|shard| format!("\n{} waits for {}.", shard.name, shard.waiting_for.join(", ")));
+    let diverged = report.shards.iter().flat_map(|shard| shard.diverged.iter().map(|node| (&shard.name, node)));
+    let diverged = diverged.map(|(shard, node)| {
+        format!("\n{shard} has lost committed work that {node} still holds. That replica has stopped: copy its data.")
+    });
     let unwell =
         report.unwell.iter().map(|it| format!("\n{} on machine {} is unwell: {}.", it.node, it.machine, it.why));
-    [shards].into_iter().chain(waiting).chain(unwell).collect()
+    [shards].into_iter().chain(waiting).chain(diverged).chain(unwell).collect()
 }
 
 pub fn recoveries(report: &RecoveriesReport) -> String {

@@ -37,16 +37,6 @@ pub fn signal(pid: u32, signal: Signal) {
     kill(Pid::from_raw(pid as i32), signal).unwrap();
 }
 
-/// As a reboot of its machine would. The node must be down.
-pub fn lose_receipt(node: &NodeInfo) {
-    let data = [fs::canonicalize(&node.data).unwrap().as_os_str().as_encoded_bytes(), &[0]].concat();
-    let files = fs::read_dir("/dev/shm").into_iter().flatten().flatten().map(|entry| entry.path());
-    let receipts = files.filter(|path| path.to_string_lossy().contains("tidewater-receipt-"));
-    receipts
-        .filter(|path| fs::read(path).is_ok_and(|it| it.starts_with(&data)))
-        .for_each(|it| fs::remove_file(it).unwrap());
-}
-
 pub fn listens(node: &NodeInfo) -> bool {
     TcpStream::connect(node.listen).is_ok()
 }

@@ -1,6 +1,6 @@
 //! Clusters that start, stop, resume, and lose processes or disks.
 
-use std::{collections::BTreeSet, fs, os::unix::fs::FileExt};
+use std::{collections::BTreeSet, fs, net::TcpStream, os::unix::fs::FileExt};
 
 use nix::sys::signal::Signal::{SIGINT, SIGKILL, SIGSTOP, SIGTERM};
 use tidewater::{ClusterInfo, NodeInfo};
@@ -169,27 +169,41 @@ pub fn three_machines_form_a_cluster_from_one_file() {
     assert_eq!(ask(&infos[2], "PUT", "/orders/first"), "sent");
 }
 
-pub fn with_one_node_down_a_second_may_restart_on_its_own_disk_but_not_on_an_empty_one() {
-    if !cfg!(target_os = "linux") {
-        return;
-    }
+pub fn a_folder_that_is_put_back_after_its_node_ran_on_another_has_no_vote() {
     let site = Site::new();
     let (_up, info) = site.up("--no-restart --shards 1");
-    let [_, gone, second] = &info.nodes[..] else { panic!("there are three machines") };
-    signal(gone.pid, SIGKILL);
+    let [witness, moved, behind] = &info.nodes[..] else { panic!("there are three machines") };
+    let await_caught_up = || eventually("all have caught up", || is_caught_up(&info).then_some(()));
+    let [original, other_disk] = ["original", "other-disk"].map(|name| moved.data.with_extension(name));
+    await_caught_up();
+    signal(moved.pid, SIGKILL);
+    eventually("it is gone", || (!listens(moved)).then_some(()));
+    fs::rename(&moved.data, &original).unwrap();
+    fs::create_dir(&other_disk).unwrap();
+    std::os::unix::fs::symlink(&other_disk, &moved.data).unwrap();
+    let mut elsewhere = Process::start(&moved.command);
+    await_caught_up();
+
+    signal(behind.pid, SIGKILL);
     assert_eq!(ask(&info, "PUT", "/orders/first"), "sent");
+    site.run("status").ends_with(3, &format!("{} on machine {} is unwell: it is silent", behind.name, behind.machine));
+    assert!(ask(&info, "GET", "/metrics").lines().any(|it| it.contains("node_unwell") && it.contains(&behind.name)));
 
-    signal(second.pid, SIGKILL);
-    let mut restarted = Process::start(&second.command);
-    assert_eq!(ask(&info, "PUT", "/orders/second"), "sent");
-    assert_eq!(ask(&info, "GET", "/taken"), r#"["first","second"]"#);
-    site.run("status").ends_with(3, &format!("{} on machine {} is unwell: it is silent", gone.name, gone.machine));
-    assert!(ask(&info, "GET", "/metrics").lines().any(|it| it.contains("node_unwell") && it.contains(&gone.name)));
+    [witness.pid, elsewhere.pid()].into_iter().for_each(|pid| signal(pid, SIGKILL));
+    elsewhere.wait();
+    fs::remove_file(&moved.data).unwrap();
+    fs::rename(&original, &moved.data).unwrap();
+    let _without_the_order = [moved, behind].map(|node| Process::start(&node.command));
+    let ingress = &info.ingress[2];
+    eventually("its ingress is open", || TcpStream::connect(ingress.trim_start_matches("http://")).ok());
+    assert_eq!(http("PUT", &format!("{ingress}/orders/second"), &info.token).0, 503);
 
-    signal(restarted.pid(), SIGKILL);
-    restarted.wait();
-    fs::remove_dir_all(&second.data).unwrap();
-    let _emptied = Process::start(&second.command);
-    let (status, _) = http("PUT", &format!("{}/orders/third", info.ingress[0]), &info.token);
-    assert_eq!(status, 503);
+    let _witness = Process::start(&witness.command);
+    await_caught_up();
+    assert!(ask(&info, "GET", "/taken").starts_with(r#"["first""#));
+}
+
+fn is_caught_up(info: &ClusterInfo) -> bool {
+    let report = serde_json::from_str::<serde_json::Value>(&ask(info, "GET", "/v1/cluster")).unwrap();
+    report["shards"].as_array().unwrap().iter().all(|shard| shard["caught_up"] == true)
 }

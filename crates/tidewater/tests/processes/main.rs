@@ -35,7 +35,7 @@ fn main() -> ExitCode {
         encryption::machines_get_their_own_key_alone_and_no_secret_is_ever_logged,
         encryption::off_loopback_up_demands_certificates_for_the_machines_address,
         encryption::up_and_status_tell_of_certificates_that_have_expired_or_soon_will,
-        lifecycle::with_one_node_down_a_second_may_restart_on_its_own_disk_but_not_on_an_empty_one,
+        lifecycle::a_folder_that_is_put_back_after_its_node_ran_on_another_has_no_vote,
         lifecycle::a_cluster_resumes_with_its_state_addresses_and_token,
         lifecycle::each_machine_has_its_own_address_and_secrets_stay_private,
         lifecycle::a_service_with_nodes_of_its_own_keeps_off_the_shared_ones,

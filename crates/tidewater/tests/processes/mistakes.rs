@@ -126,7 +126,6 @@ pub fn a_stalled_shard_is_overridden_only_with_consent() {
     let [gone, restarted, _] = replicas(&info, "stock/0")[..] else { panic!("a shard has three replicas") };
     signal(gone.pid, SIGKILL);
     signal(restarted.pid, SIGKILL);
-    lose_receipt(restarted);
     let by_hand = Process::start(&restarted.command);
     let has_answered = |json: &serde_json::Value| json["nodes"][&restarted.name].is_object();
     eventually("it is back", || serde_json::from_str(&ask(&info, "GET", "/v1/counters")).ok().filter(has_answered));

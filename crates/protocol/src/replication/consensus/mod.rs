@@ -159,6 +159,16 @@ impl Consensus {
         id.index <= self.commit() && self.holds(id)
     }
 
+    /// Whether no log can hold both this entry and all that is committed here.
+    pub fn rules_out(&self, id: EntryId) -> bool {
+        let base = self.log().base();
+        match id.index {
+            index if index < base.index => id.term > base.term,
+            index if index <= self.commit() => !self.holds(id),
+            _ => id.term < self.last_committed().term,
+        }
+    }
+
     /// It may lack what has been appended since the last [`take_ready`](Self::take_ready).
     pub fn log(&self) -> &Log {
         &self.raw.store().log

@@ -72,14 +72,20 @@ async fn run_through(fault: Fault, name: String, bench: &mut Bench<'_>) -> Resul
     let (report, record) = tokio::try_join!(run.measure(), play)?;
     ensure!(record.span.end + AFTERMATH <= length, "`{name}` outlasted the load");
 
-    let terms = |view: ClusterView| view.shards.iter().map(|shard| shard.incarnation.max(1)).sum::<u64>();
-    let changes_of_leader = terms(patient.cluster.client.view().await?).saturating_sub(terms(before));
+    let changes_of_leader = changes_of_leader(&before, &patient.cluster.client.view().await?);
     let cost = Cost { changes_of_leader, ..Cost::of(name.clone(), &run, length, &record, &target.cluster) };
     if !report.verdict.is_clean() {
         print!("{}", report.verdict);
     }
     bench.results.runs.push(Measured { name, arguments, report, crash: None });
     Ok(cost)
+}
+
+/// A shard that restarts after losing its quorum skips a hundred incarnations or more, and that counts as one change.
+fn changes_of_leader(before: &ClusterView, after: &ClusterView) -> u64 {
+    let rises =
+        before.shards.iter().zip(&after.shards).map(|(a, b)| b.incarnation.saturating_sub(a.incarnation.max(1)));
+    rises.map(|rise| if rise < 100 { rise } else { 1 }).sum()
 }
 
 fn add_figures(fault: Fault, cost: &Cost, results: &mut Results) {

@@ -1,0 +1,47 @@
+//! A replica that holds commits which the rest of its shard lacks.
+//!
+//! Raft never questions a committed entry: such a replica would keep its own, and acknowledge the leader's at the same
+//! indexes without holding them. After an [override](super::overriding) the operator has given those commits up, so the
+//! replica starts over. Otherwise more has gone wrong than the shard can survive, such as two bad disks at once, and
+//! this disk may have the only copy of acknowledged work. So the replica stops, and leaves it as it is.
+
+use super::{
+    Replica, ReplicaMessage,
+    message::{RaftKind, RaftMessage},
+};
+use crate::{Event, NodeId, context::Context, state_machine::Head};
+
+impl Replica {
+    /// A replica with reason to doubt its commits rejoins, as if it had restarted, so that they are looked at.
+    pub(super) fn distrust_if_in_doubt(&mut self, leader: NodeId, message: &ReplicaMessage, context: &mut Context) {
+        let Some(term) = message.leaders_term().filter(|_| self.rejoin.is_trusted) else { return };
+        if self.has_missed_override(term)
+            || matches!(message, ReplicaMessage::Raft(append) if self.is_contradicted_by(append))
+        {
+            let heartbeat = RaftMessage::new(RaftKind::Heartbeat, term, Default::default());
+            self.consensus.append_silently(leader, heartbeat, context.now);
+            self.rejoin.is_trusted = self.consensus.is_leader();
+        }
+    }
+
+    /// Whether the log that this append comes from cannot hold all of this replica's commits.
+    pub(super) fn is_contradicted_by(&self, append: &RaftMessage) -> bool {
+        let mut ids = [append.at].into_iter().chain(append.entries.iter().map(|entry| entry.id));
+        append.kind == RaftKind::Append
+            && append.term >= self.consensus.term()
+            && ids.any(|id| self.consensus.rules_out(id))
+    }
+
+    /// The same for a checkpoint that reaches further than those commits.
+    pub(super) fn is_left_out_of(&self, head: &Head) -> bool {
+        let own = self.consensus.last_committed();
+        let mut ends = head.cuts.iter().copied().chain([(head.last.term, head.last.index)]);
+        own.index > 0 && !ends.any(|(term, end)| term == own.term && own.index <= end)
+    }
+
+    /// It takes no further part in this boot. The node's other replicas go on.
+    pub(super) fn stop_diverged(&mut self, leader: NodeId, context: &mut Context) {
+        (self.rejoin.is_trusted, self.rejoin.has_diverged) = (false, true);
+        context.report(Event::Diverged { shard: self.shard, leader, commit: self.consensus.commit() });
+    }
+}

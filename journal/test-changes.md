@@ -329,6 +329,10 @@ These followed [the change of what a value is](values.md). Nobody else has read 
 | No test reads a number as `struct Endless(Option<Box<Endless>>)` | `serde_json` recurses for ever there. Only `null` can be written as that type. |
 | The checkers' `value::same` ignores the order of every array | It ignored that of sets alone, which JSON does not mark. So lineage would accept a list that was permuted on its way. |
 
+On the way, `every_promise_holds_when_faults_strike_in_the_middle_of_splits` failed once, with no promise broken: none of its
+100 seeds reached `split served again`, which 1,000 seeds reached 38 times. It is unchanged, and passes again only because
+later changes moved the seeds, so it can fail so again. A story in `scenarios/splits.rs` now stages that case.
+
 ## The minefield
 
 Its first run broke no promise, but failed its own demand that every mine goes off: none had in `resolve`, which only a

@@ -85,4 +85,11 @@ point out a client's mistake. So [any doubt joins](../docs/values.md#the-same-in
 | Never compare | The simplest, but Skylark's contract demands 409 for another body. |
 | Know sets by their types' names | It failed twice: for other libraries, and wherever serde buffers. |
 | Read both, write both again, and compare | A field that the first build dropped, or whose default is random, makes a conflict. |
+| Probe the type for which arrays are lists, as a replay does for an effect's input | A list that an application's route collects from a `HashMap` would make a retry a conflict. |
 | **Ignore order, and trust only the parts that this build would write as they are** | It needs no knowledge of types. The price is that `[1, 2]` joins `[2, 1]`, even as a tuple. |
+
+No comparison of values can know every retry. An `f32` has rounded what the next build's `f64` keeps, a default may be
+the time, and the next build may not parse the body at all. So the generated routes also give the run a digest of the
+body's JSON, taken before any type reads it, and an equal digest always joins. Keeping the body itself as the input was
+rejected, since each replay would draw such a default anew. A body that does not parse starts nothing, but is answered 400 only once
+the home has said that it is no retry. An application's own routes have no digest, and must give `Client::start` the same value each time.

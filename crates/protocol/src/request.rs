@@ -8,6 +8,7 @@ use crate::{
     TimelineOf, WallTime,
     application::{KEY_BYTES, check_size},
     codec,
+    value::BodyDigest,
 };
 
 /// The encoded result of a handler or a workflow.
@@ -30,7 +31,7 @@ pub enum Request {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ShardRequest {
     /// Starts a workflow, or joins the one with this id. Answers `Ended`, `Running` or `Conflict`.
-    Start { workflow: HandlerId, id: String, input: Bytes, until: Until },
+    Start { workflow: HandlerId, id: String, input: StartInput, until: Until },
     /// Answers `Ended`, `Running` or `NotFound`.
     Look { workflow: HandlerId, id: String, until: Until },
     /// Answers `Done` once the order is durable, or else `Ended`, `NotFound`, or an `Answer` that refuses it.
@@ -87,9 +88,8 @@ impl ShardRequest {
             ShardRequest::Start { id, .. } if id.len() > KEY_BYTES => {
                 Err(Failure::over_limit(format!("an id may have {KEY_BYTES} bytes at most")))
             }
-            ShardRequest::Start { input, .. } | ShardRequest::Query { input, .. } => {
-                check_size("the input", input.len())
-            }
+            ShardRequest::Start { input: StartInput { value: Some(input), .. }, .. }
+            | ShardRequest::Query { input, .. } => check_size("the input", input.len()),
             // It describes the whole cluster.
             ShardRequest::Grow { .. } => Ok(()),
             _ => check_size("the request", codec::size(self)),
@@ -105,11 +105,22 @@ impl ShardRequest {
     }
 }
 
+/// What a client starts a workflow with.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StartInput {
+    /// `None` if the ingress's build cannot read the body. That starts nothing, but may still join.
+    pub value: Option<Bytes>,
+    /// Of the JSON that it was read from, if it was.
+    pub body: Option<BodyDigest>,
+}
+
 /// What can be asked of a workflow that has not ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RunOrder {
     /// A run takes one signal with each id.
     Signal { name: String, id: String, value: Bytes },
+    /// Stands for a signal that the ingress's build cannot read. It is refused, unless the run has had this id.
+    UnreadableSignal { id: String },
     /// Fails the workflow's waits and all its later steps, so that it compensates and ends.
     Cancel,
     /// Replays a paused workflow.

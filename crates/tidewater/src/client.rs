@@ -90,14 +90,20 @@ impl Client {
         until: Until,
     ) -> impl Future<Output = Result<Progress<Output>, ClientError>> + Send + use<'_, Input, Output> {
         let request = workflow.try_start(self.layout(), id, input, until);
+        let workflow = *workflow;
+        async move { self.send_start(workflow, request.map_err(ClientError::Refused)?).await }
+    }
+
+    pub(crate) async fn send_start<Input: Value, Output: Value>(
+        &self,
+        workflow: Workflow<Input, Output>,
+        request: Request,
+    ) -> Result<Progress<Output>, ClientError> {
         let (service, name) = (workflow.service(), workflow.name());
-        async move {
-            let request = request.map_err(ClientError::Refused)?;
-            match self.tracer.as_ref().and_then(Tracer::sample) {
-                // Boxed, so that the few that are traced do not make every request's future larger.
-                Some(trace) => progress(Box::pin(trace.start(self, format!("{service}/{name}"), request)).await?),
-                None => progress(self.ask(request).await?),
-            }
+        match self.tracer.as_ref().and_then(Tracer::sample) {
+            // Boxed, so that the few that are traced do not make every request's future larger.
+            Some(trace) => progress(Box::pin(trace.start(self, format!("{service}/{name}"), request)).await?),
+            None => progress(self.ask(request).await?),
         }
     }
 
@@ -233,6 +239,7 @@ fn progress<Output: Value>(response: Response) -> Result<Progress<Output>, Clien
         Response::Running => Ok(Progress::Running),
         Response::Ended { outcome, rollbacks } => Ok(Progress::Ended { result: decode_outcome(outcome)?, rollbacks }),
         Response::Conflict => Err(ClientError::Conflict),
+        Response::NotFound => Err(ClientError::NotFound),
         Response::Answer(Err(failure)) => Err(ClientError::Refused(failure)),
         _ => Err(ClientError::Mismatch),
     }

@@ -3,7 +3,7 @@
 use std::marker::PhantomData;
 
 use super::{Failure, Signal, Value, failure::encode, handler::address};
-use crate::{HandlerId, Layout, Request, RunOrder, ShardRequest, Until};
+use crate::{HandlerId, Layout, Request, RunOrder, ShardRequest, StartInput, Until};
 
 /// Names a workflow, and the service whose shards run it. [`Application::workflow`](super::Application::workflow)
 /// gives it its code.
@@ -30,8 +30,12 @@ impl<Input: Value, Output: Value> Workflow<Input, Output> {
 
     /// The request that starts this workflow under `id`, or joins the one that has that id and an equal input.
     pub fn try_start(&self, layout: &Layout, id: &str, input: &Input, until: Until) -> Result<Request, Failure> {
-        let request = ShardRequest::Start { workflow: self.id, id: id.into(), input: encode(input)?, until };
-        Ok(self.about(layout, id, request))
+        Ok(self.start_encoded(layout, id, StartInput { value: Some(encode(input)?), body: None }, until))
+    }
+
+    #[doc(hidden)]
+    pub fn start_encoded(&self, layout: &Layout, id: &str, input: StartInput, until: Until) -> Request {
+        self.about(layout, id, ShardRequest::Start { workflow: self.id, id: id.into(), input, until })
     }
 
     /// [`try_start`](Self::try_start) for tests: it panics if the input cannot be encoded.

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use super::{LowWatermark, ShareChange, StepDigest};
 use crate::{
     Failure, HandlerId, Micros, Occurrence, Outcome, RunId, SECOND, ShardId, Slot, StepId, application::StepKind,
-    codec, message::ChainResult, speculation::Tag,
+    codec, message::ChainResult, speculation::Tag, value::BodyDigest,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -191,6 +191,8 @@ pub struct Start {
     /// The workflow and the client's id for it: the key under which its ending will be kept.
     pub key: Bytes,
     pub input: Bytes,
+    /// What the input was read from, if a client sent it as JSON.
+    pub body: Option<BodyDigest>,
     /// The step that started it, if it is a child.
     pub parent: Option<StepId>,
     /// Which part of a crowded shard's room it was let into. A client's run has the first, zero.
@@ -248,13 +250,14 @@ pub struct EndedRun {
     pub ending: Ending,
     /// Whole, because a digest could not be compared with a retry from a build that has added a field.
     pub input: Bytes,
+    pub body: Option<BodyDigest>,
     pub parent: Option<StepId>,
 }
 
 impl EndedRun {
     /// From the encoded ending, and the start that the log has already, so that no input is logged twice.
     pub fn row(ending: &[u8], start: &Start) -> Vec<u8> {
-        let rest = (&start.input, start.parent);
+        let rest = (&start.input, start.body, start.parent);
         let mut row = Vec::with_capacity(ending.len() + codec::size(&rest));
         row.extend_from_slice(ending);
         codec::append(&rest, &mut row);

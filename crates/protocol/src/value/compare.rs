@@ -2,10 +2,26 @@
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
 use super::{Value, read, write};
+use crate::codec;
+
+/// Names the JSON that a client sent, before any type has read it. So it is the same under every build, whatever that
+/// build's type drops, rounds or fills in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BodyDigest(u64);
+
+impl BodyDigest {
+    /// `None` if it is not JSON.
+    pub fn of(body: &[u8]) -> Option<BodyDigest> {
+        Unordered::parse(body).map(|json| BodyDigest(xxh3_64(&codec::encode(&json))))
+    }
+}
 
 /// JSON without order. That of an array goes too, since nothing tells a list from a set.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize)]
 enum Unordered {
     Scalar(String),
     Array(Vec<Unordered>),

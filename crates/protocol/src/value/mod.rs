@@ -12,8 +12,8 @@ mod tests;
 use std::{any::type_name, cell::Cell};
 
 use bytes::Bytes;
-pub use compare::same;
 pub(crate) use compare::same_as;
+pub use compare::{BodyDigest, same};
 pub(crate) use meaning::Reader;
 use serde::ser::Error as _;
 

@@ -78,7 +78,9 @@ fn is_the_start_shown(act: &Act, request: &ShardRequest, response: &Response) ->
     let Some(Action::Advance { cause, .. }) = act.action() else { return false };
     let Some(started) = cause.first_input() else { return false };
     match request {
-        ShardRequest::Start { input, .. } => value::same(input, started) != (*response == Response::Conflict),
+        ShardRequest::Start { input, .. } => {
+            input.value.as_ref().is_some_and(|value| value::same(value, started)) != (*response == Response::Conflict)
+        }
         _ => true,
     }
 }

@@ -4,8 +4,9 @@ use std::collections::{HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
-    Application, Effect, Either, Failure, Flow, Handler, Layout, Outside, Response, SECOND, Settings, Signal, Table,
-    Unclear, Until, Value, Workflow,
+    Application, Effect, Either, Failure, Flow, Handler, Layout, Outside, Response, SECOND, Settings, Signal,
+    StartInput, Table, Unclear, Until, Value, Workflow,
+    value::{self, BodyDigest},
 };
 use tidewater_simulator::{Cluster, Dice, Endings, Promise, Request, Violation, Workload, sweep};
 
@@ -26,12 +27,25 @@ struct Cart {
     amounts: HashMap<String, u32>,
     coupons: HashSet<u32>,
     stops: Vec<u32>,
+    #[serde(flatten)]
+    audience: Audience,
+}
+
+/// Serde buffers a flattened variant, so no serializer could tell that this holds a set.
+#[derive(Serialize, Deserialize)]
+enum Audience {
+    Only { users: HashSet<u32> },
 }
 
 /// Each time in another order.
 fn cart(stops: [u32; 2]) -> Cart {
     let amounts = (0..8).map(|number| (format!("item{number}"), number)).collect();
-    Cart { amounts, coupons: (0..8).collect(), stops: stops.into() }
+    Cart {
+        amounts,
+        coupons: (0..8).collect(),
+        stops: stops.into(),
+        audience: Audience::Only { users: (0..8).collect() },
+    }
 }
 
 static BUY: Workflow<Cart, ()> = Workflow::new("shop", "buy");
@@ -85,6 +99,47 @@ fn a_build_that_adds_fields_reads_the_old_rows_and_knows_the_old_requests() {
     assert_eq!(cluster.table("shop", &Table::<NewLine>::new("lines")).unwrap()["one"], same);
     assert!(matches!(Role(NEW, "one").start(&mut cluster, &same), Response::Ended { .. }));
     assert_eq!(Role(NEW, "one").start(&mut cluster, &NewLine { quantity: 4, ..same }), Response::Conflict);
+}
+
+/// What an ingress asks when its build takes a `T`, and is sent this body.
+fn put<T: Value>(cluster: &mut Cluster, body: &str) -> Response {
+    let value = value::decode::<T>(body.as_bytes()).and_then(|value| value::encode(&value)).ok();
+    let input = StartInput { value, body: BodyDigest::of(body.as_bytes()) };
+    let tip = Workflow::<T, ()>::new("shop", "tip");
+    cluster.insist(&tip.start_encoded(cluster.layout(), "one", input, Until::Accepted)).unwrap()
+}
+
+#[test]
+fn an_unchanged_body_joins_under_a_build_that_rounds_it_otherwise_or_cannot_read_it() {
+    fn taking<T: Value>() -> Application {
+        Application::new().workflow(&Workflow::<T, ()>::new("shop", "tip"), wait)
+    }
+    let mut cluster = stage::start(taking::<f32>(), Settings::default());
+    assert_eq!(put::<bool>(&mut cluster, "0.123456789"), Response::NotFound);
+    assert_eq!(put::<f32>(&mut cluster, "0.123456789"), Response::Running);
+
+    cluster.deploy(taking::<f64>());
+    stage::cut_power(&mut cluster);
+    assert_eq!(put::<f64>(&mut cluster, "0.123456789"), Response::Running);
+    assert_eq!(put::<f64>(&mut cluster, "0.2"), Response::Conflict);
+    let tip = Role(Workflow::<f64, ()>::new("shop", "tip"), "one");
+    go(&mut cluster, &tip);
+    tip.result(&mut cluster).unwrap();
+
+    cluster.deploy(taking::<bool>());
+    stage::cut_power(&mut cluster);
+    assert!(matches!(put::<bool>(&mut cluster, " 1.23456789e-1"), Response::Ended { .. }));
+    assert_eq!(put::<bool>(&mut cluster, "0.2"), Response::Conflict);
+}
+
+#[test]
+fn an_output_that_json_would_lose_fails_its_run_with_the_reason() {
+    static RATIO: Workflow<(f64, f64), Option<f64>> = Workflow::new("shop", "ratio");
+    let application = Application::new().workflow(&RATIO, |_, (left, right)| async move { Ok(Some(left / right)) });
+    let (mut cluster, ratio) = (stage::start(application, Settings::default()), Role(RATIO, "one"));
+    ratio.start(&mut cluster, &(1.0, 0.0));
+    let failure = ratio.result(&mut cluster).unwrap_err();
+    assert!(failure.is_defect() && failure.reason().ends_with("JSON has no number inf"), "{failure}");
 }
 
 static PARENT: Workflow<(), ()> = Workflow::new("parents", "parent");

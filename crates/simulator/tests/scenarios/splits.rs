@@ -98,6 +98,23 @@ fn a_scan_of_many_pages_meets_each_row_once_though_a_release_is_lost_between_two
     stage.heal_and_check_every_promise();
 }
 
+#[test]
+fn a_new_shard_that_loses_its_first_moment_of_service_serves_again() {
+    let mut stage = Stage::new();
+    split_alpha(&mut stage);
+    stage.until(|cluster| times_at(SplitStage::Serving, cluster) == 1);
+    let child = stage.layout().shard_ids().last().unwrap();
+    stage.stall_disks(child);
+    for route in 0..10 {
+        stage.start(&format!("row-{route}"), [Task { route, has_own_keys: true, ..step(ALPHA, [Put(1)]) }]);
+    }
+    stage.run_for(4 * MILLISECOND);
+    stage.cut_power(child);
+
+    stage.until(|cluster| times_at(SplitStage::Serving, cluster) == 2);
+    stage.heal_and_check_every_promise();
+}
+
 /// Starts five calls a second, on keys that move and keys that stay.
 fn call_for(seconds: usize, stage: &mut Stage) {
     for number in 0..5 * seconds {

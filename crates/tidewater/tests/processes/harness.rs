@@ -178,10 +178,14 @@ pub fn is_private(path: &Path) -> bool {
 
 /// Status 0 stands for no answer.
 pub fn http(method: &str, url: &str, token: &str) -> (u16, String) {
+    http_with_body(method, url, token, "")
+}
+
+pub fn http_with_body(method: &str, url: &str, token: &str, body: &str) -> (u16, String) {
     let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
     let agent: ureq::Agent = config.timeout_global(Some(Duration::from_secs(20))).build().into();
     let request = ureq::http::Request::builder().method(method).uri(url);
-    match agent.run(request.header("authorization", format!("Bearer {token}")).body("").unwrap()) {
+    match agent.run(request.header("authorization", format!("Bearer {token}")).body(body).unwrap()) {
         Ok(mut response) => (response.status().as_u16(), response.body_mut().read_to_string().unwrap()),
         Err(error) => (0, error.to_string()),
     }

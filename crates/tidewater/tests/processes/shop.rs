@@ -11,9 +11,11 @@ use clap::Parser;
 use tidewater::{
     Application, Client, Effect, Failure, Flow, Handler, NodeArgs, OperatorCommand, Outside, Progress, Table, Unclear,
     Until, Up, UpArgs, Workflow,
-    http::{Ingress, Problem},
+    http::{Api, Ingress, Problem},
     run_node,
 };
+
+use crate::retries::{AMEND, WISH, wish};
 
 static TAKEN: Table<()> = Table::new("taken");
 static TAKE: Handler<String, String> = Handler::new("stock", "take", |state, order| {
@@ -41,7 +43,8 @@ impl Outside<String, String> for Courier {
 }
 
 fn routes(ingress: Ingress) -> Router {
-    Router::new().route("/orders/{id}", put(place)).route("/taken", get(taken)).with_state(ingress.client)
+    let wishes = Api::default().workflow(&WISH).signal(&WISH, &AMEND).routes(ingress.clone());
+    Router::new().route("/orders/{id}", put(place)).route("/taken", get(taken)).with_state(ingress.client).merge(wishes)
 }
 
 async fn place(With(client): With<Client>, Path(id): Path<String>) -> Result<String, Problem> {
@@ -71,6 +74,7 @@ enum Command {
 
 pub fn main() -> ExitCode {
     let application = Application::new().workflow(&ORDER, order).handler(&TAKE).effect(&SEND, Courier);
+    let application = application.workflow(&WISH, wish);
     let services =
         ["orders", "stock"].map(|name| tidewater::ServicePlan { name: name.into(), shards: 2, nodes: 0, beside: None });
     let done = match Command::parse() {

@@ -1,10 +1,8 @@
 //! Which part of the shard takes a step, a client's request, or a wait that has ended.
 
-use bytes::Bytes;
-
 use super::Leader;
 use crate::{
-    HandlerId, Micros, Response, ShardRequest, Until,
+    HandlerId, Micros, Response, ShardRequest, StartInput, Until,
     application::StepKind,
     context::Context,
     message::{ClientId, Handoff, LeaderMessage},
@@ -113,7 +111,7 @@ impl Leader {
         &mut self,
         client: ClientId,
         subject: (HandlerId, &str),
-        input: Option<Bytes>,
+        input: Option<StartInput>,
         until: Until,
         context: &mut Context,
     ) {

@@ -59,7 +59,7 @@ impl Workflows {
             executor.hand_on(chain, outcome, context);
         } else if let Some(tier) = self.child_room.admit(chain.trail.tier, purpose, self.live.len(), context) {
             let is_in_doubt = is_listed || chain.trail.is_in_doubt;
-            let start = Start { key, input, parent: asker, tier, is_in_doubt };
+            let start = Start { key, input, body: None, parent: asker, tier, is_in_doubt };
             let run = self.start_run(start, Some(&chain), executor, context);
             self.serve_parent(run, chain, purpose, executor, context);
         }

@@ -1,16 +1,15 @@
 //! Clients that start a workflow, or ask how it stands. Each answer is a settled fact, or waits at the barrier.
 
-use bytes::Bytes;
-
 use super::Workflows;
 use crate::{
-    HandlerId, Response, RunId, ShardRequest, Until,
+    HandlerId, Response, RunId, ShardRequest, StartInput, Until,
     application::KEY_BYTES,
     context::Context,
     message::ClientId,
     shard::executor::{Executor, Then},
     speculation::Tag,
     state_machine::{EndedRun, Ending, Start},
+    value::BodyDigest,
 };
 
 impl Workflows {
@@ -21,7 +20,7 @@ impl Workflows {
         &mut self,
         client: ClientId,
         (workflow, id): (HandlerId, &str),
-        input: Option<Bytes>,
+        input: Option<StartInput>,
         until: Until,
         executor: &mut Executor,
         context: &mut Context,
@@ -37,14 +36,16 @@ impl Workflows {
         }
         let (ended, is_in_doubt) = executor.past_of(&key, &mut context.store);
         match (ended, input) {
-            (Some(ended), Some(input)) if !context.application.is_same_input(workflow, &input, &ended.input) => {
+            (Some(ended), Some(input)) if !is_retry(workflow, &input, &ended.input, ended.body, context) => {
                 context.respond(client, Response::Conflict);
             }
             (Some(EndedRun { ending: Ending { outcome, rollbacks, .. }, .. }), _) => {
                 context.respond(client, Response::Ended { outcome, rollbacks });
             }
-            (None, None) => executor.vouch(client, Response::NotFound, context),
-            (None, Some(input)) => return Some(Start { key, input, parent: None, tier: 0, is_in_doubt }),
+            (None, Some(StartInput { value: Some(input), body })) => {
+                return Some(Start { key, input, body, parent: None, tier: 0, is_in_doubt });
+            }
+            (None, _) => executor.vouch(client, Response::NotFound, context),
         }
         None
     }
@@ -65,7 +66,7 @@ impl Workflows {
         &mut self,
         client: ClientId,
         run: RunId,
-        input: Option<Bytes>,
+        input: Option<StartInput>,
         until: Until,
         executor: &mut Executor,
         context: &mut Context,
@@ -78,7 +79,7 @@ impl Workflows {
                 None => ShardRequest::Look { workflow, id: id.into(), until },
             };
             executor.wait(doubt, false, Then::Ask { client, request }, context);
-        } else if input.is_some_and(|input| !context.application.is_same_input(workflow, &input, &start.input)) {
+        } else if input.is_some_and(|input| !is_retry(workflow, &input, &start.input, start.body, context)) {
             executor.vouch(client, Response::Conflict, context);
         } else {
             self.join(client, run, until, executor, context);
@@ -99,4 +100,10 @@ impl Workflows {
         clients.retain(|(other, since)| *other != client && context.now - *since < timeout);
         clients.push((client, context.now));
     }
+}
+
+/// Whether `sent` may be the request that started a run with this input, from this body.
+fn is_retry(workflow: HandlerId, sent: &StartInput, input: &[u8], body: Option<BodyDigest>, context: &Context) -> bool {
+    (body.is_some() && sent.body == body)
+        || sent.value.as_ref().is_some_and(|value| context.application.is_same_input(workflow, value, input))
 }

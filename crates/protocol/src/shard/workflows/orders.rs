@@ -68,6 +68,11 @@ impl Workflows {
                 }
                 self.occur(id, Occurrence::Signal { name, id: signal_id, value }, executor, context);
             }
+            RunOrder::UnreadableSignal { id } => {
+                if !progress.execution.as_ref().is_some_and(|execution| execution.inbox().has_signal(&id)) {
+                    return refuse("the signal cannot be read");
+                }
+            }
             RunOrder::Cancel if progress.can_be_cancelled() => {
                 self.occur(id, Occurrence::Cancelled { by: None }, executor, context);
             }

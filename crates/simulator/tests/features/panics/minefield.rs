@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_protocol::{Application, Event, Failure, Layout, RunOrder, ShardRequest, Until};
+use tidewater_protocol::{Application, Event, Failure, Layout, RunOrder, ShardRequest, StartInput, Until};
 use tidewater_simulator::{Cluster, Dice, Endings, Promise, Request, Violation, Workload};
 
 use super::{
@@ -99,7 +99,7 @@ impl Workload for Minefield {
 
 /// The same request in other bytes, so that the two inputs have to be read to be compared.
 fn respaced(mut request: Request) -> Request {
-    if let Request::Shard(_, ShardRequest::Start { input, .. }) = &mut request {
+    if let Request::Shard(_, ShardRequest::Start { input: StartInput { value: Some(input), .. }, .. }) = &mut request {
         *input = [input, &b" "[..]].concat().into();
     }
     request

@@ -11,6 +11,10 @@ use axum::{
 };
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+use tidewater_protocol::{
+    RunOrder, StartInput,
+    value::{self, BodyDigest},
+};
 
 use super::Json;
 use crate::{Client, ClientError, Delivery, Handler, Progress, Signal, Unavailable, Until, Workflow, http::Problem};
@@ -51,12 +55,14 @@ pub async fn start<Input: Json, Output: Json>(
     options: Result<Query<WaitOptions>, QueryRejection>,
     body: Body,
 ) -> Answer {
-    let (id, input) = (checked(id?.0)?, parse(body)?);
-    let mut progress = client.start(&workflow, &id, &input, until(options?.wait.unwrap_or(true))).await;
+    let (id, sent) = (checked(id?.0)?, Sent::read::<Input>(body)?);
+    let input = StartInput { value: sent.value.clone().ok(), body: sent.digest };
+    let start = |until| client.send_start(workflow, workflow.start_encoded(client.layout(), &id, input.clone(), until));
+    let mut progress = start(until(options?.wait.unwrap_or(true))).await;
     if is_timeout(&progress) {
-        progress = client.start(&workflow, &id, &input, Until::Accepted).await;
+        progress = start(Until::Accepted).await;
     }
-    Ok(reply(progress?))
+    sent.explain(progress).map(reply)
 }
 
 pub async fn look<Input: Json, Output: Json>(
@@ -90,7 +96,12 @@ pub async fn signal<Input: Json, Output: Json, V: Json>(
     body: Body,
 ) -> Answer {
     let Path((id, signal_id)) = ids?;
-    let delivery = client.signal(&workflow, &checked(id)?, signal, &checked(signal_id)?, &parse(body)?).await?;
+    let (id, signal_id, sent) = (checked(id)?, checked(signal_id)?, Sent::read::<V>(body)?);
+    let order = match sent.value.clone() {
+        Ok(value) => RunOrder::Signal { name: signal.name().into(), id: signal_id, value },
+        Err(_) => RunOrder::UnreadableSignal { id: signal_id },
+    };
+    let delivery = sent.explain(client.deliver(workflow.order(client.layout(), &id, order)).await)?;
     Ok(axum::Json(Receipt { delivery }).into_response())
 }
 
@@ -117,11 +128,32 @@ fn checked(id: String) -> Result<String, Problem> {
     if id.chars().count() <= LONGEST_ID { Ok(id) } else { Err(too_long()) }
 }
 
-/// No body stands for `null`, which is the JSON of `()`.
-fn parse<T: Json>(body: Body) -> Result<T, Problem> {
-    let body = body.map_err(|refusal| Problem::new(refusal.status(), refusal.body_text()))?;
-    serde_json::from_slice(if body.is_empty() { b"null" } else { &body })
-        .map_err(|error| Problem::bad_request(format!("the body is malformed: {error}")))
+/// A request's body. JSON that this build cannot read is not refused yet, since another build may have taken it.
+struct Sent {
+    value: Result<Bytes, Problem>,
+    digest: Option<BodyDigest>,
+}
+
+impl Sent {
+    /// No body stands for `null`, which is the JSON of `()`.
+    fn read<T: Json>(body: Body) -> Result<Sent, Problem> {
+        let body = body.map_err(|refusal| Problem::new(refusal.status(), refusal.body_text()))?;
+        let body: &[u8] = if body.is_empty() { b"null" } else { &body };
+        let value = value::decode::<T>(body).and_then(|value| value::encode(&value));
+        match (value.map_err(|why| Problem::bad_request(format!("the body is malformed: {why}"))), BodyDigest::of(body))
+        {
+            (Err(malformed), None) => Err(malformed),
+            (value, digest) => Ok(Sent { value, digest }),
+        }
+    }
+
+    /// If the cluster refuses a body that could not be read, then it is no retry, and its own fault is the reason.
+    fn explain<T>(self, answer: Result<T, ClientError>) -> Result<T, Problem> {
+        answer.map_err(|error| match self.value {
+            Err(malformed) if !matches!(error, ClientError::Unavailable(_)) => malformed,
+            _ => error.into(),
+        })
+    }
 }
 
 fn reply<Output: Json>(progress: Progress<Output>) -> Response {

@@ -34,6 +34,8 @@ A search found the rest:
   fail. It costs a decoding for each call, which was not measured. Failing at the call instead, as we did, leaves a gap: after a
   failover only `resolve` may speak, and it cannot read the input either, so the run waits for ever.
 - **In a call.** We cannot tell a panic before the request left from one after, so both are unclear, and go to `resolve`.
+  If that keeps panicking, the run waits, and shows as paused with the panic's words. It keeps its place among the effect's
+  open calls until it is mended or killed, as with a dead outside.
 - **After a call.** The step used to fail like any defect, so a workflow could take a charge for a refusal, and try another card.
   The failure is now in doubt too, and says so. Pausing would keep more, but the answer is not logged, and a `record` that
   panics for good would hold its place among the open calls for good.
@@ -60,4 +62,5 @@ Replay meets these again on the next leader, so they can take down a shard, and 
 
 `features/panics` carries a *mine* through every part of the API. The seed picks where it goes off, and a mended build takes
 over in the end. No run without a mine may pause or fail, no call is made twice, and a run that was charged never reports a
-plain failure. The sweep fails unless every place was reached.
+plain failure. The sweep fails unless every place was reached. On the code before the door the sweep aborted, and none of
+the seven stories then written passed.

@@ -2,10 +2,10 @@
 //!
 //! Each has a runtime of its own, so a connection's work stays on one thread, and none is woken to look for work.
 
-use std::{cell::Cell, io, sync::Arc, thread, time::Duration};
+use std::{cell::Cell, io, mem, sync::Arc, thread, time::Duration};
 
 use bytes::Bytes;
-use tidewater_protocol::{Application, Input, OutsideCall, Response, ThreadId};
+use tidewater_protocol::{Application, Failure, Input, OutsideCall, Response, ThreadId};
 use tokio::{
     runtime,
     sync::{mpsc, oneshot},
@@ -106,19 +106,11 @@ async fn work(mut batches: mpsc::UnboundedReceiver<Vec<Job>>, application: Arc<A
             match job {
                 Job::Respond(reply, response) => reply.send(response),
                 Job::CallOutside(owed, call) => {
-                    drop(tokio::spawn(owed.await_from(call.time_limit, answer(application.clone(), call))))
+                    drop(tokio::spawn(owed.await_from(call.time_limit, application.call_outside(call))))
                 }
             }
         }
     }
-}
-
-async fn answer(application: Arc<Application>, call: OutsideCall) -> Option<Bytes> {
-    let (effect, step) = (call.effect, call.step);
-    application.call_outside(call).await.unwrap_or_else(|failure| {
-        tracing::error!("the outcome of `{}` is unclear, in {step:?}: {failure}", application.name_of(effect));
-        None
-    })
 }
 
 /// Posts its answer when dropped, so that a call that is cut short is answered too: as unclear.
@@ -127,22 +119,22 @@ pub struct OwedAnswer {
     thread: ThreadId,
     boot_id: u64,
     ticket: u64,
-    answer: Option<Bytes>,
+    answer: Result<Option<Bytes>, Failure>,
 }
 
 impl OwedAnswer {
     pub fn new(mailboxes: Mailboxes, thread: ThreadId, boot_id: u64, ticket: u64) -> OwedAnswer {
-        OwedAnswer { mailboxes, thread, boot_id, ticket, answer: None }
+        OwedAnswer { mailboxes, thread, boot_id, ticket, answer: Ok(None) }
     }
 
-    async fn await_from(mut self, time_limit: Duration, call: impl Future<Output = Option<Bytes>>) {
-        self.answer = tokio::time::timeout(time_limit, call).await.ok().flatten();
+    async fn await_from(mut self, time_limit: Duration, call: impl Future<Output = Result<Option<Bytes>, Failure>>) {
+        self.answer = tokio::time::timeout(time_limit, call).await.unwrap_or(Ok(None));
     }
 }
 
 impl Drop for OwedAnswer {
     fn drop(&mut self) {
-        let answer = Input::OutsideAnswered { ticket: self.ticket, answer: self.answer.take() };
+        let answer = Input::OutsideAnswered { ticket: self.ticket, answer: mem::replace(&mut self.answer, Ok(None)) };
         self.mailboxes.of(self.thread).post(self.boot_id, [Envelope::Input(answer)]);
     }
 }

@@ -155,7 +155,7 @@ mod tests {
     }
 
     fn answer(ticket: u64) -> [Envelope; 1] {
-        [Envelope::Input(Input::OutsideAnswered { ticket, answer: None })]
+        [Envelope::Input(Input::OutsideAnswered { ticket, answer: Ok(None) })]
     }
 
     #[test]

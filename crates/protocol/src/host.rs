@@ -8,8 +8,8 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 
 use crate::{
-    ChangedRows, Event, HandlerId, Layout, Message, NodeId, Request, Response, RunId, ShardId, StepId, ThreadId,
-    WallTime, health::Health,
+    ChangedRows, Event, Failure, HandlerId, Layout, Message, NodeId, Request, Response, RunId, ShardId, StepId,
+    ThreadId, WallTime, health::Health,
 };
 
 #[derive(Debug)]
@@ -34,8 +34,8 @@ pub enum Input {
     /// How far the wall clock is ahead of the node's own, wrapping around. Unlike a time, that stays true while it waits
     /// for a busy thread. Give it at the start, and again now and then, since the clock may be set.
     WallClock { ahead: WallTime },
-    /// `None` if the outside call's outcome is unclear.
-    OutsideAnswered { ticket: u64, answer: Option<Bytes> },
+    /// Without bytes, the outside call's outcome is unclear. A failure is that of the application's own code.
+    OutsideAnswered { ticket: u64, answer: Result<Option<Bytes>, Failure> },
     /// A later version of the layout. The host must give it ahead of any message from a node that has it, and must
     /// never again boot this node with an earlier one.
     Grow(Arc<Layout>),

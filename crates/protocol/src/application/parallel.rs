@@ -13,24 +13,26 @@ use crate::door::{self, Guarded};
 impl Flow {
     /// Runs both at once, and waits for both.
     pub async fn join<A: IntoFuture, B: IntoFuture>(&self, left: A, right: B) -> (A::Output, B::Output) {
+        let both = future::join(branch(left), branch(right));
         self.begin_wait().await;
-        let (left, right) = future::join(branch(left), branch(right)).await;
+        let (left, right) = both.await;
         (hand_back(left), hand_back(right))
     }
 
     /// Runs all at once, and gives their results in the same order.
     pub async fn join_all<A: IntoFuture>(&self, all: impl IntoIterator<Item = A>) -> Vec<A::Output> {
-        self.begin_wait().await;
         // `future::join_all` polls every member of a short list for each result, and so all of a nest of short lists.
         let branches: FuturesOrdered<_> = all.into_iter().map(branch).collect();
+        self.begin_wait().await;
         branches.collect::<Vec<_>>().await.into_iter().map(hand_back).collect()
     }
 
     /// Runs both at once, until one is done. A losing timer is withdrawn, and a losing child is cancelled. A losing
     /// chain cannot be called back: it runs to its end before the workflow ends, and its undos are owed as usual.
     pub async fn race<A: IntoFuture, B: IntoFuture>(&self, left: A, right: B) -> Either<A::Output, B::Output> {
+        let (left, right) = (pin!(branch(left)), pin!(branch(right)));
         self.begin_wait().await;
-        match future::select(pin!(branch(left)), pin!(branch(right))).await {
+        match future::select(left, right).await {
             Either::Left((winner, _)) => Either::Left(hand_back(winner)),
             Either::Right((winner, _)) => Either::Right(hand_back(winner)),
         }

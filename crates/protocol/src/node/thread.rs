@@ -85,7 +85,7 @@ impl ShardThread {
             Input::Damaged { shard, reason } => context.store.fail(StoreError::Damaged { shard, reason }),
             Input::OutsideAnswered { ticket, answer } => {
                 if let Some(leader) = self.replicas.get_mut(shard_of_ticket(ticket)).and_then(Replica::leader) {
-                    leader.outside_answered(ticket, answer.as_ref(), context);
+                    leader.outside_answered(ticket, answer, context);
                 }
             }
             Input::Grow(layout) => self.grow(layout),

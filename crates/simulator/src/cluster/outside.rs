@@ -46,7 +46,7 @@ impl Cluster {
             held.push(awaited);
         } else if self.dice.chance(self.conditions.outside_trouble) {
             let timeout = self.dice.magnitude(100..=GIVE_UP_AFTER);
-            self.give_after(timeout, boot_id.node, Input::OutsideAnswered { ticket, answer: None });
+            self.give_after(timeout, boot_id.node, Input::OutsideAnswered { ticket, answer: Ok(None) });
             if self.dice.chance(0.7) {
                 let at = self.now + self.dice.magnitude(100..=LATEST_CALL);
                 self.last_late_call = self.last_late_call.max(at);
@@ -66,8 +66,7 @@ impl Cluster {
         };
         if let Some((boot_id, ticket)) = caller {
             let at = self.now + self.dice.within(1..=self.conditions.outside_time);
-            let (at, answer) =
-                if at <= dropped_at { (at, answer.unwrap_or(None)) } else { (dropped_at.max(self.now), None) };
+            let (at, answer) = if at <= dropped_at { (at, answer) } else { (dropped_at.max(self.now), Ok(None)) };
             self.agenda.add(at, Due::Input(boot_id, Input::OutsideAnswered { ticket, answer }));
         }
     }

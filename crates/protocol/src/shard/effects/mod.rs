@@ -15,6 +15,7 @@ use self::rooms::Rooms;
 use super::{
     chain::{listener, next_hop, origin},
     executor::{Executor, Footprint, Then},
+    workflows::report_defect,
 };
 use crate::{
     Action, Failure, MILLISECOND, Micros, Outcome, Output, OutsideCall, OutsideKind, RunId, Slots, StepId,
@@ -47,6 +48,8 @@ struct Call {
     /// When the outside was first called.
     called: Option<Micros>,
     unclear_answers: u32,
+    /// How the application's code failed in the latest attempt. The first is let off, since `resolve` may yet work.
+    defect: Option<Failure>,
     /// When the latest attempt began, and the longest that an earlier one took.
     attempted: Micros,
     longest_attempt: Micros,
@@ -79,6 +82,7 @@ impl Effects {
             since,
             called: None,
             unclear_answers: 0,
+            defect: None,
             attempted: since,
             longest_attempt: 0,
         };
@@ -180,8 +184,8 @@ impl Effects {
         context: &mut Context,
     ) {
         let step = chain.step();
-        if self.open.contains_key(&step) {
-            return;
+        if let Some(call) = self.open.get(&step) {
+            return call.defect.iter().for_each(|defect| report_defect(executor.shard(), &chain, defect, context));
         }
         chain.input = intended;
         chain.trail.announced = false;
@@ -212,12 +216,18 @@ impl Effects {
     /// Gives a clear answer back, as work that is ready to be recorded. Does nothing if the ticket is not this
     /// leader's.
     #[must_use]
-    pub fn outside_answered(&mut self, ticket: u64, answer: Option<&Bytes>, context: &mut Context) -> Option<Then> {
+    pub fn outside_answered(
+        &mut self,
+        ticket: u64,
+        answer: Result<Option<Bytes>, Failure>,
+        context: &mut Context,
+    ) -> Option<Then> {
         let step = self.tickets.remove(&ticket)?;
-        if let Some(answer) = answer {
-            return Some(Then::Record { step, answer: answer.clone() });
+        if let Ok(Some(answer)) = answer {
+            return Some(Then::Record { step, answer });
         }
         let call = self.open.get_mut(&step).expect("a call stays open until its answer is logged");
+        call.defect = answer.err().filter(|_| call.unclear_answers > 0);
         let pause = (20 * MILLISECOND) << call.unclear_answers.min(6);
         call.unclear_answers += 1;
         call.longest_attempt = call.longest_attempt.max(context.now - call.attempted);

@@ -12,7 +12,7 @@ use super::{
     workflows::Workflows,
 };
 use crate::{
-    NodeId, Response, ShardId, ShardRequest, Unavailable,
+    Failure, NodeId, Response, ShardId, ShardRequest, Unavailable,
     context::{Context, Environment},
     message::LeaderMessage,
     speculation::Fate,
@@ -131,7 +131,7 @@ impl Leader {
         self.workflows.learn_cuts(shards, &mut self.executor, context);
     }
 
-    pub fn outside_answered(&mut self, ticket: u64, answer: Option<&Bytes>, context: &mut Context) {
+    pub fn outside_answered(&mut self, ticket: u64, answer: Result<Option<Bytes>, Failure>, context: &mut Context) {
         if let Some(record) = self.effects.outside_answered(ticket, answer, context) {
             self.pass_barrier(record, true, context);
         }

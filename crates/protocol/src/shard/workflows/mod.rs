@@ -34,7 +34,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-pub use self::unsupported::{Unsupported, refuse_unsupported};
+pub use self::unsupported::{Unsupported, refuse_unsupported, report_defect};
 use self::{child_room::ChildRoom, progress::Progress, retention::Retention, slice::Slice};
 use super::{
     admission::{Admission, Place},

@@ -1,4 +1,4 @@
-//! Steps that a shard's build cannot carry out, as happens in the middle of an upgrade.
+//! Steps that a shard's build cannot carry out, as happens in the middle of an upgrade, or if `resolve` panics.
 //!
 //! Such a step has no outcome: another build may have begun it, and the next may finish it. So nothing is logged, and
 //! its workflow shows as paused and goes on sending it.
@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Workflows;
 use crate::{
-    Event, HandlerId, RunId, ShardId,
+    Event, Failure, HandlerId, RunId, ShardId,
     context::Context,
     message::{Handoff, LeaderMessage},
     shard::chain::next_hop,
@@ -20,6 +20,8 @@ pub struct Unsupported {
     position: u32,
     handler: HandlerId,
     pub by: ShardId,
+    /// Of an effect whose outside it cannot ask. Without one, it lacks the step.
+    defect: Option<String>,
 }
 
 /// Why a chain is getting nowhere.
@@ -40,8 +42,16 @@ impl Obstacle {
 }
 
 pub fn refuse_unsupported(by: ShardId, chain: &Handoff, context: &mut Context) {
+    tell_home(by, chain, None, context);
+}
+
+pub fn report_defect(by: ShardId, chain: &Handoff, defect: &Failure, context: &mut Context) {
+    tell_home(by, chain, Some(defect.reason().into()), context);
+}
+
+fn tell_home(by: ShardId, chain: &Handoff, defect: Option<String>, context: &mut Context) {
     let (run, position, handler) = (chain.trail.run, chain.trail.position, next_hop(chain).handler);
-    let refusal = Unsupported { run, position, handler, by };
+    let refusal = Unsupported { run, position, handler, by, defect };
     context.send_to_leader(run.home, LeaderMessage::Unsupported(refusal));
 }
 
@@ -50,7 +60,12 @@ impl Workflows {
         let Some(run) = self.live.get_mut(&refusal.run) else { return };
         let Some(sent) = run.progress.sent.iter_mut().find(|sent| sent.position == refusal.position) else { return };
         let (shard, step) = (&context.layout.shard(refusal.by).name, context.application.name_of(refusal.handler));
-        let why = format!("the build that leads {shard} lacks `{step}`, or has it as another kind of step than began");
+        let why = match refusal.defect {
+            Some(defect) => format!("the build that leads {shard} cannot learn what came of `{step}`: {defect}"),
+            None => {
+                format!("the build that leads {shard} lacks `{step}`, or has it as another kind of step than began")
+            }
+        };
         if sent.obstacle.replace(Box::new(Obstacle { why: why.clone(), was_sent_again: false })).is_none() {
             context.report(Event::Paused { run: refusal.run, id: run.start.id().into(), why });
         }

@@ -69,6 +69,19 @@ fn after_a_panic_in_a_call_the_outside_says_whether_it_arrived() {
 }
 
 #[test]
+fn a_run_whose_call_cannot_be_resolved_shows_why_and_goes_on_once_that_is_mended() {
+    let (mut cluster, bank) = order_mined_at("call's input: resolve");
+    cluster.run_for(10 * SECOND);
+    let state = ORDER.describe(&mut cluster).state;
+    let names_the_cause = |why: &str| why.ends_with("`payment/charge`: panicked: call's input: resolve");
+    assert!(matches!(&state, RunState::Paused { why } if names_the_cause(why)), "{state:?}");
+
+    mend(&mut cluster, &bank);
+    assert_eq!(failure(&mut cluster), None);
+    assert_eq!(bank.account(ORDER.1).calls, 1);
+}
+
+#[test]
 fn an_answer_that_cannot_be_recorded_is_never_taken_for_a_refusal() {
     for place in ["answer: Serialize", "answer: Serialize and Drop", "answer: Deserialize", "answer: record"] {
         let (mut cluster, bank) = order_mined_at(place);

@@ -7,7 +7,6 @@ use hyper::{
     body::{Body, Incoming},
     service::Service,
 };
-use hyper_util::server::graceful::GracefulShutdown;
 use tidewater_protocol::{Message, NodeId};
 use tokio::io::{AsyncRead, AsyncWrite};
 
@@ -50,6 +49,5 @@ where
     S: Service<Request<Incoming>, Response = Response<B>, Error = Infallible, Future: Send> + Send + 'static,
     B: Body<Data: Send, Error: Into<Box<dyn Error + Send + Sync>>> + Send + 'static,
 {
-    let open = GracefulShutdown::new();
-    connection::serve(stream, service, open.watcher()).await;
+    connection::serve(stream, service, None, std::future::pending()).await;
 }

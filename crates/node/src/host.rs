@@ -12,7 +12,7 @@ use std::{
 };
 
 use hyper::{
-    Request, Response,
+    HeaderMap, Request, Response,
     body::{Body, Incoming},
     service::Service,
 };
@@ -25,7 +25,7 @@ use crate::{
     clock::{self, Clock},
     cores::Cores,
     driver::{Driver, Fault},
-    ingress::Ingress,
+    ingress::{Door, Ingress},
     injected_faults,
     mailbox::Mailboxes,
     poller::{self, Poller},
@@ -100,7 +100,13 @@ impl Host {
     }
 
     /// Serves HTTP, if this node is an ingress. `service` is called inside a runtime that will do so.
-    pub fn serve_http<S, B>(&mut self, service: impl FnOnce(Handle) -> S) -> Result<(), StartError>
+    ///
+    /// A connection is a stranger, with a small share of the node, until one of its requests `has_credentials`.
+    pub fn serve_http<S, B>(
+        &mut self,
+        has_credentials: impl Fn(&HeaderMap) -> bool + Send + Sync + 'static,
+        service: impl FnOnce(Handle) -> S,
+    ) -> Result<(), StartError>
     where
         S: Service<Request<Incoming>, Response = Response<B>, Error = Infallible>,
         S: Service<Request<Incoming>, Future: Send> + Clone + Send + 'static,
@@ -111,8 +117,13 @@ impl Host {
         let (most_connections, runtimes) = (self.file_limit / 4 * 3, self.async_side.for_http());
         let first = runtimes[0].clone();
         let _inside = first.enter();
-        let (listener, tls) = (tokio::net::TcpListener::from_std(listener)?, self.config.key.tls.as_ref());
-        self.serving = Some(Ingress::open(listener, runtimes, most_connections, tls, service(self.handle.clone())));
+        let door = Door {
+            tls: self.config.key.tls.clone(),
+            credentials: Arc::new(has_credentials),
+            runtimes,
+            most_connections,
+        };
+        self.serving = Some(Ingress::open(listener, door, service(self.handle.clone()))?);
         Ok(())
     }
 

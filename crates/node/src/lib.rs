@@ -6,7 +6,7 @@
 //! whatever crosses a thread or a socket crosses in batches.
 //!
 //! `host` is the process, `driver` is its main thread, and `shards` is what every shard thread does. `links` reach other
-//! nodes, `ingress` serves HTTP, and each thread has a `mailbox`.
+//! nodes, `ingress` serves HTTP, and each thread has a `mailbox`. Strangers on either port stay in a `lobby`.
 
 mod answers;
 mod applying;
@@ -26,6 +26,7 @@ mod host;
 mod ingress;
 mod injected_faults;
 mod links;
+mod lobby;
 mod mailbox;
 mod poller;
 mod reply;
@@ -34,6 +35,7 @@ mod run_queue;
 mod shape;
 mod shards;
 mod shedding;
+mod short_chains;
 mod socket;
 mod tls;
 mod warming;

@@ -4,7 +4,7 @@ use std::{net::IpAddr, sync::Arc};
 
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
-    client::{Resumption, verify_server_name},
+    client::{Resumption, WebPkiServerVerifier, verify_server_name},
     crypto::{CryptoProvider, ring},
     pki_types::{
         CertificateDer, PrivateKeyDer,
@@ -13,6 +13,8 @@ use rustls::{
     server::{ParsedCertificate, VerifierBuilderError, WebPkiClientVerifier},
     version::TLS13,
 };
+
+use crate::short_chains::{ShortChains, check_length};
 
 #[derive(Debug, thiserror::Error)]
 pub enum TlsError {
@@ -51,18 +53,22 @@ impl Tls {
         if !is_for(&chain[0], address) {
             return Err(TlsError::WrongAddress(address));
         }
+        check_length(&chain[1..])?;
         let mut roots = RootCertStore::empty();
         certificates(authority)?.into_iter().try_for_each(|root| roots.add(root))?;
         let roots = Arc::new(roots);
 
+        let verifier = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
         let mut dialling = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])?
-            .with_root_certificates(roots.clone())
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(ShortChains(verifier)))
             .with_client_auth_cert(chain.clone(), key.clone_key())?;
         let server = || ServerConfig::builder_with_provider(provider.clone()).with_protocol_versions(&[&TLS13]);
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
-        let mut accepting =
-            server()?.with_client_cert_verifier(verifier).with_single_cert(chain.clone(), key.clone_key())?;
+        let mut accepting = server()?
+            .with_client_cert_verifier(Arc::new(ShortChains(verifier)))
+            .with_single_cert(chain.clone(), key.clone_key())?;
         // Links live long, so each may as well show its certificate afresh.
         (dialling.resumption, accepting.send_tls13_tickets) = (Resumption::disabled(), 0);
         let mut ingress = server()?.with_no_client_auth().with_single_cert(chain, key)?;

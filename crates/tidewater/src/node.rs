@@ -88,7 +88,8 @@ pub fn run_node<R: Routes>(
     };
     let mut host = Host::start(config, shape)?;
     let token = Token::new(&secret.operator_token(), &secret.client_token());
-    host.serve_http(|handle| answerer(handle, token, routes))?;
+    let checker = token.clone();
+    host.serve_http(move |headers| checker.caller(headers).is_ok(), |handle| answerer(handle, token, routes))?;
     Err(Error::System(match host.run() {
         // The process keeps its id, so whatever looks after it need not know.
         Departure::Restart => Command::new(program).args(std::env::args_os().skip(1)).exec(),

@@ -105,7 +105,8 @@ impl<'host> Driver<'host> {
             keep_memory_small();
         }
         let addresses = shape.places.iter().map(|place| place.listen).collect();
-        let links = Links::new(config.id, config.key.clone(), addresses, listener, host.poller.registry()?)?;
+        let links =
+            Links::new(config.id, config.key.clone(), addresses, listener, host.poller.registry()?, host.waker())?;
 
         host.mailboxes().open_for(Some(host.boot_id()));
         host.mailboxes().of(ThreadId::MAIN).wake_with(host.boot_id(), host.waker());

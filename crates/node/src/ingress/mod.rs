@@ -1,116 +1,129 @@
 //! Serves HTTP/1.1 and HTTP/2 on one port: over TLS if the node has certificates, and otherwise in plain.
 
 pub mod connection;
+mod guest;
 #[cfg(test)]
 mod tests;
 mod watchdog;
 
-use std::{convert::Infallible, error::Error, sync::Arc, time::Duration};
+use std::{convert::Infallible, error::Error, io, sync::Arc, time::Duration};
 
+pub use guest::Credentials;
+use guest::{Guest, Rationed};
 use hyper::{
     Request, Response,
     body::{Body, Incoming},
     service::Service,
 };
-use hyper_util::server::graceful::GracefulShutdown;
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime,
-    sync::{Semaphore, oneshot},
-    task::JoinHandle,
+    sync::{Semaphore, watch},
     time::timeout,
 };
 use tokio_rustls::TlsAcceptor;
 
-use crate::{Tls, socket};
+use crate::{
+    Tls,
+    lobby::{self, Lobby, Room},
+    socket,
+};
 
 const MOST_CONNECTIONS: usize = 65_536;
+const MOST_STRANGERS: usize = 1_024;
+/// A crowd of honest clients waits in the kernel's queue, and does not turn out those who came just before.
+const GRACE: Duration = Duration::from_secs(2);
 const TLS_HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 
 /// A server that is running.
 pub struct Ingress {
-    close: Option<oneshot::Sender<()>>,
-    serving: JoinHandle<()>,
+    /// The door and each connection have a receiver for as long as they are open.
+    closing: watch::Sender<()>,
+    _lobby: Lobby,
+}
+
+/// Whom an ingress lets in, and where to.
+pub struct Door {
+    pub tls: Option<Tls>,
+    pub credentials: Credentials,
+    /// Connections are dealt out to these, once they have shown credentials.
+    pub runtimes: Vec<runtime::Handle>,
+    /// Any more wait in the kernel's queue.
+    pub most_connections: usize,
 }
 
 impl Ingress {
-    /// Call it inside a runtime. Connections are dealt out to the `runtimes`, and those past `most_connections` wait in
-    /// the kernel's queue.
-    pub fn open<S, B>(
-        listener: TcpListener,
-        runtimes: Vec<runtime::Handle>,
-        most_connections: usize,
-        tls: Option<&Tls>,
-        service: S,
-    ) -> Ingress
+    pub fn open<S, B>(listener: std::net::TcpListener, door: Door, service: S) -> io::Result<Ingress>
     where
         S: Service<Request<Incoming>, Response = Response<B>, Error = Infallible, Future: Send>,
         S: Clone + Send + 'static,
         B: Body<Data: Send, Error: Into<Box<dyn Error + Send + Sync>>> + Send + 'static,
     {
-        let ((close, closed), connections) = (oneshot::channel(), Arc::new(GracefulShutdown::new()));
-        let tls = tls.map(|tls| TlsAcceptor::from(tls.ingress.clone()));
-        let accepting = tokio::spawn(serve(listener, runtimes, most_connections, tls, service, connections.clone()));
-        let serving = tokio::spawn(async move {
-            closed.await.ok();
-            accepting.abort();
-            accepting.await.ok();
-            Arc::into_inner(connections).expect("the task that shared it has ended").shutdown().await;
+        let (lobby, (closing, mut closed)) = (Lobby::start("http-lobby")?, watch::channel(()));
+        let room = Room::new(MOST_STRANGERS.min(door.most_connections.div_ceil(2)));
+        let _inside = lobby.runtime().enter();
+        let accepting = accept_all(TcpListener::from_std(listener)?, door, room.clone(), service, closed.clone());
+        tokio::spawn(async move {
+            let mut spent = Duration::ZERO;
+            tokio::select! {
+                _ = closed.changed() => {}
+                () = room.budget.run(accepting, &mut spent) => {}
+            }
         });
-        Ingress { close: Some(close), serving }
+        drop(_inside);
+        Ok(Ingress { closing, _lobby: lobby })
     }
 
     /// Takes no more connections or requests. Those under way are still answered.
     pub fn close(&mut self) {
-        self.close = None;
+        self.closing.send_replace(());
     }
 
     pub fn is_closed(&self) -> bool {
-        self.serving.is_finished()
+        self.closing.is_closed()
+    }
+}
+
+async fn accept_all<S, B>(listener: TcpListener, door: Door, room: Arc<Room>, service: S, closed: watch::Receiver<()>)
+where
+    S: Service<Request<Incoming>, Response = Response<B>, Error = Infallible, Future: Send> + Clone + Send + 'static,
+    B: Body<Data: Send, Error: Into<Box<dyn Error + Send + Sync>>> + Send + 'static,
+{
+    let files = Arc::new(Semaphore::new(door.most_connections.min(MOST_CONNECTIONS)));
+    let tls = door.tls.map(|tls| TlsAcceptor::from(tls.ingress));
+    for home in door.runtimes.iter().cycle() {
+        let Ok(file) = files.clone().acquire_owned().await else { return };
+        room.wait_for_place(GRACE).await;
+        let (stream, _) = lobby::accept(&listener).await;
+        let guest = Guest::new(room.enter(), door.credentials.clone(), home.clone());
+        let serving = serve(stream, tls.clone(), service.clone(), guest.clone(), closed.clone());
+        guest.spawn(futures_util::FutureExt::map(serving, |()| drop(file)));
     }
 }
 
 async fn serve<S, B>(
-    listener: TcpListener,
-    runtimes: Vec<runtime::Handle>,
-    most_connections: usize,
+    stream: TcpStream,
     tls: Option<TlsAcceptor>,
     service: S,
-    connections: Arc<GracefulShutdown>,
+    guest: Arc<Guest>,
+    mut closed: watch::Receiver<()>,
 ) where
-    S: Service<Request<Incoming>, Response = Response<B>, Error = Infallible, Future: Send> + Clone + Send + 'static,
+    S: Service<Request<Incoming>, Response = Response<B>, Error = Infallible, Future: Send> + Send + 'static,
     B: Body<Data: Send, Error: Into<Box<dyn Error + Send + Sync>>> + Send + 'static,
 {
-    let room = Arc::new(Semaphore::new(most_connections.min(MOST_CONNECTIONS)));
-    let mut runtimes = runtimes.iter().cycle();
-    while let Ok(place) = room.clone().acquire_owned().await {
-        let stream = match listener.accept().await {
-            Ok((stream, _)) => stream,
-            Err(error) => {
-                tracing::warn!("cannot accept a client: {error}");
-                tokio::time::sleep(Duration::from_millis(100)).await;
-                continue;
-            }
+    let Ok(()) = socket::tune_client((&stream).into()) else { return };
+    let closing = async { _ = closed.changed().await };
+    let Some(tls) = tls else {
+        let stream = Rationed::new(stream, |stream| stream, guest.clone());
+        return connection::serve(stream, service, Some(guest), closing).await;
+    };
+    // Boxed, so that a plain connection does not carry the room for it.
+    Box::pin(async move {
+        let Ok(Ok(stream)) = timeout(TLS_HANDSHAKE_TIME, tls.accept(stream)).await else {
+            return tracing::debug!("a client did not complete its TLS handshake");
         };
-        let Ok(stream) = socket::tune_client((&stream).into()).and_then(|()| stream.into_std()) else { continue };
-        let (tls, service, watcher) = (tls.clone(), service.clone(), connections.watcher());
-        runtimes.next().expect("there is a runtime").spawn(async move {
-            // Only now is it registered, with the runtime that serves it.
-            let Ok(stream) = TcpStream::from_std(stream) else { return };
-            match tls {
-                None => connection::serve(stream, service, watcher).await,
-                // Boxed, so that a plain connection does not carry the room for it.
-                Some(tls) => {
-                    Box::pin(async move {
-                        match timeout(TLS_HANDSHAKE_TIME, tls.accept(stream)).await {
-                            Ok(Ok(stream)) => connection::serve(stream, service, watcher).await,
-                            _ => tracing::debug!("a client did not complete its TLS handshake"),
-                        }
-                    })
-                    .await
-                }
-            }
-            drop(place);
-        });
-    }
+        let stream = Rationed::new(stream, |stream| stream.get_mut().0, guest.clone());
+        connection::serve(stream, service, Some(guest), closing).await
+    })
+    .await
 }

@@ -1,9 +1,8 @@
 //! Slow clients, on connections in memory and in virtual time.
 
-use std::{convert::Infallible, time::Duration};
+use std::{convert::Infallible, future::pending, time::Duration};
 
 use hyper::{Request, Response, service::service_fn};
-use hyper_util::server::graceful::GracefulShutdown;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, DuplexStream},
     task::JoinHandle,
@@ -20,12 +19,8 @@ fn connect() -> (DuplexStream, JoinHandle<()>) {
         }
         Ok::<_, Infallible>(Response::new("done".repeat(if request.uri() == "/large" { 10_000 } else { 1 })))
     });
-    let ((client, server), open) = (tokio::io::duplex(1_024), GracefulShutdown::new());
-    let serving = tokio::spawn(async move {
-        connection::serve(server, service, open.watcher()).await;
-        drop(open);
-    });
-    (client, serving)
+    let (client, server) = tokio::io::duplex(1_024);
+    (client, tokio::spawn(connection::serve(server, service, None, pending())))
 }
 
 async fn get(client: &mut DuplexStream, path: &str) -> String {

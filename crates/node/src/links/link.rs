@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::{Buf, BytesMut};
-use mio::net::TcpStream;
+use mio::{Interest, Registry, Token, net::TcpStream};
 use serde::de::DeserializeOwned;
 use tidewater_protocol::{Micros, NodeId, SECOND};
 
@@ -68,6 +68,12 @@ impl Link {
             readable: false,
             ended: false,
         }
+    }
+
+    /// From now on `registry` reports on it, beginning with whatever is ready already.
+    pub fn register(&mut self, now: Micros, registry: &Registry, token: Token) -> io::Result<()> {
+        (self.active_at, self.readable) = (now, false);
+        registry.register(&mut self.stream, token, Interest::READABLE | Interest::WRITABLE)
     }
 
     pub fn is_opening(&self) -> bool {

@@ -8,6 +8,7 @@ pub mod frame;
 pub mod handshake;
 mod link;
 mod peer;
+mod reception;
 mod session;
 #[cfg(test)]
 mod tests;
@@ -17,25 +18,21 @@ use std::{io, net::SocketAddr, sync::Arc};
 use broken::Broken;
 use handshake::{Identity, LayoutVersion};
 use link::{KEPT_BUFFER_BYTES, Link};
-use mio::{
-    Interest, Registry, Token,
-    net::{TcpListener, TcpStream},
-};
+use mio::{Registry, Token};
 use peer::Peer;
+use reception::Reception;
 use serde::{Serialize, de::DeserializeOwned};
 use slab::Slab;
 use tidewater_protocol::{
-    MILLISECOND, Micros, NodeId, SECOND, codec,
+    Micros, NodeId, SECOND, codec,
     message::{BACKLOG_BYTES, MAX_MESSAGE_BYTES},
 };
+use tidewater_storage::Wake;
 
 use crate::{ClusterKey, Counters, Shape, poller::Ready, socket};
 
-const LISTENER: Token = Token(usize::MAX - 1);
 /// One read takes at most this, so that a flood on one link cannot starve the others.
 const READ_BYTES: usize = 512 << 10;
-/// Connections beyond two for each node, which only a stranger would make.
-const SPARE_LINKS: usize = 256;
 
 type LinkId = usize;
 
@@ -51,7 +48,7 @@ pub struct Links<T> {
     /// The frame that brings a peer up to this version of the layout.
     preface: Vec<u8>,
     registry: Registry,
-    listener: TcpListener,
+    reception: Reception<T>,
     links: Slab<Link>,
     peers: Vec<Peer>,
     /// The peers whose outbox holds something, the longest waiting first.
@@ -63,22 +60,25 @@ pub struct Links<T> {
     next_warning: Micros,
 }
 
-impl<T: Serialize + DeserializeOwned> Links<T> {
+impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
+    /// `wake` is called when a peer has dialled in, and must lead to a [`Links::read`].
     pub fn new(
         node: NodeId,
         key: ClusterKey,
         addresses: Arc<[SocketAddr]>,
         listener: std::net::TcpListener,
         registry: Registry,
+        wake: Wake,
     ) -> io::Result<Links<T>> {
-        let mut listener = TcpListener::from_std(listener);
-        registry.register(&mut listener, LISTENER, Interest::READABLE)?;
+        let identity = Identity { node, key, addresses, layout_version: LayoutVersion::default() };
+        let reception = Reception::new(listener, &identity, wake)?;
+        reception.expect(&identity);
         Ok(Links {
             preface: vec![],
-            peers: addresses.iter().map(|_| Peer::default()).collect(),
-            identity: Identity { node, key, addresses, layout_version: LayoutVersion::default() },
+            peers: identity.addresses.iter().map(|_| Peer::default()).collect(),
+            identity,
             registry,
-            listener,
+            reception,
             links: Slab::new(),
             to_write: vec![],
             to_read: vec![],
@@ -94,6 +94,7 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
         self.identity.addresses = shape.places.iter().map(|place| place.listen).collect();
         self.peers.resize_with(self.identity.addresses.len(), Peer::default);
         self.identity.layout_version = LayoutVersion::of(&shape.layout);
+        self.reception.expect(&self.identity);
         self.preface.clear();
         assert!(frame::append(preface, &mut self.preface), "the largest layout fits a frame");
     }
@@ -101,10 +102,11 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
     /// Serves the sockets that are ready, and fills the empty `heard` with what came of it.
     pub fn read(&mut self, now: Micros, ready: &[Ready], counters: &mut Counters, heard: &mut Vec<Heard<T>>) {
         for &ready in ready {
-            match ready.token {
-                LISTENER => self.accept(now),
-                Token(id) => self.note(now, id, ready),
-            }
+            self.note(now, ready.token.0, ready);
+        }
+        while let Some((link, frames)) = self.reception.next_arrival() {
+            counters.messages_received += frames.len() as u64;
+            self.welcome(now, link, frames);
         }
         let mut to_read = std::mem::take(&mut self.to_read);
         to_read.retain(|&id| self.read_link(now, id, counters));
@@ -224,8 +226,12 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
 
     fn dial(&mut self, now: Micros, node: NodeId) {
         let (source, index) = (self.identity.address_of(self.identity.node).ip(), usize::from(node.0));
-        match socket::dial(source, self.identity.address_of(node)).and_then(|stream| self.add(now, stream, Some(node)))
-        {
+        let address = self.identity.address_of(node);
+        let dialled = socket::dial(source, address).and_then(|stream| {
+            socket::tune_link((&stream).into())?;
+            self.add(now, Link::new(stream, &self.identity, Some((node, address.ip())), now))
+        });
+        match dialled {
             Ok(id) => self.peers[index].dialling = Some(id),
             Err(error) => {
                 let why = Broken::from(error);
@@ -239,29 +245,19 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
         }
     }
 
-    fn accept(&mut self, now: Micros) {
-        loop {
-            let accepted = match self.listener.accept() {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
-                Ok(_) if self.links.len() >= 2 * self.peers.len() + SPARE_LINKS => continue,
-                accepted => accepted.and_then(|(stream, _)| self.add(now, stream, None)),
-            };
-            if let Err(error) = accepted {
-                if self.may_warn(now) {
-                    tracing::warn!("cannot accept a link: {error}");
-                }
-                // Those still in the queue will not be announced again.
-                self.next_sweep = self.next_sweep.min(now + 20 * MILLISECOND);
-                return;
-            }
+    /// Takes over a link that a peer has dialled, and on which it has proved itself.
+    fn welcome(&mut self, now: Micros, link: Link, frames: Vec<T>) {
+        let node = link.peer.expect("the handshake has named the peer");
+        self.heard.extend(frames.into_iter().map(|frame| Heard::From(node, frame)));
+        match self.add(now, link) {
+            Ok(id) => self.peers[usize::from(node.0)].opened(now, id, node <= self.identity.node),
+            Err(error) if self.may_warn(now) => tracing::warn!("cannot accept a link: {error}"),
+            Err(_) => {}
         }
     }
 
-    fn add(&mut self, now: Micros, mut stream: TcpStream, dialled: Option<NodeId>) -> io::Result<LinkId> {
-        socket::tune_link((&stream).into())?;
-        self.registry.register(&mut stream, Token(self.links.vacant_key()), Interest::READABLE | Interest::WRITABLE)?;
-        let dialled = dialled.map(|node| (node, self.identity.address_of(node).ip()));
-        let link = Link::new(stream, &self.identity, dialled, now);
+    fn add(&mut self, now: Micros, mut link: Link) -> io::Result<LinkId> {
+        link.register(now, &self.registry, Token(self.links.vacant_key()))?;
         self.next_sweep = self.next_sweep.min(link.deadline());
         Ok(self.links.insert(link))
     }
@@ -288,7 +284,6 @@ impl<T: Serialize + DeserializeOwned> Links<T> {
             }
         }
         self.next_sweep = self.links.iter().map(|(_, link)| link.deadline()).min().unwrap_or(Micros::MAX);
-        self.accept(now);
     }
 
     fn say_goodbye(&mut self, now: Micros, node: NodeId, id: LinkId) {

@@ -39,7 +39,7 @@ fn assert_bob_never_hears(mut ends: [End; 2]) {
     let is_over = |end: &End| end.counters.open_links == 0;
     run_until(&mut ends, |[ann, bob]| !bob.heard.is_empty() || (is_over(ann) && is_over(bob)));
     assert_eq!(ends[1].heard, []);
-    assert!(ends[1].counters.bytes_received > 0);
+    assert!(ends[0].counters.bytes_received > 0);
 }
 
 #[test]

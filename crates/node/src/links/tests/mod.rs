@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 
-use tidewater_protocol::{Growth, Layout};
+use tidewater_protocol::{Growth, Layout, MILLISECOND};
 
 use super::{
     link::{IDLE_AFTER, TIMEOUT},
@@ -32,7 +32,9 @@ struct End {
 impl End {
     fn new(node: NodeId, key: ClusterKey, addresses: Arc<[SocketAddr]>, listener: TcpListener) -> End {
         let poller = Poller::new().unwrap();
-        let links = Links::new(node, key, addresses, listener, poller.registry().unwrap()).unwrap();
+        let notifier = poller.notifier();
+        let wake = Arc::new(move || notifier.notify());
+        let links = Links::new(node, key, addresses, listener, poller.registry().unwrap(), wake).unwrap();
         End { poller, links, counters: Counters::default(), heard: vec![], now: 0 }
     }
 
@@ -50,7 +52,7 @@ impl End {
     }
 
     fn address(&self) -> SocketAddr {
-        self.links.listener.local_addr().unwrap()
+        self.links.identity.address_of(self.links.identity.node)
     }
 }
 
@@ -218,7 +220,7 @@ fn another_cluster_and_a_wrong_secret_are_both_refused() {
         ends[1].turn();
         run_until(&mut ends, |ends| ends.iter().all(|end| end.counters.open_links == 0));
         assert_eq!(ends[0].heard, []);
-        assert!(ends[0].counters.bytes_received > 0);
+        assert!(ends[1].counters.bytes_received > 0);
     }
 }
 

@@ -1,0 +1,156 @@
+//! A client's connection on its way from the lobby to a thread that serves HTTP.
+//!
+//! Only hyper can find a token among the bytes, so hyper serves the connection from the start. At the first request with
+//! a valid token, the connection's future, its streams' futures and its socket all move, with their state as it is.
+
+use std::{
+    io::{self, IoSlice},
+    pin::Pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
+    task::{Context, Poll, ready},
+};
+
+use hyper::{HeaderMap, Request, Version};
+use socket2::SockRef;
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    net::TcpStream,
+    runtime,
+};
+
+use crate::lobby::{SLICE_BYTES, Visit};
+
+/// There is no telling how much of what an HTTP/2 connection has sent is still in memory, so all of it counts. One that
+/// has sent this much without a token is asked to reconnect, well before it would be turned out.
+const RECONNECT_AFTER_BYTES: usize = 4 << 10;
+
+/// Whether a request's headers prove who sent it.
+pub type Credentials = Arc<dyn Fn(&HeaderMap) -> bool + Send + Sync>;
+
+pub struct Guest {
+    visit: Visit,
+    credentials: Credentials,
+    /// Where it goes once it has proved itself.
+    home: runtime::Handle,
+    received: AtomicUsize,
+    /// That has one request at a time, so its place alone bounds its memory.
+    is_http1: AtomicBool,
+    should_reconnect: AtomicBool,
+}
+
+impl Guest {
+    pub fn new(visit: Visit, credentials: Credentials, home: runtime::Handle) -> Arc<Guest> {
+        let (received, is_http1, should_reconnect) = Default::default();
+        Arc::new(Guest { visit, credentials, home, received, is_http1, should_reconnect })
+    }
+
+    /// Runs the connection, or one of its streams, wherever the guest belongs.
+    pub fn spawn(self: &Arc<Self>, work: impl Future<Output = ()> + Send + 'static) {
+        if self.visit.is_proved() {
+            self.home.spawn(work);
+            return;
+        }
+        let (guest, mut work) = (self.clone(), Box::pin(work));
+        tokio::spawn(async move {
+            if guest.visit.run(&mut work).await.is_none() && guest.visit.is_proved() {
+                guest.home.spawn(work);
+            }
+        });
+    }
+
+    pub fn examine<B>(&self, request: &Request<B>) {
+        if self.visit.is_proved() {
+        } else if (self.credentials)(request.headers()) {
+            self.visit.prove();
+        } else if request.version() < Version::HTTP_2 {
+            self.is_http1.store(true, Relaxed);
+            self.visit.hold(0);
+        } else if self.received.load(Relaxed) > RECONNECT_AFTER_BYTES {
+            self.should_reconnect.store(true, Relaxed);
+        }
+    }
+
+    pub fn should_reconnect(&self) -> bool {
+        self.should_reconnect.load(Relaxed)
+    }
+
+    fn count(&self, bytes: usize) {
+        if !self.is_http1.load(Relaxed) {
+            self.visit.hold(self.received.fetch_add(bytes, Relaxed) + bytes);
+        }
+    }
+}
+
+/// A guest's stream. In the lobby it gives one slice a turn, so that hyper comes to the first request, and its token,
+/// before it has taken in a thousand more.
+pub struct Rationed<Stream> {
+    stream: Stream,
+    socket: fn(&mut Stream) -> &mut TcpStream,
+    /// Until the socket has moved.
+    guest: Option<Arc<Guest>>,
+    read_this_turn: usize,
+}
+
+impl<Stream: Unpin> Rationed<Stream> {
+    pub fn new(stream: Stream, socket: fn(&mut Stream) -> &mut TcpStream, guest: Arc<Guest>) -> Rationed<Stream> {
+        Rationed { stream, socket, guest: Some(guest), read_this_turn: 0 }
+    }
+
+    fn stream(&mut self) -> io::Result<Pin<&mut Stream>> {
+        if let Some(guest) = self.guest.take_if(|guest| guest.visit.is_proved()) {
+            // A socket reports to the runtime in which it was made.
+            let (socket, _inside) = ((self.socket)(&mut self.stream), guest.home.enter());
+            *socket = TcpStream::from_std(SockRef::from(&*socket).try_clone()?.into())?;
+        }
+        Ok(Pin::new(&mut self.stream))
+    }
+}
+
+impl<Stream: AsyncRead + Unpin> AsyncRead for Rationed<Stream> {
+    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        if self.guest.is_none() {
+            return Pin::new(&mut self.stream).poll_read(context, buffer);
+        }
+        let left = SLICE_BYTES - std::mem::take(&mut self.read_this_turn);
+        if left == 0 {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        let mut slice = ReadBuf::new(buffer.initialize_unfilled_to(left.min(buffer.remaining())));
+        ready!(self.stream()?.poll_read(context, &mut slice))?;
+        let count = slice.filled().len();
+        buffer.advance(count);
+        self.read_this_turn = SLICE_BYTES - left + count;
+        self.guest.iter().for_each(|guest| guest.count(count));
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<Stream: AsyncWrite + Unpin> AsyncWrite for Rationed<Stream> {
+    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.stream()?.poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        all: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        self.stream()?.poll_write_vectored(context, all)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        self.stream()?.poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        self.stream()?.poll_shutdown(context)
+    }
+}

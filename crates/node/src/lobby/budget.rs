@@ -1,0 +1,67 @@
+//! A share of one core, for which futures take turns.
+
+use std::{future::poll_fn, pin::pin, task::Poll, time::Duration};
+
+use nix::time::ClockId;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
+
+/// It takes this many seconds to earn one of CPU time.
+pub const PRICE: u32 = 10;
+/// What can be saved up: enough for a full room of honest handshakes, all begun before the first ends.
+pub const BURST: Duration = Duration::from_secs(1);
+
+pub struct Budget {
+    /// First come, first served, and only the first waits for the clock.
+    turn: tokio::sync::Mutex<()>,
+    /// When all that has been spent will have been earned again.
+    full_at: Mutex<Instant>,
+}
+
+impl Budget {
+    pub fn new() -> Budget {
+        Budget { turn: Default::default(), full_at: Mutex::new(Instant::now()) }
+    }
+
+    /// Polls `work` only while there is time left, and adds what that takes to `spent`.
+    pub async fn run<F: Future>(&self, work: F, spent: &mut Duration) -> F::Output {
+        let mut work = pin!(work);
+        loop {
+            let turn = self.turn.lock().await;
+            let full_at = *self.full_at.lock();
+            if full_at > Instant::now() + BURST * PRICE {
+                sleep_until(full_at - BURST * PRICE).await;
+            }
+            let began = cpu_time();
+            let polled = poll_fn(|context| Poll::Ready(work.as_mut().poll(context))).await;
+            *spent += self.charge(cpu_time() - began);
+            drop(turn);
+            match polled {
+                Poll::Ready(output) => return output,
+                Poll::Pending => until_woken().await,
+            }
+        }
+    }
+
+    pub fn refund(&self, time: Duration) {
+        let mut full_at = self.full_at.lock();
+        *full_at = full_at.checked_sub(time * PRICE).unwrap_or_else(Instant::now);
+    }
+
+    fn charge(&self, time: Duration) -> Duration {
+        let mut full_at = self.full_at.lock();
+        *full_at = Instant::now().max(*full_at) + time * PRICE;
+        time
+    }
+}
+
+/// Not the wall's, or a busy host would use up the budget.
+pub fn cpu_time() -> Duration {
+    ClockId::CLOCK_THREAD_CPUTIME_ID.now().expect("every thread has a clock").into()
+}
+
+/// The work has been given this task's waker already.
+async fn until_woken() {
+    let mut has_waited = false;
+    poll_fn(|_| if std::mem::replace(&mut has_waited, true) { Poll::Ready(()) } else { Poll::Pending }).await
+}

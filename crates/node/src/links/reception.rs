@@ -132,7 +132,7 @@ impl<T: DeserializeOwned + Send + 'static> Desk<T> {
         let file = stream.as_raw_fd();
         let mut link = Link::new(mio::net::TcpStream::from_std(stream), &identity, None, 0);
         // SAFETY: the link keeps the socket open, and this is declared after it, so is dropped before it.
-        let socket = unsafe { AsyncFd::register(file) }?;
+        let socket = unsafe { AsyncFd::register(file) }.map_err(io::Error::from)?;
         let (mut scratch, mut frames) = (vec![0; SLICE_BYTES], vec![]);
         while link.is_opening() {
             link.write_unsent()?;

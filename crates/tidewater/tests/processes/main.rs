@@ -8,6 +8,7 @@ mod mistakes;
 mod reshaping;
 mod retries;
 mod shop;
+mod strangers;
 mod watching;
 
 use std::process::ExitCode;
@@ -64,6 +65,7 @@ fn main() -> ExitCode {
         reshaping::a_rolling_restart_under_load_brings_every_node_onto_the_new_build,
         reshaping::a_machine_that_slept_through_the_growth_catches_up_with_its_old_cluster_file,
         retries::an_unchanged_request_joins_though_its_default_is_the_time_or_the_next_build_cannot_read_it,
+        strangers::floods_on_both_ports_move_no_leader_take_little_memory_and_keep_no_restarted_node_out,
         watching::one_ingress_gives_the_metrics_of_every_node_but_only_to_the_operator,
         watching::an_ingress_without_a_quorum_is_alive_but_not_ready,
         watching::logs_can_be_json,

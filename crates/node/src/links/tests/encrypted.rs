@@ -1,6 +1,7 @@
 //! Links under mutual TLS.
 
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
 
 use super::*;
 use crate::Tls;
@@ -98,4 +99,26 @@ fn a_node_that_growth_added_is_held_to_its_certificate_too() {
     let mut ends = newcomer_and_bob("127.0.0.1");
     ends[0].say(BOB, "hello");
     run_until(&mut ends, |[_, bob]| bob.heard == [from(NodeId(2), "hello")]);
+}
+
+#[test]
+fn a_long_chain_is_refused_at_either_end_even_if_a_path_through_it_is_good() {
+    let ours = Authority::new();
+    let with_chain_of = |intermediates| {
+        let private = KeyPair::generate().unwrap();
+        let own = CertificateParams::new(["127.0.0.1".into()]).unwrap().signed_by(&private, &ours.0).unwrap();
+        let chain = [vec![own.der().clone()], vec![Authority::new().0.der().clone(); intermediates]].concat();
+        let shown = CertifiedKey::from_der(chain, private.serialize_der().try_into().unwrap(), &crate::cryptography());
+        let (shown, mut key) = (Arc::new(SingleCertAndKey::from(shown.unwrap())), ours.member());
+        let tls = key.tls.as_mut().unwrap();
+        Arc::make_mut(&mut tls.dialling).client_auth_cert_resolver = shown.clone();
+        Arc::make_mut(&mut tls.accepting).cert_resolver = shown;
+        key
+    };
+    assert_never_heard(with_chain_of(5), ours.member());
+    assert_never_heard(ours.member(), with_chain_of(5));
+
+    let mut ends = pair(with_chain_of(4), with_chain_of(4));
+    ends[0].say(BOB, "hello");
+    run_until(&mut ends, |[_, bob]| bob.heard == [from(ANN, "hello")]);
 }

@@ -1,6 +1,7 @@
 //! Links over real loopback sockets. Time is told to them, so no test waits for a timeout.
 
 mod encrypted;
+mod strangers;
 
 use std::{
     io::{Read, Write},

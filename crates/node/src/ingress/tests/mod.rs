@@ -1,5 +1,7 @@
 //! Slow clients, on connections in memory and in virtual time.
 
+mod strangers;
+
 use std::{convert::Infallible, future::pending, time::Duration};
 
 use hyper::{Request, Response, service::service_fn};

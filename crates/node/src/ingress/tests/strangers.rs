@@ -1,0 +1,154 @@
+//! Strangers and honest clients at a whole ingress, over loopback.
+
+use std::{
+    io::{Read, Write},
+    net::{SocketAddr, TcpStream},
+    sync::Arc,
+    thread,
+};
+
+use super::*;
+use crate::{
+    ingress::{Door, Ingress},
+    lobby::Lobby,
+    socket,
+};
+
+const PLACES: usize = 8;
+const DATA: u8 = 0;
+const GOAWAY: u8 = 7;
+
+/// It answers each request with the name of the thread that served it.
+struct Server {
+    address: SocketAddr,
+    _running: (Ingress, Lobby),
+}
+
+impl Server {
+    fn start(most_connections: usize) -> Server {
+        let (listener, home) = (socket::listen(([127, 0, 0, 1], 0).into()).unwrap(), Lobby::start("home").unwrap());
+        let credentials = Arc::new(|headers: &hyper::HeaderMap| headers.contains_key("token"));
+        let door = Door { tls: None, credentials, runtimes: vec![home.runtime().clone()], most_connections };
+        let service = service_fn(async |_| {
+            sleep(Duration::from_millis(1)).await;
+            Ok::<_, Infallible>(Response::new(thread::current().name().unwrap().to_owned()))
+        });
+        Server {
+            address: listener.local_addr().unwrap(),
+            _running: (Ingress::open(listener, door, service).unwrap(), home),
+        }
+    }
+
+    fn send(&self, bytes: &[u8]) -> TcpStream {
+        let mut stream = TcpStream::connect(self.address).unwrap();
+        stream.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+        stream.write_all(bytes).ok();
+        stream
+    }
+}
+
+fn http1(has_token: bool) -> Vec<u8> {
+    format!("GET / HTTP/1.1\r\n{}\r\n", if has_token { "token: 1\r\n" } else { "" }).into()
+}
+
+fn http1_answer(stream: &mut TcpStream) -> String {
+    let mut reply = [0; 1_024];
+    let length = stream.read(&mut reply).unwrap();
+    String::from_utf8_lossy(&reply[..length]).rsplit('\n').next().unwrap().into()
+}
+
+fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+    [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+}
+
+fn preface(window: u32) -> Vec<u8> {
+    let settings = [&[0, 4][..], &window.to_be_bytes()].concat();
+    [&b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..], &frame(4, 0, 0, &settings)].concat()
+}
+
+fn http2(numbers: std::ops::Range<u32>, has_token: bool) -> Vec<u8> {
+    let headers = [&b"\x82\x86\x84"[..], if has_token { b"\x00\x05token\x011" } else { b"" }].concat();
+    numbers.flat_map(|number| frame(1, 5, 2 * number + 1, &headers)).collect()
+}
+
+/// The payload of the next frame of this kind.
+fn next(kind: u8, stream: &mut TcpStream) -> Vec<u8> {
+    loop {
+        let mut head = [0; 9];
+        stream.read_exact(&mut head).unwrap();
+        let mut payload = vec![0; u32::from_be_bytes([0, head[0], head[1], head[2]]) as usize];
+        stream.read_exact(&mut payload).unwrap();
+        if head[3] == kind {
+            return payload;
+        }
+    }
+}
+
+fn is_hung_up_on(stream: &mut TcpStream) -> bool {
+    !stream.read_to_end(&mut vec![]).is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
+}
+
+#[test]
+fn a_connection_stays_in_the_lobby_until_its_first_token_and_then_leaves_for_good() {
+    let server = Server::start(2 * PLACES);
+    let (mut first, mut second) = (server.send(b""), server.send(&preface(1 << 16)));
+    for (number, (has_token, thread)) in (0..).zip([(false, "http-lobby"), (true, "home"), (false, "home")]) {
+        first.write_all(&http1(has_token)).unwrap();
+        assert_eq!(http1_answer(&mut first), thread);
+        second.write_all(&http2(number..number + 1, has_token)).unwrap();
+        assert_eq!(next(DATA, &mut second), thread.as_bytes());
+    }
+}
+
+#[test]
+fn a_crowd_of_honest_clients_with_a_thousand_streams_each_is_served_in_full() {
+    let server = Server::start(2 * PLACES);
+    let first_flight = [preface(1 << 16), http2(0..1_000, true)].concat();
+    let crowd: Vec<_> = (0..10 * PLACES).map(|_| server.send(&first_flight)).collect();
+    for mut client in crowd {
+        (0..1_000).for_each(|_| assert_eq!(next(DATA, &mut client), b"home"));
+    }
+}
+
+#[test]
+fn strangers_who_hold_every_place_keep_nobody_out_and_turn_out_no_client() {
+    let server = Server::start(2 * PLACES);
+    let mut regular = server.send(&http1(true));
+    assert_eq!(http1_answer(&mut regular), "home");
+    let mut strangers: Vec<_> = (0..2 * PLACES).map(|_| server.send(&preface(0))).collect();
+
+    assert_eq!(http1_answer(&mut server.send(&http1(false))), "http-lobby");
+    assert!(strangers[..PLACES].iter_mut().all(is_hung_up_on));
+    regular.write_all(&http1(true)).unwrap();
+    assert_eq!(http1_answer(&mut regular), "home");
+}
+
+#[test]
+fn requests_with_a_closed_window_are_cut_off_once_they_fill_the_room() {
+    let server = Server::start(2 * PLACES);
+    let mut probe = server.send(&[preface(1 << 16), http2(0..1, false)].concat());
+    next(DATA, &mut probe);
+    let unread = [preface(0), http2(0..8_000, false)].concat();
+    let mut strangers: Vec<_> = (0..PLACES - 1).map(|_| server.send(&unread)).collect();
+    for stranger in &mut strangers {
+        stranger.set_read_timeout(Some(Duration::from_secs(3))).unwrap();
+    }
+    let kept = strangers.iter_mut().map(is_hung_up_on).filter(|is_gone| !is_gone).count();
+    assert!(kept <= 2, "{kept} connections of 96 KB are still there");
+
+    probe.write_all(&http2(1..2, false)).unwrap();
+    assert_eq!(next(DATA, &mut probe), b"http-lobby");
+}
+
+#[test]
+fn a_probe_that_never_has_a_token_is_never_cut_off_in_the_middle_of_a_request() {
+    let server = Server::start(2 * PLACES);
+    let (mut first, padding) = (server.send(b""), "z".repeat(8 << 10));
+    for _ in 0..100 {
+        first.write_all(format!("GET / HTTP/1.1\r\ncookie: {padding}\r\n\r\n").as_bytes()).unwrap();
+        assert_eq!(http1_answer(&mut first), "http-lobby");
+    }
+
+    let mut second = server.send(&[preface(1 << 16), http2(0..400, false)].concat());
+    assert_eq!(next(GOAWAY, &mut second)[4..], [0; 4], "it is asked to reconnect, with no error");
+}

@@ -4,6 +4,7 @@
 //! a valid token, the connection's future, its streams' futures and its socket all move, with their state as it is.
 
 use std::{
+    future::poll_fn,
     io::{self, IoSlice},
     pin::Pin,
     sync::{
@@ -36,6 +37,8 @@ pub struct Guest {
     /// Where it goes once it has proved itself.
     home: runtime::Handle,
     received: AtomicUsize,
+    /// What may still be read in this turn.
+    ration: AtomicUsize,
     /// That has one request at a time, so its place alone bounds its memory.
     is_http1: AtomicBool,
     should_reconnect: AtomicBool,
@@ -43,8 +46,8 @@ pub struct Guest {
 
 impl Guest {
     pub fn new(visit: Visit, credentials: Credentials, home: runtime::Handle) -> Arc<Guest> {
-        let (received, is_http1, should_reconnect) = Default::default();
-        Arc::new(Guest { visit, credentials, home, received, is_http1, should_reconnect })
+        let (received, ration, is_http1, should_reconnect) = Default::default();
+        Arc::new(Guest { visit, credentials, home, received, ration, is_http1, should_reconnect })
     }
 
     /// Runs the connection, or one of its streams, wherever the guest belongs.
@@ -55,7 +58,11 @@ impl Guest {
         }
         let (guest, mut work) = (self.clone(), Box::pin(work));
         tokio::spawn(async move {
-            if guest.visit.run(&mut work).await.is_none() && guest.visit.is_proved() {
+            let turns = poll_fn(|context| {
+                guest.ration.store(SLICE_BYTES, Relaxed);
+                work.as_mut().poll(context)
+            });
+            if guest.visit.run(turns).await.is_none() && guest.visit.is_proved() {
                 guest.home.spawn(work);
             }
         });
@@ -78,6 +85,7 @@ impl Guest {
     }
 
     fn count(&self, bytes: usize) {
+        self.ration.fetch_sub(bytes, Relaxed);
         if !self.is_http1.load(Relaxed) {
             self.visit.hold(self.received.fetch_add(bytes, Relaxed) + bytes);
         }
@@ -91,12 +99,11 @@ pub struct Rationed<Stream> {
     socket: fn(&mut Stream) -> &mut TcpStream,
     /// Until the socket has moved.
     guest: Option<Arc<Guest>>,
-    read_this_turn: usize,
 }
 
 impl<Stream: Unpin> Rationed<Stream> {
     pub fn new(stream: Stream, socket: fn(&mut Stream) -> &mut TcpStream, guest: Arc<Guest>) -> Rationed<Stream> {
-        Rationed { stream, socket, guest: Some(guest), read_this_turn: 0 }
+        Rationed { stream, socket, guest: Some(guest) }
     }
 
     fn stream(&mut self) -> io::Result<Pin<&mut Stream>> {
@@ -111,10 +118,10 @@ impl<Stream: Unpin> Rationed<Stream> {
 
 impl<Stream: AsyncRead + Unpin> AsyncRead for Rationed<Stream> {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        if self.guest.is_none() {
-            return Pin::new(&mut self.stream).poll_read(context, buffer);
-        }
-        let left = SLICE_BYTES - std::mem::take(&mut self.read_this_turn);
+        let Some(stranger) = self.guest.as_ref().filter(|guest| !guest.visit.is_proved()) else {
+            return self.stream()?.poll_read(context, buffer);
+        };
+        let left = stranger.ration.load(Relaxed);
         if left == 0 {
             context.waker().wake_by_ref();
             return Poll::Pending;
@@ -123,7 +130,6 @@ impl<Stream: AsyncRead + Unpin> AsyncRead for Rationed<Stream> {
         ready!(self.stream()?.poll_read(context, &mut slice))?;
         let count = slice.filled().len();
         buffer.advance(count);
-        self.read_this_turn = SLICE_BYTES - left + count;
         self.guest.iter().for_each(|guest| guest.count(count));
         Poll::Ready(Ok(()))
     }

@@ -100,12 +100,14 @@ impl<T: DeserializeOwned + Send + 'static> Reception<T> {
 }
 
 impl<T: DeserializeOwned + Send + 'static> Desk<T> {
-    /// It never waits for a place, because a peer may be next in the kernel's queue.
+    /// It never waits for a room's places or time, because a peer may be next in the kernel's queue.
     async fn accept_all(self: Arc<Self>, listener: TcpListener) {
         loop {
             let (stream, from) = lobby::accept(&listener).await;
-            let visit = self.machines.lock().get(&from).unwrap_or(&self.elsewhere).enter();
-            tokio::spawn(self.clone().receive(stream, from, visit));
+            let room = self.machines.lock().get(&from).unwrap_or(&self.elsewhere).clone();
+            if room.budget.spent_until().is_none() {
+                tokio::spawn(self.clone().receive(stream, from, room.enter()));
+            }
         }
     }
 

@@ -1,6 +1,6 @@
 //! A share of one core, for which futures take turns.
 
-use std::{future::poll_fn, pin::pin, task::Poll, time::Duration};
+use std::{cell::Cell, future::poll_fn, pin::pin, task::Poll, time::Duration};
 
 use nix::time::ClockId;
 use parking_lot::Mutex;
@@ -10,6 +10,12 @@ use tokio::time::{Instant, sleep_until};
 pub const PRICE: u32 = 10;
 /// What can be saved up: enough for a full room of honest handshakes, all begun before the first ends.
 pub const BURST: Duration = Duration::from_secs(1);
+
+thread_local! {
+    /// The thread's CPU time at the end of the last turn. What passes between turns, such as closing sockets, is charged
+    /// to the next.
+    static CHARGED_UNTIL: Cell<Duration> = Cell::new(cpu_time());
+}
 
 pub struct Budget {
     /// First come, first served, and only the first waits for the clock.
@@ -28,19 +34,26 @@ impl Budget {
         let mut work = pin!(work);
         loop {
             let turn = self.turn.lock().await;
-            let full_at = *self.full_at.lock();
-            if full_at > Instant::now() + BURST * PRICE {
-                sleep_until(full_at - BURST * PRICE).await;
+            // Whoever was turned out in the last turn gives its memory back before anyone takes more.
+            tokio::task::yield_now().await;
+            if let Some(until) = self.spent_until() {
+                sleep_until(until).await;
             }
-            let began = cpu_time();
+            let began = CHARGED_UNTIL.get();
             let polled = poll_fn(|context| Poll::Ready(work.as_mut().poll(context))).await;
-            *spent += self.charge(cpu_time() - began);
+            CHARGED_UNTIL.set(cpu_time());
+            *spent += self.charge(CHARGED_UNTIL.get() - began);
             drop(turn);
             match polled {
                 Poll::Ready(output) => return output,
                 Poll::Pending => until_woken().await,
             }
         }
+    }
+
+    /// If no time is left, when there will be some.
+    pub fn spent_until(&self) -> Option<Instant> {
+        self.full_at.lock().checked_sub(BURST * PRICE).filter(|&until| until > Instant::now())
     }
 
     pub fn refund(&self, time: Duration) {

@@ -16,6 +16,8 @@ use std::{
 };
 
 pub use budget::Budget;
+#[cfg(test)]
+pub use room::ROOM_BYTES;
 pub use room::{Room, Visit};
 use tokio::{
     net::{TcpListener, TcpStream},

@@ -3,24 +3,30 @@
 use std::{
     io::{Read, Write},
     net::{SocketAddr, TcpStream},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     thread,
 };
 
 use super::*;
 use crate::{
     ingress::{Door, Ingress},
-    lobby::Lobby,
+    lobby::{Lobby, ROOM_BYTES, SLICE_BYTES},
     socket,
 };
 
 const PLACES: usize = 8;
 const DATA: u8 = 0;
+const PING: u8 = 6;
 const GOAWAY: u8 = 7;
 
 /// It answers each request with the name of the thread that served it.
 struct Server {
     address: SocketAddr,
+    /// The most requests that it has ever had in hand.
+    peak: Arc<AtomicUsize>,
     _running: (Ingress, Lobby),
 }
 
@@ -29,11 +35,19 @@ impl Server {
         let (listener, home) = (socket::listen(([127, 0, 0, 1], 0).into()).unwrap(), Lobby::start("home").unwrap());
         let credentials = Arc::new(|headers: &hyper::HeaderMap| headers.contains_key("token"));
         let door = Door { tls: None, credentials, runtimes: vec![home.runtime().clone()], most_connections };
-        let service = service_fn(async |_| {
-            sleep(Duration::from_millis(1)).await;
-            Ok::<_, Infallible>(Response::new(thread::current().name().unwrap().to_owned()))
+        let peak = Arc::new(AtomicUsize::new(0));
+        let (highest, in_hand) = (peak.clone(), Arc::new(()));
+        let service = service_fn(move |_| {
+            highest.fetch_max(Arc::strong_count(&in_hand), Relaxed);
+            let in_hand = in_hand.clone();
+            async move {
+                sleep(Duration::from_millis(1)).await;
+                drop(in_hand);
+                Ok::<_, Infallible>(Response::new(thread::current().name().unwrap().to_owned()))
+            }
         });
         Server {
+            peak,
             address: listener.local_addr().unwrap(),
             _running: (Ingress::open(listener, door, service).unwrap(), home),
         }
@@ -138,6 +152,19 @@ fn requests_with_a_closed_window_are_cut_off_once_they_fill_the_room() {
 
     probe.write_all(&http2(1..2, false)).unwrap();
     assert_eq!(next(DATA, &mut probe), b"http-lobby");
+}
+
+#[test]
+fn many_strangers_at_once_get_no_more_requests_in_than_one_room_holds() {
+    let (server, unread) = (Server::start(200), http2(0..5_000, false));
+    let mut strangers: Vec<_> =
+        (0..100).map(|_| server.send(&[preface(0), frame(PING, 0, 0, &[0; 8])].concat())).collect();
+    strangers.iter_mut().for_each(|stranger| _ = next(PING, stranger));
+    strangers.iter_mut().for_each(|stranger| _ = stranger.write_all(&unread));
+    assert_eq!(http1_answer(&mut server.send(&http1(true))), "home");
+
+    let (peak, request_bytes) = (server.peak.load(Relaxed), http2(0..1, false).len());
+    assert!(peak < (ROOM_BYTES + 2 * SLICE_BYTES) / request_bytes, "it had {peak} requests in hand");
 }
 
 #[test]

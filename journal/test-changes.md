@@ -372,3 +372,10 @@ These went with [receipts](receipts.md). Nobody but their author has read them y
 | Skylark's `one_machine_stays_down_and_a_second_replicas_process_restarts` is ignored | **The system fails it.** It is kept as written, and `bench faults` keeps its limit of 2 s. |
 | The simulator has one kind of kill, and no longer demands the mark `vote kept through a restart` | It demands `disk that missed a boot`. A replica that stops as diverged fails any run. |
 | The model's three flaws of receipts, its large search of them, the break `receipt-for-an-older-log` and the receipt's unit tests are gone | They tested deleted code. Receipts are now themselves a flaw, which the model refutes. |
+
+## Refused links are no longer counted by the node that refuses them
+
+`assert_never_heard` and `another_cluster_and_a_wrong_secret_are_both_refused`, in the links' tests, showed that the two ends
+had really met by the listener's count of bytes received. A stranger's bytes now [stay in the lobby](security.md#strangers),
+so they ask for the dialler's count, which needs an answer from the listener. That nothing is heard is demanded as before.
+Nobody else has read this yet.

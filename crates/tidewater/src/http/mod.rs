@@ -4,6 +4,9 @@
 //! and `/v1/shards/…` itself, and the routes for watching a cluster that `docs/operating.md` lists. Every other
 //! request goes to the application's [`Routes`], which must check the [`Token`] themselves. An [`Api`] makes such routes
 //! for chosen workflows.
+//!
+//! Connections that have never shown a token share a tenth of a core, and may be closed to make room for others. So a
+//! route that needs no token suits a health check or a static file, and not real traffic.
 
 mod api;
 mod deadline;

@@ -111,7 +111,8 @@ async fn serve<S, B>(
     S: Service<Request<Incoming>, Response = Response<B>, Error = Infallible, Future: Send> + Send + 'static,
     B: Body<Data: Send, Error: Into<Box<dyn Error + Send + Sync>>> + Send + 'static,
 {
-    let Ok(()) = socket::tune_client((&stream).into()) else { return };
+    // One that was reset while it waited has no peer, though its greeting can still be read, and would be answered.
+    let Ok(_) = socket::tune_client((&stream).into()).and_then(|()| stream.peer_addr()) else { return };
     let closing = async { _ = closed.changed().await };
     let Some(tls) = tls else {
         let stream = Rationed::new(stream, |stream| stream, guest.clone());

@@ -48,7 +48,7 @@ fn resident_megabytes(node: &NodeInfo) -> u64 {
 fn leaders(info: &ClusterInfo) -> Vec<(Option<String>, u64)> {
     eventually("every shard has caught up", || {
         let ClusterReport { shards, .. } = serde_json::from_str(&ask(info, "GET", "/v1/cluster")).unwrap();
-        shards.into_iter().map(|shard| shard.caught_up.then(|| (shard.leader, shard.incarnation.into()))).collect()
+        shards.into_iter().map(|shard| shard.caught_up.then_some((shard.leader, shard.incarnation))).collect()
     })
 }
 

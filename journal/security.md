@@ -71,6 +71,50 @@ that tell the two apart, nor a client that stops reading. Instead each connectio
 minute and hangs up if nothing was written and no request awaits its answer. That costs a request a few atomic
 operations, and a long poll is safe however long it takes. The price is a coarse limit of 60 to 120 s.
 
+## Strangers
+
+With no credentials, one chain of certificates froze a node's main thread for 12 s, and 11 MiB of HTTP/2 requests took 4 GiB.
+A limit for each attack would have left its neighbours. So there is one rule: until a connection has proved itself, it
+stays on a thread of its own port's, in a room with fixed places, bytes and CPU time ([the limits](../docs/security.md#strangers)).
+
+- **A budget, not a low priority.** A niced thread bounds nothing on an idle host, and would starve honest handshakes on a busy one.
+  Time is refunded on proof, so honest clients never use the budget up.
+- **The connection moves as it is.** Finding the token before hyper sees the bytes would take a second HPACK decoder. So
+  hyper's future is moved to its runtime, and the socket is registered anew. A proved connection pays a few loads and one `Arc` for each stream.
+- **Rooms by address, for links.** In one queue with a flood, a peer would wait longer than its handshake may take.
+- **Chains needed a limit of their own,** since no budget can interrupt one call. It covers the end that dials too, whose
+  handshake is still on the main thread.
+
+Three machines with TLS on six cores, the stranger and the clients on one each, at a load average of 34 to 80 from builds,
+so the times are rough. One run of each. Eight clients pay at an ingress that is not attacked, except in the fifth row.
+An idle node has 30 MiB. Afterwards no node died, and the leaders stayed at seven a node.
+
+| attack | before | after |
+|---|---|---|
+| a crafted chain at two nodes | frozen for 12 and 14 s, no leaders, every checkout refused | refused in 0.05 s; no checkout refused |
+| ClientHellos at every port for links | 14 shards without a leader; 7 checkouts in the first 4 s | 543 in 4 s, none refused |
+| the same at one node | it lost all its leaders | none refused |
+| bare connections at those ports | none refused | none refused |
+| ClientHellos at every ingress | 237 of 301 refused in the first 4 s | none refused; the slowest took 1.2 s |
+| HTTP/2 resets, requests, continuations | peaks of 338, 664 and 39 MiB | 88, 157 and 38 MiB |
+| requests with a closed window | aborted at 4 GiB | 155 MiB |
+| repeated headers | 1,672 MiB after 24 s, and rising | 52 MiB; the stranger gave up when it was cut off |
+| holding every connection | `/healthz` timed out, with 1,533 files open | it answered, with 790 to 814, also when the stranger kept reconnecting |
+
+With two processes replaying ClientHellos at all three nodes, a killed node had caught up at the first look, a second later, three times of
+three. Each lobby took about 23% of a core.
+
+**What went wrong on the way.**
+
+- The first lobby still reached 523 MiB. hyper reads again after each stream that it accepts, so a limit for each read was no limit for a turn.
+  And those who were turned out kept their memory until all the others had read.
+- It took about 40% of a core, where 20% was meant, because closing sockets fell between turns and was charged to nobody.
+- After a flood of ClientHellos the ingress took no new client for many seconds: it was answering those of connections that had long been reset.
+
+**Not mended.** A flood whose connections stay open keeps new clients of that ingress waiting. And a crowd of more than 1,024 that takes over 2 s to
+send its first requests looks like a flood. One slow client that opened 500 or 1,000 TLS connections at once lost none. Of 3,000 it lost 1,976,
+against 1,320 to the handshake's time limit before.
+
 ## Fuzzing
 
 libFuzzer, inputs of up to 2 KiB, with overflow checks on. Seeds come from running a tiny cluster, so they follow the

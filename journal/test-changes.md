@@ -320,7 +320,7 @@ a receipt while the leader is dead. Nobody else has read the change to the sweep
 
 ## Values became JSON
 
-These followed [the change of what a value is](values.md). Nobody else has read them yet.
+These followed [the change of what a value is](values.md). [A second reader](#a-second-reader-on-values-and-inputs) has judged them.
 
 | change | why |
 |---|---|
@@ -342,16 +342,34 @@ other place had been reached by a single seed, the sweep also went from seeds 0.
 Then values became JSON, and an input that cannot be read came to [differ from nothing](../docs/values.md#the-same-input). Seed 56
 and others failed, since the workload sent such a run another input, and the checker demands a conflict. The checker is unchanged.
 Those runs are now sent their own input in other bytes, which must join, and a story demands the join of another input, and
-the conflict once the build is mended. Nobody else has read either change yet.
+the conflict once the build is mended. [A second reader](#a-second-reader-on-values-and-inputs) has judged both.
 
 ## Replay compares inputs
 
-These followed [that change](upgrades.md#inputs). Nobody else has read them yet.
+These followed [that change](upgrades.md#inputs).
 
 | change | why |
 |---|---|
 | The replayed parent in `features/values.rs` gives its child a set in a new order, and no longer a new number | Another input now pauses the parent, by rule, and `features/inputs.rs` demands that. The three stories demand what they did. |
 | `seeds/releases.rs` has two more parts, which swap their payees | They add to the workload, so its seeds have moved. The audit is the same. |
+
+### A second reader on values and inputs
+
+From the diffs of `0887ad9`, `3f695d7`, `3f2a378` and `fe6b44d`, and the minefield's workload. Nothing was eased without cause, so nothing was restored.
+
+| change | verdict |
+|---|---|
+| The two stories' conflicts, and the unit tests of order and of a new field | **Looser, as the rule is.** Each still demands a conflict, and a unit test demands the new join. `[payer, payee]` now joins `[payee, payer]`. |
+| NaN, compound keys, `Some(None)` and the depth | **As strict.** Each demands its refusal by its words. |
+| No number is read as `Endless` | **Looser.** Such a read now never returns, and no test shows it. A body could reach it only if that were an input's type. |
+| `value::same` in the checkers | **Looser, with cause.** A replay writes its sets afresh, and lineage has no types. A list permuted on its way is left to the applications' audits. |
+| The second reading of each value, by `ciborium`, is gone (not listed above) | **Obsolete** with our encoder. A test pins the JSON. |
+| The minefield's seeds, and its retries in other bytes | **As strict.** It has more seeds, and a story demands the conflict that the sweep no longer sends. |
+| The sweep of splits passes again because its seeds moved | **Unchanged, and fragile.** The new story stages the case, but the sweep's demand is met by luck. |
+| The simulated outside drops an answer at its time limit (not listed above) | **Stricter.** It is what a node does, and draws no more dice. |
+| The replayed parent gives a set | **As strict as it can now be.** An input that a replay accepts would join anyway, so these stories no longer show that a parent's own child is found without comparing. |
+| Two more parts in `seeds/releases.rs`; a flattened set in the cart | **Stricter.** |
+| The checker of replies takes a start without a value for another input (not listed above) | **As strict** for every start that has one. |
 
 ## Short turns
 

@@ -55,6 +55,19 @@ An idempotency key had a hash of the input's bytes, so a `HashMap` changed it ac
 effect's id. The step alone would not do, since a restored run may make another call there. The digest is logged with the intent, so a
 new build cannot change the key of a call that is under way.
 
+### What an attack found
+
+Each of these failed a test before it was mended.
+
+| hole | mend |
+|---|---|
+| `serde_json::Value` rounds integers of 128 bits. Two payees with neighbouring numbers were one, to a replay, a key and a retry. | Comparisons use a tree that keeps each number's digits. |
+| A batch of over 31 pairs left no experiment for any pair, so payer and payee could swap. | A replay has both values, and also asks about just those arrays whose order differs. |
+| With over 32 empty entries, all were taken for defaults. Two maps of forty accounts to zero agreed, and a new `None` in each of twenty lines changed a key. | One experiment serves a field in all the items of a list. A large object is taken for a map, and a replay compares empty entries too. |
+| An effect that made over 1 MiB of its answer failed as if the outside had not acted. | It is in doubt, as after a defect. |
+
+A digest has only one value to look at, so it still misses the order of the inner lists of a large input. The costs below are from before these mends.
+
 ## Retiring a patch
 
 Journaling the same mark as `patched` was the first idea. Then the line could never be deleted, since the last build pauses

@@ -27,6 +27,7 @@ enum Kind {
     InDoubt,
     Killed,
     DefectAfterCall,
+    OverLimitAfterCall,
 }
 
 impl Failure {
@@ -68,12 +69,12 @@ impl Failure {
 
     /// Whether a value was too large, or a run did more than one run may.
     pub fn is_over_limit(&self) -> bool {
-        self.kind == Kind::OverLimit
+        matches!(self.kind, Kind::OverLimit | Kind::OverLimitAfterCall)
     }
 
-    /// Whether an effect's outside may have acted all the same: the effect gave up, or its answer met a defect.
+    /// Whether an effect's outside may have acted all the same: the effect gave up, or its answer could not be recorded.
     pub fn is_in_doubt(&self) -> bool {
-        matches!(self.kind, Kind::InDoubt | Kind::DefectAfterCall)
+        matches!(self.kind, Kind::InDoubt | Kind::DefectAfterCall | Kind::OverLimitAfterCall)
     }
 
     /// Whether an operator killed the workflow, or a child of it. The reason says what was left behind.
@@ -104,11 +105,13 @@ impl Failure {
 
     /// Too late to say that the step did not happen.
     pub(crate) fn after_call(self) -> Failure {
-        if self.kind != Kind::Defect {
-            return self;
-        }
+        let kind = match self.kind {
+            Kind::Defect => Kind::DefectAfterCall,
+            Kind::OverLimit => Kind::OverLimitAfterCall,
+            _ => return self,
+        };
         let reason = format!("the outside has answered, and may have acted, but that cannot be recorded: {self}");
-        Failure { kind: Kind::DefectAfterCall, ..Failure::new(reason) }
+        Failure { kind, ..Failure::new(reason) }
     }
 
     pub(crate) fn keeps_writes(&self) -> bool {

@@ -1,11 +1,9 @@
 //! Whether two inputs may be the same. A run's id is its key, so any doubt counts in favour.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Value, read, write};
+use super::{Value, json::Json, read, write};
 use crate::codec;
 
 /// Names the JSON that a client sent, before any type has read it. So it is the same under every build, whatever that
@@ -16,52 +14,25 @@ pub struct BodyDigest(u64);
 impl BodyDigest {
     /// `None` if it is not JSON.
     pub fn of(body: &[u8]) -> Option<BodyDigest> {
-        Unordered::parse(body).map(|json| BodyDigest(xxh3_64(&codec::encode(&json))))
+        unordered(body).map(|json| BodyDigest(xxh3_64(&codec::encode(&json))))
     }
 }
 
-/// JSON without order. That of an array goes too, since nothing tells a list from a set.
-#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize)]
-enum Unordered {
-    Scalar(String),
-    Array(Vec<Unordered>),
-    Object(BTreeMap<String, Unordered>),
-}
-
-impl Unordered {
-    fn parse(text: &[u8]) -> Option<Unordered> {
-        read(text).ok().map(Unordered::of)
-    }
-
-    fn of(json: serde_json::Value) -> Unordered {
-        match json {
-            serde_json::Value::Array(items) => {
-                let mut items: Vec<_> = items.into_iter().map(Unordered::of).collect();
-                items.sort_unstable();
-                Unordered::Array(items)
-            }
-            serde_json::Value::Object(fields) => {
-                Unordered::Object(fields.into_iter().map(|(name, field)| (name, Unordered::of(field))).collect())
-            }
-            scalar => Unordered::Scalar(scalar.to_string()),
-        }
-    }
-
-    fn fields(&self) -> Option<&BTreeMap<String, Unordered>> {
-        if let Unordered::Object(fields) = self { Some(fields) } else { None }
-    }
+/// The order of an array goes too, since nothing tells a list from a set.
+fn unordered(text: &[u8]) -> Option<Json> {
+    Json::parse(text).map(Json::sorted)
 }
 
 /// Whether two encoded values differ at most in the order of their objects and arrays.
 pub fn same(left: &[u8], right: &[u8]) -> bool {
-    left == right || Unordered::parse(left).is_some_and(|left| Some(left) == Unordered::parse(right))
+    left == right || unordered(left).is_some_and(|left| Some(left) == unordered(right))
 }
 
 /// Whether both may have come from one request. Either may have been written by a build in which `T` was another type.
 pub(crate) fn same_as<T: Value>(left: &[u8], right: &[u8]) -> bool {
     let readings = |text| {
         let again = write(&read::<T>(text).ok()?).ok()?;
-        Some([Unordered::parse(text)?, Unordered::parse(&again)?])
+        Some([unordered(text)?, unordered(&again)?])
     };
     left == right
         || readings(left)
@@ -71,12 +42,12 @@ pub(crate) fn same_as<T: Value>(left: &[u8], right: &[u8]) -> bool {
 
 /// Each side is a part of an input as it was written, and as this build writes it again. If those two differ then
 /// another build wrote it, and what that one dropped or changed is not known. Its fields may still tell.
-fn surely_differ([left, left_again]: [&Unordered; 2], [right, right_again]: [&Unordered; 2]) -> bool {
+fn surely_differ([left, left_again]: [&Json; 2], [right, right_again]: [&Json; 2]) -> bool {
     if left == left_again && right == right_again {
         return left != right;
     }
-    left.fields().into_iter().flat_map(BTreeMap::keys).any(|name| {
-        match [left, left_again, right, right_again].map(|part| part.fields()?.get(name)) {
+    left.entries().keys().any(|name| {
+        match [left, left_again, right, right_again].map(|part| part.entries().get(name)) {
             [Some(left), Some(left_again), Some(right), Some(right_again)] => {
                 surely_differ([left, left_again], [right, right_again])
             }

@@ -4,6 +4,7 @@
 //! `docs/values.md` has the rules, and `journal/values.md` the reasons.
 
 mod compare;
+mod json;
 mod meaning;
 mod survey;
 #[cfg(test)]

@@ -9,6 +9,9 @@ use serde::{
 use serde_json::{Error, Result};
 use smallvec::SmallVec;
 
+/// `serde_json::Value` reads an object with this key as the JSON that its string holds.
+const RESERVED_KEY: &str = "$serde_json::private::RawValue";
+
 /// In arrays and objects. `serde_json` reads 127, and a reply puts a few around the value.
 pub(super) const DEEPEST: usize = 100;
 
@@ -286,6 +289,9 @@ implement! {
                 Some('[' | '{' | 'n') => return refuse(format_args!("JSON has no key like {text}; use a list of pairs")),
                 _ => self.survey.doubt(Doubt::Key).map(|_| text)?,
             };
+            if name == RESERVED_KEY {
+                return refuse(format_args!("`serde_json` reserves the key {name:?}"));
+            }
             self.survey.keys.push(Cow::Owned(name));
             Ok(())
         }

@@ -26,6 +26,10 @@ enum Way {
     AsAPair,
     /// So much has been sent before that the journal keeps only a digest.
     AfterLargeInputs,
+    /// The payees' numbers differ only in the last of 128 bits.
+    ByWideNumber,
+    /// As a pair, among forty that are the same in both calls.
+    InABatch,
 }
 
 static PAYROLL: Workflow<Way, ()> = Workflow::new("office", "payroll");
@@ -33,6 +37,8 @@ static WAGE: Workflow<Vec<String>, ()> = Workflow::new("bank", "wage");
 static LOOK_UP: Handler<Vec<String>, Vec<String>> = Handler::new("bank", "look-up", |_, names| Ok(names));
 static FILE: Handler<String, ()> = Handler::new("office", "file", |_, _| Ok(()));
 static PAY: Effect<Vec<String>, (), ()> = Effect::new("bank", "pay", |_, _, ()| Ok(()));
+static WIRE: Effect<u128, (), ()> = Effect::new("bank", "wire", |_, _, ()| Ok(()));
+static CLEAR: Effect<Vec<Vec<String>>, (), ()> = Effect::new("bank", "clear", |_, _, ()| Ok(()));
 static GO: Signal<()> = Signal::new("go");
 const BANK: ShardId = ShardId(2);
 
@@ -70,6 +76,11 @@ async fn payroll<const IS_SORTED: bool>(flow: Flow, way: Way) -> Result<(), Fail
             }
             Way::ThroughAChild => flow.child(&WAGE, &turn.to_string(), &payee).await?,
             Way::AsAPair | Way::AfterLargeInputs => flow.call(&PAY, "", &pair).await?,
+            Way::ByWideNumber => flow.call(&WIRE, "", &(u128::MAX - u128::from(payees[turn] == "ada"))).await?,
+            Way::InABatch => {
+                let batch = [vec![vec!["bank".into(), "state".into()]; 40], vec![pair]].concat();
+                flow.call(&CLEAR, "", &batch).await?
+            }
         }
         flow.signal(&GO).await?;
     }
@@ -78,6 +89,7 @@ async fn payroll<const IS_SORTED: bool>(flow: Flow, way: Way) -> Result<(), Fail
 
 fn build<const IS_SORTED: bool>(bank: &Bank) -> Application {
     let application = Application::new().workflow(&PAYROLL, payroll::<IS_SORTED>).handler(&FILE).handler(&LOOK_UP);
+    let application = application.effect(&WIRE, bank.clone()).effect(&CLEAR, bank.clone());
     application.workflow(&WAGE, |flow, payee| flow.call(&PAY, "", &payee).into_future()).effect(&PAY, bank.clone())
 }
 
@@ -119,6 +131,30 @@ fn swapping_two_calls_pauses_the_run_however_their_inputs_reach_the_outside() {
         swap_payees(way, false);
         swap_payees(way, true);
     }
+}
+
+#[test]
+fn swapping_two_payees_whose_numbers_no_float_can_tell_apart_pauses_the_run() {
+    swap_payees(Way::ByWideNumber, false);
+}
+
+#[test]
+fn swapping_payer_and_payee_in_one_line_of_a_batch_pauses_the_run() {
+    swap_payees(Way::InABatch, false);
+}
+
+#[test]
+fn an_effect_that_makes_too_much_of_its_answer_says_that_the_outside_may_have_acted() {
+    static BILL: Workflow<(), String> = Workflow::new("office", "bill");
+    static CHARGE: Effect<(), (), String> = Effect::new("bank", "charge", |_, (), ()| Ok("x".repeat(2 << 20)));
+    let bank = Bank::default();
+    let application = Application::new().workflow(&BILL, |flow, ()| flow.call(&CHARGE, "", &()).into_future());
+    let mut cluster = stage::start(application.effect(&CHARGE, bank.clone()), Settings::default());
+    let run = Role(BILL, "may");
+    run.start(&mut cluster, &());
+    let failure = run.result(&mut cluster).unwrap_err();
+    assert_eq!(bank.0.lock().unwrap().len(), 1);
+    assert!(failure.is_over_limit() && failure.is_in_doubt(), "{failure:?}");
 }
 
 #[test]

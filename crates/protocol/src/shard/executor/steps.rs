@@ -59,7 +59,7 @@ impl Executor {
         let written: usize = footprint.writes.iter().map(Write::size).sum();
         let returned = outcome.as_ref().map_or(0, |output| output.len());
         if let Err(failure) = check_size("what the step writes and returns", written + returned) {
-            outcome = Err(failure);
+            outcome = Err(if application.is_effect(handler) { failure.after_call() } else { failure });
             footprint.transcript.iter_mut().for_each(|transcript| transcript.outcome = outcome.clone());
         }
         if outcome.as_ref().is_err_and(|failure| !failure.keeps_writes()) {

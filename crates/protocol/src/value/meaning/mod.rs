@@ -3,18 +3,22 @@
 //! JSON does not say whether an array is a list or a set, nor whether an entry could be left out. The type does, by what
 //! it reads back from a changed copy: a set drops a repeated member, and a default returns when it is taken away.
 
+mod order;
+
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use serde_json::Value as Json;
 use xxhash_rust::xxh3::xxh3_64_with_seed as hash;
 
-use super::{Value, decode, encode};
+use super::{Value, decode, encode, json::Json};
 use crate::door::{self, Guarded};
 
 /// Each probe reads a whole copy, so a large value gets fewer. What is not probed is taken for a set, or a default.
 const MOST_PROBES: usize = 32;
 const PROBED_LEAVES: usize = 20_000;
+
+/// An object with more entries is taken for a map, whose keys count whatever they hold.
+const MOST_FIELDS: usize = 32;
 
 /// A type, erased. It gives a value as this build would write it, unless it cannot read it.
 #[derive(Clone, Copy, Debug)]
@@ -27,7 +31,7 @@ impl Reader {
 
     /// The same for any order of maps and sets, and with or without fields that are at an empty default.
     pub fn digest(self, value: &[u8]) -> u64 {
-        match self.read(value).or_else(|| parse(value)) {
+        match self.read(value).or_else(|| Json::parse(value)) {
             Some(value) => self.digest_of(&value),
             None => hash(value, 0),
         }
@@ -38,7 +42,8 @@ impl Reader {
         if earlier == now {
             return true;
         }
-        let (Some(written), Some(mut earlier), Some(mut now)) = (parse(earlier), self.read(earlier), self.read(now))
+        let (Some(written), Some(mut earlier), Some(mut now)) =
+            (Json::parse(earlier), self.read(earlier), self.read(now))
         else {
             return self.digest(earlier) == self.digest(now);
         };
@@ -46,14 +51,16 @@ impl Reader {
         // If a field has also gone, the new one may be the same by another name.
         if had.is_subset(&has) {
             let gained = &has - &had;
-            remove_fields(&mut earlier, 0, &gained);
-            remove_fields(&mut now, 0, &gained);
+            remove_fields(&mut earlier, 0, &|path, _| gained.contains(&path));
+            remove_fields(&mut now, 0, &|path, _| gained.contains(&path));
         }
-        earlier == now || self.digest_of(&earlier) == self.digest_of(&now)
+        earlier == now
+            || (self.digest_of(&earlier) == self.digest_of(&now)
+                && order::only_sets_differ(&self.prober(&earlier), &now))
     }
 
     fn read(self, value: &[u8]) -> Option<Json> {
-        parse(&self.0(value)?)
+        Json::parse(&self.0(value)?)
     }
 
     /// Only the length can be compared, since a set comes back in any order.
@@ -61,10 +68,14 @@ impl Reader {
         Some(self.0(value.to_string().as_bytes())?.len())
     }
 
-    fn digest_of(self, whole: &Json) -> u64 {
+    fn prober(self, whole: &Json) -> Prober<'_> {
         let probes = (PROBED_LEAVES / filled_leaves(whole).max(1)).clamp(2, MOST_PROBES);
-        let (length, probes_blanks) = (self.length_read_back(whole), blank_entries(whole) <= probes);
-        Digester { reader: self, whole, length, probes_blanks }.digest(whole, &|whole| whole, probes)
+        Prober { reader: self, whole, length: self.length_read_back(whole), probes }
+    }
+
+    fn digest_of(self, whole: &Json) -> u64 {
+        let prober = self.prober(whole);
+        Digester { prober: &prober, defaults: prober.defaults() }.digest(whole, &|whole| whole, 0, prober.probes)
     }
 }
 
@@ -72,44 +83,53 @@ impl Reader {
 type Place<'a> = &'a dyn Fn(&mut Json) -> &mut Json;
 
 struct Digester<'a> {
-    reader: Reader,
-    whole: &'a Json,
-    length: Option<usize>,
-    probes_blanks: bool,
+    prober: &'a Prober<'a>,
+    defaults: Option<BTreeSet<u64>>,
 }
 
 impl Digester<'_> {
     /// Parts share the `probes` equally, so that which are probed does not depend on their order.
-    fn digest(&self, part: &Json, place: Place, probes: usize) -> u64 {
+    fn digest(&self, part: &Json, place: Place, path: u64, probes: usize) -> u64 {
         match part {
             Json::Array(items) => {
                 let needs_probe = items.len() > 1 && probes > 0;
-                let is_list = needs_probe && !self.is_set(place);
+                let is_list = needs_probe && !self.prober.is_set(place);
                 let each = share(probes - usize::from(needs_probe), items.iter());
                 let digests = items.iter().enumerate().map(|(index, item)| {
-                    let digest = self.digest(item, &|whole| &mut place(whole)[index], each);
+                    let digest = self.digest(item, &|whole| &mut place(whole).items_mut()[index], path, each);
                     hash(&digest.to_le_bytes(), if is_list { 1 + index as u64 } else { 0 })
                 });
                 digests.fold(1, u64::wrapping_add)
             }
             Json::Object(entries) => {
                 let each = share(probes, entries.values());
-                let kept = entries.iter().filter(|(key, value)| !is_blank(value) || !self.is_default(place, key));
-                let digests = kept.map(|(key, value)| {
-                    hash(key.as_bytes(), self.digest(value, &|whole| &mut place(whole)[key], each))
+                let digests = entries.iter().filter_map(|(key, value)| {
+                    let path = hash(key.as_bytes(), path);
+                    let is_default =
+                        self.defaults.as_ref().map_or(entries.len() <= MOST_FIELDS, |it| it.contains(&path));
+                    (!is_default || !is_blank(value)).then(|| {
+                        hash(key.as_bytes(), self.digest(value, &|whole| place(whole).entry_mut(key), path, each))
+                    })
                 });
                 digests.fold(2, u64::wrapping_add)
             }
             // An integer stays the same when its type becomes a float.
-            Json::Number(number) => hash(number.to_string().trim_end_matches(".0").as_bytes(), 3),
-            Json::String(text) => hash(text.as_bytes(), 4),
-            Json::Bool(truth) => 5 + u64::from(*truth),
-            Json::Null => 7,
+            Json::Scalar(text) => hash(text.trim_end_matches(".0").as_bytes(), 3),
         }
     }
+}
 
+/// Asks a type about one value.
+struct Prober<'a> {
+    reader: Reader,
+    whole: &'a Json,
+    length: Option<usize>,
+    probes: usize,
+}
+
+impl Prober<'_> {
     fn is_set(&self, array: Place) -> bool {
-        let after = |change: fn(&mut Vec<Json>)| self.probe(|whole| array(whole).as_array_mut().map(change));
+        let after = |change: fn(&mut Vec<Json>)| self.probe(|whole| change(array(whole).items_mut()));
         match after(|items| items.push(items[0].clone())) {
             Some(length) => Some(length) == self.length,
             // A tuple, or a set that refuses repeats. Only the set can also do with less.
@@ -117,67 +137,64 @@ impl Digester<'_> {
         }
     }
 
-    fn is_default(&self, object: Place, key: &str) -> bool {
-        !self.probes_blanks || self.probe(|whole| object(whole).as_object_mut()?.remove(key).map(drop)) == self.length
+    /// The fields that come back if they are left out wherever they are blank. `None` if there are too many to ask about.
+    fn defaults(&self) -> Option<BTreeSet<u64>> {
+        let blank: BTreeSet<u64> =
+            walk(self.whole).filter(|(_, value)| is_blank(value)).map(|(path, _)| path).collect();
+        let comes_back = |&field: &u64| {
+            self.probe(|whole| remove_fields(whole, 0, &|path, value| path == field && is_blank(value))) == self.length
+        };
+        (blank.len() <= self.probes).then(|| blank.into_iter().filter(comes_back).collect())
     }
 
-    fn probe(&self, change: impl FnOnce(&mut Json) -> Option<()>) -> Option<usize> {
+    fn probe(&self, change: impl FnOnce(&mut Json)) -> Option<usize> {
         let mut copy = self.whole.clone();
-        change(&mut copy)?;
+        change(&mut copy);
         self.reader.length_read_back(&copy)
     }
 }
 
-fn parse(value: &[u8]) -> Option<Json> {
-    serde_json::from_slice(value).ok()
-}
-
-fn parts(value: &Json) -> impl Iterator<Item = &Json> {
-    value.as_array().into_iter().flatten().chain(value.as_object().into_iter().flat_map(|entries| entries.values()))
-}
-
 fn share<'a>(probes: usize, parts: impl Iterator<Item = &'a Json>) -> usize {
-    probes / parts.filter(|part| self::parts(part).next().is_some() && !is_blank(part)).count().max(1)
+    probes / parts.filter(|part| part.parts().next().is_some() && !is_blank(part)).count().max(1)
 }
 
 /// Whether it holds nothing but what `Default` usually gives.
 fn is_blank(value: &Json) -> bool {
     match value {
-        Json::Bool(truth) => !truth,
-        Json::Number(number) => number.as_f64() == Some(0.0),
-        Json::String(text) => text.is_empty(),
-        _ => parts(value).all(is_blank),
+        Json::Scalar(text) => matches!(text.as_str(), "null" | "false" | "0" | "0.0" | "-0.0" | r#""""#),
+        _ => value.parts().all(is_blank),
     }
 }
 
 fn filled_leaves(value: &Json) -> usize {
-    parts(value).map(filled_leaves).reduce(|left, right| left + right).unwrap_or_else(|| usize::from(!is_blank(value)))
+    value.parts().map(filled_leaves).reduce(|left, right| left + right).unwrap_or_else(|| usize::from(!is_blank(value)))
 }
 
-fn blank_entries(value: &Json) -> usize {
-    parts(value).map(|part| usize::from(value.is_object() && is_blank(part)) + blank_entries(part)).sum()
-}
-
-/// A hash of the keys that lead to each entry. Places in arrays are left out, since those in a set change.
-fn fields(value: &Json) -> BTreeSet<u64> {
-    let (mut found, mut unvisited) = (BTreeSet::new(), vec![(value, 0)]);
-    while let Some((value, path)) = unvisited.pop() {
-        found.insert(path);
-        unvisited.extend(value.as_array().into_iter().flatten().map(|item| (item, path)));
-        unvisited.extend(value.as_object().into_iter().flatten().map(|(key, it)| (it, hash(key.as_bytes(), path))));
+/// Each entry of each object, with its path: a hash of the keys that lead to it. Places in arrays are left out, since
+/// those in a set change.
+fn walk(value: &Json) -> impl Iterator<Item = (u64, &Json)> {
+    let (mut found, mut unvisited) = (vec![], vec![(0, value)]);
+    while let Some((path, value)) = unvisited.pop() {
+        let entries = value.entries().iter().map(|(key, it)| (hash(key.as_bytes(), path), it));
+        found.extend(entries.clone());
+        unvisited.extend(entries.chain(value.items().iter().map(|item| (path, item))));
     }
-    found
+    found.into_iter()
 }
 
-fn remove_fields(value: &mut Json, path: u64, unwanted: &BTreeSet<u64>) {
+fn fields(value: &Json) -> BTreeSet<u64> {
+    walk(value).map(|(path, _)| path).collect()
+}
+
+fn remove_fields(value: &mut Json, path: u64, is_unwanted: &dyn Fn(u64, &Json) -> bool) {
     match value {
-        Json::Array(items) => items.iter_mut().for_each(|item| remove_fields(item, path, unwanted)),
+        Json::Array(items) => items.iter_mut().for_each(|item| remove_fields(item, path, is_unwanted)),
         Json::Object(entries) => entries.retain(|key, value| {
             let path = hash(key.as_bytes(), path);
-            remove_fields(value, path, unwanted);
-            !unwanted.contains(&path)
+            remove_fields(value, path, is_unwanted);
+            !is_unwanted(path, value)
         }),
-        _ => {}
+        Json::Scalar(_) => {}
     }
 }
 

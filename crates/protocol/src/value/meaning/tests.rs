@@ -2,7 +2,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Reader, Value};
+use super::{Reader, Value, encode};
 
 /// Whether a replay would let it through, and whether its idempotency key would stay.
 fn compare<T: Value>(earlier: &str, now: &str) -> (bool, bool) {
@@ -90,4 +90,57 @@ fn a_value_too_large_to_probe_throughout_still_has_one_digest_in_any_order() {
         assert_eq!(compare::<Rosters>(&write(1), &write(1)), SAME);
         assert_eq!(compare::<Rosters>(&write(1), &write(2)), OTHER);
     }
+}
+
+#[test]
+fn integers_of_128_bits_differ_in_their_last_digit_and_hide_no_order() {
+    let (reader, id) = (Reader::of::<(u128, Vec<u8>)>(), 1u128 << 100);
+    let [first, next, reversed] = [(id, [1, 2]), (id + 1, [1, 2]), (id, [2, 1])].map(|value| encode(&value).unwrap());
+    assert!(!reader.agrees(&first, &next) && reader.digest(&first) != reader.digest(&next));
+    assert!(!reader.agrees(&first, &reversed) && reader.digest(&first) != reader.digest(&reversed));
+    assert!(!crate::value::same_as::<(u128, Vec<u8>)>(&first, &next));
+}
+
+#[test]
+fn one_reversed_pair_is_noticed_among_thousands_of_pairs_and_sets() {
+    #[derive(Serialize, Deserialize)]
+    struct Transfer {
+        labels: HashSet<u32>,
+        parties: (u32, u32),
+    }
+    let batch = |reversed| {
+        let parties = |at| if at == reversed { (at + 1, at) } else { (at, at + 1) };
+        encode(&Vec::from_iter((0..3_000).map(|at| Transfer { labels: (0..5).collect(), parties: parties(at) })))
+            .unwrap()
+    };
+    let reader = Reader::of::<Vec<Transfer>>();
+    assert!(reader.agrees(&batch(2_000), &batch(2_000)));
+    assert!(!reader.agrees(&batch(2_000), &batch(2_001)));
+}
+
+#[test]
+fn the_keys_of_a_large_map_count_though_its_values_are_zero() {
+    let freeze =
+        |accounts: std::ops::Range<u32>| encode(&HashMap::<_, _>::from_iter(accounts.map(|it| (it, 0)))).unwrap();
+    let reader = Reader::of::<HashMap<u32, u32>>();
+    assert!(reader.agrees(&freeze(0..40), &freeze(0..40)));
+    assert!(!reader.agrees(&freeze(0..40), &freeze(40..80)));
+    assert_ne!(reader.digest(&freeze(0..40)), reader.digest(&freeze(40..80)));
+}
+
+#[test]
+fn a_new_empty_field_in_every_line_of_a_long_order_changes_no_key() {
+    #[derive(Serialize, Deserialize)]
+    struct Line {
+        cents: u32,
+        discount: u32,
+    }
+    #[derive(Serialize, Deserialize)]
+    struct NewLine {
+        cents: u32,
+        discount: u32,
+        note: Option<String>,
+    }
+    let order = encode(&Vec::from_iter((1..=20).map(|cents| Line { cents, discount: 0 }))).unwrap();
+    assert_eq!(Reader::of::<Vec<Line>>().digest(&order), Reader::of::<Vec<NewLine>>().digest(&order));
 }

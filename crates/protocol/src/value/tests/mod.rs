@@ -300,3 +300,14 @@ fn a_value_is_plain_json() {
     let value = (External::Tuple(1, "é".into()), HashSet::from([1]), BTreeMap::from([(7, 0.1f32)]), 1u128 << 64);
     assert_eq!(encode(&value).unwrap(), r#"[{"Tuple":[1,"é"]},[1],{"7":0.1},18446744073709551616]"#);
 }
+
+#[test]
+fn the_key_that_would_come_back_as_what_its_string_holds_is_refused() {
+    is_refused(json!({"$serde_json::private::RawValue": "1"}), "reserves the key");
+}
+
+#[test]
+fn numbers_are_told_from_the_digits_and_quotes_in_strings() {
+    let text = r#"{"-1\"2\\":["3\\",true,-4,"\"5",0.5,340282366920938463463374607431768211455,false,6]}"#;
+    assert_eq!(super::json::Json::parse(text.as_bytes()).unwrap().to_string(), text);
+}

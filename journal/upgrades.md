@@ -64,6 +64,7 @@ Each of these failed a test before it was mended.
 | `serde_json::Value` rounds integers of 128 bits. Two payees with neighbouring numbers were one, to a replay, a key and a retry. | Comparisons use a tree that keeps each number's digits. |
 | A batch of over 31 pairs left no experiment for any pair, so payer and payee could swap. | A replay has both values, and also asks about just those arrays whose order differs. |
 | With over 32 empty entries, all were taken for defaults. Two maps of forty accounts to zero agreed, and a new `None` in each of twenty lines changed a key. | One experiment serves a field in all the items of a list. A large object is taken for a map, and a replay compares empty entries too. |
+| Serde does not report what it skips under `flatten`, so a value was written that could never be read. | A flattened value is read again as it is written. |
 | An effect that made over 1 MiB of its answer failed as if the outside had not acted. | It is in doubt, as after a defect. |
 
 A digest has only one value to look at, so it still misses the order of the inner lists of a large input. The costs below are from before these mends.

@@ -41,15 +41,19 @@ const DOUBTS: [&str; 6] = [
 
 /// How many of each kind a value holds.
 #[derive(Default)]
-pub(super) struct Doubts([usize; DOUBTS.len()]);
+pub(super) struct Doubts {
+    counts: [usize; DOUBTS.len()],
+    /// Serde does not say what it skips in a flattened struct, so there is nothing to count.
+    is_flattened: bool,
+}
 
 impl Doubts {
     pub fn is_empty(&self) -> bool {
-        self.0 == [0; DOUBTS.len()]
+        self.counts == [0; DOUBTS.len()] && !self.is_flattened
     }
 
     pub fn demand_same(&self, read_again: &Doubts) -> Result<()> {
-        match (0..DOUBTS.len()).find(|&kind| self.0[kind] != read_again.0[kind]) {
+        match (0..DOUBTS.len()).find(|&kind| self.counts[kind] != read_again.counts[kind]) {
             Some(kind) => refuse(format_args!("JSON would not give back {}; use another type there", DOUBTS[kind])),
             None => Ok(()),
         }
@@ -85,7 +89,7 @@ enum Written {
 
 impl Survey {
     fn doubt(&mut self, doubt: Doubt) -> Result<Written> {
-        self.doubts.0[doubt as usize] += 1;
+        self.doubts.counts[doubt as usize] += 1;
         Ok(Written::Other)
     }
 
@@ -133,6 +137,7 @@ macro_rules! collections {
 impl<'a> Serializer for &'a mut Survey {
     type Ok = Written;
     type Error = Error;
+    type SerializeMap = Collection<'a>;
     type SerializeStruct = Collection<'a>;
 
     plain! {
@@ -145,9 +150,13 @@ impl<'a> Serializer for &'a mut Survey {
         serialize_seq(Option<usize>) -> SerializeSeq, 1;
         serialize_tuple(usize) -> SerializeTuple, 1;
         serialize_tuple_struct(&str, usize) -> SerializeTupleStruct, 1;
-        serialize_map(Option<usize>) -> SerializeMap, 1;
         serialize_tuple_variant(&str, u32, &str, usize) -> SerializeTupleVariant, 2;
         serialize_struct_variant(&str, u32, &str, usize) -> SerializeStructVariant, 2;
+    }
+
+    fn serialize_map(self, length: Option<usize>) -> Result<Collection<'a>> {
+        self.doubts.is_flattened |= length.is_none();
+        self.open(1)
     }
 
     #[inline]

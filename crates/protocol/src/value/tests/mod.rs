@@ -179,6 +179,13 @@ fn a_skipped_field_that_has_no_default_is_refused() {
         tags: Vec<u8>,
     }
     is_refused(Careless { tags: vec![] }, "could not be read again: missing field `tags`");
+
+    #[derive(Serialize, Deserialize)]
+    struct Around {
+        #[serde(flatten)]
+        careless: Careless,
+    }
+    is_refused(Around { careless: Careless { tags: vec![] } }, "could not be read again: missing field `tags`");
 }
 
 #[test]

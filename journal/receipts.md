@@ -76,5 +76,15 @@ and a fourth still panicked: disks that forget a term use it again, for other en
 | Compare the last entries' bytes. | They are often empty, or trimmed. |
 | **A recovery election skips 100 to 999 terms, at random.** | Chosen. Without receipts, every such fork begins with one. It is one line, and the three stories in `divergence.rs` fail without it. |
 
+**A second reader found a third way in.** The stories kept the good replica a member. After 30 s away it is replaced, and on its return
+it is sent neither entries nor a snapshot, only word to retire, so it dropped the only copy. It now first asks whether its last commit
+is lost, by the shard's cuts and the entry that removed it.
+
+An override is still told by the size of the gap in terms, which about 950 recovery elections in a row, failed ones included, also
+make. A diverged replica that missed that many would start over. That is from reading the code; no run has shown it.
+
 Two forks can still draw the same term, about once in 900 times if both begin with a recovery election. A shard that is founded
 again, on three empty disks with a coordinator that has forgotten it, skips none. A conflict can then go unseen, or panic as before.
+
+That reader also looked for a good replica that is wrongly stopped. None was in 4,000 seeds of each sweep, nor in 39 rounds on real processes
+that killed one to three nodes under load, with at most one old, empty or half-old disk. All 2,286 confirmed checkouts were kept.

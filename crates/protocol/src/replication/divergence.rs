@@ -6,10 +6,10 @@
 //! this disk may have the only copy of acknowledged work. So the replica stops, and leaves it as it is.
 
 use super::{
-    Replica, ReplicaMessage,
+    Members, Replica, ReplicaMessage,
     message::{RaftKind, RaftMessage},
 };
-use crate::{Event, NodeId, context::Context, state_machine::Head};
+use crate::{Event, NodeId, Point, context::Context, speculation::Fate, state_machine::Head};
 
 impl Replica {
     /// A replica with reason to doubt its commits rejoins, as if it had restarted, so that they are looked at.
@@ -37,6 +37,15 @@ impl Replica {
         let own = self.consensus.last_committed();
         let mut ends = head.cuts.iter().copied().chain([(head.last.term, head.last.index)]);
         own.index > 0 && !ends.any(|(term, end)| term == own.term && own.index <= end)
+    }
+
+    /// The same for the members that have replaced this replica. They send it no log, but their cuts come by gossip.
+    pub(super) fn holds_commits_lost_to(&self, members: &Members, context: &Context) -> bool {
+        let own = self.consensus.last_committed();
+        let fate = context.fates.of_point(Point { shard: self.shard, incarnation: own.term, index: own.index });
+        let term = context.fates.descriptor(self.shard).incarnation.max(members.version.term);
+        let is_lost = own.index > 0 && (matches!(fate, Fate::Lost(_)) || self.consensus.rules_out(members.version));
+        is_lost && !self.has_missed_override(term)
     }
 
     /// It takes no further part in this boot. The node's other replicas go on.

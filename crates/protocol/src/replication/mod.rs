@@ -192,7 +192,7 @@ impl Replica {
             ReplicaMessage::Offer { term, base } => self.consider_offer(from, term, base, context),
             ReplicaMessage::Pull { transfer, number } => self.serve_pull(from, transfer, number, context),
             ReplicaMessage::Chunk(chunk) => self.take_chunk(from, chunk, context),
-            ReplicaMessage::Retire(members) => self.retire(members, context),
+            ReplicaMessage::Retire(members) => self.retire(from, members, context),
         }
         self.follow_consensus(context);
     }

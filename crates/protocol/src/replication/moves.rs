@@ -244,9 +244,14 @@ impl Replica {
 
     /// Drops the replica's data, and leaves a mark that it was once here. An empty replica with no such mark would
     /// pass for one with a bad disk, and could help old members to a recovery election of their own.
-    pub(super) fn retire(&mut self, members: Members, context: &mut Context) {
+    pub(super) fn retire(&mut self, leader: NodeId, members: Members, context: &mut Context) {
         let is_new = members.version >= self.consensus.newest_members().version && !members.includes(context.id);
-        if is_new && !self.consensus.is_leader() {
+        if !is_new || self.consensus.is_leader() {
+            return;
+        }
+        if self.holds_commits_lost_to(&members, context) {
+            self.stop_diverged(leader, context);
+        } else {
             context.report(Event::Retired { shard: self.shard });
             self.start_empty(Presence::Retired(members.version), context);
         }

@@ -13,10 +13,14 @@ fn save(stage: &mut Stage, name: &str, steps: usize) {
     }
 }
 
+fn never_replacing() -> Settings {
+    Settings { replace_after: 3600 * SECOND, ..Settings::default() }
+}
+
 /// Every node goes back to an old disk, and forgets a term and its work. Then one gets its good disk again, and the
 /// others do this many steps without it.
 fn bring_back_the_only_good_disk(settings: Settings, steps: usize) -> (Stage, NodeId) {
-    let mut stage = Stage::with(Settings { replace_after: 3600 * SECOND, ..settings });
+    let mut stage = Stage::with(settings);
     let (nodes, first_leader) = (stage.nodes(), stage.leader_of(ALPHA));
     let old_disks: Vec<_> = nodes.iter().map(|&node| stage.copy_disk(node)).collect();
     stage.kill(first_leader);
@@ -68,19 +72,38 @@ fn it_stops_at_every_boot(mut stage: Stage, witness: NodeId) {
 
 #[test]
 fn a_replica_with_commits_beyond_the_end_of_its_leaders_log_stops_and_keeps_them() {
-    let (stage, witness) = bring_back_the_only_good_disk(Settings::default(), 0);
+    let (stage, witness) = bring_back_the_only_good_disk(never_replacing(), 0);
     it_stops_at_every_boot(stage, witness);
 }
 
 #[test]
 fn so_does_one_whose_leader_has_other_entries_in_their_place() {
-    let (stage, witness) = bring_back_the_only_good_disk(Settings::default(), 30);
+    let (stage, witness) = bring_back_the_only_good_disk(never_replacing(), 30);
     it_stops_at_every_boot(stage, witness);
 }
 
 #[test]
 fn so_does_one_that_is_offered_a_snapshot_without_them() {
-    let (stage, witness) =
-        bring_back_the_only_good_disk(Settings { retained_log_bytes: 0, ..Settings::default() }, 300);
+    let (stage, witness) = bring_back_the_only_good_disk(Settings { retained_log_bytes: 0, ..never_replacing() }, 300);
     it_stops_at_every_boot(stage, witness);
+}
+
+/// The leader then sends it no entries, only word that it may drop its data.
+#[test]
+fn so_does_one_that_was_replaced_while_it_was_away() {
+    for steps in [0, 30] {
+        let (mut stage, witness) = bring_back_the_only_good_disk(Settings::default(), steps);
+        stage.run_for(Settings::default().replace_after);
+        assert!(!stage.members(ALPHA).contains(&witness));
+        for _ in 0..2 {
+            stage.restart(witness);
+            stage.await_event(|event| {
+                assert_ne!(*event, Event::Retired { shard: ALPHA }, "it has dropped the only copy");
+                matches!(event, Event::Diverged { shard: ALPHA, .. })
+            });
+            stage.run_for(SECOND);
+            assert_eq!(stage.status(ALPHA).diverged, [witness]);
+            stage.kill(witness);
+        }
+    }
 }

@@ -18,8 +18,11 @@ pub fn read(path: &Path) -> Result<String, Error> {
     fs::read_to_string(path).map_err(Error::file(path))
 }
 
-/// Creates the folder, or closes to others the one that is there.
+/// Creates the folder, or closes to others the one that is there. A link is left alone: it may lead to `/var/log`.
 pub fn create_folder(path: &Path) -> Result<(), Error> {
+    if path.is_symlink() {
+        return Ok(());
+    }
     let created = fs::DirBuilder::new().recursive(true).mode(0o700).create(path);
     created.and_then(|()| fs::set_permissions(path, Permissions::from_mode(0o700))).map_err(Error::file(path))
 }

@@ -2,6 +2,7 @@
 
 use std::{
     fs::{self, File},
+    os::unix::fs::OpenOptionsExt,
     os::unix::process::ExitStatusExt,
     process::{self, Command, ExitStatus, Stdio},
     time::{Duration, Instant},
@@ -45,7 +46,7 @@ impl Child {
     pub fn start(&mut self, folder: &Folder) -> Result<(), Error> {
         (self.start_at, self.started) = (None, Instant::now());
         let path = folder.log(&self.name);
-        let log = || File::options().append(true).create(true).open(&path).map_err(Error::file(&path));
+        let log = || File::options().append(true).create(true).mode(0o600).open(&path).map_err(Error::file(&path));
         // A node locks its own pid file. A companion knows nothing of them, so it holds its lock as standard input.
         let claim = || PidFile::claim(&folder.pid_file(&self.name), &self.name, FIRST_BACKOFF);
         let pid_file = self.is_companion.then(claim).transpose()?;

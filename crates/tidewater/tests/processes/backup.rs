@@ -1,6 +1,10 @@
 //! Backups that must fail, restores that must be refused, and a restore onto several machines.
 
-use std::{fs, path::Path};
+use std::{
+    fs,
+    os::unix::fs::{PermissionsExt, symlink},
+    path::{Path, PathBuf},
+};
 
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
@@ -107,12 +111,41 @@ pub fn a_forged_backup_is_refused_before_anything_is_touched() {
     }
     fs::write(&shard, sound_shard).unwrap();
     fs::rename(&shard, old.beside("elsewhere")).unwrap();
-    std::os::unix::fs::symlink(old.beside("elsewhere"), &shard).unwrap();
+    symlink(old.beside("elsewhere"), &shard).unwrap();
     is_refused("it is a link");
 
     fs::rename(old.beside("elsewhere"), &shard).unwrap();
     new.run(&restore).ends_with(0, "Restored");
     assert!(is_private(&new.dir().join("nodes")));
+}
+
+pub fn a_restore_changes_nothing_elsewhere_and_nothing_at_all_when_it_refuses() {
+    let (old, new) = (Site::new(), Site::new());
+    let ((up, _), backup) = (old.up(""), new.dir().join("restoring"));
+    fs::create_dir(new.dir()).unwrap();
+    back_up(&old, backup.to_str().unwrap());
+    up.stop(Signal::SIGTERM);
+    let restore = format!("restore --from {} --nothing-in-doubt", backup.display());
+
+    fs::remove_file(old.dir().join("up.pid")).unwrap();
+    old.run(&restore).ends_with(1, "it holds a cluster");
+    assert!(!old.dir().join("up.pid").exists());
+
+    let [shared_folder, precious] = ["shared", "precious"].map(|name| PathBuf::from(new.beside(name)));
+    fs::create_dir(&shared_folder).unwrap();
+    fs::set_permissions(&shared_folder, fs::Permissions::from_mode(0o755)).unwrap();
+    fs::write(&precious, "kept").unwrap();
+    for (name, target) in [("up.pid", &precious), ("nodes", &shared_folder)] {
+        symlink(target, new.dir().join(name)).unwrap();
+        new.run(&restore).ends_with(1, "is a link");
+        fs::remove_file(new.dir().join(name)).unwrap();
+        assert_eq!(fs::read_dir(new.dir()).unwrap().count(), 1);
+    }
+
+    symlink(&shared_folder, new.dir().join("logs")).unwrap();
+    new.run(&restore).ends_with(0, "Restored");
+    assert!(backup.join("manifest.json").exists() && !is_private(&shared_folder));
+    assert_eq!(fs::read_to_string(precious).unwrap(), "kept");
 }
 
 pub fn a_backup_during_failovers_is_whole_or_leaves_nothing() {

@@ -31,6 +31,7 @@ fn main() -> ExitCode {
     let trials = trials![
         backup::a_damaged_backup_an_unknown_workflow_and_a_used_folder_are_refused,
         backup::a_forged_backup_is_refused_before_anything_is_touched,
+        backup::a_restore_changes_nothing_elsewhere_and_nothing_at_all_when_it_refuses,
         backup::a_backup_during_failovers_is_whole_or_leaves_nothing,
         backup::three_machines_are_restored_under_a_new_id_and_resolve_the_ids_in_doubt,
         encryption::a_local_cluster_uses_tls_from_when_it_is_asked_until_it_is_told_not_to,

@@ -67,7 +67,7 @@ impl RestoreArgs {
         let folder = Folder::at(&self.dir)?;
         let _running = claim_empty(&folder)?;
         // The data takes its place in one step, so that `up` never finds some of it.
-        let draft = folder.path().join("restoring");
+        let draft = folder.path().join(".nodes.draft");
         fs::remove_dir_all(&draft).ok();
         private_file::create_folder(&draft)?;
         for (node, _) in plan.local_nodes() {
@@ -147,14 +147,24 @@ fn plan_machine(
 }
 
 fn claim_empty(folder: &Folder) -> Result<PidFile, Error> {
+    // Once so that a refusal changes nothing, and once more when nobody else can fill it.
+    check_empty(folder)?;
     folder.create()?;
     let running =
         PidFile::claim(&folder.up_pid_file(), &format!("`up` on {}", folder.path().display()), Duration::ZERO)?;
-    let has_data = fs::read_dir(folder.data("")).map_err(Error::file(folder.path()))?.next().is_some();
-    if has_data || folder.saved_plan()?.is_some() {
-        return Err(Error::file(folder.path())(io::Error::other("it holds a cluster; restore into a new folder")));
-    }
-    Ok(running)
+    check_empty(folder).map(|()| running)
+}
+
+fn check_empty(folder: &Folder) -> Result<(), Error> {
+    let has_data = fs::read_dir(folder.data("")).is_ok_and(|mut entries| entries.next().is_some());
+    let problem = if has_data || folder.saved_plan()?.is_some() {
+        "it holds a cluster; restore into a new folder"
+    } else if ["nodes", "up.pid"].iter().any(|name| folder.path().join(name).is_symlink()) {
+        "its `nodes` or `up.pid` is a link, and a restore writes nothing elsewhere; restore into a new folder"
+    } else {
+        return Ok(());
+    };
+    Err(Error::file(folder.path())(io::Error::other(problem)))
 }
 
 /// A node's store, changed one step at a time.

@@ -145,3 +145,21 @@ and again in 359. Against `transfers`, the document allowed integers too large f
 
 cargo-deny 0.22: licences, bans and sources pass. The advisory database could not be fetched, so that check has not
 run. The two advisories in `deny.toml` were known beforehand, and there may be others.
+
+## A second reader's attack
+
+On real processes, with dev builds on a crowded host.
+
+| attack | what happened | now |
+|---|---|---|
+| `restore` into a folder whose `up.pid` or `nodes` is a link | It emptied the file outside, or changed the mode of the folder outside and then failed. | Refused before anything is made. |
+| `restore` with `logs` linked to a shared folder | That folder became 0700. `up` shares the code. | A link is left alone, and each log is created private. |
+| `restore --from NEW/restoring --dir NEW` | It deleted the backup, taking it for its own draft. | The draft is `.nodes.draft`. |
+| `restore` into a used folder | It refused, after making `up.pid` and `run`, and changing modes. | It looks first. |
+| 200 strangers ask for the console's style sheet 400 times each, and read nothing | 500 MiB in the kernel's send queues, which no room counts, though a container's limit does. A room has 1,024 places. | `TCP_NOTSENT_LOWAT`. A fixed send buffer would slow distant clients. |
+| 1,000 strangers each leave a second HTTP/1.1 head unfinished | The node grew by 224 MiB. | Unchanged: the places bound it. |
+| 300 honest clients at once, with 20 KB of headers each | 30 were closed, since their unfinished heads filled the room. | Unchanged. |
+| An HTTP/2 first flight of over 4 KiB that begins with a health check | All is answered, but the client is asked to reconnect though it has shown a token. | Unchanged. |
+
+These did no harm: 600 new connections at once, with or without a health check first; 1,000 streams in a first flight; and
+five restarts of a node while a flood of connections overflowed the queue of every port for links.

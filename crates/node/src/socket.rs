@@ -14,6 +14,9 @@ use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 /// The kernel lowers this to its own limit.
 const BACKLOG: i32 = 16_384;
+/// What is already on its way does not count, so a distant client is no slower for it.
+#[cfg(target_os = "linux")]
+const UNSENT_BYTES: u32 = 64 << 10;
 
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = open(address)?;
@@ -46,6 +49,9 @@ pub fn tune_link(socket: SockRef) -> io::Result<()> {
 
 pub fn tune_client(socket: SockRef) -> io::Result<()> {
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(60)))?;
+    // Otherwise the kernel queues megabytes for each client that reads nothing, strangers too, at the node's expense.
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
     socket.set_tcp_nodelay(true)
 }
 
@@ -71,4 +77,22 @@ fn open(address: SocketAddr) -> io::Result<Socket> {
     #[cfg(target_os = "linux")]
     let _ = socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno"));
     Ok(socket)
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::{io::Write, net::TcpStream};
+
+    use super::*;
+
+    #[test]
+    fn a_client_that_reads_nothing_gets_little_of_the_kernels_memory() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let _client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (mut server, _) = listener.accept().unwrap();
+        tune_client((&server).into()).unwrap();
+        server.set_write_timeout(Some(Duration::from_millis(100))).unwrap();
+        let taken: usize = std::iter::from_fn(|| server.write(&[0; 4_096]).ok()).sum();
+        assert!(taken < 512 << 10, "the two sockets took {taken} bytes");
+    }
 }

@@ -397,3 +397,19 @@ These went with [receipts](receipts.md). Nobody but their author has read them y
 had really met by the listener's count of bytes received. A stranger's bytes now [stay in the lobby](security.md#strangers),
 so they ask for the dialler's count, which needs an answer from the listener. That nothing is heard is demanded as before.
 Nobody else has read this yet.
+
+### A second reader's verdicts
+
+From the diff of `c535223`. The changes to tests in `5d42ee4` and `33b3183` only add to them.
+
+| change | verdict |
+|---|---|
+| No receipt is deleted in `repairs` or the override's test | **As strict.** Their demands are unchanged, and a plain restart must now stall. |
+| A second restart waits | **As strict as the removal allows.** It takes in the story of the power cut, and still checks every promise. |
+| The process test of a second restart | **Eased without cause, and restored.** The empty disk had nothing to do with receipts. The test now demands a 503 from the old folder, and again from an empty one. |
+| The ignored story | **Rightly a known failure.** Its body and limits are as they were, but for the name of the kill. The owners' 2 s are missed until a second way to rejoin is built. |
+| One kind of kill, and another mark | **Stricter,** by the new bad disk and the failure on any divergence. Kills are now half of the crashes, where the two kinds were 65%. |
+| The model's flaws of receipts | **As strict.** `VoteForAnyBoot` is now refuted only together with receipts, as it was before. Nothing shows that the sound protocol needs that rule. |
+| `bench faults` counts a rise of 100 incarnations or more as one change of leader (not listed above) | **Needed, and a little looser:** further changes of that shard in the same run are hidden. No rise is counted as none. |
+
+The first three stories in `divergence.rs` never replace a replica. That setting has moved from their helper to each of them, for a fourth that does.

@@ -193,9 +193,15 @@ pub fn a_folder_that_is_put_back_after_its_node_ran_on_another_has_no_vote() {
     elsewhere.wait();
     fs::remove_file(&moved.data).unwrap();
     fs::rename(&original, &moved.data).unwrap();
-    let _without_the_order = [moved, behind].map(|node| Process::start(&node.command));
+    let [mut put_back, _without_the_order] = [moved, behind].map(|node| Process::start(&node.command));
     let ingress = &info.ingress[2];
     eventually("its ingress is open", || TcpStream::connect(ingress.trim_start_matches("http://")).ok());
+    assert_eq!(http("PUT", &format!("{ingress}/orders/second"), &info.token).0, 503);
+
+    signal(put_back.pid(), SIGKILL);
+    put_back.wait();
+    fs::remove_dir_all(&moved.data).unwrap();
+    let _emptied = Process::start(&moved.command);
     assert_eq!(http("PUT", &format!("{ingress}/orders/second"), &info.token).0, 503);
 
     let _witness = Process::start(&witness.command);

@@ -51,6 +51,15 @@ Each leader has its own slice, so a busy one takes nothing from its neighbours' 
 off, since its journal goes when that end settles. `features/turns.rs` has the workflows count their own waits in each turn, and
 one sweep of seeds runs with slices of 1 to 100 units. The cost on an ordinary checkout has not been measured.
 
+A second reader then found these, each now a story in `features/turns.rs`.
+
+| what got through | now |
+|---|---|
+| A leader's queues had a fixed order, with replay last. Four runs that always had something to do kept an older one from ever being replayed. | The queue that uses up the room goes last the next time. |
+| The same runs kept every timer from ringing, since a request for the time or a random number counted as the earliest alarm. | Timers go first. They have a limit in each tick, so they cannot starve the others. |
+| A signal woke every wait for its name. Replaying a ballot of 1,000 took 501,500 polls in one piece. | The waits are woken one by one until the signal is taken: 2,000 polls. Waking only the first would lose a signal to a wait that the code has set aside. |
+| A run's own input took no places, so a shard let in 50,000 of 1 MiB. | It counts like what the run has sent. |
+
 ## A fan-out
 
 A result's size is known only when it is back, and its service remembers it until the run is over. `join_all` over 5,000
@@ -85,7 +94,7 @@ at growing intervals, up to about 40 s, so it may start that long after there is
 - **The sum over runs, once they have begun.** A shard counts a run once more for each 32 KiB, and so refuses clients from about 1.5 GiB on.
   But runs that are in may each still grow to their allowance, and children are let in by number: by size, parents that had grown would
   wait for ever. Dedup records could go once their chain's result is settled, which needs a low watermark within a run.
-- **One run's replay is not cut in two.** Its waits and lines are bounded, but not what its own code does between them. Each signal also wakes
-  every wait for its name, which is quadratic in a run with thousands of both.
+- **One run's replay is not cut in two.** Its waits and lines are bounded, but not what its own code does between them. Chains that wait
+  their turn are all woken each time that the window opens, so a join over tens of thousands takes long to reach its limit.
 - **Some passes over all of a shard's runs are still in one piece:** listing them in a new leader, looking for chains through a shard
   that has failed over, answering for the low watermark, and a checkpoint. They run no workflow's code and decode no journal.

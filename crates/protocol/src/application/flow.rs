@@ -156,7 +156,7 @@ impl KeptWaker {
         self.0.with(|waker| waker.will_wake(context.waker())) == Ok(true)
     }
 
-    fn wake(self) -> Result<(), Failure> {
+    pub fn wake(self) -> Result<(), Failure> {
         self.0.consume(Waker::wake)
     }
 }

@@ -69,6 +69,8 @@ pub(crate) struct Inbox {
     /// Signals that the code has not taken yet, oldest first.
     unread: VecDeque<(String, Bytes)>,
     signal_ids: BTreeSet<String>,
+    /// The name of the newest signal, until it is taken or every wait for it has been woken.
+    on_offer: Option<String>,
     /// The latest time that the code has seen.
     pub latest: WallTime,
     pub is_cancelled: bool,
@@ -94,20 +96,26 @@ impl Inbox {
             Occurrence::Signal { name, id, value } => {
                 self.signal_ids.insert(id.clone());
                 self.unread.push_back((name.clone(), value.clone()));
-                self.wake(woken, |awaitable| matches!(awaitable, Awaitable::Signal(awaited) if awaited == name));
+                self.on_offer = Some(name.clone());
+                woken.extend(self.next_taker());
             }
             Occurrence::Cancelled { .. } => {
                 self.is_cancelled = true;
-                self.wake(woken, |_| true);
+                woken.extend(self.awaitables.values_mut().filter_map(|waiting| waiting.waker.take()));
             }
             Occurrence::Patched { .. } => {}
         }
         true
     }
 
-    fn wake(&mut self, woken: &mut Vec<KeptWaker>, wanted: impl Fn(&Awaitable) -> bool) {
-        let waiting = self.awaitables.values_mut().filter(|waiting| wanted(&waiting.awaitable));
-        woken.extend(waiting.filter_map(|waiting| waiting.waker.take()));
+    /// The waits for a signal are woken one by one until it is taken, since the code may have set some aside. Waking
+    /// them all would make the replay of a wide ballot quadratic.
+    pub(super) fn next_taker(&mut self) -> Option<KeptWaker> {
+        let name = self.on_offer.take()?;
+        let awaits_it = |it: &&mut Waiting| matches!(&it.awaitable, Awaitable::Signal(awaited) if *awaited == name);
+        let waker = self.awaitables.values_mut().filter(awaits_it).find_map(|waiting| waiting.waker.take())?;
+        self.on_offer = Some(name);
+        Some(waker)
     }
 
     pub fn open_awaitables(&self) -> impl Iterator<Item = (u32, &Awaitable)> {
@@ -138,6 +146,9 @@ impl Inbox {
 
     pub(super) fn take_signal(&mut self, sought: &str) -> Option<Bytes> {
         let oldest = self.unread.iter().position(|(name, _)| name == sought)?;
+        if oldest + 1 == self.unread.len() {
+            self.on_offer = None;
+        }
         self.unread.remove(oldest).map(|(_, value)| value)
     }
 }

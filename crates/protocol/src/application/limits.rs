@@ -182,7 +182,8 @@ impl Flow {
             let polled = loop {
                 woken.0.store(false, Relaxed);
                 let polled = code.as_mut().poll(&mut Context::from_waker(&waker));
-                if polled.is_ready() || !woken.0.load(Relaxed) || !self.exchange().usage.add_waits(1) {
+                let is_over = polled.is_ready() || !(woken.0.load(Relaxed) || self.offer_signal_again());
+                if is_over || !self.exchange().usage.add_waits(1) {
                     break polled.map(|ending| ending.unwrap_or_else(door::pass_on));
                 }
             };
@@ -195,6 +196,12 @@ impl Flow {
         .await;
         self.exchange().usage.is_code_gone = true;
         result
+    }
+
+    /// Says whether a further wait has been woken for a signal that none has taken yet.
+    fn offer_signal_again(&self) -> bool {
+        let taker = self.exchange().inbox.next_taker();
+        taker.map(|waker| waker.wake().unwrap_or_else(door::pass_on)).is_some()
     }
 
     /// Every wait that the code can ask for begins with this. After a breach it gets no further.

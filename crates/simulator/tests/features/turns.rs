@@ -1,6 +1,6 @@
 //! However much its workflows have to do, a shard does little in one turn, so the others on its thread go on.
 
-use std::cell::Cell;
+use std::{cell::Cell, future::poll_fn, pin::pin, time::Duration};
 
 use tidewater_protocol::{
     Application, Failure, Flow, Handler, MILLISECOND, Micros, Response, SECOND, Settings, ShardId, Signal, Unavailable,
@@ -13,6 +13,7 @@ use crate::stage::{self, Role};
 const HOME: ShardId = ShardId(1);
 const DESK: ShardId = ShardId(2);
 const RUNS: usize = 100;
+const SLEEPERS: usize = 20;
 const WAITS: usize = 5_000;
 
 /// A slice, and the run that was begun just before it ran out. A node's turn can have two.
@@ -20,12 +21,18 @@ const MOST_IN_A_TURN: usize = 2 * (20_000 + 2 * WAITS);
 
 static BUSY: Workflow<(), ()> = Workflow::new("home", "busy");
 static HOARDER: Workflow<usize, ()> = Workflow::new("home", "hoarder");
+static RESTLESS: Workflow<u32, ()> = Workflow::new("home", "restless");
+static SLEEPER: Workflow<(), ()> = Workflow::new("home", "sleeper");
+static READER: Workflow<String, ()> = Workflow::new("home", "reader");
+static BALLOT: Workflow<usize, Vec<usize>> = Workflow::new("home", "ballot");
+static VOTE: Signal<usize> = Signal::new("vote");
 static PAGE: Handler<usize, String> = Handler::new("desk", "page", |_, bytes| Ok("x".repeat(bytes)));
 static GO: Signal<()> = Signal::new("go");
 
 thread_local! {
     /// Counted by the workflows themselves, so that the tests do not rely on the runtime's own count.
     static WAITS_DONE: Cell<usize> = const { Cell::new(0) };
+    static SLEEPERS_ENDED: Cell<usize> = const { Cell::new(0) };
 }
 
 async fn fidget(flow: &Flow) {
@@ -48,8 +55,43 @@ async fn hoarder(flow: Flow, bytes: usize) -> Result<(), Failure> {
     flow.signal(&GO).await
 }
 
+/// After a second it always has something to do, and hands on to a successor before its journal is full.
+async fn restless(flow: Flow, generation: u32) -> Result<(), Failure> {
+    if generation == 0 {
+        flow.sleep(Duration::from_secs(1)).await?;
+    }
+    for _ in 0..50 {
+        flow.random().await;
+        WAITS_DONE.set(WAITS_DONE.get() + 1);
+    }
+    let family = flow.id().split('/').next().unwrap();
+    flow.spawn(&RESTLESS, &format!("{family}/{generation}"), &(generation + 1)).await
+}
+
+async fn sleeper(flow: Flow, (): ()) -> Result<(), Failure> {
+    flow.sleep(Duration::from_millis(1_001)).await?;
+    flow.call(&PAGE, "key", &1).await.map(|_| SLEEPERS_ENDED.set(SLEEPERS_ENDED.get() + 1))
+}
+
+/// Counts each look at a wait for a vote. One more wait is begun first and then set aside.
+async fn ballot(flow: Flow, voters: usize) -> Result<Vec<usize>, Failure> {
+    let mut set_aside = pin!(flow.signal(&VOTE));
+    flow.race(&mut set_aside, async {}).await;
+    let vote = |_| async {
+        let mut vote = pin!(flow.signal(&VOTE));
+        poll_fn(|context| {
+            WAITS_DONE.set(WAITS_DONE.get() + 1);
+            vote.as_mut().poll(context)
+        })
+        .await
+    };
+    flow.join_all((0..voters).map(vote)).await.into_iter().collect()
+}
+
 fn start(settings: Settings) -> Cluster {
     let application = Application::new().workflow(&BUSY, busy).workflow(&HOARDER, hoarder).handler(&PAGE);
+    let application = application.workflow(&RESTLESS, restless).workflow(&SLEEPER, sleeper).workflow(&BALLOT, ballot);
+    let application = application.workflow(&READER, |flow, _| async move { flow.signal(&GO).await });
     let mut cluster = stage::start(application, settings);
     cluster.run_for(3 * SECOND);
     cluster
@@ -130,4 +172,66 @@ fn a_shard_lets_in_fewer_runs_if_they_hold_much() {
 
     cluster.insist(&HOARDER.signal(cluster.layout(), "a", &GO, "1", &())).unwrap();
     assert_eq!(cluster.insist(&request).unwrap(), Response::Running);
+}
+
+#[test]
+fn what_a_run_was_started_with_counts_towards_what_it_holds() {
+    let mut cluster = start(Settings { live_runs: 100, ..Settings::default() });
+    for id in ["a", "b", "c", "d"] {
+        Role(READER, id).start(&mut cluster, &"x".repeat(1_000_000));
+    }
+    let request = READER.start(cluster.layout(), "e", &String::new(), Until::Accepted);
+    let ticket = cluster.submit(cluster.leader(HOME).unwrap(), request);
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.response(ticket), Some(&Response::Unavailable(Unavailable::Overloaded)));
+}
+
+/// Stops just as some sleepers fall due behind runs that fill every turn.
+fn sleep_among_the_restless() -> Cluster {
+    let mut cluster = start(Settings { slice_units: 10, ..Settings::default() });
+    let leader = cluster.leader(HOME).unwrap();
+    for id in 0..SLEEPERS {
+        cluster.submit(leader, SLEEPER.start(cluster.layout(), &id.to_string(), &(), Until::Accepted));
+    }
+    for family in ["a", "b", "c", "d"] {
+        cluster.submit(leader, RESTLESS.start(cluster.layout(), family, &0, Until::Accepted));
+    }
+    assert!(cluster.run_until(2 * SECOND, |_| WAITS_DONE.get() > 100));
+    assert_eq!(SLEEPERS_ENDED.get(), 0);
+    cluster
+}
+
+/// Nobody asks after them, since that would put them first.
+fn the_sleepers_go_on(mut cluster: Cluster) {
+    assert!(cluster.run_until(5 * SECOND, |_| WAITS_DONE.get() > 50_000));
+    assert_eq!(SLEEPERS_ENDED.get(), SLEEPERS);
+}
+
+#[test]
+fn a_timer_rings_however_busy_other_runs_keep_its_shard() {
+    the_sleepers_go_on(sleep_among_the_restless());
+}
+
+#[test]
+fn and_a_new_leader_gets_round_to_replaying_the_sleepers() {
+    let mut cluster = sleep_among_the_restless();
+    cluster.kill(cluster.leader(HOME).unwrap());
+    the_sleepers_go_on(cluster);
+}
+
+#[test]
+fn a_signal_wakes_only_the_wait_that_takes_it_so_a_ballot_is_quick_to_replay() {
+    const VOTERS: usize = 1_000;
+    let (mut cluster, run) = (start(Settings::default()), Role(BALLOT, "ballot"));
+    let vote = |cluster: &mut Cluster, voter: usize| {
+        cluster.insist(&BALLOT.signal(cluster.layout(), run.1, &VOTE, &voter.to_string(), &voter)).unwrap();
+    };
+    run.start(&mut cluster, &VOTERS);
+    (0..VOTERS - 1).for_each(|voter| vote(&mut cluster, voter));
+
+    WAITS_DONE.set(0);
+    cluster.kill(cluster.leader(HOME).unwrap());
+    vote(&mut cluster, VOTERS - 1);
+    assert_eq!(run.result(&mut cluster), Ok((0..VOTERS).collect()));
+    assert_eq!(WAITS_DONE.get(), 2 * VOTERS);
 }

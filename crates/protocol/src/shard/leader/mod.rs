@@ -1,8 +1,10 @@
 //! Takes each message, tick and ended wait to the part of the shard that it is for, and decides when work must wait.
 //!
-//! [`dispatch`] routes steps, requests and ended waits. [`replica`] is what replication and the coordinator see.
+//! [`dispatch`] routes steps, requests and ended waits, and [`queues`] share out the room for those that had to wait.
+//! [`replica`] is what replication and the coordinator see.
 
 mod dispatch;
+mod queues;
 mod replica;
 
 use bytes::Bytes;
@@ -28,6 +30,8 @@ pub struct Leader {
     backup: Backup,
     /// Work that came while none was being taken.
     held: Queue<LeaderMessage>,
+    /// The queue that goes first when there is room again.
+    first_queue: usize,
     /// It is handing over, and takes no new work.
     is_draining: bool,
 }
@@ -45,6 +49,7 @@ impl Leader {
             split,
             backup: Backup::default(),
             held: Queue::default(),
+            first_queue: 0,
             is_draining: false,
         }
     }
@@ -88,32 +93,14 @@ impl Leader {
         self.split.move_unblocked_to(&mut self.held);
 
         let released = self.executor.take_released();
-        let mut has_worked = !released.is_empty() || (!self.held.is_empty() && self.takes_work(context));
+        let mut has_worked = !released.is_empty();
         if released.iter().any(|(then, _)| then.reads_again()) {
             self.workflows.sweep(&mut self.executor, context);
         }
         for (then, fate) in released {
             self.pass_barrier(then, fate == Fate::Durable, context);
         }
-        while self.takes_work(context)
-            && let Some((since, chain)) = self.effects.next_from_backlog(context)
-        {
-            self.run_step(since, chain, context);
-        }
-        while self.takes_work(context)
-            && let Some(work) = self.held.pop()
-        {
-            self.work_on(work, context);
-        }
-        while let Some(run) = self.workflows.due_alarm(context)
-            && self.takes_work(context)
-        {
-            self.workflows.ring_alarm(run, &mut self.executor, context);
-            has_worked = true;
-        }
-        while self.takes_work(context) && self.workflows.replay_one(&mut self.executor, context) {
-            has_worked = true;
-        }
+        has_worked |= self.work_off_queues(context);
         if self.executor.is_crowded(context) {
             self.sweep_and_ask(context);
         }

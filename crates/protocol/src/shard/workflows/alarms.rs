@@ -5,7 +5,7 @@
 
 use super::Workflows;
 use crate::{
-    RunId,
+    RunId, ShardId,
     application::{Awaitable, Occurrence},
     context::{Context, Environment},
     shard::executor::Executor,
@@ -27,19 +27,27 @@ impl Workflows {
         }
     }
 
-    /// A run whose alarm may ring now.
-    pub fn due_alarm(&self, env: &Environment) -> Option<RunId> {
-        let &(time, id) = self.alarms.first()?;
-        (time <= env.wall_time() && (time == 0 || self.alarms_rung < ALARMS_IN_A_TICK)).then_some(id)
+    /// Timers go first, as many as a tick allows. Runs that ask for the time or a random number may never stop coming.
+    fn take_due_alarm(&mut self, env: &Environment) -> Option<RunId> {
+        let &(earliest, first) = self.alarms.first()?;
+        match self.alarms.range((1, RunId::first(ShardId(0)))..).next() {
+            Some(&(time, id)) if time <= env.wall_time() && self.alarms_rung < ALARMS_IN_A_TICK => {
+                self.alarms_rung += 1;
+                Some(id)
+            }
+            _ => (earliest == 0).then_some(first),
+        }
     }
 
-    pub fn ring_alarm(&mut self, id: RunId, executor: &mut Executor, context: &mut Context) {
-        self.alarms_rung += 1;
+    /// Says whether one was due.
+    pub fn ring_an_alarm(&mut self, executor: &mut Executor, context: &mut Context) -> bool {
+        let Some(id) = self.take_due_alarm(context) else { return false };
         let progress = &self.run(id).progress;
         let due = progress.execution.as_ref().and_then(|it| it.inbox().next_due().map(|it| (it.1, it.2.clone())));
         let (number, awaitable) = due.expect("a run with an alarm has an awaitable");
         let value = if awaitable == Awaitable::Random { context.random.u64(..) } else { context.wall_time() };
         self.occur(id, Occurrence::Granted { number, awaitable, value }, executor, context);
+        true
     }
 
     /// Journals the occurrence, and lets the code go on from it.

@@ -67,7 +67,7 @@ pub struct Workflows {
     stalled_through: Option<RunId>,
     /// When stalled runs may have a chain to send again.
     agenda: BTreeSet<(Micros, RunId)>,
-    /// When runs have an awaitable to be completed, and how many were since the last tick.
+    /// When runs have an awaitable to be completed, and how many timers have rung since the last tick.
     alarms: BTreeSet<(WallTime, RunId)>,
     alarms_rung: usize,
     child_room: ChildRoom,
@@ -170,7 +170,8 @@ impl Workflows {
     /// Counts what a run's code has done and gathered since it was last counted.
     fn count_usage(&mut self, id: RunId, env: &Environment) {
         let run = self.run(id);
-        let (units, places) = (run.progress.take_work(), run.progress.bytes() / BYTES_OF_A_PLACE);
+        let (units, bytes) = (run.progress.take_work(), run.start.input.len() + run.progress.bytes());
+        let places = bytes / BYTES_OF_A_PLACE;
         let before = std::mem::replace(&mut run.extra_places, places);
         self.extra_places = self.extra_places + places - before;
         self.slice.spend(units, env);

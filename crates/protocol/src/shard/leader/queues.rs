@@ -1,0 +1,45 @@
+//! The work that waits in a leader for room in a turn, or in its log.
+
+use super::Leader;
+use crate::context::Context;
+
+/// Each does one piece of its queue's work, and says whether there was one.
+const QUEUES: [fn(&mut Leader, &mut Context) -> bool; 4] =
+    [Leader::begin_a_call, Leader::take_held_work, Leader::ring_an_alarm, Leader::replay_a_run];
+
+impl Leader {
+    /// Says whether there was any work. A queue that uses up the room goes last the next time, so that one which is
+    /// never empty cannot starve the others.
+    pub(super) fn work_off_queues(&mut self, context: &mut Context) -> bool {
+        if !self.takes_work(context) {
+            return false;
+        }
+        let (first, mut has_worked) = (std::mem::take(&mut self.first_queue), false);
+        for queue in (first..QUEUES.len()).chain(0..first) {
+            while QUEUES[queue](self, context) {
+                has_worked = true;
+                if !self.takes_work(context) {
+                    self.first_queue = (queue + 1) % QUEUES.len();
+                    return true;
+                }
+            }
+        }
+        has_worked
+    }
+
+    fn begin_a_call(&mut self, context: &mut Context) -> bool {
+        self.effects.next_from_backlog(context).map(|(since, chain)| self.run_step(since, chain, context)).is_some()
+    }
+
+    fn take_held_work(&mut self, context: &mut Context) -> bool {
+        self.held.pop().map(|work| self.work_on(work, context)).is_some()
+    }
+
+    fn ring_an_alarm(&mut self, context: &mut Context) -> bool {
+        self.workflows.ring_an_alarm(&mut self.executor, context)
+    }
+
+    fn replay_a_run(&mut self, context: &mut Context) -> bool {
+        self.workflows.replay_one(&mut self.executor, context)
+    }
+}

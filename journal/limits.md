@@ -22,6 +22,9 @@ The first idea was to drop the code at once. That loses the undo in `flow.call(.
 step that is under way, so the code now sees its chains come back first. If those alone bring the journal to twice its
 limit it is dropped regardless, and later results are journaled without their values.
 
+Children were left out of this at first, so one that had succeeded before its cancellation came kept its booking, and the parent never
+named its undo. They are now cancelled at the breach, and the code sees their answers too.
+
 ## What is counted
 
 At first only what reached the journal or left the run was counted, and a reader found four ways round that.

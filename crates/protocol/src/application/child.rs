@@ -2,7 +2,7 @@
 //!
 //! To its parent, a child is a chain of one step. So it starts, and its result comes back, before anything is saved.
 
-use std::{future::poll_fn, task::Poll};
+use std::{collections::BTreeMap, future::poll_fn, task::Poll};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -34,23 +34,15 @@ pub enum Purpose {
     Cancel,
 }
 
-/// A child whose parent waits for it. If the parent stops waiting, the child is cancelled.
-struct Awaited<'a> {
-    flow: &'a Flow,
-    to_cancel: Option<(Target, ChildStep)>,
-}
+/// The children that have not answered yet, by position, each with the step that would cancel it.
+pub(super) type Children = BTreeMap<u32, Option<(Target, ChildStep)>>;
 
-impl Awaited<'_> {
-    fn cancel(&mut self) {
-        if let Some((target, step)) = self.to_cancel.take() {
-            self.flow.send(target, codec::encode(&step));
-        }
-    }
-}
+/// A child whose parent waits for it. If the parent stops waiting, the child is cancelled.
+struct Awaited<'a>(&'a Flow, u32);
 
 impl Drop for Awaited<'_> {
     fn drop(&mut self) {
-        self.cancel();
+        self.0.cancel_child(self.1);
     }
 }
 
@@ -70,13 +62,13 @@ impl Flow {
         self.admit_child(id, &step.input).await;
         let position = self.send(target, codec::encode(&step));
         let cancel = ChildStep { purpose: Purpose::Cancel, awaited_at: Some(position), ..step };
-        let mut awaited = Awaited { flow: self, to_cancel: Some((target, cancel)) };
+        self.exchange().children.insert(position, Some((target, cancel)));
+        let _awaited = Awaited(self, position);
         let outcome: Outcome = poll_fn(|context| {
             let Poll::Ready(result) = self.poll_result(position, context) else {
-                self.check_cancelled().unwrap_or_else(|_| awaited.cancel());
+                self.check_cancelled().unwrap_or_else(|_| self.cancel_child(position));
                 return Poll::Pending;
             };
-            awaited.to_cancel = None;
             Poll::Ready(result.outcome)
         })
         .await;
@@ -95,7 +87,18 @@ impl Flow {
         let step = ChildStep { id: id.into(), input: encode(input)?, purpose: Purpose::Start, awaited_at: None };
         self.admit_child(id, &step.input).await;
         let position = self.send(self.child_target(workflow, id), codec::encode(&step));
+        self.exchange().children.insert(position, None);
         self.result(position).await.outcome.map(drop)
+    }
+
+    fn cancel_child(&self, position: u32) {
+        let cancel = self.exchange().children.get_mut(&position).and_then(Option::take);
+        cancel.into_iter().for_each(|(target, step)| _ = self.send(target, codec::encode(&step)));
+    }
+
+    pub(super) fn cancel_children(&self) {
+        let positions: Vec<u32> = self.exchange().children.keys().copied().collect();
+        positions.into_iter().for_each(|position| self.cancel_child(position));
     }
 
     fn child_target<Input: Value, Output>(&self, workflow: &Workflow<Input, Output>, id: &str) -> Target {

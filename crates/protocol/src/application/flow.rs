@@ -15,6 +15,7 @@ use smallvec::SmallVec;
 
 use super::{
     Chain, ChildStep, Failure, Occurrence, Step, Value,
+    child::Children,
     compensation::Debts,
     failure::encode,
     handler::address,
@@ -53,6 +54,7 @@ pub(super) struct Exchange {
     commands: SmallVec<[(u32, Command); 1]>,
     results: SmallVec<[(u32, ChainResult); 1]>,
     wakers: BTreeMap<u32, KeptWaker>,
+    pub children: Children,
     pub debts: Debts,
     pub inbox: Inbox,
     pub patches: Patches,
@@ -183,6 +185,7 @@ impl Execution {
         let mut exchange = self.flow.exchange();
         let next_in_turn = exchange.usage.chain_returned(position, &result);
         let result = if exchange.usage.drops_values() { result.without_value() } else { result };
+        exchange.children.remove(&position);
         exchange.results.push((position, result));
         let waker = exchange.wakers.remove(&position);
         drop(exchange);

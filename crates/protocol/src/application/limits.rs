@@ -16,7 +16,7 @@ use std::{
 
 use smallvec::SmallVec;
 
-use super::{Failure, Flow, flow::KeptWaker};
+use super::{Failure, Flow, child::Children, flow::KeptWaker};
 use crate::{
     door::{self, Guarded},
     message::ChainResult,
@@ -156,10 +156,10 @@ impl Usage {
         self.breach.get_or_insert_with(|| Failure::over_limit(reason()));
     }
 
-    /// The code first sees the chains that are under way come back, since it may name their undos only then. But it
-    /// cannot be given results without end.
-    fn must_stop(&self) -> bool {
-        self.breach.is_some() && (self.under_way.is_empty() || self.journal_bytes > 2 * JOURNAL_BYTES)
+    /// After a breach the code first sees its chains and children come back, since it may name their undos only then.
+    /// But it cannot be given results without end.
+    fn must_stop(&self, children: &Children) -> bool {
+        (self.under_way.is_empty() && children.is_empty()) || self.journal_bytes > 2 * JOURNAL_BYTES
     }
 }
 
@@ -177,7 +177,7 @@ impl Flow {
     /// Runs a workflow's code until it returns, or has gone past a limit.
     pub(super) async fn within_limits<T>(&self, code: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
         let (mut code, woken) = (pin!(Guarded::new(code)), Arc::new(Woken::default()));
-        let waker = Waker::from(woken.clone());
+        let (waker, mut has_cancelled) = (Waker::from(woken.clone()), false);
         let result = poll_fn(|_| {
             let polled = loop {
                 woken.0.store(false, Relaxed);
@@ -187,11 +187,13 @@ impl Flow {
                     break polled.map(|ending| ending.unwrap_or_else(door::pass_on));
                 }
             };
-            let usage = &self.exchange().usage;
-            match &usage.breach {
-                Some(breach) if polled.is_ready() || usage.must_stop() => Poll::Ready(Err(breach.clone())),
-                _ => polled,
+            let Some(breach) = self.exchange().usage.breach.clone() else { return polled };
+            if !std::mem::replace(&mut has_cancelled, true) {
+                self.cancel_children();
             }
+            let exchange = self.exchange();
+            let is_over = polled.is_ready() || exchange.usage.must_stop(&exchange.children);
+            if is_over { Poll::Ready(Err(breach)) } else { Poll::Pending }
         })
         .await;
         self.exchange().usage.is_code_gone = true;

@@ -19,6 +19,7 @@ const DESK: ShardId = ShardId(2);
 
 static GREEDY: Workflow<String, String> = Workflow::new("home", "greedy");
 static STUBBORN: Workflow<String, String> = Workflow::new("home", "stubborn");
+static BOOKER: Workflow<(), String> = Workflow::new("home", "booker");
 static READER: Workflow<String, String> = Workflow::new("home", "reader");
 
 static GO: Signal<()> = Signal::new("go");
@@ -66,6 +67,10 @@ async fn greedy(flow: Flow, wish: String) -> Result<String, Failure> {
         },
         "pages at once" => _ = flow.join_all((0..5_000).map(|_| flow.call(&PAGE, "key", &(MEGABYTE / 4)))).await,
         "holds at once" => _ = flow.join_all((0..6_000).map(|number| hold_and_say_so(&flow, number))).await,
+        "bookings at once" => {
+            let bookings = flow.join_all((0..20).map(|number| book_and_say_so(&flow, number)));
+            _ = flow.join(bookings, flow.child(&STUBBORN, "waits until it is cancelled", &"join".into())).await;
+        }
         "echoes at once" => _ = flow.join_all((0..1_000).map(|_| flow.call(&ECHO, "key", &0))).await,
         "fetch" => _ = flow.call(&FETCH, "key", &text(1)).await,
         "edits" => loop {
@@ -131,9 +136,20 @@ async fn hold_and_say_so(flow: &Flow, number: u32) -> Result<(), Failure> {
     Ok(())
 }
 
+async fn booker(flow: Flow, (): ()) -> Result<String, Failure> {
+    flow.call(&HOLD, "key", &flow.id().into()).undo_with(&RELEASE).await?;
+    Ok(text(MEGABYTE))
+}
+
+async fn book_and_say_so(flow: &Flow, number: u32) -> Result<(), Failure> {
+    flow.child(&BOOKER, &number.to_string(), &()).await?;
+    flow.undo_with(&RELEASE, "key", &number.to_string());
+    Ok(())
+}
+
 fn start() -> Cluster {
     let workflows = Application::new().workflow(&GREEDY, greedy).workflow(&READER, |_, it| async { Ok(it) });
-    let workflows = workflows.workflow(&STUBBORN, stubborn).handler(&EDIT);
+    let workflows = workflows.workflow(&STUBBORN, stubborn).workflow(&BOOKER, booker).handler(&EDIT);
     let handlers = workflows.handler(&HOLD).handler(&RELEASE).handler(&PAGE).handler(&FILE).handler(&ECHO);
     stage::start(handlers.handler(&COMPLAIN).idempotent_effect(&FETCH, Library), Settings::default())
 }
@@ -222,6 +238,11 @@ fn a_wide_fan_out_is_stopped_part_of_the_way() {
 #[test]
 fn a_step_that_was_under_way_at_the_breach_still_gets_its_undo() {
     fails_alone("holds at once", "10000 chains, children and undos");
+}
+
+#[test]
+fn and_so_does_a_child_that_had_succeeded_by_then() {
+    fails_alone("bookings at once", "a journal may have");
 }
 
 #[test]

@@ -63,6 +63,9 @@ A second reader then found these, each now a story in `features/turns.rs`.
 | A signal woke every wait for its name. Replaying a ballot of 1,000 took 501,500 polls in one piece. | The waits are woken one by one until the signal is taken: 2,000 polls. Waking only the first would lose a signal to a wait that the code has set aside. |
 | A run's own input took no places, so a shard let in 50,000 of 1 MiB. | It counts like what the run has sent. |
 
+One more is in `value/meaning/tests.rs`. An input's digest shared its probes among the parts that held something, and gave each blank
+part a full share too. A grid of 2,000 rows of zeros was read 2,003 times, in one turn, and again by each new leader. Blank parts now divide one share.
+
 ## A fan-out
 
 A result's size is known only when it is back, and its service remembers it until the run is over. `join_all` over 5,000
@@ -99,5 +102,7 @@ at growing intervals, up to about 40 s, so it may start that long after there is
   wait for ever. Dedup records could go once their chain's result is settled, which needs a low watermark within a run.
 - **One run's replay is not cut in two.** Its waits and lines are bounded, but not what its own code does between them. Chains that wait
   their turn are all woken each time that the window opens, so a join over tens of thousands takes long to reach its limit.
+- **Comparing and digesting values takes nothing from a slice,** nor does admission's trial run. Each is bounded, but a value of 1 MiB may be read dozens of times.
+- **A run that is paused, or waits to be replayed, counts as small,** whatever its journal holds.
 - **Some passes over all of a shard's runs are still in one piece:** listing them in a new leader, looking for chains through a shard
   that has failed over, answering for the low watermark, and a checkpoint. They run no workflow's code and decode no journal.

@@ -20,7 +20,7 @@ mod upgrades;
 mod values;
 mod workload;
 
-use tidewater_simulator::{Reshaped, sweep};
+use tidewater_simulator::{Reshaped, ShortTurns, sweep};
 
 #[test]
 fn workflows_that_use_every_feature_keep_every_promise() {
@@ -45,4 +45,11 @@ fn workflows_that_use_every_feature_keep_every_promise() {
 fn workflows_that_use_every_feature_outlive_the_split_of_their_shard() {
     let Some(coverage) = sweep::<Reshaped<workload::Errands>>(0..100) else { return };
     assert!(coverage.count("split") > 0);
+}
+
+/// Signals, orders, timers and splits then find runs that have not been replayed yet.
+#[test]
+fn workflows_that_use_every_feature_keep_every_promise_in_short_turns() {
+    sweep::<ShortTurns<workload::Errands>>(0..50);
+    sweep::<ShortTurns<Reshaped<workload::Errands>>>(0..50);
 }

@@ -1,9 +1,8 @@
 //! Random applications through random faults.
 
 mod releases;
-mod short_turns;
 
-use tidewater_simulator::{Narration, generated::Generated, simulate, sweep};
+use tidewater_simulator::{Narration, ShortTurns, generated::Generated, simulate, sweep};
 
 #[test]
 fn generated_applications_keep_every_promise() {
@@ -52,7 +51,7 @@ fn mixed_builds_keep_every_promise() {
 
 #[test]
 fn short_turns_keep_every_promise() {
-    sweep::<short_turns::ShortTurns>(0..100);
+    sweep::<ShortTurns<Generated>>(0..100);
 }
 
 #[test]

@@ -94,22 +94,24 @@ impl Digester<'_> {
             Json::Array(items) => {
                 let needs_probe = items.len() > 1 && probes > 0;
                 let is_list = needs_probe && !self.prober.is_set(place);
-                let each = share(probes - usize::from(needs_probe), items.iter());
+                let share_of = share(probes - usize::from(needs_probe), items.iter());
                 let digests = items.iter().enumerate().map(|(index, item)| {
-                    let digest = self.digest(item, &|whole| &mut place(whole).items_mut()[index], path, each);
+                    let digest = self.digest(item, &|whole| &mut place(whole).items_mut()[index], path, share_of(item));
                     hash(&digest.to_le_bytes(), if is_list { 1 + index as u64 } else { 0 })
                 });
                 digests.fold(1, u64::wrapping_add)
             }
             Json::Object(entries) => {
-                let each = share(probes, entries.values());
-                let digests = entries.iter().filter_map(|(key, value)| {
+                let is_kept = |(key, value): &(&String, &Json)| {
                     let path = hash(key.as_bytes(), path);
-                    let is_default =
-                        self.defaults.as_ref().map_or(entries.len() <= MOST_FIELDS, |it| it.contains(&path));
-                    (!is_default || !is_blank(value)).then(|| {
-                        hash(key.as_bytes(), self.digest(value, &|whole| place(whole).entry_mut(key), path, each))
-                    })
+                    !is_blank(value)
+                        || !self.defaults.as_ref().map_or(entries.len() <= MOST_FIELDS, |it| it.contains(&path))
+                };
+                let kept = entries.iter().filter(is_kept);
+                let share_of = share(probes, kept.clone().map(|(_, value)| value));
+                let digests = kept.map(|(key, value)| {
+                    let (path, probes) = (hash(key.as_bytes(), path), share_of(value));
+                    hash(key.as_bytes(), self.digest(value, &|whole| place(whole).entry_mut(key), path, probes))
                 });
                 digests.fold(2, u64::wrapping_add)
             }
@@ -154,8 +156,11 @@ impl Prober<'_> {
     }
 }
 
-fn share<'a>(probes: usize, parts: impl Iterator<Item = &'a Json>) -> usize {
-    probes / parts.filter(|part| part.parts().next().is_some() && !is_blank(part)).count().max(1)
+/// Gives each part's probes. Blank parts share as many again, so that a new field at its default takes none from the others.
+fn share<'a>(probes: usize, parts: impl Iterator<Item = &'a Json>) -> impl Fn(&Json) -> usize {
+    let (blank, filled): (Vec<_>, Vec<_>) = parts.partition(|part| is_blank(part));
+    let (blank, filled) = (blank.len(), filled.iter().filter(|part| part.parts().next().is_some()).count());
+    move |part| probes / if is_blank(part) { blank } else { filled }.max(1)
 }
 
 /// Whether it holds nothing but what `Default` usually gives.

@@ -1,8 +1,11 @@
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, HashMap, HashSet},
+};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Reader, Value, encode};
+use super::{MOST_PROBES, Reader, Value, encode};
 
 /// Whether a replay would let it through, and whether its idempotency key would stay.
 fn compare<T: Value>(earlier: &str, now: &str) -> (bool, bool) {
@@ -143,4 +146,23 @@ fn a_new_empty_field_in_every_line_of_a_long_order_changes_no_key() {
     }
     let order = encode(&Vec::from_iter((1..=20).map(|cents| Line { cents, discount: 0 }))).unwrap();
     assert_eq!(Reader::of::<Vec<Line>>().digest(&order), Reader::of::<Vec<NewLine>>().digest(&order));
+}
+
+#[test]
+fn a_grid_of_zeros_is_read_only_a_few_times() {
+    thread_local!(static READS: Cell<usize> = const { Cell::new(0) });
+    #[derive(Serialize, Deserialize)]
+    #[serde(from = "Vec<Vec<u8>>")]
+    struct Grid(Vec<Vec<u8>>);
+    impl From<Vec<Vec<u8>>> for Grid {
+        fn from(rows: Vec<Vec<u8>>) -> Grid {
+            READS.set(READS.get() + 1);
+            Grid(rows)
+        }
+    }
+    Reader::of::<Grid>().digest(&encode(&vec![[0, 0]; 2_000]).unwrap());
+    assert!(READS.get() <= 2 * MOST_PROBES, "it was read {} times", READS.get());
+
+    assert_eq!(compare::<Grid>("[[0],[0,0]]", "[[0,0],[0]]"), OTHER);
+    assert_eq!(compare::<(u8, Vec<Option<u8>>)>("[1,[0,null]]", "[1,[null,0]]"), OTHER);
 }

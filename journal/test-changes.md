@@ -373,10 +373,29 @@ From the diffs of `0887ad9`, `3f695d7`, `3f2a378` and `fe6b44d`, and the minefie
 
 ## Short turns
 
-**Awaiting a reader.** Tiny slices were first drawn inside `generated_applications_keep_every_promise`. The extra draw moved all its
+Tiny slices were first drawn inside `generated_applications_keep_every_promise`. The extra draw moved all its
 seeds, and though they kept every promise, none of the 100 then reached `action discarded again after a failover`, which it demands
 (2,500 seeds reached it 185 times, and kept every promise). That sweep now draws what it always did, and tiny slices have a sweep of their own,
 `short_turns_keep_every_promise`, which checks every promise and demands no rare path.
+
+### A second reader on panics and limits
+
+From the diffs of `2185c04`, `a2f913f`, `4f9af87`, `b8f2aed` and `225e022`. Nothing was eased without cause, so nothing was restored.
+
+| change | verdict |
+|---|---|
+| The minefield's unclear answer, and its 300 seeds | Stricter: it reaches one more place. |
+| It no longer sends another input to a run whose own cannot be read | Justified by the rule for values. Every other mine must still give a conflict. |
+| The simulator's outside hands on a call's panic | As strict: the outcome is unclear, as on a node. |
+| The stories of limits, children and panics, and the process test of a route | Only added to. |
+| Tiny slices have a sweep of their own | As strict: the old sweep's draws, seeds and demands are unchanged. But it had only the generated applications, so the errands now have one too, with splits and without. |
+
+The reader also ran 1,500 seeds each of the errands, the errands through splits, the minefield, mixed builds and faults in the middle of
+splits, all with short turns. Every promise held.
+
+**Awaiting a reader.** That reader's own two stories of starvation, in `features/turns.rs`, were wrong at first. They ran for a fixed time, in which
+the simulator's history overflowed, and then counted a step that a rollback rightly repeats. One also passed without its mend, since its single sleeper
+was replayed first. They now run for a fixed amount of work, and count twenty sleepers that must all end. Each failed without its mend.
 
 ## Receipts are removed
 

@@ -6,8 +6,8 @@ mod faults;
 mod healing;
 mod reshaping;
 mod shape;
-mod short_turns;
 mod upgrading;
+mod variants;
 
 use std::{
     collections::BTreeMap,
@@ -17,12 +17,12 @@ use std::{
 
 use tidewater_protocol::{Event, MILLISECOND, Micros, NodeId, Request, SECOND, ShardId};
 
+pub use self::variants::{Reshaped, ShortTurns};
 use self::{
     bad_disks::BadDisks,
     faults::{Fault, Sequel},
     reshaping::Change,
 };
-pub use self::{reshaping::Reshaped, short_turns::ShortTurns};
 use crate::{
     Cluster, Coverage, Dice, Moment, Narration, Observation, Promise, Ticket, Violation, Workload,
     checks::check_history, cluster::Agenda,

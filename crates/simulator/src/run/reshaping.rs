@@ -1,46 +1,9 @@
 //! An operator who grows, drains, rebalances and restarts the cluster in the middle of the storm.
 
-use std::time::Duration;
-
-use tidewater_protocol::{Application, Growth, Layout, MILLISECOND, Micros, NodeId, Request, ShardId, ShardRequest};
+use tidewater_protocol::{Growth, Layout, MILLISECOND, Micros, NodeId, Request, ShardId, ShardRequest};
 
 use super::{Fault, Plan, Run, Sequel};
-use crate::{Cluster, Dice, Endings, Violation, Workload};
-
-/// The workload, on a cluster that changes its shape.
-pub struct Reshaped<W>(W);
-
-impl<W: Workload> Workload for Reshaped<W> {
-    const IS_RESHAPED: bool = true;
-
-    fn new(dice: &mut Dice) -> Self {
-        Reshaped(W::splittable(dice))
-    }
-
-    fn application(&self) -> Application {
-        self.0.application()
-    }
-
-    fn next_build(&self) -> Option<Application> {
-        self.0.next_build()
-    }
-
-    fn preparations(&mut self, dice: &mut Dice, layout: &Layout) -> Vec<Request> {
-        self.0.preparations(dice, layout)
-    }
-
-    fn next_request(&mut self, dice: &mut Dice, layout: &Layout) -> Request {
-        self.0.next_request(dice, layout)
-    }
-
-    fn longest_sleep(&self) -> Duration {
-        self.0.longest_sleep()
-    }
-
-    fn audit(&self, cluster: &mut Cluster, endings: &Endings) -> Result<(), Violation> {
-        self.0.audit(cluster, endings)
-    }
-}
+use crate::Workload;
 
 pub(super) enum Change {
     Grow,

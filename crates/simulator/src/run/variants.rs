@@ -1,4 +1,4 @@
-//! Shards that do only a little in each turn.
+//! A workload under harder conditions than its own.
 
 use std::time::Duration;
 
@@ -6,15 +6,21 @@ use tidewater_protocol::{Application, Layout, Request};
 
 use crate::{Cluster, Dice, Endings, Violation, Workload};
 
-/// The workload, with so little room in a turn that its runs queue to be replayed.
-pub struct ShortTurns<W>(W);
+/// The workload, on a cluster that changes its shape.
+pub type Reshaped<W> = Variant<W, true, false>;
 
-impl<W: Workload> Workload for ShortTurns<W> {
-    const IS_RESHAPED: bool = W::IS_RESHAPED;
-    const HAS_SHORT_TURNS: bool = true;
+/// The workload, with so little room in a turn that its runs queue to be replayed.
+pub type ShortTurns<W> = Variant<W, false, true>;
+
+/// Adds to the conditions that `W` asks for.
+pub struct Variant<W, const RESHAPES: bool, const SHORTENS: bool>(W);
+
+impl<W: Workload, const RESHAPES: bool, const SHORTENS: bool> Workload for Variant<W, RESHAPES, SHORTENS> {
+    const IS_RESHAPED: bool = RESHAPES || W::IS_RESHAPED;
+    const HAS_SHORT_TURNS: bool = SHORTENS || W::HAS_SHORT_TURNS;
 
     fn new(dice: &mut Dice) -> Self {
-        ShortTurns(W::new(dice))
+        Variant(if RESHAPES { W::splittable(dice) } else { W::new(dice) })
     }
 
     fn application(&self) -> Application {

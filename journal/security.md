@@ -158,7 +158,7 @@ On real processes, with dev builds on a crowded host.
 | `restore` into a used folder | It refused, after making `up.pid` and `run`, and changing modes. | It looks first. |
 | 200 strangers ask for the console's style sheet 400 times each, and read nothing | 500 MiB in the kernel's send queues, which no room counts, though a container's limit does. A room has 1,024 places. | `TCP_NOTSENT_LOWAT`. A fixed send buffer would slow distant clients. |
 | 1,000 strangers each leave a second HTTP/1.1 head unfinished | The node grew by 224 MiB. | Unchanged: the places bound it. |
-| 300 honest clients at once, with 20 KB of headers each | 30 were closed, since their unfinished heads filled the room. | Unchanged. |
+| 300 honest clients at once, with 20 KB of headers each | 237 were closed, since their unfinished heads filled the room. | HTTP/1.1 is told by its first bytes, and never counts. A stranger could already get that far with one short request. |
 | An HTTP/2 first flight of over 4 KiB that begins with a health check | All is answered, but the client is asked to reconnect though it has shown a token. | Unchanged. |
 
 These did no harm: 600 new connections at once, with or without a health check first; 1,000 streams in a first flight; and

@@ -27,6 +27,8 @@ use crate::lobby::{SLICE_BYTES, Visit};
 /// There is no telling how much of what an HTTP/2 connection has sent is still in memory, so all of it counts. One that
 /// has sent this much without a token is asked to reconnect, well before it would be turned out.
 const RECONNECT_AFTER_BYTES: usize = 4 << 10;
+/// A connection that begins in any other way is taken for HTTP/1.1, until a request shows otherwise.
+const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
 /// Whether a request's headers prove who sent it.
 pub type Credentials = Arc<dyn Fn(&HeaderMap) -> bool + Send + Sync>;
@@ -72,11 +74,12 @@ impl Guest {
         if self.visit.is_proved() {
         } else if (self.credentials)(request.headers()) {
             self.visit.prove();
-        } else if request.version() < Version::HTTP_2 {
-            self.is_http1.store(true, Relaxed);
-            self.visit.hold(0);
-        } else if self.received.load(Relaxed) > RECONNECT_AFTER_BYTES {
-            self.should_reconnect.store(true, Relaxed);
+        } else if request.version() >= Version::HTTP_2 {
+            // Its first bytes may have misled: hyper skips blank lines before the preface.
+            let received = self.received.load(Relaxed);
+            self.is_http1.store(false, Relaxed);
+            self.visit.hold(received);
+            self.should_reconnect.store(received > RECONNECT_AFTER_BYTES, Relaxed);
         }
     }
 
@@ -84,10 +87,12 @@ impl Guest {
         self.should_reconnect.load(Relaxed)
     }
 
-    fn count(&self, bytes: usize) {
-        self.ration.fetch_sub(bytes, Relaxed);
+    fn count(&self, read: &[u8]) {
+        let before = self.received.fetch_add(read.len(), Relaxed);
+        self.ration.fetch_sub(read.len(), Relaxed);
+        self.is_http1.fetch_or(HTTP2_PREFACE.iter().skip(before).zip(read).any(|(due, byte)| due != byte), Relaxed);
         if !self.is_http1.load(Relaxed) {
-            self.visit.hold(self.received.fetch_add(bytes, Relaxed) + bytes);
+            self.visit.hold(before + read.len());
         }
     }
 }
@@ -129,8 +134,8 @@ impl<Stream: AsyncRead + Unpin> AsyncRead for Rationed<Stream> {
         let mut slice = ReadBuf::new(buffer.initialize_unfilled_to(left.min(buffer.remaining())));
         ready!(self.stream()?.poll_read(context, &mut slice))?;
         let count = slice.filled().len();
+        self.guest.iter().for_each(|guest| guest.count(slice.filled()));
         buffer.advance(count);
-        self.guest.iter().for_each(|guest| guest.count(count));
         Poll::Ready(Ok(()))
     }
 }

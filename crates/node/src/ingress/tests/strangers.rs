@@ -179,3 +179,25 @@ fn a_probe_that_never_has_a_token_is_never_cut_off_in_the_middle_of_a_request() 
     let mut second = server.send(&[preface(1 << 16), http2(0..400, false)].concat());
     assert_eq!(next(GOAWAY, &mut second)[4..], [0; 4], "it is asked to reconnect, with no error");
 }
+
+#[test]
+fn a_crowd_of_honest_clients_with_long_heads_that_come_in_pieces_is_served_in_full() {
+    let (server, padding) = (Server::start(200), "z".repeat(20 << 10));
+    let beginning = format!("GET / HTTP/1.1\r\ncookie: {padding}");
+    let crowd: Vec<_> = (0..50).map(|_| server.send(beginning.as_bytes())).collect();
+    assert_eq!(http1_answer(&mut server.send(&http1(true))), "home");
+    for mut client in crowd {
+        client.write_all(b"\r\ntoken: 1\r\n\r\n").unwrap();
+        assert_eq!(http1_answer(&mut client), "home");
+    }
+}
+
+#[test]
+fn a_blank_line_before_the_preface_does_not_pass_http2_off_as_http1() {
+    let server = Server::start(2 * PLACES);
+    let mut stranger = server.send(&[b"\r\n".into(), preface(1 << 16), http2(0..1, false)].concat());
+    assert_eq!(next(DATA, &mut stranger), b"http-lobby");
+    stranger.write_all(&frame(PING, 0, 0, &[0; 8]).repeat(ROOM_BYTES / 16)).ok();
+    stranger.set_read_timeout(Some(Duration::from_secs(3))).unwrap();
+    assert!(is_hung_up_on(&mut stranger));
+}

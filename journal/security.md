@@ -82,8 +82,9 @@ stays on a thread of its own port's, in a room with fixed places, bytes and CPU 
 - **The connection moves as it is.** Finding the token before hyper sees the bytes would take a second HPACK decoder. So
   hyper's future is moved to its runtime, and the socket is registered anew. A proved connection pays a few loads and one `Arc` for each stream.
 - **Rooms by address, for links.** In one queue with a flood, a peer would wait longer than its handshake may take.
-- **Chains needed a limit of their own,** since no budget can interrupt one call. It covers the end that dials too, whose
-  handshake is still on the main thread.
+- **Chains needed a limit of their own,** since no budget can interrupt one call. It covers the end that dials too.
+- **Dials shake hands in the lobby as well,** so a `Link` is open from its first moment. They have rooms apart from accepted connections, so that
+  a flood from a peer's address cannot hold them up. Connecting is outside the budget, because failover waits for news of a refusal.
 
 Three machines with TLS on six cores, the stranger and the clients on one each, at a load average of 34 to 80 from builds,
 so the times are rough. One run of each. Eight clients pay at an ingress that is not attacked, except in the fifth row.

@@ -432,3 +432,10 @@ From the diff of `c535223`. The changes to tests in `5d42ee4` and `33b3183` only
 | `bench faults` counts a rise of 100 incarnations or more as one change of leader (not listed above) | **Needed, and a little looser:** further changes of that shard in the same run are hidden. No rise is counted as none. |
 
 The first three stories in `divergence.rs` never replace a replica. That setting has moved from their helper to each of them, for a fourth that does.
+
+## Dials shake hands in the lobby
+
+No verdict yet. Both tests are in `crates/node/src/links/tests`, and demand what they did.
+
+- `a_silent_peer_is_dialled_anew_but_not_reported_lost` waits for the handshake's real 2 s, since the lobby's clock cannot be told the time.
+- `a_flood_never_reaches_the_main_thread_and_keeps_no_peer_out` kept Ann from answering by giving her no turn. It now holds up her lobby.

@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    net::{IpAddr, SocketAddr, TcpListener},
+    net::{IpAddr, SocketAddr, TcpListener, TcpStream},
     time::Duration,
 };
 
@@ -28,7 +28,7 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 /// Begins to connect. The source is this machine's own address, so that a packet filter can tell machines apart.
-pub fn dial(source: IpAddr, peer: SocketAddr) -> io::Result<mio::net::TcpStream> {
+pub fn dial(source: IpAddr, peer: SocketAddr) -> io::Result<TcpStream> {
     let socket = open(peer)?;
     // Choosing the port only on connecting lets links to different peers share it.
     #[cfg(target_os = "linux")]
@@ -36,7 +36,7 @@ pub fn dial(source: IpAddr, peer: SocketAddr) -> io::Result<mio::net::TcpStream>
     socket.bind(&SocketAddr::new(source, 0).into())?;
     match socket.connect(&peer.into()) {
         Err(error) if error.raw_os_error() != Some(nix::libc::EINPROGRESS) => Err(error),
-        _ => Ok(mio::net::TcpStream::from_std(socket.into())),
+        _ => Ok(socket.into()),
     }
 }
 

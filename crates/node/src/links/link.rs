@@ -1,20 +1,13 @@
-//! One TCP connection between two nodes: its handshake, and the bytes that wait on either side of it.
+//! One TCP connection between two nodes that have proved who they are, and the bytes that wait on either side of it.
 
-use std::{
-    io::{self, ErrorKind, Read, Write},
-    net::IpAddr,
-};
+use std::io::{self, ErrorKind, Read, Write};
 
 use bytes::{Buf, BytesMut};
 use mio::{Interest, Registry, Token, net::TcpStream};
 use serde::de::DeserializeOwned;
 use tidewater_protocol::{Micros, NodeId, SECOND};
 
-use super::{
-    Broken, frame,
-    handshake::{Handshake, Identity},
-    session::Session,
-};
+use super::{Broken, frame, session::Session};
 use crate::{Counters, poller::Ready};
 
 /// For connecting and the handshake together, and for the answer to a goodbye.
@@ -23,23 +16,16 @@ pub const IDLE_AFTER: Micros = 60 * SECOND;
 /// A buffer that grew past this in a burst is given back once it is empty.
 pub const KEPT_BUFFER_BYTES: usize = 1 << 20;
 
-enum Phase {
-    Opening(Box<Handshake>),
-    Open,
-    /// This end has said goodbye, and still takes what the peer sent before it heard.
-    Closing,
-}
-
 pub struct Link {
     stream: TcpStream,
     session: Option<Box<Session>>,
-    phase: Phase,
-    /// Known from the start at the end that dialled, and after the handshake at the other.
-    pub peer: Option<NodeId>,
+    /// This end has said goodbye, and still takes what the peer sent before it heard.
+    is_closing: bool,
+    pub peer: NodeId,
     pub was_dialled: bool,
     /// The version of the layout that the peer will have by the time that it reads the next frame, at least.
     pub layout_version: u32,
-    /// When the phase began or, for an open link, when it last carried a frame.
+    /// When it last carried a frame, or this end said goodbye.
     active_at: Micros,
     /// The start of a frame whose end has not come yet.
     partial: Vec<u8>,
@@ -50,21 +36,17 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(stream: TcpStream, identity: &Identity, dialled: Option<(NodeId, IpAddr)>, now: Micros) -> Link {
-        let (dialled, address) = dialled.unzip();
-        let (handshake, mut unsent) = (Handshake::new(identity, dialled), BytesMut::new());
-        let mut session = identity.key.tls.as_ref().map(|tls| Box::new(Session::new(tls, address)));
-        queue(&mut session, handshake.greeting(), &mut unsent);
+    pub fn new(stream: std::net::TcpStream, session: Option<Box<Session>>, peer: NodeId, partial: Vec<u8>) -> Link {
         Link {
-            stream,
+            stream: TcpStream::from_std(stream),
             session,
-            unsent,
-            phase: Phase::Opening(Box::new(handshake)),
-            peer: dialled,
-            was_dialled: dialled.is_some(),
+            is_closing: false,
+            peer,
+            was_dialled: false,
             layout_version: 0,
-            active_at: now,
-            partial: vec![],
+            active_at: 0,
+            partial,
+            unsent: BytesMut::new(),
             readable: false,
             ended: false,
         }
@@ -72,16 +54,12 @@ impl Link {
 
     /// From now on `registry` reports on it, beginning with whatever is ready already.
     pub fn register(&mut self, now: Micros, registry: &Registry, token: Token) -> io::Result<()> {
-        (self.active_at, self.readable) = (now, false);
+        self.active_at = now;
         registry.register(&mut self.stream, token, Interest::READABLE | Interest::WRITABLE)
     }
 
-    pub fn is_opening(&self) -> bool {
-        matches!(self.phase, Phase::Opening(_))
-    }
-
     pub fn is_open(&self) -> bool {
-        matches!(self.phase, Phase::Open)
+        !self.is_closing
     }
 
     /// Whether the socket may hold bytes for which no further readiness will be reported.
@@ -93,11 +71,7 @@ impl Link {
         self.unsent.len()
     }
 
-    pub fn remote_address(&self) -> String {
-        self.stream.peer_addr().map_or_else(|_| "unknown".into(), |address| address.to_string())
-    }
-
-    /// When an open link becomes idle, or any other is given up.
+    /// When an open link becomes idle, or a closing one is given up.
     pub fn deadline(&self) -> Micros {
         self.active_at + if self.is_open() { IDLE_AFTER } else { TIMEOUT }
     }
@@ -111,7 +85,6 @@ impl Link {
     pub fn read<T: DeserializeOwned>(
         &mut self,
         now: Micros,
-        identity: &Identity,
         scratch: &mut [u8],
         counters: &mut Counters,
         deliver: impl FnMut(NodeId, T),
@@ -129,10 +102,10 @@ impl Link {
 
         let mut partial = std::mem::take(&mut self.partial);
         if partial.is_empty() && self.session.is_none() {
-            partial.extend_from_slice(self.digest(now, identity, &scratch[..count], deliver)?);
+            partial.extend_from_slice(self.digest(now, &scratch[..count], deliver)?);
         } else {
             self.take_in(&scratch[..count], &mut partial)?;
-            let left = self.digest(now, identity, &partial, deliver)?.len();
+            let left = self.digest(now, &partial, deliver)?.len();
             partial.drain(..partial.len() - left);
         }
         if !partial.is_empty() || partial.capacity() <= KEPT_BUFFER_BYTES {
@@ -156,23 +129,11 @@ impl Link {
     fn digest<'a, T: DeserializeOwned>(
         &mut self,
         now: Micros,
-        identity: &Identity,
         mut bytes: &'a [u8],
         mut deliver: impl FnMut(NodeId, T),
     ) -> Result<&'a [u8], Broken> {
-        if let Phase::Opening(handshake) = &mut self.phase {
-            let send = |reply: &[u8]| queue(&mut self.session, reply, &mut self.unsent);
-            let proved = handshake.advance(identity, &mut bytes, send);
-            self.layout_version = handshake.peers_layout_version;
-            // Even a peer that is being refused gets this end's half, so that its log tells the reason too.
-            let written = self.write_unsent();
-            let Some(peer) = proved? else { return written.map(|()| bytes) };
-            self.session.iter().try_for_each(|session| session.check_peer_is(peer, identity))?;
-            (self.peer, self.phase) = (Some(peer), Phase::Open);
-        }
-        let peer = self.peer.expect("the handshake has named the peer");
         while let Some(value) = frame::take(&mut bytes)? {
-            deliver(peer, value);
+            deliver(self.peer, value);
         }
         if self.is_open() {
             self.active_at = now;
@@ -205,15 +166,8 @@ impl Link {
     }
 
     pub fn say_goodbye(&mut self, now: Micros) -> Result<(), Broken> {
-        self.phase = Phase::Closing;
+        self.is_closing = true;
         self.write(now, &frame::GOODBYE)
-    }
-}
-
-fn queue(session: &mut Option<Box<Session>>, plain: &[u8], unsent: &mut BytesMut) {
-    match session {
-        Some(session) => session.encrypt(plain, unsent),
-        None => unsent.extend_from_slice(plain),
     }
 }
 
@@ -223,7 +177,7 @@ fn write_some(stream: &mut TcpStream, bytes: &[u8]) -> io::Result<usize> {
     while written < bytes.len() {
         match stream.write(&bytes[written..]) {
             Ok(count) => written += count,
-            Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::NotConnected) => break,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => break,
             Err(error) => return Err(error),
         }
     }

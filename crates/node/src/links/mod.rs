@@ -7,6 +7,7 @@ mod broken;
 pub mod frame;
 pub mod handshake;
 mod link;
+mod opening;
 mod peer;
 mod reception;
 mod session;
@@ -19,8 +20,9 @@ use broken::Broken;
 use handshake::{Identity, LayoutVersion};
 use link::{KEPT_BUFFER_BYTES, Link};
 use mio::{Registry, Token};
+use opening::Opened;
 use peer::Peer;
-use reception::Reception;
+use reception::{Arrival, Reception};
 use serde::{Serialize, de::DeserializeOwned};
 use slab::Slab;
 use tidewater_protocol::{
@@ -51,6 +53,8 @@ pub struct Links<T> {
     reception: Reception<T>,
     links: Slab<Link>,
     peers: Vec<Peer>,
+    /// How many peers are being dialled.
+    dials: usize,
     /// The peers whose outbox holds something, the longest waiting first.
     to_write: Vec<NodeId>,
     to_read: Vec<LinkId>,
@@ -61,7 +65,7 @@ pub struct Links<T> {
 }
 
 impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
-    /// `wake` is called when a peer has dialled in, and must lead to a [`Links::read`].
+    /// `wake` is called when the lobby has news of a link, and must lead to a [`Links::read`].
     pub fn new(
         node: NodeId,
         key: ClusterKey,
@@ -80,6 +84,7 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
             registry,
             reception,
             links: Slab::new(),
+            dials: 0,
             to_write: vec![],
             to_read: vec![],
             heard: vec![],
@@ -104,9 +109,8 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
         for &ready in ready {
             self.note(now, ready.token.0, ready);
         }
-        while let Some((link, frames)) = self.reception.next_arrival() {
-            counters.messages_received += frames.len() as u64;
-            self.welcome(now, link, frames);
+        while let Some(arrival) = self.reception.next_arrival() {
+            self.welcome(now, arrival, counters);
         }
         let mut to_read = std::mem::take(&mut self.to_read);
         to_read.retain(|&id| self.read_link(now, id, counters));
@@ -154,14 +158,14 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
         let mut to_write = std::mem::take(&mut self.to_write);
         to_write.retain(|&node| self.write_peer(now, node, counters));
         self.to_write = to_write;
-        counters.open_links = self.links.len() as u64;
+        counters.open_links = (self.links.len() + self.dials) as u64;
         if !self.heard.is_empty() || !self.to_read.is_empty() {
             return now;
         }
         let waiting = self.to_write.iter().map(|node| &self.peers[usize::from(node.0)]);
         let due = |peer: &Peer| match peer.write_by > now {
             true => Some(peer.write_by),
-            false => peer.dialling.is_none().then_some(peer.next_dial),
+            false => (!peer.is_dialling).then_some(peer.next_dial),
         };
         waiting.filter_map(due).fold(self.next_sweep, Micros::min)
     }
@@ -175,7 +179,7 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
             return true;
         }
         let Some(id) = peer.sending_on else {
-            if peer.dialling.is_none() && now >= peer.next_dial {
+            if !peer.is_dialling && now >= peer.next_dial {
                 self.dial(now, node);
             }
             return true;
@@ -209,78 +213,85 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
     /// Says whether the link has more to read.
     fn read_link(&mut self, now: Micros, id: LinkId, counters: &mut Counters) -> bool {
         let Some(link) = self.links.get_mut(id).filter(|link| link.is_readable()) else { return false };
-        let (was_opening, heard_before) = (link.is_opening(), self.heard.len());
+        let heard_before = self.heard.len();
         let deliver = |from, value| self.heard.push(Heard::From(from, value));
-        let read = link.read(now, &self.identity, &mut self.scratch, counters, deliver);
+        let read = link.read(now, &mut self.scratch, counters, deliver);
         counters.messages_received += (self.heard.len() - heard_before) as u64;
         if let Err(why) = read {
             self.close(now, id, why);
             return false;
         }
-        if let Some(node) = link.peer.filter(|_| was_opening && link.is_open()) {
-            let dialled_by_lower = link.was_dialled == (self.identity.node < node);
-            self.peers[usize::from(node.0)].opened(now, id, dialled_by_lower);
-        }
         link.is_readable()
     }
 
     fn dial(&mut self, now: Micros, node: NodeId) {
-        let (source, index) = (self.identity.address_of(self.identity.node).ip(), usize::from(node.0));
-        let address = self.identity.address_of(node);
-        let dialled = socket::dial(source, address).and_then(|stream| {
-            socket::tune_link((&stream).into())?;
-            self.add(now, Link::new(stream, &self.identity, Some((node, address.ip())), now))
-        });
-        match dialled {
-            Ok(id) => self.peers[index].dialling = Some(id),
-            Err(error) => {
-                let why = Broken::from(error);
-                self.peers[index].failed(now, &why);
-                if why.suggests_death() {
-                    self.heard.push(Heard::Lost(node));
-                } else if self.may_warn(now) {
-                    tracing::warn!(peer = %self.identity.address_of(node), "cannot dial: {why}");
-                }
+        match socket::dial(self.identity.address_of(self.identity.node).ip(), self.identity.address_of(node)) {
+            Ok(stream) => {
+                self.reception.call(node, stream);
+                (self.peers[usize::from(node.0)].is_dialling, self.dials) = (true, self.dials + 1);
             }
+            Err(error) => self.dial_failed(now, node, error.into()),
         }
     }
 
-    /// Takes over a link that a peer has dialled, and on which it has proved itself.
-    fn welcome(&mut self, now: Micros, link: Link, frames: Vec<T>) {
-        let node = link.peer.expect("the handshake has named the peer");
+    fn dial_failed(&mut self, now: Micros, node: NodeId, why: Broken) {
+        let (peer, address) = (&mut self.peers[usize::from(node.0)], self.identity.address_of(node));
+        if peer.sending_on.is_none() {
+            peer.failed(now, &why);
+            self.heard.extend(why.suggests_death().then_some(Heard::Lost(node)));
+        }
+        match why {
+            Broken::Refused(_) | Broken::Garbled if self.may_warn(now) => {
+                tracing::warn!(peer = %address, "refused a link: {why}")
+            }
+            Broken::Socket(_) if !why.suggests_death() && self.may_warn(now) => {
+                tracing::warn!(peer = %address, "cannot dial: {why}")
+            }
+            _ => tracing::debug!(peer = node.0, "a dial failed: {why}"),
+        }
+    }
+
+    fn welcome(&mut self, now: Micros, arrival: Arrival<T>, counters: &mut Counters) {
+        counters.bytes_received += arrival.bytes_received as u64;
+        if let Some(node) = arrival.dialled {
+            (self.peers[usize::from(node.0)].is_dialling, self.dials) = (false, self.dials - 1);
+        }
+        let Err(why) = arrival.outcome.and_then(|opened| self.add(now, opened, counters)) else { return };
+        match arrival.dialled {
+            Some(node) => self.dial_failed(now, node, why),
+            None if self.may_warn(now) => tracing::warn!("cannot accept a link: {why}"),
+            None => {}
+        }
+    }
+
+    fn add(&mut self, now: Micros, (mut link, frames): Opened<T>, counters: &mut Counters) -> Result<(), Broken> {
+        let (node, dialled_by_lower) = (link.peer, link.was_dialled == (self.identity.node < link.peer));
+        counters.messages_received += frames.len() as u64;
         self.heard.extend(frames.into_iter().map(|frame| Heard::From(node, frame)));
-        match self.add(now, link) {
-            Ok(id) => self.peers[usize::from(node.0)].opened(now, id, node <= self.identity.node),
-            Err(error) if self.may_warn(now) => tracing::warn!("cannot accept a link: {error}"),
-            Err(_) => {}
-        }
-    }
-
-    fn add(&mut self, now: Micros, mut link: Link) -> io::Result<LinkId> {
         link.register(now, &self.registry, Token(self.links.vacant_key()))?;
         self.next_sweep = self.next_sweep.min(link.deadline());
-        Ok(self.links.insert(link))
+        self.peers[usize::from(node.0)].opened(now, self.links.insert(link), dialled_by_lower);
+        Ok(())
     }
 
     fn close(&mut self, now: Micros, id: LinkId, why: Broken) {
-        let link = self.links.remove(id);
+        let node = self.links.remove(id).peer;
         if matches!(why, Broken::Refused(_) | Broken::Garbled) && self.may_warn(now) {
-            tracing::warn!(peer = link.remote_address(), "refused a link: {why}");
+            tracing::warn!(peer = %self.identity.address_of(node), "refused a link: {why}");
         }
-        let Some(node) = link.peer else { return };
         tracing::debug!(peer = node.0, "a link ended: {why}");
         if self.peers[usize::from(node.0)].closed(now, id, &why) && why.suggests_death() {
             self.heard.push(Heard::Lost(node));
         }
     }
 
-    /// Gives up on handshakes that hang, and says goodbye on idle links.
+    /// Says goodbye on idle links, and gives up on goodbyes that get no answer.
     fn sweep(&mut self, now: Micros) {
         let due: Vec<_> = self.links.iter().filter(|(_, link)| link.deadline() <= now).map(|(id, _)| id).collect();
         for id in due {
-            match self.links[id].peer.filter(|_| self.links[id].is_open()) {
-                Some(node) => self.say_goodbye(now, node, id),
-                None => self.close(now, id, Broken::Silent),
+            match self.links[id].is_open() {
+                true => self.say_goodbye(now, self.links[id].peer, id),
+                false => self.close(now, id, Broken::Silent),
             }
         }
         self.next_sweep = self.links.iter().map(|(_, link)| link.deadline()).min().unwrap_or(Micros::MAX);

@@ -20,7 +20,8 @@ pub struct Peer {
     pub is_backlogged: bool,
     /// The open link that frames go out on.
     pub sending_on: Option<LinkId>,
-    pub dialling: Option<LinkId>,
+    /// The lobby has a dial in hand, and will say how it ended.
+    pub is_dialling: bool,
     pub next_dial: Micros,
     backoff: Micros,
     /// Until then, `sending_on` is not given up for a link dialled from the other end.
@@ -31,7 +32,6 @@ impl Peer {
     /// The newest link wins, because a peer dials only when it has lost its last. When dials cross, both ends keep the
     /// one that the lower node made, so that acknowledgements ride on replies. The other is left to fall idle.
     pub fn opened(&mut self, now: Micros, link: LinkId, dialled_by_lower: bool) {
-        self.dialling.take_if(|dialling| *dialling == link);
         (self.next_dial, self.backoff) = (0, 0);
         if dialled_by_lower || self.sending_on.is_none() || now >= self.keep_until {
             self.sending_on = Some(link);
@@ -41,9 +41,7 @@ impl Peer {
 
     /// Says whether the peer was being reached through this link, and no other.
     pub fn closed(&mut self, now: Micros, link: LinkId, why: &Broken) -> bool {
-        let was_dialling = self.dialling.take_if(|dialling| *dialling == link).is_some();
-        let was_sending = self.sending_on.take_if(|sending_on| *sending_on == link).is_some();
-        let mattered = was_sending || (was_dialling && self.sending_on.is_none());
+        let mattered = self.sending_on.take_if(|sending_on| *sending_on == link).is_some();
         if mattered && !matches!(why, Broken::Idle) {
             self.failed(now, why);
         }

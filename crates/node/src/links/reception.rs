@@ -1,12 +1,12 @@
-//! The lobby of the port for links. The main thread hears of a connection only once its handshake is over.
+//! The lobby of the port for links. The main thread hears of a connection only once its handshake is over,
+//! whichever end dialled.
 //!
 //! Nodes dial from their machines' own addresses. Each of those has a room, and all other addresses share one, so a
-//! flood takes neither places nor time from a peer.
+//! flood takes neither places nor time from a peer. Dials to a machine have a room of their own, which no flood can enter.
 
 use std::{
     io,
     net::IpAddr,
-    os::fd::AsRawFd,
     sync::{Arc, mpsc},
     time::{Duration, Instant},
 };
@@ -15,9 +15,9 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 use socket2::SockRef;
+use tidewater_protocol::NodeId;
 use tidewater_storage::Wake;
 use tokio::{
-    io::{Interest, unix::AsyncFd},
     net::{TcpListener, TcpStream},
     time::timeout,
 };
@@ -25,14 +25,10 @@ use tokio::{
 use super::{
     Broken,
     handshake::Identity,
-    link::{Link, TIMEOUT},
+    link::TIMEOUT,
+    opening::{Opened, Opening},
 };
-use crate::{
-    Counters,
-    lobby::{self, Budget, Lobby, Room, SLICE_BYTES, Visit},
-    poller::Ready,
-    socket,
-};
+use crate::lobby::{self, Budget, Lobby, Room, Visit};
 
 pub const PLACES: usize = 128;
 /// Short enough that in a flood a peer gets to the front before it gives up.
@@ -40,11 +36,15 @@ const BACKLOG: i32 = 1_024;
 /// A stranger must not be able to fill the log.
 const WARN_EVERY: Duration = Duration::from_secs(5);
 
-/// An open link, and the frames that came with the end of its handshake.
-pub type Arrival<T> = (Link, Vec<T>);
+/// How a handshake ended. Every dial has one, and an accepted connection only if it has proved itself.
+pub struct Arrival<T> {
+    pub dialled: Option<NodeId>,
+    pub bytes_received: usize,
+    pub outcome: Result<Opened<T>, Broken>,
+}
 
 pub struct Reception<T> {
-    lobby: Lobby,
+    pub(super) lobby: Lobby,
     /// Until it opens.
     listener: Option<TcpListener>,
     desk: Arc<Desk<T>>,
@@ -56,6 +56,7 @@ struct Desk<T> {
     identity: Mutex<Arc<Identity>>,
     machines: Mutex<FxHashMap<IpAddr, Arc<Room>>>,
     elsewhere: Arc<Room>,
+    dials: Mutex<FxHashMap<IpAddr, Arc<Room>>>,
     arrivals: mpsc::Sender<Arrival<T>>,
     wake: Wake,
     next_warning: Mutex<Instant>,
@@ -73,6 +74,7 @@ impl<T: DeserializeOwned + Send + 'static> Reception<T> {
             identity: Mutex::new(Arc::new(identity.clone())),
             machines: Mutex::default(),
             elsewhere: Room::new(PLACES),
+            dials: Mutex::default(),
             arrivals: sender,
             wake,
             next_warning: Mutex::new(Instant::now()),
@@ -87,6 +89,11 @@ impl<T: DeserializeOwned + Send + 'static> Reception<T> {
         for peer in identity.addresses.iter() {
             machines.entry(peer.ip()).or_insert_with(|| Room::new(PLACES));
         }
+    }
+
+    /// Takes over a connection that has been begun.
+    pub fn call(&self, node: NodeId, stream: std::net::TcpStream) {
+        self.lobby.runtime().spawn(self.desk.clone().call(node, stream));
     }
 
     /// The first call opens the door, so that nobody is greeted before the node knows its shape.
@@ -112,46 +119,59 @@ impl<T: DeserializeOwned + Send + 'static> Desk<T> {
     }
 
     async fn receive(self: Arc<Self>, stream: TcpStream, from: IpAddr, visit: Visit) {
-        match timeout(Duration::from_micros(TIMEOUT), visit.run(self.shake_hands(stream, &visit))).await {
-            Ok(Some(Ok(arrival))) => {
-                self.arrivals.send(arrival).ok();
-                (self.wake)();
-            }
-            Ok(Some(Err(why @ (Broken::Refused(_) | Broken::Garbled)))) => {
+        let mut bytes_received = 0;
+        match in_time(self.shake_hands(stream, None, visit, &mut bytes_received)).await {
+            outcome @ Ok(_) => self.announce(Arrival { dialled: None, bytes_received, outcome }),
+            Err(why @ (Broken::Refused(_) | Broken::Garbled)) => {
                 let mut next_warning = self.next_warning.lock();
                 if Instant::now() >= *next_warning {
                     *next_warning = Instant::now() + WARN_EVERY;
                     tracing::warn!(peer = %from, "refused a link: {why}");
                 }
             }
-            _ => {}
+            Err(_) => {}
         }
     }
 
-    async fn shake_hands(&self, stream: TcpStream, visit: &Visit) -> Result<Arrival<T>, Broken> {
-        let (stream, identity) = (stream.into_std()?, self.identity.lock().clone());
-        socket::tune_link((&stream).into())?;
-        let file = stream.as_raw_fd();
-        let mut link = Link::new(mio::net::TcpStream::from_std(stream), &identity, None, 0);
-        // SAFETY: the link keeps the socket open, and this is declared after it, so is dropped before it.
-        let socket = unsafe { AsyncFd::register(file) }.map_err(io::Error::from)?;
-        let (mut scratch, mut frames) = (vec![0; SLICE_BYTES], vec![]);
-        while link.is_opening() {
-            link.write_unsent()?;
-            let interest = match link.unsent_bytes() {
-                0 => Interest::READABLE,
-                _ => Interest::READABLE | Interest::WRITABLE,
-            };
-            let mut woken = socket.ready(interest).await?;
-            let ended = woken.ready().is_read_closed();
-            link.note(Ready { token: mio::Token(0), readable: true, writable: false, ended });
-            link.read(0, &identity, &mut scratch, &mut Counters::default(), |_, frame| frames.push(frame))?;
-            if !link.is_readable() {
-                woken.clear_ready();
-            }
-            tokio::task::yield_now().await;
-        }
-        visit.prove();
-        Ok((link, frames))
+    async fn call(self: Arc<Self>, node: NodeId, stream: std::net::TcpStream) {
+        let mut bytes_received = 0;
+        let outcome = in_time(async {
+            // Failover waits for news of a refusal, so connecting waits for no budget.
+            let stream = TcpStream::from_std(stream)?;
+            stream.writable().await?;
+            stream.take_error()?.map_or(Ok(()), Err)?;
+            let machine = self.identity.lock().address_of(node).ip();
+            // There is one dial at most for each peer, so places need no limit.
+            let visit = self.dials.lock().entry(machine).or_insert_with(|| Room::new(usize::MAX)).enter();
+            self.shake_hands(stream, Some(node), visit, &mut bytes_received).await
+        });
+        let outcome = outcome.await;
+        self.announce(Arrival { dialled: Some(node), bytes_received, outcome });
     }
+
+    async fn shake_hands(
+        &self,
+        stream: TcpStream,
+        dialled: Option<NodeId>,
+        visit: Visit,
+        bytes_received: &mut usize,
+    ) -> Result<Opened<T>, Broken> {
+        let identity = self.identity.lock().clone();
+        let shaking = async {
+            Opening::new(&identity, dialled)
+                .complete(stream, &identity, bytes_received)
+                .await
+                .inspect(|_| visit.prove())
+        };
+        visit.run(shaking).await.unwrap_or(Err(Broken::Silent))
+    }
+
+    fn announce(&self, arrival: Arrival<T>) {
+        self.arrivals.send(arrival).ok();
+        (self.wake)();
+    }
+}
+
+async fn in_time<T>(opening: impl Future<Output = Result<T, Broken>>) -> Result<T, Broken> {
+    timeout(Duration::from_micros(TIMEOUT), opening).await.unwrap_or(Err(Broken::Silent))
 }

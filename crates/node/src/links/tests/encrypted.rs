@@ -122,3 +122,24 @@ fn a_long_chain_is_refused_at_either_end_even_if_a_path_through_it_is_good() {
     ends[0].say(BOB, "hello");
     run_until(&mut ends, |[_, bob]| bob.heard == [from(ANN, "hello")]);
 }
+
+#[test]
+fn hundreds_of_links_open_at_the_first_dial_and_hundreds_of_refusals_are_all_losses() {
+    const PEERS: u16 = 200;
+    crate::make_room_for_files().unwrap();
+    let key = Authority::new().member();
+    let listeners: Vec<_> = (0..=2 * PEERS).map(|_| socket::listen(([127, 0, 0, 1], 0).into()).unwrap()).collect();
+    let mut addresses: Vec<_> = listeners.iter().map(|listener| listener.local_addr().unwrap()).collect();
+    addresses[usize::from(PEERS) + 1..].iter_mut().for_each(|dead| dead.set_ip([127, 0, 0, 77].into()));
+    let start = |(node, listener)| End::new(NodeId(node), key.clone(), addresses[..].into(), listener);
+    let mut ends: [End; PEERS as usize + 1] =
+        Vec::from_iter((0..=PEERS).zip(listeners).map(start)).try_into().ok().unwrap();
+    ends.iter_mut().for_each(End::turn);
+
+    // The clock stands still, so a dial that failed would never be made again.
+    (1..=2 * PEERS).for_each(|node| ends[0].say(NodeId(node), "hello"));
+    run_until(&mut ends, |[ann, peers @ ..]| {
+        ann.heard.len() == peers.len() && peers.iter().all(|peer| peer.heard == [from(ANN, "hello")])
+    });
+    assert!((PEERS + 1..=2 * PEERS).all(|dead| ends[0].heard.contains(&Heard::Lost(NodeId(dead)))));
+}

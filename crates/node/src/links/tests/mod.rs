@@ -1,4 +1,4 @@
-//! Links over real loopback sockets. Time is told to them, so no test waits for a timeout.
+//! Links over real loopback sockets. Time is told to them, so only a handshake's timeout is ever waited for.
 
 mod encrypted;
 mod strangers;
@@ -13,10 +13,7 @@ use bytes::Bytes;
 
 use tidewater_protocol::{Growth, Layout, MILLISECOND};
 
-use super::{
-    link::{IDLE_AFTER, TIMEOUT},
-    *,
-};
+use super::{link::IDLE_AFTER, *};
 use crate::{Place, poller::Poller};
 
 const ANN: NodeId = NodeId(0);
@@ -175,10 +172,10 @@ fn a_silent_peer_is_dialled_anew_but_not_reported_lost() {
     let [mut ann, mut bob] = pair_with(key("ours", 1));
     ann.say(BOB, "stale");
     ann.turn();
-    ann.now += TIMEOUT;
-    ann.turn();
-    assert_eq!(ann.counters.open_links, 0);
+    let mut alone = [ann];
+    run_until(&mut alone, |[ann]| ann.counters.open_links == 0);
 
+    let [mut ann] = alone;
     ann.now += SECOND;
     ann.say(BOB, "fresh");
     bob.now = ann.now;

@@ -81,6 +81,7 @@ stays on a thread of its own port's, in a room with fixed places, bytes and CPU 
   Time is refunded on proof, so honest clients never use the budget up.
 - **The connection moves as it is.** Finding the token before hyper sees the bytes would take a second HPACK decoder. So
   hyper's future is moved to its runtime, and the socket is registered anew. A proved connection pays a few loads and one `Arc` for each stream.
+- **A route can vouch for its caller.** Taking any successful answer as proof would need no call, but `/healthz` succeeds for everyone.
 - **Rooms by address, for links.** In one queue with a flood, a peer would wait longer than its handshake may take.
 - **Chains needed a limit of their own,** since no budget can interrupt one call. It covers the end that dials too.
 - **Dials shake hands in the lobby as well,** so a `Link` is open from its first moment. They have rooms apart from accepted connections, so that

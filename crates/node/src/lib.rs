@@ -47,6 +47,7 @@ pub use driver::Departure;
 pub use expiry::Expiry;
 pub use handle::Handle;
 pub use host::{Host, StartError};
+pub use ingress::vouch_for;
 pub use shape::{Place, Shape};
 pub use socket::make_room_for_files;
 pub use tls::{Tls, TlsError, cryptography};

@@ -42,14 +42,17 @@ pub async fn serve<S, B>(
 {
     let (builder, watchdog) = (builder(Streams(guest.clone())), Arc::new(Watchdog::default()));
     let (stream, counting, examiner) = (TokioIo::new(watchdog.watch(stream)), watchdog.clone(), guest.clone());
-    let service = service_fn(move |request| {
-        examiner.iter().for_each(|guest| guest.examine(&request));
+    let service = service_fn(move |mut request| {
+        let stranger = examiner.as_ref().filter(|guest| guest.examine(&mut request)).cloned();
         let unanswered = counting.begin_request();
-        service.call(request).inspect(move |_| drop(unanswered))
+        service.call(request).inspect(move |_| {
+            stranger.inspect(|guest| guest.note_answer());
+            drop(unanswered)
+        })
     });
     let serving = async {
         let mut connection = pin!(builder.serve_connection(stream, service));
-        // It needs no waker, since only polling the connection changes it.
+        // It needs no waker, since the answer that changes it wakes the connection.
         let overstayed = poll_fn(|_| match guest.as_deref().is_some_and(Guest::should_reconnect) {
             true => Poll::Ready(()),
             false => Poll::Pending,

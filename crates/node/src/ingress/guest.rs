@@ -1,7 +1,8 @@
 //! A client's connection on its way from the lobby to a thread that serves HTTP.
 //!
 //! Only hyper can find a token among the bytes, so hyper serves the connection from the start. At the first request with
-//! a valid token, the connection's future, its streams' futures and its socket all move, with their state as it is.
+//! a valid token, or that its route vouches for, the connection's future, its streams' futures and its socket all move,
+//! with their state as it is.
 
 use std::{
     future::poll_fn,
@@ -14,7 +15,7 @@ use std::{
     task::{Context, Poll, ready},
 };
 
-use hyper::{HeaderMap, Request, Version};
+use hyper::{HeaderMap, Request, Version, http::Extensions};
 use socket2::SockRef;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
@@ -32,6 +33,14 @@ const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
 /// Whether a request's headers prove who sent it.
 pub type Credentials = Arc<dyn Fn(&HeaderMap) -> bool + Send + Sync>;
+
+/// Says that a request, given by its extensions, comes from a caller whom the application knows. Its connection is then
+/// served like one that has shown a token. That lets nobody through a check of the token.
+///
+/// Call it once a route's own authentication has passed, and before the route does its work.
+pub fn vouch_for(request: &Extensions) {
+    request.get::<Arc<Guest>>().inspect(|guest| guest.visit.prove());
+}
 
 pub struct Guest {
     visit: Visit,
@@ -70,16 +79,29 @@ impl Guest {
         });
     }
 
-    pub fn examine<B>(&self, request: &Request<B>) {
+    /// Says whether the guest is still a stranger.
+    pub fn examine<B>(self: &Arc<Self>, request: &mut Request<B>) -> bool {
         if self.visit.is_proved() {
+            return false;
         } else if (self.credentials)(request.headers()) {
             self.visit.prove();
+            return false;
         } else if request.version() >= Version::HTTP_2 {
             // Its first bytes may have misled: hyper skips blank lines before the preface.
-            let received = self.received.load(Relaxed);
             self.is_http1.store(false, Relaxed);
-            self.visit.hold(received);
-            self.should_reconnect.store(received > RECONNECT_AFTER_BYTES, Relaxed);
+            self.visit.hold(self.received.load(Relaxed));
+        }
+        request.extensions_mut().insert(self.clone());
+        true
+    }
+
+    /// Only now is it known that the route does not vouch for it.
+    pub fn note_answer(&self) {
+        if !self.visit.is_proved()
+            && !self.is_http1.load(Relaxed)
+            && self.received.load(Relaxed) > RECONNECT_AFTER_BYTES
+        {
+            self.should_reconnect.store(true, Relaxed);
         }
     }
 

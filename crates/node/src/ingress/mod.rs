@@ -8,7 +8,7 @@ mod watchdog;
 
 use std::{convert::Infallible, error::Error, io, sync::Arc, time::Duration};
 
-pub use guest::Credentials;
+pub use guest::{Credentials, vouch_for};
 use guest::{Guest, Rationed};
 use hyper::{
     Request, Response,
@@ -68,6 +68,7 @@ impl Ingress {
             tokio::select! {
                 _ = closed.changed() => {}
                 () = room.budget.run(accepting, &mut spent) => {}
+                () = warn_when_spent(&room) => {}
             }
         });
         drop(_inside);
@@ -81,6 +82,18 @@ impl Ingress {
 
     pub fn is_closed(&self) -> bool {
         self.closing.is_closed()
+    }
+}
+
+/// An application that forgets to vouch for its callers must not be left to wonder why they are slow.
+async fn warn_when_spent(room: &Room) {
+    loop {
+        room.budget.ran_out().await;
+        tracing::warn!(
+            "connections without a token have used up their tenth of a core, and must wait; unless this is a flood, have \
+             the routes that they use call `tidewater::http::vouch_for`"
+        );
+        tokio::time::sleep(Duration::from_secs(60)).await;
     }
 }
 

@@ -4,7 +4,10 @@ use std::{cell::Cell, future::poll_fn, pin::pin, task::Poll, time::Duration};
 
 use nix::time::ClockId;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep_until},
+};
 
 /// It takes this many seconds to earn one of CPU time.
 pub const PRICE: u32 = 10;
@@ -22,11 +25,12 @@ pub struct Budget {
     turn: tokio::sync::Mutex<()>,
     /// When all that has been spent will have been earned again.
     full_at: Mutex<Instant>,
+    ran_out: Notify,
 }
 
 impl Budget {
     pub fn new() -> Budget {
-        Budget { turn: Default::default(), full_at: Mutex::new(Instant::now()) }
+        Budget { turn: Default::default(), full_at: Mutex::new(Instant::now()), ran_out: Notify::new() }
     }
 
     /// Polls `work` only while there is time left, and adds what that takes to `spent`.
@@ -37,6 +41,7 @@ impl Budget {
             // Whoever was turned out in the last turn gives its memory back before anyone takes more.
             tokio::task::yield_now().await;
             if let Some(until) = self.spent_until() {
+                self.ran_out.notify_waiters();
                 sleep_until(until).await;
             }
             let began = CHARGED_UNTIL.get();
@@ -54,6 +59,11 @@ impl Budget {
     /// If no time is left, when there will be some.
     pub fn spent_until(&self) -> Option<Instant> {
         self.full_at.lock().checked_sub(BURST * PRICE).filter(|&until| until > Instant::now())
+    }
+
+    /// Returns when some work next has to wait for time.
+    pub async fn ran_out(&self) {
+        self.ran_out.notified().await
     }
 
     pub fn refund(&self, time: Duration) {

@@ -55,6 +55,8 @@ async fn whoever_holds_most_is_turned_out_when_the_bytes_run_short() {
 async fn strangers_wait_for_the_time_that_they_use_and_those_who_prove_themselves_use_none() {
     for is_honest in [true, false] {
         let (room, began) = (Room::new(1), Instant::now());
+        let mut ran_out = Box::pin(room.budget.ran_out());
+        assert!((&mut ran_out).now_or_never().is_none());
         for _ in 0..12 {
             let visit = room.enter();
             let work = compute(BURST / 10).map(|()| is_honest.then(|| visit.prove()));
@@ -62,5 +64,6 @@ async fn strangers_wait_for_the_time_that_they_use_and_those_who_prove_themselve
         }
         room.enter().run(ready(())).await;
         assert!(if is_honest { began.elapsed().is_zero() } else { began.elapsed() >= BURST / 5 * PRICE });
+        assert_eq!(ran_out.now_or_never().is_none(), is_honest);
     }
 }

@@ -5,8 +5,22 @@
 //! request goes to the application's [`Routes`], which must check the [`Token`] themselves. An [`Api`] makes such routes
 //! for chosen workflows.
 //!
-//! Connections that have never shown a token share a tenth of a core, and may be closed to make room for others. So a
-//! route that needs no token suits a health check or a static file, and not real traffic.
+//! Connections that have never shown a token share a tenth of a core, and may be closed to make room for others. That
+//! suits a health check or a static file. A route with authentication of its own must [`vouch_for`] its callers:
+//!
+//! ```
+//! use axum::http::{Extensions, HeaderMap, StatusCode};
+//! # fn is_signed_in(_: &HeaderMap) -> bool { true }
+//!
+//! async fn account(headers: HeaderMap, request: Extensions) -> StatusCode {
+//!     if !is_signed_in(&headers) {
+//!         return StatusCode::UNAUTHORIZED;
+//!     }
+//!     tidewater::http::vouch_for(&request);
+//!     StatusCode::OK
+//! }
+//! # let _: axum::Router = axum::Router::new().route("/account", axum::routing::get(account));
+//! ```
 
 mod api;
 mod deadline;
@@ -18,6 +32,7 @@ mod token;
 pub use api::{Api, Json};
 pub use axum::{body::Body, http::StatusCode, response::Response};
 pub use problem::Problem;
+pub use tidewater_node::vouch_for;
 pub use token::{Caller, Token};
 use tower_service::Service;
 

@@ -12,7 +12,7 @@ use std::{
 
 use super::*;
 use crate::{
-    ingress::{Door, Ingress},
+    ingress::{Door, Ingress, vouch_for},
     lobby::{Lobby, ROOM_BYTES, SLICE_BYTES},
     socket,
 };
@@ -37,10 +37,13 @@ impl Server {
         let door = Door { tls: None, credentials, runtimes: vec![home.runtime().clone()], most_connections };
         let peak = Arc::new(AtomicUsize::new(0));
         let (highest, in_hand) = (peak.clone(), Arc::new(()));
-        let service = service_fn(move |_| {
+        let service = service_fn(move |request: hyper::Request<_>| {
             highest.fetch_max(Arc::strong_count(&in_hand), Relaxed);
             let in_hand = in_hand.clone();
             async move {
+                if request.headers().contains_key("own") {
+                    vouch_for(request.extensions());
+                }
                 sleep(Duration::from_millis(1)).await;
                 drop(in_hand);
                 Ok::<_, Infallible>(Response::new(thread::current().name().unwrap().to_owned()))
@@ -95,6 +98,7 @@ fn next(kind: u8, stream: &mut TcpStream) -> Vec<u8> {
         if head[3] == kind {
             return payload;
         }
+        assert_ne!(head[3], GOAWAY, "it was sent away");
     }
 }
 
@@ -112,6 +116,22 @@ fn a_connection_stays_in_the_lobby_until_its_first_token_and_then_leaves_for_goo
         second.write_all(&http2(number..number + 1, has_token)).unwrap();
         assert_eq!(next(DATA, &mut second), thread.as_bytes());
     }
+}
+
+#[test]
+fn a_connection_leaves_the_lobby_for_good_when_a_route_vouches_for_it() {
+    let server = Server::start(2 * PLACES);
+    let mut first = server.send(b"GET / HTTP/1.1\r\nown: 1\r\n\r\n");
+    assert_eq!(http1_answer(&mut first), "home");
+    first.write_all(&http1(false)).unwrap();
+    assert_eq!(http1_answer(&mut first), "home");
+
+    // Its first flight is longer than a stranger's may be, and it is not asked to reconnect.
+    let flight = (0..400).flat_map(|number| frame(1, 5, 2 * number + 1, b"\x82\x86\x84\x00\x03own\x011"));
+    let mut second = server.send(&[preface(1 << 16), flight.collect()].concat());
+    (0..400).for_each(|_| assert_eq!(next(DATA, &mut second), b"home"));
+    second.write_all(&http2(400..401, false)).unwrap();
+    assert_eq!(next(DATA, &mut second), b"home");
 }
 
 #[test]

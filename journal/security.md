@@ -113,9 +113,12 @@ three. Each lobby took about 23% of a core.
 - It took about 40% of a core, where 20% was meant, because closing sockets fell between turns and was charged to nobody.
 - After a flood of ClientHellos the ingress took no new client for many seconds: it was answering those of connections that had long been reset.
 
-**Not mended.** A flood whose connections stay open keeps new clients of that ingress waiting. And a crowd of more than 1,024 that takes over 2 s to
-send its first requests looks like a flood. One slow client that opened 500 or 1,000 TLS connections at once lost none. Of 3,000 it lost 1,976,
-against 1,320 to the handshake's time limit before.
+**Not mended.** A flood whose connections stay open keeps new clients of that ingress waiting.
+
+**A slow crowd.** With a grace of 2 s, one slow client that opened 500 or 1,000 TLS connections at once lost none. Of 3,000 it lost 1,976,
+against 1,320 to the handshake's time limit before. Sparing those who make progress was rejected: a flood can trickle bytes, and a busy client is silent for
+seconds on each connection. Only the outcome tells them apart. So the grace is 10 s, and falls to 2 s while over an eighth of the places have lately been
+held for long by strangers who proved nothing. The price is that a flood which holds every place keeps newcomers out for its first 10 s. The 3,000 have not been tried again.
 
 ## Fuzzing
 

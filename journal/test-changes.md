@@ -439,3 +439,8 @@ No verdict yet. Both tests are in `crates/node/src/links/tests`, and demand what
 
 - `a_silent_peer_is_dialled_anew_but_not_reported_lost` waits for the handshake's real 2 s, since the lobby's clock cannot be told the time.
 - `a_flood_never_reaches_the_main_thread_and_keeps_no_peer_out` kept Ann from answering by giving her no turn. It now holds up her lobby.
+
+## A room's patience
+
+No verdict yet. `a_newcomer_to_a_full_room_takes_a_place_that_comes_free_or_else_the_oldest_once_its_grace_is_over` gave the room a grace of 2 s.
+The room now chooses its own, and the test expects exactly the long one. A new test beside it covers the short one.

@@ -31,8 +31,6 @@ use crate::{
 
 const MOST_CONNECTIONS: usize = 65_536;
 const MOST_STRANGERS: usize = 1_024;
-/// A crowd of honest clients waits in the kernel's queue, and does not turn out those who came just before.
-const GRACE: Duration = Duration::from_secs(2);
 const TLS_HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 
 /// A server that is running.
@@ -106,7 +104,7 @@ where
     let tls = door.tls.map(|tls| TlsAcceptor::from(tls.ingress));
     for home in door.runtimes.iter().cycle() {
         let Ok(file) = files.clone().acquire_owned().await else { return };
-        room.wait_for_place(GRACE).await;
+        room.wait_for_place().await;
         let (stream, _) = lobby::accept(&listener).await;
         let guest = Guest::new(room.enter(), door.credentials.clone(), home.clone());
         let serving = serve(stream, tls.clone(), service.clone(), guest.clone(), closed.clone());

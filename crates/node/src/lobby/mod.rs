@@ -5,6 +5,7 @@
 //! send, that is all that they get.
 
 mod budget;
+mod patience;
 mod room;
 #[cfg(test)]
 mod tests;

@@ -15,7 +15,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use super::Budget;
+use super::{Budget, patience::Patience};
 
 /// For all of a room together. It is small because a byte of HTTP/2 can become two hundred in memory.
 pub const ROOM_BYTES: usize = 256 << 10;
@@ -32,6 +32,7 @@ struct Visitors {
     by_arrival: BTreeMap<u64, Visitor>,
     arrivals: u64,
     bytes: usize,
+    patience: Patience,
 }
 
 struct Visitor {
@@ -54,10 +55,10 @@ impl Room {
         Arc::new(Room { budget: Budget::new(), places, visitors: Mutex::default(), vacated: Notify::new() })
     }
 
-    /// Waits until there is a free place, or someone has had one for longer than `grace`.
-    pub async fn wait_for_place(&self, grace: Duration) {
-        while let Some(arrived) = self.first_arrival_if_full() {
-            if timeout_at(arrived + grace, self.vacated.notified()).await.is_err() {
+    /// Waits until there is a free place, or someone has had one for longer than the room's patience.
+    pub async fn wait_for_place(&self) {
+        while let Some(until) = self.full_until() {
+            if timeout_at(until, self.vacated.notified()).await.is_err() {
                 return;
             }
         }
@@ -67,7 +68,7 @@ impl Room {
     pub fn enter(self: &Arc<Self>) -> Visit {
         let (mut visitors, (sender, present)) = (self.visitors.lock(), watch::channel(()));
         if let Some(&first) = visitors.by_arrival.keys().next().filter(|_| visitors.by_arrival.len() >= self.places) {
-            visitors.remove(first);
+            self.turn_out(&mut visitors, first);
         }
         visitors.arrivals += 1;
         let number = visitors.arrivals;
@@ -75,15 +76,25 @@ impl Room {
         Visit { room: self.clone(), number, present, is_proved: false.into() }
     }
 
-    fn first_arrival_if_full(&self) -> Option<Instant> {
-        let visitors = &self.visitors.lock().by_arrival;
-        visitors.values().next().filter(|_| visitors.len() >= self.places).map(|first| first.arrived)
+    fn full_until(&self) -> Option<Instant> {
+        let Visitors { by_arrival, patience, .. } = &*self.visitors.lock();
+        by_arrival
+            .values()
+            .next()
+            .filter(|_| by_arrival.len() >= self.places)
+            .map(|first| first.arrived + patience.grace())
+    }
+
+    fn turn_out(&self, visitors: &mut Visitors, number: u64) {
+        if let Some(visitor) = visitors.remove(number) {
+            visitors.patience.note_unproved(visitor.arrived.elapsed(), self.places);
+        }
     }
 }
 
 impl Visitors {
-    fn remove(&mut self, number: u64) {
-        self.bytes -= self.by_arrival.remove(&number).map_or(0, |visitor| visitor.bytes);
+    fn remove(&mut self, number: u64) -> Option<Visitor> {
+        self.by_arrival.remove(&number).inspect(|visitor| self.bytes -= visitor.bytes)
     }
 }
 
@@ -110,28 +121,26 @@ impl Visit {
         visitors.bytes = visitors.bytes - std::mem::replace(&mut visitor.bytes, bytes) + bytes;
         while visitors.bytes > ROOM_BYTES {
             let most = visitors.by_arrival.iter().max_by_key(|(_, visitor)| visitor.bytes);
-            visitors.remove(*most.expect("someone holds the bytes").0);
+            let most = *most.expect("someone holds the bytes").0;
+            self.room.turn_out(visitors, most);
             self.room.vacated.notify_one();
         }
     }
 
     pub fn prove(&self) {
         self.is_proved.store(true, Relaxed);
-        self.leave();
+        self.room.visitors.lock().remove(self.number);
+        self.room.vacated.notify_one();
     }
 
     pub fn is_proved(&self) -> bool {
         self.is_proved.load(Relaxed)
     }
-
-    fn leave(&self) {
-        self.room.visitors.lock().remove(self.number);
-        self.room.vacated.notify_one();
-    }
 }
 
 impl Drop for Visit {
     fn drop(&mut self) {
-        self.leave();
+        self.room.turn_out(&mut self.room.visitors.lock(), self.number);
+        self.room.vacated.notify_one();
     }
 }

@@ -2,19 +2,24 @@
 
 use std::{
     future::{pending, ready},
+    sync::Arc,
     time::Duration,
 };
 
 use futures_util::FutureExt;
-use tokio::{task::yield_now, time::Instant};
+use tokio::{
+    task::{JoinSet, yield_now},
+    time::{Instant, sleep},
+};
 
 use super::{
     Room, Visit,
     budget::{BURST, PRICE, cpu_time},
+    patience::{LONG, MEMORY, SHORT},
     room::ROOM_BYTES,
 };
 
-const GRACE: Duration = Duration::from_secs(2);
+const PLACES: usize = 32;
 
 fn is_present(visit: &Visit) -> bool {
     visit.run(pending::<()>()).now_or_never().is_none()
@@ -30,14 +35,40 @@ async fn compute(time: Duration) {
 async fn a_newcomer_to_a_full_room_takes_a_place_that_comes_free_or_else_the_oldest_once_its_grace_is_over() {
     let (room, began) = (Room::new(2), Instant::now());
     let (first, honest) = (room.enter(), room.enter());
-    tokio::join!(room.wait_for_place(GRACE), async { honest.prove() });
+    tokio::join!(room.wait_for_place(), async { honest.prove() });
     let second = room.enter();
     assert!(is_present(&first) && began.elapsed().is_zero());
 
-    room.wait_for_place(GRACE).await;
+    room.wait_for_place().await;
     let third = room.enter();
-    assert_eq!(began.elapsed(), GRACE);
+    assert_eq!(began.elapsed(), LONG);
     assert_eq!([first, second, third].each_ref().map(is_present), [false, true, true]);
+}
+
+/// Lets in three rooms' worth, who each stay that long. Says how many were not turned out, and when the last got in.
+async fn let_in(room: &Arc<Room>, stay: Duration, is_honest: bool) -> (usize, Duration) {
+    let (began, mut visits) = (Instant::now(), JoinSet::new());
+    for _ in 0..3 * PLACES {
+        room.wait_for_place().await;
+        let visit = room.enter();
+        visits.spawn(async move { visit.run(sleep(stay).map(|()| is_honest.then(|| visit.prove()))).await });
+    }
+    let waited = began.elapsed();
+    (visits.join_all().await.iter().flatten().count(), waited)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_crowd_waits_its_turn_and_a_flood_gets_that_patience_only_once() {
+    let (room, slow) = (Room::new(PLACES), LONG - SHORT / 2);
+    assert_eq!(let_in(&room, slow, true).await.0, 3 * PLACES);
+
+    // One flood leaves just before it would be turned out, and the other never does.
+    for stay in [slow, 2 * LONG] {
+        let (_, waited) = let_in(&room, stay, false).await;
+        assert!(waited < LONG + 2 * SHORT, "it held the door for {waited:?}");
+        sleep(MEMORY).await;
+        assert_eq!(let_in(&room, slow, true).await.0, 3 * PLACES);
+    }
 }
 
 #[tokio::test]

@@ -145,6 +145,15 @@ fn a_crowd_of_honest_clients_with_a_thousand_streams_each_is_served_in_full() {
 }
 
 #[test]
+fn a_slow_crowd_that_does_not_fit_waits_in_the_kernels_queue() {
+    let server = Server::start(2 * PLACES);
+    let mut crowd: Vec<_> = (0..3 * PLACES).map(|_| server.send(b"GET / HTTP/1.1\r\n")).collect();
+    thread::sleep(Duration::from_secs(5));
+    crowd.iter_mut().for_each(|client| _ = client.write_all(b"token: 1\r\n\r\n"));
+    crowd.into_iter().for_each(|mut client| assert_eq!(http1_answer(&mut client), "home"));
+}
+
+#[test]
 fn strangers_who_hold_every_place_keep_nobody_out_and_turn_out_no_client() {
     let server = Server::start(2 * PLACES);
     let mut regular = server.send(&http1(true));

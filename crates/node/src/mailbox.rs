@@ -1,19 +1,22 @@
 //! The way to one of the node's threads, from all the others.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use parking_lot::Mutex;
-use tidewater_protocol::{Input, NodeId, Output, Request, ThreadId, Unavailable};
+use tidewater_protocol::{Class, Input, NodeId, Output, Request, ThreadId, Unavailable};
 use tidewater_storage::Wake;
 
 use crate::{Shape, async_side::Reply, census::Tally, driver::Fault, reply};
 
-/// Clients' requests are refused at once while this many envelopes wait.
+/// Clients' requests are refused at once while this much work waits.
 const ROOM_FOR_REQUESTS: usize = 16_384;
-/// Past this, the thread is stuck. Messages for it are lost, as if its link were full, and are sent again.
+/// Past this in one queue, the thread is stuck or swamped. Messages are lost, as on a full link, and are sent again.
 const ROOM_FOR_MESSAGES: usize = 16 * ROOM_FOR_REQUESTS;
 
 pub enum Envelope {
@@ -30,6 +33,37 @@ pub enum ForMain {
     Census(reply::Sender<Tally>),
     Adopt(Box<Shape>, reply::Sender<()>),
     Restart(Vec<(NodeId, u64)>, reply::Sender<()>),
+}
+
+/// Envelopes in the order in which a thread takes them.
+#[derive(Default)]
+pub struct Mail {
+    pressing: VecDeque<Envelope>,
+    work: VecDeque<Envelope>,
+}
+
+impl Mail {
+    pub fn is_empty(&self) -> bool {
+        self.pressing.is_empty() && self.work.is_empty()
+    }
+
+    pub fn next(&mut self, has_time_for_work: impl FnOnce() -> bool) -> Option<Envelope> {
+        self.pressing.pop_front().or_else(|| self.work.pop_front_if(|_| has_time_for_work()))
+    }
+
+    /// Only messages are ever dropped for lack of room: all else is bounded by what the thread itself has asked for.
+    fn add(&mut self, envelope: Envelope) {
+        let (is_work, is_message) = match &envelope {
+            Envelope::Request(..) => (true, false),
+            Envelope::Input(input) => (input.is_work(), matches!(input, Input::Message { .. })),
+            Envelope::ForMain(ForMain::Output(Output::Send { message, .. })) => (message.class() == Class::Work, true),
+            Envelope::ForMain(_) => (false, false),
+        };
+        let queue = if is_work { &mut self.work } else { &mut self.pressing };
+        if !is_message || queue.len() < ROOM_FOR_MESSAGES {
+            queue.push_back(envelope);
+        }
+    }
 }
 
 /// One for each shard thread, by its id.
@@ -57,7 +91,7 @@ pub struct Progress {
 
 #[derive(Default)]
 struct Contents {
-    envelopes: Vec<Envelope>,
+    mail: Mail,
     /// The boot that is reading, if the node is up.
     boot_id: Option<u64>,
     wake: Option<Wake>,
@@ -98,19 +132,25 @@ impl Mailbox {
         }
     }
 
-    /// Only a hint, for a thread that is about to sleep.
+    /// For a thread that is about to sleep. It may miss what has just come, but not what the thread has left there.
     pub fn is_filled(&self) -> bool {
         self.is_filled.load(Relaxed)
     }
 
-    /// Fills the empty `envelopes`, unless this boot is over.
+    /// Adds to `mail`, unless this boot is over. The thread's `own` envelopes join the queues on the way.
     #[must_use]
-    pub fn collect(&self, boot_id: u64, envelopes: &mut Vec<Envelope>) -> bool {
+    pub fn collect(&self, boot_id: u64, own: impl IntoIterator<Item = Envelope>, mail: &mut Mail) -> bool {
         let mut contents = self.contents.lock();
         let is_alive = contents.boot_id == Some(boot_id);
         if is_alive {
-            std::mem::swap(&mut contents.envelopes, envelopes);
-            self.is_filled.store(false, Relaxed);
+            let waiting = &mut contents.mail;
+            own.into_iter().for_each(|envelope| waiting.add(envelope));
+            for (taken, waiting) in [(&mut mail.pressing, &mut waiting.pressing), (&mut mail.work, &mut waiting.work)] {
+                if taken.is_empty() {
+                    std::mem::swap(taken, waiting);
+                }
+            }
+            self.is_filled.store(!waiting.is_empty(), Relaxed);
         }
         is_alive
     }
@@ -120,26 +160,23 @@ impl Mailbox {
         let contents = self.contents.lock();
         if contents.boot_id.is_none() {
             return Err(Unavailable::NodeDown);
-        } else if contents.envelopes.len() >= ROOM_FOR_REQUESTS {
+        } else if contents.mail.work.len() >= ROOM_FOR_REQUESTS {
             return Err(Unavailable::Overloaded);
         }
         self.push(contents, [envelope]);
         Ok(())
     }
 
-    /// Only messages are ever dropped for lack of room: all else is bounded by what the thread itself has asked for.
     pub fn post(&self, boot_id: u64, envelopes: impl IntoIterator<Item = Envelope>) {
         let contents = self.contents.lock();
         if contents.boot_id == Some(boot_id) {
-            let has_room = contents.envelopes.len() < ROOM_FOR_MESSAGES;
-            let is_kept = |envelope: &Envelope| has_room || !matches!(envelope, Envelope::Input(Input::Message { .. }));
-            self.push(contents, envelopes.into_iter().filter(is_kept));
+            self.push(contents, envelopes);
         }
     }
 
     fn push(&self, mut contents: parking_lot::MutexGuard<Contents>, envelopes: impl IntoIterator<Item = Envelope>) {
-        let wake = contents.wake.as_ref().filter(|_| contents.envelopes.is_empty()).cloned();
-        contents.envelopes.extend(envelopes);
+        let wake = contents.wake.as_ref().filter(|_| contents.mail.is_empty()).cloned();
+        envelopes.into_iter().for_each(|envelope| contents.mail.add(envelope));
         self.is_filled.store(true, Relaxed);
         drop(contents);
         wake.inspect(|wake| wake());
@@ -159,7 +196,7 @@ mod tests {
     }
 
     #[test]
-    fn a_full_mailbox_refuses_requests_but_takes_the_answer_to_an_outside_call() {
+    fn a_full_mailbox_refuses_requests_but_lets_the_answer_to_an_outside_call_pass_them() {
         let mailboxes = Mailboxes::new(1);
         let mailbox = mailboxes.of(ThreadId::MAIN);
         mailboxes.open_for(Some(0));
@@ -168,10 +205,24 @@ mod tests {
         assert_eq!(mailbox.ask(request()), Err(Unavailable::Overloaded));
         mailbox.post(0, answer(7));
 
-        let mut envelopes = vec![];
-        assert!(mailbox.collect(0, &mut envelopes));
-        assert!(matches!(envelopes.last(), Some(Envelope::Input(Input::OutsideAnswered { ticket: 7, .. }))));
+        let mut mail = Mail::default();
+        assert!(mailbox.collect(0, [], &mut mail));
+        assert!(matches!(mail.next(|| true), Some(Envelope::Input(Input::OutsideAnswered { ticket: 7, .. }))));
         assert_eq!(mailbox.ask(request()), Ok(()));
+    }
+
+    #[test]
+    fn work_that_a_turn_has_no_time_for_waits_behind_what_is_pressing_and_is_not_forgotten() {
+        let (mailboxes, mut mail) = (Mailboxes::new(1), Mail::default());
+        let mailbox = mailboxes.of(ThreadId::MAIN);
+        mailboxes.open_for(Some(0));
+        assert!(mailbox.collect(0, [request()], &mut mail) && mail.next(|| false).is_none());
+
+        mailbox.ask(request()).unwrap();
+        assert!(mailbox.collect(0, answer(7), &mut mail));
+        assert!(matches!(mail.next(|| false), Some(Envelope::Input(_))));
+        assert!(matches!(mail.next(|| true), Some(Envelope::Request(..))));
+        assert!(mail.is_empty() && mailbox.is_filled(), "the second request keeps the thread awake");
     }
 
     #[test]
@@ -186,9 +237,10 @@ mod tests {
         mailbox.post(0, answer(2));
         mailbox.post(1, answer(3));
 
-        let mut envelopes = vec![];
-        assert!(!mailbox.collect(0, &mut envelopes) && envelopes.is_empty());
-        assert!(mailbox.collect(1, &mut envelopes));
-        assert!(matches!(envelopes[..], [Envelope::Input(Input::OutsideAnswered { ticket: 3, .. })]));
+        let mut mail = Mail::default();
+        assert!(!mailbox.collect(0, [], &mut mail) && mail.is_empty());
+        assert!(mailbox.collect(1, [], &mut mail));
+        assert!(matches!(mail.next(|| true), Some(Envelope::Input(Input::OutsideAnswered { ticket: 3, .. }))));
+        assert!(mail.is_empty());
     }
 }

@@ -9,7 +9,8 @@ use std::{
 
 use rustc_hash::FxHashMap;
 use tidewater_protocol::{
-    Input, Micros, Output, Request, Response, ShardThread, Store, StoreError, ThreadBoot, ThreadId, Unavailable,
+    Input, LONGEST_TURN, Micros, Output, Request, Response, ShardThread, Store, StoreError, ThreadBoot, ThreadId,
+    Unavailable,
 };
 
 use crate::{
@@ -17,12 +18,15 @@ use crate::{
     async_side::{Jobs, OwedAnswer, Reply},
     clock::Clock,
     driver::Fault,
-    mailbox::{Envelope, ForMain, Mailbox, Mailboxes},
+    mailbox::{Envelope, ForMain, Mail, Mailbox, Mailboxes},
     resting::Rests,
 };
 
 /// Requests that may wait for their answers on one thread. More are refused at once.
 const REQUESTS_IN_FLIGHT: usize = 100_000;
+
+/// A look at the clock costs a fair part of passing a message on.
+const WORK_BETWEEN_LOOKS: usize = 4;
 
 /// As for the main thread, since applications' code runs on all of them alike.
 const STACK_BYTES: usize = 8 << 20;
@@ -45,11 +49,32 @@ pub struct Shards {
     applying: Applying,
     replies: FxHashMap<u64, Reply>,
     is_leaving: bool,
+    mail: Mail,
+    turn: Turn,
     // These are empty between turns, and kept for their capacity.
-    envelopes: Vec<Envelope>,
     outputs: Vec<Output>,
     /// By thread.
     outgoing: Vec<Vec<Envelope>>,
+}
+
+/// The reading of one turn's mail.
+#[derive(Default)]
+struct Turn {
+    began: Micros,
+    /// When the first piece of work was taken, and how many have been.
+    work_began: Micros,
+    work_taken: usize,
+}
+
+impl Turn {
+    /// Work gets its time however long the rest has taken, or it could starve.
+    fn has_time_for_work(&mut self, clock: Clock) -> bool {
+        if self.work_taken == 0 {
+            self.work_began = clock.now();
+        }
+        self.work_taken += 1;
+        !self.work_taken.is_multiple_of(WORK_BETWEEN_LOOKS) || clock.now() < self.work_began + LONGEST_TURN
+    }
 }
 
 impl Shards {
@@ -61,7 +86,8 @@ impl Shards {
             wiring,
             replies: FxHashMap::default(),
             is_leaving: false,
-            envelopes: vec![],
+            mail: Mail::default(),
+            turn: Turn::default(),
             outputs: vec![],
         })
     }
@@ -82,12 +108,13 @@ impl Shards {
     fn run(mut self, mut rests: Rests) -> Result<(), Fault> {
         let (this, clock, mut for_main) = (thread::current(), self.wiring.clock, vec![]);
         self.mailbox().wake_with(self.wiring.boot_id, Arc::new(move || this.unpark()));
-        while self.read_mail(clock.now(), &mut vec![]) {
+        while self.collect_mail() {
+            while self.read_mail().is_some() {}
             let due = self.poll(&mut for_main)?;
             let outputs = for_main.drain(..).map(|output| Envelope::ForMain(ForMain::Output(output)));
             self.outgoing[ThreadId::MAIN.index()].extend(outputs);
             self.send_envelopes();
-            rests.until(due, clock, |longest| {
+            rests.until(if self.has_mail() { 0 } else { due }, clock, |longest| {
                 if !longest.is_zero() && !self.mailbox().is_filled() {
                     thread::park_timeout(longest);
                 }
@@ -117,27 +144,29 @@ impl Shards {
         self.applying.hand_over();
     }
 
-    pub fn has_own_envelopes(&self) -> bool {
-        !self.outgoing[self.wiring.thread.index()].is_empty()
+    pub fn has_mail(&self) -> bool {
+        !self.outgoing[self.wiring.thread.index()].is_empty() || !self.mail.is_empty() || self.mailbox().is_filled()
     }
 
-    /// Gives the protocol its inputs. Says whether the node's boot goes on.
-    pub fn read_mail(&mut self, now: Micros, for_main: &mut Vec<ForMain>) -> bool {
-        let mut envelopes = std::mem::take(&mut self.envelopes);
-        let is_alive = self.mailbox().collect(self.wiring.boot_id, &mut envelopes);
-        let mut own = std::mem::take(&mut self.outgoing[self.wiring.thread.index()]);
-        for envelope in own.drain(..).chain(envelopes.drain(..)) {
-            match envelope {
-                Envelope::Request(request, reply) => self.admit(now, request, reply),
+    /// Begins a turn. Says whether the node's boot goes on.
+    pub fn collect_mail(&mut self) -> bool {
+        let Wiring { thread, boot_id, ref mailboxes, clock, .. } = self.wiring;
+        self.turn = Turn { began: clock.now(), ..Turn::default() };
+        mailboxes.of(thread).collect(boot_id, self.outgoing[thread.index()].drain(..), &mut self.mail)
+    }
+
+    /// Gives the protocol this turn's inputs, and stops at each envelope that is not for it.
+    pub fn read_mail(&mut self) -> Option<ForMain> {
+        loop {
+            match self.mail.next(|| self.turn.has_time_for_work(self.wiring.clock))? {
+                Envelope::Request(request, reply) => self.admit(self.turn.began, request, reply),
                 Envelope::Input(input) => {
                     self.is_leaving |= matches!(input, Input::Leave);
-                    self.protocol.handle(now, input);
+                    self.protocol.handle(self.turn.began, input);
                 }
-                Envelope::ForMain(envelope) => for_main.push(envelope),
+                Envelope::ForMain(envelope) => return Some(envelope),
             }
         }
-        (self.envelopes, self.outgoing[self.wiring.thread.index()]) = (envelopes, own);
-        is_alive
     }
 
     fn admit(&mut self, now: Micros, request: Request, reply: Reply) {

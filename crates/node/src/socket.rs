@@ -14,7 +14,7 @@ use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 /// The kernel lowers this to its own limit.
 const BACKLOG: i32 = 16_384;
-/// What is already on its way does not count, so a distant client is no slower for it.
+/// What is already on its way does not count, so a distant client or peer is no slower for it.
 #[cfg(target_os = "linux")]
 const UNSENT_BYTES: u32 = 64 << 10;
 
@@ -44,6 +44,9 @@ pub fn tune_link(socket: SockRef) -> io::Result<()> {
     // Left alone, TCP doubles its wait all through a partition, and stays silent long after it has healed.
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(Duration::from_secs(2)))?;
+    // A ping cannot pass what the kernel has queued.
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
     socket.set_tcp_nodelay(true)
 }
 

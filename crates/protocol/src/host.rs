@@ -1,7 +1,8 @@
 //! The boundary between the protocol and whatever runs it: a real process, or the simulator.
 //!
-//! The host has the [`Node`](crate::Node) route each [`Input`] to its threads, and keeps their order. It feeds each
-//! [`ShardThread`](crate::ShardThread) its inputs, then polls it and carries out the [`Output`]s in order.
+//! The host has the [`Node`](crate::Node) route each [`Input`] to its threads. It feeds each
+//! [`ShardThread`](crate::ShardThread) its inputs, then polls it and carries out the [`Output`]s. It keeps the order of
+//! both, except as their [`Class`](crate::Class) says.
 
 use std::{sync::Arc, time::Duration};
 

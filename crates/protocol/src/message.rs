@@ -21,7 +21,7 @@ pub use crate::{
 
 /// No link carries a longer encoded message, whether it is real or simulated. Whatever can grow must go in pieces.
 pub const MAX_MESSAGE_BYTES: usize = 96 << 20;
-/// While this much waits to go to one peer, a link drops whatever else is sent there.
+/// While this much of one [`Class`](crate::Class) waits to go to one peer, a link drops any more of it.
 pub const BACKLOG_BYTES: usize = 32 << 20;
 /// For how long a message that [may wait](Message::may_wait) does so.
 pub const LONGEST_WAIT: Micros = 3_000;

@@ -64,7 +64,7 @@ pub enum Fault {
 pub struct Driver<'host> {
     host: &'host mut Host,
     links: Links<Frame>,
-    delayed: DelayLine<Frame>,
+    delayed: DelayLine<Message>,
     census: Option<Census>,
     rests: Rests,
     warming: Warming,
@@ -76,7 +76,6 @@ pub struct Driver<'host> {
     // The rest are empty between turns, and kept for their capacity.
     ready: Vec<Ready>,
     heard: Vec<Heard<Frame>>,
-    envelopes: Vec<ForMain>,
     inputs: Vec<Input>,
     outputs: Vec<Output>,
 }
@@ -129,7 +128,6 @@ impl<'host> Driver<'host> {
             wall_clock_due: 0,
             ready: vec![],
             heard: vec![],
-            envelopes: vec![],
             inputs: vec![],
             outputs: vec![],
         })
@@ -149,7 +147,7 @@ impl<'host> Driver<'host> {
     /// Sleeps until `due` at the latest, does all that there is to do, and says when the next turn is due.
     fn turn(&mut self, due: Micros) -> Result<Micros, Fault> {
         let clock = self.host.clock;
-        let due = if self.shards.has_own_envelopes() { 0 } else { due };
+        let due = if self.shards.has_mail() { 0 } else { due };
         self.rests.until(due, clock, |longest| self.host.poller.wait(longest, &mut self.ready))?;
 
         let now = clock.now();
@@ -173,8 +171,8 @@ impl<'host> Driver<'host> {
         outputs.drain(..).for_each(|output| self.carry_out(now, output));
         self.outputs = outputs;
 
-        while let Some((to, frame)) = self.delayed.take_due(now) {
-            self.send(to, &frame);
+        while let Some((to, message)) = self.delayed.take_due(now) {
+            self.links.send_by(0, message.class(), to, &Frame::Message(message), &mut self.host.counters);
         }
         let links_due = self.links.write(now, &mut self.host.counters).min(self.delayed.next_due());
         if let Some(census) = self.census.take_if(|census| census.deadline <= now) {
@@ -220,9 +218,8 @@ impl<'host> Driver<'host> {
     }
 
     fn read_mail(&mut self, now: Micros) -> Result<(), Fault> {
-        let mut envelopes = std::mem::take(&mut self.envelopes);
-        self.shards.read_mail(now, &mut envelopes);
-        for envelope in envelopes.drain(..) {
+        self.shards.collect_mail();
+        while let Some(envelope) = self.shards.read_mail() {
             match envelope {
                 ForMain::Output(output) => self.carry_out(now, output),
                 ForMain::Failed(fault) => return Err(fault),
@@ -239,7 +236,6 @@ impl<'host> Driver<'host> {
                 }
             }
         }
-        self.envelopes = envelopes;
         Ok(())
     }
 
@@ -264,8 +260,8 @@ impl<'host> Driver<'host> {
                 counters.tag_bytes_sent += message.tag().map_or(0, codec::size) as u64;
                 let deadline = if message.may_wait() { now + LONGEST_WAIT } else { 0 };
                 match self.delayed.is_in_use() {
-                    true => self.delayed.hold(now, to, Frame::Message(message)),
-                    false => self.links.send_by(deadline, to, &Frame::Message(message), counters),
+                    true => self.delayed.hold(now, to, message),
+                    false => self.links.send_by(deadline, message.class(), to, &Frame::Message(message), counters),
                 }
             }
             Output::Flush { number, bytes } => {

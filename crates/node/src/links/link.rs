@@ -67,8 +67,9 @@ impl Link {
         self.readable
     }
 
-    pub fn unsent_bytes(&self) -> usize {
-        self.unsent.len()
+    /// Whether the socket has refused some of the last write, and will report when it has room.
+    pub fn is_full(&self) -> bool {
+        !self.unsent.is_empty()
     }
 
     /// When an open link becomes idle, or a closing one is given up.

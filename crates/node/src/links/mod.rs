@@ -8,6 +8,7 @@ pub mod frame;
 pub mod handshake;
 mod link;
 mod opening;
+mod outbox;
 mod peer;
 mod reception;
 mod session;
@@ -26,7 +27,7 @@ use reception::{Arrival, Reception};
 use serde::{Serialize, de::DeserializeOwned};
 use slab::Slab;
 use tidewater_protocol::{
-    Micros, NodeId, SECOND, codec,
+    Class, Micros, NodeId, SECOND, codec,
     message::{BACKLOG_BYTES, MAX_MESSAGE_BYTES},
 };
 use tidewater_storage::Wake;
@@ -60,6 +61,8 @@ pub struct Links<T> {
     to_read: Vec<LinkId>,
     heard: Vec<Heard<T>>,
     scratch: Vec<u8>,
+    /// Of one write.
+    frames: Vec<u8>,
     next_sweep: Micros,
     next_warning: Micros,
 }
@@ -89,6 +92,7 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
             to_read: vec![],
             heard: vec![],
             scratch: vec![0; READ_BYTES],
+            frames: vec![],
             next_sweep: Micros::MAX,
             next_warning: 0,
         })
@@ -121,39 +125,38 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
         std::mem::swap(&mut self.heard, heard);
     }
 
-    /// Queues a value until the next [`Links::write`].
+    /// Queues an urgent value until the next [`Links::write`].
     pub fn send(&mut self, to: NodeId, value: &T, counters: &mut Counters) {
-        self.send_by(0, to, value, counters);
+        self.send_by(0, Class::Urgent, to, value, counters);
     }
 
     /// Queues a value until something else is written to this peer, or else until `deadline`.
-    pub fn send_by(&mut self, deadline: Micros, to: NodeId, value: &T, counters: &mut Counters) {
+    pub fn send_by(&mut self, deadline: Micros, class: Class, to: NodeId, value: &T, counters: &mut Counters) {
         let Some(peer) = self.peers.get_mut(usize::from(to.0)) else { return };
-        let queued = peer.outbox.len();
-        let unsent = peer.sending_on.map_or(0, |id| self.links[id].unsent_bytes());
+        let (was_empty, queued) = (peer.outbox.is_empty(), peer.outbox.bytes(class));
         let address = self.identity.address_of(to);
-        if queued + unsent >= BACKLOG_BYTES {
+        if queued >= BACKLOG_BYTES {
             if !std::mem::replace(&mut peer.is_backlogged, true) {
                 tracing::warn!(peer = %address, "dropping messages, since {BACKLOG_BYTES} bytes already wait for this peer");
             }
             counters.messages_dropped += 1;
             return;
-        } else if !frame::append(value, &mut peer.outbox) {
+        } else if !peer.outbox.add(class, value) {
             let bytes = codec::size(value);
             tracing::error!(peer = %address, bytes, "dropped a message of over {MAX_MESSAGE_BYTES} bytes; please report this bug");
             counters.messages_dropped += 1;
             return;
         }
-        peer.is_backlogged &= queued + unsent > 0;
+        peer.is_backlogged &= !was_empty;
         counters.messages_sent += 1;
-        counters.bytes_sent += (peer.outbox.len() - queued) as u64;
-        peer.write_by = if queued == 0 { deadline } else { peer.write_by.min(deadline) };
-        if queued == 0 && !self.to_write.contains(&to) {
+        counters.bytes_sent += (peer.outbox.bytes(class) - queued) as u64;
+        peer.write_by = if was_empty { deadline } else { peer.write_by.min(deadline) };
+        if was_empty && !self.to_write.contains(&to) {
             self.to_write.push(to);
         }
     }
 
-    /// Writes once to each peer that has something queued, and says when to read and write again at the latest.
+    /// Writes what is queued for each peer, as far as its link has room, and says when to read and write again at the latest.
     pub fn write(&mut self, now: Micros, counters: &mut Counters) -> Micros {
         let mut to_write = std::mem::take(&mut self.to_write);
         to_write.retain(|&node| self.write_peer(now, node, counters));
@@ -165,12 +168,12 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
         let waiting = self.to_write.iter().map(|node| &self.peers[usize::from(node.0)]);
         let due = |peer: &Peer| match peer.write_by > now {
             true => Some(peer.write_by),
-            false => (!peer.is_dialling).then_some(peer.next_dial),
+            false => (peer.sending_on.is_none() && !peer.is_dialling).then_some(peer.next_dial),
         };
         waiting.filter_map(due).fold(self.next_sweep, Micros::min)
     }
 
-    /// Says whether the peer's outbox still waits, for its time or for a link.
+    /// Says whether the peer's outbox still waits, for its time, for a link or for room in it.
     fn write_peer(&mut self, now: Micros, node: NodeId, counters: &mut Counters) -> bool {
         let peer = &mut self.peers[usize::from(node.0)];
         if peer.outbox.is_empty() {
@@ -184,17 +187,24 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
             }
             return true;
         };
-        counters.writes += 1;
         let link = &mut self.links[id];
-        if link.layout_version < self.identity.layout_version.number {
-            link.layout_version = self.identity.layout_version.number;
-            peer.outbox.splice(..0, self.preface.iter().copied());
+        // What a link has been given can no longer be passed, so it is given little at a time.
+        while !link.is_full() && !peer.outbox.is_empty() {
+            if link.layout_version < self.identity.layout_version.number {
+                link.layout_version = self.identity.layout_version.number;
+                self.frames.extend_from_slice(&self.preface);
+            }
+            peer.outbox.take_write(&mut self.frames);
+            counters.writes += 1;
+            let written = link.write(now, &self.frames);
+            self.frames.clear();
+            self.frames.shrink_to(KEPT_BUFFER_BYTES);
+            if let Err(why) = written {
+                self.close(now, id, why);
+                return false;
+            }
         }
-        let written = link.write(now, &peer.outbox);
-        peer.outbox.clear();
-        peer.outbox.shrink_to(KEPT_BUFFER_BYTES);
-        written.unwrap_or_else(|why| self.close(now, id, why));
-        false
+        !peer.outbox.is_empty()
     }
 
     fn note(&mut self, now: Micros, id: LinkId, ready: Ready) {

@@ -2,7 +2,7 @@
 
 use tidewater_protocol::{MILLISECOND, Micros, SECOND};
 
-use super::{Broken, LinkId};
+use super::{Broken, LinkId, outbox::Outbox};
 
 const FIRST_BACKOFF: Micros = 5 * MILLISECOND;
 const LONGEST_BACKOFF: Micros = 200 * MILLISECOND;
@@ -13,8 +13,7 @@ const CROSSING: Micros = SECOND;
 
 #[derive(Default)]
 pub struct Peer {
-    /// Whole frames, not yet given to a link.
-    pub outbox: Vec<u8>,
+    pub outbox: Outbox,
     pub write_by: Micros,
     /// Messages have been dropped since its backlog was last empty, and the log has said so.
     pub is_backlogged: bool,
@@ -50,8 +49,7 @@ impl Peer {
 
     /// Drops what was waiting. The protocol sends again whatever still matters.
     pub fn failed(&mut self, now: Micros, why: &Broken) {
-        self.outbox.clear();
-        self.outbox.shrink_to_fit();
+        self.outbox = Outbox::default();
         self.backoff = match why {
             Broken::Refused(_) | Broken::Garbled => BACKOFF_AFTER_REFUSAL,
             _ => (2 * self.backoff).clamp(FIRST_BACKOFF, LONGEST_BACKOFF),

@@ -106,7 +106,7 @@ impl Detector {
 
     pub fn take_pong(&mut self, from: NodeId, pong: Pong, now: Micros) {
         let others = self.well_peers_besides(from).map(|other| other.round_trip).min();
-        let (allowance, limit) = (self.interval / 2 + 2 * others.unwrap_or(0), self.slowness_limit(from));
+        let (allowance, limit) = (self.interval + 2 * others.unwrap_or(0), self.slowness_limit(from));
         let Some(peer) = self.peers.get_mut(&from).filter(|_| pong.boot == self.boot) else { return };
         if let Some(wait) = peer.take_pong(pong, self.interval, now) {
             let lost = wait.saturating_sub(allowance).min(limit * 2 / 3);

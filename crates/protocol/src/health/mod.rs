@@ -1,9 +1,9 @@
 //! Which nodes are unwell, as their peers see it.
 //!
-//! A node pings its *peers*: the few nodes with which it shares a shard, however many shards that is. A ping passes
-//! through every thread of the peer before it is answered, and the answer says how the peer's disk is doing. So one
-//! figure, the wait for an answer, covers a dead process, a stuck thread, a starved machine, and a link that is slow,
-//! lossy or cut in either direction.
+//! A node pings its *peers*: the few nodes with which it shares a shard, however many shards that is. The peer's main
+//! thread answers ahead of any work, unless another thread is stuck, and says how its disk is doing. So one figure, the
+//! wait for an answer, covers a dead process, a stuck thread, a starved machine, and a link that is slow, lossy or cut in
+//! either direction. It leaves out the queues of a node that is merely busy.
 //!
 //! - [`peer`] is what the pings to one node have shown, and [`detector`] compares the peers with each other.
 //! - [`view`] is the verdict, which the replicas on every thread act on.
@@ -13,9 +13,11 @@
 
 mod detector;
 mod peer;
+mod pulse;
 mod view;
 
 pub use detector::Detector;
+pub use pulse::Pulses;
 use serde::{Deserialize, Serialize};
 pub use view::Health;
 

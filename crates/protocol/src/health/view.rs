@@ -26,7 +26,7 @@ impl Health {
         all.filter(|&(node, ailment)| ailment != earlier.ailment(node)).collect()
     }
 
-    /// Whether all its threads answer, if slowly. That stands in for the heartbeats of its quiet shards.
+    /// Whether it answers, if slowly, and so has no stuck thread. That stands in for the heartbeats of its quiet shards.
     pub fn is_reachable(&self, node: NodeId) -> bool {
         self.0.contains_key(&node) && !self.is_unreachable(node)
     }

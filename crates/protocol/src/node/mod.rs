@@ -20,6 +20,7 @@ pub use thread::ShardThread;
 use crate::{
     Application, Input, Layout, Micros, NodeId, Recovered, Router, Settings, ShardId, StoreError, ThreadId, codec,
     context::shard_of_ticket,
+    health::Pulses,
     replication::{DiskRecord, FlushQueue, LogWriter, RecoveredLog},
 };
 
@@ -40,6 +41,7 @@ pub struct ThreadBoot {
     boot: Boot,
     thread: ThreadId,
     log: LogWriter,
+    pulses: Pulses,
     /// Each replica's saved head, and its log.
     found: BTreeMap<ShardId, (Option<Bytes>, RecoveredLog)>,
 }
@@ -72,10 +74,12 @@ impl Node {
         }
         let router = boot.router.clone();
         let flushes = Arc::new(Mutex::new(FlushQueue::new(next_flush, router.threads().len(), &boot.settings)));
+        let pulses = Pulses::new(router.threads().len());
         let threads = router.threads().map(|thread| ThreadBoot {
             boot: boot.clone(),
             thread,
             log: LogWriter::new(flushes.clone(), thread),
+            pulses: pulses.clone(),
             found: found.extract_if(.., |&shard, _| router.thread_of(shard) == thread).collect(),
         });
         let threads = threads.collect();

@@ -66,18 +66,14 @@ impl ShardThread {
         self.replicas.for_each(|replica| replica.mind_health(&self.context));
     }
 
-    /// It waits its turn on one thread after another, so that the answer vouches for each.
+    /// The answer vouches for every thread, but waits for none: they may be busy.
     pub(super) fn take_ping(&mut self, from: NodeId, ping: Ping) {
         let context = &mut self.context;
         self.pinger.iter_mut().for_each(|pinger| pinger.detector.take_ping(from, ping, context.now));
-        if let Some(thread) = context.router.threads().nth(context.thread.index() + 1) {
-            context.emit(Output::Local { thread, input: Input::Message { from, message: Message::Ping(ping) } });
-        } else {
+        if self.pulses.longest_stall(context.now) < context.settings.least_silence() {
             let flush = self.log.queue().latency(context.now);
-            context.send(
-                from,
-                Message::Pong(Pong { boot: ping.boot, sent: ping.sent, flush, is_stopping: context.is_leaving }),
-            );
+            let pong = Pong { boot: ping.boot, sent: ping.sent, flush, is_stopping: context.is_leaving };
+            context.send(from, Message::Pong(pong));
         }
     }
 

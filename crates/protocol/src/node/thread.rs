@@ -5,6 +5,7 @@ use crate::{
     Input, MILLISECOND, Micros, Output, Store, StoreError, ThreadId,
     context::{Context, shard_of_ticket},
     coordinator::{Coordinator, Reporter},
+    health::Pulses,
     replication::{LogWriter, Replica},
 };
 
@@ -21,6 +22,7 @@ pub struct ShardThread {
     /// While this thread leads the coordinator's shard.
     pub(super) coordinator: Option<Coordinator>,
     pub(super) pinger: Option<Pinger>,
+    pub(super) pulses: Pulses,
     pub(super) log: LogWriter,
     /// Nothing has come in since the last poll.
     is_idle: bool,
@@ -33,7 +35,7 @@ pub struct ShardThread {
 impl ShardThread {
     /// Fails if the disk's contents cannot be understood.
     pub fn start(now: Micros, part: ThreadBoot, store: Box<dyn Store>) -> Result<ShardThread, StoreError> {
-        let ThreadBoot { boot, thread, log, found } = part;
+        let ThreadBoot { boot, thread, log, pulses, found } = part;
         let (mut context, mut replicas) = (Context::new(now, boot, thread, store), Replicas::default());
         for (shard, (head, recovered)) in found {
             replicas.insert(shard, Replica::new(shard, head, recovered, &mut context)?);
@@ -46,6 +48,7 @@ impl ShardThread {
             inspection: None,
             reporter: Reporter::default(),
             coordinator: None,
+            pulses,
             log,
             is_idle: true,
             next_tick: now,
@@ -127,7 +130,9 @@ impl ShardThread {
         let next_seal = if self.is_seal_due() { 0 } else { self.next_seal.unwrap_or(Micros::MAX) };
         self.context.drain_into(outputs);
         let next_timer = self.next_tick.min(self.next_pings());
-        Ok(self.replicas.deadline().min(next_timer).min(next_seal).min(next_flush).max(self.context.now))
+        let due = self.replicas.deadline().min(next_timer).min(next_seal).min(next_flush).max(self.context.now);
+        self.pulses.expect_turn(self.context.thread, due);
+        Ok(due)
     }
 
     fn drop_damaged_replicas(&mut self) {

@@ -107,7 +107,7 @@ fn replies_come_back_on_the_same_link_in_one_write() {
 fn a_frame_that_may_wait_leaves_with_the_next_write_or_else_at_its_deadline() {
     let mut ends = linked_pair();
     let mention = |end: &mut End, words: &'static str| {
-        end.links.send_by(3 * MILLISECOND, ANN, &words.into(), &mut end.counters);
+        end.links.send_by(3 * MILLISECOND, Class::Urgent, ANN, &words.into(), &mut end.counters);
         assert_eq!(end.links.write(0, &mut end.counters), 3 * MILLISECOND, "it asks for a turn by then");
     };
     mention(&mut ends[1], "by the way");
@@ -139,7 +139,24 @@ fn a_peer_that_stops_reading_costs_bounded_memory() {
         ann.turn();
     }
     assert!(ann.counters.messages_dropped > 0);
-    assert!(ann.links.links.iter().all(|(_, link)| link.unsent_bytes() < BACKLOG_BYTES + (2 << 20)));
+    assert!(ann.links.peers[1].outbox.bytes(Class::Urgent) < BACKLOG_BYTES + (2 << 20));
+}
+
+#[test]
+fn on_a_full_link_a_ping_passes_everything_and_a_chain_passes_a_followers_backlog() {
+    let mut ends = linked_pair();
+    let [ann, _] = &mut ends;
+    while ann.counters.messages_dropped == 0 {
+        ann.links.send_by(0, Class::Log, BOB, &vec![0; 64 << 10].into(), &mut ann.counters);
+        ann.turn();
+    }
+    assert!(ann.links.write(0, &mut ann.counters) > 0, "it sleeps until the socket has room");
+    ann.links.send_by(0, Class::Work, BOB, &"chain".into(), &mut ann.counters);
+    ann.say(BOB, "ping");
+
+    run_until(&mut ends, |[_, bob]| bob.heard.contains(&from(ANN, "chain")));
+    let place_of = |words| ends[1].heard.iter().position(|heard| *heard == from(ANN, words)).unwrap();
+    assert!(place_of("ping") < place_of("chain") && place_of("chain") < 32, "of 500 or more: {}", place_of("chain"));
 }
 
 #[test]

@@ -1,0 +1,50 @@
+//! What may wait behind what, on a link and at a thread. An overload queues work alone, so it looks like no fault.
+//!
+//! Hosts keep the order within a class. Nothing relies on more, since gossip is urgent, and so is never overtaken by
+//! what was decided in its light.
+
+use crate::{
+    Input, Message, Micros,
+    message::{LeaderMessage, RaftKind, ReplicaMessage},
+};
+
+/// After this much [work](Class::Work), a thread ends its turn and looks for what is more pressing.
+pub const LONGEST_TURN: Micros = 2_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Class {
+    /// Pings, votes, acknowledgements, notices and gossip: small, and bounded by what has been done already.
+    Urgent,
+    /// Entries and snapshots. They share a full link with work, so that a follower's catching up holds up no chain. A
+    /// thread takes them at once, since Raft's window bounds them and commits wait for them.
+    Log,
+    /// Chains and clients' requests, of which there can be any number.
+    Work,
+}
+
+impl Message {
+    pub fn class(&self) -> Class {
+        use LeaderMessage::{Order, Register, Status, Watch};
+        match self {
+            Message::ForLeader { message: Watch(_) | Status(_) | Order(_) | Register(_), .. } => Class::Urgent,
+            Message::ForLeader { .. } | Message::Response { .. } => Class::Work,
+            Message::ForReplica { message, .. } => match message {
+                ReplicaMessage::Raft(raft) if raft.kind == RaftKind::Append => Class::Log,
+                ReplicaMessage::CatchUp(_) | ReplicaMessage::Chunk(_) => Class::Log,
+                _ => Class::Urgent,
+            },
+            _ => Class::Urgent,
+        }
+    }
+}
+
+impl Input {
+    /// Whether it waits while the thread has other inputs, and for another turn if this one has been long.
+    pub fn is_work(&self) -> bool {
+        match self {
+            Input::Message { message, .. } => message.class() == Class::Work,
+            Input::Request { .. } => true,
+            _ => false,
+        }
+    }
+}

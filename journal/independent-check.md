@@ -28,6 +28,12 @@ More such readers extended it as the documents grew, and repeated it after fixes
 | How long things stall | Every shard serves within 0.3 s of a leader's death, and 3.5 s of a pause, a cut or a full disk. A request that needs a stopped shard is answered in 7.5 s, and one to a machine that has been cut off for 2.5 s in 1.2 s. |
 | A stopped shard spares the others | `peak-outage` sends a dead shard 100,000 checkouts in 25 s. No confirmed checkout that does without it is refused, or takes over 5 s. There must be 500 such, and 500 others refused at once. |
 | So does an overloaded one | `peak-bottleneck` lets a leader run a fortieth of the time, and sends it 10,000 a second. After 2 s, the same rule holds for 15 s. |
+| No customer loses anything unless something dies | A machine is frozen, cut off, mute, deaf or slow, or its disk or links are, for up to 2.9 s. No payment is closed. Nor is one by load alone, or a bad link. |
+| A cluster with room refuses nobody | No 503 and no wait of 2 s, at 80% of the highest rate for 15 s, or in a burst of three times that rate for 0.25 s. |
+| Busy is not unwell | With load alone, no shard's incarnation rises and nothing is rolled back. |
+| More load never gets less done | Outcomes that reach a client are 85% of the highest rate at 1.5 times that rate, and 70% at three times, or at 1.5 times with clients that retry. The wait of those let in is printed, and not judged. |
+| It recovers by itself | After a surge, also one with a kill, a freeze or a restart of everything, the backlog goes at 70% of the highest rate less the ordinary load, with 6 s of slack. From 2 s later nobody is refused. |
+| One bad link is gone round | From 2 s into a cut, a one-way cut or 30% loss between two machines, until 2 s after the mend, no request at any ingress is refused or takes a second. |
 | One replica down and a second rebooted | Nothing gets past that shard until the first returns, empty, or until an override. With sound disks the override loses nothing. |
 | A coordinator that has moved is found | With its founders decommissioned and off, and no request sent, every shard has caught up 15 s after a restart. |
 | A gateway that refuses connections | Twelve seconds of it leave no charge unresolved. |
@@ -36,7 +42,7 @@ More such readers extended it as the documents grew, and repeated it after fixes
 | Conduct | No node exits unasked. Errors are problem+json; the only 5xx is 503 with `Retry-After`. |
 | Rules without faults | 278 cases of validation, limits, statuses, both tokens, repeats and amounts, over both protocols; 1,000 streams on a connection; `up` restarts a node and rewrites its pid, stops all on SIGTERM, and resumes. |
 
-The judge's test doctors an honest record in 50 ways, and each breaks the rule that it should.
+The judge's test doctors an honest record in over 60 ways, and each breaks the rule that it should.
 
 **Promised in the documents, and not checked here:** the 15 ms target and the other measured figures; seven days of retention;
 an override with a bad disk; a backup that meets a failover, and a restore on several machines; the 1,024 calls in doubt; timers, signals,
@@ -81,6 +87,26 @@ Gray faults are made from outside, and each must show that it took hold:
 - **Four weak spots were closed.** A rollback before the first view of the cluster, or after the last, was always excused. The rule on stalls passed if there was no view.
   Nothing showed that a node had met its corrupt or full disk; now it must log that. A scenario that named a role with no shard hung; now it fails.
 
+## Overload, suspicion and one bad link
+
+These rules were written from the promises, before the mends. So that no large host is needed, an `overload-` scenario keeps its cluster to
+one core, where it takes 2,500 to 4,300 checkouts a second. It finds that rate afresh each time, since it differs by build and by host.
+
+At `2ff69d7`, each was run once, on a shared host at loads of 30 to 140. Others had a part of the clusters' cores, so the figures for overload
+show that the rules can fail, and are no measure of that build.
+
+| scenario | what failed |
+|---|---|
+| `suspicion`, `suspicion-six` | In each, 7 of the 12 faults closed payments. A freeze of half a second was enough. |
+| `bad-link`, `bad-link-six`, `bad-link-lossy` | On six machines every fault gave a p99 of 4.4 to 5.1 s. |
+| `overload-room` | 18 to 26% of the requests were refused in and after each burst, and 91% at 80% of the highest rate. |
+| `overload-alone` | Goodput was 102% at 1.5 times, 8% at three times and 26% with retries. The flood also cost rollbacks and 15 payments. |
+| `overload-six` | Goodput was 26% in the flood, and a backlog took 38 s where 23 were allowed. |
+| `overload-faults` | Backlogs took 68 and 52 s where 22 were allowed, and the search for the limit moved 7 leaders. |
+
+In those runs the highest rate was the last step's offered rate. A step may build up half a second of queue, so that could be a quarter more than
+the cluster can do, and no build could then meet 85% of it. It is now the rate of answers within a step.
+
 ## The newest check
 
 At `61fa1f5`, by a reader who wrote none of the code. `checks/independent/run` ran once, whole and unchanged, and nothing was left out or run again.
@@ -115,7 +141,7 @@ harness against [the guarantees](../docs/guarantees.md) leaves these. Other test
 | Unsynced writes | None is ever lost: the data is in memory-backed files, and only processes die. Promises 1 and 4 rest here on the timing rules and on stuck syncs. Shared nodes have not had this check on real machines. |
 | Unwell machines | That a slow machine loses its leaders in about half a second, that none moves for one bad link, and what `unwell` and `status` say. A stuck thread. The limit of 128 requests after a freeze. |
 | Stalls | The 150 and 350 ms for a silent leader, and the 2 s at worst: the rule allows 3.5 s. |
-| Admission | Overload of the whole cluster: refusal within 0.2 s or 2 s, the wait of those let in, and that older clients go first. That nobody is refused for a backlog of under 2 s. Only one stopped or slowed shard is judged. |
+| Admission | The wait of those let in, memory, and that older clients go first. A cold start, and distance or jitter on every link. Three times the highest rate with clients that retry. |
 | `workflows kill` | All of it: that its answer waits for durability, what it lists as in doubt, and that the id stays taken. Nor is `cancel` or `resume` ever run. |
 | One damaged table | That the node's other replicas keep their votes. `corruption` harms half of a machine's files at once. |
 | Calls in doubt | One flush's worth at a failover, and the window of 128. The only rule is 1% of a whole run, which a long run dilutes. |

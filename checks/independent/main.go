@@ -26,11 +26,15 @@ var (
 	program  = flag.String("program", "target/release/skylark", "the program under test")
 	folder   = flag.String("dir", ".", "where the cluster goes, and the record of a failed run")
 	rate     = flag.Int("rate", 0, "checkouts a second, in place of the scenario's")
+	core     = flag.String("core", "", "the only core that the cluster may use")
 	manifest = flag.String("cluster", "cluster.json", "for `remote`: the cluster's manifest")
 	listen   = flag.String("gateway", "127.0.0.1:0", "the address for the gateway")
 	duration = flag.Duration("for", time.Minute, "for `remote`: how long the load lasts, unless SIGINT ends it")
 	flush    = flag.Duration("flush", 0, "for `remote`: the cluster's flush delay")
 	notes    = flag.String("notes", "", "for `remote`: a file that says when each fault was in force")
+	highest  = flag.Int("highest", 0, "for `remote`: this process's share of the highest rate that the cluster can take")
+	surges   = flag.String("surges", "", "for `remote`: when each surge comes, as in 20s:burst,30s:flood")
+	startAt  = flag.Int64("start", 0, "for `remote`: the Unix second from which -surges and -for count, if not from the load's start")
 	parts    = flag.String("parts", "", "for `remote`: an address for each process that shares the run, with commas between")
 	part     = flag.Int("part", 0, "for `remote`: which of those this is, from 0")
 )
@@ -115,7 +119,7 @@ func checkRestore(s *host.Saboteur, flags string, before *record.Record) error {
 func isOutward(i net.Interface) bool { return i.Flags&net.FlagUp != 0 && i.Flags&net.FlagLoopback == 0 }
 
 func start(name string, flags ...string) (*host.Cluster, *traffic.Client, error) {
-	cluster, err := host.Up(*program, filepath.Join(*folder, name), flags...)
+	cluster, err := host.Up(*program, filepath.Join(*folder, name), *core, flags...)
 	if err != nil {
 		return nil, nil, err
 	}

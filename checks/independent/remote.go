@@ -6,8 +6,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,6 +21,10 @@ import (
 // checkRemote loads a cluster that someone else runs and harms. They mend it before the load ends.
 func checkRemote() error {
 	share := traffic.Part{Index: *part, Peers: strings.Split(*parts, ",")}
+	plan, err := readSurges()
+	if err != nil {
+		return err
+	}
 	gateway, err := traffic.StartGateway(*listen, share)
 	if err != nil {
 		return err
@@ -33,31 +39,68 @@ func checkRemote() error {
 		return err
 	}
 	load := traffic.StartLoad(client, cmp.Or(*rate, 1000), traffic.Usual)
-	awaitEnd(load)
-	unknown := record.Fault{Name: "unknown", Until: record.Now(), Silences: true}
+	start := time.Now()
+	if *startAt != 0 {
+		start = time.Unix(*startAt, 0)
+	}
+	running, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	running, cancel := context.WithDeadline(running, start.Add(*duration))
+	go showProgress(running, load)
+	sent := sendSurges(running, load, start, plan)
+	<-running.Done()
+	cancel()
+	stop()
+	unknown := record.Fault{Name: "unknown", Until: record.Now(), Silences: true, Unnoted: true}
 	load.Stop()
 	(&host.Saboteur{Cluster: new(host.Cluster), Client: client}).AwaitHealth()
 	r := load.Audit(gateway)
 	noted, err := readNotes(r.Views)
-	r.Flush, r.Faults = *flush, append(noted, unknown)
+	r.Flush, r.Faults = *flush, slices.Concat(noted, sent, []record.Fault{unknown})
 	return errors.Join(err, judgeAndKeep(r))
 }
 
-// awaitEnd shows meanwhile whether the cluster and this process keep up with the rate.
-func awaitEnd(load *traffic.Load) {
+type plannedSurge struct {
+	at   time.Duration
+	name string
+}
+
+func readSurges() (plan []plannedSurge, err error) {
+	for word := range strings.FieldsFuncSeq(*surges, func(r rune) bool { return r == ',' }) {
+		offset, name, _ := strings.Cut(word, ":")
+		at, err := time.ParseDuration(offset)
+		if _, isKnown := record.Surges[name]; err != nil || !isKnown || *highest < 2*cmp.Or(*rate, 1000) {
+			return nil, fmt.Errorf("the surge %q needs a time, one of %v, and a -highest of twice -rate or more", word, slices.Sorted(maps.Keys(record.Surges)))
+		}
+		plan = append(plan, plannedSurge{at, name})
+	}
+	return plan, nil
+}
+
+func sendSurges(running context.Context, load *traffic.Load, start time.Time, plan []plannedSurge) (sent []record.Fault) {
+	for _, surge := range plan {
+		select {
+		case <-time.After(time.Until(start.Add(surge.at))):
+			fault := load.Surge(surge.name, *highest)
+			fmt.Printf("%6.1f to %5.1f s  %s\n", fault.From.Seconds(), fault.Until.Seconds(), fault.Name)
+			sent = append(sent, fault)
+		case <-running.Done():
+			return sent
+		}
+	}
+	return sent
+}
+
+// showProgress shows whether the cluster and this process keep up with the rate.
+func showProgress(running context.Context, load *traffic.Load) {
 	const seconds = 5
-	interrupted, stop := signal.NotifyContext(context.Background(), os.Interrupt)
-	defer stop()
-	end, tick := time.After(*duration), time.Tick(seconds*time.Second)
+	tick := time.Tick(seconds * time.Second)
 	for before := 0; ; {
 		select {
 		case <-tick:
 			begun, waiting := load.Progress()
 			fmt.Printf("%6.1f s  %d begun a second, %d waiting\n", record.Now().Seconds(), (begun-before)/seconds, waiting)
 			before = begun
-		case <-interrupted.Done():
-			return
-		case <-end:
+		case <-running.Done():
 			return
 		}
 	}
@@ -81,9 +124,13 @@ func readNotes(views []record.View) (faults []record.Fault, err error) {
 			fault.Tolerated = true
 		case "stalled":
 			fault.Unavailable = shardNames(views)
+		case "brief":
+			fault.Harmless = true
+		case "link":
+			fault.Harmless, fault.BadLink = true, true
 		case "other":
 		default:
-			return nil, fmt.Errorf("the note %q: its kind must be tolerated, stalled or other", line)
+			return nil, fmt.Errorf("the note %q: its kind must be tolerated, stalled, brief, link or other", line)
 		}
 		fmt.Printf("%6.1f to %5.1f s  %s (%s)\n", fault.From.Seconds(), fault.Until.Seconds(), name, kind)
 		faults = append(faults, fault)

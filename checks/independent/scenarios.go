@@ -68,6 +68,20 @@ var grayLinks = []Fault{
 	Afflict("seat-hold", Deaf), CutOneLink("payment"), CrashBeside("seat-hold", SlowLinks),
 }
 
+// Just under the three seconds, since it takes a moment to cause a fault and to mend it.
+const briefly = 2900 * time.Millisecond
+
+var suspicions = []Fault{
+	Briefly(Frozen, 500*time.Millisecond), Briefly(Frozen, briefly), Briefly(CutOff, time.Second), Briefly(CutOff, briefly),
+	Briefly(Mute, briefly), Briefly(Deaf, briefly), Briefly(SlowNode, briefly), Briefly(SlowDisk, briefly), Briefly(StuckDisk, briefly),
+	Briefly(SlowLinks, briefly), Briefly(BadLinks, briefly), Briefly(Frozen, briefly),
+}
+
+var badLinks = []Fault{
+	BadLink("checkout", "cart", Severed), BadLink("car", "payment", OneWay), BadLinkToFollower("payment", Severed),
+	BadLinkToFollower("checkout", OneWay),
+}
+
 // One of each kind, for the modes and the traffic that take other paths through a node.
 var assorted = []Fault{
 	KillShard("seat-hold"), KillDuringRollback("hotel", "checkout"), PauseLeader("seat-hold", 2*time.Second), PauseFollowers("car"),
@@ -108,6 +122,11 @@ var scenarios = map[string]scenario{
 	"gray-nodes-large":   {1000, 8, large, grayNodes},
 	"gray-links":         {1000, 8, six, grayLinks},
 	"gray-links-large":   {1000, 8, large, grayLinks},
+	"suspicion":          {1000, 8, "--shards 2", suspicions},
+	"suspicion-six":      {1000, 8, six, suspicions},
+	"bad-link":           {1000, 8, "--shards 2", badLinks},
+	"bad-link-six":       {1000, 8, six, badLinks},
+	"bad-link-lossy":     {1000, 8, six, []Fault{BadLink("checkout", "cart", Lossy), BadLinkToFollower("payment", Lossy)}},
 	"stuck-disk":         {500, 8, six, []Fault{Afflict("checkout", StuckDisk), Afflict("payment", StuckDisk)}},
 	"awaited-steps":      {1000, 8, six + " --await-steps", assorted},
 	"sale":               {1000, 8, six, assorted},
@@ -151,11 +170,16 @@ var scenarios = map[string]scenario{
 	"repairs-dedicated": {500, 8, "--shards 1 --nodes 3", repairs},
 	"new-machine":       {500, 8, "--shards 1", []Fault{Operate("grow --machines 4"), KillMachine, KillEverythingAndEmptyMachine}},
 	"backup":            {1000, 8, "--shards 2", []Fault{Backup, KillMachine}},
-	"peak-large":        {30_000, 8, large, []Fault{KillMachine, PauseMachine, CutMachine, KillEverythingAndAgeMachine}},
-	"peak-gray":         {30_000, 8, six, []Fault{Afflict("seat-hold", SlowNode), Afflict("seat-hold", LossyLinks)}},
-	"peak-outage":       {300, 8, twoHotels, []Fault{SwampStoppedShard}},
-	"peak-bottleneck":   {300, 8, twoHotels + " --election-ms 5000", []Fault{SwampSlowShard}},
-	"peak-backlog":      {6000, 8, "--shards 2", []Fault{KillMachine, BehindSlowGateway(KillEverything), KillMachine}},
+	// Each of these has one core for its whole cluster.
+	"overload-room":   {200, 8, "--shards 2", []Fault{FindHighest, Surge("burst"), Surge("burst"), Surge("steady"), Surge("burst")}},
+	"overload-alone":  {200, 8, "--shards 2", []Fault{FindHighest, Surge("overload"), Surge("flood"), Surge("siege")}},
+	"overload-six":    {200, 8, six + " --shards 2", []Fault{FindHighest, Surge("burst"), Surge("flood"), Surge("siege", Briefly(Frozen, briefly))}},
+	"overload-faults": {200, 8, "--shards 2", []Fault{FindHighest, Surge("siege", CrashBriefly), Surge("siege", KillEverything)}},
+	"peak-large":      {30_000, 8, large, []Fault{KillMachine, PauseMachine, CutMachine, KillEverythingAndAgeMachine}},
+	"peak-gray":       {30_000, 8, six, []Fault{Afflict("seat-hold", SlowNode), Afflict("seat-hold", LossyLinks)}},
+	"peak-outage":     {300, 8, twoHotels, []Fault{SwampStoppedShard}},
+	"peak-bottleneck": {300, 8, twoHotels + " --election-ms 5000", []Fault{SwampSlowShard}},
+	"peak-backlog":    {6000, 8, "--shards 2", []Fault{KillMachine, BehindSlowGateway(KillEverything), KillMachine}},
 	"peak-crashes": {30_000, 8, "--machines 6 --shards 6", []Fault{
 		KillShard("seat-hold"), KillDuringRollback("payment", "checkout"), KillMachine, KillShard("coordinator"), KillEverything,
 	}},

@@ -29,12 +29,13 @@ type Cluster struct {
 	traffic.Access
 	Nodes           []*Node
 	program, folder string
+	core            string // the only one that it may use, if any
 	up              *exec.Cmd
 }
 
 // Up starts or resumes the cluster in a folder.
-func Up(program, folder string, flags ...string) (*Cluster, error) {
-	c := &Cluster{program: program, folder: folder}
+func Up(program, folder, core string, flags ...string) (*Cluster, error) {
+	c := &Cluster{program: program, folder: folder, core: core}
 	os.Remove(c.manifest())
 	c.up = c.spawn("up", append([]string{program, "up", "--dir", folder}, flags...))
 	if !within(time.Minute, func() bool { return c.read() == nil }) {
@@ -72,6 +73,9 @@ func (c *Cluster) spawn(name string, command []string) *exec.Cmd {
 	log, err := os.OpenFile(filepath.Join(c.folder, name+".out"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	must(err)
 	defer log.Close()
+	if c.core != "" {
+		command = append([]string{"taskset", "--cpu-list", c.core}, command...)
+	}
 	process := exec.Command(command[0], command[1:]...)
 	process.Stdout, process.Stderr = log, log
 	must(process.Start())

@@ -71,9 +71,7 @@ func CutOneLink(role string) Fault {
 	return func(s *Saboteur) {
 		machines := s.copyset(s.anyShard(role))
 		leader, follower := machines[0], machines[1]
-		unheard := Ailment{"is not heard by " + follower[0].Machine, func(m []*Node) func() bool {
-			return drop(fmt.Sprintf("ip saddr %s ip daddr %s", address(m), address(follower)))
-		}}
+		unheard := Ailment{"is not heard by " + follower[0].Machine, func(m []*Node) func() bool { return drop(between(m, follower)) }}
 		s.ail(leader, unheard, func() {
 			s.hold(record.Fault{Name: leader[0].Machine + " " + unheard.name, Unwell: leader[0].Machine}, 4*time.Second)
 		})
@@ -85,6 +83,14 @@ func (s *Saboteur) ail(nodes []*Node, ailment Ailment, meanwhile func()) {
 	meanwhile()
 	if !cure() {
 		s.Client.Defect("nothing shows that %s %s", nodes[0].Machine, ailment.name)
+	}
+}
+
+func freeze(nodes []*Node) (cure func() bool) {
+	signal(nodes, syscall.SIGSTOP)
+	return func() bool {
+		signal(nodes, syscall.SIGCONT)
+		return isAlive(nodes[0].Pid)
 	}
 }
 

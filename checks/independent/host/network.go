@@ -29,6 +29,10 @@ func from(machine []*Node) string {
 	return fmt.Sprintf("ip saddr %s ip daddr != { 127.0.0.1, %[1]s }", address(machine))
 }
 
+func between(sender, receiver []*Node) string {
+	return fmt.Sprintf("ip saddr %s ip daddr %s", address(sender), address(receiver))
+}
+
 // cut drops what a machine receives from the others, and perhaps what it sends them.
 func cut(machine []*Node, isBothWays bool) (mend func() bool) {
 	if isBothWays {
@@ -38,9 +42,10 @@ func cut(machine []*Node, isBothWays bool) (mend func() bool) {
 }
 
 func losePackets(machine []*Node, percent int) (mend func() bool) {
-	byChance := fmt.Sprint(" numgen random mod 100 < ", percent)
-	return drop(to(machine)+byChance, from(machine)+byChance)
+	return drop(to(machine)+byChance(percent), from(machine)+byChance(percent))
 }
+
+func byChance(percent int) string { return fmt.Sprint(" numgen random mod 100 < ", percent) }
 
 // drop filters out the packets that fit any of the matches. Mending says whether there were any.
 func drop(matches ...string) (mend func() bool) {

@@ -25,6 +25,7 @@ type Saboteur struct {
 	shards      []record.Shard // as of the last time that all had caught up
 	excused     []*Node        // killed, and to stay dead while the others catch up
 	stopped     []string       // service shards that an enclosing fault keeps without a quorum
+	highest     int            // checkouts a second, once found
 	drained     []string       // machines
 }
 
@@ -82,6 +83,10 @@ func (s *Saboteur) during(fault record.Fault, act func()) {
 		within(40*time.Second, func() bool { return !s.Load.HasShoppersFrom(fault.From + time.Second) })
 	}
 	fault.Until = record.Now()
+	s.note(fault)
+}
+
+func (s *Saboteur) note(fault record.Fault) {
 	s.Log = append(s.Log, fault)
 	fmt.Printf("%6.1f to %5.1f s  %s\n", fault.From.Seconds(), fault.Until.Seconds(), fault.Name)
 }

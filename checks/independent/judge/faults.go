@@ -31,6 +31,11 @@ func (t *trial) checkFaults() {
 		t.checkStall(fault)
 		t.checkDeadline(fault)
 		t.checkOthersGoOn(fault)
+		t.checkBadLink(fault)
+		t.checkSurge(fault)
+		if fault.Calm {
+			t.checkCalm(fault, fault.Until)
+		}
 		t.countCost(fault)
 	}
 	for _, checkout := range t.Checkouts {

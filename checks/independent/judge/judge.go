@@ -26,6 +26,12 @@ const (
 	OthersGoOn   Rule = "guarantees: one shard's trouble spares the others"
 	CalmChanges  Rule = "growing: planned changes lose no work"
 	FewInDoubt   Rule = "contract: at most 1% unresolved"
+	NobodyLoses  Rule = "overload: no payment is lost unless something dies"
+	HasRoom      Rule = "overload: a cluster with room refuses nobody"
+	BusyIsWell   Rule = "overload: load alone costs no election or rollback"
+	NoCollapse   Rule = "overload: more load never gets less done"
+	Recovers     Rule = "overload: the cluster recovers by itself"
+	GoesRound    Rule = "guarantees: one bad link keeps nobody waiting"
 	Conduct      Rule = "contract: form of replies, and nodes' conduct"
 )
 
@@ -66,6 +72,7 @@ func Judge(r *record.Record) Verdict {
 	t.checkStock()
 	t.checkFaults()
 	t.checkRollbacks()
+	t.checkHarmless()
 	t.countRates()
 	if t.Counts["confirmed"] == 0 {
 		t.fail(KeepsServing, "nothing was confirmed")

@@ -149,6 +149,11 @@ type Fault struct {
 	Swamped     string   // a shard that is sent more than it can take, which must cost the other checkouts nothing
 	Unwell      string   // a machine that is alive but slow or hard to reach; what that costs the others' clients is counted
 	Crash       *Crash   // if set, nothing else went wrong meanwhile, so every rollback must be this crash's doing
+	Harmless    bool     // nothing dies or is silent for over 3 s, so no payment may be left unresolved
+	Calm        bool     // it is only load, so no leader may change and nothing be rolled back
+	BadLink     bool     // all machines are well, and only one link between them is not
+	Surge       *Surge
+	Unnoted     bool // it stands for whatever was done to a remote cluster
 }
 
 // Crash is the death of some nodes of a cluster whose leaders were not moving.

@@ -9,13 +9,10 @@ import (
 
 // Flood adds checkouts that all want one hotel. Each client asks once and leaves, so those that wait keep no others away.
 func (l *Load) Flood(rate int, span time.Duration) {
-	began := record.Now()
-	for sent := 0; record.Now() < began+span; time.Sleep(time.Millisecond) {
-		for due := int((record.Now() - began).Seconds() * float64(rate)); sent < due; sent++ {
-			s := l.newFlooder()
-			l.workers.Go(func() { s.try(rand.Int(), 0, true, requestPatience) })
-		}
-	}
+	pace(rate, span, func() {
+		s := l.newFlooder()
+		l.workers.Go(func() { s.try(rand.Int(), 0, true, requestPatience) })
+	})
 }
 
 // FloodedShard books that hotel once, to learn its shard.

@@ -21,7 +21,9 @@ const maxShoppers = 20_000
 type Load struct {
 	client   *Client
 	demand   Demand
+	rate     int
 	batches  int
+	crowd    atomic.Int64 // clients of surges that still wait
 	paths    []string
 	stopped  atomic.Bool
 	hushed   atomic.Bool
@@ -33,7 +35,7 @@ type Load struct {
 }
 
 func StartLoad(client *Client, rate int, demand Demand) *Load {
-	l := &Load{client: client, demand: demand, batches: min(1+rate/10, 1000), waiting: map[*shopper]record.Time{}}
+	l := &Load{client: client, demand: demand, rate: rate, batches: min(1+rate/10, 1000), waiting: map[*shopper]record.Time{}}
 	l.deadline.Store(int64(record.Never))
 	l.record = &record.Record{Stock: client.part.catalogue(demand, l.batches), Balances: map[string][]record.BalanceRead{}, Books: map[string][]record.Line{}}
 	l.paths = slices.Collect(maps.Keys(l.record.Stock))
@@ -42,7 +44,7 @@ func StartLoad(client *Client, rate int, demand Demand) *Load {
 			backOff()
 		}
 	})
-	l.workers.Go(func() { l.sendShoppers(rate) })
+	l.workers.Go(l.sendShoppers)
 	l.every(100*time.Millisecond, l.watchCluster)
 	l.every(10*time.Millisecond, l.readBusyStock)
 	l.every(20*time.Millisecond, l.readBusyBalance)
@@ -65,10 +67,10 @@ func (l *Load) every(period time.Duration, work func()) {
 	})
 }
 
-func (l *Load) sendShoppers(rate int) {
+func (l *Load) sendShoppers() {
 	began := record.Now()
 	for offered := 0; !l.stopped.Load(); time.Sleep(time.Millisecond) {
-		for due := int((record.Now() - began).Seconds() * float64(rate)); offered < due; offered++ {
+		for due := int((record.Now() - began).Seconds() * float64(l.rate)); offered < due; offered++ {
 			l.admitShopper()
 		}
 	}
@@ -120,7 +122,7 @@ func (l *Load) Hush(act func()) {
 func (l *Load) Progress() (begun, waiting int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return len(l.record.Checkouts), len(l.waiting)
+	return len(l.record.Checkouts), len(l.waiting) + int(l.crowd.Load())
 }
 
 func (l *Load) isOverdue() bool { return record.Now() > record.Time(l.deadline.Load()) }

@@ -393,13 +393,17 @@ From the diffs of `2185c04`, `a2f913f`, `4f9af87`, `b8f2aed` and `225e022`. Noth
 The reader also ran 1,500 seeds each of the errands, the errands through splits, the minefield, mixed builds and faults in the middle of
 splits, all with short turns. Every promise held.
 
-**Awaiting a reader.** That reader's own two stories of starvation, in `features/turns.rs`, were wrong at first. They ran for a fixed time, in which
+That reader's own two stories of starvation, in `features/turns.rs`, were wrong at first. They ran for a fixed time, in which
 the simulator's history overflowed, and then counted a step that a rollback rightly repeats. One also passed without its mend, since its single sleeper
 was replayed first. They now run for a fixed amount of work, and count twenty sleepers that must all end. Each failed without its mend.
 
+**A third reader: sound as they stand.** Their first form was never committed, so only its author's account of it could be read. A fixed amount of work
+bounds starvation as well as a fixed time, and the stories first demand that no sleeper has ended. The reader undid each mend: with a fixed order of queues
+the new leader ended 2 of the 20, and with timers behind other alarms none ended. An end that a rollback repeats would count twice, but none has ended at the kill.
+
 ## Receipts are removed
 
-These went with [receipts](receipts.md). Nobody but their author has read them yet.
+These went with [receipts](receipts.md). [A second reader](#a-second-readers-verdicts) has judged them.
 
 | change | why |
 |---|---|
@@ -415,7 +419,9 @@ These went with [receipts](receipts.md). Nobody but their author has read them y
 `assert_never_heard` and `another_cluster_and_a_wrong_secret_are_both_refused`, in the links' tests, showed that the two ends
 had really met by the listener's count of bytes received. A stranger's bytes now [stay in the lobby](security.md#strangers),
 so they ask for the dialler's count, which needs an answer from the listener. That nothing is heard is demanded as before.
-Nobody else has read this yet.
+
+**A second reader: as strict.** A dialler gets bytes only from a listener that has taken its connection, so the two ends still met. The other changes to tests in
+`d1ef812`, `0e661b4`, `2e1b5b5`, `4750193`, `2ff69d7` and `99f1d54` add stories or follow a signature, and change no demand.
 
 ### A second reader's verdicts
 
@@ -432,15 +438,22 @@ From the diff of `c535223`. The changes to tests in `5d42ee4` and `33b3183` only
 | `bench faults` counts a rise of 100 incarnations or more as one change of leader (not listed above) | **Needed, and a little looser:** further changes of that shard in the same run are hidden. No rise is counted as none. |
 
 The first three stories in `divergence.rs` never replace a replica. That setting has moved from their helper to each of them, for a fourth that does.
+**As strict,** by a third reader of `acfef6d`: each of the three gets the same settings as before, and the fourth only adds a case.
 
 ## Dials shake hands in the lobby
 
-No verdict yet. Both tests are in `crates/node/src/links/tests`, and demand what they did.
+Both tests are in `crates/node/src/links/tests`, and demand what they did.
 
 - `a_silent_peer_is_dialled_anew_but_not_reported_lost` waits for the handshake's real 2 s, since the lobby's clock cannot be told the time.
 - `a_flood_never_reaches_the_main_thread_and_keeps_no_peer_out` kept Ann from answering by giving her no turn. It now holds up her lobby.
 
+**A second reader: the flood is as strict, and the silent peer looser on time.** That test showed that a dial is given up after exactly 2 s, and now passes on
+anything under 20 s. One function limits both dials and accepted links, and the independent `rules` demands that the latter close within 4 s.
+
 ## A room's patience
 
-No verdict yet. `a_newcomer_to_a_full_room_takes_a_place_that_comes_free_or_else_the_oldest_once_its_grace_is_over` gave the room a grace of 2 s.
+`a_newcomer_to_a_full_room_takes_a_place_that_comes_free_or_else_the_oldest_once_its_grace_is_over` gave the room a grace of 2 s.
 The room now chooses its own, and the test expects exactly the long one. A new test beside it covers the short one.
+
+**A second reader: as strict, on a weaker promise.** The wait is still exact, but is 10 s where it was 2. So a first flood may hold the door five times as long,
+which the new test bounds at 14 s. Despite that test's name, it lets the memory of a flood lapse before the next, so it does not show a second flood soon after a first.

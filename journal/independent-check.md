@@ -107,6 +107,10 @@ show that the rules can fail, and are no measure of that build.
 In those runs the highest rate was the last step's offered rate. A step may build up half a second of queue, so that could be a quarter more than
 the cluster can do, and no build could then meet 85% of it. It is now the rate of answers within a step.
 
+With that, all four failed again at `e8a47bf`, with no election, rollback or closed payment from load alone. Others had 12 to 32% of the core in the surges of two of them.
+In `overload-six`, which was not disturbed so in its flood, goodput was 22%. After its siege the cluster took 162 s to recover, and 373 clients never got in.
+No build has yet passed these nine scenarios, so `short` has none of their faults.
+
 ## The newest check
 
 At `61fa1f5`, by a reader who wrote none of the code. `checks/independent/run` ran once, whole and unchanged, and nothing was left out or run again.

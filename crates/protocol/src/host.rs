@@ -19,6 +19,8 @@ pub enum Input {
     Message { from: NodeId, message: Message },
     /// A connection with this peer broke or was refused. Only a hint, which makes failover quick.
     LinkLost(NodeId),
+    /// The peer's machine says that nothing listens there. Only a hint, which ends the wait for its testimony.
+    Gone(NodeId),
     /// Gets exactly one [`Output::Respond`] with the same ticket, in bounded time.
     Request { ticket: u64, request: Request },
     /// This flush and all before it are on disk.

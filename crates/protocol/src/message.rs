@@ -13,7 +13,7 @@ pub use crate::{
     health::{Ping, Pong},
     log::{Entry, EntryId, Members, Payload},
     replication::{Order, RaftKind, RaftMessage, Registration, ReplicaMessage, ReplicaStatus},
-    shard::{SplitMessage, Unsupported},
+    shard::{IntentId, SplitMessage, Testimony, Unsupported},
     speculation::{ShardDescriptor, Tag},
     state_machine::LowWatermark,
     tallies::ActionCount,
@@ -113,6 +113,8 @@ pub enum LeaderMessage {
     Order(Order),
     /// To the coordinator.
     Register(Box<Registration>),
+    /// About an intent that an earlier leader logged.
+    Testimony(Box<(IntentId, Testimony)>),
 }
 
 /// The point, and all before it in its incarnation, is durable.
@@ -306,6 +308,7 @@ impl LeaderMessage {
             }
             LeaderMessage::Split(message) => message.fits(layout),
             LeaderMessage::Status(status) => status.fits(layout),
+            LeaderMessage::Testimony(_) => true,
             LeaderMessage::Order(order) => order.fits(layout),
             LeaderMessage::Register(registration) => registration.descriptor.fits(layout),
         }

@@ -100,6 +100,12 @@ impl Settings {
         250 * MILLISECOND + self.flush * if self.speculate { 3 } else { 14 }
     }
 
+    /// How long a new leader waits for a silent one to say what became of a call, before it closes it. Only that call's
+    /// client waits, so this is most of what a client will.
+    pub(crate) fn testimony_timeout(&self) -> Micros {
+        4 * SECOND
+    }
+
     /// How long a client waits before it is told to try again.
     pub fn request_timeout(&self) -> Micros {
         5 * SECOND + self.flush * if self.speculate { 8 } else { 24 }

@@ -201,6 +201,7 @@ impl<'host> Driver<'host> {
         for heard in all_heard.drain(..) {
             match heard {
                 Heard::From(from, Frame::Message(message)) => self.give(now, Input::Message { from, message }),
+                Heard::Gone(peer) => self.give(now, Input::Gone(peer)),
                 Heard::Lost(peer) => self.give(now, Input::LinkLost(peer)),
                 Heard::From(_, Frame::Shape(shape)) => self.adopt(now, *shape)?,
                 Heard::From(_, Frame::Hello) => {}

@@ -21,6 +21,10 @@ pub enum Broken {
 }
 
 impl Broken {
+    pub fn is_closed_port(&self) -> bool {
+        matches!(self, Broken::Socket(error) if error.kind() == io::ErrorKind::ConnectionRefused)
+    }
+
     /// Whether the peer's process seems to be gone. Silence does not count: the peer may only be slow or paused, and
     /// the protocol has timers of its own for that.
     pub fn suggests_death(&self) -> bool {

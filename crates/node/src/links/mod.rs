@@ -44,6 +44,8 @@ pub enum Heard<T> {
     From(NodeId, T),
     /// The link with this peer was reset or refused.
     Lost(NodeId),
+    /// Nothing listens at its address.
+    Gone(NodeId),
 }
 
 pub struct Links<T> {
@@ -249,6 +251,7 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
         if peer.sending_on.is_none() {
             peer.failed(now, &why);
             self.heard.extend(why.suggests_death().then_some(Heard::Lost(node)));
+            self.heard.extend(why.is_closed_port().then_some(Heard::Gone(node)));
         }
         match why {
             Broken::Refused(_) | Broken::Garbled if self.may_warn(now) => {

@@ -88,6 +88,10 @@ impl Context {
         self.outbox.last_heard(peer)
     }
 
+    pub fn is_gone(&self, peer: NodeId) -> bool {
+        self.outbox.is_gone(peer)
+    }
+
     pub fn has_heard_another_machine_within(&self, span: Micros) -> bool {
         let is_elsewhere = |node| self.layout.node(node).machine != self.layout.node(self.id).machine;
         self.layout.node_ids().any(|node| self.now - self.outbox.last_heard(node) < span && is_elsewhere(node))

@@ -11,6 +11,8 @@ struct Peer {
     told: u64,
     /// Its link broke, and it has not been heard from since.
     is_suspect: bool,
+    /// Likewise, and its process seems to have ended.
+    is_gone: bool,
     heard: Micros,
 }
 
@@ -92,7 +94,7 @@ impl Outbox {
 
     pub fn heard_from(&mut self, peer: NodeId, now: Micros) {
         let peer = &mut self.peers[usize::from(peer.0)];
-        (peer.is_suspect, peer.heard) = (false, now);
+        (peer.is_suspect, peer.is_gone, peer.heard) = (false, false, now);
     }
 
     pub fn last_heard(&self, peer: NodeId) -> Micros {
@@ -101,6 +103,14 @@ impl Outbox {
 
     pub fn is_suspect(&self, peer: NodeId) -> bool {
         self.peers[usize::from(peer.0)].is_suspect
+    }
+
+    pub fn is_gone(&self, peer: NodeId) -> bool {
+        self.peers[usize::from(peer.0)].is_gone
+    }
+
+    pub fn note_gone(&mut self, peer: NodeId) {
+        self.peers[usize::from(peer.0)].is_gone = true;
     }
 
     /// The peer may have restarted, and forgotten all that it was told.

@@ -67,6 +67,10 @@ impl Context {
         self.outbox.lost_link_with(peer);
     }
 
+    pub fn note_gone(&mut self, peer: NodeId) {
+        self.outbox.note_gone(peer);
+    }
+
     /// The questions may have been lost, so those points may be asked about again.
     pub fn forget_watches(&mut self) {
         self.watched.clear();

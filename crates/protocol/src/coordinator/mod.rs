@@ -78,9 +78,6 @@ impl Coordinator {
     }
 
     pub fn tick(&mut self, leader: &mut Leader, context: &mut Context) {
-        if leader.is_draining() {
-            return;
-        }
         self.note_gossip(leader, context);
         for (shard, order) in self.health.tick(context) {
             context.send_to_leader(shard, LeaderMessage::Order(order));
@@ -95,9 +92,6 @@ impl Coordinator {
 
     /// The answer waits for the log, so it is never forgotten, and never comes from a coordinator that was replaced.
     pub fn register(&mut self, from: NodeId, asked: Registration, leader: &mut Leader, context: &mut Context) {
-        if leader.is_draining() {
-            return;
-        }
         let shard = asked.descriptor.shard;
         context.fates.learn_common_descriptor(asked.descriptor);
         self.note_gossip(leader, context);

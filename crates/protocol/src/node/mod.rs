@@ -102,6 +102,7 @@ impl Node {
             Input::Stored { shard } | Input::Damaged { shard, .. } => deliver(router.thread_of(shard), input),
             Input::OutsideAnswered { ticket, .. } => deliver(router.thread_of(shard_of_ticket(ticket)), input),
             Input::LinkLost(peer) => all.for_each(|thread| deliver(thread, Input::LinkLost(peer))),
+            Input::Gone(peer) => all.for_each(|thread| deliver(thread, Input::Gone(peer))),
             Input::WallClock { ahead } => all.for_each(|thread| deliver(thread, Input::WallClock { ahead })),
             Input::Grow(layout) => all.for_each(|thread| deliver(thread, Input::Grow(layout.clone()))),
             Input::Health(health) => all.for_each(|thread| deliver(thread, Input::Health(health.clone()))),

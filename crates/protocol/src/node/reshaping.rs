@@ -37,7 +37,8 @@ impl ShardThread {
         }
     }
 
-    /// After [`Input::Leave`](crate::Input::Leave): whether it leads nothing that another node could take over.
+    /// After [`Input::Leave`](crate::Input::Leave): whether it leads nothing that another node could take over,
+    /// and has told its successors what became of its outside calls.
     pub fn has_handed_over(&self) -> bool {
         self.replicas.iter().all(|(_, replica)| replica.has_handed_over(&self.context))
     }

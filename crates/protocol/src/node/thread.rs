@@ -74,6 +74,7 @@ impl ShardThread {
                 self.pinger.iter_mut().for_each(|pinger| pinger.link_lost(peer, context.now));
                 self.inspection.iter_mut().for_each(|inspection| inspection.give_up_on(peer));
             }
+            Input::Gone(peer) => context.note_gone(peer),
             Input::Health(health) => self.take_health(health),
             Input::WallClock { ahead } => context.set_wall_offset(ahead),
             Input::Request { ticket, request } => self.take_request(ticket, request),
@@ -87,8 +88,8 @@ impl ShardThread {
             Input::Stored { shard } => self.replicas.get_mut(shard).into_iter().for_each(|it| it.stored(context)),
             Input::Damaged { shard, reason } => context.store.fail(StoreError::Damaged { shard, reason }),
             Input::OutsideAnswered { ticket, answer } => {
-                if let Some(leader) = self.replicas.get_mut(shard_of_ticket(ticket)).and_then(Replica::leader) {
-                    leader.outside_answered(ticket, answer, context);
+                if let Some(replica) = self.replicas.get_mut(shard_of_ticket(ticket)) {
+                    replica.outside_answered(ticket, answer, context);
                 }
             }
             Input::Grow(layout) => self.grow(layout),

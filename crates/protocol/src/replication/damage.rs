@@ -9,6 +9,8 @@ use crate::{Event, context::Context};
 impl Replica {
     pub fn drop_damaged_state(&mut self, reason: String, context: &mut Context) {
         self.depose(context);
+        // Some of them are about to be withdrawn, and would be under way for ever.
+        self.past_calls = Default::default();
         self.checkpoints.disregard_unanswered(context.withdraw_outputs_of(self.shard));
         context.report(Event::Damaged { shard: self.shard, reason });
         self.start_over(context);

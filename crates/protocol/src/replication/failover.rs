@@ -1,6 +1,6 @@
 //! Taking leadership away from a node that is unwell.
 //!
-//! An election leaves outside calls in doubt, and a handover does not. So a leader that can still be reached is only
+//! An election loses the leader's unsaved work, and a handover does not. So a leader that can still be reached is only
 //! told of its followers' complaints, and gives way by itself. One that cannot is voted out.
 
 use super::Replica;

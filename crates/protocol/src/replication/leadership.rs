@@ -1,9 +1,11 @@
 //! The beginning and the end of an incarnation: the state machine passes to a [`Leader`], the cuts are proclaimed, and
 //! at last the state machine comes back.
 
+use bytes::Bytes;
+
 use super::{Follower, Replica};
 use crate::{
-    Event, Incarnation, Micros, NodeId, Point, ShardId, context::Context, log::EntryId, shard::Leader,
+    Event, Failure, Incarnation, Micros, NodeId, Point, ShardId, context::Context, log::EntryId, shard::Leader,
     speculation::ShardDescriptor, state_machine::Head,
 };
 
@@ -19,7 +21,9 @@ impl Replica {
     }
 
     pub(super) fn depose(&mut self, context: &mut Context) {
-        let Some(leader) = self.leading.take() else { return };
+        let Some(mut leader) = self.leading.take() else { return };
+        leader.leave_calls_to(&mut self.past_calls);
+        self.moves.end_handover();
         context.report(Event::Deposed { shard: self.shard, incarnation: leader.incarnation() });
         self.heard_leader = context.now;
         let ran_ahead = leader.has_open_items() || !self.consensus.has_committed(leader.state_machine().head.last);
@@ -37,6 +41,11 @@ impl Replica {
         self.tally_recovery(&state_machine.head, context);
         self.proclaim(state_machine.head.cuts.clone(), context);
         self.leading = Some(Box::new(Leader::new(state_machine, context)));
+    }
+
+    pub fn outside_answered(&mut self, ticket: u64, answer: Result<Option<Bytes>, Failure>, context: &mut Context) {
+        self.past_calls.outside_answered(ticket, answer.as_ref().ok().and_then(Option::as_ref));
+        self.leader().into_iter().for_each(|leader| leader.outside_answered(ticket, answer.clone(), context));
     }
 
     pub(super) fn note_contact(&mut self, now: Micros) {

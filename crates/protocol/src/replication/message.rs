@@ -4,8 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Registration, chunks::Contents};
 use crate::{
-    Incarnation, Layout, NodeId,
+    Incarnation, Layout, NodeId, ShardId,
     log::{Entry, EntryId, Members},
+    shard::IntentId,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,6 +36,11 @@ pub enum ReplicaMessage {
     Retire(Members),
     /// From the coordinator.
     Registered(Box<Registration>),
+    /// From the leader of `asker`, which has inherited the intent and wants testimony.
+    Inquire {
+        intent: IntentId,
+        asker: ShardId,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

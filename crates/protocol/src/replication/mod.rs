@@ -10,6 +10,7 @@
 //! - [`checkpoint`] saves the state machine, and [`snapshot`] copies it, in [`chunks`], to a replica that is far
 //!   behind. One that finds [`damage`] in what it saved starts over, and one that finds a [`divergence`] from the
 //!   others stops.
+//! - As a [`witness`], it tells a new leader which outside calls an earlier one made.
 //! - [`failover`] takes the lead away from a node that is unwell.
 //! - [`moves`] changes who the replicas are, and who leads. [`register`] has the coordinator remember it,
 //!   and a [`commit_probe`] of all nodes stands in for that in the coordinator's own shard.
@@ -35,6 +36,7 @@ mod register;
 mod rejoin;
 mod snapshot;
 mod status;
+mod witness;
 
 use bytes::Bytes;
 pub use commit_probe::CommitProbe;
@@ -62,7 +64,7 @@ use crate::{
     Incarnation, Message, Micros, NodeId, Point, ShardId, StoreError, Trace, codec,
     context::Context,
     log::{EntryId, Members, Payload},
-    shard::Leader,
+    shard::{Leader, PastCalls},
     state_machine::{Head, Rows, StateMachine},
 };
 
@@ -76,6 +78,7 @@ pub struct Replica {
     leading: Option<Box<Leader>>,
     /// The last incarnation that this replica led. None is led twice.
     led: Incarnation,
+    past_calls: PastCalls,
     /// When a leader was last heard from, or else when this replica started.
     heard_leader: Micros,
     rejoin: Rejoin,
@@ -111,6 +114,7 @@ impl Replica {
             following: Some(Follower::new(StateMachine { shard, head, rows: Rows::new(shard) })),
             leading: None,
             led: 0,
+            past_calls: PastCalls::default(),
             commit_history: CommitHistory::default(),
             last_service: LastService::default(),
             heard_leader: context.now,
@@ -122,8 +126,13 @@ impl Replica {
         })
     }
 
+    /// One that is handing over has sealed its last entry, and is given nothing more to do.
     pub fn leader(&mut self) -> Option<&mut Leader> {
-        self.leading.as_deref_mut()
+        self.leading.as_deref_mut().filter(|_| !self.moves.is_handing_over())
+    }
+
+    fn working_leader(&self) -> Option<&Leader> {
+        self.leading.as_deref().filter(|_| !self.moves.is_handing_over())
     }
 
     pub fn is_leading(&self) -> bool {
@@ -151,7 +160,7 @@ impl Replica {
     }
 
     pub fn receive(&mut self, from: NodeId, message: ReplicaMessage, context: &mut Context) {
-        if self.is_dormant() {
+        if self.is_dormant() && !matches!(message, ReplicaMessage::Inquire { .. }) {
             return self.revive_if_wanted(&message, context);
         }
         self.distrust_if_in_doubt(from, &message, context);
@@ -192,12 +201,14 @@ impl Replica {
             ReplicaMessage::Offer { term, base } => self.consider_offer(from, term, base, context),
             ReplicaMessage::Pull { transfer, number } => self.serve_pull(from, transfer, number, context),
             ReplicaMessage::Chunk(chunk) => self.take_chunk(from, chunk, context),
+            ReplicaMessage::Inquire { intent, asker } => self.testify(from, intent, asker, context),
             ReplicaMessage::Retire(members) => self.retire(from, members, context),
         }
         self.follow_consensus(context);
     }
 
     pub fn tick(&mut self, context: &mut Context) {
+        self.past_calls.forget_old(context.now);
         if self.is_dormant() {
             return;
         }
@@ -206,7 +217,7 @@ impl Replica {
             self.consensus.tick(context);
             self.follow_consensus(context);
         }
-        self.leading.iter_mut().for_each(|leader| leader.tick(context));
+        self.leader().into_iter().for_each(|leader| leader.tick(context));
         self.apply_as_follower(context);
         self.report_if_leaderless(context);
         self.call_recovery_election_if_due(context);
@@ -232,6 +243,7 @@ impl Replica {
 
     /// Writes and sends what Raft has ready, and applies what it has committed.
     pub fn advance(&mut self, flushes: &mut LogWriter, context: &mut Context) {
+        self.past_calls.tell_successor(self.shard, context);
         if self.is_dormant() {
             return;
         }
@@ -252,7 +264,7 @@ impl Replica {
         self.follow_consensus(context);
         self.apply_committed(context);
         self.save_checkpoint_once_committed(context);
-        self.hand_over_if_drained(context);
+        self.hand_over_once_committed(context);
     }
 
     pub fn flushed(&mut self, number: u64, context: &mut Context) {
@@ -264,9 +276,7 @@ impl Replica {
     fn carry_out(&mut self, after_flush: FollowUps, context: &mut Context) {
         for item in after_flush {
             match item {
-                AfterFlush::Send(to, message) => {
-                    self.send(to, message, context);
-                }
+                AfterFlush::Send(to, message) => self.send_unless_abandoned(to, message, context),
                 AfterFlush::Trust { term } => self.become_trusted(term, context),
                 AfterFlush::CountVote(from, vote) => _ = self.consensus.step(from, vote, context.now),
                 AfterFlush::Report => self.report(context),
@@ -278,7 +288,7 @@ impl Replica {
     pub fn deadline(&self) -> Micros {
         match self.is_dormant() {
             true => Micros::MAX,
-            false if self.consensus.has_ready() || self.leading.as_ref().is_some_and(|it| it.wants_turn()) => 0,
+            false if self.consensus.has_ready() || self.working_leader().is_some_and(Leader::wants_turn) => 0,
             false => {
                 self.following.iter().map(Follower::next_batch).fold(self.consensus.campaign_deadline(), Micros::min)
             }
@@ -287,7 +297,7 @@ impl Replica {
 
     /// Work that nobody waits for.
     pub fn has_chores(&self) -> bool {
-        self.leading.as_ref().is_some_and(|leader| leader.wants_sweep())
+        self.working_leader().is_some_and(Leader::wants_sweep)
     }
 
     fn apply_committed(&mut self, context: &mut Context) {

@@ -7,13 +7,10 @@ use super::{
     rejoin::Rejoin,
 };
 use crate::{
-    Ailment, Event, Layout, Micros, NodeId, REPLICAS, SECOND, ShardId, StoreChange, codec,
+    Ailment, Event, Layout, Micros, NodeId, REPLICAS, ShardId, StoreChange, codec,
     context::Context,
     state_machine::{Head, Presence},
 };
-
-/// A handover waits for outside calls for as long as they have been known to take, up to this.
-const LONGEST_CALL: Micros = 2 * SECOND;
 
 /// From the coordinator, or an operator, to a shard's leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,8 +39,8 @@ impl Order {
 
 pub struct Moves {
     presence: Presence,
-    /// To whom leadership is to pass, and when that is given up.
-    handover: Option<(NodeId, Micros)>,
+    /// To whom leadership passes, once the leader's last entry has committed.
+    handover: Option<NodeId>,
     /// An entry that this leader appended while there were four voters, and when.
     confirmation: Option<(EntryId, Micros)>,
 }
@@ -51,6 +48,14 @@ pub struct Moves {
 impl Moves {
     pub fn new(head: &Head) -> Moves {
         Moves { presence: head.presence, handover: None, confirmation: None }
+    }
+
+    pub fn is_handing_over(&self) -> bool {
+        self.handover.is_some()
+    }
+
+    pub fn end_handover(&mut self) {
+        self.handover = None;
     }
 
     pub fn is_retired(&self) -> bool {
@@ -108,7 +113,6 @@ impl Replica {
     /// Takes the next step of a replacement, whichever leader began it.
     pub(super) fn tend_moves(&mut self, context: &mut Context) {
         if self.leading.is_none() {
-            self.moves.handover = None;
             // Either the handover failed, or this replica is no longer a voter.
             let is_spent = self.consensus.term() == self.led && !self.consensus.is_handing_over();
             if self.consensus.is_leader() && is_spent {
@@ -150,7 +154,10 @@ impl Replica {
     pub fn has_handed_over(&self, context: &Context) -> bool {
         let lately = context.now.saturating_sub(context.settings.election_span());
         let mut voters = self.consensus.members().voters.iter();
-        !self.consensus.is_leader() || !voters.any(|&voter| self.consensus.has_answered_since(voter, lately))
+        match self.consensus.is_leader() {
+            true => !voters.any(|&voter| self.consensus.has_answered_since(voter, lately)),
+            false => self.past_calls.are_handed_over(),
+        }
     }
 
     /// Says whether an entry appended under the four voters has committed, and appends one if there is none.
@@ -207,38 +214,24 @@ impl Replica {
         }
     }
 
+    /// There is no way back, and nothing to drain: senders send their work again to the successor, as after any change
+    /// of leader, and open calls outlive the leadership.
     pub(super) fn begin_handover(&mut self, to: NodeId, context: &Context) {
-        let slowness = if self.is_unfit_to_lead(context) { 2 } else { 1 };
         if self.moves.handover.is_none()
             && self.keeps_up(to, context)
             && let Some(leader) = &mut self.leading
         {
-            leader.set_draining(true);
-            let span = slowness * SECOND / 4 + 4 * context.settings.flush + leader.longest_call().min(LONGEST_CALL);
-            self.moves.handover = Some((to, context.now + span));
+            leader.leave_calls_to(&mut self.past_calls);
+            self.seal();
+            self.moves.handover = Some(to);
         }
     }
 
-    /// A planned handover loses nothing and leaves no outside call in doubt. One that cannot drain is given up,
-    /// unless the leader is unwell.
-    pub(super) fn hand_over_if_drained(&mut self, context: &mut Context) {
-        let Some((to, given_up)) = self.moves.handover else { return };
-        if context.now >= given_up && self.is_unfit_to_lead(context) {
-            // Its report has the followers elect another, with no round trip over its own bad links.
-            self.consensus.step_down();
+    /// So a handover loses nothing, and rolls nothing back.
+    pub(super) fn hand_over_once_committed(&mut self, context: &mut Context) {
+        if let Some(to) = self.moves.handover.filter(|_| self.consensus.commit() == self.consensus.last().index) {
             self.depose(context);
-            return self.report(context);
-        }
-        let Some(leader) = &mut self.leading else { return };
-        if !leader.is_draining() || context.now >= given_up {
-            leader.set_draining(false);
-            self.moves.handover = None;
-        } else if leader.is_drained() {
-            self.seal();
-            if self.consensus.commit() == self.consensus.last().index {
-                self.depose(context);
-                self.consensus.hand_over(to);
-            }
+            self.consensus.hand_over(to);
         }
     }
 

@@ -14,6 +14,7 @@ use super::{
     EntryId, Payload, Replica, ReplicaMessage,
     consensus::AfterFlush,
     message::{CatchUp, RaftKind, RaftMessage, Report},
+    witness::Acknowledged,
 };
 use crate::{Event, Incarnation, Micros, NodeId, context::Context};
 
@@ -21,6 +22,7 @@ use crate::{Event, Incarnation, Micros, NodeId, context::Context};
 pub struct Rejoin {
     pub is_trusted: bool,
     pub has_diverged: bool,
+    pub acknowledged: Acknowledged,
     /// A leader that this replica's own log may not name.
     overheard: Option<NodeId>,
     /// Set while a catch-up is being flushed, after which a report goes out anyway.
@@ -100,6 +102,8 @@ impl Replica {
     pub(super) fn help_rejoin(&mut self, from: NodeId, report: Report, context: &mut Context) {
         let term = self.consensus.term();
         if !self.consensus.members().includes(from) {
+            // It must see from the cuts whether it holds commits that were lost, and their gossip may be long over.
+            context.tell_descriptor(from, self.shard);
             return self.send(from, ReplicaMessage::Retire(self.consensus.members().clone()), context);
         } else if report.term > term && !report.is_trusted {
             // It will follow no leader of this term. An election lifts the group above it.
@@ -197,6 +201,7 @@ impl Replica {
     pub(super) fn become_trusted(&mut self, term: Incarnation, context: &mut Context) {
         if term == self.consensus.term() && !self.rejoin.is_trusted && !self.is_dormant() {
             self.rejoin.is_trusted = true;
+            self.rejoin.acknowledged.vouch_from(term, self.consensus.last().index);
             self.consensus.forgo_vote();
             self.recovery_elections.forget_reports();
             self.commit_probe = Default::default();

@@ -13,7 +13,7 @@
 //! | [`effects`] | the open outside calls, and their backlog | executor | |
 //! | [`executor`] | the state machine, the open log entry, the barrier | | |
 //!
-//! All of it but the state machine is dropped when the incarnation ends.
+//! All of it but the state machine and the [`PastCalls`] is dropped when the incarnation ends.
 
 mod admission;
 mod backup;
@@ -27,4 +27,9 @@ mod split;
 mod watermarks;
 mod workflows;
 
-pub use self::{leader::Leader, split::SplitMessage, workflows::Unsupported};
+pub use self::{
+    effects::{IntentId, PastCalls, Testimony},
+    leader::Leader,
+    split::SplitMessage,
+    workflows::Unsupported,
+};

@@ -20,7 +20,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use numbered::Numbered;
-pub use record::{Aging, DedupRecord, EndedRun, Ending, GivenInput, Item, Items, Origin, Record, Start, Write, Writes};
+pub use record::{
+    Aging, Caller, DedupRecord, EndedRun, Ending, GivenInput, Item, Items, Origin, Record, Start, Write, Writes,
+};
 pub use rows::{Rows, Taken, Walk, is_in, key_after, labelled};
 use serde::{Deserialize, Serialize};
 pub use share::{Attempt, Piece, Share, ShareChange};

@@ -6,8 +6,8 @@ use smallvec::SmallVec;
 
 use super::{LowWatermark, ShareChange, StepDigest};
 use crate::{
-    Failure, HandlerId, Micros, Occurrence, Outcome, RunId, SECOND, ShardId, Slot, StepId, application::StepKind,
-    codec, message::ChainResult, speculation::Tag, value::BodyDigest,
+    Failure, HandlerId, Micros, NodeId, Occurrence, Outcome, Point, RunId, SECOND, ShardId, Slot, StepId,
+    application::StepKind, codec, message::ChainResult, speculation::Tag, value::BodyDigest,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -166,6 +166,7 @@ pub enum DedupRecord<B = Bytes> {
         input: B,
         /// For an idempotency key. It is kept, because another build may read the input differently.
         digest: u64,
+        caller: Caller,
     },
     Done {
         handler: HandlerId,
@@ -173,11 +174,18 @@ pub enum DedupRecord<B = Bytes> {
     },
 }
 
+/// Who logged an intent, and where. Nobody else may make its call.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Caller {
+    pub node: NodeId,
+    pub point: Point,
+}
+
 impl DedupRecord<&[u8]> {
     pub fn into_owned(self) -> DedupRecord {
         match self {
-            Self::Intent { handler, kind, input, digest } => {
-                DedupRecord::Intent { handler, kind, input: input.to_vec().into(), digest }
+            Self::Intent { handler, kind, input, digest, caller } => {
+                DedupRecord::Intent { handler, kind, input: input.to_vec().into(), digest, caller }
             }
             Self::Done { handler, outcome } => {
                 DedupRecord::Done { handler, outcome: outcome.map(Bytes::copy_from_slice) }

@@ -1,7 +1,9 @@
 //! The moments at which work showed outside the cluster: replies, and outside calls.
 
 use rustc_hash::FxHashMap;
-use tidewater_protocol::{Action, Cause, Occurrence, Outcome, Request, Response, RunOrder, ShardRequest, value};
+use tidewater_protocol::{
+    Action, Cause, Occurrence, Outcome, OutsideKind, Request, Response, RunOrder, ShardRequest, value,
+};
 
 use super::{
     evidence::{Act, ActId, Exchange, Work},
@@ -64,10 +66,14 @@ pub(super) fn find_exposures(history: &History, acts: &[Act], exchanges: &[Excha
     }
     for (moment, sighting) in history.iter().enumerate() {
         if let Observation::CalledOutside(call) = &sighting.observation {
-            expose(moment, &intents, &|act| {
+            let is_its_intent = |act: &Act| {
                 let Some(Action::Intent { step, handler, input }) = act.action() else { return false };
                 (*step, *handler, input) == (call.step, call.effect, &call.input)
-            });
+            };
+            // A call rests on the last intent that its own node logged. That an earlier leader's is saved will not do.
+            let is_own = |&id: &ActId| acts[id].moment < moment && acts[id].node == sighting.node;
+            let own = intents.iter().copied().rfind(|id| is_own(id) && is_its_intent(&acts[*id]));
+            expose(moment, if call.kind == OutsideKind::Call { own.as_slice() } else { &intents }, &is_its_intent);
         }
     }
     exposures

@@ -28,7 +28,7 @@ fn check_steps(evidence: &Evidence) -> Result<(), String> {
                 _ => true,
             },
             Some(Action::Step { step, .. }) => steps.insert(step),
-            Some(Action::Intent { step, .. }) => intents.insert(step),
+            Some(Action::Intent { step, .. }) => intents.insert((step, act.point.shard, act.point.incarnation)),
             _ => true,
         };
         demand!(is_first, "{act} had been done before");
@@ -36,7 +36,7 @@ fn check_steps(evidence: &Evidence) -> Result<(), String> {
     Ok(())
 }
 
-/// Each call uses up an intent that its own node logged.
+/// A step is called once, however many leaders log an intent for it, and only by one that did.
 fn check_calls(evidence: &Evidence) -> Result<(), String> {
     let mut called = FxHashSet::default();
     for exposure in &evidence.exposures {

@@ -128,7 +128,10 @@ impl Cluster {
     /// Crashes the node and closes its connections, as `kill -9` does.
     pub fn kill(&mut self, node: NodeId) {
         self.crash(node);
-        self.layout.node_ids().for_each(|peer| self.hint_link_lost(peer, node));
+        for peer in self.layout.node_ids() {
+            self.hint_link_lost(peer, node);
+            self.hint_gone(peer, node);
+        }
     }
 
     /// A process may hear of a failed read after its disk is mended. It must still stop by itself.

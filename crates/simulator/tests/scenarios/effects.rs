@@ -149,16 +149,20 @@ fn calls_closed_by(fault: impl Fn(&mut Stage, NodeId)) -> usize {
 }
 
 #[test]
-fn a_leader_that_dies_or_stops_closes_one_flush_of_calls_and_one_that_goes_deaf_closes_three() {
+fn a_leader_that_is_killed_closes_only_what_a_follower_had_acknowledged_and_one_that_comes_back_closes_nothing() {
     let killed = calls_closed_by(|stage, leader| stage.kill(leader));
     let paused = calls_closed_by(|stage, leader| stage.pause(leader));
     let deaf = calls_closed_by(|stage, leader| {
         let followers = stage.followers(BETA);
         stage.set_links(&followers, &[leader], Link::Cut);
     });
-    let is_in_range =
-        [(killed, 10), (paused, 10), (deaf, 27)].iter().all(|&(closed, most)| (1..=most).contains(&closed));
-    assert!(is_in_range, "{killed}, {paused} and {deaf}");
+    assert!(killed <= 2 && (paused, deaf) == (0, 0), "{killed}, {paused} and {deaf}");
+}
+
+#[test]
+fn a_leader_that_goes_silent_for_good_closes_one_flush_of_calls() {
+    let closed = calls_closed_by(|stage, leader| stage.crash(leader));
+    assert!((1..=10).contains(&closed), "{closed}");
 }
 
 #[test]

@@ -181,7 +181,7 @@ fn last_words_are_heard_before_the_loss_and_a_restarted_peer_is_reached_without_
 fn a_refused_dial_is_a_loss() {
     let [mut ann, _] = pair_with(key("ours", 1));
     ann.say(BOB, "anyone?");
-    run_until(&mut [ann], |[ann]| ann.heard == [Heard::Lost(BOB)]);
+    run_until(&mut [ann], |[ann]| ann.heard == [Heard::Lost(BOB), Heard::Gone(BOB)]);
 }
 
 #[test]

@@ -1,9 +1,15 @@
 //! Outside calls: log the intent, wait until it is settled, call once, log the answer.
 //!
-//! Only the incarnation that logged an intent may make its call, and it does so from the barrier alone. Every other
-//! path leads to `resolve`, and so does any run that a restore has put in doubt.
+//! Only the incarnation that logged an intent may make its call, and it does so from the barrier alone. When it ends,
+//! its calls become [`past`] ones. In a [`takeover`], the next leader holds [`inquiries`], and logs an intent of its own
+//! if [`testimony`] shows that the call was never made. Every other path leads to `resolve`, and so does any run that a
+//! restore has put in doubt.
 
+mod inquiries;
+mod past;
 mod rooms;
+mod takeover;
+mod testimony;
 
 use std::collections::BTreeSet;
 
@@ -11,19 +17,22 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use smallvec::smallvec;
 
-use self::rooms::Rooms;
+use self::{inquiries::Inquiries, rooms::Rooms};
+pub use self::{
+    past::PastCalls,
+    testimony::{IntentId, Testimony},
+};
 use super::{
     chain::{listener, next_hop, origin},
     executor::{Executor, Footprint, Then},
-    workflows::report_defect,
 };
 use crate::{
-    Action, Failure, MILLISECOND, Micros, Outcome, Output, OutsideCall, OutsideKind, RunId, Slots, StepId,
+    Action, Failure, MILLISECOND, Micros, Outcome, Output, OutsideCall, OutsideKind, Point, RunId, Slots, StepId,
     application::StepKind,
     context::{Context, Environment},
-    message::Handoff,
+    message::{Handoff, Hop},
     speculation::Tag,
-    state_machine::{DedupRecord, Record, Write},
+    state_machine::{Caller, DedupRecord, Record, Write},
 };
 
 #[derive(Default)]
@@ -33,14 +42,21 @@ pub struct Effects {
     /// Calls whose outcome is unclear, and when to ask about them.
     unclear: Vec<(Micros, StepId)>,
     rooms: Rooms,
+    inquiries: Inquiries,
     /// The longest that an answered call has taken, since a split last began.
     longest: Micros,
+}
+
+#[derive(Clone, Copy)]
+struct Intent {
+    number: u64,
+    point: Point,
 }
 
 struct Call {
     chain: Box<Handoff>,
     /// The action that logged the intent, if this incarnation did.
-    intent: Option<u64>,
+    intent: Option<Intent>,
     /// Of the input, as the intent has it.
     digest: u64,
     /// When the step reached this leader.
@@ -69,11 +85,7 @@ impl Call {
 }
 
 impl Effects {
-    pub fn is_empty(&self) -> bool {
-        self.open.is_empty()
-    }
-
-    fn begin(&mut self, since: Micros, chain: Box<Handoff>, intent: Option<u64>, digest: u64) {
+    fn begin(&mut self, since: Micros, chain: Box<Handoff>, intent: Option<Intent>, digest: u64) {
         self.rooms.enter(next_hop(&chain).handler);
         let call = Call {
             chain,
@@ -116,18 +128,18 @@ impl Effects {
     }
 
     pub fn any_on(&self, slots: Slots) -> bool {
-        self.open.values().any(|call| slots.contains(next_hop(&call.chain).slot))
+        self.open.values().any(|call| slots.contains(next_hop(&call.chain).slot)) || self.inquiries.any_on(slots)
     }
 
     pub fn intend(
         &mut self,
         since: Micros,
-        chain: Box<Handoff>,
+        mut chain: Box<Handoff>,
         kind: StepKind,
         executor: &mut Executor,
         context: &mut Context,
     ) {
-        let (step, handler, trail) = (chain.step(), next_hop(&chain).handler, &chain.trail);
+        let (handler, trail) = (next_hop(&chain).handler, &chain.trail);
         if context.application.call_limits(handler).is_late(since, context.now) {
             let why =
                 format!("`{}` passed its deadline, waiting behind other calls", context.application.name_of(handler));
@@ -145,13 +157,28 @@ impl Effects {
             return executor.refuse_step(chain, failure, context);
         }
         let digest = context.application.digest_for_key(handler, &chain.input);
-        let dedup = DedupRecord::Intent { handler, kind, input: chain.input.clone(), digest };
-        let writes = smallvec![Write::Remember { position: step.position, dedup }];
-        let (tag, slot) = (trail.tag.clone(), next_hop(&chain).slot);
-        let record = Record { tag, origin: Some(origin(trail)), writes, slot, ..Record::default() };
-        let intent = executor.act(record, || Action::Intent { step, handler, input: chain.input.clone() }, context);
-        executor.wait(trail.tag.clone().with(executor.point()), trail.announced, Then::Call { step, intent }, context);
+        let tag = std::mem::take(&mut chain.trail.tag);
+        let intent = Self::log_intent(&chain, tag, (kind, digest), executor, context);
+        chain.trail.announced = true;
         self.begin(since, chain, Some(intent), digest);
+    }
+
+    /// Its call is made once it is durable, and all of `tag` too.
+    fn log_intent(
+        chain: &Handoff,
+        tag: Tag,
+        (kind, digest): (StepKind, u64),
+        executor: &mut Executor,
+        context: &mut Context,
+    ) -> Intent {
+        let (step, Hop { handler, slot, .. }, point) = (chain.step(), next_hop(chain), executor.point());
+        let caller = Caller { node: context.id, point };
+        let dedup = DedupRecord::Intent { handler, kind, input: chain.input.clone(), digest, caller };
+        let writes = smallvec![Write::Remember { position: step.position, dedup }];
+        let record = Record { tag: tag.clone(), origin: Some(origin(&chain.trail)), writes, slot, ..Record::default() };
+        let intent = executor.act(record, || Action::Intent { step, handler, input: chain.input.clone() }, context);
+        executor.wait(tag.with(point), chain.trail.announced, Then::Call { step, intent }, context);
+        Intent { number: intent, point }
     }
 
     pub fn make_call(
@@ -163,10 +190,10 @@ impl Effects {
         context: &mut Context,
     ) {
         // After a rollback, the step may already have a newer intent, with a wait of its own.
-        let Some(call) = self.open.get_mut(&step).filter(|call| call.intent == Some(intent)) else { return };
+        let Some(call) = self.open.get(&step).filter(|call| call.intent.is_some_and(|it| it.number == intent)) else {
+            return;
+        };
         if is_durable {
-            call.chain.trail.tag = Tag::default();
-            call.chain.trail.announced = true;
             let kind = if call.chain.trail.is_in_doubt { OutsideKind::Resolve } else { OutsideKind::Call };
             executor.settle_released(step.run, intent, context);
             self.call_outside(step, kind, executor, context);
@@ -175,22 +202,14 @@ impl Effects {
         }
     }
 
-    /// The step has a settled intent and no answer. Unless this incarnation is still at it, nobody knows what happened.
-    pub fn take_over_call(
-        &mut self,
-        mut chain: Box<Handoff>,
-        (intended, digest): (Bytes, u64),
-        executor: &Executor,
-        context: &mut Context,
-    ) {
-        let step = chain.step();
-        if let Some(call) = self.open.get(&step) {
-            return call.defect.iter().for_each(|defect| report_defect(executor.shard(), &chain, defect, context));
+    fn note_attempt(&mut self, step: StepId, env: &Environment) -> &Call {
+        let call = self.open.get_mut(&step).expect("the call is open");
+        call.attempted = env.now;
+        if call.called.is_none() {
+            call.called = Some(env.now);
+            self.rooms.called(next_hop(&call.chain).handler, env);
         }
-        chain.input = intended;
-        chain.trail.announced = false;
-        self.begin(context.now, chain, None, digest);
-        self.call_outside(step, OutsideKind::Resolve, executor, context);
+        call
     }
 
     fn call_outside(&mut self, step: StepId, kind: OutsideKind, executor: &Executor, context: &mut Context) {
@@ -198,13 +217,7 @@ impl Effects {
             // It was killed, and nobody wants the answer.
             return drop(self.end(step));
         }
-        let Call { chain, digest, called, attempted, longest_attempt, .. } =
-            self.open.get_mut(&step).expect("the call is open");
-        *attempted = context.now;
-        if called.is_none() {
-            *called = Some(context.now);
-            self.rooms.called(next_hop(chain).handler, context);
-        }
+        let Call { chain, digest, longest_attempt, .. } = self.note_attempt(step, context);
         let ticket = context.new_ticket(executor.shard());
         let effect = next_hop(chain).handler;
         let time_limit = context.application.call_limits(effect).time_limit(*longest_attempt);

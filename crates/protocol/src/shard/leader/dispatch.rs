@@ -57,10 +57,10 @@ impl Leader {
             (Some(DedupRecord::Done { handler: remembered, outcome }), _) if remembered == handler => {
                 executor.hand_on(chain, outcome, context);
             }
-            (Some(DedupRecord::Intent { handler: remembered, kind: began, input, digest }), Some(kind))
+            (Some(DedupRecord::Intent { handler: remembered, kind: began, input, digest, caller }), Some(kind))
                 if (remembered, began) == (handler, kind) =>
             {
-                effects.take_over_call(chain, (input, digest), executor, context);
+                effects.take_over_call(chain, (input, digest), (kind, caller), executor, context);
             }
             (Some(_), _) | (None, None) => refuse_unsupported(executor.shard(), &chain, context),
             (None, Some(StepKind::Workflow)) => {

@@ -32,8 +32,6 @@ pub struct Leader {
     held: Queue<LeaderMessage>,
     /// The queue that goes first when there is room again.
     first_queue: usize,
-    /// It is handing over, and takes no new work.
-    is_draining: bool,
 }
 
 impl Leader {
@@ -50,7 +48,6 @@ impl Leader {
             backup: Backup::default(),
             held: Queue::default(),
             first_queue: 0,
-            is_draining: false,
         }
     }
 
@@ -60,6 +57,9 @@ impl Leader {
         match message {
             LeaderMessage::Watch(wanted) => executor.answer_watch(from, wanted, context),
             LeaderMessage::Rewind { run, attempt, lost } => workflows.rewind(run, attempt, lost, executor, context),
+            // It may lead to a new intent, with a large input. It will be asked for again.
+            LeaderMessage::Testimony(_) if executor.is_entry_full() => {}
+            LeaderMessage::Testimony(said) => effects.hear(from, *said, executor, context),
             LeaderMessage::Unsupported(refusal) => workflows.note_unsupported(refusal, context),
             LeaderMessage::AskWatermark { asker } => workflows.tell_watermark(asker, context),
             // It may pass a run that is still live in its own shard's capture. Low watermarks are sent again.
@@ -83,13 +83,13 @@ impl Leader {
     }
 
     fn takes_work(&self, env: &Environment) -> bool {
-        !self.is_draining && !self.backup.is_holding() && self.executor.has_room(env) && self.workflows.has_time(env)
+        !self.backup.is_holding() && self.executor.has_room(env) && self.workflows.has_time(env)
     }
 
     /// Goes on with whatever the barrier has released or the log has made room for. Says whether there was any.
     pub fn resume(&mut self, context: &mut Context) -> bool {
         self.workflows.begin_turn(context);
-        self.split.resume(self.is_draining, &self.effects, &mut self.workflows, &mut self.executor, context);
+        self.split.resume(&self.effects, &mut self.workflows, &mut self.executor, context);
         self.split.move_unblocked_to(&mut self.held);
 
         let released = self.executor.take_released();
@@ -132,6 +132,7 @@ impl Leader {
         self.watermarks.ask_if_stalled(&self.executor, &self.effects, context);
         self.workflows.expire_endings(self.takes_work(context), &mut self.executor, context);
         self.effects.resolve_unclear_calls(&mut self.executor, context);
+        self.effects.tend_inquiries(&mut self.executor, context);
         self.split.tick(self.takes_work(context), &self.effects, &mut self.executor, context);
         self.split.move_unblocked_to(&mut self.held);
         // It may use up the slice, which would starve the others.

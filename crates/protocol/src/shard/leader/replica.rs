@@ -8,6 +8,7 @@ use crate::{
     context::{Context, Environment},
     log::EntryId,
     message::ClientId,
+    shard::PastCalls,
     state_machine::StateMachine,
 };
 
@@ -60,21 +61,9 @@ impl Leader {
         self.executor.wants_sweep()
     }
 
-    pub fn set_draining(&mut self, is_draining: bool) {
-        self.is_draining = is_draining;
-    }
-
-    pub fn is_draining(&self) -> bool {
-        self.is_draining
-    }
-
-    pub fn longest_call(&self) -> crate::Micros {
-        self.effects.longest_call()
-    }
-
-    /// Whether a handover would now leave no outside call in doubt.
-    pub fn is_drained(&self) -> bool {
-        self.effects.is_empty() && !self.executor.has_waiters()
+    /// It must be given no more work after this.
+    pub fn leave_calls_to(&mut self, past: &mut PastCalls) {
+        self.effects.leave_calls_to(past);
     }
 
     pub fn note(&mut self, key: Bytes, value: Bytes, context: &mut Context) {

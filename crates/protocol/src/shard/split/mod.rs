@@ -114,13 +114,12 @@ impl Split {
     /// Runs every turn, since a frozen slot's callers are waiting.
     pub fn resume(
         &mut self,
-        is_draining: bool,
         effects: &Effects,
         workflows: &mut Workflows,
         executor: &mut Executor,
         context: &mut Context,
     ) {
-        if self.giving.is_some() && !is_draining {
+        if self.giving.is_some() {
             self.go_on_giving(effects, workflows, executor, context);
         }
         if self.released_at.is_some() && !self.has_unsaved_release(executor, &context.fates) {

@@ -1,0 +1,77 @@
+//! What a replica can say of an earlier leader's intent: as that leader, or as one of its followers.
+//!
+//! A leader calls only once a follower has acknowledged the intent's entry. So followers acknowledge nothing to a leader
+//! that they have abandoned, and if none of them had got that far, the call was never made.
+
+use std::collections::BTreeMap;
+
+use super::{RaftKind, Replica, ReplicaMessage};
+use crate::{
+    Incarnation, NodeId, Point, ShardId,
+    context::Context,
+    log::EntryId,
+    message::{IntentId, LeaderMessage, Testimony},
+};
+
+const TERMS_KEPT: usize = 8;
+
+/// How far this replica has acknowledged each term's log. Its disk could not say: it may be an old one.
+#[derive(Default)]
+pub struct Acknowledged {
+    /// Of earlier terms nothing is known, and of any term until this boot has been trusted.
+    since: Option<Incarnation>,
+    by_term: BTreeMap<Incarnation, u64>,
+}
+
+impl Acknowledged {
+    /// A replica that has just become trusted holds all that its earlier boots acknowledged.
+    pub fn vouch_from(&mut self, term: Incarnation, last_index: u64) {
+        self.since = Some(term);
+        self.note(EntryId { term, index: last_index });
+    }
+
+    fn note(&mut self, EntryId { term, index }: EntryId) {
+        let furthest = self.by_term.entry(term).or_default();
+        *furthest = index.max(*furthest);
+        if self.by_term.len() > TERMS_KEPT
+            && let Some((forgotten, _)) = self.by_term.pop_first()
+        {
+            self.since = self.since.map(|since| since.max(forgotten + 1));
+        }
+    }
+
+    fn excludes(&self, point: Point) -> bool {
+        self.since.is_some_and(|since| since <= point.incarnation)
+            && self.by_term.get(&point.incarnation).is_none_or(|&furthest| furthest < point.index)
+    }
+}
+
+impl Replica {
+    /// Sends what has waited for a flush. An acknowledgement that is withheld in error is made good by the next.
+    pub(super) fn send_unless_abandoned(&mut self, to: NodeId, message: ReplicaMessage, context: &mut Context) {
+        if let ReplicaMessage::Raft(raft) = &message
+            && (raft.kind, raft.rejection) == (RaftKind::AppendResponse, None)
+            && raft.at.index > 0
+        {
+            if raft.term < self.consensus.term() || self.follows() != Some(to) {
+                return;
+            }
+            self.rejoin.acknowledged.note(EntryId { term: raft.term, index: raft.at.index });
+        }
+        self.send(to, message, context);
+    }
+
+    pub(super) fn testify(&mut self, to: NodeId, intent: IntentId, asker: ShardId, context: &mut Context) {
+        let term = intent.point.incarnation;
+        let testimony = match self.past_calls.testimony(intent) {
+            Some(testimony) => testimony,
+            // It may yet call, or acknowledge. The question will come again.
+            None if self.is_leading() && self.led == term => return,
+            None if self.led == term || !self.rejoin.acknowledged.excludes(intent.point) => Testimony::Unknown,
+            None if self.consensus.term() <= term => return,
+            None => Testimony::NeverAcknowledged,
+        };
+        let message = LeaderMessage::Testimony(Box::new((intent, testimony)));
+        context.send(to, crate::Message::ForLeader { shard: asker, sender: None, message });
+    }
+}

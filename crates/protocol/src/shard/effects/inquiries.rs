@@ -1,0 +1,154 @@
+//! Finding out what became of an earlier leader's intents, before any is closed.
+//!
+//! Only testimony lets a call be made after all. Silence, and a hint that a process is gone, only ever lead to
+//! `resolve`, so no timeout bears on at-most-once.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use super::{IntentId, Testimony, past::KEPT_FOR};
+use crate::{
+    Message, Micros, NodeId, ShardId, Slots, StepId,
+    context::Context,
+    log::Members,
+    message::{Handoff, ReplicaMessage},
+    shard::chain::next_hop,
+    state_machine::Caller,
+};
+
+#[derive(Default)]
+pub struct Inquiries {
+    open: BTreeMap<StepId, Inquiry>,
+    /// What callers have said of steps that have not come here yet, and when.
+    volunteered: BTreeMap<IntentId, (Testimony, Micros)>,
+}
+
+pub struct Inquiry {
+    pub chain: Box<Handoff>,
+    pub digest: u64,
+    pub since: Micros,
+    intent: IntentId,
+    /// The node that logged the intent, until it has nothing to add.
+    caller: Option<NodeId>,
+    /// Its followers, less those that never acknowledged the intent. `None` once any of them may have.
+    followers: Option<Vec<NodeId>>,
+    next_question: Micros,
+    given_up: Micros,
+}
+
+pub enum Finding {
+    NeverCalled,
+    Answered(Bytes),
+    InDoubt,
+}
+
+impl Inquiry {
+    fn hear(&mut self, from: NodeId, testimony: Testimony, context: &Context) -> Option<Finding> {
+        match testimony {
+            Testimony::NeverCalled => return Some(Finding::NeverCalled),
+            Testimony::Answered(answer) => return Some(Finding::Answered(answer)),
+            Testimony::UnderWay => self.given_up = context.now + context.settings.testimony_timeout(),
+            Testimony::NeverAcknowledged if self.caller != Some(from) => {
+                self.followers.iter_mut().for_each(|all| all.retain(|&it| it != from));
+            }
+            Testimony::NeverAcknowledged | Testimony::Unknown => self.expect_nothing_of(|node| node == from),
+        }
+        self.finding(context)
+    }
+
+    fn expect_nothing_of(&mut self, is_spent: impl Fn(NodeId) -> bool) {
+        self.caller.take_if(|caller| is_spent(*caller));
+        self.followers.take_if(|followers| followers.iter().any(|&it| is_spent(it)));
+    }
+
+    fn finding(&mut self, context: &Context) -> Option<Finding> {
+        // A leader calls only once a follower has acknowledged the intent.
+        if self.followers.as_ref().is_some_and(Vec::is_empty) {
+            return Some(Finding::NeverCalled);
+        }
+        self.expect_nothing_of(|node| !context.layout.has_node(node) || context.is_gone(node));
+        let is_hopeless = self.caller.is_none() && self.followers.is_none();
+        (is_hopeless || context.now >= self.given_up).then_some(Finding::InDoubt)
+    }
+
+    fn ask_if_due(&mut self, asker: ShardId, context: &mut Context) {
+        if context.now >= self.next_question {
+            self.next_question = context.now + context.settings.resend_after();
+            for &node in self.caller.iter().chain(self.followers.iter().flatten()) {
+                let message = ReplicaMessage::Inquire { intent: self.intent, asker };
+                context.send(node, Message::ForReplica { shard: self.intent.point.shard, message });
+            }
+        }
+    }
+}
+
+impl Inquiries {
+    pub fn is_open(&self, step: StepId) -> bool {
+        self.open.contains_key(&step)
+    }
+
+    pub fn any_on(&self, slots: Slots) -> bool {
+        self.open.values().any(|inquiry| slots.contains(next_hop(&inquiry.chain).slot))
+    }
+
+    /// `members` are those of `shard`, which asks. Gives the inquiry back if there is nothing to wait for.
+    pub fn begin(
+        &mut self,
+        chain: Box<Handoff>,
+        digest: u64,
+        Caller { node, point }: Caller,
+        (shard, members): (ShardId, &Members),
+        context: &mut Context,
+    ) -> Option<(Inquiry, Finding)> {
+        // Otherwise the caller may have had other followers than these.
+        let are_the_same = point.shard == shard && members.version.term < point.incarnation;
+        let followers = members.voters.iter().copied().filter(|&voter| voter != node).collect::<Vec<_>>();
+        let intent = IntentId { step: chain.step(), point };
+        let mut inquiry = Inquiry {
+            chain,
+            digest,
+            since: context.now,
+            intent,
+            caller: Some(node),
+            followers: (are_the_same && members.quorum() > 1).then_some(followers),
+            next_question: context.now,
+            given_up: context.now + context.settings.testimony_timeout(),
+        };
+        let finding = match self.volunteered.remove(&intent) {
+            Some((testimony, _)) => inquiry.hear(node, testimony, context),
+            None => inquiry.finding(context),
+        };
+        if let Some(finding) = finding {
+            return Some((inquiry, finding));
+        }
+        inquiry.ask_if_due(shard, context);
+        self.open.insert(intent.step, inquiry);
+        None
+    }
+
+    pub fn hear(
+        &mut self,
+        from: NodeId,
+        (intent, testimony): (IntentId, Testimony),
+        context: &Context,
+    ) -> Option<(Inquiry, Finding)> {
+        let Some(inquiry) = self.open.get_mut(&intent.step).filter(|inquiry| inquiry.intent == intent) else {
+            if matches!(testimony, Testimony::NeverCalled | Testimony::Answered(_)) {
+                self.volunteered.insert(intent, (testimony, context.now));
+            }
+            return None;
+        };
+        let finding = inquiry.hear(from, testimony, context)?;
+        self.open.remove(&intent.step).zip(Some(finding))
+    }
+
+    /// Asks again where an answer is overdue, and gives the inquiries that have waited long enough.
+    pub fn tick(&mut self, shard: ShardId, context: &mut Context) -> Vec<Inquiry> {
+        self.volunteered.retain(|_, (_, heard)| context.now - *heard <= KEPT_FOR);
+        let over = self.open.extract_if(.., |_, inquiry| inquiry.finding(context).is_some());
+        let over = over.map(|(_, inquiry)| inquiry).collect();
+        self.open.values_mut().for_each(|inquiry| inquiry.ask_if_due(shard, context));
+        over
+    }
+}

@@ -1,0 +1,70 @@
+//! The calls of incarnations that have ended on this replica. They outlive the leadership, but not the process.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+
+use super::{IntentId, Testimony};
+use crate::{Incarnation, Micros, SECOND, ShardId, context::Context, message::LeaderMessage};
+
+/// For how long testimony is kept once a successor has been sent it. Its step may be held up on the way there.
+pub(super) const KEPT_FOR: Micros = 60 * SECOND;
+
+#[derive(Default)]
+pub struct PastCalls {
+    /// With when each was last volunteered.
+    calls: BTreeMap<IntentId, (Testimony, Option<Micros>)>,
+    under_way: FxHashMap<u64, IntentId>,
+    /// No successor has been told of these as they now stand.
+    untold: Vec<IntentId>,
+    /// The last incarnation that left any.
+    latest: Incarnation,
+}
+
+impl PastCalls {
+    /// With the ticket of its call, if that has been made.
+    pub(super) fn add(&mut self, intent: IntentId, ticket: Option<u64>) {
+        self.under_way.extend(ticket.map(|ticket| (ticket, intent)));
+        self.latest = intent.point.incarnation;
+        self.note(intent, if ticket.is_some() { Testimony::UnderWay } else { Testimony::NeverCalled });
+    }
+
+    pub fn outside_answered(&mut self, ticket: u64, answer: Option<&Bytes>) {
+        if let Some(intent) = self.under_way.remove(&ticket) {
+            self.note(intent, answer.cloned().map_or(Testimony::Unknown, Testimony::Answered));
+        }
+    }
+
+    fn note(&mut self, intent: IntentId, testimony: Testimony) {
+        self.calls.insert(intent, (testimony, None));
+        self.untold.push(intent);
+    }
+
+    pub fn testimony(&self, intent: IntentId) -> Option<Testimony> {
+        self.calls.get(&intent).map(|(testimony, _)| testimony.clone())
+    }
+
+    /// Tells the successor unasked, since this process may have stopped by the time that the step comes to it.
+    pub fn tell_successor(&mut self, shard: ShardId, context: &mut Context) {
+        if self.untold.is_empty() || context.fates.descriptor(shard).incarnation <= self.latest {
+            return;
+        }
+        for intent in self.untold.drain(..) {
+            if let Some((testimony, told @ None)) = self.calls.get_mut(&intent) {
+                *told = Some(context.now);
+                context.send_to_leader(shard, LeaderMessage::Testimony(Box::new((intent, testimony.clone()))));
+            }
+        }
+    }
+
+    pub fn forget_old(&mut self, now: Micros) {
+        let is_old = |told: Micros| now - told > KEPT_FOR;
+        self.calls.retain(|_, (testimony, told)| *testimony == Testimony::UnderWay || !told.is_some_and(is_old));
+    }
+
+    /// Whether the process could stop, and leave no call in doubt.
+    pub fn are_handed_over(&self) -> bool {
+        self.under_way.is_empty() && self.untold.is_empty()
+    }
+}

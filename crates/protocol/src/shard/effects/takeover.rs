@@ -1,0 +1,98 @@
+//! How calls pass from one leader to the next.
+
+use bytes::Bytes;
+
+use super::{
+    Effects, IntentId, PastCalls, Testimony,
+    inquiries::{Finding, Inquiry},
+};
+use crate::{
+    NodeId, OutsideKind,
+    application::StepKind,
+    context::Context,
+    message::Handoff,
+    shard::{
+        executor::{Executor, Then},
+        workflows::report_defect,
+    },
+    speculation::Tag,
+    state_machine::Caller,
+};
+
+impl Effects {
+    /// After this, no barrier can release a call of this incarnation's.
+    pub fn leave_calls_to(&mut self, past: &mut PastCalls) {
+        let Effects { open, tickets, .. } = std::mem::take(self);
+        let intent_of = |step| Some(IntentId { step, point: open[&step].intent?.point });
+        let uncalled = open.iter().filter(|(_, call)| call.called.is_none()).map(|(&step, _)| (step, None));
+        // After an unclear answer there is only `resolve`, which the successor can do as well.
+        let under_way = tickets.into_iter().filter(|(_, step)| open[step].unclear_answers == 0);
+        for (step, ticket) in uncalled.chain(under_way.map(|(ticket, step)| (step, Some(ticket)))) {
+            intent_of(step).into_iter().for_each(|intent| past.add(intent, ticket));
+        }
+    }
+
+    /// The step has a settled intent and no answer. Unless this incarnation is still at it, it must ask what happened.
+    pub fn take_over_call(
+        &mut self,
+        mut chain: Box<Handoff>,
+        (intended, digest): (Bytes, u64),
+        (kind, caller): (StepKind, Caller),
+        executor: &mut Executor,
+        context: &mut Context,
+    ) {
+        let step = chain.step();
+        if let Some(call) = self.open.get(&step) {
+            return call.defect.iter().for_each(|defect| report_defect(executor.shard(), &chain, defect, context));
+        } else if self.inquiries.is_open(step) {
+            return;
+        }
+        chain.input = intended;
+        chain.trail.announced = false;
+        // An idempotent call can simply be repeated, and nobody here knows what was called before a restore.
+        if kind == StepKind::Idempotent || chain.trail.is_in_doubt {
+            self.begin(context.now, chain, None, digest);
+            return self.call_outside(step, OutsideKind::Resolve, executor, context);
+        }
+        let group = (executor.shard(), &executor.head().members);
+        if let Some((inquiry, finding)) = self.inquiries.begin(chain, digest, caller, group, context) {
+            self.act_on(inquiry, finding, executor, context);
+        }
+    }
+
+    pub fn hear(&mut self, from: NodeId, said: (IntentId, Testimony), executor: &mut Executor, context: &mut Context) {
+        if let Some((inquiry, finding)) = self.inquiries.hear(from, said, context) {
+            self.act_on(inquiry, finding, executor, context);
+        }
+    }
+
+    pub fn tend_inquiries(&mut self, executor: &mut Executor, context: &mut Context) {
+        for inquiry in self.inquiries.tick(executor.shard(), context) {
+            self.act_on(inquiry, Finding::InDoubt, executor, context);
+        }
+    }
+
+    fn act_on(&mut self, inquiry: Inquiry, finding: Finding, executor: &mut Executor, context: &mut Context) {
+        let Inquiry { mut chain, digest, since, .. } = inquiry;
+        let step = chain.step();
+        chain.trail.stopwatch = chain.trail.stopwatch.wrapping_add((context.now - since) as u32);
+        match finding {
+            // With an intent of its own, or the next leader would be told the same and call again. That rests on
+            // the settled one alone, and not on whichever message came asking.
+            Finding::NeverCalled => {
+                let intent =
+                    Self::log_intent(&chain, Tag::default(), (StepKind::AtMostOnce, digest), executor, context);
+                self.begin(since, chain, Some(intent), digest);
+            }
+            Finding::Answered(answer) => {
+                self.begin(since, chain, None, digest);
+                self.note_attempt(step, context);
+                executor.wait(Tag::default(), true, Then::Record { step, answer }, context);
+            }
+            Finding::InDoubt => {
+                self.begin(since, chain, None, digest);
+                self.call_outside(step, OutsideKind::Resolve, executor, context);
+            }
+        }
+    }
+}

@@ -1,0 +1,26 @@
+//! What a leader asks about an intent that an earlier one logged, and what it is told.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Point, StepId};
+
+/// Names one intent of a step. What is said of it says nothing of a later intent, or of another incarnation's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct IntentId {
+    pub step: StepId,
+    pub point: Point,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Testimony {
+    /// From the node that logged the intent: it has not made the call, and never will.
+    NeverCalled,
+    /// From the same: the call has left its shard, and may still be queued in its process.
+    UnderWay,
+    Answered(Bytes),
+    /// From one of its followers: it has not acknowledged the intent's entry to that leader, and never will.
+    NeverAcknowledged,
+    /// From either, which has nothing to add.
+    Unknown,
+}

@@ -1,10 +1,16 @@
 # Model checks
 
-Random simulation seldom delays one message across two restarts. `crates/models` searches every execution of two small
+Random simulation seldom delays one message across two restarts. `crates/models` searches every execution of three small
 models instead, with stateright. They are written by hand from `crates/protocol` and share no code with it.
 
     cargo test -p tidewater-models -- --nocapture                             # 49 s on two cores
     cargo test -p tidewater-models -- --ignored --nocapture --test-threads 1  # minutes on six
+
+## Calls
+
+One step's call, through three leaders and three restarts, with every message kept for ever: 1,813,567 states, in none of which it
+is made twice. Eight [tempting variants](doubt.md#testimony) make it twice. Changes of members, splits and restores are left out:
+the followers are not asked after the first two, and nobody after the third.
 
 ## Rejoining
 

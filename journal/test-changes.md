@@ -457,3 +457,11 @@ The room now chooses its own, and the test expects exactly the long one. A new t
 
 **A second reader: as strict, on a weaker promise.** The wait is still exact, but is 10 s where it was 2. So a first flood may hold the door five times as long,
 which the new test bounds at 14 s. Despite that test's name, it lets the memory of a flood lapse before the next, so it does not show a second flood soon after a first.
+
+## Calls outlive their leader
+
+| change | why |
+|---|---|
+| The checkers let a step have one settled intent in each incarnation, where it had one in all | A successor now logs its own. A second call still fails `check_calls`, whoever makes it. A call must now rest on the last intent that its own node logged, where any saved intent of the step would do. |
+| A paused or deaf leader must close no call, and a killed one two at most, where each had to close from 1 to 10, or 27 | Stricter. The old bound of one flush now applies to a leader that loses its power. |
+| A link that is refused reports `Gone` after `Lost` | The new hint. |

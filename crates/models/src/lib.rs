@@ -1,11 +1,13 @@
-//! Small models of the two parts of the protocol that no library gives us, searched exhaustively.
+//! Small models of the parts of the protocol that no library gives us, searched exhaustively.
 //!
+//! - [`calls`]: how an outside call passes from one leader to the next.
 //! - [`rejoin`]: how a replica with a disk that may be old or empty earns back its vote.
 //! - [`rollback`]: how shards decide speculative actions while leaders crash.
 //!
 //! Each can be run with one safeguard removed, and must then fail. The models share no code with the protocol, so a
 //! change there needs a change here. `journal/model-checks.md` has the bounds, the findings and the omissions.
 
+pub mod calls;
 pub mod rejoin;
 pub mod rollback;
 mod search;

@@ -1,0 +1,48 @@
+//! A call is made at most once however it passes from leader to leader, and is not without any one of the safeguards.
+
+use tidewater_models::calls::{Calls, Event, Flaw};
+
+const NO_RESTART: Calls = Calls { restarts: 0, flaw: None };
+const THREE_RESTARTS: Calls = Calls { restarts: 3, flaw: None };
+
+#[test]
+fn a_call_is_made_at_most_once_through_three_leaders_and_three_restarts() {
+    THREE_RESTARTS.verify();
+}
+
+#[test]
+fn a_successor_that_logs_no_intent_leaves_the_next_to_call_again() {
+    NO_RESTART.refute(Flaw::NoIntentOfItsOwn);
+}
+
+#[test]
+fn testimony_about_one_intent_must_not_clear_a_later_one() {
+    NO_RESTART.refute(Flaw::NamesOnlyTheStep);
+}
+
+#[test]
+fn a_leader_must_have_stopped_before_it_says_that_it_never_called() {
+    NO_RESTART.refute(Flaw::SpeaksWhileLeading);
+}
+
+#[test]
+fn a_silent_leader_may_have_called() {
+    NO_RESTART.refute(Flaw::SilenceMeansNever);
+}
+
+#[test]
+fn either_follower_makes_a_quorum_so_both_must_speak() {
+    NO_RESTART.refute(Flaw::OneFollowerIsEnough);
+}
+
+#[test]
+fn a_follower_that_is_still_in_the_term_may_yet_acknowledge() {
+    NO_RESTART.refute(Flaw::SpeaksWithinTheTerm);
+}
+
+#[test]
+fn what_a_restarted_node_does_not_remember_may_still_have_happened() {
+    for flaw in [Flaw::ListsCallsMade, Flaw::SpeaksForEarlierBoots] {
+        assert!(THREE_RESTARTS.refute(flaw).iter().any(|(_, event)| *event == Event::Restart));
+    }
+}

@@ -139,7 +139,8 @@ fn hundreds_of_links_open_at_the_first_dial_and_hundreds_of_refusals_are_all_los
     // The clock stands still, so a dial that failed would never be made again.
     (1..=2 * PEERS).for_each(|node| ends[0].say(NodeId(node), "hello"));
     run_until(&mut ends, |[ann, peers @ ..]| {
-        ann.heard.len() == peers.len() && peers.iter().all(|peer| peer.heard == [from(ANN, "hello")])
+        ann.heard.len() == 2 * peers.len() && peers.iter().all(|peer| peer.heard == [from(ANN, "hello")])
     });
-    assert!((PEERS + 1..=2 * PEERS).all(|dead| ends[0].heard.contains(&Heard::Lost(NodeId(dead)))));
+    let mut news = (PEERS + 1..=2 * PEERS).map(NodeId).flat_map(|dead| [Heard::Lost(dead), Heard::Gone(dead)]);
+    assert!(news.all(|it| ends[0].heard.contains(&it)));
 }

@@ -1,7 +1,7 @@
 //! One outside call, through three leaders of a shard: `shard/effects/` and `replication/witness.rs` in the protocol.
 //!
 //! Node `n` leads term `n`. Any leader may be voted out without knowing it, and any node may restart and forget what it
-//! did. A message, once sent, may arrive at any later time, or never. The log is taken to be sound, which is what
+//! did, with one bad disk at a time. A message, once sent, may arrive at any later time, or never. The log is taken to be sound, which is what
 //! [`rejoin`](crate::rejoin) checks. `resolve` is left out, since it never makes a call.
 
 use std::collections::BTreeSet;
@@ -41,15 +41,26 @@ pub enum Flaw {
     SpeaksForEarlierBoots,
     /// A follower speaks of a term in which it may yet acknowledge.
     SpeaksWithinTheTerm,
+    /// The winner of a recovery election goes by one restarted voter's disk, and not by both.
+    OneDiskIsEnough,
+    /// The same winner goes by the disks, whatever it has acknowledged itself.
+    DisksAreEnough,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Event {
-    Elect { voter: usize },
+    Elect {
+        voter: usize,
+    },
+    /// Both other nodes restart, one of them with a disk that has lost the last intent, and all three vote.
+    Recover {
+        bad_disk: usize,
+    },
     LearnOfNewestTerm,
     StopLeading,
     Restart,
     Intend,
+    /// To the node's disk, from the leader's memory.
     Append(Term),
     Acknowledge(Term),
     Call,
@@ -61,8 +72,8 @@ pub enum Event {
 pub struct Shard {
     nodes: [Node; NODES],
     newest_term: Term,
-    /// The intents that some follower has acknowledged.
-    acknowledged: BTreeSet<Term>,
+    /// Each intent with the nodes that its leader may count as holding it.
+    acknowledged: BTreeSet<(Term, usize)>,
     never_called: BTreeSet<Term>,
     /// With the follower that says so.
     never_acknowledged: BTreeSet<(Term, usize)>,
@@ -113,6 +124,15 @@ impl Calls {
             || self.has(Flaw::SilenceMeansNever)
     }
 
+    /// Whether the voters' disks show the winner that the last leader's intent was never committed.
+    fn recovery_clears(&self, shard: &Shard, winner: usize, bad_disk: usize) -> bool {
+        let (intent, memory) = (shard.newest_term, &shard.nodes[winner].memory);
+        let lacking = (0..NODES).filter(|&node| node != winner && (node == bad_disk || !shard.is_open(node))).count();
+        let never_acknowledged = memory.since <= intent && !memory.acknowledged.contains(&intent);
+        (lacking == NODES - 1 || self.has(Flaw::OneDiskIsEnough))
+            && (never_acknowledged || self.has(Flaw::DisksAreEnough))
+    }
+
     fn allows(&self, shard: &Shard, at: usize, event: Event) -> bool {
         let Node { term, ref log, is_leading, inherited, ref memory } = shard.nodes[at];
         let is_cleared = |intent| self.is_shown_uncalled(shard, intent);
@@ -121,15 +141,20 @@ impl Calls {
                 let has_fresher_log = log.last() >= shard.nodes[voter].log.last() || !shard.is_open(voter);
                 at == shard.newest_term + 1 && voter != at && has_fresher_log
             }
+            Event::Recover { bad_disk } => {
+                let is_kept = (0..NODES).any(|node| node != bad_disk && shard.is_open(node));
+                let has_restarts = shard.restarts + 2 <= self.restarts;
+                at == shard.newest_term + 1 && bad_disk != at && has_restarts && (shard.is_open(at) || !is_kept)
+            }
             Event::LearnOfNewestTerm => term < shard.newest_term,
             Event::StopLeading => is_leading,
             Event::Restart => shard.restarts < self.restarts,
             Event::Intend if self.has(Flaw::NoIntentOfItsOwn) && inherited.is_some() => false,
             Event::Intend => is_leading && !memory.has_intended && inherited.is_none_or(is_cleared),
-            Event::Append(intent) => term == intent && shard.nodes[intent].log.contains(&intent),
-            Event::Acknowledge(intent) => term == intent && at != intent && log.contains(&intent),
+            Event::Append(intent) => term == intent && shard.nodes[intent].memory.has_intended,
+            Event::Acknowledge(intent) => term == intent && log.contains(&intent),
             Event::Call if self.has(Flaw::NoIntentOfItsOwn) && inherited.is_some_and(is_cleared) => is_leading,
-            Event::Call => is_leading && memory.has_intended && shard.acknowledged.contains(&at),
+            Event::Call => is_leading && shard.acknowledged.iter().filter(|(intent, _)| *intent == at).count() > 1,
             Event::SayNeverCalled => {
                 let has_stopped = !is_leading || self.has(Flaw::SpeaksWhileLeading);
                 let remembers = memory.has_intended || (self.has(Flaw::ListsCallsMade) && log.contains(&at));
@@ -138,7 +163,8 @@ impl Calls {
             Event::SayNeverAcknowledged(intent) => {
                 let remembers = memory.since <= intent || self.has(Flaw::SpeaksForEarlierBoots);
                 let has_moved_on = term > intent || (self.has(Flaw::SpeaksWithinTheTerm) && term == intent);
-                at != intent && remembers && has_moved_on && !memory.acknowledged.contains(&intent)
+                let is_asked = shard.nodes.iter().any(|node| node.log.contains(&intent));
+                is_asked && at != intent && remembers && has_moved_on && !memory.acknowledged.contains(&intent)
             }
         }
     }
@@ -170,23 +196,27 @@ impl Shard {
             }
             Event::LearnOfNewestTerm => self.follow_newest(at),
             Event::StopLeading => self.nodes[at].is_leading = false,
-            // It is trusted again once it holds the leader's log, and takes all of that to be acknowledged.
+            Event::Recover { .. } => {
+                let voters = (0..NODES).filter(|&node| node != at);
+                self.apply(at, Event::Elect { voter: at });
+                voters.for_each(|voter| self.apply(voter, Event::Restart));
+            }
+            // It is trusted again once it holds the newest log, and takes all of that to be acknowledged.
             Event::Restart => {
+                let term = self.newest_term;
                 self.restarts += 1;
                 self.follow_newest(at);
-                let log = self.nodes[self.newest_term].log.clone();
-                let acknowledged = log.iter().copied().filter(|&intent| intent == self.newest_term).collect();
-                let memory = Memory { acknowledged, since: self.newest_term, ..Memory::default() };
-                self.nodes[at] = Node { term: self.newest_term, log, memory, ..Node::default() };
+                let is_logged = self.nodes[term].memory.has_intended || (0..NODES).any(|node| self.is_open(node));
+                let node = &mut self.nodes[at];
+                let acknowledged = BTreeSet::from_iter(is_logged.then_some(term));
+                node.log.extend(&acknowledged);
+                (node.is_leading, node.memory) = (false, Memory { acknowledged, since: term, ..Memory::default() });
             }
-            Event::Intend => {
-                self.nodes[at].memory.has_intended = true;
-                self.nodes[at].log.insert(at);
-            }
+            Event::Intend => self.nodes[at].memory.has_intended = true,
             Event::Append(intent) => _ = self.nodes[at].log.insert(intent),
             Event::Acknowledge(intent) => {
                 self.nodes[at].memory.acknowledged.insert(intent);
-                self.acknowledged.insert(intent);
+                self.acknowledged.insert((intent, at));
             }
             Event::Call => {
                 self.nodes[at].memory.has_called = true;
@@ -214,7 +244,8 @@ impl Model for Calls {
 
     fn actions(&self, shard: &Shard, actions: &mut Vec<(usize, Event)>) {
         use Event::*;
-        let naming = |it| [Elect { voter: it }, Append(it), Acknowledge(it), SayNeverAcknowledged(it)];
+        let naming =
+            |it| [Elect { voter: it }, Recover { bad_disk: it }, Append(it), Acknowledge(it), SayNeverAcknowledged(it)];
         let own = [LearnOfNewestTerm, StopLeading, Restart, Intend, Call, SayNeverCalled];
         for event in own.into_iter().chain((0..NODES).flat_map(naming)) {
             actions.extend((0..NODES).filter(|&at| self.allows(shard, at, event)).map(|at| (at, event)));
@@ -223,6 +254,9 @@ impl Model for Calls {
 
     fn next_state(&self, before: &Shard, (at, event): (usize, Event)) -> Option<Shard> {
         let mut shard = before.clone();
+        if matches!(event, Event::Recover { bad_disk } if self.recovery_clears(before, at, bad_disk)) {
+            shard.never_called.insert(before.newest_term);
+        }
         shard.apply(at, event);
         (shard != *before).then_some(shard)
     }

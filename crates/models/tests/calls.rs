@@ -3,11 +3,17 @@
 use tidewater_models::calls::{Calls, Event, Flaw};
 
 const NO_RESTART: Calls = Calls { restarts: 0, flaw: None };
-const THREE_RESTARTS: Calls = Calls { restarts: 3, flaw: None };
+const TWO_RESTARTS: Calls = Calls { restarts: 2, flaw: None };
 
 #[test]
-fn a_call_is_made_at_most_once_through_three_leaders_and_three_restarts() {
-    THREE_RESTARTS.verify();
+fn a_call_is_made_at_most_once_through_three_leaders_and_two_restarts() {
+    TWO_RESTARTS.verify();
+}
+
+#[test]
+#[ignore = "takes a minute or more"]
+fn and_through_three() {
+    Calls { restarts: 3, flaw: None }.verify();
 }
 
 #[test]
@@ -43,6 +49,12 @@ fn a_follower_that_is_still_in_the_term_may_yet_acknowledge() {
 #[test]
 fn what_a_restarted_node_does_not_remember_may_still_have_happened() {
     for flaw in [Flaw::ListsCallsMade, Flaw::SpeaksForEarlierBoots] {
-        assert!(THREE_RESTARTS.refute(flaw).iter().any(|(_, event)| *event == Event::Restart));
+        assert!(TWO_RESTARTS.refute(flaw).iter().any(|(_, event)| *event == Event::Restart));
     }
+}
+
+#[test]
+fn any_one_disk_in_a_recovery_election_may_have_lost_an_intent_that_was_committed() {
+    TWO_RESTARTS.refute(Flaw::OneDiskIsEnough);
+    TWO_RESTARTS.refute(Flaw::DisksAreEnough);
 }

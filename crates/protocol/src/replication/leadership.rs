@@ -36,6 +36,7 @@ impl Replica {
     pub(super) fn lead(&mut self, context: &mut Context) {
         let state_machine = self.following.take().expect("there is no leader to hold it").into_state_machine(context);
         self.led = self.consensus.term();
+        self.rejoin.acknowledged.lead(self.led);
         self.commit_history = Default::default();
         context.report(Event::Leading { shard: self.shard, incarnation: self.led });
         self.tally_recovery(&state_machine.head, context);

@@ -136,6 +136,8 @@ pub struct Grant {
     pub candidate_boot: u64,
     pub voter_boot: u64,
     pub term: Incarnation,
+    /// Of the voter's log, which no earlier leader can add to any more.
+    pub last: EntryId,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -158,6 +160,7 @@ impl ReplicaMessage {
                 members.fits(layout) && *term < EntryId::LIMIT && last.is_plausible()
             }
             ReplicaMessage::Offer { term, .. } => (1..EntryId::LIMIT).contains(term),
+            ReplicaMessage::Granted(grant) => grant.last.is_plausible(),
             ReplicaMessage::Retire(members) => members.fits(layout),
             ReplicaMessage::Registered(registration) => registration.descriptor.fits(layout),
             _ => true,

@@ -38,8 +38,8 @@ struct OpenElection {
     term: Incarnation,
     span: Micros,
     closes: Micros,
-    /// Each voter, with the boot in which it granted its vote.
-    voters: BTreeMap<NodeId, Option<u64>>,
+    /// Each voter, with its grant.
+    voters: BTreeMap<NodeId, Option<Grant>>,
 }
 
 impl RecoveryElections {
@@ -206,8 +206,8 @@ impl Replica {
             // The winner admits its voters without waiting for a commit. That is sound only if none of them votes again
             // before it holds the winner's first entry, and so refuses every candidate of an earlier boot.
             self.rejoin.is_trusted = false;
-            let grant =
-                Grant { candidate_boot: recovery_election.boot, voter_boot: self.boot, term: recovery_election.term };
+            let RecoveryElection { boot: candidate_boot, term, .. } = recovery_election;
+            let grant = Grant { candidate_boot, voter_boot: self.boot, term, last: self.consensus.last() };
             self.consensus.once_flushed(AfterFlush::Send(from, ReplicaMessage::Granted(grant)));
         }
     }
@@ -217,15 +217,16 @@ impl Replica {
         let Some(open) = self.recovery_elections.open.as_mut().filter(|open| is_ours && open.term == grant.term) else {
             return;
         };
-        open.voters.entry(from).and_modify(|granted| *granted = Some(grant.voter_boot));
+        open.voters.entry(from).and_modify(|granted| *granted = Some(grant.clone()));
         if open.voters.values().any(Option::is_none) || !self.consensus.is_flushed() {
             return;
         }
         let voters = self.recovery_elections.open.take().expect("it was just counted").voters;
+        self.note_voters_logs(voters.values().flatten().map(|grant| grant.last).collect());
         self.consensus.take_lead();
         self.become_trusted(grant.term, context);
         self.recovery_elections.overridden_until = 0;
-        for (voter, boot) in voters.into_iter().filter_map(|(voter, boot)| Some((voter, boot?))) {
+        for (voter, boot) in voters.into_iter().filter_map(|(voter, grant)| Some((voter, grant?.voter_boot))) {
             self.rejoin.admit_voter(voter, boot, self.consensus.last(), context.now);
             self.send(voter, ReplicaMessage::AskReport, context);
         }

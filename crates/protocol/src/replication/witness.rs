@@ -2,8 +2,12 @@
 //!
 //! A leader calls only once a follower has acknowledged the intent's entry. So followers acknowledge nothing to a leader
 //! that they have abandoned, and if none of them had got that far, the call was never made.
+//!
+//! If the leader died together with a follower, only their disks can speak for them, in the recovery election that
+//! follows. A commit takes two replicas, and at most one disk is bad. So it was never made either if the winner had not
+//! acknowledged it, and no voter's log holds it.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use super::{RaftKind, Replica, ReplicaMessage};
 use crate::{
@@ -21,6 +25,8 @@ pub struct Acknowledged {
     /// Of earlier terms nothing is known, and of any term until this boot has been trusted.
     since: Option<Incarnation>,
     by_term: BTreeMap<Incarnation, u64>,
+    /// The entries that every other voter lacked, when this replica last won a recovery election.
+    lacked_by_voters: Option<Range<EntryId>>,
 }
 
 impl Acknowledged {
@@ -28,6 +34,11 @@ impl Acknowledged {
     pub fn vouch_from(&mut self, term: Incarnation, last_index: u64) {
         self.since = Some(term);
         self.note(EntryId { term, index: last_index });
+    }
+
+    /// A leader counts its own log towards a commit, with no message.
+    pub fn lead(&mut self, term: Incarnation) {
+        self.note(EntryId { term, index: u64::MAX });
     }
 
     fn note(&mut self, EntryId { term, index }: EntryId) {
@@ -43,6 +54,10 @@ impl Acknowledged {
     fn excludes(&self, point: Point) -> bool {
         self.since.is_some_and(|since| since <= point.incarnation)
             && self.by_term.get(&point.incarnation).is_none_or(|&furthest| furthest < point.index)
+    }
+
+    fn was_lacked_by_voters(&self, Point { incarnation: term, index, .. }: Point) -> bool {
+        self.lacked_by_voters.as_ref().is_some_and(|entries| entries.contains(&EntryId { term, index }))
     }
 }
 
@@ -61,14 +76,25 @@ impl Replica {
         self.send(to, message, context);
     }
 
+    /// Only of the term in which this log ends, and only if every replica that could commit in that term has voted. A
+    /// disk that knows nothing of that term has too little to say.
+    pub(super) fn note_voters_logs(&mut self, ends: Vec<EntryId>) {
+        let (members, term) = (self.consensus.newest_members(), self.consensus.last().term);
+        let are_all = members.version.term < term && ends.len() + 1 == members.voters.len();
+        let furthest = ends.iter().max().filter(|_| are_all && ends.iter().all(|end| end.term == term));
+        self.rejoin.acknowledged.lacked_by_voters =
+            furthest.map(|end| EntryId { term, index: end.index + 1 }..EntryId { term, index: u64::MAX });
+    }
+
     pub(super) fn testify(&mut self, to: NodeId, intent: IntentId, asker: ShardId, context: &mut Context) {
         let term = intent.point.incarnation;
         let testimony = match self.past_calls.testimony(intent) {
             Some(testimony) => testimony,
             // It may yet call, or acknowledge. The question will come again.
             None if self.is_leading() && self.led == term => return,
-            None if self.led == term || !self.rejoin.acknowledged.excludes(intent.point) => Testimony::Unknown,
+            None if !self.rejoin.acknowledged.excludes(intent.point) => Testimony::Unknown,
             None if self.consensus.term() <= term => return,
+            None if self.rejoin.acknowledged.was_lacked_by_voters(intent.point) => Testimony::NeverCalled,
             None => Testimony::NeverAcknowledged,
         };
         let message = LeaderMessage::Testimony(Box::new((intent, testimony)));

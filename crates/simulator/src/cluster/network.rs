@@ -85,8 +85,8 @@ impl Cluster {
         self.give_after(delay, node, Input::LinkLost(peer));
     }
 
-    /// Tells `node` that a new connection with `peer` was refused, whether or not it was.
-    pub fn hint_gone(&mut self, node: NodeId, peer: NodeId) {
+    /// Tells `node` that a new connection with `peer` was refused.
+    pub(super) fn hint_gone(&mut self, node: NodeId, peer: NodeId) {
         if self.host(node).layout.has_node(peer) {
             self.give_after(3 * (self.conditions.latency + self.conditions.jitter), node, Input::Gone(peer));
         }

@@ -24,3 +24,4 @@ mod rollback;
 mod shared_nodes;
 mod splits;
 mod stage;
+mod takeover;

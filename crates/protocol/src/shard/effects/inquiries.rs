@@ -49,10 +49,8 @@ impl Inquiry {
             Testimony::NeverCalled => return Some(Finding::NeverCalled),
             Testimony::Answered(answer) => return Some(Finding::Answered(answer)),
             Testimony::UnderWay => self.given_up = context.now + context.settings.testimony_timeout(),
-            Testimony::NeverAcknowledged if self.caller != Some(from) => {
-                self.followers.iter_mut().for_each(|all| all.retain(|&it| it != from));
-            }
-            Testimony::NeverAcknowledged | Testimony::Unknown => self.expect_nothing_of(|node| node == from),
+            Testimony::NeverAcknowledged => self.followers.iter_mut().for_each(|all| all.retain(|&it| it != from)),
+            Testimony::Unknown => self.expect_nothing_of(|node| node == from),
         }
         self.finding(context)
     }

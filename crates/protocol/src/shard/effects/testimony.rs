@@ -14,9 +14,9 @@ pub struct IntentId {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Testimony {
-    /// From the node that logged the intent: it has not made the call, and never will.
+    /// The call has not been made, and never will be. Mostly it is the node that logged the intent that knows this.
     NeverCalled,
-    /// From the same: the call has left its shard, and may still be queued in its process.
+    /// From that node: the call has left its shard, and may still be queued in its process.
     UnderWay,
     Answered(Bytes),
     /// From one of its followers: it has not acknowledged the intent's entry to that leader, and never will.

@@ -80,10 +80,8 @@ impl Schedule {
     pub fn layout(self) -> &'static str {
         match self {
             // Each seat-hold replica has its own process, so that the hot shard can fail alone.
-            Schedule::KillShard => "--shards 1,checkout=2,seat-hold=2 --nodes seat-hold=6 --threads 2",
-            // Payment is no victim. Its death closes a flush's worth of charges, which here is 2% of the whole run.
-            Schedule::KillDuringRecovery => {
-                "--shards 1,checkout=2,seat-hold=2 --nodes seat-hold=6,payment=3 --threads 2"
+            Schedule::KillShard | Schedule::KillDuringRecovery => {
+                "--shards 1,checkout=2,seat-hold=2 --nodes seat-hold=6 --threads 2"
             }
             // Many checkouts never touch the victims. With one flush at a time, a leader holds work back for long.
             Schedule::KillMachine => "--shards 4 --machines 12 --threads 2 --flush-depth 1",

@@ -1,0 +1,177 @@
+//! Calls that pass from one leader to the next.
+
+use tidewater_protocol::{MILLISECOND, NodeId, OutsideKind, SECOND};
+use tidewater_simulator::{Link, Observation, Ticket};
+
+use crate::stage::*;
+
+impl Stage {
+    /// Who has been asked to make such a call, in order.
+    fn callers(&self, kind: OutsideKind) -> Vec<NodeId> {
+        let is_such = |observation: &_| matches!(observation, Observation::CalledOutside(call) if call.kind == kind);
+        self.history().iter().filter(|it| is_such(&it.observation)).map(|it| it.node).collect()
+    }
+
+    /// Stops just as alpha's leader has made a call, whose answer it will not get.
+    fn make_a_call_that_hangs(&mut self) -> (Ticket, NodeId) {
+        let caller = self.leader_of(ALPHA);
+        self.hold_outside_calls(caller);
+        let payment = self.start("payment", [effect(ALPHA)]);
+        self.await_call();
+        (payment, caller)
+    }
+
+    fn await_call(&mut self) {
+        self.until(|cluster| {
+            cluster.history().iter().any(|it| matches!(it.observation, Observation::CalledOutside(_)))
+        });
+    }
+
+    /// Stops once the followers have been sent an intent, and before any disk has it.
+    fn log_an_intent(&mut self) -> Ticket {
+        let payment = self.start("payment", [effect(ALPHA)]);
+        self.run_for(5 * MILLISECOND);
+        payment
+    }
+
+    #[track_caller]
+    fn ends_with_one_call_by(&mut self, caller: NodeId, payment: Ticket) {
+        assert!(self.await_end(payment).0.is_ok());
+        self.heal_and_check_every_promise();
+        assert_eq!(self.callers(OutsideKind::Call), [caller]);
+    }
+}
+
+#[test]
+fn a_call_that_is_queued_in_a_live_process_is_waited_for_however_long_and_its_answer_passed_on() {
+    let mut stage = Stage::new();
+    let (_, caller) = stage.make_a_call_that_hangs();
+    stage.leave(caller);
+    stage.run_for(100 * MILLISECOND);
+    assert_ne!(stage.leader_of(ALPHA), caller, "the handover does not wait for the call");
+
+    stage.run_for(10 * SECOND);
+    stage.release_outside_calls(caller);
+    stage.run_for(100 * MILLISECOND);
+    // Its client has timed out, and asks again.
+    let payment = stage.start("payment", [effect(ALPHA)]);
+    stage.ends_with_one_call_by(caller, payment);
+    assert_eq!((stage.outside.calls_taken(), stage.callers(OutsideKind::Resolve)), (1, vec![]));
+}
+
+#[test]
+fn a_leader_that_stops_leaves_word_for_a_step_that_comes_to_its_successor_much_later() {
+    let mut stage = Stage::new();
+    stage.stall_disks(BETA);
+    let payment = stage.start("payment", [step(BETA, []), effect(ALPHA)]);
+    stage.run_for(A_MOMENT);
+    let leaver = stage.leader_of(ALPHA);
+    stage.leave(leaver);
+    stage.run_for(100 * MILLISECOND);
+    stage.kill(leaver);
+
+    stage.run_for(SECOND);
+    stage.unstall_disks(BETA);
+    let successor = stage.leader_of(ALPHA);
+    stage.ends_with_one_call_by(successor, payment);
+    assert_eq!(stage.outside.calls_taken(), 1);
+}
+
+#[test]
+fn word_that_the_first_leader_never_called_says_nothing_of_the_second() {
+    let mut stage = Stage::new();
+    let (first, followers) = (stage.leader_of(ALPHA), stage.followers(ALPHA));
+    followers.iter().for_each(|&follower| stage.hold_outside_calls(follower));
+    let payment = stage.log_an_intent();
+    stage.leave(first);
+    stage.await_call();
+
+    let second = stage.leader_of(ALPHA);
+    stage.kill(second);
+    stage.ends_with_one_call_by(second, payment);
+    assert_eq!(stage.callers(OutsideKind::Resolve).len(), 1);
+}
+
+#[test]
+fn the_followers_of_a_killed_leader_show_that_it_cannot_have_called() {
+    let mut stage = Stage::new();
+    let (leader, payment) = (stage.leader_of(ALPHA), stage.log_an_intent());
+    stage.kill(leader);
+    stage.await_new_leader(ALPHA);
+    let successor = stage.leader_of(ALPHA);
+    stage.ends_with_one_call_by(successor, payment);
+    assert_eq!(stage.outside.calls_taken(), 1);
+}
+
+#[test]
+fn nobody_waits_for_the_word_of_a_process_that_is_gone() {
+    let mut stage = Stage::new();
+    let (payment, caller) = stage.make_a_call_that_hangs();
+    stage.kill(caller);
+    stage.run_for(200 * MILLISECOND);
+    assert!(stage.response(payment).is_some());
+    stage.ends_with_one_call_by(caller, payment);
+}
+
+/// The leader calls on the word of one follower. The other holds the intent too, and has not acknowledged it.
+/// It is also sent one more entry, so that it wins the next election.
+fn call_without_one_follower(stage: &mut Stage) -> (Ticket, [NodeId; 3]) {
+    let followers = stage.followers(ALPHA);
+    stage.hold_flushes(followers[1]);
+    let (payment, caller) = stage.make_a_call_that_hangs();
+    stage.set_links(&[caller], &[followers[0]], Link::Cut);
+    stage.start("later", [step(ALPHA, [])]);
+    stage.run_for(10 * MILLISECOND);
+    (payment, [caller, followers[0], followers[1]])
+}
+
+#[test]
+fn one_follower_that_never_acknowledged_an_intent_does_not_speak_for_the_other() {
+    let mut stage = Stage::new();
+    let (payment, [caller, _, slow]) = call_without_one_follower(&mut stage);
+    stage.kill(caller);
+    stage.run_for(MILLISECOND);
+    stage.release_flushes(slow);
+    stage.ends_with_one_call_by(caller, payment);
+}
+
+#[test]
+fn a_follower_that_has_restarted_does_not_know_what_it_acknowledged() {
+    let mut stage = Stage::new();
+    let (payment, caller) = stage.make_a_call_that_hangs();
+    stage.cut_power(ALPHA);
+    stage.release_outside_calls(caller);
+    stage.ends_with_one_call_by(caller, payment);
+}
+
+#[test]
+fn the_disks_of_a_leader_and_a_follower_that_died_together_show_that_it_cannot_have_called() {
+    let mut stage = Stage::new();
+    let (leader, followers) = (stage.leader_of(ALPHA), stage.followers(ALPHA));
+    let disks = [leader, followers[0]].map(|node| (node, stage.copy_disk(node)));
+    let payment = stage.log_an_intent();
+    for (node, disk_without_the_intent) in disks {
+        stage.kill(node);
+        stage.replace_disk(node, disk_without_the_intent);
+    }
+    stage.run_for(A_MOMENT);
+    [leader, followers[0]].into_iter().for_each(|node| stage.restart(node));
+    stage.ends_with_one_call_by(followers[1], payment);
+    assert_eq!(stage.outside.calls_taken(), 1);
+}
+
+#[test]
+fn one_of_those_disks_shows_nothing_since_it_may_be_an_old_one() {
+    let mut stage = Stage::new();
+    let leader = stage.leader_of(ALPHA);
+    let old_disk = stage.copy_disk(leader);
+    let (payment, [caller, prompt, slow]) = call_without_one_follower(&mut stage);
+    [caller, prompt].into_iter().for_each(|node| stage.kill(node));
+    stage.replace_disk(caller, old_disk);
+    stage.run_for(MILLISECOND);
+    stage.release_flushes(slow);
+    stage.run_for(A_MOMENT);
+    stage.set_links(&[caller], &[prompt], Link::Open);
+    [caller, prompt].into_iter().for_each(|node| stage.restart(node));
+    stage.ends_with_one_call_by(caller, payment);
+}

@@ -11,7 +11,7 @@ words, which [ownership](ownership.md#words) translates.
 | [tracking-granularity](tracking-granularity.md) | Dependencies by key, or by whole instance |
 | [barrier](barrier.md) | Who is told of fates and cuts, and how |
 | [escrow](escrow.md) | Counters and pools, against plain rows; waiting or building at the end of the stock |
-| [doubt](doubt.md) | Outside calls that a failover leaves in doubt |
+| [doubt](doubt.md) | Outside calls that a failover leaves in doubt, and the testimony that saves most of them |
 
 ## Workflows
 

@@ -1,29 +1,53 @@
 # Calls that a failover leaves in doubt
 
-**Problem.** A new leader closes every call whose intent is in the log and that has not reached the outside. Skylark's
-contract allows that for 1% of a run. `pause-payment` uses about 8 of its 14, and the cap is 1,024 a shard.
+**Problem.** A new leader used to close every call whose intent was in the log and that had not reached the outside. In the
+simulator, at 10,000 calls a second and an 8 ms flush, that was 90 calls for a leader that was killed or paused, and 251 for one that
+sent and could not hear. So every wrong suspicion cost customers. And a handover had to drain its calls and its barrier first: a slow
+leader that could not do so in time stepped down, and threw away its unsaved work too.
 
-**How many there are.** In the simulator, at 10,000 calls a second and an 8 ms flush:
+## Testimony
 
-| the leader | calls closed | that is the calls of |
+An intent now names its node and its point. A leader that inherits one asks, and closes it only if nobody can tell it better.
+
+| who says | what | then |
 |---|---|---|
-| is killed | 90 | 9 ms |
-| is paused | 90 | 9 ms |
-| sends, and hears no acknowledgement | 251 | 25 ms, after which a leader whose log lags takes no work |
+| the old leader | it never called, and never will | The new one logs an intent of its own, and calls. |
+| | the call is under way | It waits for as long as that is repeated, and is passed the answer. |
+| all its followers | they never acknowledged the entry | As the first. They acknowledge nothing to a leader that they have abandoned, so a kill leaves them a flush behind. |
+| the winner of a recovery election | it never acknowledged the entry, and no voter's disk has it | As the first. This is for a leader that died with a follower. |
+| nobody, for 4 s; or those who might know are gone or have restarted | | `resolve` |
 
-A scenario in `effects.rs` holds those spans. So one failover passes 1% only in a run of under 0.9 s, or 2.5 s for the
-deaf leader. `pause-payment` pauses three times, each aimed at a checkout under way, at 150 a second: 3 x (1 + 1.35) is 7.
-The cap is reached only if calls are also queueing between the leader and the outside.
-
-**Can the unsent ones be told apart?** We kept none of these:
+So a handover drains nothing, has no time limit and is never given up. The leader seals, and passes the lead on when that entry commits.
+It also volunteers its testimony, and a process that is told to stop waits for that and for its calls.
 
 | option | why not |
 |---|---|
 | Log "about to call" first. | It is a second flush before every call, and only moves the doubt. |
-| The old leader says what it never sent. | It is dead or silent, and its checkouts may not wait for it. |
-| Both followers say how far they had acknowledged. What neither had, the old leader cannot have called. | Sound, and free on the main path. But it helps only after a kill: followers go on acknowledging to a paused or deaf leader. It does nothing for queued calls, which are what reaches the cap. And it would let a second incarnation make a call, which is the rule that at-most-once rests on. |
-| Stop logging intents sooner when the log lags. | Each slow flush would then cost the calls behind it another. |
-| A lower cap. | A shard makes at most that many calls in the time that one takes, so a slow outside would throttle it further. |
+| The old leader goes on to make its uncalled intents. | It would need its barrier, and the fates of other shards, on a machine that was just found unwell. |
+| The successor calls under the old intent. | The leader after it would be told the same, and call again. |
+| The old leader lists the calls that it made. | A restart empties the list. |
+| One message for all of an incarnation's calls. | With the answers, it has no bound. One for each call is as many as the chains that are sent again anyway. |
+| Stop waiting when a link breaks. | A reset looks the same. Only a refused connection counts, and if that is wrong a call is closed, never repeated. |
+| Believe a restarted follower's disk. | It may be an old one. Only all of them together, at one moment, outweigh one bad disk. |
+
+[The model](model-checks.md#calls) makes a second call under ten wrong variants, and `scenarios/takeover.rs` catches five of them in the code.
+
+| the payment leader, at 1,000 calls a second in the simulator | calls closed before | now |
+|---|--:|--:|
+| is killed | 9 | 1 |
+| is paused, and comes back after 3 s | 9 | 0 |
+| cannot hear for 3 s | 25 | 0 |
+
+The figures for before are those above, divided by ten. No story in `faults/live.rs` closes any, and none with a handover rolls
+anything back. `kill-during-recovery`, with payment among its victims, had failed 6 runs of 7 at 2.9 to 3.9%. It passed 5 of 5,
+with 0 to 4 of about 1,500 unresolved, on a host that others were loading.
+
+**What we got wrong.** This page had rejected the old leader's word because "its checkouts may not wait for it". Only the few in doubt
+wait, and they would otherwise fail. It had rejected the followers' because a second incarnation would make the call, which a second
+intent answers.
+
+**The price.** After a power cut, the calls in doubt wait 4 s before they are closed. And the last kind of testimony rests on there being
+one bad disk at most: with two, a call could be repeated although the third replica holds its intent.
 
 ## A crash just after a stall
 
@@ -47,14 +71,13 @@ for 30,000 on one shard takes some 15 flushes.
 
 ## What remains
 
-**Rate x flush is a floor.** Every call waits a flush between its intent and the outside, so a leader that keeps up has that
-many in doubt at any moment. For a run of `T` seconds on `S` shards, one crash closes `flush / (S x T)` of it:
+**Rate x flush is a floor** when nobody can testify: the leader loses its power or stays silent, so that its followers go on
+acknowledging, or all three replicas die. For a run of `T` seconds on `S` shards, one such crash closes `flush / (S x T)` of it:
 
 | flush | one shard passes 1% in a run shorter than | six shards |
 |---|---|---|
 | 8 ms | 0.9 s | 0.15 s |
 | 200 ms | 20 s | 3.3 s |
 
-That is the 1.2% that `kill-during-recovery` saw when payment's one leader was a victim at 200 ms. No window helps there,
-and the schedule still spares payment. **A short run can also pass 1% if a failover meets a queue for the gateway, or a
-backlog**: one window on each shard that fails is 1% of a run of 13,000 to 16,000 calls.
+**A short run can also pass 1% if a crash meets a queue for the gateway, or a backlog**: one window on each shard that fails is 1% of a
+run of 13,000 to 16,000 calls. After a change of members or a split, the followers are not asked about earlier intents.

@@ -22,8 +22,8 @@ needs no message for going to sleep or waking, and leaves a backstop. 400 idle s
 
 ## What is done about it
 
-An election closes the payments whose intent was saved and whose call had not been made. A handover closes none. So only a leader
-that cannot be reached is voted out. A slow one is told in the pings, and drains and hands over once both followers say so.
+An election loses the leader's unsaved work, and closed its open payments until [calls outlived their leader](doubt.md#testimony). A handover costs neither. So only a leader
+that cannot be reached is voted out. A slow one is told in the pings, and hands over once both followers say so.
 
 - **Slowness is relative** to a peer that is fit to lead. So nothing moves when all are slow, and overload cannot chase the leaders onto one machine.
 - **One pause is one sample,** and no sample is enough alone.

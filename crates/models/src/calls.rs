@@ -136,7 +136,11 @@ impl Calls {
     fn allows(&self, shard: &Shard, at: usize, event: Event) -> bool {
         let Node { term, ref log, is_leading, inherited, ref memory } = shard.nodes[at];
         let is_cleared = |intent| self.is_shown_uncalled(shard, intent);
+        // Testimony matters only if some leader can inherit the intent.
+        let is_moot = |intent| intent == NODES - 1 || shard.nodes.iter().all(|node| !node.log.contains(&intent));
         match event {
+            Event::SayNeverCalled if is_moot(at) => false,
+            Event::SayNeverAcknowledged(intent) if is_moot(intent) => false,
             Event::Elect { voter } => {
                 let has_fresher_log = log.last() >= shard.nodes[voter].log.last() || !shard.is_open(voter);
                 at == shard.newest_term + 1 && voter != at && has_fresher_log
@@ -150,6 +154,8 @@ impl Calls {
             Event::StopLeading => is_leading,
             Event::Restart => shard.restarts < self.restarts,
             Event::Intend if self.has(Flaw::NoIntentOfItsOwn) && inherited.is_some() => false,
+            // One that comes after the next election reaches no follower, and would only multiply the states.
+            Event::Intend if at < shard.newest_term => false,
             Event::Intend => is_leading && !memory.has_intended && inherited.is_none_or(is_cleared),
             Event::Append(intent) => term == intent && shard.nodes[intent].memory.has_intended,
             Event::Acknowledge(intent) => term == intent && log.contains(&intent),
@@ -163,8 +169,7 @@ impl Calls {
             Event::SayNeverAcknowledged(intent) => {
                 let remembers = memory.since <= intent || self.has(Flaw::SpeaksForEarlierBoots);
                 let has_moved_on = term > intent || (self.has(Flaw::SpeaksWithinTheTerm) && term == intent);
-                let is_asked = shard.nodes.iter().any(|node| node.log.contains(&intent));
-                is_asked && at != intent && remembers && has_moved_on && !memory.acknowledged.contains(&intent)
+                at != intent && remembers && has_moved_on && !memory.acknowledged.contains(&intent)
             }
         }
     }

@@ -49,7 +49,9 @@ fn a_follower_that_is_still_in_the_term_may_yet_acknowledge() {
 #[test]
 fn what_a_restarted_node_does_not_remember_may_still_have_happened() {
     for flaw in [Flaw::ListsCallsMade, Flaw::SpeaksForEarlierBoots] {
-        assert!(TWO_RESTARTS.refute(flaw).iter().any(|(_, event)| *event == Event::Restart));
+        assert!(
+            TWO_RESTARTS.refute(flaw).iter().any(|(_, event)| matches!(event, Event::Restart | Event::Recover { .. }))
+        );
     }
 }
 

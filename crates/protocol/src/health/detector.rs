@@ -106,10 +106,11 @@ impl Detector {
 
     pub fn take_pong(&mut self, from: NodeId, pong: Pong, now: Micros) {
         let others = self.well_peers_besides(from).map(|other| other.round_trip).min();
-        let (allowance, limit) = (self.interval + 2 * others.unwrap_or(0), self.slowness_limit(from));
+        let (usual, limit) = (2 * others.unwrap_or(0), self.slowness_limit(from));
         let Some(peer) = self.peers.get_mut(&from).filter(|_| pong.boot == self.boot) else { return };
         if let Some(wait) = peer.take_pong(pong, self.interval, now) {
-            let lost = wait.saturating_sub(allowance).min(limit * 2 / 3);
+            // Less than an interval is what a few long turns and an uneven network add.
+            let lost = if wait > usual + self.interval { (wait - usual).min(limit * 2 / 3) } else { 0 };
             peer.answers_lost = (peer.answers_lost + lost).min(limit * 3 / 2);
         }
         self.rest_if_idle();

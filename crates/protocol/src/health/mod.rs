@@ -6,6 +6,7 @@
 //! either direction. It leaves out the queues of a node that is merely busy.
 //!
 //! - [`peer`] is what the pings to one node have shown, and [`detector`] compares the peers with each other.
+//! - [`pulse`] is what an answer says of the other threads.
 //! - [`view`] is the verdict, which the replicas on every thread act on.
 //!
 //! One node's opinion moves nothing: an election needs both followers, and so does a leader before it gives way.
@@ -17,7 +18,7 @@ mod pulse;
 mod view;
 
 pub use detector::Detector;
-pub use pulse::Pulses;
+pub use pulse::{Pulse, Pulses};
 use serde::{Deserialize, Serialize};
 pub use view::Health;
 
@@ -37,7 +38,7 @@ pub enum Ailment {
     SlowDisk,
     /// It has been told to stop, and must not be handed back what it has just handed over.
     Stopping,
-    /// It was unwell a moment ago, and is given no shard to lead until it has stayed well for a while.
+    /// It was unwell a moment ago, and is given no shard to lead until it has stayed well for a while, and caught up.
     Recovering,
 }
 
@@ -62,7 +63,7 @@ impl Ailment {
             Ailment::SlowAnswers => "it answers slowly: it is short of CPU, or its network delays or loses packets",
             Ailment::SlowDisk => "its disk syncs slowly",
             Ailment::Stopping => "it has been told to stop",
-            Ailment::Recovering => "it seems well again, and leads nothing until that has lasted",
+            Ailment::Recovering => "it seems well again, and leads nothing until that has lasted and it has caught up",
         }
     }
 
@@ -87,5 +88,7 @@ pub struct Pong {
     pub sent: Micros,
     /// How long the answering node's flushes take at present, or zero if it has had none lately.
     pub flush: Micros,
+    /// One of its replicas is catching up.
+    pub is_behind: bool,
     pub is_stopping: bool,
 }

@@ -41,6 +41,7 @@ pub struct Peer {
     /// As in its last answer.
     pub flush: Micros,
     pub is_stopping: bool,
+    is_behind: bool,
     relapses: u32,
     probation_ends: Option<Micros>,
 }
@@ -69,6 +70,7 @@ impl Peer {
     pub fn take_pong(&mut self, pong: Pong, interval: Micros, now: Micros) -> Option<Micros> {
         let silence = std::mem::take(&mut self.silence);
         (self.answered, self.flush, self.is_stopping) = (Some(now), pong.flush, pong.is_stopping);
+        self.is_behind = pong.is_behind;
         self.last_round_trip = now.saturating_sub(pong.sent);
         let wait = now - self.asked.take_if(|asked| *asked <= pong.sent)?;
         // A silence that it was blamed for, or a very long one, says nothing about the network's usual ways.
@@ -109,7 +111,8 @@ impl Peer {
             // What it did while unwell says nothing of how patient to be from now on.
             self.longest = 0;
         }
-        self.ailment = ailment.or(is_on_probation.then_some(Ailment::Recovering));
+        let is_catching_up = self.is_behind && self.ailment == Some(Ailment::Recovering);
+        self.ailment = ailment.or((is_on_probation || is_catching_up).then_some(Ailment::Recovering));
     }
 }
 

@@ -74,7 +74,7 @@ impl Node {
         }
         let router = boot.router.clone();
         let flushes = Arc::new(Mutex::new(FlushQueue::new(next_flush, router.threads().len(), &boot.settings)));
-        let pulses = Pulses::new(router.threads().len());
+        let pulses: Pulses = router.threads().map(|_| Arc::default()).collect();
         let threads = router.threads().map(|thread| ThreadBoot {
             boot: boot.clone(),
             thread,

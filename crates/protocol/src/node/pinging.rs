@@ -70,9 +70,16 @@ impl ShardThread {
     pub(super) fn take_ping(&mut self, from: NodeId, ping: Ping) {
         let context = &mut self.context;
         self.pinger.iter_mut().for_each(|pinger| pinger.detector.take_ping(from, ping, context.now));
-        if self.pulses.longest_stall(context.now) < context.settings.least_silence() {
+        let mut others = self.pulses.iter().skip(1);
+        if others.all(|pulse| pulse.stalled_for(context.now) < context.settings.election_timeout) {
             let flush = self.log.queue().latency(context.now);
-            let pong = Pong { boot: ping.boot, sent: ping.sent, flush, is_stopping: context.is_leaving };
+            let pong = Pong {
+                boot: ping.boot,
+                sent: ping.sent,
+                flush,
+                is_behind: self.pulses.iter().any(|pulse| pulse.is_behind()),
+                is_stopping: context.is_leaving,
+            };
             context.send(from, Message::Pong(pong));
         }
     }

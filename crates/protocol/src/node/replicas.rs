@@ -1,10 +1,11 @@
 //! One thread's replicas, and which of them need its attention. A turn costs as much with hundreds as with one.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
 use crate::{
     Micros, ShardId,
     context::Context,
+    health::Pulse,
     replication::{LogWriter, Replica},
     shard::Leader,
 };
@@ -12,6 +13,9 @@ use crate::{
 /// A tick goes round in slices of about this many replicas, so that no turn is long.
 const SLICE_REPLICAS: usize = 6;
 const MOST_SLICES: usize = 20;
+
+/// Of the work that its leaders have held back, a turn takes about this many pieces. They can have tens of thousands.
+const HELD_WORK_A_TURN: usize = 512;
 
 struct Slot {
     replica: Replica,
@@ -37,9 +41,14 @@ pub struct Replicas {
     /// Those with work for a spare turn, in the order in which they get one.
     chores: VecDeque<ShardId>,
     next_slice: usize,
+    pulse: Arc<Pulse>,
 }
 
 impl Replicas {
+    pub fn new(pulse: Arc<Pulse>) -> Replicas {
+        Replicas { pulse, ..Replicas::default() }
+    }
+
     pub fn insert(&mut self, shard: ShardId, replica: Replica) {
         let index = usize::from(shard.0);
         self.slots.resize_with(self.slots.len().max(index + 1), || None);
@@ -60,6 +69,7 @@ impl Replicas {
 
     /// Whatever is done to it is followed up in the next turn.
     pub fn get_mut(&mut self, shard: ShardId) -> Option<&mut Replica> {
+        self.pulse.stir();
         let slot = self.slots.get_mut(usize::from(shard.0))?.as_mut()?;
         if !std::mem::replace(&mut slot.is_active, true) {
             self.active.push(shard);
@@ -100,10 +110,20 @@ impl Replicas {
         }
     }
 
+    pub fn share_out_turn(&mut self) {
+        let holds_work =
+            |shard: &&ShardId| slot(&mut self.slots, **shard).replica.leader().is_some_and(|it| it.holds_work());
+        let share = HELD_WORK_A_TURN.div_ceil(self.active.iter().filter(holds_work).count().max(1));
+        for &shard in &self.active {
+            slot(&mut self.slots, shard).replica.leader().into_iter().for_each(|leader| leader.allow(share));
+        }
+    }
+
     /// Lets the active leaders go on with what they were waiting for, and says whether any did.
     pub fn resume(&mut self, context: &mut Context) -> bool {
         let mut resumed = false;
         for &shard in &self.active {
+            self.pulse.stir();
             let slot = slot(&mut self.slots, shard);
             resumed |= slot.replica.leader().is_some_and(|leader| leader.resume(context));
             if !slot.is_sealing && slot.replica.wants_seal() {

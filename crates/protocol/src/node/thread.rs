@@ -36,7 +36,8 @@ impl ShardThread {
     /// Fails if the disk's contents cannot be understood.
     pub fn start(now: Micros, part: ThreadBoot, store: Box<dyn Store>) -> Result<ShardThread, StoreError> {
         let ThreadBoot { boot, thread, log, pulses, found } = part;
-        let (mut context, mut replicas) = (Context::new(now, boot, thread, store), Replicas::default());
+        let mut context = Context::new(now, boot, thread, store);
+        let mut replicas = Replicas::new(pulses[thread.index()].clone());
         for (shard, (head, recovered)) in found {
             replicas.insert(shard, Replica::new(shard, head, recovered, &mut context)?);
         }
@@ -114,6 +115,7 @@ impl ShardThread {
         self.is_idle = true;
         // Commits first, since they release barriers; then the entries that all of this turn's work has filled.
         self.replicas.advance(&mut self.log, &mut self.context);
+        self.replicas.share_out_turn();
         self.run_until_quiet();
         if self.is_seal_due() {
             self.next_seal = None;
@@ -132,7 +134,7 @@ impl ShardThread {
         self.context.drain_into(outputs);
         let next_timer = self.next_tick.min(self.next_pings());
         let due = self.replicas.deadline().min(next_timer).min(next_seal).min(next_flush).max(self.context.now);
-        self.pulses.expect_turn(self.context.thread, due);
+        self.pulses[self.context.thread.index()].rest_until(due);
         Ok(due)
     }
 
@@ -153,6 +155,8 @@ impl ShardThread {
         if !self.replicas.tick_slice(&mut self.log, context) {
             return;
         }
+        let is_behind = self.replicas.iter().any(|(_, replica)| replica.is_behind());
+        self.pulses[context.thread.index()].set_behind(is_behind);
         context.forget_watches();
         self.clients.tick(context);
         self.reporter.tick(self.replicas.iter(), context);

@@ -29,6 +29,10 @@ impl Replica {
         }
     }
 
+    pub fn is_behind(&self) -> bool {
+        !self.is_dormant() && (self.snapshots.is_installing() || self.consensus.is_far_behind())
+    }
+
     pub fn link_lost(&mut self, peer: NodeId, context: &Context) {
         // For all that is known, a quiet leader served until this moment.
         if self.consensus.unexpired_leader() == Some(peer) && context.health.is_reachable(peer) {

@@ -26,6 +26,10 @@ pub enum Handicap {
     Delay(Micros),
     /// The chance that a packet to or from it is lost, which holds up its connection until the packet is sent again.
     Loss(f64),
+    /// No fault, but a way to overload it: each piece of [work](tidewater_protocol::Class::Work) keeps a thread busy for this long.
+    CostlyWork(Micros),
+    /// Likewise: each of its links takes this long to send a kilobyte of any one class.
+    NarrowLinks(Micros),
 }
 
 impl Cluster {
@@ -38,6 +42,14 @@ impl Cluster {
 
     pub(super) fn disk_delay(&self, node: NodeId) -> Micros {
         if let Some(Handicap::SlowDisk(extra)) = self.host(node).handicap { extra } else { 0 }
+    }
+
+    pub(super) fn cost_of_work(&self, node: NodeId) -> Micros {
+        if let Some(Handicap::CostlyWork(cost)) = self.host(node).handicap { cost } else { 0 }
+    }
+
+    pub(super) fn time_to_send(&self, node: NodeId, bytes: usize) -> Micros {
+        if let Some(Handicap::NarrowLinks(cost)) = self.host(node).handicap { cost * bytes as u64 / 1_000 } else { 0 }
     }
 
     pub(super) fn link_delay(&mut self, from: NodeId, to: NodeId) -> Micros {

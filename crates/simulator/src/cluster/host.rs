@@ -7,11 +7,8 @@ use tidewater_protocol::{
     ThreadId, Unavailable, WallTime,
 };
 
-use super::{CallUnderWay, Cluster, Due, Handicap, Occasion, Work, disk::Disk};
+use super::{CallUnderWay, Cluster, Due, Handicap, Occasion, Work, disk::Disk, inbox::Inbox};
 use crate::{Dice, Observation};
-
-/// A paused process's sockets hold this many messages, and lose the rest.
-const INBOX_MESSAGES: usize = 2_000;
 
 /// Wall clocks start in 2030, and disagree by this much.
 const WALL_CLOCK_BASE: WallTime = 1_893_456_000 * SECOND;
@@ -55,7 +52,7 @@ pub(super) struct Process {
 /// Each takes its turns when it gets round to them, so their work interleaves in every way.
 struct Thread {
     shards: ShardThread,
-    inbox: Vec<Input>,
+    inbox: Inbox,
     /// Any other [`Due::Poll`] on the agenda has been overtaken.
     next_poll: Micros,
     told_wall_clock: bool,
@@ -101,7 +98,13 @@ impl Cluster {
         self.observe(id, Observation::Started);
         let start = |part| {
             let shards = ShardThread::start(self.clock(id), part, Box::new(self.host(id).disk.store.clone()))?;
-            Ok(Thread { shards, inbox: vec![], next_poll: Micros::MAX, told_wall_clock: false, paused: false })
+            Ok(Thread {
+                shards,
+                inbox: Inbox::default(),
+                next_poll: Micros::MAX,
+                told_wall_clock: false,
+                paused: false,
+            })
         };
         let (node, threads) = Node::recover(boot, recovered)
             .and_then(|(node, parts)| Ok((node, parts.into_iter().map(start).collect::<Result<_, StoreError>>()?)))
@@ -222,9 +225,7 @@ impl Cluster {
 
     pub(super) fn give_thread(&mut self, node: NodeId, thread: ThreadId, input: Input) {
         let Some(Thread { inbox, .. }) = self.thread(node, thread) else { return };
-        if inbox.len() < INBOX_MESSAGES || !matches!(input, Input::Message { .. }) {
-            inbox.push(input);
-        }
+        inbox.add(input);
         if inbox.len() == 1 {
             let at = self.now + self.dice.within(0..=self.conditions.busy);
             self.poll_by(node, thread, at);
@@ -255,18 +256,19 @@ impl Cluster {
         let (now, clock) = (self.now, self.clock(boot_id.node));
         let wall_time = now + self.host(boot_id.node).wall_clock_base;
         let threads = self.host(boot_id.node).process.as_ref().map_or(0, |process| process.threads.len());
-        let held_up = self.held_up_until(boot_id.node, id, threads);
+        let (held_up, cost_of_work) = (self.held_up_until(boot_id.node, id, threads), self.cost_of_work(boot_id.node));
         let Some(thread) = self.thread(boot_id.node, id).filter(|it| !it.paused && it.next_poll == now) else { return };
         thread.next_poll = Micros::MAX;
-        if let Some(until) = held_up {
+        if let Some(until) = held_up.or(Some(thread.inbox.busy_until).filter(|&until| until > now)) {
             return self.poll_by(boot_id.node, id, until);
         }
         if !std::mem::replace(&mut thread.told_wall_clock, true) {
             thread.shards.handle(clock, Input::WallClock { ahead: wall_time.wrapping_sub(clock) });
         }
-        thread.inbox.drain(..).for_each(|input| thread.shards.handle(clock, input));
+        thread.inbox.take_turn(now, cost_of_work).for_each(|input| thread.shards.handle(clock, input));
         let mut outputs = vec![];
         let again = match thread.shards.poll(clock, &mut outputs) {
+            Ok(_) if thread.inbox.len() > 0 => clock,
             Ok(again) => again,
             Err(_) if self.host(boot_id.node).disk.store.has_failed_a_read.get() => {
                 return self.stop_on_failed_read(boot_id.node);

@@ -13,6 +13,7 @@ mod disk_faults;
 mod growth;
 mod handicaps;
 mod host;
+mod inbox;
 mod narration;
 mod network;
 mod outputs;
@@ -25,7 +26,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use tidewater_protocol::{
-    Application, Incarnation, Input, Layout, Message, Micros, NodeId, Response, Settings, ShardId, ThreadId,
+    Application, Class, Incarnation, Input, Layout, Message, Micros, NodeId, Response, Settings, ShardId, ThreadId,
 };
 
 pub(crate) use self::{agenda::Agenda, clients::TIMEOUT};
@@ -98,6 +99,7 @@ pub struct Cluster {
 enum Due {
     Arrival(Packet),
     Departure(NodeId, NodeId),
+    Sent(NodeId, NodeId, Class),
     OutsideArrival(CallUnderWay),
     Input(BootId, Input),
     Poll(BootId, ThreadId),
@@ -224,6 +226,7 @@ impl Cluster {
         match due {
             Due::Arrival(packet) => self.arrive(packet),
             Due::Departure(from, to) => self.depart(from, to),
+            Due::Sent(from, to, class) => self.end_sending(from, to, class),
             Due::OutsideArrival(call) => self.arrive_outside(call),
             Due::Input(boot_id, input) if self.is_current(boot_id) => self.give(boot_id.node, input),
             Due::Poll(boot_id, thread) if self.is_current(boot_id) => self.poll(boot_id, thread),

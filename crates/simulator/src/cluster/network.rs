@@ -1,10 +1,10 @@
 //! The links between nodes.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use tidewater_protocol::{
-    Input, Layout, MILLISECOND, Message, Micros, NodeId, SECOND, codec,
+    Class, Input, Layout, MILLISECOND, Message, Micros, NodeId, SECOND, codec,
     message::{BACKLOG_BYTES, LONGEST_WAIT, MAX_MESSAGE_BYTES, RaftKind, ReplicaMessage},
 };
 
@@ -29,6 +29,7 @@ pub enum Link {
 pub(super) struct Packet {
     from: NodeId,
     to: NodeId,
+    class: Class,
     bytes: Bytes,
     /// The sender's, which a link brings ahead of the message.
     layout: Arc<Layout>,
@@ -41,9 +42,17 @@ pub(super) struct Wire {
     held: Vec<Packet>,
     /// Those that wait for another to be sent.
     waiting: Vec<Packet>,
+    last_arrival: Micros,
+    /// By class.
+    queues: [Queue; 3],
+}
+
+#[derive(Default)]
+struct Queue {
     /// Of the packets that are under way or held.
     backlog_bytes: usize,
-    last_arrival: Micros,
+    /// Those that a narrow link has not sent yet. It is busy with the first.
+    unsent: VecDeque<Packet>,
 }
 
 impl Cluster {
@@ -113,16 +122,17 @@ impl Cluster {
         let (bytes, layout) = (codec::encode(message), self.host(from).layout.clone());
         // A real link would drop it, and again each time that it is sent.
         assert!(bytes.len() <= MAX_MESSAGE_BYTES, "no link carries a message of {} bytes", bytes.len());
-        if self.wire(from, to).backlog_bytes >= BACKLOG_BYTES {
+        let class = message.class();
+        if self.queue(from, to, class).backlog_bytes >= BACKLOG_BYTES {
             return self.coverage.mark("message dropped from a full link");
         }
-        self.wire(from, to).backlog_bytes += bytes.len();
+        self.queue(from, to, class).backlog_bytes += bytes.len();
         self.count_message([from, to], bytes.len());
-        let packet = Packet { from, to, bytes, layout, throttled_for: self.throttle_delay(message) };
+        let packet = Packet { from, to, class, bytes, layout, throttled_for: self.throttle_delay(message) };
         if self.dice.chance(self.conditions.repeats) {
             let at = self.now + self.dice.magnitude(100..=LATEST_STRAGGLER);
             self.last_straggler = self.last_straggler.max(at);
-            self.wire(from, to).backlog_bytes += packet.bytes.len();
+            self.queue(from, to, class).backlog_bytes += packet.bytes.len();
             self.agenda.add(at, Due::Arrival(packet.clone()));
         }
         let wire = self.wire(from, to);
@@ -135,10 +145,31 @@ impl Cluster {
     }
 
     pub(super) fn depart(&mut self, from: NodeId, to: NodeId) {
-        std::mem::take(&mut self.wire(from, to).waiting).into_iter().for_each(|packet| self.transmit(packet));
+        for packet in std::mem::take(&mut self.wire(from, to).waiting) {
+            let (class, unsent) = (packet.class, &mut self.queue(from, to, packet.class).unsent);
+            unsent.push_back(packet);
+            if unsent.len() == 1 {
+                self.begin_sending(from, to, class);
+            }
+        }
     }
 
-    fn transmit(&mut self, packet: Packet) {
+    fn begin_sending(&mut self, from: NodeId, to: NodeId, class: Class) {
+        while let Some(bytes) = self.queue(from, to, class).unsent.front().map(|packet| packet.bytes.len()) {
+            match self.time_to_send(from, bytes) {
+                0 => self.transmit_first(from, to, class),
+                time => return self.agenda.add(self.now + time, Due::Sent(from, to, class)),
+            }
+        }
+    }
+
+    pub(super) fn end_sending(&mut self, from: NodeId, to: NodeId, class: Class) {
+        self.transmit_first(from, to, class);
+        self.begin_sending(from, to, class);
+    }
+
+    fn transmit_first(&mut self, from: NodeId, to: NodeId, class: Class) {
+        let packet = self.queue(from, to, class).unsent.pop_front().expect("it was being sent");
         let mut at = self.now + self.conditions.latency + self.dice.within(0..=self.conditions.jitter);
         at += self.link_delay(packet.from, packet.to);
         if self.dice.chance(self.conditions.stragglers) {
@@ -156,7 +187,7 @@ impl Cluster {
         let Packet { from, to, .. } = packet;
         let wire = self.wire(from, to);
         if wire.link != Link::Held {
-            wire.backlog_bytes -= packet.bytes.len();
+            wire.queues[packet.class as usize].backlog_bytes -= packet.bytes.len();
         }
         match wire.link {
             Link::Cut => {}
@@ -170,6 +201,10 @@ impl Cluster {
                 self.give(to, Input::Message { from, message });
             }
         }
+    }
+
+    fn queue(&mut self, from: NodeId, to: NodeId, class: Class) -> &mut Queue {
+        &mut self.wire(from, to).queues[class as usize]
     }
 
     fn wire(&mut self, from: NodeId, to: NodeId) -> &mut Wire {

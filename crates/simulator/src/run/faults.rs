@@ -209,6 +209,8 @@ impl<W: Workload> Run<W> {
             Handicap::StuckThread,
             Handicap::Delay(time / 2),
             Handicap::Loss(self.dice.within(1..=20) as f64 / 100.0),
+            Handicap::CostlyWork(time / 50),
+            Handicap::NarrowLinks(time / 10),
         ];
         let handicap = self.dice.pick(&handicaps);
         victims.iter().for_each(|&node| self.cluster.set_handicap(node, Some(handicap)));

@@ -43,6 +43,8 @@ pub struct Consensus {
     pacing: Pacing,
     /// When a message last moved the commit index on.
     last_commit: Option<Micros>,
+    /// As of the last append, which may be far beyond this log.
+    leaders_commit: u64,
     /// Committed, and on this replica's own disk.
     applicable: u64,
     /// The term that the disk has been given, if it has been given any in this boot.
@@ -90,6 +92,7 @@ impl Consensus {
             quiescence: Quiescence::default(),
             pacing: Pacing::default(),
             last_commit: None,
+            leaders_commit: 0,
             applicable: checkpoint.last.index,
             written_term: None,
             whereabouts: recovered.whereabouts,
@@ -201,6 +204,8 @@ impl Consensus {
     pub fn step(&mut self, from: NodeId, mut message: RaftMessage, now: Micros) -> bool {
         if matches!(message.kind, RaftKind::AppendResponse | RaftKind::HeartbeatResponse) {
             self.answered.insert(from, now);
+        } else if message.kind == RaftKind::Append {
+            self.leaders_commit = message.commit.index;
         }
         // Its own vote counts only once its term is on disk.
         if message.kind == RaftKind::VoteResponse && message.term == self.term() && !self.is_term_flushed() {

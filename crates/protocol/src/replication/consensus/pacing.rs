@@ -23,6 +23,11 @@ struct CatchingUp {
 }
 
 impl Consensus {
+    /// Whether this follower's disk lacks more of what is committed than Raft's window holds.
+    pub fn is_far_behind(&self) -> bool {
+        self.other_leader().is_some() && self.leaders_commit > self.applicable + self.raw.raft.max_inflight as u64
+    }
+
     /// Call it before the library hears a follower's answer, to which it sends as much as the window allows.
     pub(super) fn pace(&mut self, follower: NodeId, now: Micros) {
         let (usual, last) = (self.raw.raft.max_inflight, self.last().index);

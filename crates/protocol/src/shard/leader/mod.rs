@@ -30,6 +30,8 @@ pub struct Leader {
     backup: Backup,
     /// Work that came while none was being taken.
     held: Queue<LeaderMessage>,
+    /// How much of it this turn may still take.
+    allowance: usize,
     /// The queue that goes first when there is room again.
     first_queue: usize,
 }
@@ -47,6 +49,7 @@ impl Leader {
             split,
             backup: Backup::default(),
             held: Queue::default(),
+            allowance: 0,
             first_queue: 0,
         }
     }

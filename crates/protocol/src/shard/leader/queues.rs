@@ -32,7 +32,10 @@ impl Leader {
     }
 
     fn take_held_work(&mut self, context: &mut Context) -> bool {
-        self.held.pop().map(|work| self.work_on(work, context)).is_some()
+        let Some(work) = self.held.pop_if(|_| self.allowance > 0) else { return false };
+        self.allowance -= 1;
+        self.work_on(work, context);
+        true
     }
 
     fn ring_an_alarm(&mut self, context: &mut Context) -> bool {

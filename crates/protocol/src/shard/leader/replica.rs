@@ -54,7 +54,15 @@ impl Leader {
 
     /// Whether it has put work off only to let the thread's other shards have a turn.
     pub fn wants_turn(&self) -> bool {
-        self.workflows.ran_out_of_time()
+        self.workflows.ran_out_of_time() || (self.allowance == 0 && self.holds_work())
+    }
+
+    pub fn holds_work(&self) -> bool {
+        !self.held.is_empty()
+    }
+
+    pub fn allow(&mut self, held_work: usize) {
+        self.allowance = held_work;
     }
 
     pub fn wants_sweep(&self) -> bool {

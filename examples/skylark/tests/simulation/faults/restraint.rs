@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use skylark::workflows::checkout::CHECKOUT;
 use tidewater::Until;
-use tidewater_protocol::{MILLISECOND, Micros, SECOND};
-use tidewater_simulator::{Dice, Handicap, Link, Response};
+use tidewater_protocol::{MILLISECOND, Micros, SECOND, Settings};
+use tidewater_simulator::{Conditions, Dice, Handicap, Link, Response};
 
 use super::{DELAY, SLOW_DISK, STARVED, peak::Peak};
 
@@ -34,6 +34,40 @@ fn nothing_moves_when_every_machine_is_slow_alike() {
         peak.mend_everything();
         peak.pass(2 * SECOND);
         assert_eq!(peak.changes_of_leader, 0, "{handicap:?}");
+    }
+}
+
+#[test]
+fn nothing_moves_when_one_machine_has_far_more_work_than_its_threads_or_its_links_can_take() {
+    for handicap in [Handicap::CostlyWork(3 * MILLISECOND), Handicap::NarrowLinks(50 * MILLISECOND)] {
+        let mut peak = Peak::new();
+        let (victim, began) = (peak.pick_victim(), peak.now());
+        peak.set_handicap(victim, Some(handicap));
+        peak.pass(3 * SECOND);
+        assert_eq!(peak.unwell(), [], "{handicap:?}");
+        peak.mend_everything();
+        let cost = peak.cost_since(began);
+        assert!(cost.p99 > SECOND / 2, "{handicap:?} was no overload: {cost:?}");
+        assert_eq!((peak.changes_of_leader, cost.unresolved), (0, 0), "{handicap:?}");
+    }
+}
+
+#[test]
+fn nothing_moves_when_every_link_is_long_and_uneven_from_the_start_or_all_at_once() {
+    for seed in 1..=4 {
+        let far = Conditions {
+            latency: 20 * MILLISECOND,
+            jitter: 10 * MILLISECOND,
+            threads: (3, 3),
+            ..Conditions::default()
+        };
+        let (cold, mut warm) =
+            (Peak::under(far.clone(), seed, Settings::default()), Peak::with(seed, Settings::default()));
+        warm.conditions = far;
+        for mut peak in [cold, warm] {
+            peak.pass(7 * SECOND);
+            assert_eq!((peak.unwell(), peak.changes_of_leader), (vec![], 0), "seed {seed}");
+        }
     }
 }
 
@@ -93,6 +127,26 @@ fn a_machine_that_is_slow_whenever_it_leads_is_tried_less_and_less_often() {
         peak.pass(100 * MILLISECOND);
     }
     assert!(tries[3] - tries[2] > tries[1] - tries[0] + 5 * SECOND, "{tries:?}");
+}
+
+#[test]
+fn a_machine_that_is_back_leads_nothing_until_it_has_caught_up_with_both_its_fellows() {
+    let mut peak = Peak::new();
+    let victim = peak.pick_victim();
+    let led = peak.led_by(victim);
+    let fellow = peak.followers(led[0])[0];
+    let others = peak.others(victim);
+    peak.set_links_between(&others, &[victim], Link::Cut);
+    peak.pass(3 * SECOND);
+
+    peak.mend_everything();
+    peak.set_handicap(fellow, Some(Handicap::NarrowLinks(5 * MILLISECOND)));
+    peak.pass(7 * SECOND);
+    assert_eq!(peak.led_by(victim), []);
+
+    peak.mend_everything();
+    peak.pass(3 * SECOND);
+    assert_eq!(peak.led_by(victim), led);
 }
 
 #[test]

@@ -14,7 +14,7 @@ long as it was slow: at only 5,000 checkouts a second, 8 s of running a fifth of
 | Two leaders at once, as in Copilots (2020). | It hides one slow replica entirely, but runs every step twice, and an outside call must have one owner. |
 | **Nodes ping those with which they share shards.** | Chosen. As in CockroachDB's store liveness, one exchange speaks for all the shards of a pair. Unlike there, it grants no lease, so no answer depends on it. |
 
-A ping visits every thread before it is answered. So one wait covers silence, a stuck thread, starvation, delay, loss and a cut in
+A ping is answered only if no thread is stuck. So one wait covers silence, a stuck thread, starvation, delay, loss and a cut in
 either direction. Only the disk needs a figure of its own, which the follower compares with its own flushes.
 
 Raft's heartbeats are not switched off for quiet shards. Its clock runs ten times slower while the pings are answered, which
@@ -50,6 +50,45 @@ It is two fifths of `election_ms`.
 Real processes were kinder than those pauses. Three clusters of six, with floors of 30, 60 and 120 ms, ran side by side for 15 minutes at
 1,000 a second, on 32 cores with a load average of 100 to 270, mostly builds at idle priority. None had an election. So a lower floor
 may well do on good hosts. This has not been measured on separate machines.
+
+## Busy is not unwell
+
+A ping used to queue behind data: up to 32 MB in its link, past which it was dropped, then the kernel's buffers, and then the mailbox and
+the turn of one thread after another. Ten real machines, offered 120,000 a second, had 130 to 300 elections in 8 s with no fault.
+
+| option | why, or why not |
+|---|---|
+| Any byte from a peer is a sign of life. | Not built. It would stop elections and not handovers, and a deaf node sends bytes too. |
+| A second connection for what is urgent. | Not built. Acknowledgements would lose the writes that they share with entries. It would pass the kernel's queues, but those can be kept short. |
+| Decode work lazily at the receiver. | Not built. Decoding is cheap beside handling, so a socket is emptied and the queue forms in a mailbox. |
+| **Three classes on one connection, and two queues in a mailbox.** | Chosen (`priority.rs`). The kernel holds 64 KB unsent. Each write takes all that is urgent, and 128 KB each of entries and of work. |
+
+Catching up has no class of its own, since a new entry that passed it would be rejected. All entries share one, and work gets as much of the link.
+
+**A ping no longer visits the threads.** Five short turns in a row still add up to slowness. Each thread shows the main one that it
+is getting on, and a node answers nothing while one has not for 300 ms. We first asked that each *turn* end within 120 ms. With 36 threads
+on six crowded cores, that had nodes called unanswering 106 times in one run, where the old build had 17.
+
+**Bounding the mailbox did not bound the turn.** A leader whose log lags holds work back, and all of a thread's leaders worked theirs off in one turn, for up to 75 ms of
+CPU. A turn now takes 512 such pieces. Twelve nodes of one thread on twelve cores, 400 shards, 60,000 a second offered for 5 s, of which 40% were answered;
+two runs each on a host that others were building on, with a draft of the new admission:
+
+| a turn takes | peers found unwell | changes of leader | CPU for an answer, ms |
+|---|--:|--:|--:|
+| everything | 14, 18 | 67, 0 | 0.43, 0.29 |
+| 2 ms of its mail, and all held work (one run) | 16 | 100 | 0.46 |
+| 2 ms, and 2,048 pieces | 4, 13 | 0, 66 | 0.47, 0.39 |
+| **2 ms, and 512 pieces** | 0, 0 | 0, 0 | 0.61, 0.51 |
+
+Smaller batches cost CPU, and with the old admission, which refuses by delay, about a third fewer were answered. One of that build's three runs
+still moved a node's leaders and back, while the host held even the generator up for 300 ms. Six nodes on six cores had 2 changes of leader before, with one thread each, and 6 with three; then none.
+
+**A wait counts against a peer only when it is 20 ms over the usual,** not 10, and then in full. Raising the allowance alone made a starved
+machine cost 8,000 late checkouts in the simulator. This way it costs 5,800, as before.
+
+**A node gets leaders back only when it has caught up,** which its answers say. Each shard used to look at its own follower alone.
+
+The simulator has the same classes, and two ways to overload a node: `CostlyWork` and `NarrowLinks`. The sweeps use both.
 
 ## Figures
 
@@ -94,6 +133,7 @@ and 44 for a slow disk. A rolling restart had a p99 of 21 ms, with none refused 
 
 ## Not solved
 
+- A ping cannot pass a queue in the network itself, or one frame of many megabytes. A link that an overload delays there looks slow.
 - One bad link between two well machines moves nothing, since each has one accuser. Their shards commit, but chains between them stall.
   Links between copysets are not watched at all.
 - A stall of 120 to 300 ms on a quiet host, as when TCP waits to send a lost packet again, used to be waited out. It now costs an

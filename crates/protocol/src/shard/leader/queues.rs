@@ -32,7 +32,7 @@ impl Leader {
     }
 
     fn take_held_work(&mut self, context: &mut Context) -> bool {
-        let Some(work) = self.held.pop_if(|_| self.allowance > 0) else { return false };
+        let Some(work) = (self.allowance > 0).then(|| self.held.pop()).flatten() else { return false };
         self.allowance -= 1;
         self.work_on(work, context);
         true

@@ -465,4 +465,5 @@ which the new test bounds at 14 s. Despite that test's name, it lets the memory 
 | The checkers let a step have one settled intent in each incarnation, where it had one in all | A successor now logs its own. A second call still fails `check_calls`, whoever makes it. A call must now rest on the last intent that its own node logged, where any saved intent of the step would do. |
 | A paused or deaf leader must close no call, and a killed one two at most, where each had to close from 1 to 10, or 27 | Stricter. The old bound of one flush now applies to a leader that loses its power. |
 | A link that is refused reports `Gone` after `Lost` | The new hint. |
+| The last pause of `pause-payment` and `pause-checkout` lasts 5 s more, where it lasted 1 s | After 1 s the successor is still waiting, so the leader no longer woke to find its calls closed. Now both cases are played. |
 | `kill-during-recovery` has payment among its victims again | As first written. |

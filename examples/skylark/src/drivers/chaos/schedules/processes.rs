@@ -68,13 +68,13 @@ pub async fn kill_coordinators(stage: &mut Stage) -> Result<()> {
 }
 
 pub async fn pause_leader(stage: &mut Stage, shard: &str) -> Result<()> {
-    for _ in 0..3 {
+    // Its successor waits 4 s for its word. Only after the last pause has it closed the charges that were in doubt.
+    for seconds in [1.0, 1.0, 5.0] {
         let leader = stage.leader(shard).await?;
         stage.pause(&leader).await;
         stage.expect_new_leader(shard, &leader).await;
         stage.trial.expect_service().await;
-        // By now its successor has resolved the charges that it was about to make.
-        stage.wait(1.0).await;
+        stage.wait(seconds).await;
         stage.wake(&leader);
         stage.expect_recovery().await;
     }

@@ -35,6 +35,7 @@ words, which [ownership](ownership.md#words) translates.
 | [rejoining](rejoining.md) | Coming back with an old or an empty disk |
 | [receipts](receipts.md) | Why no replica keeps its vote through a restart, and what one with lost commits does |
 | [gray-failure](gray-failure.md) | Noticing a dead, silent or slow machine, and what it costs |
+| [bad-links](bad-links.md) | Going round one bad link between two well machines |
 | [catching-up](catching-up.md) | Snapshots of any size, and what `caught_up` means |
 | [cut-off](cut-off.md) | A machine that only its clients can reach |
 | [flush](flush.md) | The log's files, and overlapping flushes |

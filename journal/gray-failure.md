@@ -29,6 +29,7 @@ that cannot be reached is voted out. A slow one is told in the pings, and hands 
 - **One pause is one sample,** and no sample is enough alone.
 - **Probation** is 2 s, and doubles with each relapse. A machine that is slow only while it leads is tried ever more seldom.
 - **A dead machine's shards are dealt out** in turn to its two fellows, partners together.
+- **One bad link** moves nothing, since each end has one accuser. It is [gone round](bad-links.md).
 
 ## How soon to suspect
 
@@ -134,8 +135,6 @@ and 44 for a slow disk. A rolling restart had a p99 of 21 ms, with none refused 
 ## Not solved
 
 - A ping cannot pass a queue in the network itself, or one frame of many megabytes. A link that an overload delays there looks slow.
-- One bad link between two well machines moves nothing, since each has one accuser. Their shards commit, but chains between them stall.
-  Links between copysets are not watched at all.
 - A stall of 120 to 300 ms on a quiet host, as when TCP waits to send a lost packet again, used to be waited out. It now costs an
   election, and so a flush's worth of payments.
 - A handover stalls its shard for three flushes, so a slow disk and a return each cost some 600 late checkouts, and not none.

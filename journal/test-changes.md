@@ -467,3 +467,8 @@ which the new test bounds at 14 s. Despite that test's name, it lets the memory 
 | A link that is refused reports `Gone` after `Lost` | The new hint. |
 | The last pause of `pause-payment` and `pause-checkout` lasts 5 s more, where it lasted 1 s | After 1 s the successor is still waiting, so the leader no longer woke to find its calls closed. Now both cases are played. |
 | `kill-during-recovery` has payment among its victims again | As first written. |
+
+## Bad links
+
+No story was changed. `Link::Cut` and `Link::Held` also stop what a relay would carry between the same two nodes, so each story stages what it did.
+A `Flaw` is the new kind that can be gone round, and is one more of the random faults.

@@ -33,6 +33,8 @@ pub struct Counters {
     pub reads: u64,
     pub writes: u64,
     pub open_links: u64,
+    /// Nodes that are reached through a relay at present.
+    pub detours: u64,
     pub flushes: u64,
     pub bytes_flushed: u64,
     pub outside_calls: u64,

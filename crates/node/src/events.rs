@@ -36,6 +36,12 @@ pub fn record(event: Event, layout: &Layout, counters: &mut Counters) {
             tracing::warn!(peer = layout.node(node).name, "a peer is unwell: {}", ailment.describe());
         }
         Event::PeerHealth { node, ailment: None } => info!(peer = layout.node(node).name, "a peer is well again"),
+        Event::Detour { to, via: Some(relay) } => warn!(
+            peer = layout.node(to).name,
+            relay = layout.node(relay).name,
+            "going round a bad link: the peer answers much sooner through another node. Check the network between the two"
+        ),
+        Event::Detour { to, via: None } => info!(peer = layout.node(to).name, "using the direct link again"),
         Event::SnapshotInstalled { shard, index } => info!(shard = name(shard), index, "installed a snapshot"),
         Event::MembersChanged { shard, voters, .. } => {
             let voters: Vec<_> = voters.iter().map(|&node| &layout.node(node).name).collect();

@@ -38,6 +38,11 @@ pub enum Event {
         node: NodeId,
         ailment: Option<Ailment>,
     },
+    /// This node now reaches another through a relay, or else directly again.
+    Detour {
+        to: NodeId,
+        via: Option<NodeId>,
+    },
     SnapshotInstalled {
         shard: ShardId,
         index: u64,

@@ -15,6 +15,7 @@
 //!
 //! All of them share one `context`, and speak in [`message`]s. `host`, `request` and `event` are what else goes in and
 //! out. `codec` encodes all of those, and [`value`] the application's own values inside them.
+//! Between a node and its links, `detour` takes messages round one that is bad.
 //! Every call into the application's code goes through the [`door`].
 //! Beside them, `itinerary` leads a scan through the shards, `backup` copies them all, `tallies` and `timeline` keep
 //! figures for operators, and `trace` tells the simulator what happened.
@@ -29,6 +30,7 @@ mod changed_rows;
 pub mod codec;
 mod context;
 mod coordinator;
+mod detour;
 pub mod door;
 mod event;
 mod health;
@@ -59,6 +61,7 @@ pub use application::{
 };
 pub use backup::*;
 pub use changed_rows::ChangedRows;
+pub use detour::Detours;
 pub use event::*;
 pub use health::Ailment;
 pub use host::*;

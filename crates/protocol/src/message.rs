@@ -10,6 +10,7 @@ use crate::{
 };
 pub use crate::{
     coordinator::{Status, StatusReply},
+    detour::Parcel,
     health::{Ping, Pong},
     log::{Entry, EntryId, Members, Payload},
     replication::{Order, RaftKind, RaftMessage, Registration, ReplicaMessage, ReplicaStatus},
@@ -77,6 +78,8 @@ pub enum Message {
         boot: u64,
         committed: EntryId,
     },
+    /// For a node's [`Detours`](crate::Detours), and not for its threads.
+    Parcel(Box<Parcel>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -237,6 +240,7 @@ impl Message {
         match self {
             Message::ForReplica { message: ReplicaMessage::Raft(message), .. } => message.may_wait,
             Message::PullNotices { .. } => true,
+            Message::Parcel(parcel) => parcel.may_wait,
             _ => false,
         }
     }
@@ -262,6 +266,7 @@ impl Message {
             Message::PullNotices { shards, .. } => shards.iter().all(shard),
             Message::Gossip(gossip) => gossip.iter().all(|descriptor| descriptor.fits(layout)),
             Message::Locate(sought) => shard(sought),
+            Message::Parcel(_) => false,
             Message::Inspected { replicas, .. } => replicas.iter().all(|replica| replica.fits(layout)),
             Message::StatusReply(reply) => reply.descriptors.iter().all(|descriptor| descriptor.fits(layout)),
             Message::Response { .. }

@@ -3,6 +3,8 @@
 //! Hosts keep the order within a class. Nothing relies on more, since gossip is urgent, and so is never overtaken by
 //! what was decided in its light.
 
+use serde::{Deserialize, Serialize};
+
 use crate::{
     Input, Message, Micros,
     message::{LeaderMessage, RaftKind, ReplicaMessage},
@@ -11,7 +13,7 @@ use crate::{
 /// After this much [work](Class::Work), a thread ends its turn and looks for what is more pressing.
 pub const LONGEST_TURN: Micros = 2_000;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Class {
     /// Pings, votes, acknowledgements, notices and gossip: small, and bounded by what has been done already.
     Urgent,
@@ -33,6 +35,7 @@ impl Message {
                 ReplicaMessage::CatchUp(_) | ReplicaMessage::Chunk(_) => Class::Log,
                 _ => Class::Urgent,
             },
+            Message::Parcel(parcel) => parcel.class(),
             _ => Class::Urgent,
         }
     }

@@ -24,7 +24,7 @@ mod workload;
 
 pub use checks::{Promise, Violation, check};
 pub use cluster::{
-    Backup, Blueprint, Cluster, Conditions, DiskCopy, Handicap, Link, Narration, Occasion, Throttle, Work,
+    Backup, Blueprint, Cluster, Conditions, DiskCopy, Flaw, Handicap, Link, Narration, Occasion, Throttle, Work,
 };
 pub use coverage::Coverage;
 pub use dice::Dice;

@@ -7,7 +7,8 @@ use std::{io, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
-    Boot, Input, Message, Micros, Node, NodeId, Output, Recovered, StoreError, ThreadId, codec, message::LONGEST_WAIT,
+    Boot, Detours, Input, Message, Micros, Node, NodeId, Output, Recovered, StoreError, ThreadId, codec,
+    message::LONGEST_WAIT,
 };
 use tidewater_storage::{Disk, DiskError};
 
@@ -64,6 +65,7 @@ pub enum Fault {
 pub struct Driver<'host> {
     host: &'host mut Host,
     links: Links<Frame>,
+    detours: Detours,
     delayed: DelayLine<Message>,
     census: Option<Census>,
     rests: Rests,
@@ -116,6 +118,7 @@ impl<'host> Driver<'host> {
         }
         Ok(Driver {
             shards: Shards::start(part, [disk.reader(), disk.reader()], host.wiring(main))?,
+            detours: Detours::new(host.config.id, &host.config.settings),
             host,
             links,
             delayed: DelayLine::new(),
@@ -170,6 +173,9 @@ impl<'host> Driver<'host> {
         let mut outputs = std::mem::take(&mut self.outputs);
         outputs.drain(..).for_each(|output| self.carry_out(now, output));
         self.outputs = outputs;
+        while let Some(output) = self.detours.next_output() {
+            self.carry_out(now, output);
+        }
 
         while let Some((to, message)) = self.delayed.take_due(now) {
             self.links.send_by(0, message.class(), to, &Frame::Message(message), &mut self.host.counters);
@@ -200,7 +206,11 @@ impl<'host> Driver<'host> {
         self.links.read(now, &self.ready, &mut self.host.counters, &mut all_heard);
         for heard in all_heard.drain(..) {
             match heard {
-                Heard::From(from, Frame::Message(message)) => self.give(now, Input::Message { from, message }),
+                Heard::From(sender, Frame::Message(message)) => {
+                    if let Some((from, message)) = self.detours.receive(sender, message, now) {
+                        self.give(now, Input::Message { from, message });
+                    }
+                }
                 Heard::Gone(peer) => self.give(now, Input::Gone(peer)),
                 Heard::Lost(peer) => self.give(now, Input::LinkLost(peer)),
                 Heard::From(_, Frame::Shape(shape)) => self.adopt(now, *shape)?,
@@ -241,7 +251,7 @@ impl<'host> Driver<'host> {
     }
 
     fn counters(&self) -> Counters {
-        self.host.counters.snapshot(self.host.mailboxes())
+        Counters { detours: self.detours.count() as u64, ..self.host.counters.snapshot(self.host.mailboxes()) }
     }
 
     fn join_census(&mut self, now: Micros, reply: reply::Sender<Tally>) {
@@ -259,6 +269,7 @@ impl<'host> Driver<'host> {
         match output {
             Output::Send { to, message } => {
                 counters.tag_bytes_sent += message.tag().map_or(0, codec::size) as u64;
+                let (to, message) = self.detours.steer(to, message, &handle.shape().layout, now);
                 let deadline = if message.may_wait() { now + LONGEST_WAIT } else { 0 };
                 match self.delayed.is_in_use() {
                     true => self.delayed.hold(now, to, message),

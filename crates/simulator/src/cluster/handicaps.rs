@@ -56,14 +56,19 @@ impl Cluster {
         let handicaps = [from, to].map(|node| self.host(node).handicap);
         let mut delay = if let Some(Handicap::Delay(extra)) = handicaps[0] { extra } else { 0 };
         for handicap in handicaps {
-            if let Some(Handicap::Loss(chance)) = handicap
-                && self.dice.chance(chance)
-            {
-                let is_timeout = self.dice.chance(TIMEOUTS_AMONG_LOSSES);
-                delay += if is_timeout { RETRANSMISSION_TIMEOUT } else { MILLISECOND + 2 * self.conditions.latency };
+            if let Some(Handicap::Loss(chance)) = handicap {
+                delay += self.retransmission_delay(chance);
             }
         }
         delay
+    }
+
+    pub(super) fn retransmission_delay(&mut self, chance_of_loss: f64) -> Micros {
+        if !self.dice.chance(chance_of_loss) {
+            return 0;
+        }
+        let is_timeout = self.dice.chance(TIMEOUTS_AMONG_LOSSES);
+        if is_timeout { RETRANSMISSION_TIMEOUT } else { MILLISECOND + 2 * self.conditions.latency }
     }
 
     /// When the thread may next try to run, if not now.

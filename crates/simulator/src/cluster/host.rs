@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Application, Boot, Input, Layout, Micros, Node, NodeId, Response, Router, SECOND, ShardId, ShardThread, StoreError,
-    ThreadId, Unavailable, WallTime,
+    Application, Boot, Detours, Input, Layout, Message, Micros, Node, NodeId, Response, Router, SECOND, ShardId,
+    ShardThread, StoreError, ThreadId, Unavailable, WallTime,
 };
 
 use super::{CallUnderWay, Cluster, Due, Handicap, Occasion, Work, disk::Disk, inbox::Inbox};
@@ -43,6 +43,9 @@ pub(super) struct Process {
     node: Node,
     router: Arc<Router>,
     threads: Vec<Thread>,
+    pub detours: Detours,
+    /// For the detours, with their senders. They wait for the main thread, so a paused node echoes and relays nothing.
+    pub parcels: Vec<(NodeId, Message)>,
     pub is_leaving: bool,
     /// It is started again as soon as it stops on a failed read.
     is_supervised: bool,
@@ -109,10 +112,19 @@ impl Cluster {
         let (node, threads) = Node::recover(boot, recovered)
             .and_then(|(node, parts)| Ok((node, parts.into_iter().map(start).collect::<Result<_, StoreError>>()?)))
             .unwrap_or_else(|error| panic!("{} cannot start: {error}", self.names(&[id])));
+        let (detours, (parcels, open_tickets)) = (Detours::new(id, &self.settings), Default::default());
         let host = self.host_mut(id);
         host.starts += 1;
-        host.process =
-            Some(Process { node, router, threads, is_leaving: false, is_supervised: false, open_tickets: vec![] });
+        host.process = Some(Process {
+            node,
+            router,
+            threads,
+            detours,
+            parcels,
+            is_leaving: false,
+            is_supervised: false,
+            open_tickets,
+        });
         self.poll_every_thread(id);
     }
 
@@ -212,7 +224,7 @@ impl Cluster {
         BootId { node, number: self.host(node).starts }
     }
 
-    fn clock(&self, node: NodeId) -> Micros {
+    pub(super) fn clock(&self, node: NodeId) -> Micros {
         self.now + self.host(node).clock_lead
     }
 
@@ -245,7 +257,7 @@ impl Cluster {
         (0..threads as u8).for_each(|thread| self.poll_by(node, ThreadId(thread), self.now));
     }
 
-    fn poll_by(&mut self, node: NodeId, id: ThreadId, at: Micros) {
+    pub(super) fn poll_by(&mut self, node: NodeId, id: ThreadId, at: Micros) {
         if let Some(thread) = self.thread(node, id).filter(|thread| at < thread.next_poll) {
             thread.next_poll = at;
             self.agenda.add(at, Due::Poll(self.boot_id(node), id));
@@ -262,6 +274,10 @@ impl Cluster {
         if let Some(until) = held_up.or(Some(thread.inbox.busy_until).filter(|&until| until > now)) {
             return self.poll_by(boot_id.node, id, until);
         }
+        if id == ThreadId::MAIN {
+            self.open_parcels(boot_id.node);
+        }
+        let thread = self.thread(boot_id.node, id).expect("it was there a moment ago");
         if !std::mem::replace(&mut thread.told_wall_clock, true) {
             thread.shards.handle(clock, Input::WallClock { ahead: wall_time.wrapping_sub(clock) });
         }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use tidewater_protocol::{Input, LONGEST_TURN, Micros};
 
 /// A thread that is paused or swamped keeps this many messages in each queue, and loses the rest.
-const MOST_MESSAGES: usize = 2_000;
+pub(super) const MOST_MESSAGES: usize = 2_000;
 
 #[derive(Default)]
 pub(super) struct Inbox {

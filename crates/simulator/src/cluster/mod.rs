@@ -4,6 +4,7 @@
 
 mod agenda;
 mod backup;
+mod bad_links;
 mod catching_up;
 mod clients;
 mod conditions;
@@ -31,8 +32,8 @@ use tidewater_protocol::{
 
 pub(crate) use self::{agenda::Agenda, clients::TIMEOUT};
 pub use self::{
-    backup::Backup, conditions::Conditions, disk_faults::DiskCopy, handicaps::Handicap, narration::Narration,
-    network::Link, outputs::Occasion, throttle::Throttle, work::Work,
+    backup::Backup, bad_links::Flaw, conditions::Conditions, disk_faults::DiskCopy, handicaps::Handicap,
+    narration::Narration, network::Link, outputs::Occasion, throttle::Throttle, work::Work,
 };
 use self::{
     digest::Digest,
@@ -80,6 +81,7 @@ pub struct Cluster {
     hosts: Vec<Host>,
     /// By sender and receiver.
     wires: FxHashMap<(NodeId, NodeId), Wire>,
+    flaws: FxHashMap<(NodeId, NodeId), Flaw>,
     is_lost: fn(&Message) -> bool,
     throttled: Throttled,
     /// By ticket.
@@ -117,6 +119,7 @@ impl Cluster {
         let mut cluster = Cluster {
             hosts: layout.node_ids().map(|_| Host::new(&mut dice, layout.clone())).collect(),
             wires: FxHashMap::default(),
+            flaws: FxHashMap::default(),
             leaders: vec![None; layout.shards.len()],
             members: layout.shards.iter().map(|shard| (0, shard.founders.clone())).collect(),
             settings: Settings { trace: true, ..settings },
@@ -186,6 +189,7 @@ impl Cluster {
         self.lose_messages(|_| false);
         let nodes = self.nodes();
         self.set_links(&nodes, &nodes, Link::Open);
+        self.flaws.clear();
         for node in nodes {
             self.crash_on(node, None);
             self.set_handicap(node, None);

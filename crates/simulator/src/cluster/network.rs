@@ -8,12 +8,12 @@ use tidewater_protocol::{
     message::{BACKLOG_BYTES, LONGEST_WAIT, MAX_MESSAGE_BYTES, RaftKind, ReplicaMessage},
 };
 
-use super::{Cluster, Due};
+use super::{Cluster, Due, Flaw};
 
 /// The latest that a straggler arrives: long enough to outlive its sender's incarnation, and the next.
 const LATEST_STRAGGLER: Micros = 4 * SECOND;
 
-/// What one direction between two nodes does with messages.
+/// What one direction between two nodes does with messages. Unlike a [`Flaw`], it lets no relay carry them round.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Link {
     /// Delivers them, as the [`Conditions`](crate::Conditions) allow.
@@ -102,7 +102,7 @@ impl Cluster {
     }
 
     pub(super) fn send(&mut self, from: NodeId, to: NodeId, message: &Message) {
-        if (self.is_lost)(message) || self.dice.chance(self.conditions.loss) {
+        if self.flaws.get(&(from, to)) == Some(&Flaw::Cut) || self.dice.chance(self.conditions.loss) {
             return;
         }
         match message {
@@ -171,7 +171,7 @@ impl Cluster {
     fn transmit_first(&mut self, from: NodeId, to: NodeId, class: Class) {
         let packet = self.queue(from, to, class).unsent.pop_front().expect("it was being sent");
         let mut at = self.now + self.conditions.latency + self.dice.within(0..=self.conditions.jitter);
-        at += self.link_delay(packet.from, packet.to);
+        at += self.link_delay(packet.from, packet.to) + self.flaw_delay(packet.from, packet.to);
         if self.dice.chance(self.conditions.stragglers) {
             at += self.dice.magnitude(MILLISECOND / 4..=LATEST_STRAGGLER);
             self.last_straggler = self.last_straggler.max(at);
@@ -198,7 +198,11 @@ impl Cluster {
                 if self.is_up(to) {
                     self.tell_layout(to, &packet.layout);
                 }
-                self.give(to, Input::Message { from, message });
+                match &message {
+                    Message::Parcel(parcel) if self.wire(parcel.from, parcel.to).link != Link::Open => {}
+                    Message::Parcel(_) => self.give_parcel(to, from, message),
+                    _ => self.give(to, Input::Message { from, message }),
+                }
             }
         }
     }

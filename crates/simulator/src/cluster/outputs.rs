@@ -77,7 +77,7 @@ impl Cluster {
         }
         for output in outputs.into_iter().take(carried_out) {
             match output {
-                Output::Send { to, message } => self.send(boot_id.node, to, &message),
+                Output::Send { to, message } => self.steer(boot_id.node, to, message),
                 Output::Local { thread, input } => self.give_thread(boot_id.node, thread, input),
                 Output::Flush { number, bytes } => self.begin_flush(boot_id, number, bytes),
                 Output::TrimLog { before } => self.trim_log(boot_id.node, before),
@@ -100,7 +100,7 @@ impl Cluster {
         }
     }
 
-    fn report(&mut self, node: NodeId, event: Event) {
+    pub(super) fn report(&mut self, node: NodeId, event: Event) {
         match &event {
             Event::Leading { shard, incarnation } => {
                 let newest = &mut self.leaders[usize::from(shard.0)];
@@ -112,6 +112,7 @@ impl Cluster {
             Event::MembersChanged { shard, index, voters } if *index > self.members[usize::from(shard.0)].0 => {
                 self.members[usize::from(shard.0)] = (*index, voters.clone());
             }
+            Event::Detour { via: Some(_), .. } => self.coverage.mark("bad link gone round"),
             Event::Damaged { .. } => self.coverage.mark("damaged table"),
             _ => {}
         }

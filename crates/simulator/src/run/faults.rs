@@ -3,7 +3,7 @@
 use tidewater_protocol::{MILLISECOND, Micros, NodeId, Request, SECOND, ShardId, ShardRequest};
 
 use super::{Plan, Run, shape::draw_weather};
-use crate::{Handicap, Link, Occasion, Workload};
+use crate::{Flaw, Handicap, Link, Occasion, Workload};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Fault {
@@ -16,6 +16,8 @@ pub(super) enum Fault {
     Partition,
     /// Cuts a leader off from its followers alone, so that it goes on handing out doomed results.
     StrandLeader,
+    /// Cuts or slows one link, and leaves the ways round it open.
+    SpoilLink,
     StallDisk,
     /// A slow disk, a starved or stuck thread, or a slow or lossy network, on a node that stays up.
     SlowDown,
@@ -37,6 +39,7 @@ pub(super) enum Sequel {
     Reprieve(Vec<NodeId>),
     Resume(Vec<NodeId>),
     OpenLinks(Vec<NodeId>, Vec<NodeId>),
+    MendLink(NodeId, NodeId),
     ReleaseFlushes(Vec<NodeId>),
     MendDisk(NodeId),
     MergeTables(NodeId, ShardId),
@@ -47,7 +50,7 @@ pub(super) enum Sequel {
 
 impl Fault {
     /// Those that lose work are listed more than once.
-    pub const MENU: [Fault; 24] = [
+    pub const MENU: [Fault; 25] = [
         Fault::Crash,
         Fault::Crash,
         Fault::Crash,
@@ -60,6 +63,7 @@ impl Fault {
         Fault::Partition,
         Fault::StrandLeader,
         Fault::StrandLeader,
+        Fault::SpoilLink,
         Fault::StallDisk,
         Fault::SlowDown,
         Fault::SlowDown,
@@ -99,6 +103,7 @@ impl<W: Workload> Run<W> {
             Fault::StrandLeader => {
                 self.separate(self.cluster.leader(shard).into_iter().collect(), self.cluster.followers(shard));
             }
+            Fault::SpoilLink => self.spoil_link(victim),
             Fault::StallDisk => {
                 victims.iter().for_each(|&node| self.cluster.hold_flushes(node));
                 self.mend_later(Sequel::ReleaseFlushes(victims));
@@ -151,6 +156,7 @@ impl<W: Workload> Run<W> {
             Sequel::Reprieve(nodes) => nodes.into_iter().for_each(|node| cluster.crash_on(node, None)),
             Sequel::Resume(nodes) => nodes.into_iter().for_each(|node| cluster.resume(node)),
             Sequel::OpenLinks(these, those) => cluster.set_links_between(&these, &those, Link::Open),
+            Sequel::MendLink(one, other) => cluster.set_flaw_between(one, other, None),
             Sequel::ReleaseFlushes(nodes) => nodes.into_iter().for_each(|node| cluster.release_flushes(node)),
             Sequel::SpeedUp(nodes) => nodes.into_iter().for_each(|node| cluster.set_handicap(node, None)),
             Sequel::MendDisk(node) => {
@@ -216,6 +222,19 @@ impl<W: Workload> Run<W> {
         victims.iter().for_each(|&node| self.cluster.set_handicap(node, Some(handicap)));
         let span = self.dice.within(SECOND / 4..=4 * SECOND);
         self.plan(span, Plan::FollowUp(Sequel::SpeedUp(victims)));
+    }
+
+    fn spoil_link(&mut self, one: NodeId) {
+        let shard = ShardId(self.dice.below(self.cluster.layout().shards.len()) as u16);
+        let other = self.cluster.leader(shard).unwrap_or(one);
+        let delay = self.dice.magnitude(30 * MILLISECOND..=SECOND);
+        let flaw = Some(self.dice.pick(&[Flaw::Cut, Flaw::Cut, Flaw::Delay(delay), Flaw::Loss(0.3)]));
+        match self.dice.chance(0.5) {
+            true => self.cluster.set_flaw(one, other, flaw),
+            false => self.cluster.set_flaw_between(one, other, flaw),
+        }
+        let span = self.dice.within(SECOND / 4..=4 * SECOND);
+        self.plan(span, Plan::FollowUp(Sequel::MendLink(one, other)));
     }
 
     fn lie_in_wait(&mut self) {

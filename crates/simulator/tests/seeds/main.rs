@@ -23,6 +23,7 @@ fn generated_applications_keep_every_promise() {
         "failed read",
         "damaged table",
         "peer found slow",
+        "bad link gone round",
         "disk found slow",
         "old disk",
         "disk that missed a boot",

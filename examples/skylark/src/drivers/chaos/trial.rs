@@ -1,6 +1,7 @@
 //! A crowd of clients on one cluster, from stocking up to the finished record. The faults are someone else's business.
 
 use std::{
+    ops::Range,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -13,7 +14,7 @@ use super::{
 };
 use crate::drivers::{
     books::{self, Books},
-    check::record::{Ask, Event},
+    check::record::{Ask, Event, Got, Time},
     client::{Client, PATIENCE},
     contract::ClusterView,
     target::Target,
@@ -73,6 +74,17 @@ impl Trial {
 
     pub async fn expect_whole(&self) {
         self.expect("every shard is caught up", ClusterView::is_healthy).await;
+    }
+
+    /// Of the requests sent in this span, none may have been refused, and only one in a hundred may have waited longer.
+    pub fn expect_prompt_answers(&self, span: Range<Time>, limit: Duration) {
+        let exchanges = self.witness.exchanges_sent_in(span);
+        let refused = exchanges.iter().filter(|it| matches!(it.got, Got::Retryable)).count();
+        let mut waits: Vec<_> = exchanges.iter().map(|it| Duration::from_micros(it.ended - it.sent)).collect();
+        waits.sort_unstable();
+        let p99 = waits.get(waits.len() * 99 / 100).copied().unwrap_or(Duration::MAX);
+        let what = format!("none is refused, and the p99 is within {limit:?} ({refused} refused, p99 {p99:?})");
+        self.conclude(&what, refused == 0 && p99 <= limit);
     }
 
     /// Call it once every fault is mended. It lets the checkouts end, and reads the books.

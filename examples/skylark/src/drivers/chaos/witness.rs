@@ -2,6 +2,7 @@
 
 use std::{
     collections::HashMap,
+    ops::Range,
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
@@ -64,6 +65,15 @@ impl Witness {
 
     pub fn take_events(&self) -> Vec<Event> {
         std::mem::take(&mut self.events.lock())
+    }
+
+    /// Only those that have ended.
+    pub fn exchanges_sent_in(&self, span: Range<Time>) -> Vec<Exchange> {
+        let exchange = |event: &Event| match event {
+            Event::Exchange(exchange) if span.contains(&exchange.sent) => Some(exchange.clone()),
+            _ => None,
+        };
+        self.events.lock().iter().filter_map(exchange).collect()
     }
 
     pub fn order(&self, number: usize) -> Order {

@@ -42,6 +42,8 @@ pub enum Schedule {
     CutMachine,
     /// Cut the hot leader off from its followers alone, so that it passes on work that it cannot save
     CutLeader,
+    /// Cut single links between machines, both ways and one way, and make one lose packets. Clients must hardly notice
+    CutLink,
     /// Restart a machine with empty data folders: by itself, and as half of a majority that is behind
     EmptyDisk,
     /// The same, with older copies of its data folders
@@ -73,7 +75,7 @@ impl Schedule {
     }
 
     pub fn needs_sandbox(self) -> bool {
-        matches!(self, Schedule::CutMachine | Schedule::CutLeader | Schedule::FullDisk)
+        matches!(self, Schedule::CutMachine | Schedule::CutLeader | Schedule::CutLink | Schedule::FullDisk)
     }
 
     /// Arguments for `up`. Most schedules run on the default of one node for each of three machines.
@@ -91,6 +93,8 @@ impl Schedule {
             Schedule::ReplaceMachine => "--shards 1,checkout=2,seat-hold=2 --machines 4 --replace-after-s 3",
             // A filter sees machines, not processes, so there are enough of them to leave the victims nearly alone.
             Schedule::CutLeader => "--shards 1,checkout=2,seat-hold=2 --nodes 3,seat-hold=6 --machines 36",
+            // Two copysets, so that there are links which carry no pings.
+            Schedule::CutLink => "--shards 2 --machines 6 --threads 2",
             _ => "--shards 1,checkout=2,seat-hold=2 --threads 2",
         }
     }
@@ -112,6 +116,7 @@ impl Schedule {
             Schedule::ReplaceMachine => processes::replace_machine(stage).await,
             Schedule::CutMachine => cuts::cut_machine(stage, sandbox()?).await,
             Schedule::CutLeader => cuts::cut_leader(stage, sandbox()?).await,
+            Schedule::CutLink => cuts::cut_link(stage, sandbox()?).await,
             Schedule::EmptyDisk => disks::restart_with(stage, "emptied", disks::empty).await,
             Schedule::OldDisk => disks::restart_with_old_copies(stage).await,
             Schedule::CorruptTail => disks::restart_with(stage, "garbled the log's tail in", disks::garble_tail).await,

@@ -1,0 +1,140 @@
+//! Going round a bad link between two well nodes, by way of a third.
+//!
+//! The host passes every message through its node's [`Detours`], on the way out and on the way in. They have no timer:
+//! a [`route`] is probed only as it is used, so a node with nothing to send sleeps.
+//!
+//! Nothing here bears on safety. A change of route loses or reorders a few messages, as any link may.
+
+mod route;
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use self::route::{Probe, Route, Via};
+use crate::{Class, Event, Layout, Message, Micros, NodeId, Output, Settings, codec};
+
+/// What the [`Detours`] of two nodes send each other, directly or through one relay.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Parcel {
+    pub from: NodeId,
+    pub to: NodeId,
+    content: Content,
+    /// Probes of a link that seems well are in no hurry, and so cost no write of their own.
+    pub(crate) may_wait: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Content {
+    /// Encoded, so that the relay need not understand it, and so that parcels cannot nest.
+    Message(Class, Bytes),
+    Probe(Probe),
+    /// It goes back the way that its probe came.
+    Echo(Probe),
+}
+
+impl Parcel {
+    /// Probes pass work, so that they time the link and not its queue.
+    pub(crate) fn class(&self) -> Class {
+        if let Content::Message(class, _) = self.content { class } else { Class::Urgent }
+    }
+}
+
+/// One node's routes to the others.
+pub struct Detours {
+    id: NodeId,
+    patience: Micros,
+    routes: FxHashMap<NodeId, Route>,
+    outputs: VecDeque<Output>,
+}
+
+impl Detours {
+    pub fn new(id: NodeId, settings: &Settings) -> Detours {
+        Detours { id, patience: settings.ping_interval(), routes: FxHashMap::default(), outputs: VecDeque::new() }
+    }
+
+    /// Gives the link on which to send the message, and what to send there.
+    pub fn steer(&mut self, to: NodeId, message: Message, layout: &Layout, now: Micros) -> (NodeId, Message) {
+        if !may_go_round(&message) {
+            return (to, message);
+        }
+        let route = self.routes.entry(to).or_insert_with(|| Route::new(self.patience));
+        let before = route.via();
+        let probe = route.carry(now);
+        let via = route.via();
+        if via != before {
+            self.outputs.push_back(Output::Event(Event::Detour { to, via }));
+        }
+        probe.into_iter().for_each(|probe| self.send_probes(to, probe, layout));
+        match via {
+            None => (to, message),
+            Some(relay) => (relay, self.wrap(to, Content::Message(message.class(), codec::encode(&message)), false)),
+        }
+    }
+
+    /// Takes what came on the link with `sender`. If that is a message for this node's threads, gives it with its origin.
+    pub fn receive(&mut self, sender: NodeId, message: Message, now: Micros) -> Option<(NodeId, Message)> {
+        let Message::Parcel(parcel) = message else { return Some((sender, message)) };
+        let (from, to, via) = (parcel.from, parcel.to, Some(sender).filter(|&it| it != parcel.from));
+        if to != self.id {
+            // Only from its origin, and only straight to its end, so nothing can circle.
+            self.outputs.extend(via.is_none().then_some(Output::Send { to, message: Message::Parcel(parcel) }));
+            return None;
+        }
+        match parcel.content {
+            Content::Message(_, bytes) => return Some((from, codec::decode(&bytes).ok().filter(may_go_round)?)),
+            Content::Probe(probe) => self.send(from, via, Content::Echo(probe), parcel.may_wait),
+            Content::Echo(probe) => self.routes.get_mut(&from)?.take_echo(via, probe, now),
+        }
+        None
+    }
+
+    /// What else the host must send or report. It asks after steering and receiving, before it writes to its links.
+    pub fn next_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    /// How many nodes are reached through a relay.
+    pub fn count(&self) -> usize {
+        self.routes.values().filter(|route| route.via().is_some()).count()
+    }
+
+    /// The direct link always gets one. So does the relay in use, and if the route is late, another that races it.
+    fn send_probes(&mut self, to: NodeId, probe: Probe, layout: &Layout) {
+        let route = &self.routes[&to];
+        let (in_use, is_late) = (route.via(), route.is_late(probe.sent));
+        let rival = if is_late { self.choose_relay(to, probe, layout).filter(|&it| Some(it) != in_use) } else { None };
+        self.send(to, None, Content::Probe(probe), !is_late);
+        for relay in in_use.into_iter().chain(rival) {
+            self.send(to, Some(relay), Content::Probe(probe), false);
+        }
+    }
+
+    /// Each race tries another, of those on a third machine to which this node's own link is in order.
+    fn choose_relay(&self, to: NodeId, probe: Probe, layout: &Layout) -> Option<NodeId> {
+        let machine = |node| layout.node(node).machine;
+        let is_fit = |&relay: &NodeId| {
+            ![machine(self.id), machine(to)].contains(&machine(relay))
+                && self.routes.get(&relay).is_none_or(|route| route.via().is_none() && !route.is_lost(probe.sent))
+        };
+        let mut dice = fastrand::Rng::with_seed(probe.sent);
+        let (first, count) = (dice.usize(..layout.nodes.len()), layout.nodes.len());
+        (first..first + count).map(|number| NodeId((number % count) as _)).find(is_fit)
+    }
+
+    fn send(&mut self, to: NodeId, via: Via, content: Content, may_wait: bool) {
+        self.outputs.push_back(Output::Send { to: via.unwrap_or(to), message: self.wrap(to, content, may_wait) });
+    }
+
+    fn wrap(&self, to: NodeId, content: Content, may_wait: bool) -> Message {
+        Message::Parcel(Box::new(Parcel { from: self.id, to, content, may_wait }))
+    }
+}
+
+/// A shard's replicas have a way round already, since either follower makes a quorum. So the bulk of the traffic is never
+/// carried twice, and no relay stands between a failure and the pings and votes that deal with it.
+fn may_go_round(message: &Message) -> bool {
+    !matches!(message, Message::ForReplica { .. } | Message::Ping(_) | Message::Pong(_) | Message::Parcel(_))
+}

@@ -1,0 +1,122 @@
+//! The way to one other node, and the races that change it.
+//!
+//! No time limit condemns a link. It is left only when a probe that set out later, by a longer way, has come back well
+//! ahead of its own. That cannot happen if the fault is in either node, or in all links alike.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Micros, NodeId, SECOND};
+
+/// A route that is in order is probed once in so many messages, and at most once in so many times the patience.
+const MESSAGES_FOR_A_PROBE: u32 = 16;
+const PROBE_INTERVAL: u64 = 5;
+
+/// A bad link is used again once it has answered every probe promptly for this long. Each relapse doubles that.
+const PROBATION: Micros = 2 * SECOND;
+const MOST_DOUBLINGS: u32 = 4;
+const FORGIVEN_AFTER: Micros = 30 * SECOND;
+
+/// The relay, if there is one.
+pub type Via = Option<NodeId>;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Probe {
+    number: u32,
+    pub sent: Micros,
+}
+
+#[derive(Default)]
+pub struct Route {
+    /// How long an echo may take before a race is held, and the margin by which one must be won.
+    patience: Micros,
+    via: Via,
+    /// Since the last probe.
+    messages: u32,
+    probes: u32,
+    probed: Micros,
+    /// When the first probe that the way in use has yet to answer was sent.
+    asked: Option<Micros>,
+    round_trip: Micros,
+    /// Another way that has answered meanwhile, and when it will have won.
+    rival: Option<(Via, Micros)>,
+    /// The first and the last of the probes that the direct link has answered promptly, with none missing between.
+    streak: Option<(Probe, Probe)>,
+    relapses: u32,
+    returned: Option<Micros>,
+}
+
+impl Route {
+    pub fn new(patience: Micros) -> Route {
+        Route { patience, ..Route::default() }
+    }
+
+    pub fn via(&self) -> Via {
+        self.via
+    }
+
+    pub fn is_late(&self, now: Micros) -> bool {
+        self.wait(now) >= self.patience
+    }
+
+    /// Much later than it was last time, and so not merely long.
+    pub fn is_lost(&self, now: Micros) -> bool {
+        self.wait(now) >= 2 * self.round_trip + self.patience
+    }
+
+    /// Settles the way for a message that is about to be sent. Gives a probe, if one should go with it.
+    pub fn carry(&mut self, now: Micros) -> Option<Probe> {
+        if let Some((via, _)) = self.rival.filter(|&(_, wins)| now >= wins) {
+            self.switch(via, now);
+        } else if self.via.is_some() && self.has_served_probation() {
+            self.switch(None, now);
+        }
+        self.messages = self.messages.saturating_add(1);
+        let interval = PROBE_INTERVAL * self.patience;
+        // Races grow rarer as the wait goes on, since the node is probably down.
+        let pause =
+            if self.asked.is_some() { (self.wait(now) / 2).clamp(self.patience, 5 * interval) } else { interval };
+        let is_in_order = self.via.is_none() && self.asked.is_none();
+        if now < self.probed + pause || (is_in_order && self.messages < MESSAGES_FOR_A_PROBE) {
+            return None;
+        }
+        (self.messages, self.probes, self.probed) = (0, self.probes.wrapping_add(1), now);
+        self.asked.get_or_insert(now);
+        Some(Probe { number: self.probes, sent: now })
+    }
+
+    pub fn take_echo(&mut self, via: Via, probe: Probe, now: Micros) {
+        let Some(round_trip) = now.checked_sub(probe.sent) else { return };
+        if via.is_none() && round_trip <= self.round_trip + self.patience {
+            let unbroken = self.streak.filter(|(_, last)| last.number.wrapping_add(1) == probe.number);
+            self.streak = Some((unbroken.map_or(probe, |(first, _)| first), probe));
+        }
+        if self.asked.is_none_or(|asked| probe.sent < asked) {
+            return;
+        }
+        if via == self.via {
+            (self.asked, self.rival, self.round_trip) = (None, None, round_trip);
+        } else if self.is_late(probe.sent) {
+            // A node that wakes answers all its probes at once, so coming first is not enough.
+            let wins = now + round_trip + self.patience;
+            self.rival = self.rival.filter(|&(_, sooner)| sooner <= wins).or(Some((via, wins)));
+        }
+    }
+
+    fn has_served_probation(&self) -> bool {
+        self.streak.is_some_and(|(first, last)| last.sent >= first.sent + (PROBATION << self.relapses))
+    }
+
+    fn wait(&self, now: Micros) -> Micros {
+        self.asked.map_or(0, |asked| now.saturating_sub(asked))
+    }
+
+    fn switch(&mut self, via: Via, now: Micros) {
+        if via.is_none() {
+            self.returned = Some(now);
+        } else if self.via.is_none() {
+            let has_relapsed = self.returned.is_some_and(|returned| now - returned < FORGIVEN_AFTER);
+            self.relapses = if has_relapsed { (self.relapses + 1).min(MOST_DOUBLINGS) } else { 0 };
+        }
+        (self.via, self.asked, self.rival, self.streak) = (via, None, None, None);
+    }
+}

@@ -39,7 +39,7 @@ impl Replica {
         own.index > 0 && !ends.any(|(term, end)| term == own.term && own.index <= end)
     }
 
-    /// The same for the members that have replaced this replica. They send it no log, but their cuts come by gossip.
+    /// The same for the members that have replaced this replica. They send it no log, but they do send their cuts.
     pub(super) fn holds_commits_lost_to(&self, members: &Members, context: &Context) -> bool {
         let own = self.consensus.last_committed();
         let fate = context.fates.of_point(Point { shard: self.shard, incarnation: own.term, index: own.index });

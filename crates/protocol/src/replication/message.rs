@@ -7,6 +7,7 @@ use crate::{
     Incarnation, Layout, NodeId, ShardId,
     log::{Entry, EntryId, Members},
     shard::IntentId,
+    speculation::ShardDescriptor,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,8 +33,9 @@ pub enum ReplicaMessage {
         number: u64,
     },
     Chunk(Chunk),
-    /// These members are committed, and the receiver is not among them.
-    Retire(Members),
+    /// These members are committed, and the receiver is not among them. The cuts tell it whether its data may go, which is too
+    /// grave to leave to gossip: that may be lost, or come by another route.
+    Retire(Members, Box<ShardDescriptor>),
     /// From the coordinator.
     Registered(Box<Registration>),
     /// From the leader of `asker`, which has inherited the intent and wants testimony.
@@ -161,7 +163,7 @@ impl ReplicaMessage {
             }
             ReplicaMessage::Offer { term, .. } => (1..EntryId::LIMIT).contains(term),
             ReplicaMessage::Granted(grant) => grant.last.is_plausible(),
-            ReplicaMessage::Retire(members) => members.fits(layout),
+            ReplicaMessage::Retire(members, descriptor) => members.fits(layout) && descriptor.fits(layout),
             ReplicaMessage::Registered(registration) => registration.descriptor.fits(layout),
             _ => true,
         }

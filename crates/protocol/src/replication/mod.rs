@@ -202,7 +202,10 @@ impl Replica {
             ReplicaMessage::Pull { transfer, number } => self.serve_pull(from, transfer, number, context),
             ReplicaMessage::Chunk(chunk) => self.take_chunk(from, chunk, context),
             ReplicaMessage::Inquire { intent, asker } => self.testify(from, intent, asker, context),
-            ReplicaMessage::Retire(members) => self.retire(from, members, context),
+            ReplicaMessage::Retire(members, descriptor) => {
+                context.fates.learn_descriptor(*descriptor);
+                self.retire(from, members, context);
+            }
         }
         self.follow_consensus(context);
     }

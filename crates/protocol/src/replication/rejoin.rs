@@ -102,9 +102,8 @@ impl Replica {
     pub(super) fn help_rejoin(&mut self, from: NodeId, report: Report, context: &mut Context) {
         let term = self.consensus.term();
         if !self.consensus.members().includes(from) {
-            // It must see from the cuts whether it holds commits that were lost, and their gossip may be long over.
-            context.tell_descriptor(from, self.shard);
-            return self.send(from, ReplicaMessage::Retire(self.consensus.members().clone()), context);
+            let descriptor = Box::new(context.fates.descriptor(self.shard).clone());
+            return self.send(from, ReplicaMessage::Retire(self.consensus.members().clone(), descriptor), context);
         } else if report.term > term && !report.is_trusted {
             // It will follow no leader of this term. An election lifts the group above it.
             return self.consensus.vote_in(report.term, context.id);

@@ -1,7 +1,7 @@
 //! Two bad disks at once lose acknowledged work, so these stories skip the promises' checkers. The disk that still has
 //! the work must survive its return.
 
-use tidewater_protocol::{Event, NodeId, SECOND, Settings};
+use tidewater_protocol::{Event, Message, NodeId, SECOND, Settings};
 use tidewater_simulator::generated::Operation::*;
 
 use crate::stage::*;
@@ -106,4 +106,14 @@ fn so_does_one_that_was_replaced_while_it_was_away() {
             stage.kill(witness);
         }
     }
+}
+
+#[test]
+fn so_does_one_that_is_told_of_its_replacement_before_any_gossip() {
+    let (mut stage, witness) = bring_back_the_only_good_disk(Settings::default(), 30);
+    stage.run_for(Settings::default().replace_after);
+    stage.lose_messages(|message| matches!(message, Message::Gossip(_) | Message::StatusReply(_)));
+    stage.restart(witness);
+    stage.run_for(SECOND);
+    assert_eq!(stage.status(ALPHA).diverged, [witness]);
 }

@@ -472,3 +472,10 @@ which the new test bounds at 14 s. Despite that test's name, it lets the memory 
 
 No story was changed. `Link::Cut` and `Link::Held` also stop what a relay would carry between the same two nodes, so each story stages what it did.
 A `Flaw` is the new kind that can be gone round, and is one more of the random faults.
+
+## A dead process writes nothing
+
+No verdict yet. The simulator let messages that were waiting for another write leave up to 3 ms after their process had died, which no real one does.
+Once probes had shifted its dice, `a_leader_that_is_killed_closes_only_what_a_follower_had_acknowledged_and_one_that_comes_back_closes_nothing` closed 8 calls
+where it allows 2: such an append came after the link had closed, so a follower took the dead leader back, and acknowledged a flush's worth.
+Those messages now die with the process. The story and its limit are unchanged, and stragglers still bring messages from the dead in random runs.

@@ -134,6 +134,7 @@ impl Cluster {
         let Some(process) = host.process.take() else { return };
         host.doom = None;
         host.disk.crash(&mut self.dice);
+        self.drop_unwritten(node);
         self.observe(node, Observation::Crashed);
         for ticket in process.open_tickets {
             self.respond(node, ticket, Response::Unavailable(Unavailable::NodeDown));

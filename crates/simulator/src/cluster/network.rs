@@ -154,6 +154,15 @@ impl Cluster {
         }
     }
 
+    /// What waits for another write is still in the process's memory, and dies with it.
+    pub(super) fn drop_unwritten(&mut self, node: NodeId) {
+        for (_, wire) in self.wires.iter_mut().filter(|((from, _), _)| *from == node) {
+            for packet in wire.waiting.drain(..) {
+                wire.queues[packet.class as usize].backlog_bytes -= packet.bytes.len();
+            }
+        }
+    }
+
     fn begin_sending(&mut self, from: NodeId, to: NodeId, class: Class) {
         while let Some(bytes) = self.queue(from, to, class).unsent.front().map(|packet| packet.bytes.len()) {
             match self.time_to_send(from, bytes) {

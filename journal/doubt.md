@@ -49,6 +49,18 @@ intent answers.
 **The price.** After a power cut, the calls in doubt wait 4 s before they are closed. And the last kind of testimony rests on there being
 one bad disk at most: with two, a call could be repeated although the third replica holds its intent.
 
+### What a second reader found
+
+No second call, and no call before its barrier, by reading or in the sweeps. But three stories in `scenarios/live_callers.rs` failed:
+
+| story | cost | mend |
+|---|---|---|
+| The record of an answer is rolled back, and its leader lives. | The leader asked itself, and waited 4 s. | It resolves at once, as it did before. |
+| The successor has a backlog. | Testimony was work, and waited 4 s behind it, which is as long as an inquiry lasts. | It travels with the log's entries. Not as urgent, since an answer may be large. |
+| The old leader stops, and its successor's entry is full. | Its last word was dropped, to be asked for again, and the call closed. | The word is kept, and the step waits for room. |
+
+The intent and the messages had also changed their encoding under the same wire version and formats. Those are raised.
+
 ## A crash just after a stall
 
 The independent check closed 917 of 70,602 checkouts with one crash, at 1,000 a second. A stall of 1.9 s had ended, its
@@ -81,3 +93,7 @@ acknowledging, or all three replicas die. For a run of `T` seconds on `S` shards
 
 **A short run can also pass 1% if a crash meets a queue for the gateway, or a backlog**: one window on each shard that fails is 1% of a
 run of 13,000 to 16,000 calls. After a change of members or a split, the followers are not asked about earlier intents.
+
+A live process forgets its calls if it finds its table damaged, or reboots for a disk error, and those are closed. An answer that was
+not saved when its leader was deposed is not passed on: `resolve` has to find it again. What a process volunteered before it stopped is lost if
+its successor is deposed, or the step's slot moves, before the step comes. A story of that split closes 5 calls of 20, and is ignored as a known failure.

@@ -17,8 +17,8 @@ pub const LONGEST_TURN: Micros = 2_000;
 pub enum Class {
     /// Pings, votes, acknowledgements, notices and gossip: small, and bounded by what has been done already.
     Urgent,
-    /// Entries and snapshots. They share a full link with work, so that a follower's catching up holds up no chain. A
-    /// thread takes them at once, since Raft's window bounds them and commits wait for them.
+    /// Entries, snapshots and testimony. They share a full link with work, so that a follower's catching up holds up no
+    /// chain. A thread takes them at once, since Raft's window bounds them and commits wait for them.
     Log,
     /// Chains and clients' requests, of which there can be any number.
     Work,
@@ -26,9 +26,11 @@ pub enum Class {
 
 impl Message {
     pub fn class(&self) -> Class {
-        use LeaderMessage::{Order, Register, Status, Watch};
+        use LeaderMessage::{Order, Register, Status, Testimony, Watch};
         match self {
             Message::ForLeader { message: Watch(_) | Status(_) | Order(_) | Register(_), .. } => Class::Urgent,
+            // A call is closed if this is late, and the open calls bound it. It may hold a large answer, though.
+            Message::ForLeader { message: Testimony(_), .. } => Class::Log,
             Message::ForLeader { .. } | Message::Response { .. } => Class::Work,
             Message::ForReplica { message, .. } => match message {
                 ReplicaMessage::Raft(raft) if raft.kind == RaftKind::Append => Class::Log,

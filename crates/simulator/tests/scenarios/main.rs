@@ -13,6 +13,7 @@ mod effects;
 mod end_of_stock;
 mod endings;
 mod fates;
+mod live_callers;
 mod overriding;
 mod quiet_shards;
 mod recovery_elections;

@@ -1,7 +1,7 @@
 //! Calls that pass from one leader to the next.
 
-use tidewater_protocol::{MILLISECOND, NodeId, OutsideKind, SECOND};
-use tidewater_simulator::{Link, Observation, Ticket};
+use tidewater_protocol::{Event, MILLISECOND, NodeId, OutsideKind, SECOND};
+use tidewater_simulator::{Link, Observation, Ticket, generated::Operation::Put};
 
 use crate::stage::*;
 
@@ -173,5 +173,18 @@ fn one_of_those_disks_shows_nothing_since_it_may_be_an_old_one() {
     stage.run_for(A_MOMENT);
     stage.set_links(&[caller], &[prompt], Link::Open);
     [caller, prompt].into_iter().for_each(|node| stage.restart(node));
+    stage.ends_with_one_call_by(caller, payment);
+}
+
+#[test]
+fn a_replica_that_starts_over_while_its_call_is_queued_does_not_disown_it() {
+    let mut stage = Stage::new();
+    stage.start("saved", [step(ALPHA, [Put(1)])]);
+    stage.run_for(30 * SECOND);
+    let (payment, caller) = stage.make_a_call_that_hangs();
+    stage.damage_table(caller, ALPHA);
+    stage.merge_tables(caller, ALPHA);
+    stage.await_event(|event| matches!(event, Event::Damaged { .. }));
+    stage.run_for(SECOND);
     stage.ends_with_one_call_by(caller, payment);
 }

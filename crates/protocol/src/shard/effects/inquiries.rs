@@ -28,7 +28,7 @@ pub struct Inquiry {
     pub chain: Box<Handoff>,
     pub digest: u64,
     pub since: Micros,
-    intent: IntentId,
+    pub intent: IntentId,
     /// The node that logged the intent, until it has nothing to add.
     caller: Option<NodeId>,
     /// Its followers, less those that never acknowledged the intent. `None` once any of them may have.
@@ -133,12 +133,17 @@ impl Inquiries {
     ) -> Option<(Inquiry, Finding)> {
         let Some(inquiry) = self.open.get_mut(&intent.step).filter(|inquiry| inquiry.intent == intent) else {
             if matches!(testimony, Testimony::NeverCalled | Testimony::Answered(_)) {
-                self.volunteered.insert(intent, (testimony, context.now));
+                self.keep(intent, testimony, context.now);
             }
             return None;
         };
         let finding = inquiry.hear(from, testimony, context)?;
         self.open.remove(&intent.step).zip(Some(finding))
+    }
+
+    /// For when the step comes.
+    pub fn keep(&mut self, intent: IntentId, testimony: Testimony, now: Micros) {
+        self.volunteered.insert(intent, (testimony, now));
     }
 
     /// Asks again where an answer is overdue, and gives the inquiries that have waited long enough.

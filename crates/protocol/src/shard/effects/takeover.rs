@@ -49,8 +49,10 @@ impl Effects {
         }
         chain.input = intended;
         chain.trail.announced = false;
-        // An idempotent call can simply be repeated, and nobody here knows what was called before a restore.
-        if kind == StepKind::Idempotent || chain.trail.is_in_doubt {
+        // An idempotent call can simply be repeated, and nobody here knows what was called before a restore. If the
+        // intent is this incarnation's, it has called, and the record of the answer was rolled back.
+        let is_own = (caller.point.shard, caller.point.incarnation) == (executor.shard(), executor.incarnation());
+        if kind == StepKind::Idempotent || chain.trail.is_in_doubt || is_own {
             self.begin(context.now, chain, None, digest);
             return self.call_outside(step, OutsideKind::Resolve, executor, context);
         }
@@ -73,10 +75,15 @@ impl Effects {
     }
 
     fn act_on(&mut self, inquiry: Inquiry, finding: Finding, executor: &mut Executor, context: &mut Context) {
-        let Inquiry { mut chain, digest, since, .. } = inquiry;
+        let Inquiry { mut chain, digest, since, intent, .. } = inquiry;
         let step = chain.step();
         chain.trail.stopwatch = chain.trail.stopwatch.wrapping_add((context.now - since) as u32);
         match finding {
+            // A new intent may be large, so the step comes again when there is room. Its witness may be gone by then.
+            Finding::NeverCalled if executor.is_entry_full() => {
+                self.inquiries.keep(intent, Testimony::NeverCalled, context.now);
+                executor.wait(Tag::default(), true, Then::Step(chain), context);
+            }
             // With an intent of its own, or the next leader would be told the same and call again. That rests on
             // the settled one alone, and not on whichever message came asking.
             Finding::NeverCalled => {

@@ -60,8 +60,6 @@ impl Leader {
         match message {
             LeaderMessage::Watch(wanted) => executor.answer_watch(from, wanted, context),
             LeaderMessage::Rewind { run, attempt, lost } => workflows.rewind(run, attempt, lost, executor, context),
-            // It may lead to a new intent, with a large input. It will be asked for again.
-            LeaderMessage::Testimony(_) if executor.is_entry_full() => {}
             LeaderMessage::Testimony(said) => effects.hear(from, *said, executor, context),
             LeaderMessage::Unsupported(refusal) => workflows.note_unsupported(refusal, context),
             LeaderMessage::AskWatermark { asker } => workflows.tell_watermark(asker, context),

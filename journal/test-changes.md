@@ -468,6 +468,21 @@ which the new test bounds at 14 s. Despite that test's name, it lets the memory 
 | The last pause of `pause-payment` and `pause-checkout` lasts 5 s more, where it lasted 1 s | After 1 s the successor is still waiting, so the leader no longer woke to find its calls closed. Now both cases are played. |
 | `kill-during-recovery` has payment among its victims again | As first written. |
 
+### A second reader on calls, priorities and the highest rate
+
+From the diffs of `ef46e97` to `271987e`, of `e8a47bf`, of `b4e9045` to `61aaa0f`, and of `1ce776a`.
+
+| change | verdict |
+|---|---|
+| One settled intent in each incarnation | **Looser, as the rule is.** `check_calls` still counts calls by step, and a call's barrier is now judged more strictly. |
+| The bounds on closed calls | **Stricter.** The old bound for a leader that is silent for good is kept in a story of its own. |
+| `Gone` after `Lost`; the longer last pause; `kill-during-recovery` | **As strict, stricter, and as first written.** Two pauses of 1 s remain. |
+| The frozen, cut-off or deaf leader's ingress gets no clients (not listed above) | **Eased without cause, and restored.** The new bound on waits needs that, and the demand that no payment is lost did not. Both are now played. |
+| Of the stories of live leaders, the one in which both followers restart was left out (not listed above) | **It belongs, and is back,** in `scenarios/live_callers.rs`, where the followers lead nothing. So its bound is no closed call at all. |
+| A peer that stops reading: the bound is on its outbox, and no longer on its link's buffer (not listed above) | **A little looser.** The backlog has moved there. A link that took everything would still fail the demand that messages are dropped. |
+| The mailbox's tests; the simulator's inbox; two more random handicaps; the new stories of restraint | **Stricter.** An answer must now pass the requests. A paused thread keeps 2,000 messages in each of two queues, where it had one. |
+| The independent check's highest rate is that of answers, and no longer the rate offered (not listed above) | **The test was wrong, and the change is sound.** A step passes with half a second of queue, so the old figure could be 125% of capacity, of which no build can answer 85%. It does lower every surge and goal by up to a fifth. No share or limit changed, and all four scenarios failed again. One gap is as it was: a build that refuses early gets a low highest rate, and only twice the ordinary load is demanded of it. |
+
 ## Bad links
 
 No story was changed. `Link::Cut` and `Link::Held` also stop what a relay would carry between the same two nodes, so each story stages what it did.

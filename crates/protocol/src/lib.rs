@@ -45,6 +45,7 @@ mod node;
 mod priority;
 mod replication;
 mod request;
+mod resend_budget;
 mod router;
 mod settings;
 mod shard;

@@ -129,7 +129,7 @@ pub struct Notice {
 }
 
 /// One request of one boot of one node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ClientId {
     pub node: NodeId,
     pub thread: ThreadId,
@@ -222,16 +222,9 @@ pub struct Trail {
     pub attempt: u8,
     /// One bit for each attempt of which some service has discarded work.
     pub discarded: u64,
-    /// When it was sent, by the workflow's clock and wrapping around, plus the time spent in outside calls since.
+    /// When this copy was sent, by the workflow's clock and wrapping around.
     #[serde(with = "postcard::fixint::le")]
-    pub stopwatch: u32,
-}
-
-impl Trail {
-    /// Only for the workflow's own shard, whose clock started the stopwatch.
-    pub(crate) fn time_taken(&self, now: Micros) -> Micros {
-        ((now as u32).wrapping_sub(self.stopwatch) as i32).max(0) as Micros
-    }
+    pub sent_at: u32,
 }
 
 impl Message {

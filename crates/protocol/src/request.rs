@@ -211,7 +211,8 @@ pub enum Response {
 /// Why a request got no answer. It may be sent again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Unavailable {
-    #[error("the cluster has more work than it can take; try again shortly")]
+    /// One of a node's own queues is full.
+    #[error("this node has more requests than it can hold; try again shortly, or at another node")]
     Overloaded,
     #[error("no durable answer came in time; send the same request again")]
     TimedOut,
@@ -219,9 +220,15 @@ pub enum Unavailable {
     NodeDown,
     #[error("this node hears from no other machine; send the same request to another node")]
     CutOff,
-    /// Like `Overloaded`, but the home is refusing workflows wherever they are bound, so its ingresses may do so for it.
+    /// The home is refusing workflows wherever they are bound, so its ingresses may do so for it.
     #[error("the cluster has more work than it can take; try again shortly")]
     Saturated,
+    #[error("a shard that this workflow needs has more work than it can take; try again shortly")]
+    SlowShard,
+    #[error("a shard that this workflow needs does not answer, and many wait for it already; try again later")]
+    SilentShard,
+    #[error("this workflow's shard holds as many unfinished runs as it may; try again once some have ended")]
+    Full,
 }
 
 /// How one shard stands, as its replicas tell it.

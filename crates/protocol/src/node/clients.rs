@@ -6,6 +6,7 @@ use crate::{
     Micros, Output, Response, SECOND, ShardId, ShardRequest, Unavailable,
     context::Context,
     message::{ClientId, LeaderMessage},
+    resend_budget::ResendBudget,
 };
 
 const MOST_PENDING: usize = 100_000;
@@ -22,6 +23,7 @@ pub struct Clients {
     /// When this thread last ran while some peer could be reached.
     present: Option<Micros>,
     wary_until: Micros,
+    budget: ResendBudget,
 }
 
 struct Pending {
@@ -61,6 +63,7 @@ impl Clients {
 
     pub fn answer(&mut self, client: ClientId, response: Response, context: &mut Context) {
         if client.boot == context.boot && self.pending.remove(&client.ticket).is_some() {
+            self.budget.answered(false);
             context.emit(Output::Respond { ticket: client.ticket, response });
         }
     }
@@ -79,6 +82,7 @@ impl Clients {
         if !context.health.is_isolated() {
             self.present = Some(context.now);
         }
+        self.budget.tick();
         if self.is_idle() {
             return;
         }
@@ -91,7 +95,10 @@ impl Clients {
             // Each wait is as long as all before it together.
             if context.now - pending.sent >= resend_after.max(pending.sent - pending.since) {
                 context.locate(pending.shard);
-                pending.send(ticket, context);
+                match self.budget.spend(&mut context.random) {
+                    true => pending.send(ticket, context),
+                    false => pending.sent = context.now,
+                }
             }
             true
         });

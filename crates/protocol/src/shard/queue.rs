@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 /// Messages in one [`Queue`], or steps parked at the barrier, beyond which more are dropped. Senders send again.
 pub const MOST_WAITING: usize = 50_000;
-const MOST_BYTES: usize = 64 << 20;
+pub const MOST_BYTES: usize = 64 << 20;
 
 pub struct Queue<T> {
     /// Each with its size.

@@ -1,197 +1,215 @@
-//! Which new workflows a home takes on. Past what the cluster can do, more would only queue, time out and be sent
-//! again, until nothing else got done. Work that has begun is never refused.
+//! Which new workflows a home starts, and when. Past what the cluster can do, more would only queue, time out and be
+//! sent again, until nothing else got done. Work that has begun is never held back.
 //!
-//! There is one signal: how long chains take to come back, outside calls left out. It includes every queue on their way.
-//!
-//! Each run holds a place in a [`lane`]: that of a slow shard on its route, or else the main one. The [`suspects`] say
-//! which shards are slow. A lane is open until its [`delay`] shows a queue that will not go away by itself, which is
-//! known sooner if the [`demand`] has just risen. It then has a [`window`], which keeps the delay at its target.
-//! Those who were [`turned_away`] before get in first.
+//! A run takes a place in a [`lane`] for its home, and in one for each shard on its first chains. A lane whose runs
+//! show a growing queue gets a [`window`]. A request that finds one full is not refused, but put in the [`waitlist`],
+//! where those who were [`turned_away`] before go first. So a window that is wrong costs a wait, and only a wait that
+//! does not end costs a refusal.
 
-mod delay;
-mod demand;
+macro_rules! knob {
+    ($n:literal, $d:expr) => {{
+        static K: std::sync::LazyLock<f32> =
+            std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |it| it.parse().unwrap()));
+        *K
+    }};
+}
 mod lane;
-mod suspects;
 mod turned_away;
+mod waitlist;
 mod window;
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use smallvec::SmallVec;
 
-pub use self::delay::Trip;
-use self::{demand::Demand, lane::Lane, suspects::Suspects, turned_away::TurnedAway};
-use crate::{MILLISECOND, Micros, SECOND, Settings, ShardId, Unavailable};
+pub use self::waitlist::Waiter;
+use self::{
+    lane::{Lane, Sample},
+    turned_away::TurnedAway,
+    waitlist::Waitlist,
+};
+use crate::{MILLISECOND, Micros, Response, SECOND, ShardId, Unavailable, context::Context};
 
-/// A chain that took longer was held up by an outage, which says nothing about the next.
-const LONGEST_COUNTED: Micros = 1_500 * MILLISECOND;
-/// Any less, and a host's scheduler alone would make chains late.
-const LEAST_TARGET: Micros = 20 * MILLISECOND;
+/// The runs that a node's homes may have under way between them, before any has shown what the cluster can do.
+const FIRST_PLACES: usize = 4_096;
+/// A run that is busy for longer has many steps, and would outweigh all the others.
+const LONGEST_RUN: Micros = 5 * SECOND;
+/// A lane that has refused nobody for this long has caught up, and its next burst may wait again.
+const REFUSES_FOR: Micros = 250 * MILLISECOND;
 
-/// The shards that a chain passes, in order.
+/// The shards that a run's chains pass, in order and each once.
 pub type Route = SmallVec<[ShardId; 10]>;
 
-/// A run's claim on a lane, from its start until it ends or is [overdue](Admission::overdue_after).
-pub struct Place(Option<ShardId>);
+/// A run's claim on its lanes, from its start until it ends, waits for something else or is overdue.
+pub struct Place {
+    route: Route,
+    /// A step has failed, so the run may not have met every queue on its route.
+    pub has_turned_back: bool,
+}
+
+pub enum Decision {
+    Start,
+    /// For a place in this shard's lane.
+    Wait(ShardId, Route),
+    Refuse(Unavailable),
+}
 
 pub struct Admission {
-    main: Lane,
-    /// Nearly always empty.
-    lanes: BTreeMap<ShardId, Lane>,
-    suspects: Suspects,
-    demand: Demand,
+    home: ShardId,
+    lanes: Lanes,
+    /// Those of other shards that have a window. Nearly always empty.
+    limited: BTreeSet<ShardId>,
+    /// A bound on all runs under way. As in TCP's slow start, each chain that returns makes room for one more, so that a queue
+    /// cannot grow much faster than the lanes can see it.
+    ramp: usize,
+    least_ramp: usize,
+    waitlist: Waitlist,
     turned_away: TurnedAway,
-    /// The delay at which a window keeps its chains.
-    target: Micros,
-    least_timeout: Micros,
-    /// Runs that wait for a stopped shard or a slow outside cost only memory, and have a limit of their own.
-    most_live: usize,
-    /// The longest that a chain has been away lately. It fades in a few seconds.
-    slowest: Micros,
-    last_tick: Micros,
+}
+
+/// By shard.
+#[derive(Default)]
+struct Lanes(Vec<Lane>);
+
+impl Lanes {
+    fn of(&mut self, shard: ShardId) -> &mut Lane {
+        let index = usize::from(shard.0);
+        self.0.resize_with(self.0.len().max(index + 1), Lane::default);
+        &mut self.0[index]
+    }
 }
 
 impl Admission {
-    pub fn new(now: Micros, settings: &Settings) -> Admission {
-        let flushes_in_a_row = if settings.speculate { 2 } else { 20 };
-        Admission {
-            main: Lane::default(),
-            lanes: BTreeMap::new(),
-            suspects: Suspects::default(),
-            demand: Demand::new(now),
-            turned_away: TurnedAway::default(),
-            target: (flushes_in_a_row * settings.flush + 6 * MILLISECOND).max(LEAST_TARGET),
-            least_timeout: settings.resend_after(),
-            most_live: settings.live_runs,
-            slowest: 0,
-            last_tick: now,
-        }
+    pub fn new(home: ShardId, context: &Context) -> Admission {
+        let homes = context.layout.services[context.layout.shard(home).service].shards.len();
+        let ramp = FIRST_PLACES / homes.div_ceil(context.layout.machines.len());
+        let (lanes, limited, waitlist, turned_away) = Default::default();
+        Admission { home, lanes, limited, ramp, least_ramp: ramp, waitlist, turned_away }
     }
 
     /// Whether a workflow may start beside `live` others. Its `route` is dear to find, and seldom asked for.
-    pub fn admit(
-        &mut self,
-        key: &[u8],
-        live: usize,
-        route: impl FnOnce() -> Route,
-        now: Micros,
-    ) -> Result<(), Unavailable> {
-        let widest = self.demand.most_under_way(self.overdue_after(), now);
-        let is_half_full = live >= self.most_live / 2;
-        let limit = |lane: &Lane| if lane.is_stopped && is_half_full { 1 } else { lane.limit(widest) };
-        let is_full = |lane: &Lane| lane.under_way >= limit(lane);
-        if live >= self.most_live {
-            return Err(Unavailable::Overloaded);
-        } else if !is_full(&self.main) && !self.lanes.values().any(is_full) {
-            return Ok(());
+    pub fn decide(&mut self, live: usize, route: impl FnOnce() -> Route, context: &Context) -> Decision {
+        let (most_live, now) = (context.settings.live_runs, context.now);
+        if live >= most_live {
+            return Decision::Refuse(Unavailable::Full);
+        } else if self.is_full(self.home, now) {
+            return Decision::Wait(self.home, Route::new());
         }
-        let place = self.lane_of(route);
-        let lane = place.and_then(|shard| self.lanes.get_mut(&shard)).unwrap_or(&mut self.main);
-        if !is_full(lane) {
-            return Ok(());
+        // Runs that wait for a stopped shard cost only memory. But half of that is kept for those that can go on.
+        let is_half_full = live >= most_live / 2;
+        let route = if is_half_full || !self.limited.is_empty() { route() } else { Route::new() };
+        if let Some(shard) = self.first_full(&route, now) {
+            return Decision::Wait(shard, route);
         }
-        lane.was_full(now);
-        // They overfill the lane, which keeps newcomers out until their own turn comes.
-        let waited = if lane.is_stopped { 0 } else { self.turned_away.note(key, now) };
-        let earned = (limit(lane) as u64 + 8) * waited.min(16 * SECOND) / (32 * SECOND);
-        match lane.under_way < limit(lane) + earned as usize {
-            true => Ok(()),
-            false if place.is_none() && lane.has_window() => Err(Unavailable::Saturated),
-            false => Err(Unavailable::Overloaded),
+        // Of several silent shards the last is to blame, since the others may only be on the way to it.
+        if let Some(&shard) = route.iter().rfind(|&&shard| is_half_full && self.lanes.of(shard).is_silent)
+            && !self.lanes.of(shard).take_probe(context)
+        {
+            return Decision::Refuse(Unavailable::SilentShard);
+        }
+        Decision::Start
+    }
+
+    /// While a lane is refusing, its list does not grow: each who comes pushes out whoever is last in line.
+    pub fn wait(&mut self, shard: ShardId, key: &[u8], waiter: Waiter, context: &mut Context) {
+        // Its ingress has sent it again, which is not a new attempt.
+        if self.waitlist.holds(waiter.client) {
+            return;
+        }
+        let is_refusing = self.lanes.of(shard).refuses_until > context.now && self.waitlist.any_for(shard);
+        self.waitlist.add(shard, self.turned_away.note(key, context.now), waiter);
+        if is_refusing || self.waitlist.is_overfull() {
+            let last = self.waitlist.take_last(shard);
+            self.refuse(shard, last, context);
         }
     }
 
-    pub fn enter(&mut self, route: impl FnOnce() -> Route) -> Place {
-        let place = Place(self.lane_of(route));
-        self.lane(&place).under_way += 1;
-        self.demand.add_one();
-        place
+    /// Someone for whom there is room now.
+    pub fn next_waiter(&mut self, now: Micros) -> Option<Waiter> {
+        let mut after = None;
+        while let Some(shard) = self.waitlist.next_shard(after) {
+            if self.is_full(self.home, now) {
+                return None;
+            } else if self.is_full(shard, now) {
+                after = Some(shard);
+                continue;
+            }
+            let (rank, waiter) = self.waitlist.take_first(shard);
+            let Some(other) = self.first_full(&waiter.route, now) else { return Some(waiter) };
+            self.waitlist.put_back(other, rank, waiter);
+        }
+        None
     }
 
-    pub fn leave(&mut self, place: Place) {
-        self.lane(&place).under_way -= 1;
+    pub fn enter(&mut self, mut route: Route) -> Place {
+        route.retain(|shard| *shard != self.home);
+        route.iter().chain([&self.home]).for_each(|&shard| self.lanes.of(shard).under_way += 1);
+        Place { route, has_turned_back: false }
     }
 
-    pub fn chain_returned(&mut self, trip: Trip, route: impl FnOnce() -> Route) {
-        self.slowest = self.slowest.max(trip.away.min(LONGEST_COUNTED));
-        let late_after = self.main.late_after(self.target);
-        let is_late = trip.delay > late_after;
-        let mut place = Place(None);
-        if is_late || self.suspects.is_watching() || !self.lanes.is_empty() {
-            let route = route();
-            place = Place(self.lane_of(|| route.clone()));
-            self.suspects.heard_from(&route, !is_late, trip.sent + trip.away);
-            // A request can be refused only for where it goes first. A chain that turned back early is prompt for that
-            // reason, and would make suspects of all the shards that it missed.
-            let is_evidence = trip.is_first && (is_late || trip.went_all_the_way);
-            let is_explained = place.0.is_some() && self.lane(&place).has_window();
-            if is_evidence && !is_explained {
-                self.suspects.count(&route, is_late);
+    /// The run has done what it set out to do, and it `took` so long.
+    pub fn leave(&mut self, place: Place, took: Micros, now: Micros) {
+        self.vacate(&place);
+        let sample = Sample { took: took.min(LONGEST_RUN), has_turned_back: place.has_turned_back };
+        self.lanes.of(self.home).add(sample, 0, now);
+        if knob!("TW_DEBUG", 0.0) > 0.0 {
+            self.lanes.of(self.home).debug(self.home, self.limited.len(), self.ramp, now);
+        }
+        // A queue that every run meets is the home's to deal with.
+        let common = self.lanes.of(self.home).least;
+        for shard in place.route {
+            if self.lanes.of(shard).add(sample, common, now) {
+                self.limited.insert(shard);
             }
         }
-        // A workflow of nine chains is as late as the latest of them.
-        if trip.is_first || is_late {
-            let target = if place.0.is_some() { late_after } else { self.target };
-            self.lane(&place).chain_returned(trip, target);
+    }
+
+    /// A chain that was sent at `since` is overdue, so its run is waiting for something other than its turn.
+    pub fn give_up_on(&mut self, place: Place, since: Micros) {
+        self.vacate(&place);
+        for shard in place.route {
+            let lane = self.lanes.of(shard);
+            lane.is_silent |= lane.heard <= since;
         }
     }
 
-    pub fn chain_overdue(&mut self, route: &[ShardId]) {
-        self.suspects.count_overdue(route);
-    }
-
-    pub fn needs_stopped_shard(&self, route: impl FnOnce() -> Route) -> bool {
-        self.lane_of(route).is_some_and(|shard| self.suspects.is_stopped(shard))
-    }
-
-    /// Some shard has a new leader. Clients who were held up by whatever caused that will come all at once.
-    pub fn note_failover(&mut self, now: Micros) {
-        self.demand.expect_stragglers(now);
-    }
-
-    /// A run that is this old is waiting for something other than its turn, and gives up its place.
-    pub fn overdue_after(&self) -> Micros {
-        self.least_timeout + self.resend_delay()
-    }
-
-    /// How much longer than usual to wait before a chain is sent again. Copies of slow chains would only slow them more.
-    pub fn resend_delay(&self) -> Micros {
-        2 * self.slowest.saturating_sub(self.target)
-    }
-
-    pub fn tick(&mut self, now: Micros) {
-        self.last_tick = now;
-        self.slowest -= self.slowest / 48;
-        self.turned_away.tick(now);
-        let is_surge = self.demand.review(now);
-        self.main.review(is_surge, true, self.target, now);
-        for (shard, share) in self.suspects.review(now) {
-            self.lanes.entry(shard).or_insert_with(|| self.main.split_off(share, now)).suspect(now);
+    pub fn chain_returned(&mut self, through: impl Iterator<Item = ShardId>, now: Micros) {
+        for shard in through {
+            let lane = self.lanes.of(shard);
+            (lane.heard, lane.is_silent) = (now, false);
         }
-        // While the whole cluster is overloaded, a slow shard's delay is not all its own.
-        let (may_learn, target) = (!self.main.has_window(), self.main.late_after(self.target));
-        self.lanes.retain(|&shard, lane| {
-            lane.is_stopped = self.suspects.is_stopped(shard);
-            lane.review(is_surge, may_learn, target, now);
-            !lane.is_retired(now) || lane.under_way > 0
-        });
+        let is_in_use = 2 * self.lanes.of(self.home).under_way >= self.ramp;
+        self.ramp = if is_in_use { self.ramp + 1 } else { self.least_ramp.max(self.ramp - 1) };
     }
 
-    /// Of several slow shards on a route, the worst: the others may only be on the way to it.
-    fn lane_of(&self, route: impl FnOnce() -> Route) -> Option<ShardId> {
-        let route = (!self.lanes.is_empty()).then(route)?;
-        let lanes = route.iter().filter_map(|shard| self.lanes.get_key_value(shard));
-        let lanes = lanes.filter(|(_, lane)| !lane.is_retired(self.last_tick));
-        let badness = |&(&shard, lane): &(&ShardId, &Lane)| {
-            (lane.is_stopped, lane.has_window(), std::cmp::Reverse(self.suspects.last_prompt(shard)))
-        };
-        lanes.max_by_key(badness).map(|(&shard, _)| shard)
-    }
-
-    fn lane(&mut self, place: &Place) -> &mut Lane {
-        match place.0 {
-            Some(shard) => self.lanes.get_mut(&shard).expect("a lane lasts as long as its places"),
-            None => &mut self.main,
+    pub fn tick(&mut self, context: &mut Context) {
+        self.turned_away.tick(context.now);
+        for (shard, waiter) in self.waitlist.take_expired(context.now) {
+            self.refuse(shard, waiter, context);
         }
+        self.lanes.of(self.home).open_if_unused(context.now);
+        self.limited.retain(|&shard| !self.lanes.of(shard).open_if_unused(context.now));
+    }
+
+    fn vacate(&mut self, place: &Place) {
+        place.route.iter().chain([&self.home]).for_each(|&shard| self.lanes.of(shard).under_way -= 1);
+    }
+
+    fn is_full(&mut self, shard: ShardId, now: Micros) -> bool {
+        let lane = self.lanes.of(shard);
+        if knob!("TW_CAP", 0.0) > 0.0 {
+            return shard == self.home && lane.under_way as f32 >= knob!("TW_CAP", 0.0);
+        }
+        lane.is_full(now) || (shard == self.home && lane.under_way >= self.ramp)
+    }
+
+    fn first_full(&mut self, route: &[ShardId], now: Micros) -> Option<ShardId> {
+        route.iter().copied().find(|&shard| self.is_full(shard, now))
+    }
+
+    fn refuse(&mut self, shard: ShardId, waiter: Waiter, context: &mut Context) {
+        self.lanes.of(shard).refuses_until = context.now + REFUSES_FOR;
+        let why = if shard == self.home { Unavailable::Saturated } else { Unavailable::SlowShard };
+        context.respond(waiter.client, Response::Unavailable(why));
     }
 }

@@ -73,7 +73,7 @@ impl Leader {
         }
     }
 
-    fn answer(&mut self, client: ClientId, request: ShardRequest, context: &mut Context) {
+    pub(super) fn answer(&mut self, client: ClientId, request: ShardRequest, context: &mut Context) {
         if let Some(request) = self.split.admit(client, request, &self.executor, context) {
             self.answer_here(client, request, context);
         }
@@ -116,10 +116,8 @@ impl Leader {
         context: &mut Context,
     ) {
         let Leader { executor, workflows, .. } = self;
-        let Some(start) = workflows.answer_about(client, subject, input, until, executor, context) else { return };
-        match workflows.admit(&start, context) {
-            Ok(()) => workflows.start_for(client, start, until, executor, context),
-            Err(why) => context.respond(client, Response::Unavailable(why)),
+        if let Some(start) = workflows.answer_about(client, subject, input, until, executor, context) {
+            workflows.start_for(client, start, until, executor, context);
         }
     }
 

@@ -4,8 +4,8 @@ use super::Leader;
 use crate::context::Context;
 
 /// Each does one piece of its queue's work, and says whether there was one.
-const QUEUES: [fn(&mut Leader, &mut Context) -> bool; 4] =
-    [Leader::begin_a_call, Leader::take_held_work, Leader::ring_an_alarm, Leader::replay_a_run];
+const QUEUES: [fn(&mut Leader, &mut Context) -> bool; 5] =
+    [Leader::begin_a_call, Leader::take_held_work, Leader::ring_an_alarm, Leader::replay_a_run, Leader::admit_a_waiter];
 
 impl Leader {
     /// Says whether there was any work. A queue that uses up the room goes last the next time, so that one which is
@@ -36,6 +36,10 @@ impl Leader {
         self.allowance -= 1;
         self.work_on(work, context);
         true
+    }
+
+    fn admit_a_waiter(&mut self, context: &mut Context) -> bool {
+        self.workflows.next_waiter(context).map(|waiter| self.answer(waiter.client, waiter.request, context)).is_some()
     }
 
     fn ring_an_alarm(&mut self, context: &mut Context) -> bool {

@@ -1,12 +1,15 @@
 //! Clients that start a workflow, or ask how it stands. Each answer is a settled fact, or waits at the barrier.
 
-use super::Workflows;
+use super::{Workflows, progress::Progress};
 use crate::{
     HandlerId, Response, RunId, ShardRequest, StartInput, Until,
     application::KEY_BYTES,
     context::Context,
     message::ClientId,
-    shard::executor::{Executor, Then},
+    shard::{
+        admission::{Decision, Waiter},
+        executor::{Executor, Then},
+    },
     speculation::Tag,
     state_machine::{EndedRun, Ending, Start},
     value::BodyDigest,
@@ -14,7 +17,7 @@ use crate::{
 
 impl Workflows {
     /// Answers about the workflow with this id. But if there is none and the client brings an `input`, gives back
-    /// what [`start_for`](Self::start_for) would start, for admission to decide.
+    /// what [`start_for`](Self::start_for) would start.
     #[must_use]
     pub fn answer_about(
         &mut self,
@@ -50,6 +53,7 @@ impl Workflows {
         None
     }
 
+    /// Starts the workflow now, has the request wait, or refuses it.
     pub fn start_for(
         &mut self,
         client: ClientId,
@@ -58,8 +62,21 @@ impl Workflows {
         executor: &mut Executor,
         context: &mut Context,
     ) {
-        let run = self.start_run(start, None, executor, context);
-        self.join(client, run, until, executor, context);
+        let route = || Progress::try_out(&start, context).route(context);
+        match self.admission.decide(self.live.len() + self.extra_places, route, context) {
+            Decision::Start => {
+                let run = self.start_run(start, None, executor, context);
+                self.join(client, run, until, executor, context);
+            }
+            Decision::Wait(shard, route) => {
+                let (workflow, id, bytes) = (start.workflow(), start.id().into(), start.input.len());
+                let input = StartInput { value: Some(start.input), body: start.body };
+                let request = ShardRequest::Start { workflow, id, input, until };
+                let waiter = Waiter { client, request, bytes, route, since: context.now };
+                self.admission.wait(shard, &start.key, waiter, context);
+            }
+            Decision::Refuse(why) => context.respond(client, Response::Unavailable(why)),
+        }
     }
 
     fn answer_about_run(

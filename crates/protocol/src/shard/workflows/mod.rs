@@ -35,14 +35,14 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 pub use self::unsupported::{Unsupported, refuse_unsupported, report_defect};
-use self::{child_room::ChildRoom, progress::Progress, retention::Retention, slice::Slice};
+use self::{child_room::ChildRoom, progress::Progress, retention::Retention, sending::Resending, slice::Slice};
 use super::{
-    admission::{Admission, Place},
+    admission::{Admission, Place, Waiter},
     executor::Executor,
     watermarks::LONG,
 };
 use crate::{
-    Incarnation, Micros, Point, RunId, ShardId, StepId, Unavailable, WallTime,
+    Incarnation, Micros, Point, RunId, ShardId, StepId, WallTime,
     context::{Context, Environment},
     message::{ClientId, Handoff, LeaderMessage},
     state_machine::{Aging, LowWatermark, Start},
@@ -73,6 +73,7 @@ pub struct Workflows {
     child_room: ChildRoom,
     retention: Retention,
     admission: Admission,
+    resending: Resending,
 }
 
 pub struct Run {
@@ -99,6 +100,12 @@ pub struct Run {
 }
 
 impl Run {
+    /// Whether it waits for the cluster, and not for a signal, a timer or a child.
+    fn is_busy(&self, env: &Environment) -> bool {
+        let Progress { sent, ending, .. } = &self.progress;
+        ending.is_some() || self.alarm == Some(0) || sent.iter().any(|sent| !sent.is_child(env))
+    }
+
     fn new(start: Start, since: Micros) -> Box<Run> {
         let progress = Progress::default();
         Box::new(Run {
@@ -137,7 +144,8 @@ impl Workflows {
             alarms_rung: 0,
             child_room: ChildRoom::default(),
             retention: Retention::new(&executor.head().aging, context),
-            admission: Admission::new(context.now, &context.settings),
+            admission: Admission::new(executor.shard(), context),
+            resending: Resending::default(),
         };
         // Replaying the rewound runs ahead of the rest would send chains whose low watermark passes runs not yet
         // listed.
@@ -148,7 +156,7 @@ impl Workflows {
 
     pub fn tick(&mut self, executor: &mut Executor, context: &mut Context) {
         self.send_overdue_chains(executor, context);
-        self.admission.tick(context.now);
+        self.admission.tick(context);
         self.alarms_rung = 0;
         self.child_room.warn_if_due(self.shard, context);
     }
@@ -181,10 +189,9 @@ impl Workflows {
         self.live.values().map(Box::as_ref)
     }
 
-    /// Whether a client may start this workflow now.
-    pub fn admit(&mut self, start: &Start, context: &Context) -> Result<(), Unavailable> {
-        let route = || Progress::try_out(start, context).route(context);
-        self.admission.admit(&start.key, self.live.len() + self.extra_places, route, context.now)
+    /// A request that has waited for admission, and may be looked at again.
+    pub fn next_waiter(&mut self, env: &Environment) -> Option<Waiter> {
+        self.admission.next_waiter(env.now)
     }
 
     pub fn expire_endings(&mut self, may_log: bool, executor: &mut Executor, context: &mut Context) {
@@ -206,12 +213,12 @@ impl Workflows {
     }
 
     /// Its end is settled or its start discarded, so low watermarks may pass it.
-    fn remove_run(&mut self, id: RunId) -> Option<Box<Run>> {
+    fn remove_run(&mut self, id: RunId, now: Micros) -> Option<Box<Run>> {
         let mut run = self.live.remove(&id)?;
         self.by_key.remove(&run.start.key);
         self.backlog.remove(&id);
         self.extra_places -= run.extra_places;
-        run.place.take().into_iter().for_each(|place| self.admission.leave(place));
+        run.place.take().into_iter().for_each(|place| self.admission.leave(place, now - run.since, now));
         run.alarm.into_iter().for_each(|time| _ = self.alarms.remove(&(time, id)));
         Some(run)
     }

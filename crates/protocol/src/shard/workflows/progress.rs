@@ -6,8 +6,8 @@ use super::{inputs::Inputs, unsupported::Obstacle};
 use crate::{
     Application, Micros, Outcome,
     application::{Command, Execution, Occurrence},
-    context::Context,
-    message::{ChainResult, Hop},
+    context::{Context, Environment},
+    message::ChainResult,
     shard::admission::Route,
     speculation::Tag,
     state_machine::{Ending, Start, StepDigest, Write, Writes},
@@ -56,13 +56,10 @@ pub struct Sent {
     pub obstacle: Option<Box<Obstacle>>,
 }
 
-/// Each shard that these hops pass, once.
-pub fn route_of<'a>(hops: impl IntoIterator<Item = &'a Hop>, context: &Context) -> Route {
-    let mut route = Route::new();
-    for shard in hops.into_iter().map(|&hop| context.routed(hop).shard) {
-        route.extend((!route.contains(&shard)).then_some(shard));
+impl Sent {
+    pub fn is_child(&self, env: &Environment) -> bool {
+        env.application.is_workflow(self.command.hops[0].handler)
     }
-    route
 }
 
 impl Progress {
@@ -77,8 +74,12 @@ impl Progress {
 
     /// Where its chains are bound. Children are left out: one may take days, and be in nobody's way.
     pub fn route(&self, context: &Context) -> Route {
-        let chains = self.sent.iter().map(|sent| &sent.command.hops);
-        route_of(chains.filter(|hops| !context.application.is_workflow(hops[0].handler)).flatten(), context)
+        let mut route = Route::new();
+        for &hop in self.sent.iter().filter(|sent| !sent.is_child(context)).flat_map(|sent| &sent.command.hops) {
+            let shard = context.routed(hop).shard;
+            route.extend((!route.contains(&shard)).then_some(shard));
+        }
+        route
     }
 
     /// Runs the code as far as it goes. An error says why it cannot go on.

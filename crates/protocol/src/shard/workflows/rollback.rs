@@ -15,7 +15,6 @@ use crate::{
 impl Workflows {
     /// These shards have new leaders, and so new cuts.
     pub fn learn_cuts(&mut self, shards: &[ShardId], executor: &mut Executor, context: &mut Context) {
-        self.admission.note_failover(context.now);
         let rewound = self.sweep(executor, context);
         self.send_again_through(shards, &rewound, executor, context);
     }
@@ -41,7 +40,7 @@ impl Workflows {
         };
         executor.decide(on_discard, context);
         // Only a child has a start that can be discarded. Its parent, if it still wants it, starts another.
-        unborn.into_iter().for_each(|run| drop(self.remove_run(run)));
+        unborn.into_iter().for_each(|run| drop(self.remove_run(run, context.now)));
         rewound
     }
 

@@ -3,7 +3,7 @@
 use super::{
     Run, Workflows,
     inputs::Inputs,
-    progress::{BYTES_OF_A_UNIT, Progress, route_of},
+    progress::{BYTES_OF_A_UNIT, Progress},
     tracing::trace_advance,
 };
 use crate::{
@@ -11,7 +11,6 @@ use crate::{
     context::Context,
     message::{Handoff, Return},
     shard::{
-        admission::Trip,
         chain::origin,
         executor::{Executor, Then},
     },
@@ -43,7 +42,7 @@ impl Workflows {
         let origin = Origin { run: id, attempt: 0, previous, listener: self.shard };
         self.advance(origin, Some(Write::Start(Box::new(start))), executor, context);
         let run = self.live.get_mut(&id).expect("it has just begun");
-        run.place = Some(self.admission.enter(|| run.progress.route(context)));
+        run.place = run.is_busy(context).then(|| self.admission.enter(run.progress.route(context)));
         id
     }
 
@@ -77,12 +76,11 @@ impl Workflows {
         run.progress.unannounced |= !trail.announced || trail.listener != self.shard;
         // How long a child takes says nothing about the cluster.
         if !context.application.is_workflow(result.last) {
-            let (delay, is_first) = (trail.time_taken(context.now), run.progress.lines == 1);
-            let went_all_the_way = result.succeeded as usize + 1 >= sent.command.hops.len();
-            let trip =
-                Trip { sent: sent.first_sent, away: context.now - sent.first_sent, delay, is_first, went_all_the_way };
-            let visited = sent.command.hops.iter().take(result.succeeded as usize + 1);
-            self.admission.chain_returned(trip, || route_of(visited, context));
+            let hops = &sent.command.hops;
+            let visited = &hops[..hops.len().min(result.succeeded as usize + 1)];
+            run.place.iter_mut().for_each(|place| place.has_turned_back |= result.outcome.is_err());
+            self.admission.chain_returned(visited.iter().map(|&hop| context.routed(hop).shard), context.now);
+            self.resending.chain_returned(&sent, trail.sent_at, context.now);
         }
         let origin = Origin { attempt: trail.attempt, listener: self.shard, ..origin(&trail) };
         self.advance(origin, Some(Write::Journal { position: trail.position, result }), executor, context);
@@ -136,6 +134,10 @@ impl Workflows {
     pub(super) fn carry_on(&mut self, id: RunId, executor: &mut Executor, context: &mut Context) {
         self.count_usage(id, context);
         self.set_alarm(id);
+        let run = self.live.get_mut(&id).expect("the run is live");
+        if run.place.is_some() && !run.is_busy(context) {
+            self.admission.leave(run.place.take().expect("it has one"), context.now - run.since, context.now);
+        }
         let Run { progress, parents, .. } = self.run(id);
         if let (Some(_), Some(end)) = (&progress.ending, progress.newest) {
             let (tag, announced) = (progress.tag.clone(), !progress.unannounced);
@@ -150,7 +152,7 @@ impl Workflows {
 
     pub fn finish(&mut self, id: RunId, end: u64, executor: &mut Executor, context: &mut Context) {
         executor.settle_released(id, end, context);
-        let Some(run) = self.remove_run(id) else { return };
+        let Some(run) = self.remove_run(id, context.now) else { return };
         let Ending { outcome, rollbacks, .. } = run.progress.ending.expect("a settled end is never rolled back");
         for (client, _) in run.clients {
             context.respond(client, Response::Ended { outcome: outcome.clone(), rollbacks });

@@ -7,13 +7,40 @@ use super::{
     progress::{BYTES_OF_A_UNIT, LOOKS_OF_A_UNIT, Sent},
 };
 use crate::{
-    RunId, SECOND, ShardId,
-    context::Context,
+    MILLISECOND, Micros, RunId, ShardId,
+    context::{Context, Environment},
     message::{Handoff, Hops, LeaderMessage, Trail},
+    resend_budget::ResendBudget,
     shard::{chain::listener, executor::Executor},
 };
 
-const PROBE_WITH_ONE_IN: u8 = 16;
+/// A chain that took longer was held up by an outage, which says nothing about the next.
+const LONGEST_COUNTED: Micros = 1_500 * MILLISECOND;
+
+/// How soon, and how many, chains are sent again after a silence.
+#[derive(Default)]
+pub struct Resending {
+    budget: ResendBudget,
+    /// The longest that a chain has been away lately. It fades in a few seconds.
+    slowest: Micros,
+}
+
+impl Resending {
+    pub fn chain_returned(&mut self, chain: &Sent, sent_at: u32, now: Micros) {
+        self.budget.answered(sent_at != chain.first_sent as u32);
+        self.slowest = self.slowest.max(Micros::from((now as u32).wrapping_sub(sent_at)).min(LONGEST_COUNTED));
+    }
+
+    /// How much longer than the settings say to wait, which allows for a tenth of their time already.
+    fn delay(&self, env: &Environment) -> Micros {
+        2 * self.slowest.saturating_sub(env.settings.resend_after() / 10)
+    }
+
+    fn tick(&mut self) {
+        self.budget.tick();
+        self.slowest -= self.slowest / 48;
+    }
+}
 
 impl Workflows {
     pub(super) fn send_chains(
@@ -24,7 +51,7 @@ impl Workflows {
         context: &mut Context,
     ) {
         let (home, watermark, incarnation) = (self.shard, self.plain_watermark(), self.incarnation);
-        let (action_count, resend_delay) = (executor.action_count(), self.admission.resend_delay());
+        let (action_count, resend_delay) = (executor.action_count(), self.resending.delay(context));
         let under_way = self.run(id).progress.sent.len();
         self.slice.spend(under_way / LOOKS_OF_A_UNIT, context);
         for which in 0..under_way {
@@ -35,7 +62,7 @@ impl Workflows {
             }
             sent.obstacle.take_if(|obstacle| obstacle.note_resend());
             // A child may take days, and answers unasked when it ends.
-            let is_long_child = sent.resends > 3 && context.application.is_workflow(sent.command.hops[0].handler);
+            let is_long_child = sent.resends > 3 && sent.is_child(context);
             let pause = context.settings.resend_after() << sent.resends.min(if is_long_child { 7 } else { 3 });
             sent.first_sent = if sent.due == 0 { context.now } else { sent.first_sent };
             sent.due = context.now + resend_delay + context.random.u64(pause..pause + pause / 4);
@@ -61,7 +88,7 @@ impl Workflows {
                 is_in_doubt: start.is_in_doubt,
                 attempt,
                 discarded: 0,
-                stopwatch: context.now as u32,
+                sent_at: context.now as u32,
             };
             let (first, input, resends) = (ahead[ahead.len() - 1].shard, sent.command.input.clone(), sent.resends);
             let due = sent.due;
@@ -78,6 +105,7 @@ impl Workflows {
     /// A step whose outcome is unknown is never given up.
     pub(super) fn send_overdue_chains(&mut self, executor: &mut Executor, context: &mut Context) {
         let now = context.now;
+        self.resending.tick();
         self.note_stalled_runs(context);
         let count_resend = |sent: &mut Sent| {
             sent.resends = sent.resends.saturating_add(u8::from(sent.due <= now));
@@ -92,28 +120,29 @@ impl Workflows {
             if !self.live.contains_key(&id) || !seen.insert(id) {
                 continue;
             }
-            // Copies of all that waits for a stopped shard would cost those before it as much as all their other work.
-            let progress = &self.live[&id].progress;
-            let is_futile = progress.sent.iter().all(|sent| sent.resends > 0)
-                && self.admission.needs_stopped_shard(|| progress.route(context));
-            if is_futile && context.random.u8(..PROBE_WITH_ONE_IN) > 0 {
-                self.agenda.insert((now + context.random.u64(SECOND / 2..SECOND), id));
-            } else {
+            // Children are not counted: a shard that had no room for one relies on being asked again.
+            let run = self.live.get_mut(&id).expect("the run is live");
+            let overdue = run.progress.sent.iter().find(|sent| sent.due <= now && !sent.is_child(context));
+            if let Some((chain, place)) = overdue.and_then(|chain| Some((chain, run.place.take()?))) {
+                self.admission.give_up_on(place, chain.first_sent);
+            }
+            if overdue.is_none() || self.resending.budget.spend(&mut context.random) {
                 self.send_chains(id, count_resend, executor, context);
+            } else {
+                let pause = context.settings.resend_after();
+                self.agenda.insert((now + context.random.u64(pause..2 * pause), id));
             }
         }
     }
 
     fn note_stalled_runs(&mut self, context: &Context) {
-        let Workflows { incarnation, live, stalled_through, agenda, admission, .. } = self;
-        let overdue_after = admission.overdue_after();
+        let Workflows { incarnation, live, stalled_through, agenda, resending, .. } = self;
+        let overdue_after = context.settings.resend_after() + resending.delay(context);
         let is_stalled =
             |id: &RunId, run: &Run| id.incarnation < *incarnation || context.now - run.since >= overdue_after;
         let unnoted = (stalled_through.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
-        for (&id, run) in live.range_mut(unnoted).take_while(|(id, run)| is_stalled(id, run)) {
+        for (&id, run) in live.range(unnoted).take_while(|(id, run)| is_stalled(id, run)) {
             *stalled_through = Some(id);
-            run.place.take().into_iter().for_each(|place| admission.leave(place));
-            admission.chain_overdue(&run.progress.route(context));
             agenda.extend(run.progress.sent.iter().map(|sent| (sent.due, id)));
         }
     }

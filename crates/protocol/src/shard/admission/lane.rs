@@ -12,8 +12,6 @@ const LEAST_SAMPLES: u32 = 4;
 /// How far the quickest runs must have fallen behind, in at least so many rounds, to show a queue.
 const QUEUE: Micros = 180 * MILLISECOND;
 const RISES: u64 = 3;
-/// How long a longer wait must last to become the usual one.
-const USUAL_AFTER: Micros = 5 * SECOND;
 /// It outlasts the pause before a client's retry.
 const OPENS_AFTER: Micros = 2 * SECOND;
 
@@ -39,18 +37,22 @@ pub struct Lane {
     rise: Micros,
     /// Runs done in a microsecond, lately.
     rate: f32,
-    /// The highest of those, which fades.
-    best_rate: f32,
     mean: f32,
-    /// What a run takes when there is no queue.
-    usual: Option<f32>,
-    round: Round,
+    tally: Tally,
     window: Option<Window>,
     last_full: Micros,
 }
 
+/// How long it lasted, and what its runs took.
+pub struct Round {
+    pub span: f32,
+    pub least: f32,
+    pub mean: f32,
+}
+
+/// The round so far.
 #[derive(Default)]
-struct Round {
+struct Tally {
     began: Micros,
     count: u32,
     sum: Micros,
@@ -66,7 +68,7 @@ impl Lane {
 
     /// Says whether the lane is without a window.
     pub fn open_if_unused(&mut self, now: Micros) -> bool {
-        self.window.take_if(|_| now - self.last_full >= OPENS_AFTER);
+        self.window.take_if(|window| window.is_harmful() || now - self.last_full >= OPENS_AFTER);
         self.window.is_none()
     }
 
@@ -78,17 +80,15 @@ impl Lane {
     }
 
     pub fn debug(&self, home: crate::ShardId, limited: usize, ramp: usize, now: Micros) {
-        if self.round.count == 0 {
+        if self.tally.count == 0 {
             eprintln!(
-                "DBG {} t={} uw={} rate={:.0} best={:.0} least={} mean={:.0} usual={:.0} rise={} lim={limited} ramp={ramp} refusing={} {:?}",
+                "DBG {} t={} uw={} rate={:.0} least={} mean={:.0} rise={} lim={limited} ramp={ramp} refusing={} {:.0?}",
                 home.0,
                 now / 1000,
                 self.under_way,
                 self.rate * 1e6,
-                self.best_rate * 1e6,
                 self.least / 1000,
                 self.mean / 1e3,
-                self.usual.unwrap_or(0.0) / 1e3,
                 self.rise / 1000,
                 self.refuses_until > now,
                 self.window
@@ -96,39 +96,39 @@ impl Lane {
         }
     }
 
-    /// Counts a run that has left. Says whether that showed a queue.
+    /// Counts a run that has left. Says whether that ended a round in which the lane had a window.
     pub fn add(&mut self, sample: Sample, common: Micros, now: Micros) -> bool {
-        let round = &mut self.round;
-        let least = round.least.map_or(sample, |least| least.min(sample));
-        (round.count, round.sum, round.least) = (round.count + 1, round.sum + sample.took, Some(least));
-        if round.count < LEAST_SAMPLES || now - round.began < LEAST_ROUND {
-            return false;
+        let Some(round) = self.close_round(sample, now) else { return false };
+        if self.least == 0 {
+            self.own_least = round.least as i64 - common as i64;
         }
-        let Round { began, count, sum, .. } = std::mem::replace(round, Round { began: now, ..Round::default() });
-        let (span, mean) = ((now - began) as f32, sum as f32 / count as f32);
-        self.rate += (count as f32 / span - self.rate) / 4.0;
-        self.best_rate =
-            self.rate.max(self.best_rate * (1.0 - knob!("TW_FADE", 0.3) * (span / SECOND as f32).min(1.0)));
-        self.mean = mean;
-
-        let usual = self.usual.get_or_insert(mean);
-        let (queue, own_least) =
-            ((knob!("TW_QUEUE", QUEUE as f32) as Micros).max(*usual as Micros), least.took as i64 - common as i64);
+        let queue = QUEUE.max(self.least.saturating_sub(self.rise));
+        self.least = round.least as Micros;
+        self.mean = round.mean;
+        let own_least = self.least as i64 - common as i64;
         let change = own_least - std::mem::replace(&mut self.own_least, own_least);
         self.rise = self.rise.saturating_add_signed(change.min((queue / RISES) as i64));
-        self.least = least.took;
-        if mean < *usual {
-            *usual += (mean - *usual) / 4.0;
-        } else if self.window.is_none() && self.rise <= queue / RISES {
-            *usual += (mean - *usual) * (span / USUAL_AFTER as f32).min(1.0);
-        }
 
-        let has_queue = self.rise > queue;
-        if has_queue {
-            (self.window, self.rise, self.last_full) = (Some(Window::new(self.best_rate, *usual)), 0, now);
-        } else if let Some(window) = &mut self.window {
-            window.adjust(self.rate, (least.took as f32, mean), *usual, span, self.under_way);
+        if let Some(window) = &mut self.window {
+            window.adjust(self.rate, &round, self.under_way);
+            self.rise = 0;
+        } else if self.rise > queue {
+            let base = self.least.saturating_sub(self.rise) as f32;
+            (self.window, self.last_full) = (Some(Window::new(base, self.rate, &round)), now);
         }
-        has_queue
+        self.window.is_some()
+    }
+
+    fn close_round(&mut self, sample: Sample, now: Micros) -> Option<Round> {
+        let tally = &mut self.tally;
+        let least = tally.least.map_or(sample, |least| least.min(sample));
+        (tally.count, tally.sum, tally.least) = (tally.count + 1, tally.sum + sample.took, Some(least));
+        if tally.count < LEAST_SAMPLES || now - tally.began < LEAST_ROUND {
+            return None;
+        }
+        let Tally { began, count, sum, .. } = std::mem::replace(tally, Tally { began: now, ..Tally::default() });
+        let (span, least) = ((now - began) as f32, least.took.max(1) as f32);
+        self.rate += (count as f32 / span - self.rate) / 4.0;
+        Some(Round { span, least, mean: least.max(sum as f32 / count as f32) })
     }
 }

@@ -24,9 +24,9 @@ impl Cores {
     }
 
     fn for_share(cores: usize) -> Cores {
-        let async_threads = (cores / 3).max(1);
+        let async_threads = ((cores + 1) / 3).max(1);
         // Passing messages between threads costs as much as a second thread gains, so it takes three to be worth it.
-        let shard_threads = if cores < 4 { 1 } else { (1 + cores / 3).clamp(3, MOST_SHARD_THREADS) };
+        let shard_threads = if cores < 4 { 1 } else { (1 + async_threads).clamp(3, MOST_SHARD_THREADS) };
         Cores { shard_threads, async_threads, has_spare: cores >= 8 }
     }
 }

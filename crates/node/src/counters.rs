@@ -1,17 +1,19 @@
 //! What a node has done since its process started.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::{
+    collections::BTreeMap,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Instant,
+};
 
 use nix::sys::{
     resource::{UsageWho, getrusage},
     time::TimeValLike,
 };
 use serde::{Deserialize, Serialize};
+use tidewater_protocol::Unavailable;
 
-use crate::{
-    Answers,
-    mailbox::{Mailboxes, Progress},
-};
+use crate::{Answers, Refused, handle::Shared, mailbox::Progress};
 
 /// Plain numbers, kept by the main thread.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,11 +51,13 @@ pub struct Counters {
     pub peak_memory_bytes: u64,
     /// Only for an ingress that has answered.
     pub answers: Option<Answers>,
+    /// The requests that came in here and got a retryable error, by its reason.
+    pub refused: BTreeMap<Unavailable, Refused>,
 }
 
 impl Counters {
     /// A copy, with what each thread and the operating system count filled in.
-    pub(crate) fn snapshot(&self, threads: &Mailboxes) -> Counters {
+    pub(crate) fn snapshot(&self, Shared { mailboxes: threads, refusals, .. }: &Shared) -> Counters {
         const MEMORY_UNIT: u64 = if cfg!(target_os = "macos") { 1 } else { 1024 };
         let Ok(usage) = getrusage(UsageWho::RUSAGE_SELF) else { return self.clone() };
         let sum = |count: fn(&Progress) -> &AtomicU64| threads.iter().map(|it| count(&it.progress).load(Relaxed)).sum();
@@ -65,6 +69,7 @@ impl Counters {
             context_switches: (usage.voluntary_context_switches() + usage.involuntary_context_switches()) as u64,
             peak_memory_bytes: usage.max_rss() as u64 * MEMORY_UNIT,
             answers: Answers::so_far(),
+            refused: refusals.so_far(Instant::now()),
             ..self.clone()
         }
     }

@@ -8,6 +8,7 @@ use crate::{
     Counters, Shape,
     async_side::Reply,
     mailbox::{Envelope, ForMain, Mailboxes},
+    refusals::Refusals,
     reply, run_queue,
     shape::Shapes,
     shedding::Shedding,
@@ -21,6 +22,7 @@ pub(crate) struct Shared {
     pub router: Arc<Router>,
     pub mailboxes: Mailboxes,
     pub shapes: Shapes,
+    pub refusals: Refusals,
     shedding: Shedding,
 }
 
@@ -28,11 +30,20 @@ impl Handle {
     pub(crate) fn new(node: NodeId, shape: Shape, threads: usize) -> Handle {
         let router = Arc::new(Router::new(&shape.layout, node, threads));
         let mailboxes = Mailboxes::new(router.threads().len());
-        Handle(Arc::new(Shared { router, mailboxes, shapes: Shapes::new(shape), shedding: Shedding::default() }))
+        let (refusals, shedding) = Default::default();
+        Handle(Arc::new(Shared { router, mailboxes, shapes: Shapes::new(shape), refusals, shedding }))
     }
 
     /// Answers in bounded time.
     pub async fn request(&self, request: Request) -> Response {
+        let response = self.pass_on(request).await;
+        if let Response::Unavailable(why) = response {
+            self.0.refusals.count(why, Instant::now());
+        }
+        response
+    }
+
+    async fn pass_on(&self, request: Request) -> Response {
         let home = if let Request::Shard(home, ShardRequest::Start { .. }) = request { Some(home) } else { None };
         if home.is_some_and(|home| run_queue::is_behind() || self.0.shedding.sheds(home, Instant::now)) {
             return Response::Unavailable(Unavailable::Saturated);

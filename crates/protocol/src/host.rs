@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 
 use crate::{
-    ChangedRows, Event, Failure, HandlerId, Layout, Message, NodeId, Request, Response, RunId, ShardId, StepId,
+    ChangedRows, Event, Failure, HandlerId, Layout, Message, Micros, NodeId, Request, Response, RunId, ShardId, StepId,
     ThreadId, WallTime, health::Health,
 };
 
@@ -29,6 +29,8 @@ pub enum Input {
     Appended,
     /// From the main thread, which has changed its verdict on the node's peers.
     Health(Arc<Health>),
+    /// Likewise its measure of the network's round trip.
+    RoundTrip(Micros),
     /// The oldest unanswered [`Output::Store`] of this shard is on disk, and visible to reads.
     Stored { shard: ShardId },
     /// The store has met damage in the shard's rows. It answers that shard's checkpoints without saving them, until an

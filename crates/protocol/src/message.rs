@@ -225,6 +225,8 @@ pub struct Trail {
     /// When this copy was sent, by the workflow's clock and wrapping around.
     #[serde(with = "postcard::fixint::le")]
     pub sent_at: u32,
+    /// How long it has waited for outside calls since.
+    pub outside: u32,
 }
 
 impl Message {

@@ -209,7 +209,8 @@ pub enum Response {
 }
 
 /// Why a request got no answer. It may be sent again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
 pub enum Unavailable {
     /// One of a node's own queues is full.
     #[error("this node has more requests than it can hold; try again shortly, or at another node")]

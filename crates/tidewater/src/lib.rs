@@ -29,7 +29,7 @@ pub use error::Error;
 pub use node::{NodeArgs, answerer, run_node};
 pub use operator::OperatorCommand;
 pub use program::Program;
-pub use tidewater_node::{Answers, Counters, keep_freed_memory, keep_memory_warm, make_room_for_files};
+pub use tidewater_node::{Answers, Counters, Refused, keep_freed_memory, keep_memory_warm, make_room_for_files};
 pub use tidewater_protocol::{
     Application, Chain, Counter, Effect, Either, Failure, Flow, Handler, Idempotent, Incarnation, Layout, NodeId,
     NodeLayout, Outside, Pool, Recovery, Retry, RunId, ServiceLayout, ServicePlan, ShardId, ShardLayout, ShardStatus,

@@ -251,7 +251,7 @@ impl<'host> Driver<'host> {
     }
 
     fn counters(&self) -> Counters {
-        Counters { detours: self.detours.count() as u64, ..self.host.counters.snapshot(self.host.mailboxes()) }
+        Counters { detours: self.detours.count() as u64, ..self.host.counters.snapshot(&self.host.handle.0) }
     }
 
     fn join_census(&mut self, now: Micros, reply: reply::Sender<Tally>) {

@@ -18,6 +18,8 @@ pub struct Environment {
     pub settings: Settings,
     /// What this node and its peers think of each other.
     pub health: Arc<Health>,
+    /// The least that a ping has lately taken. Pings wait behind no work, so it is distance alone.
+    pub round_trip: Micros,
     /// Nothing has come in since the last poll, and the replica at hand may use the time.
     pub has_time_to_spare: bool,
     /// The process is about to stop.
@@ -39,6 +41,7 @@ impl Environment {
             application,
             settings,
             health: Arc::default(),
+            round_trip: 0,
             has_time_to_spare,
             is_leaving,
         }

@@ -49,6 +49,10 @@ impl Context {
         self.env.health = health;
     }
 
+    pub fn set_round_trip(&mut self, time: Micros) {
+        self.env.round_trip = time;
+    }
+
     pub fn begin_leaving(&mut self) {
         self.env.is_leaving = true;
     }

@@ -105,6 +105,7 @@ impl Node {
             Input::Gone(peer) => all.for_each(|thread| deliver(thread, Input::Gone(peer))),
             Input::WallClock { ahead } => all.for_each(|thread| deliver(thread, Input::WallClock { ahead })),
             Input::Grow(layout) => all.for_each(|thread| deliver(thread, Input::Grow(layout.clone()))),
+            Input::RoundTrip(time) => all.for_each(|thread| deliver(thread, Input::RoundTrip(time))),
             Input::Health(health) => all.for_each(|thread| deliver(thread, Input::Health(health.clone()))),
             Input::Leave => all.for_each(|thread| deliver(thread, Input::Leave)),
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::ShardThread;
 use crate::{
-    Event, Input, Message, Micros, NodeId, Output, ThreadId,
+    Event, Input, MILLISECOND, Message, Micros, NodeId, Output, SECOND, ThreadId,
     context::Context,
     health::{Detector, Health, Ping, Pong},
 };
@@ -13,12 +13,14 @@ pub struct Pinger {
     detector: Detector,
     /// The versions of the layout and of the shards' descriptors from which the peers were last worked out.
     peers_as_of: Option<(usize, u64)>,
+    /// The least lately. It follows a longer one within a few dozen pings.
+    round_trip: Micros,
 }
 
 impl Pinger {
     pub fn for_main_thread(context: &Context) -> Option<Pinger> {
         let detector = Detector::new(context.boot, &context.settings, context.now);
-        (context.thread == ThreadId::MAIN).then_some(Pinger { detector, peers_as_of: None })
+        (context.thread == ThreadId::MAIN).then_some(Pinger { detector, peers_as_of: None, round_trip: 0 })
     }
 
     pub fn link_lost(&mut self, peer: NodeId, now: Micros) {
@@ -85,6 +87,19 @@ impl ShardThread {
     }
 
     pub(super) fn take_pong(&mut self, from: NodeId, pong: Pong) {
-        self.pinger.iter_mut().for_each(|pinger| pinger.detector.take_pong(from, pong, self.context.now));
+        let context = &mut self.context;
+        let Some(Pinger { detector, round_trip, .. }) = &mut self.pinger else { return };
+        detector.take_pong(from, pong, context.now);
+        if pong.boot == context.boot {
+            let took = context.now.saturating_sub(pong.sent);
+            *round_trip = took.min(*round_trip + took.saturating_sub(*round_trip).min(SECOND / 4) / 16);
+        }
+        // The other threads are not woken for a small change.
+        if round_trip.abs_diff(context.round_trip) > context.round_trip / 4 + 2 * MILLISECOND {
+            context.set_round_trip(*round_trip);
+            for thread in context.router.threads().skip(1) {
+                context.emit(Output::Local { thread, input: Input::RoundTrip(*round_trip) });
+            }
+        }
     }
 }

@@ -76,6 +76,7 @@ impl ShardThread {
                 self.inspection.iter_mut().for_each(|inspection| inspection.give_up_on(peer));
             }
             Input::Gone(peer) => context.note_gone(peer),
+            Input::RoundTrip(time) => context.set_round_trip(time),
             Input::Health(health) => self.take_health(health),
             Input::WallClock { ahead } => context.set_wall_offset(ahead),
             Input::Request { ticket, request } => self.take_request(ticket, request),

@@ -162,7 +162,6 @@ fn an_outside_that_takes_half_a_second_is_given_thousands_of_calls_at_once_and_n
 }
 
 #[test]
-#[ignore = "fails: goodput is about 70% of the capacity, see journal/test-changes.md"]
 fn a_host_that_turns_a_little_jittery_in_an_overload_stays_nearly_full() {
     let mut crowd = half_busy(3);
     crowd.come(2 * CAPACITY, 1);

@@ -168,7 +168,7 @@ fn a_shard_lets_in_fewer_runs_if_they_hold_much() {
     let request = HOARDER.start(cluster.layout(), "e", &1, Until::Accepted);
     let ticket = cluster.submit(cluster.leader(HOME).unwrap(), request.clone());
     cluster.run_for(SECOND);
-    assert_eq!(cluster.response(ticket), Some(&Response::Unavailable(Unavailable::Overloaded)));
+    assert_eq!(cluster.response(ticket), Some(&Response::Unavailable(Unavailable::Full)));
 
     cluster.insist(&HOARDER.signal(cluster.layout(), "a", &GO, "1", &())).unwrap();
     assert_eq!(cluster.insist(&request).unwrap(), Response::Running);
@@ -183,7 +183,7 @@ fn what_a_run_was_started_with_counts_towards_what_it_holds() {
     let request = READER.start(cluster.layout(), "e", &String::new(), Until::Accepted);
     let ticket = cluster.submit(cluster.leader(HOME).unwrap(), request);
     cluster.run_for(SECOND);
-    assert_eq!(cluster.response(ticket), Some(&Response::Unavailable(Unavailable::Overloaded)));
+    assert_eq!(cluster.response(ticket), Some(&Response::Unavailable(Unavailable::Full)));
 }
 
 /// Stops just as some sleepers fall due behind runs that fill every turn.

@@ -1,12 +1,12 @@
 //! One shard cannot keep up, or has stopped, while the others are well.
 
-use tidewater_protocol::{MILLISECOND, SECOND, ShardId, Unavailable};
-use tidewater_simulator::{Link, Response, Ticket};
+use tidewater_protocol::{MILLISECOND, Micros, SECOND, ShardId, Unavailable};
+use tidewater_simulator::{Link, Response, Throttle, Ticket};
 
 use crate::stage::*;
 
 fn is_refused(stage: &Stage, ticket: Ticket) -> bool {
-    stage.response(ticket) == Some(&Response::Unavailable(Unavailable::Overloaded))
+    matches!(stage.response(ticket), Some(Response::Unavailable(Unavailable::SlowShard | Unavailable::SilentShard)))
 }
 
 fn start_many(stage: &mut Stage, count: usize, shard: ShardId) -> Vec<Ticket> {
@@ -44,14 +44,51 @@ fn pile_up_behind_beta(stage: &mut Stage, only_for_beta: usize) {
 }
 
 #[test]
-fn only_the_workflows_bound_for_a_shard_that_keeps_being_late_are_refused_and_only_until_it_has_caught_up() {
+fn a_shard_that_keeps_being_late_and_keeps_catching_up_gets_nobody_refused() {
     let mut stage = Stage::new();
-    let (for_alpha, _) = one_slow_round(&mut stage);
-    assert!(!is_refused(&stage, for_alpha[0]), "one hiccup is no overload");
+    let rounds: Vec<_> = (0..22).map(|_| one_slow_round(&mut stage)).collect();
+    for workflow in rounds.into_iter().flat_map(|(for_alpha, for_beta)| [for_alpha, for_beta]).flatten() {
+        assert!(stage.await_end(workflow).0.is_ok());
+    }
+    stage.heal_and_check_every_promise();
+}
 
-    (0..20).for_each(|_| _ = one_slow_round(&mut stage));
-    let (for_alpha, for_beta) = one_slow_round(&mut stage);
-    assert!(is_refused(&stage, for_alpha[0]));
+/// Alpha can do 200 steps a second, and is sent 1,000, as is beta. Gives the workflows bound for each.
+fn overload_alpha(stage: &mut Stage, span: Micros) -> (Vec<Ticket>, Vec<Ticket>) {
+    stage.set_throttle(Throttle { shards: vec![ALPHA], step_time: SECOND / 200, distance: 0 });
+    let moment = |_| {
+        stage.run_for(MILLISECOND);
+        (start_many(stage, 1, ALPHA)[0], start_many(stage, 1, BETA)[0])
+    };
+    (0..span / MILLISECOND).map(moment).unzip()
+}
+
+#[test]
+fn a_full_shard_lets_in_a_client_that_has_been_trying_ahead_of_a_newcomer() {
+    let mut stage = Stage::new();
+    overload_alpha(&mut stage, 4 * SECOND);
+    let first_try = stage.start("patient", [step(ALPHA, [])]);
+    start_many(&mut stage, 20, ALPHA);
+    overload_alpha(&mut stage, 4 * SECOND);
+    assert!(is_refused(&stage, first_try));
+
+    let second_try = stage.start("patient", [step(ALPHA, [])]);
+    let newcomer = stage.start("newcomer", [step(ALPHA, [])]);
+    start_many(&mut stage, 20, ALPHA);
+    stage.run_for(A_MOMENT);
+    assert!(is_refused(&stage, newcomer));
+    assert!(stage.await_end(second_try).0.is_ok());
+    stage.heal_and_check_every_promise();
+}
+
+#[test]
+fn only_the_workflows_bound_for_an_overloaded_shard_are_refused_and_only_until_it_has_caught_up() {
+    let mut stage = Stage::new();
+    let (for_alpha, _) = overload_alpha(&mut stage, 250 * MILLISECOND);
+    for_alpha.into_iter().for_each(|workflow| assert!(stage.await_end(workflow).0.is_ok(), "a burst is no overload"));
+
+    let (for_alpha, for_beta) = overload_alpha(&mut stage, 7 * SECOND);
+    assert!(for_alpha.iter().filter(|&&workflow| is_refused(&stage, workflow)).count() > 5_000);
     for_beta.into_iter().for_each(|workflow| assert!(stage.await_end(workflow).0.is_ok()));
 
     let afterwards = start_many(&mut stage, 1, ALPHA);

@@ -50,28 +50,19 @@ fn reads_that_wait_for_a_stalled_shard_are_not_kept_once_their_clients_have_been
 }
 
 #[test]
-fn a_full_shard_lets_in_a_client_that_has_been_trying_ahead_of_a_newcomer() {
-    const REFUSED: Option<&Response> = Some(&Response::Unavailable(Unavailable::Overloaded));
+fn more_than_a_home_may_have_under_way_come_while_a_leader_is_paused_and_none_is_refused() {
     let mut stage = Stage::new();
     let leader = stage.leader_of(ALPHA);
     stage.pause(leader);
+    let mut burst = vec![];
     // In waves, since a simulated node drops what overflows its inbox.
     for wave in 0..4 {
-        (0..1_024).for_each(|number| _ = stage.start(&format!("w{wave}-{number}"), [step(ALPHA, [])]));
+        burst.extend((0..1_024).map(|number| stage.start(&format!("w{wave}-{number}"), [step(ALPHA, [])])));
         stage.run_for(10 * MILLISECOND);
     }
-    let first_try = stage.start("patient", [step(ALPHA, [])]);
-    stage.until(|cluster| cluster.response(first_try).is_some());
-    assert_eq!(stage.response(first_try), REFUSED);
-    stage.run_for(20 * MILLISECOND);
+    burst.push(stage.start("last", [step(ALPHA, [])]));
 
-    let newcomer = stage.start("newcomer", [step(ALPHA, [])]);
-    let second_try = stage.start("patient", [step(ALPHA, [])]);
-    stage.run_for(A_MOMENT);
-    assert_eq!(stage.response(newcomer), REFUSED);
-    assert_ne!(stage.response(second_try), REFUSED);
-
+    burst.into_iter().for_each(|workflow| assert!(stage.await_end(workflow).0.is_ok()));
     stage.resume(leader);
-    assert!(stage.await_end(second_try).0.is_ok());
     stage.heal_and_check_every_promise();
 }

@@ -125,6 +125,11 @@ impl Target {
         let folder = Folder::at(&self.dir)?;
         let plan = folder.plan()?;
         let report = self.show::<ClusterReport>("/v1/cluster", tables::status);
+        if report.is_ok()
+            && let Ok(counters) = self.remote()?.get::<CountersReport>("/v1/counters")
+        {
+            tables::refusals(&counters).iter().for_each(|line| eprintln!("{line}"));
+        }
         expiry::all_warnings(&plan, &folder).iter().for_each(|warning| eprintln!("{warning}"));
         match report?.unhealthy().count() {
             0 => Ok(()),

@@ -1,8 +1,13 @@
 //! Reports as tables, for people.
 
+use std::collections::BTreeMap;
+
 use comfy_table::{Table, presets};
 
-use crate::http::reports::{ClusterReport, CountersReport, RecoveriesReport, TimelineReport, WorkflowReport};
+use crate::{
+    Refused,
+    http::reports::{ClusterReport, CountersReport, RecoveriesReport, TimelineReport, WorkflowReport},
+};
 
 pub fn status(report: &ClusterReport) -> String {
     let rows = report.shards.iter().map(|shard| {
@@ -34,6 +39,19 @@ pub fn status(report: &ClusterReport) -> String {
     let unwell =
         report.unwell.iter().map(|it| format!("\n{} on machine {} is unwell: {}.", it.node, it.machine, it.why));
     [shards].into_iter().chain(waiting).chain(diverged).chain(unwell).collect()
+}
+
+/// A line for each reason for which any request has been refused.
+pub fn refusals(report: &CountersReport) -> Vec<String> {
+    let mut sums = BTreeMap::<_, Refused>::new();
+    for (why, refused) in report.nodes.values().flatten().flat_map(|counters| &counters.refused) {
+        let sum = sums.entry(why).or_default();
+        (sum.total, sum.last_second) = (sum.total + refused.total, sum.last_second + refused.last_second);
+    }
+    let line = |(why, Refused { total, last_second })| {
+        format!("Refused {last_second} in the last second, and {total} in all: {why}.")
+    };
+    sums.into_iter().map(line).collect()
 }
 
 pub fn recoveries(report: &RecoveriesReport) -> String {

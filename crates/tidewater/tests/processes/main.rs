@@ -69,6 +69,7 @@ fn main() -> ExitCode {
         strangers::floods_on_both_ports_move_no_leader_take_little_memory_and_keep_no_restarted_node_out,
         watching::one_ingress_gives_the_metrics_of_every_node_but_only_to_the_operator,
         watching::an_ingress_without_a_quorum_is_alive_but_not_ready,
+        watching::the_metrics_and_status_say_how_many_requests_were_refused_and_why,
         watching::logs_can_be_json,
         watching::a_sampled_caller_gets_a_span_for_each_step_and_an_unsampled_one_gets_none,
         watching::the_stages_show_a_slow_disk_in_both_legs,

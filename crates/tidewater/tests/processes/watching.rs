@@ -63,6 +63,28 @@ pub fn an_ingress_without_a_quorum_is_alive_but_not_ready() {
     eventually("it is ready again", || (status("/readyz") == 200).then_some(()));
 }
 
+pub fn the_metrics_and_status_say_how_many_requests_were_refused_and_why() {
+    let site = Site::new();
+    let (_up, info) = site.up("");
+    let signal_the_others = |with| info.nodes[1..].iter().for_each(|node| signal(node.pid, with));
+    signal_the_others(Signal::SIGSTOP);
+    eventually("the ingress finds that it is cut off", || {
+        let (_, problem) = http("PUT", &format!("{}/orders/a", info.ingress[0]), "");
+        problem.contains("hears from no other machine").then_some(())
+    });
+    signal_the_others(Signal::SIGCONT);
+    ask(&info, "PUT", "/orders/a");
+
+    let metrics = ask(&info, "GET", "/metrics");
+    let mut refusals = metrics.lines().filter(|line| line.starts_with("tidewater_refused_requests_total"));
+    assert!(
+        refusals.any(|line| line.contains(&info.nodes[0].name) && line.contains(r#"reason="cut_off""#)),
+        "{metrics}"
+    );
+    eventually("it is whole again", || site.run("status").wait().success().then_some(()));
+    site.run("status").ends_with(0, "in all: this node hears from no other machine");
+}
+
 pub fn logs_can_be_json() {
     let site = Site::new();
     let (_up, info) = up_with(&site, "TIDEWATER_LOG_FORMAT=json");

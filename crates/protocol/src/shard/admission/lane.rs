@@ -12,8 +12,8 @@ const LEAST_SAMPLES: u32 = 4;
 /// How far the quickest runs must have fallen behind, in at least so many rounds, to show a queue.
 const QUEUE: Micros = 180 * MILLISECOND;
 const RISES: u64 = 3;
-/// It outlasts the pause before a client's retry.
-const OPENS_AFTER: Micros = 2 * SECOND;
+/// How long an overload must have been over. It outlasts the pause before a client's retry.
+pub const RECOVERS_IN: Micros = 2 * SECOND;
 
 /// The least is that of a run which went all the way, if any did.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,7 +25,6 @@ pub struct Sample {
 #[derive(Default)]
 pub struct Lane {
     pub under_way: usize,
-    pub refuses_until: Micros,
     /// When a chain last came back through it, and whether a later one has become overdue.
     pub heard: Micros,
     pub is_silent: bool,
@@ -37,7 +36,6 @@ pub struct Lane {
     rise: Micros,
     /// Runs done in a microsecond, lately.
     rate: f32,
-    mean: f32,
     tally: Tally,
     window: Option<Window>,
     last_full: Micros,
@@ -47,6 +45,8 @@ pub struct Lane {
 pub struct Round {
     pub span: f32,
     pub least: f32,
+    /// The least of all the home's runs, if this lane is another shard's.
+    pub common: f32,
     pub mean: f32,
 }
 
@@ -68,7 +68,7 @@ impl Lane {
 
     /// Says whether the lane is without a window.
     pub fn open_if_unused(&mut self, now: Micros) -> bool {
-        self.window.take_if(|window| window.is_harmful() || now - self.last_full >= OPENS_AFTER);
+        self.window.take_if(|window| window.is_harmful() || now - self.last_full >= RECOVERS_IN);
         self.window.is_none()
     }
 
@@ -79,32 +79,21 @@ impl Lane {
         is_due
     }
 
-    pub fn debug(&self, home: crate::ShardId, limited: usize, ramp: usize, now: Micros) {
-        if self.tally.count == 0 {
-            eprintln!(
-                "DBG {} t={} uw={} rate={:.0} least={} mean={:.0} rise={} lim={limited} ramp={ramp} refusing={} {:.0?}",
-                home.0,
-                now / 1000,
-                self.under_way,
-                self.rate * 1e6,
-                self.least / 1000,
-                self.mean / 1e3,
-                self.rise / 1000,
-                self.refuses_until > now,
-                self.window
-            );
-        }
+    /// How many may wait for a place, so long after the home last refused anyone. A line is only useful to fill the gaps
+    /// between requests, and in an overload there are hardly any.
+    pub fn longest_line(&self, since_refusal: Option<Micros>) -> usize {
+        let calm = since_refusal.or(self.window.as_ref().map(|_| RECOVERS_IN));
+        calm.map_or(usize::MAX, |calm| self.under_way / 4 + (self.rate * calm as f32 / 2.0) as usize)
     }
 
     /// Counts a run that has left. Says whether that ended a round in which the lane had a window.
     pub fn add(&mut self, sample: Sample, common: Micros, now: Micros) -> bool {
-        let Some(round) = self.close_round(sample, now) else { return false };
+        let Some(round) = self.close_round(sample, common, now) else { return false };
         if self.least == 0 {
             self.own_least = round.least as i64 - common as i64;
         }
         let queue = QUEUE.max(self.least.saturating_sub(self.rise));
         self.least = round.least as Micros;
-        self.mean = round.mean;
         let own_least = self.least as i64 - common as i64;
         let change = own_least - std::mem::replace(&mut self.own_least, own_least);
         self.rise = self.rise.saturating_add_signed(change.min((queue / RISES) as i64));
@@ -114,12 +103,12 @@ impl Lane {
             self.rise = 0;
         } else if self.rise > queue {
             let base = self.least.saturating_sub(self.rise) as f32;
-            (self.window, self.last_full) = (Some(Window::new(base, self.rate, &round)), now);
+            (self.window, self.last_full) = (Window::new(base, self.rate, &round), now);
         }
         self.window.is_some()
     }
 
-    fn close_round(&mut self, sample: Sample, now: Micros) -> Option<Round> {
+    fn close_round(&mut self, sample: Sample, common: Micros, now: Micros) -> Option<Round> {
         let tally = &mut self.tally;
         let least = tally.least.map_or(sample, |least| least.min(sample));
         (tally.count, tally.sum, tally.least) = (tally.count + 1, tally.sum + sample.took, Some(least));
@@ -129,6 +118,6 @@ impl Lane {
         let Tally { began, count, sum, .. } = std::mem::replace(tally, Tally { began: now, ..Tally::default() });
         let (span, least) = ((now - began) as f32, least.took.max(1) as f32);
         self.rate += (count as f32 / span - self.rate) / 4.0;
-        Some(Round { span, least, mean: least.max(sum as f32 / count as f32) })
+        Some(Round { span, least, common: common as f32, mean: least.max(sum as f32 / count as f32) })
     }
 }

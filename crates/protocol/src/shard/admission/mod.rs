@@ -1,18 +1,12 @@
 //! Which new workflows a home starts, and when. Past what the cluster can do, more would only queue, time out and be
 //! sent again, until nothing else got done. Work that has begun is never held back.
 //!
-//! A run takes a place in a [`lane`] for its home, and in one for each shard on its first chains. A lane whose runs
-//! show a growing queue gets a [`window`]. A request that finds one full is not refused, but put in the [`waitlist`],
-//! where those who were [`turned_away`] before go first. So a window that is wrong costs a wait, and only a wait that
-//! does not end costs a refusal.
+//! A home has a [`bound`] on its runs under way. Each run also takes a place in a [`lane`] for the home, and in one for
+//! each shard on its first chains, and a lane that shows one long queue gets a narrower [`window`]. A request that finds
+//! no place is not refused, but put in the [`waitlist`], where those who were [`turned_away`] before go first. So a
+//! bound that is wrong costs a wait, and only a wait that does not end costs a refusal.
 
-macro_rules! knob {
-    ($n:literal, $d:expr) => {{
-        static K: std::sync::LazyLock<f32> =
-            std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |it| it.parse().unwrap()));
-        *K
-    }};
-}
+mod bound;
 mod lane;
 mod turned_away;
 mod waitlist;
@@ -24,18 +18,18 @@ use smallvec::SmallVec;
 
 pub use self::waitlist::Waiter;
 use self::{
+    bound::Bound,
     lane::{Lane, Sample},
     turned_away::TurnedAway,
     waitlist::Waitlist,
 };
-use crate::{MILLISECOND, Micros, Response, SECOND, ShardId, Unavailable, context::Context};
+use crate::{
+    Micros, Response, SECOND, ShardId, Unavailable,
+    context::{Context, Environment},
+};
 
-/// The runs that a node's homes may have under way between them, before any has shown what the cluster can do.
-const FIRST_PLACES: usize = 4_096;
 /// A run that is busy for longer has many steps, and would outweigh all the others.
 const LONGEST_RUN: Micros = 5 * SECOND;
-/// A lane that has refused nobody for this long has caught up, and its next burst may wait again.
-const REFUSES_FOR: Micros = 250 * MILLISECOND;
 
 /// The shards that a run's chains pass, in order and each once.
 pub type Route = SmallVec<[ShardId; 10]>;
@@ -59,11 +53,9 @@ pub struct Admission {
     lanes: Lanes,
     /// Those of other shards that have a window. Nearly always empty.
     limited: BTreeSet<ShardId>,
-    /// A bound on all runs under way. As in TCP's slow start, each chain that returns makes room for one more, so that a queue
-    /// cannot grow much faster than the lanes can see it.
-    ramp: usize,
-    least_ramp: usize,
+    bound: Bound,
     waitlist: Waitlist,
+    last_refusal: Option<Micros>,
     turned_away: TurnedAway,
 }
 
@@ -81,10 +73,8 @@ impl Lanes {
 
 impl Admission {
     pub fn new(home: ShardId, context: &Context) -> Admission {
-        let homes = context.layout.services[context.layout.shard(home).service].shards.len();
-        let ramp = FIRST_PLACES / homes.div_ceil(context.layout.machines.len());
         let (lanes, limited, waitlist, turned_away) = Default::default();
-        Admission { home, lanes, limited, ramp, least_ramp: ramp, waitlist, turned_away }
+        Admission { home, lanes, limited, bound: Bound::new(home, context), waitlist, last_refusal: None, turned_away }
     }
 
     /// Whether a workflow may start beside `live` others. Its `route` is dear to find, and seldom asked for.
@@ -110,17 +100,18 @@ impl Admission {
         Decision::Start
     }
 
-    /// While a lane is refusing, its list does not grow: each who comes pushes out whoever is last in line.
+    /// If the line is too long, each who comes pushes out the last two.
     pub fn wait(&mut self, shard: ShardId, key: &[u8], waiter: Waiter, context: &mut Context) {
         // Its ingress has sent it again, which is not a new attempt.
         if self.waitlist.holds(waiter.client) {
             return;
         }
-        let is_refusing = self.lanes.of(shard).refuses_until > context.now && self.waitlist.any_for(shard);
         self.waitlist.add(shard, self.turned_away.note(key, context.now), waiter);
-        if is_refusing || self.waitlist.is_overfull() {
-            let last = self.waitlist.take_last(shard);
-            self.refuse(shard, last, context);
+        let most = self.lanes.of(shard).longest_line(self.last_refusal.map(|last| context.now - last));
+        for _ in 0..2 {
+            if let Some(last) = self.waitlist.take_last_beyond(most, shard) {
+                self.refuse(shard, last, context);
+            }
         }
     }
 
@@ -134,17 +125,20 @@ impl Admission {
                 after = Some(shard);
                 continue;
             }
-            let (rank, waiter) = self.waitlist.take_first(shard);
+            let (rank, waiter) = self.waitlist.take_first(shard, self.last_refusal.is_some());
             let Some(other) = self.first_full(&waiter.route, now) else { return Some(waiter) };
             self.waitlist.put_back(other, rank, waiter);
         }
         None
     }
 
-    pub fn enter(&mut self, mut route: Route) -> Place {
+    /// A run that is bound for a silent shard takes no place, since it would only keep others from it.
+    pub fn enter(&mut self, mut route: Route) -> Option<Place> {
         route.retain(|shard| *shard != self.home);
-        route.iter().chain([&self.home]).for_each(|&shard| self.lanes.of(shard).under_way += 1);
-        Place { route, has_turned_back: false }
+        route.iter().all(|&shard| !self.lanes.of(shard).is_silent).then(|| {
+            route.iter().chain([&self.home]).for_each(|&shard| self.lanes.of(shard).under_way += 1);
+            Place { route, has_turned_back: false }
+        })
     }
 
     /// The run has done what it set out to do, and it `took` so long.
@@ -152,9 +146,6 @@ impl Admission {
         self.vacate(&place);
         let sample = Sample { took: took.min(LONGEST_RUN), has_turned_back: place.has_turned_back };
         self.lanes.of(self.home).add(sample, 0, now);
-        if knob!("TW_DEBUG", 0.0) > 0.0 {
-            self.lanes.of(self.home).debug(self.home, self.limited.len(), self.ramp, now);
-        }
         // A queue that every run meets is the home's to deal with.
         let common = self.lanes.of(self.home).least;
         for shard in place.route {
@@ -173,18 +164,25 @@ impl Admission {
         }
     }
 
-    pub fn chain_returned(&mut self, through: impl Iterator<Item = ShardId>, now: Micros) {
+    /// It spent so long in `outside` calls.
+    pub fn chain_returned(
+        &mut self,
+        through: impl ExactSizeIterator<Item = ShardId>,
+        outside: Micros,
+        env: &Environment,
+    ) {
+        self.bound.add_trip(through.len(), outside, env);
         for shard in through {
             let lane = self.lanes.of(shard);
-            (lane.heard, lane.is_silent) = (now, false);
+            (lane.heard, lane.is_silent) = (env.now, false);
         }
-        let is_in_use = 2 * self.lanes.of(self.home).under_way >= self.ramp;
-        self.ramp = if is_in_use { self.ramp + 1 } else { self.least_ramp.max(self.ramp - 1) };
     }
 
     pub fn tick(&mut self, context: &mut Context) {
         self.turned_away.tick(context.now);
-        for (shard, waiter) in self.waitlist.take_expired(context.now) {
+        self.bound.tick(context.now);
+        self.last_refusal.take_if(|last| context.now - *last >= lane::RECOVERS_IN);
+        for (shard, waiter) in self.waitlist.tick(context.now) {
             self.refuse(shard, waiter, context);
         }
         self.lanes.of(self.home).open_if_unused(context.now);
@@ -197,10 +195,7 @@ impl Admission {
 
     fn is_full(&mut self, shard: ShardId, now: Micros) -> bool {
         let lane = self.lanes.of(shard);
-        if knob!("TW_CAP", 0.0) > 0.0 {
-            return shard == self.home && lane.under_way as f32 >= knob!("TW_CAP", 0.0);
-        }
-        lane.is_full(now) || (shard == self.home && lane.under_way >= self.ramp)
+        lane.is_full(now) || (shard == self.home && lane.under_way >= self.bound.size())
     }
 
     fn first_full(&mut self, route: &[ShardId], now: Micros) -> Option<ShardId> {
@@ -208,7 +203,7 @@ impl Admission {
     }
 
     fn refuse(&mut self, shard: ShardId, waiter: Waiter, context: &mut Context) {
-        self.lanes.of(shard).refuses_until = context.now + REFUSES_FOR;
+        self.last_refusal = Some(context.now);
         let why = if shard == self.home { Unavailable::Saturated } else { Unavailable::SlowShard };
         context.respond(waiter.client, Response::Unavailable(why));
     }

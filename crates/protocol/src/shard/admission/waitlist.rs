@@ -1,7 +1,7 @@
 //! Requests that wait for a place. Nothing of them is logged, so they cost the other shards nothing.
 //!
-//! The newest goes first. After a burst all get in either way. In an overload, those who get in have hardly waited, and
-//! those who have waited are the ones refused.
+//! While the list shrinks, all will get in, so the oldest goes first. While it grows, the newest does: then those who
+//! get in have hardly waited, and those who have waited are the ones refused. It is Maurer's adaptive LIFO (2015).
 
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
@@ -16,6 +16,8 @@ use crate::{
 
 /// Enough for a backlog that takes about a second to work off, and less than a client is likely to wait.
 const PATIENCE: Micros = 1_500 * MILLISECOND;
+/// A client that has been trying for this much longer than another goes ahead of it.
+const SENIOR_AFTER: Micros = 3 * SECOND;
 
 pub struct Waiter {
     pub client: ClientId,
@@ -26,7 +28,7 @@ pub struct Waiter {
     pub since: Micros,
 }
 
-/// The whole seconds for which its client has been trying, and its number. The highest goes first.
+/// Its client's seniority, and its own number. The highest goes first.
 pub type Rank = (u64, u64);
 
 #[derive(Default)]
@@ -36,6 +38,8 @@ pub struct Waitlist {
     clients: FxHashSet<ClientId>,
     bytes: usize,
     added: u64,
+    /// Its mean over the last few ticks. A list that is longer than that is growing.
+    recent_length: f32,
 }
 
 fn all_for(shard: ShardId) -> RangeInclusive<(ShardId, Rank)> {
@@ -45,7 +49,7 @@ fn all_for(shard: ShardId) -> RangeInclusive<(ShardId, Rank)> {
 impl Waitlist {
     pub fn add(&mut self, shard: ShardId, has_tried_for: Micros, waiter: Waiter) {
         self.added += 1;
-        self.put_back(shard, (has_tried_for / SECOND, self.added), waiter);
+        self.put_back(shard, (has_tried_for / SENIOR_AFTER, self.added), waiter);
     }
 
     pub fn put_back(&mut self, shard: ShardId, rank: Rank, waiter: Waiter) {
@@ -58,31 +62,33 @@ impl Waitlist {
         self.clients.contains(&client)
     }
 
-    pub fn is_overfull(&self) -> bool {
-        self.waiters.len() > MOST_WAITING || self.bytes > MOST_BYTES
-    }
-
-    pub fn any_for(&self, shard: ShardId) -> bool {
-        self.waiters.range(all_for(shard)).next().is_some()
-    }
-
     /// The next shard that someone waits for.
     pub fn next_shard(&self, after: Option<ShardId>) -> Option<ShardId> {
         let from = after.map_or((ShardId(0), (0, 0)), |shard| *all_for(shard).end());
         self.waiters.range(from..).next().map(|(&(shard, _), _)| shard)
     }
 
-    pub fn take_first(&mut self, shard: ShardId) -> (Rank, Waiter) {
-        let (&key, _) = self.waiters.range(all_for(shard)).next_back().expect("someone waits for it");
+    pub fn take_first(&mut self, shard: ShardId, is_refusing: bool) -> (Rank, Waiter) {
+        let (&newest, _) = self.waiters.range(all_for(shard)).next_back().expect("someone waits for it");
+        let (_, (seniority, _)) = newest;
+        let (&oldest, _) = self.waiters.range((shard, (seniority, 0))..).next().expect("there is the newest");
+        let key = if is_refusing || self.waiters.len() as f32 > self.recent_length { newest } else { oldest };
         (key.1, self.take(key))
     }
 
-    pub fn take_last(&mut self, shard: ShardId) -> Waiter {
-        let (&key, _) = self.waiters.range(all_for(shard)).next().expect("someone waits for it");
-        self.take(key)
+    /// The last in line, if more than so many wait for this shard or the whole list is too long.
+    pub fn take_last_beyond(&mut self, most: usize, shard: ShardId) -> Option<Waiter> {
+        let mut line = self.waiters.range(all_for(shard));
+        let is_overfull = self.waiters.len() > MOST_WAITING || self.bytes > MOST_BYTES;
+        let last @ (_, (seniority, _)) = *line.clone().next()?.0;
+        // However short the line must be, there is room for one who has been trying for long.
+        let most = most.max(usize::from(seniority > 0));
+        (is_overfull || (self.waiters.len() > most && line.nth(most).is_some())).then(|| self.take(last))
     }
 
-    pub fn take_expired(&mut self, now: Micros) -> Vec<(ShardId, Waiter)> {
+    /// Gives those who have waited too long.
+    pub fn tick(&mut self, now: Micros) -> Vec<(ShardId, Waiter)> {
+        self.recent_length += (self.waiters.len() as f32 - self.recent_length) / 4.0;
         let expired = self.waiters.iter().filter(|(_, waiter)| now - waiter.since >= PATIENCE);
         let keys: Vec<_> = expired.map(|(&key, _)| key).collect();
         keys.into_iter().map(|key| (key.0, self.take(key))).collect()

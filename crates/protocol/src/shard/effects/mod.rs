@@ -289,6 +289,7 @@ impl Effects {
         let asker = std::mem::take(&mut chain.trail.tag);
         let outside = called.map_or(0, |called| context.now - called);
         self.longest = self.longest.max(outside);
+        chain.trail.outside = chain.trail.outside.saturating_add(outside as u32);
         chain.trail.previous = executor.shard();
         chain.trail.listener = listener(&chain.ahead[..chain.ahead.len() - 1], chain.trail.run.home, context);
         executor.log_step(&mut chain, &outcome, made, context);

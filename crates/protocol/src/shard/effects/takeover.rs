@@ -75,8 +75,9 @@ impl Effects {
     }
 
     fn act_on(&mut self, inquiry: Inquiry, finding: Finding, executor: &mut Executor, context: &mut Context) {
-        let Inquiry { mut chain, digest, intent, .. } = inquiry;
+        let Inquiry { mut chain, digest, since, intent, .. } = inquiry;
         let step = chain.step();
+        chain.trail.outside = chain.trail.outside.saturating_add((context.now - since) as u32);
         match finding {
             // A new intent may be large, so the step comes again when there is room. Its witness may be gone by then.
             Finding::NeverCalled if executor.is_entry_full() => {

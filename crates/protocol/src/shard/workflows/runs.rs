@@ -42,7 +42,7 @@ impl Workflows {
         let origin = Origin { run: id, attempt: 0, previous, listener: self.shard };
         self.advance(origin, Some(Write::Start(Box::new(start))), executor, context);
         let run = self.live.get_mut(&id).expect("it has just begun");
-        run.place = run.is_busy(context).then(|| self.admission.enter(run.progress.route(context)));
+        run.place = run.is_busy(context).then(|| self.admission.enter(run.progress.route(context))).flatten();
         id
     }
 
@@ -79,7 +79,8 @@ impl Workflows {
             let hops = &sent.command.hops;
             let visited = &hops[..hops.len().min(result.succeeded as usize + 1)];
             run.place.iter_mut().for_each(|place| place.has_turned_back |= result.outcome.is_err());
-            self.admission.chain_returned(visited.iter().map(|&hop| context.routed(hop).shard), context.now);
+            let through = visited.iter().map(|&hop| context.routed(hop).shard);
+            self.admission.chain_returned(through, trail.outside.into(), context);
             self.resending.chain_returned(&sent, trail.sent_at, context.now);
         }
         let origin = Origin { attempt: trail.attempt, listener: self.shard, ..origin(&trail) };

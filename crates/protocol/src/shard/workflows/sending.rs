@@ -89,6 +89,7 @@ impl Workflows {
                 attempt,
                 discarded: 0,
                 sent_at: context.now as u32,
+                outside: 0,
             };
             let (first, input, resends) = (ahead[ahead.len() - 1].shard, sent.command.input.clone(), sent.resends);
             let due = sent.due;

@@ -98,6 +98,19 @@ impl Scrape {
         self.nodes.iter().filter_map(|(labels, counters)| Some((labels, counters.as_ref()?)))
     }
 
+    fn encode_refusals(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let help = "Requests that were given a retryable error";
+        let mut metric = encoder.encode_descriptor("refused_requests", help, None, MetricType::Counter)?;
+        for (labels, counters) in self.answering() {
+            for (why, refused) in &counters.refused {
+                let reason = serde_json::to_value(why).ok().and_then(|name| name.as_str().map(String::from));
+                let labels = [&labels[..], &[("reason", reason.expect("a reason is only a name"))]].concat();
+                metric.encode_family(&labels)?.encode_counter::<NoLabelSet, _, u64>(&refused.total, None)?;
+            }
+        }
+        Ok(())
+    }
+
     fn encode_answers(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
         let ingresses = || self.answering().filter_map(|(labels, it)| Some((labels, it.answers.as_ref()?)));
         let help = "Answers to the application's requests";
@@ -145,6 +158,7 @@ impl Collector for Scrape {
             let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
             self.shards.iter().try_for_each(|(labels, it)| metric.encode_family(labels)?.encode_gauge(&read(it)))?;
         }
+        self.encode_refusals(&mut encoder)?;
         self.encode_answers(&mut encoder)
     }
 }

@@ -37,6 +37,11 @@ never quiet. It also had a cost that we missed: with the leader's own disk stall
 the leader learnt to hurry both (`shared-faults.md`). And two staged stories had assumed that all three replicas save an entry at
 the same moment (`test-changes.md`).
 
+The first commit of such a stall still paid for two waits of 3 ms, since each was counted from when its message was queued. They now count from
+the link's last write, as a flush's already did, so they fall into step. A link is still written for their sake at most once in 3 ms. Over 60 moments for the
+stall, in the simulator, that commit was a median of 5.5 ms late and is now 2.7. In three of them it is still over 3 ms, probably because a ping
+broke the step. We have not measured the writes again.
+
 ## Followers apply on another thread
 
 | option | |

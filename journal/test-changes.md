@@ -494,3 +494,15 @@ No verdict yet. The simulator let messages that were waiting for another write l
 Once probes had shifted its dice, `a_leader_that_is_killed_closes_only_what_a_follower_had_acknowledged_and_one_that_comes_back_closes_nothing` closed 8 calls
 where it allows 2: such an append came after the link had closed, so a follower took the dead leader back, and acknowledged a flush's worth.
 Those messages now die with the process. The story and its limit are unchanged, and stragglers still bring messages from the dead in random runs.
+
+## Two stories of shared nodes, and the classes of messages
+
+No verdict yet.
+
+| change | why |
+|---|---|
+| The story of a stalled disk is back as first written | `13a1514` let its first write be 9 ms late where 3 were allowed, and this page omitted that. **It was eased, and the system was at fault:** see [the mend](replication-cost.md#one-follower-at-once-and-the-other-when-convenient). |
+| The story of a damaged table ends both in an effect and in a plain step | `233b4ad` swapped the first for the second, so as to notice a result made of the failed read, and was not recorded either. The system passes both. |
+| The test of a peer that reads nothing bounds the outbox, and not the link's unsent bytes | The backlog has moved there, and the link holds one write. The bound is the same. |
+| A full mailbox lets the answer to an outside call pass its requests | It had to come last. That it is taken is demanded as before. |
+| A simulated thread keeps 2,000 messages of work and 2,000 others, and a link 32 MiB of each class | As the real ones have a bound for each. There was one for all. |

@@ -24,7 +24,8 @@ pub use crate::{
 pub const MAX_MESSAGE_BYTES: usize = 96 << 20;
 /// While this much of one [`Class`](crate::Class) waits to go to one peer, a link drops any more of it.
 pub const BACKLOG_BYTES: usize = 32 << 20;
-/// For how long a message that [may wait](Message::may_wait) does so.
+/// A message that [may wait](Message::may_wait) does so until this long after its link's last write, and a flush likewise.
+/// Counted from then, the waits of an entry, its flush and its answer fall into step, and don't add up.
 pub const LONGEST_WAIT: Micros = 3_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

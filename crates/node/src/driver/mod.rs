@@ -270,10 +270,10 @@ impl<'host> Driver<'host> {
             Output::Send { to, message } => {
                 counters.tag_bytes_sent += message.tag().map_or(0, codec::size) as u64;
                 let (to, message) = self.detours.steer(to, message, &handle.shape().layout, now);
-                let deadline = if message.may_wait() { now + LONGEST_WAIT } else { 0 };
+                let lull = if message.may_wait() { LONGEST_WAIT } else { 0 };
                 match self.delayed.is_in_use() {
                     true => self.delayed.hold(now, to, message),
-                    false => self.links.send_by(deadline, message.class(), to, &Frame::Message(message), counters),
+                    false => self.links.send_by(lull, message.class(), to, &Frame::Message(message), counters),
                 }
             }
             Output::Flush { number, bytes } => {

@@ -132,8 +132,8 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
         self.send_by(0, Class::Urgent, to, value, counters);
     }
 
-    /// Queues a value until something else is written to this peer, or else until `deadline`.
-    pub fn send_by(&mut self, deadline: Micros, class: Class, to: NodeId, value: &T, counters: &mut Counters) {
+    /// Queues a value until something else is written to this peer, or else until `lull` after the last write.
+    pub fn send_by(&mut self, lull: Micros, class: Class, to: NodeId, value: &T, counters: &mut Counters) {
         let Some(peer) = self.peers.get_mut(usize::from(to.0)) else { return };
         let (was_empty, queued) = (peer.outbox.is_empty(), peer.outbox.bytes(class));
         let address = self.identity.address_of(to);
@@ -152,6 +152,7 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
         peer.is_backlogged &= !was_empty;
         counters.messages_sent += 1;
         counters.bytes_sent += (peer.outbox.bytes(class) - queued) as u64;
+        let deadline = peer.last_write + lull;
         peer.write_by = if was_empty { deadline } else { peer.write_by.min(deadline) };
         if was_empty && !self.to_write.contains(&to) {
             self.to_write.push(to);
@@ -189,6 +190,7 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
             }
             return true;
         };
+        peer.last_write = now;
         let link = &mut self.links[id];
         // What a link has been given can no longer be passed, so it is given little at a time.
         while !link.is_full() && !peer.outbox.is_empty() {

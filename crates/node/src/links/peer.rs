@@ -14,6 +14,7 @@ const CROSSING: Micros = SECOND;
 #[derive(Default)]
 pub struct Peer {
     pub outbox: Outbox,
+    pub last_write: Micros,
     pub write_by: Micros,
     /// Messages have been dropped since its backlog was last empty, and the log has said so.
     pub is_backlogged: bool,

@@ -42,6 +42,7 @@ pub(super) struct Wire {
     held: Vec<Packet>,
     /// Those that wait for another to be sent.
     waiting: Vec<Packet>,
+    last_departure: Micros,
     last_arrival: Micros,
     /// By class.
     queues: [Queue; 3],
@@ -140,11 +141,13 @@ impl Cluster {
         if !message.may_wait() {
             self.depart(from, to);
         } else if wire.waiting.len() == 1 {
-            self.agenda.add(self.now + LONGEST_WAIT, Due::Departure(from, to));
+            let due = wire.last_departure + LONGEST_WAIT;
+            self.agenda.add(due.max(self.now), Due::Departure(from, to));
         }
     }
 
     pub(super) fn depart(&mut self, from: NodeId, to: NodeId) {
+        self.wire(from, to).last_departure = self.now;
         for packet in std::mem::take(&mut self.wire(from, to).waiting) {
             let (class, unsent) = (packet.class, &mut self.queue(from, to, packet.class).unsent);
             unsent.push_back(packet);

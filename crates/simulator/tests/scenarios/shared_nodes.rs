@@ -1,6 +1,6 @@
 //! Replicas that share a process, a log and a disk, and must not share more of their troubles than that.
 
-use tidewater_protocol::{Event, MILLISECOND, Message, NodeId, SECOND, Settings, ShardId, message::LONGEST_WAIT};
+use tidewater_protocol::{Event, MILLISECOND, Message, NodeId, SECOND, Settings, ShardId};
 use tidewater_simulator::generated::Operation::*;
 
 use crate::stage::*;
@@ -50,13 +50,14 @@ fn an_idle_shard_does_not_pin_the_log_and_keeps_its_place_in_it() {
 
 #[test]
 fn a_damaged_table_costs_one_replica_its_state_and_no_other_its_vote() {
-    for threads in [1, 4] {
+    let sequels = |threads| [effect(BETA), step(BETA, [Put(1)])].map(|sequel| (threads, sequel));
+    for (threads, sequel) in [1, 4].into_iter().flat_map(sequels) {
         let mut stage = Stage::on_shared_nodes(3, threads, Settings::default());
         stage.save_rows_of(ALPHA);
         let (victim, before) = (stage.leader_of(ALPHA), stage.history().len());
 
         stage.damage_table(victim, ALPHA);
-        let reader = stage.start("reader", [step(ALPHA, [Get(1)]), step(BETA, [Put(1)])]);
+        let reader = stage.start("reader", [step(ALPHA, [Get(1)]), sequel]);
         assert!(stage.await_end(reader).0.is_ok());
         stage.run_for(2 * SECOND);
 
@@ -89,9 +90,7 @@ fn a_leader_whose_own_disk_stalls_goes_on_with_its_followers() {
     let mut stage = Stage::on_shared_nodes(3, 2, Settings::default());
     let (leader, usual) = (stage.leader_of(ALPHA), stage.write_on(ALPHA));
 
-    // The first commit shows that the follower that is usually in no hurry is needed.
     stage.hold_flushes(leader);
-    assert!(stage.write_on(ALPHA) < usual + 3 * LONGEST_WAIT);
     for _ in 0..100 {
         assert!(stage.write_on(ALPHA) < usual + 3 * MILLISECOND);
     }
@@ -99,7 +98,7 @@ fn a_leader_whose_own_disk_stalls_goes_on_with_its_followers() {
     // What the followers alone saved outlives it.
     stage.crash(leader);
     stage.heal_and_check_every_promise();
-    assert_eq!(stage.steps_on(ALPHA).len(), 102);
+    assert_eq!(stage.steps_on(ALPHA).len(), 101);
 }
 
 #[test]

@@ -118,6 +118,11 @@ fn a_frame_that_may_wait_leaves_with_the_next_write_or_else_at_its_deadline() {
     mention(&mut ends[1], "one more thing");
     ends[1].now = 3 * MILLISECOND;
     run_until(&mut ends, |[ann, _]| ann.heard.last() == Some(&from(BOB, "one more thing")));
+
+    ends[1].now = 6 * MILLISECOND;
+    let [_, bob] = &mut ends;
+    bob.links.send_by(3 * MILLISECOND, Class::Urgent, ANN, &"after a lull".into(), &mut bob.counters);
+    run_until(&mut ends, |[ann, _]| ann.heard.last() == Some(&from(BOB, "after a lull")));
 }
 
 #[test]

@@ -15,6 +15,24 @@ The follower never caught up, and the next fault stopped the shard. The simulato
 The two limits of a link now belong to the protocol crate. A real link logs an error for a message that is too large, and a
 warning when its backlog starts to drop messages. The simulator drops at the same backlog, and fails a run on a message that is too large.
 
+## Many snapshots at once
+
+**Problem.** On ten real machines at 20,000 checkouts a second, a lost node's 120 replicas were rebuilt from its two fellows, up to sixteen at a time,
+each with a chunk of 512 KiB under way. It took 7 s. A fellow and a receiver called each other silent, the p99 went from 50 ms to 2.5 s, and 971 checkouts were refused.
+
+| option | why, or why not |
+|---|---|
+| The coordinator orders one replacement at a time for each source. | It works in rounds of half a second, so 60 shards take 30 s or more however small they are. And it has no say when a node comes back empty. |
+| A limit in bytes a second. | A setting, and wrong on the next network. |
+| A source serves one transfer at a time. | It needs a queue across threads, and a slow receiver holds up the rest. |
+| **A node's transfers share one chunk's worth.** | Chosen (`transfers.rs`). With eight, each chunk is an eighth. A node sends 512 KiB for each round trip, so less when its link is busy. |
+
+The simulator could not show it, since its narrow links had a queue for each peer and class. `NarrowUplink` has one for all. At 200 Mbit/s, with 25 replicas
+of 1.5 MB to rebuild, a customer waited up to 279 ms and live nodes were suspected six times. Now the longest wait is 66 ms, none is suspected, and the copying takes under 2 s.
+A node that comes back empty failed the same story, and now has a longest wait of 68 ms.
+
+The price is a slower rebuild on a wide, distant network: at a round trip of 10 ms a source sends at most 50 MB a second. The entries that follow a snapshot are still paced by the shard.
+
 ## `caught_up`
 
 **Problem.** It said only that every replica was trusted. A follower that was paused keeps its trust however far behind it

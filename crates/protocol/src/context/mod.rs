@@ -25,6 +25,7 @@ pub use self::{environment::Environment, store::StoreReader};
 use crate::{
     Event, Message, Micros, NodeId, Output, Point, Response, SECOND, ShardId, Slot, Trace,
     message::{ClientId, Hop, LeaderMessage, Notice},
+    replication::Transfers,
     speculation::{Fate, Fates, Tag},
     state_machine::{ApplyContext, HeardWatermarks},
     tallies::Tallies,
@@ -36,6 +37,7 @@ pub struct Context {
     pub tallies: Tallies,
     /// The plain low watermarks that chains have brought to any leader on this thread.
     pub watermarks: HeardWatermarks,
+    pub transfers: Transfers,
     pub random: fastrand::Rng,
     pub store: StoreReader,
     outbox: Outbox,

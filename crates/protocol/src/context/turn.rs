@@ -6,18 +6,19 @@ use rustc_hash::FxHashSet;
 
 use super::{Context, Environment, Outbox, StoreReader};
 use crate::{
-    Boot, Layout, Message, Micros, NodeId, Output, Store, ThreadId, WallTime, health::Health, speculation::Fates,
-    tallies::Tallies,
+    Boot, Layout, Message, Micros, NodeId, Output, Store, ThreadId, WallTime, health::Health, replication::Transfers,
+    speculation::Fates, tallies::Tallies,
 };
 
 impl Context {
-    pub fn new(now: Micros, boot: Boot, thread: ThreadId, store: Box<dyn Store>) -> Context {
+    pub fn new(now: Micros, boot: Boot, thread: ThreadId, transfers: Transfers, store: Box<dyn Store>) -> Context {
         let (seed, layout) = (boot.seed, boot.layout.clone());
         let mut context = Context {
             env: Environment::new(now, boot, thread),
             fates: Fates::default(),
             tallies: Tallies::default(),
             watermarks: Default::default(),
+            transfers,
             random: fastrand::Rng::with_seed(seed.wrapping_add(thread.0.into())),
             store: StoreReader::new(store),
             outbox: Outbox::default(),

@@ -21,7 +21,7 @@ use crate::{
     Application, Input, Layout, Micros, NodeId, Recovered, Router, Settings, ShardId, StoreError, ThreadId, codec,
     context::shard_of_ticket,
     health::Pulses,
-    replication::{DiskRecord, FlushQueue, LogWriter, RecoveredLog},
+    replication::{DiskRecord, FlushQueue, LogWriter, RecoveredLog, Transfers},
 };
 
 /// All that a node is given when it starts, besides what is on its disk.
@@ -42,6 +42,7 @@ pub struct ThreadBoot {
     thread: ThreadId,
     log: LogWriter,
     pulses: Pulses,
+    transfers: Transfers,
     /// Each replica's saved head, and its log.
     found: BTreeMap<ShardId, (Option<Bytes>, RecoveredLog)>,
 }
@@ -75,11 +76,13 @@ impl Node {
         let router = boot.router.clone();
         let flushes = Arc::new(Mutex::new(FlushQueue::new(next_flush, router.threads().len(), &boot.settings)));
         let pulses: Pulses = router.threads().map(|_| Arc::default()).collect();
+        let transfers = Transfers::default();
         let threads = router.threads().map(|thread| ThreadBoot {
             boot: boot.clone(),
             thread,
             log: LogWriter::new(flushes.clone(), thread),
             pulses: pulses.clone(),
+            transfers: transfers.clone(),
             found: found.extract_if(.., |&shard, _| router.thread_of(shard) == thread).collect(),
         });
         let threads = threads.collect();

@@ -35,8 +35,8 @@ pub struct ShardThread {
 impl ShardThread {
     /// Fails if the disk's contents cannot be understood.
     pub fn start(now: Micros, part: ThreadBoot, store: Box<dyn Store>) -> Result<ShardThread, StoreError> {
-        let ThreadBoot { boot, thread, log, pulses, found } = part;
-        let mut context = Context::new(now, boot, thread, store);
+        let ThreadBoot { boot, thread, log, pulses, transfers, found } = part;
+        let mut context = Context::new(now, boot, thread, transfers, store);
         let mut replicas = Replicas::new(pulses[thread.index()].clone());
         for (shard, (head, recovered)) in found {
             replicas.insert(shard, Replica::new(shard, head, recovered, &mut context)?);

@@ -19,6 +19,12 @@ pub struct Contents {
     end: End,
 }
 
+impl Contents {
+    pub fn is_last(&self) -> bool {
+        self.end == End::OfCheckpoint
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum End {
     BetweenFields,

@@ -36,6 +36,7 @@ mod register;
 mod rejoin;
 mod snapshot;
 mod status;
+mod transfers;
 mod witness;
 
 use bytes::Bytes;
@@ -47,6 +48,7 @@ pub use message::{RaftKind, RaftMessage, ReplicaMessage};
 pub use moves::Order;
 pub use register::Registration;
 pub use status::ReplicaStatus;
+pub use transfers::Transfers;
 
 use self::{
     checkpoint::Checkpoints,

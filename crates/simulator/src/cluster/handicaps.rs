@@ -30,6 +30,8 @@ pub enum Handicap {
     CostlyWork(Micros),
     /// Likewise: each of its links takes this long to send a kilobyte of any one class.
     NarrowLinks(Micros),
+    /// All that it sends joins one queue in the network, which takes this long for a kilobyte. Not even a ping can pass.
+    NarrowUplink(Micros),
 }
 
 impl Cluster {
@@ -50,6 +52,14 @@ impl Cluster {
 
     pub(super) fn time_to_send(&self, node: NodeId, bytes: usize) -> Micros {
         if let Some(Handicap::NarrowLinks(cost)) = self.host(node).handicap { cost * bytes as u64 / 1_000 } else { 0 }
+    }
+
+    /// Queues the bytes, and gives the time at which the last of them is through.
+    pub(super) fn pass_uplink(&mut self, node: NodeId, bytes: usize) -> Micros {
+        let (now, host) = (self.now, self.host_mut(node));
+        let Some(Handicap::NarrowUplink(cost)) = host.handicap else { return now };
+        host.uplink_free_at = host.uplink_free_at.max(now) + cost * bytes as u64 / 1_000;
+        host.uplink_free_at
     }
 
     pub(super) fn link_delay(&mut self, from: NodeId, to: NodeId) -> Micros {

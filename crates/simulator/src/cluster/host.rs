@@ -30,6 +30,7 @@ pub(super) struct Host {
     /// The node crashes the next time that this comes up.
     pub doom: Option<Occasion>,
     pub handicap: Option<Handicap>,
+    pub uplink_free_at: Micros,
     pub process: Option<Process>,
     pub work: Work,
     starts: u64,
@@ -71,6 +72,7 @@ impl Host {
             held_calls: None,
             doom: None,
             handicap: None,
+            uplink_free_at: 0,
             process: None,
             work: Work::default(),
             starts: 0,

@@ -182,7 +182,8 @@ impl Cluster {
 
     fn transmit_first(&mut self, from: NodeId, to: NodeId, class: Class) {
         let packet = self.queue(from, to, class).unsent.pop_front().expect("it was being sent");
-        let mut at = self.now + self.conditions.latency + self.dice.within(0..=self.conditions.jitter);
+        let mut at = self.pass_uplink(from, packet.bytes.len());
+        at += self.conditions.latency + self.dice.within(0..=self.conditions.jitter);
         at += self.link_delay(packet.from, packet.to) + self.flaw_delay(packet.from, packet.to);
         if self.dice.chance(self.conditions.stragglers) {
             at += self.dice.magnitude(MILLISECOND / 4..=LATEST_STRAGGLER);

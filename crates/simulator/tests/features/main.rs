@@ -12,6 +12,7 @@ mod large_state;
 mod limits;
 mod overload;
 mod panics;
+mod rebuilding;
 mod slow_network;
 mod slow_outside;
 mod stage;

@@ -91,6 +91,22 @@ machine cost 8,000 late checkouts in the simulator. This way it costs 5,800, as 
 
 The simulator has the same classes, and two ways to overload a node: `CostlyWork` and `NarrowLinks`. The sweeps use both.
 
+## Lost packets stall one link at a time
+
+On ten real machines, with 5% of one node's outgoing packets lost for 6 s, the p99 stayed near 250 ms for 3 s, and the second time throughout. Each timeout of TCP
+made one follower call the node silent for a moment. An election needs both at the same moment, and a complaint of silence, or a probation, asked for no handover.
+The first time the two coincided after 2.5 s. The second time they did after a second, but the node won 13 of its 40 shards straight back, and then kept them to the end.
+We take it that its log was the longest: its late entries reach a follower during the election, and a rival with a worse log makes it stand at once.
+
+| option | why, or why not |
+|---|---|
+| A node on probation does not stand. | It may have the only log that can win, and this would not shorten the first 2.5 s. |
+| Any probation counts as a complaint. | On a network that is bad everywhere, all three are on probation, and leadership would go round and round. |
+| **A probation counts if the accuser's other peers have been well since.** | Chosen. Two of three cannot both be singled out by the third, and the move is a handover, which loses nothing. |
+
+At first we asked only that the others be well now. Then of three that had all been unwell, the one whose probation ended last lost its shards.
+This has not been run on real machines. Nor is the flapping of detours mended: a relay is no better when the loss is at the sender, but it wins a race whenever the direct connection is the one that is stalled.
+
 ## Figures
 
 In the simulator, where processors are never busy. Late is over 15 ms to the gateway, scaled to 30,000 a second on six machines.

@@ -80,9 +80,12 @@ impl Detector {
         let verdicts: Vec<_> = self.peers.iter().map(|(&node, peer)| self.judge(node, peer, now)).collect();
         let reachable = verdicts.iter().filter(|verdict| !verdict.is_some_and(Ailment::is_unreachable)).count();
 
+        self.peers.values_mut().zip(verdicts).for_each(|(peer, verdict)| peer.diagnose(verdict, reachable > 0, now));
+        let unwell = self.peers.values().filter(|peer| peer.ailment.is_some()).count();
+
         let (mut pings, idle_interval) = (vec![], self.idle_interval());
-        for ((&node, peer), verdict) in self.peers.iter_mut().zip(verdicts) {
-            peer.diagnose(verdict, reachable > 0, now);
+        for (&node, peer) in &mut self.peers {
+            peer.single_out_among(unwell);
             let is_urgent = (self.is_busy || peer.is_awaited()) && !peer.is_unreachable();
             if is_urgent || now >= peer.next_ping {
                 peer.next_ping = now + idle_interval;
@@ -96,7 +99,7 @@ impl Detector {
 
     pub fn take_ping(&mut self, from: NodeId, ping: Ping, now: Micros) {
         if let Some(peer) = self.peers.get_mut(&from) {
-            (peer.pinged_us, peer.complaint) = (Some(now), ping.complaint);
+            (peer.pinged_us, peer.complaint, peer.singles_us_out) = (Some(now), ping.complaint, ping.singles_out);
             // It may be back, and be elected before the next slow ping would show that.
             if peer.ailment == Some(Ailment::Silent) {
                 (peer.next_ping, self.next_round) = (now, self.next_round.min(now));
@@ -126,10 +129,8 @@ impl Detector {
 
     pub fn health(&self) -> Health {
         let known = self.peers.iter().filter(|(_, peer)| peer.answered.is_some() || peer.ailment.is_some());
-        let health = |peer: &Peer| PeerHealth {
-            ailment: peer.ailment,
-            complaint: peer.complaint.filter(|_| !peer.is_unreachable()),
-        };
+        let health =
+            |peer: &Peer| PeerHealth { ailment: peer.ailment, complains: peer.complains() && !peer.is_unreachable() };
         Health(known.map(|(&node, peer)| (node, health(peer))).collect())
     }
 

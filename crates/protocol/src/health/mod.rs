@@ -80,6 +80,8 @@ pub struct Ping {
     pub sent: Micros,
     /// What the sender finds wrong with the receiver.
     pub complaint: Option<Ailment>,
+    /// The receiver is on probation, and all the sender's other peers are well.
+    pub singles_out: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -22,6 +22,7 @@ pub struct Peer {
     pub ailment: Option<Ailment>,
     /// What it finds wrong with this node.
     pub complaint: Option<Ailment>,
+    pub singles_us_out: bool,
     /// When its last ping came, and the last answer to one of ours.
     pub pinged_us: Option<Micros>,
     pub answered: Option<Micros>,
@@ -42,6 +43,8 @@ pub struct Peer {
     pub flush: Micros,
     pub is_stopping: bool,
     is_behind: bool,
+    /// Every other peer has been well since this one was last found unwell.
+    is_singled_out: bool,
     relapses: u32,
     probation_ends: Option<Micros>,
 }
@@ -55,14 +58,30 @@ impl Peer {
         self.ailment.is_some_and(Ailment::is_unreachable)
     }
 
+    /// Whether it finds this node too unwell to lead.
+    ///
+    /// Lost packets stall one link at a time, so a probation counts too. Only if it is this node's alone, though, or on
+    /// a bad network leadership would go round and round.
+    pub fn complains(&self) -> bool {
+        let is_lasting = |it| matches!(it, Ailment::Unanswering | Ailment::SlowAnswers | Ailment::SlowDisk);
+        self.complaint.is_some_and(is_lasting) || self.singles_us_out
+    }
+
     /// Whether a ping of its own has come since `earliest`, and well into the wait for its answer.
     pub fn still_sends(&self, earliest: Micros, into_the_wait: Micros) -> bool {
         self.pinged_us.zip(self.asked).is_some_and(|(pinged, asked)| pinged >= earliest.max(asked + into_the_wait))
     }
 
+    /// `unwell` counts the peers that have an ailment, this one included.
+    pub fn single_out_among(&mut self, unwell: usize) {
+        let is_accused = self.ailment.is_some_and(|it| it != Ailment::Recovering || self.is_singled_out);
+        self.is_singled_out = is_accused && unwell == 1;
+    }
+
     pub fn ping(&mut self, boot: u64, now: Micros) -> Ping {
         self.asked.get_or_insert(now);
-        Ping { boot, sent: now, complaint: self.ailment.filter(|_| self.is_on_probation(now)) }
+        let complaint = self.ailment.filter(|_| self.is_on_probation(now));
+        Ping { boot, sent: now, complaint, singles_out: complaint.is_some() && self.is_singled_out }
     }
 
     /// Gives the wait, if this answer ends one. Those that were held up together count once, so that a single pause

@@ -12,8 +12,7 @@ pub struct Health(pub(super) BTreeMap<NodeId, PeerHealth>);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PeerHealth {
     pub ailment: Option<Ailment>,
-    /// What it finds wrong with this node.
-    pub complaint: Option<Ailment>,
+    pub complains: bool,
 }
 
 impl Health {
@@ -40,10 +39,7 @@ impl Health {
     }
 
     /// Whether the node finds this one too unwell to lead.
-    ///
-    /// A complaint of silence is out of date by the time that it is read, and a recovering node may keep what it has.
     pub fn complains(&self, node: NodeId) -> bool {
-        let complaint = self.0.get(&node).and_then(|peer| peer.complaint);
-        matches!(complaint, Some(Ailment::Unanswering | Ailment::SlowAnswers | Ailment::SlowDisk))
+        self.0.get(&node).is_some_and(|peer| peer.complains)
     }
 }

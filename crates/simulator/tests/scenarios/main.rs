@@ -14,6 +14,7 @@ mod end_of_stock;
 mod endings;
 mod fates;
 mod live_callers;
+mod lossy_node;
 mod overriding;
 mod quiet_shards;
 mod recovery_elections;

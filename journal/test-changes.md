@@ -490,14 +490,15 @@ A `Flaw` is the new kind that can be gone round, and is one more of the random f
 
 ## A dead process writes nothing
 
-No verdict yet. The simulator let messages that were waiting for another write leave up to 3 ms after their process had died, which no real one does.
+The simulator let messages that were waiting for another write leave up to 3 ms after their process had died, which no real one does.
 Once probes had shifted its dice, `a_leader_that_is_killed_closes_only_what_a_follower_had_acknowledged_and_one_that_comes_back_closes_nothing` closed 8 calls
 where it allows 2: such an append came after the link had closed, so a follower took the dead leader back, and acknowledged a flush's worth.
 Those messages now die with the process. The story and its limit are unchanged, and stragglers still bring messages from the dead in random runs.
 
-## Two stories of shared nodes, and the classes of messages
+**A second reader: the harness was wrong, and the change is sound.** A real driver holds those messages in its own memory, so they die with it. Only they are dropped:
+whatever had left still arrives. The limit of 2 does rest on no append arriving after its link has closed, which is true of one connection, and need not be of a relay.
 
-No verdict yet.
+## Two stories of shared nodes, and the classes of messages
 
 | change | why |
 |---|---|
@@ -506,3 +507,42 @@ No verdict yet.
 | The test of a peer that reads nothing bounds the outbox, and not the link's unsent bytes | The backlog has moved there, and the link holds one write. The bound is the same. |
 | A full mailbox lets the answer to an outside call pass its requests | It had to come last. That it is taken is demanded as before. |
 | A simulated thread keeps 2,000 messages of work and 2,000 others, and a link 32 MiB of each class | As the real ones have a bound for each. There was one for all. |
+
+A second reader compared `shared_nodes.rs` with its form before `13a1514`, and read the other tests.
+
+| change | verdict |
+|---|---|
+| The stalled disk | **As first written,** line for line. The simulated link now counts its 3 ms from the last write, so the story is only as true as that likeness to the real driver. |
+| The damaged table | **Stricter** than either earlier form, since it plays both. |
+| The peer that reads nothing | **A little looser,** as judged above: nothing bounds the link's own buffer but the demand that messages are dropped. |
+| The full mailbox | **As strict.** The request is still refused and the answer still taken, in an order that is still exact. |
+| A bound for each class | **Easier by the room, and rightly.** The simulator must drop what a real node drops. Each bound can still be reached. |
+
+## Admission
+
+The changes of `1e5f20c`, with the verdicts of a second reader, who ran the stories.
+
+| change | verdict |
+|---|---|
+| The story of a shard that keeps being late, and always catches up within 350 ms, demands no refusal where it demanded one | **The old demand is now forbidden,** since such a shard has room. The staging is kept, and every workflow that it returns must end. |
+| A new story, of a shard that is sent five times what it can do, makes the old demands | **As strict on who is refused, looser on how soon.** The others all end, and so does the next for that shard. It counts refusals over 7 s, as the old one waited for 7 s, but does not say when they begin. |
+| The burst behind a paused leader demands no refusal | **Likewise.** All 4,097 must end. |
+| Seniority has a new story, in which it takes 3 s of trying where 20 ms did | **A weaker promise, tested in the harder order:** the newest now goes first, so the patient client comes before the newcomer. It is shown for a slow shard's line, and no longer for the home's own, though the code is the same. |
+| That story's pause went from 1 s to 3 s and to 4 s, after it had failed | **The test was wrong, but the cure had a second of slack; tightened.** 1 s is below the rule, and 3 s is its very edge. It is now 3 s and 2 ms, and passes. |
+| `Overloaded` became `Full`, `SlowShard` or `SilentShard` | **As strict.** The helper that accepts two reasons is used only to demand a refusal, never to rule one out. |
+| The jittery host's first form is no longer ignored; `slow_network.rs` is added | **Stricter.** It is as `f07de74` restored it, with 12 ms and 85%. The form before any commit is known only from this page. |
+| The other jittery story still asked for 25% at 20 ms | **The second form was missing, and is restored.** It asks for 50% again, and gets 98%. |
+
+### What the reader found
+
+By sending the crowd other workflows. `features/mixed_loads.rs` has the first four, and each of the first three failed without its mend.
+
+| | seen in the simulator | now |
+|---|---|---|
+| 900 workflows that poll an outside, and an overload | A window learns only from runs that leave it, and these filled it. Nothing more was admitted, even 7 s after the overload. | A run leaves the lanes after a second, and keeps its place in the bound. |
+| Workflows that first sleep for 10 ms, at twice the capacity | They took no place, so nobody was refused, and 9 s after the overload nobody was answered in time. | A run takes a place when it wakes. The usual wait is back after 6 s, but in the overload the p99 is still over 2 s. |
+| A burst, while another shard is overloaded | That shard's refusals shortened the home's line: 282 refused. | Each lane remembers its own last refusal. |
+| From 500 to 9,000 a second, with an outside that takes up to 3 s | 1,005 refused with room, since the bound allows for a call only once it has been answered. | **A known failure,** ignored. |
+| One home at 8,000 a second from cold, with a flush of 200 ms | Workflows with no step, which add nothing to the bound, had 5% refused. Chains of five calls had thousands refused each second; raised by steps to 4,000 a second, none. | Not mended. |
+| 200 chains lost, while 6,000 others wait for an outside that does not answer | Copies of the others use up the budget. After 12 s, 28 of the 200 were still waiting. | Not mended. |
+| The whole cluster restarts at 75% of its capacity | It recovers by itself. But goodput halves for 3 s when the homes go back to their own machines in the middle of the backlog. | Not mended. |

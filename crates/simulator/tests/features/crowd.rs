@@ -13,8 +13,8 @@ const RETRY_AFTER: Micros = SECOND;
 const ATTEMPTS: u8 = 3;
 
 static BUY: Workflow<String, ()> = Workflow::new("home", "buy");
-static HOLD: Handler<(), ()> = Handler::new("stock", "hold", |_, ()| Ok(()));
-static PAY: Effect<(), (), ()> = Effect::new("till", "pay", |_, (), ()| Ok(()));
+pub static HOLD: Handler<(), ()> = Handler::new("stock", "hold", |_, ()| Ok(()));
+pub static PAY: Effect<(), (), ()> = Effect::new("till", "pay", |_, (), ()| Ok(()));
 
 async fn buy(flow: Flow, key: String) -> Result<(), Failure> {
     flow.call(&HOLD, &key, &()).then(&PAY, &key).await
@@ -46,6 +46,8 @@ struct Visit {
 
 pub struct Crowd {
     pub cluster: Cluster,
+    /// What its clients ask for.
+    pub workflow: &'static Workflow<String, ()>,
     dice: Dice,
     clients: usize,
     waiting: Vec<(Attempt, NodeId, Ticket)>,
@@ -66,11 +68,16 @@ pub struct Figures {
 impl Crowd {
     /// A cluster with this many homes, at rest.
     pub fn at(homes: usize) -> Crowd {
+        Crowd::with(homes, Application::new())
+    }
+
+    /// Likewise, with more workflows than the one that buys.
+    pub fn with(homes: usize, more: Application) -> Crowd {
         let machines: Vec<String> = (0..6).map(|number| format!("m{number}")).collect();
         let plan =
             |(name, shards): (&str, usize)| ServicePlan { name: name.into(), shards, nodes: shards, beside: None };
         let services = [("home", homes), ("stock", 5), ("till", 3)].map(plan);
-        let application = Application::new().workflow(&BUY, buy).handler(&HOLD).idempotent_effect(&PAY, Bank);
+        let application = more.workflow(&BUY, buy).handler(&HOLD).idempotent_effect(&PAY, Bank);
         let mut cluster = Cluster::start(Blueprint {
             seed: 1,
             layout: Arc::new(Layout::plan(&machines, &services).unwrap()),
@@ -80,7 +87,8 @@ impl Crowd {
             narration: narration(),
         });
         cluster.run_for(7 * SECOND);
-        Crowd { cluster, dice: Dice::new(1), clients: 0, waiting: vec![], refused: VecDeque::new(), visits: vec![] }
+        let (waiting, refused, visits) = Default::default();
+        Crowd { cluster, workflow: &BUY, dice: Dice::new(1), clients: 0, waiting, refused, visits }
     }
 
     pub fn stock(&self) -> Vec<ShardId> {
@@ -128,7 +136,8 @@ impl Crowd {
 
     fn send(&mut self, attempt: Attempt) {
         let (layout, key) = (self.cluster.layout(), attempt.client.to_string());
-        let (request, ingress) = (BUY.start(layout, &key, &key, Until::Ended), self.dice.below(layout.nodes.len()));
+        let (request, ingress) =
+            (self.workflow.start(layout, &key, &key, Until::Ended), self.dice.below(layout.nodes.len()));
         let ingress = NodeId(ingress as u16);
         self.waiting.push((attempt, ingress, self.cluster.submit(ingress, request)));
     }

@@ -138,7 +138,7 @@ fn a_host_that_turns_jittery_in_an_overload_is_not_left_idle() {
     crowd.come(2 * CAPACITY, 5);
     let settled = crowd.come(2 * CAPACITY, 1);
 
-    assert!(crowd.figures(&settled, &crowd.stock()).goodput > CAPACITY / 4);
+    assert!(crowd.figures(&settled, &crowd.stock()).goodput > CAPACITY / 2);
 }
 
 #[test]

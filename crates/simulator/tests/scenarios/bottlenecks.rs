@@ -69,7 +69,7 @@ fn a_full_shard_lets_in_a_client_that_has_been_trying_ahead_of_a_newcomer() {
     overload_alpha(&mut stage, 4 * SECOND);
     let first_try = stage.start("patient", [step(ALPHA, [])]);
     start_many(&mut stage, 20, ALPHA);
-    overload_alpha(&mut stage, 4 * SECOND);
+    overload_alpha(&mut stage, 3 * SECOND + A_MOMENT);
     assert!(is_refused(&stage, first_try));
 
     let second_try = stage.start("patient", [step(ALPHA, [])]);

@@ -13,7 +13,7 @@ const LEAST_SAMPLES: u32 = 4;
 const QUEUE: Micros = 180 * MILLISECOND;
 const RISES: u64 = 3;
 /// How long an overload must have been over. It outlasts the pause before a client's retry.
-pub const RECOVERS_IN: Micros = 2 * SECOND;
+const RECOVERS_IN: Micros = 2 * SECOND;
 
 /// The least is that of a run which went all the way, if any did.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,6 +39,7 @@ pub struct Lane {
     tally: Tally,
     window: Option<Window>,
     last_full: Micros,
+    pub last_refusal: Option<Micros>,
 }
 
 /// How long it lasted, and what its runs took.
@@ -79,10 +80,15 @@ impl Lane {
         is_due
     }
 
-    /// How many may wait for a place, so long after the home last refused anyone. A line is only useful to fill the gaps
-    /// between requests, and in an overload there are hardly any.
-    pub fn longest_line(&self, since_refusal: Option<Micros>) -> usize {
-        let calm = since_refusal.or(self.window.as_ref().map(|_| RECOVERS_IN));
+    /// `None` unless it has refused someone lately.
+    pub fn since_refusal(&self, now: Micros) -> Option<Micros> {
+        self.last_refusal.map(|last| now - last).filter(|&since| since < RECOVERS_IN)
+    }
+
+    /// How many may wait for a place. A line is only useful to fill the gaps between requests, and in an overload there
+    /// are hardly any.
+    pub fn longest_line(&self, now: Micros) -> usize {
+        let calm = self.since_refusal(now).or(self.window.as_ref().map(|_| RECOVERS_IN));
         calm.map_or(usize::MAX, |calm| self.under_way / 4 + (self.rate * calm as f32 / 2.0) as usize)
     }
 

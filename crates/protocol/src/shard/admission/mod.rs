@@ -30,13 +30,17 @@ use crate::{
 
 /// A run that is busy for longer has many steps, and would outweigh all the others.
 const LONGEST_RUN: Micros = 5 * SECOND;
+/// A window learns only from runs that leave it, so those that loop would fill it for good. The bound knows their chains.
+const LONGEST_IN_LANES: Micros = SECOND;
 
 /// The shards that a run's chains pass, in order and each once.
 pub type Route = SmallVec<[ShardId; 10]>;
 
-/// A run's claim on its lanes, from its start until it ends, waits for something else or is overdue.
+/// A run's claim on the bound, from when it starts or wakes until it ends, waits for something else or is overdue.
 pub struct Place {
-    route: Route,
+    since: Micros,
+    /// The other shards in whose lanes it is, for as long as it is in any.
+    route: Option<Route>,
     /// A step has failed, so the run may not have met every queue on its route.
     pub has_turned_back: bool,
 }
@@ -54,8 +58,8 @@ pub struct Admission {
     /// Those of other shards that have a window. Nearly always empty.
     limited: BTreeSet<ShardId>,
     bound: Bound,
+    places: usize,
     waitlist: Waitlist,
-    last_refusal: Option<Micros>,
     turned_away: TurnedAway,
 }
 
@@ -74,7 +78,8 @@ impl Lanes {
 impl Admission {
     pub fn new(home: ShardId, context: &Context) -> Admission {
         let (lanes, limited, waitlist, turned_away) = Default::default();
-        Admission { home, lanes, limited, bound: Bound::new(home, context), waitlist, last_refusal: None, turned_away }
+        let bound = Bound::new(home, context);
+        Admission { home, lanes, limited, bound, places: 0, waitlist, turned_away }
     }
 
     /// Whether a workflow may start beside `live` others. Its `route` is dear to find, and seldom asked for.
@@ -107,7 +112,7 @@ impl Admission {
             return;
         }
         self.waitlist.add(shard, self.turned_away.note(key, context.now), waiter);
-        let most = self.lanes.of(shard).longest_line(self.last_refusal.map(|last| context.now - last));
+        let most = self.lanes.of(shard).longest_line(context.now);
         for _ in 0..2 {
             if let Some(last) = self.waitlist.take_last_beyond(most, shard) {
                 self.refuse(shard, last, context);
@@ -125,7 +130,7 @@ impl Admission {
                 after = Some(shard);
                 continue;
             }
-            let (rank, waiter) = self.waitlist.take_first(shard, self.last_refusal.is_some());
+            let (rank, waiter) = self.waitlist.take_first(shard, self.lanes.of(shard).since_refusal(now).is_some());
             let Some(other) = self.first_full(&waiter.route, now) else { return Some(waiter) };
             self.waitlist.put_back(other, rank, waiter);
         }
@@ -133,22 +138,35 @@ impl Admission {
     }
 
     /// A run that is bound for a silent shard takes no place, since it would only keep others from it.
-    pub fn enter(&mut self, mut route: Route) -> Option<Place> {
+    pub fn enter(&mut self, mut route: Route, now: Micros) -> Option<Place> {
         route.retain(|shard| *shard != self.home);
         route.iter().all(|&shard| !self.lanes.of(shard).is_silent).then(|| {
             route.iter().chain([&self.home]).for_each(|&shard| self.lanes.of(shard).under_way += 1);
-            Place { route, has_turned_back: false }
+            self.places += 1;
+            Place { since: now, route: Some(route), has_turned_back: false }
         })
     }
 
-    /// The run has done what it set out to do, and it `took` so long.
-    pub fn leave(&mut self, place: Place, took: Micros, now: Micros) {
-        self.vacate(&place);
-        let sample = Sample { took: took.min(LONGEST_RUN), has_turned_back: place.has_turned_back };
+    /// The run has done what it set out to do.
+    pub fn leave(&mut self, mut place: Place, now: Micros) {
+        self.places -= 1;
+        self.leave_lanes(&mut place, now);
+    }
+
+    /// The run has more to do.
+    pub fn go_on(&mut self, place: &mut Place, now: Micros) {
+        if now - place.since >= LONGEST_IN_LANES {
+            self.leave_lanes(place, now);
+        }
+    }
+
+    fn leave_lanes(&mut self, place: &mut Place, now: Micros) {
+        let Some(route) = self.vacate(place) else { return };
+        let sample = Sample { took: (now - place.since).min(LONGEST_RUN), has_turned_back: place.has_turned_back };
         self.lanes.of(self.home).add(sample, 0, now);
         // A queue that every run meets is the home's to deal with.
         let common = self.lanes.of(self.home).least;
-        for shard in place.route {
+        for shard in route {
             if self.lanes.of(shard).add(sample, common, now) {
                 self.limited.insert(shard);
             }
@@ -156,9 +174,9 @@ impl Admission {
     }
 
     /// A chain that was sent at `since` is overdue, so its run is waiting for something other than its turn.
-    pub fn give_up_on(&mut self, place: Place, since: Micros) {
-        self.vacate(&place);
-        for shard in place.route {
+    pub fn give_up_on(&mut self, mut place: Place, since: Micros) {
+        self.places -= 1;
+        for shard in self.vacate(&mut place).unwrap_or_default() {
             let lane = self.lanes.of(shard);
             lane.is_silent |= lane.heard <= since;
         }
@@ -181,7 +199,6 @@ impl Admission {
     pub fn tick(&mut self, context: &mut Context) {
         self.turned_away.tick(context.now);
         self.bound.tick(context.now);
-        self.last_refusal.take_if(|last| context.now - *last >= lane::RECOVERS_IN);
         for (shard, waiter) in self.waitlist.tick(context.now) {
             self.refuse(shard, waiter, context);
         }
@@ -189,13 +206,14 @@ impl Admission {
         self.limited.retain(|&shard| !self.lanes.of(shard).open_if_unused(context.now));
     }
 
-    fn vacate(&mut self, place: &Place) {
-        place.route.iter().chain([&self.home]).for_each(|&shard| self.lanes.of(shard).under_way -= 1);
+    fn vacate(&mut self, place: &mut Place) -> Option<Route> {
+        let route = place.route.take()?;
+        route.iter().chain([&self.home]).for_each(|&shard| self.lanes.of(shard).under_way -= 1);
+        Some(route)
     }
 
     fn is_full(&mut self, shard: ShardId, now: Micros) -> bool {
-        let lane = self.lanes.of(shard);
-        lane.is_full(now) || (shard == self.home && lane.under_way >= self.bound.size())
+        self.lanes.of(shard).is_full(now) || (shard == self.home && self.places >= self.bound.size())
     }
 
     fn first_full(&mut self, route: &[ShardId], now: Micros) -> Option<ShardId> {
@@ -203,7 +221,7 @@ impl Admission {
     }
 
     fn refuse(&mut self, shard: ShardId, waiter: Waiter, context: &mut Context) {
-        self.last_refusal = Some(context.now);
+        self.lanes.of(shard).last_refusal = Some(context.now);
         let why = if shard == self.home { Unavailable::Saturated } else { Unavailable::SlowShard };
         context.respond(waiter.client, Response::Unavailable(why));
     }

@@ -55,6 +55,7 @@ impl Workflows {
         self.run(id).progress.witness(&occurrence);
         let origin = self.own_origin(id);
         self.advance(origin, Some(Write::Occurred(Box::new(occurrence))), executor, context);
+        self.take_place(id, context);
     }
 
     /// For an action that no other shard brought about.

@@ -218,7 +218,7 @@ impl Workflows {
         self.by_key.remove(&run.start.key);
         self.backlog.remove(&id);
         self.extra_places -= run.extra_places;
-        run.place.take().into_iter().for_each(|place| self.admission.leave(place, now - run.since, now));
+        run.place.take().into_iter().for_each(|place| self.admission.leave(place, now));
         run.alarm.into_iter().for_each(|time| _ = self.alarms.remove(&(time, id)));
         Some(run)
     }

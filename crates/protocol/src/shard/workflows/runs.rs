@@ -41,9 +41,16 @@ impl Workflows {
         let previous = parent.map_or(self.shard, |parent| parent.trail.previous);
         let origin = Origin { run: id, attempt: 0, previous, listener: self.shard };
         self.advance(origin, Some(Write::Start(Box::new(start))), executor, context);
-        let run = self.live.get_mut(&id).expect("it has just begun");
-        run.place = run.is_busy(context).then(|| self.admission.enter(run.progress.route(context))).flatten();
+        self.take_place(id, context);
         id
+    }
+
+    /// A run that wakes never waits for a place, but it takes one, or work that begins with a wait would have no bound.
+    pub(super) fn take_place(&mut self, id: RunId, context: &Context) {
+        let run = self.live.get_mut(&id).expect("the run is live");
+        if run.place.is_none() && run.is_busy(context) {
+            run.place = self.admission.enter(run.progress.route(context), context.now);
+        }
     }
 
     pub(super) fn begin(&mut self, id: RunId, context: &mut Context) {
@@ -137,7 +144,9 @@ impl Workflows {
         self.set_alarm(id);
         let run = self.live.get_mut(&id).expect("the run is live");
         if run.place.is_some() && !run.is_busy(context) {
-            self.admission.leave(run.place.take().expect("it has one"), context.now - run.since, context.now);
+            self.admission.leave(run.place.take().expect("it has one"), context.now);
+        } else if let Some(place) = &mut run.place {
+            self.admission.go_on(place, context.now);
         }
         let Run { progress, parents, .. } = self.run(id);
         if let (Some(_), Some(end)) = (&progress.ending, progress.newest) {

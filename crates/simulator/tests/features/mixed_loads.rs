@@ -1,0 +1,95 @@
+//! Admission, for workflows that are not one short chain.
+
+use std::time::Duration;
+
+use tidewater_protocol::{Application, Failure, Flow, MILLISECOND, NodeId, SECOND, Until, Workflow};
+use tidewater_simulator::Throttle;
+
+use crate::crowd::{Crowd, HOLD, PAY};
+
+const CAPACITY: u64 = 8_000;
+
+static POLL: Workflow<String, ()> = Workflow::new("home", "poll");
+static RESERVE: Workflow<String, ()> = Workflow::new("home", "reserve");
+static DAWDLE: Workflow<String, ()> = Workflow::new("home", "dawdle");
+
+async fn poll(flow: Flow, key: String) -> Result<(), Failure> {
+    loop {
+        flow.call(&PAY, &key, &()).await?;
+    }
+}
+
+async fn reserve(flow: Flow, key: String) -> Result<(), Failure> {
+    flow.call(&HOLD, &key, &()).await
+}
+
+async fn dawdle(flow: Flow, key: String) -> Result<(), Failure> {
+    flow.sleep(Duration::from_millis(10)).await?;
+    reserve(flow, key).await
+}
+
+/// All its stock shards share one processor.
+fn crowd_that_asks_for(workflow: &'static Workflow<String, ()>) -> Crowd {
+    let more = Application::new().workflow(&POLL, poll).workflow(&RESERVE, reserve).workflow(&DAWDLE, dawdle);
+    let mut crowd = Crowd::with(3, more);
+    crowd.workflow = workflow;
+    crowd.cluster.set_throttle(Throttle { shards: crowd.stock(), step_time: SECOND / CAPACITY, distance: 0 });
+    crowd
+}
+
+#[test]
+fn workflows_that_never_stop_polling_do_not_shut_their_home_in_an_overload() {
+    let mut crowd = crowd_that_asks_for(&RESERVE);
+    crowd.cluster.conditions.outside_time = 50 * MILLISECOND;
+    for id in (0..900).map(|number| format!("poller {number}")) {
+        let request = POLL.start(crowd.cluster.layout(), &id, &id, Until::Accepted);
+        crowd.cluster.submit(NodeId(0), request);
+    }
+    crowd.come(CAPACITY / 2, 2);
+    let overload = crowd.come(2 * CAPACITY, 3);
+    crowd.come(CAPACITY / 8, 3);
+    let after = crowd.come(CAPACITY / 8, 1);
+
+    let [overload, after] = [overload, after].map(|span| crowd.figures(&span, &crowd.stock()));
+    assert!(overload.goodput > CAPACITY * 85 / 100, "{overload:?}");
+    assert!(after.goodput > CAPACITY / 8 * 9 / 10 && after.refused == 0, "{after:?}");
+}
+
+#[test]
+fn workflows_that_begin_by_sleeping_cannot_pile_up_without_bound() {
+    let mut crowd = crowd_that_asks_for(&DAWDLE);
+    crowd.come(CAPACITY / 2, 2);
+    crowd.come(2 * CAPACITY, 8);
+    crowd.come(CAPACITY / 2, 6);
+    let after = crowd.come(CAPACITY / 2, 1);
+
+    let after = crowd.figures(&after, &crowd.stock());
+    assert!(after.goodput > CAPACITY / 2 * 9 / 10 && after.refused == 0, "{after:?}");
+}
+
+#[test]
+fn a_burst_may_wait_for_its_home_while_those_bound_for_an_overloaded_shard_are_being_refused() {
+    let mut crowd = Crowd::at(1);
+    let stock = crowd.stock();
+    let (slow, others) = stock.split_at(1);
+    crowd.cluster.conditions.outside_time = 50 * MILLISECOND;
+    crowd.cluster.set_throttle(Throttle { shards: slow.into(), step_time: SECOND / 200, distance: 0 });
+    crowd.come(500, 2);
+    crowd.come(2_000, 7);
+    let burst = crowd.come(40_000, 1);
+    crowd.come(2_000, 1);
+
+    assert!(crowd.figures(&burst, slow).refused > 0);
+    assert_eq!(crowd.figures(&burst, others).refused, 0);
+}
+
+#[test]
+#[ignore = "fails: the bound allows for calls only once they have been answered, see journal/test-changes.md"]
+fn a_rise_in_load_is_refused_nothing_though_the_outside_takes_seconds() {
+    let mut crowd = Crowd::at(3);
+    crowd.cluster.conditions.outside_time = 1_500 * MILLISECOND;
+    crowd.come(500, 5);
+    let risen = crowd.come(9_000, 5);
+
+    assert_eq!(crowd.figures(&risen, &crowd.stock()).refused, 0);
+}

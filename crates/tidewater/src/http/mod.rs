@@ -27,6 +27,7 @@ mod deadline;
 pub(crate) mod operator;
 mod problem;
 pub mod reports;
+mod retry_after;
 mod token;
 
 pub use api::{Api, Json};

@@ -75,12 +75,12 @@ impl IntoResponse for Problem {
         let document = Document { title: status.canonical_reason(), status: status.as_u16(), detail: &detail };
         let mut response = Response::new(serde_json::to_vec(&document).expect("it is valid JSON").into());
         *response.status_mut() = status;
-        let mut set = |name, value| response.headers_mut().insert(name, HeaderValue::from_static(value));
-        set(header::CONTENT_TYPE, "application/problem+json");
+        let headers = response.headers_mut();
+        headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/problem+json"));
         if status == StatusCode::SERVICE_UNAVAILABLE {
-            set(header::RETRY_AFTER, "1");
+            headers.insert(header::RETRY_AFTER, super::retry_after::book().into());
         } else if status == StatusCode::UNAUTHORIZED {
-            set(header::WWW_AUTHENTICATE, "Bearer");
+            headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }
         response
     }

@@ -68,17 +68,18 @@ impl Call {
 #[derive(Clone, Debug)]
 pub struct Answer {
     pub status: StatusCode,
-    pub retry_after: bool,
+    pub retry_after: Option<Duration>,
     pub body: Vec<u8>,
 }
 
 impl Answer {
     fn new<B>(response: &Response<B>, body: Vec<u8>) -> Answer {
-        Answer { status: response.status(), retry_after: response.headers().contains_key(header::RETRY_AFTER), body }
+        let seconds = response.headers().get(header::RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
+        Answer { status: response.status(), retry_after: seconds.map(Duration::from_secs), body }
     }
 
     pub fn is_retryable(&self) -> bool {
-        self.status == StatusCode::SERVICE_UNAVAILABLE && self.retry_after
+        self.status == StatusCode::SERVICE_UNAVAILABLE && self.retry_after.is_some()
     }
 
     pub fn json<T: DeserializeOwned>(&self) -> Result<T> {

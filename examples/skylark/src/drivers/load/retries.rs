@@ -4,15 +4,12 @@ use std::time::Duration;
 
 use crate::drivers::{client::TIMEOUT, options};
 
-/// What every 503 asks for.
-pub const AFTER_REFUSAL: Duration = Duration::from_secs(1);
-
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Retries {
     /// Seconds after which a client stops waiting for an answer
     #[arg(long, default_value = "20", value_parser = options::seconds)]
     pub timeout: Duration,
-    /// How often a client sends its checkout: again at once after a timeout, and a second after a 503
+    /// How often a client sends its checkout: again at once after a timeout, and after a 503 when its `Retry-After` says
     #[arg(long, default_value = "1", value_name = "N|until-answered", value_parser = attempts)]
     pub attempts: u32,
 }

@@ -16,7 +16,7 @@ use super::{
     follow_ups::{FollowUp, FollowUps, RETRY_AFTER},
     latency::Latencies,
     pacer::Pacer,
-    retries::{AFTER_REFUSAL, Retries},
+    retries::Retries,
     routes::Routes,
     timetable::{Reception, Timetable},
 };
@@ -148,8 +148,8 @@ impl Sender {
             }
             if attempts == retries.attempts || (answer.is_some() && !is_refused) {
                 return answer;
-            } else if is_refused {
-                Box::pin(tokio::time::sleep(AFTER_REFUSAL)).await;
+            } else if let Some(pause) = answer.and_then(|refusal| refusal.retry_after) {
+                Box::pin(tokio::time::sleep(pause)).await;
             }
             (ingress, sent, attempts) = (fastrand::usize(..self.client.ingresses()), Instant::now(), attempts + 1);
         }

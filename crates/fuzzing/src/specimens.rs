@@ -47,7 +47,7 @@ pub fn boot(id: NodeId, recovered: Recovered) -> Result<(Node, ShardThread), Sto
     let settings = Settings { checkpoint_interval: SECOND, ..Settings::default() };
     let router = Arc::new(Router::new(&layout, id, 1));
     let (node, mut parts) =
-        Node::recover(Boot { id, layout, router, application, settings, seed: id.0.into() }, recovered)?;
+        Node::recover(Boot { id, layout, router, application, settings, cores: 1.0, seed: id.0.into() }, recovered)?;
     Ok((node, ShardThread::start(0, parts.remove(0), store)?))
 }
 

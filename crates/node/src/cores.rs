@@ -6,8 +6,10 @@ use crate::Shape;
 
 const MOST_SHARD_THREADS: usize = 16;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Cores {
+    /// The host's, divided among the nodes that run on it.
+    pub share: f32,
     pub shard_threads: usize,
     pub async_threads: usize,
     /// Whether a thread may look for work for a moment before it sleeps, without keeping another from a core.
@@ -19,15 +21,17 @@ impl Cores {
         let host = |place: &crate::Place| Some(place.listen.ip()).filter(|address| !address.is_loopback());
         let own = host(&shape.places[usize::from(node.0)]);
         let neighbours = shape.places.iter().filter(|place| host(place) == own).count();
-        let cores = Cores::for_share(std::thread::available_parallelism().map_or(1, usize::from) / neighbours);
+        let cores =
+            Cores::for_share(std::thread::available_parallelism().map_or(1, usize::from) as f32 / neighbours as f32);
         Cores { shard_threads: shard_threads.unwrap_or(cores.shard_threads), ..cores }
     }
 
-    fn for_share(cores: usize) -> Cores {
+    fn for_share(share: f32) -> Cores {
+        let cores = share as usize;
         let async_threads = ((cores + 1) / 3).max(1);
         // Passing messages between threads costs as much as a second thread gains, so it takes three to be worth it.
         let shard_threads = if cores < 4 { 1 } else { (1 + async_threads).clamp(3, MOST_SHARD_THREADS) };
-        Cores { shard_threads, async_threads, has_spare: cores >= 8 }
+        Cores { share, shard_threads, async_threads, has_spare: cores >= 8 }
     }
 }
 

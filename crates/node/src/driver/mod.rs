@@ -96,6 +96,7 @@ impl<'host> Driver<'host> {
             router: host.handle.0.router.clone(),
             application: config.application.clone(),
             settings: config.settings.clone(),
+            cores: cores.share,
             seed: getrandom::u64().expect("the system supplies randomness"),
         };
         let (node, parts) = Node::recover(boot, recovered)?;

@@ -16,6 +16,8 @@ pub struct Environment {
     pub layout: Arc<Layout>,
     pub application: Arc<Application>,
     pub settings: Settings,
+    /// The node's share of its host's cores.
+    pub cores: f32,
     /// What this node and its peers think of each other.
     pub health: Arc<Health>,
     /// The least that a ping has lately taken. Pings wait behind no work, so it is distance alone.
@@ -28,7 +30,7 @@ pub struct Environment {
 
 impl Environment {
     pub(super) fn new(now: Micros, boot: Boot, thread: ThreadId) -> Environment {
-        let Boot { id, layout, router, application, settings, seed } = boot;
+        let Boot { id, layout, router, application, settings, cores, seed } = boot;
         let (wall_offset, has_time_to_spare, is_leaving) = Default::default();
         Environment {
             now,
@@ -40,6 +42,7 @@ impl Environment {
             layout,
             application,
             settings,
+            cores,
             health: Arc::default(),
             round_trip: 0,
             has_time_to_spare,

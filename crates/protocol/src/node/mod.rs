@@ -32,6 +32,8 @@ pub struct Boot {
     pub router: Arc<Router>,
     pub application: Arc<Application>,
     pub settings: Settings,
+    /// Its share of its host's cores.
+    pub cores: f32,
     /// Random, and different at every start: it is also the boot id.
     pub seed: u64,
 }

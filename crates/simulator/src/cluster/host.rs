@@ -99,7 +99,8 @@ impl Cluster {
         let (least, most) = self.conditions.threads;
         let threads = if least < most { self.dice.within(least..=most) } else { least };
         let router = Arc::new(Router::new(&layout, id, threads as usize));
-        let boot = Boot { id, layout, router: router.clone(), application, settings, seed: self.dice.seed() };
+        let cores = 8.0 * router.threads().len().div_ceil(4) as f32;
+        let boot = Boot { id, layout, router: router.clone(), application, settings, cores, seed: self.dice.seed() };
         self.observe(id, Observation::Started);
         let start = |part| {
             let shards = ShardThread::start(self.clock(id), part, Box::new(self.host(id).disk.store.clone()))?;

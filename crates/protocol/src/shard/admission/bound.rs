@@ -5,9 +5,10 @@
 
 use crate::{MILLISECOND, Micros, ShardId, context::Environment};
 
-/// The runs that may queue for a node's homes between them, or for each four of its threads. A node that is doing all
-/// that it can takes a sixth of a second over them.
-const QUEUED: usize = 1_536;
+/// The runs that may queue for a node's homes between them, for each of its cores. A node that is doing all that it can
+/// takes a tenth or a sixth of a second over them.
+const QUEUED_FOR_A_CORE: f32 = 192.0;
+const LEAST_QUEUED: usize = 128;
 /// For jitter, and for the real disk's time.
 const MARGIN: f32 = 1.5;
 /// How long it takes to forget that runs were going further.
@@ -24,7 +25,7 @@ impl Bound {
     pub fn new(home: ShardId, env: &Environment) -> Bound {
         let service = &env.layout.services[env.layout.shard(home).service];
         let homes = service.shards.iter().filter(|&&it| env.layout.shard(it).preferred[0] == env.id).count().max(1);
-        let queued = QUEUED * env.router.threads().len().div_ceil(4) / homes;
+        let queued = LEAST_QUEUED.max((QUEUED_FOR_A_CORE * env.cores) as usize).div_ceil(homes);
         Bound { queued, travelling: 0.0, as_of: env.now }
     }
 

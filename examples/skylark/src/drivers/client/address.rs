@@ -14,6 +14,7 @@ pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<Stream: AsyncRead + AsyncWrite + Send + Unpin> Socket for Stream {}
 
+#[derive(Clone)]
 pub struct Address {
     pub authority: Authority,
     pub https: Option<Https>,

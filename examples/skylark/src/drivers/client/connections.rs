@@ -1,24 +1,35 @@
 //! HTTP/2 connections to one ingress.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering},
+use std::{
+    io::{self, ErrorKind},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
 use h2::{RecvStream, client::SendRequest};
 use http::{Request, Response};
-use tokio::sync::Mutex;
+use tokio::{sync::Mutex, time::timeout};
 
 use super::{NoAnswer, address::Address};
 
 /// Under the contract's 1,000, so that a request never waits in this process for a free stream.
 const STREAMS: usize = 900;
 const CONNECTIONS: usize = 64;
+const DIAL_TIME: Duration = Duration::from_secs(5);
+/// A closed port is not dialled again for so long, however many ask.
+const REDIAL_AFTER: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
-pub struct Connections {
-    open: Mutex<Vec<Connection>>,
+pub struct Connections(Arc<Mutex<Pool>>);
+
+#[derive(Default)]
+struct Pool {
+    open: Vec<Connection>,
+    last_refused: Option<Instant>,
 }
 
 #[derive(Clone)]
@@ -48,16 +59,24 @@ impl Connections {
     }
 
     async fn with_room(&self, address: &Address) -> Result<Connection, NoAnswer> {
-        let mut open = self.open.lock().await;
+        let mut pool = self.0.clone().lock_owned().await;
+        let Pool { open, last_refused } = &mut *pool;
         open.retain(|connection| !connection.closed.load(Ordering::Relaxed));
         if let Some(connection) = open.iter().find(|connection| Arc::strong_count(&connection.streams) <= STREAMS) {
             return Ok(connection.clone());
         } else if open.len() == CONNECTIONS {
             return Err(NoAnswer::TooManyWaiting);
+        } else if last_refused.is_some_and(|last| last.elapsed() < REDIAL_AFTER) {
+            return Err(io::Error::from(ErrorKind::ConnectionRefused).into());
         }
-        let connection = Connection::to(address).await?;
-        open.push(connection.clone());
-        Ok(connection)
+        // The dial outlives its caller. In a long line each caller's time is nearly up, and none would ever finish one.
+        let address = address.clone();
+        let dial = tokio::spawn(async move {
+            let dialled = timeout(DIAL_TIME, Connection::to(&address)).await.unwrap_or(Err(NoAnswer::TimedOut));
+            pool.last_refused = dialled.as_ref().is_err_and(NoAnswer::was_turned_away).then(Instant::now);
+            dialled.inspect(|connection| pool.open.push(connection.clone()))
+        });
+        dial.await.unwrap_or(Err(NoAnswer::TimedOut))
     }
 }
 

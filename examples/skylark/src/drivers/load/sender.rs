@@ -27,6 +27,8 @@ use crate::drivers::{
 
 /// Past this, a thread counts a checkout as unanswered instead of sending it.
 const IN_FLIGHT: u32 = 100_000;
+/// Between one client's attempts.
+const LEAST_PERIOD: Duration = Duration::from_secs(1);
 
 /// What the sending threads share.
 pub struct Traffic {
@@ -148,9 +150,10 @@ impl Sender {
             }
             if attempts == retries.attempts || (answer.is_some() && !is_refused) {
                 return answer;
-            } else if let Some(pause) = answer.and_then(|refusal| refusal.retry_after) {
-                Box::pin(tokio::time::sleep(pause)).await;
             }
+            // One that finds every ingress closed has nobody to tell it how long to wait.
+            let pause = answer.and_then(|refusal| refusal.retry_after);
+            Box::pin(tokio::time::sleep(pause.unwrap_or(LEAST_PERIOD.saturating_sub(sent.elapsed())))).await;
             (ingress, sent, attempts) = (fastrand::usize(..self.client.ingresses()), Instant::now(), attempts + 1);
         }
     }

@@ -36,9 +36,11 @@ const LONGEST_IN_LANES: Micros = SECOND;
 /// The shards that a run's chains pass, in order and each once.
 pub type Route = SmallVec<[ShardId; 10]>;
 
-/// A run's claim on the bound, from when it starts or wakes until it ends, waits for something else or is overdue.
+/// A run's claim on the bound, from when it starts or wakes until it ends or waits for something else.
 pub struct Place {
     since: Micros,
+    /// It waits for a silent shard, or is overdue. Such runs have a bound of their own, so as not to keep others out.
+    is_stranded: bool,
     /// The other shards in whose lanes it is, for as long as it is in any.
     route: Option<Route>,
     /// A step has failed, so the run may not have met every queue on its route.
@@ -59,6 +61,7 @@ pub struct Admission {
     limited: BTreeSet<ShardId>,
     bound: Bound,
     places: usize,
+    stranded: usize,
     waitlist: Waitlist,
     turned_away: TurnedAway,
 }
@@ -79,30 +82,26 @@ impl Admission {
     pub fn new(home: ShardId, context: &Context) -> Admission {
         let (lanes, limited, waitlist, turned_away) = Default::default();
         let bound = Bound::new(home, context);
-        Admission { home, lanes, limited, bound, places: 0, waitlist, turned_away }
+        Admission { home, lanes, limited, bound, places: 0, stranded: 0, waitlist, turned_away }
     }
 
     /// Whether a workflow may start beside `live` others. Its `route` is dear to find, and seldom asked for.
     pub fn decide(&mut self, live: usize, route: impl FnOnce() -> Route, context: &Context) -> Decision {
-        let (most_live, now) = (context.settings.live_runs, context.now);
-        if live >= most_live {
+        let now = context.now;
+        if live >= context.settings.live_runs {
             return Decision::Refuse(Unavailable::Full);
         } else if self.is_full(self.home, now) {
             return Decision::Wait(self.home, Route::new());
         }
-        // Runs that wait for a stopped shard cost only memory. But half of that is kept for those that can go on.
-        let is_half_full = live >= most_live / 2;
-        let route = if is_half_full || !self.limited.is_empty() { route() } else { Route::new() };
-        if let Some(shard) = self.first_full(&route, now) {
-            return Decision::Wait(shard, route);
-        }
+        let route = if self.has_enough_stranded() || !self.limited.is_empty() { route() } else { Route::new() };
         // Of several silent shards the last is to blame, since the others may only be on the way to it.
-        if let Some(&shard) = route.iter().rfind(|&&shard| is_half_full && self.lanes.of(shard).is_silent)
-            && !self.lanes.of(shard).take_probe(context)
-        {
-            return Decision::Refuse(Unavailable::SilentShard);
+        let silent = route.iter().copied().rfind(|&shard| self.is_shut(shard));
+        match silent.or_else(|| self.first_full(&route, now)) {
+            Some(shard) if silent.is_none() || !self.lanes.of(shard).take_probe(context) => {
+                Decision::Wait(shard, route)
+            }
+            _ => Decision::Start,
         }
-        Decision::Start
     }
 
     /// If the line is too long, each who comes pushes out the last two.
@@ -137,19 +136,20 @@ impl Admission {
         None
     }
 
-    /// A run that is bound for a silent shard takes no place, since it would only keep others from it.
-    pub fn enter(&mut self, mut route: Route, now: Micros) -> Option<Place> {
+    pub fn enter(&mut self, mut route: Route, now: Micros) -> Place {
         route.retain(|shard| *shard != self.home);
-        route.iter().all(|&shard| !self.lanes.of(shard).is_silent).then(|| {
-            route.iter().chain([&self.home]).for_each(|&shard| self.lanes.of(shard).under_way += 1);
-            self.places += 1;
-            Place { since: now, route: Some(route), has_turned_back: false }
-        })
+        if route.iter().any(|&shard| self.lanes.of(shard).is_silent) {
+            self.stranded += 1;
+            return Place { since: now, is_stranded: true, route: None, has_turned_back: false };
+        }
+        route.iter().chain([&self.home]).for_each(|&shard| self.lanes.of(shard).under_way += 1);
+        self.places += 1;
+        Place { since: now, is_stranded: false, route: Some(route), has_turned_back: false }
     }
 
     /// The run has done what it set out to do.
     pub fn leave(&mut self, mut place: Place, now: Micros) {
-        self.places -= 1;
+        *if place.is_stranded { &mut self.stranded } else { &mut self.places } -= 1;
         self.leave_lanes(&mut place, now);
     }
 
@@ -174,9 +174,11 @@ impl Admission {
     }
 
     /// A chain that was sent at `since` is overdue, so its run is waiting for something other than its turn.
-    pub fn give_up_on(&mut self, mut place: Place, since: Micros) {
-        self.places -= 1;
-        for shard in self.vacate(&mut place).unwrap_or_default() {
+    pub fn strand(&mut self, place: &mut Place, since: Micros) {
+        if !std::mem::replace(&mut place.is_stranded, true) {
+            (self.places, self.stranded) = (self.places - 1, self.stranded + 1);
+        }
+        for shard in self.vacate(place).unwrap_or_default() {
             let lane = self.lanes.of(shard);
             lane.is_silent |= lane.heard <= since;
         }
@@ -213,7 +215,17 @@ impl Admission {
     }
 
     fn is_full(&mut self, shard: ShardId, now: Micros) -> bool {
-        self.lanes.of(shard).is_full(now) || (shard == self.home && self.places >= self.bound.size())
+        let is_at_bound = if shard == self.home { self.places >= self.bound.size() } else { self.is_shut(shard) };
+        self.lanes.of(shard).is_full(now) || is_at_bound
+    }
+
+    /// In a bad enough overload every shard seems silent. If that let runs in freely, it would never end.
+    fn is_shut(&mut self, shard: ShardId) -> bool {
+        self.lanes.of(shard).is_silent && self.has_enough_stranded()
+    }
+
+    fn has_enough_stranded(&self) -> bool {
+        self.stranded >= self.bound.size()
     }
 
     fn first_full(&mut self, route: &[ShardId], now: Micros) -> Option<ShardId> {
@@ -222,7 +234,11 @@ impl Admission {
 
     fn refuse(&mut self, shard: ShardId, waiter: Waiter, context: &mut Context) {
         self.lanes.of(shard).last_refusal = Some(context.now);
-        let why = if shard == self.home { Unavailable::Saturated } else { Unavailable::SlowShard };
+        let why = match shard == self.home {
+            true => Unavailable::Saturated,
+            false if self.lanes.of(shard).is_silent => Unavailable::SilentShard,
+            false => Unavailable::SlowShard,
+        };
         context.respond(waiter.client, Response::Unavailable(why));
     }
 }

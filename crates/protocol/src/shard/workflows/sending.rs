@@ -124,8 +124,8 @@ impl Workflows {
             // Children are not counted: a shard that had no room for one relies on being asked again.
             let run = self.live.get_mut(&id).expect("the run is live");
             let overdue = run.progress.sent.iter().find(|sent| sent.due <= now && !sent.is_child(context));
-            if let Some((chain, place)) = overdue.and_then(|chain| Some((chain, run.place.take()?))) {
-                self.admission.give_up_on(place, chain.first_sent);
+            if let Some((chain, place)) = overdue.zip(run.place.as_mut()) {
+                self.admission.strand(place, chain.first_sent);
             }
             if overdue.is_none() || self.resending.budget.spend(&mut context.random) {
                 self.send_chains(id, count_resend, executor, context);

@@ -14,7 +14,7 @@ use tidewater_protocol::{Layout, NodeId, codec};
 use crate::ClusterKey;
 
 /// Raise it whenever the handshake, the frames or any message changes its encoding.
-const WIRE_VERSION: u16 = 17;
+const WIRE_VERSION: u16 = 18;
 const MAGIC: &[u8; 4] = b"TIDE";
 const CHALLENGE_BYTES: usize = 16;
 const GREETING_BYTES: usize =

@@ -25,9 +25,9 @@ pub struct Sample {
 #[derive(Default)]
 pub struct Lane {
     pub under_way: usize,
-    /// When a chain last came back through it, and whether a later one has become overdue.
+    /// When a chain last came back through it, and when a later one became overdue.
     pub heard: Micros,
-    pub is_silent: bool,
+    pub silent_since: Option<Micros>,
     next_probe: Micros,
     /// Of the last round.
     pub least: Micros,

@@ -95,12 +95,16 @@ impl Admission {
         }
         let route = if self.has_enough_stranded() || !self.limited.is_empty() { route() } else { Route::new() };
         // Of several silent shards the last is to blame, since the others may only be on the way to it.
-        let silent = route.iter().copied().rfind(|&shard| self.is_shut(shard));
-        match silent.or_else(|| self.first_full(&route, now)) {
-            Some(shard) if silent.is_none() || !self.lanes.of(shard).take_probe(context) => {
-                Decision::Wait(shard, route)
-            }
-            _ => Decision::Start,
+        let Some(&shard) = route.iter().rfind(|&&shard| self.is_shut(shard)) else {
+            return self.first_full(&route, now).map_or(Decision::Start, |shard| Decision::Wait(shard, route));
+        };
+        let lane = self.lanes.of(shard);
+        if lane.take_probe(context) {
+            Decision::Start
+        } else if lane.silent_since.is_some_and(|since| now - since < waitlist::PATIENCE) {
+            Decision::Wait(shard, route)
+        } else {
+            Decision::Refuse(Unavailable::SilentShard)
         }
     }
 
@@ -138,7 +142,7 @@ impl Admission {
 
     pub fn enter(&mut self, mut route: Route, now: Micros) -> Place {
         route.retain(|shard| *shard != self.home);
-        if route.iter().any(|&shard| self.lanes.of(shard).is_silent) {
+        if route.iter().any(|&shard| self.lanes.of(shard).silent_since.is_some()) {
             self.stranded += 1;
             return Place { since: now, is_stranded: true, route: None, has_turned_back: false };
         }
@@ -174,13 +178,13 @@ impl Admission {
     }
 
     /// A chain that was sent at `since` is overdue, so its run is waiting for something other than its turn.
-    pub fn strand(&mut self, place: &mut Place, since: Micros) {
+    pub fn strand(&mut self, place: &mut Place, since: Micros, now: Micros) {
         if !std::mem::replace(&mut place.is_stranded, true) {
             (self.places, self.stranded) = (self.places - 1, self.stranded + 1);
         }
         for shard in self.vacate(place).unwrap_or_default() {
             let lane = self.lanes.of(shard);
-            lane.is_silent |= lane.heard <= since;
+            lane.silent_since = lane.silent_since.or((lane.heard <= since).then_some(now));
         }
     }
 
@@ -194,7 +198,7 @@ impl Admission {
         self.bound.add_trip(through.len(), outside, env);
         for shard in through {
             let lane = self.lanes.of(shard);
-            (lane.heard, lane.is_silent) = (env.now, false);
+            (lane.heard, lane.silent_since) = (env.now, None);
         }
     }
 
@@ -221,7 +225,7 @@ impl Admission {
 
     /// In a bad enough overload every shard seems silent. If that let runs in freely, it would never end.
     fn is_shut(&mut self, shard: ShardId) -> bool {
-        self.lanes.of(shard).is_silent && self.has_enough_stranded()
+        self.lanes.of(shard).silent_since.is_some() && self.has_enough_stranded()
     }
 
     fn has_enough_stranded(&self) -> bool {
@@ -236,7 +240,7 @@ impl Admission {
         self.lanes.of(shard).last_refusal = Some(context.now);
         let why = match shard == self.home {
             true => Unavailable::Saturated,
-            false if self.lanes.of(shard).is_silent => Unavailable::SilentShard,
+            false if self.lanes.of(shard).silent_since.is_some() => Unavailable::SilentShard,
             false => Unavailable::SlowShard,
         };
         context.respond(waiter.client, Response::Unavailable(why));

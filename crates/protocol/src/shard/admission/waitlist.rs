@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// Enough for a backlog that takes about a second to work off, and less than a client is likely to wait.
-const PATIENCE: Micros = 1_500 * MILLISECOND;
+pub const PATIENCE: Micros = 1_500 * MILLISECOND;
 /// A client that has been trying for this much longer than another goes ahead of it.
 const SENIOR_AFTER: Micros = 3 * SECOND;
 

@@ -125,7 +125,7 @@ impl Workflows {
             let run = self.live.get_mut(&id).expect("the run is live");
             let overdue = run.progress.sent.iter().find(|sent| sent.due <= now && !sent.is_child(context));
             if let Some((chain, place)) = overdue.zip(run.place.as_mut()) {
-                self.admission.strand(place, chain.first_sent);
+                self.admission.strand(place, chain.first_sent, now);
             }
             if overdue.is_none() || self.resending.budget.spend(&mut context.random) {
                 self.send_chains(id, count_resend, executor, context);

@@ -109,9 +109,46 @@ the cluster can do, and no build could then meet 85% of it. It is now the rate o
 
 With that, all four failed again at `e8a47bf`, with no election, rollback or closed payment from load alone. Others had 12 to 32% of the core in the surges of two of them.
 In `overload-six`, which was not disturbed so in its flood, goodput was 22%. After its siege the cluster took 162 s to recover, and 373 clients never got in.
-No build has yet passed these nine scenarios, so `short` has none of their faults.
+Six of these nine have [since passed](#the-newest-check). `short` has none of their faults.
 
 ## The newest check
+
+At `7fb038d`, by a reader who wrote none of the code. All 54 scenarios and `rules` ran once, unchanged, on one host of 32 cores, and none was run again.
+**50 passed and 5 failed. No answer, charge or book was wrong.** No scenario reported a noisy host. It was not repeated on real machines.
+
+| faults and surges | checkouts | requests | charges | rolled back | begun without a quorum | unresolved by node faults |
+|--:|--:|--:|--:|--:|--:|--:|
+| 426 | 6,328,110 | 17,761,310 | 5,004,942 | 3,769 | 275,124 | 3,261 |
+
+| failed | the promise | what happened |
+|---|---|---|
+| `peak-bottleneck` | An overloaded shard spares the others | 791 of 987 checkouts that did without the slow shard were refused or kept, for up to 9.4 s. The share was about 80% in every second and on every shard. |
+| `peak-outage` | A stopped shard spares the others | 87 of 1,988 were refused, for up to 14.1 s. They were those that needed `payment/3` and `confirmation/3`, which were well, and for 14 s none of those got in. |
+| `overload-alone` | Busy is not unwell | About 2 s into the flood a busy node was taken for silent, and lost its seven shards. 211 checkouts were rolled back. No payment was closed. |
+| `overload-faults` | The same | In the search for the highest rate, a busy node was judged slow and handed over seven shards. Nothing was rolled back. |
+| `overload-six` | It recovers by itself | After a siege with a freeze, a backlog of 27,213 took 23.3 s, where 22.8 were allowed. |
+
+None of these is mended.
+
+- **The two peaks are regressions:** both passed at `bc49498`, with the earlier admission. `peak-bottleneck` looks like [finding 6](#found) again, and its cause was not traced.
+  For `peak-outage`, by reading only: a shard with little traffic is marked silent along with the dead one, and its probes then go to checkouts that also need the dead one.
+- **Passed for the first time:** `suspicion` and `suspicion-six`, with no payment closed; the three `bad-link` scenarios; and `overload-room`. `exact-rollback-six` passed too.
+- **Every rule on goodput held.** In `overload-alone` it was 134% at 1.5 times, 86% at three times and 74% with retries, and in `overload-six` 77% at three times.
+  The 134% shows that the search found too low a rate, 2,906 a second, which flatters that scenario's other figures. The admitted had p99s of 0.9 to 1.7 s.
+- The four peaks that offer 30,000 a second began 29,436 to 29,960 in their median seconds. In `peak-silences` no checkout was judged as begun without a quorum, as before.
+- Not judged: in `peak-gray`, a node that ran a fifth of the time got 2,139 of 150,741 checkouts at the other ingresses refused, with a p99 of 318 ms to the gateway. With 5% loss it was none, and 238 ms.
+
+[The gaps below](#what-no-scenario-checks) remain. So do these:
+
+| promised | not checked |
+|---|---|
+| No customer loses anything unless something dies | Silences between 2.9 s and the 4 s that the guarantees allow, and any of those faults at a peak rate. |
+| A cluster with room refuses nobody | A cold start, distance or jitter on every link, and 80% of the highest rate on more than one core. |
+| It recovers whatever its clients do | Clients that retry at once: the crowd waits 1 to 2 s. A long run of random faults at a peak rate. |
+| `Retry-After` | Its value. The clients demand the header, and ignore what it says. |
+| The contract's flags | `--workers`, and the effect of `--flush-depth`. |
+
+## Before the new admission
 
 At `61fa1f5`, by a reader who wrote none of the code. `checks/independent/run` ran once, whole and unchanged, and nothing was left out or run again.
 It had one host of 32 cores, shared with `.ci/run` and other work, at loads of 20 to 220. **Of the 45 scenarios and `rules`, 45 passed and `founders` failed.

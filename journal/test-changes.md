@@ -546,3 +546,17 @@ By sending the crowd other workflows. `features/mixed_loads.rs` has the first fo
 | One home at 8,000 a second from cold, with a flush of 200 ms | Workflows with no step, which add nothing to the bound, had 5% refused. Chains of five calls had thousands refused each second; raised by steps to 4,000 a second, none. | Not mended. |
 | 200 chains lost, while 6,000 others wait for an outside that does not answer | Copies of the others use up the budget. After 12 s, 28 of the 200 were still waiting. | Not mended. |
 | The whole cluster restarts at 75% of its capacity | It recovers by itself. But goodput halves for 3 s when the homes go back to their own machines in the middle of the backlog. | Not mended. |
+
+## The generator's retries and dials
+
+The changes of `4f76d4e` and `2142320` to `examples/skylark/src/drivers`. A second reader read them, and ran neither form.
+Only `bench`'s overload rows and `load --attempts` retry. No limit changed, and latency still counts from when a checkout was due.
+
+| change | verdict |
+|---|---|
+| After a 503 a client waits as `Retry-After` says, up to 10 s, where it waited 1 s | **Fair, but easier.** It is what the documents ask of a client, and a build that always says 1 gets the load that it got before. But the cluster now thins its own retries, up to tenfold, and a client's later attempts may fall after the overload. So goodput and misses can't be compared with earlier figures, and show nothing about clients that ignore the header. The independent check's clients do ignore it. |
+| The same, in `bench`'s "retries are worked off after" | **It can now hide more.** It goes by when the last retried checkout was due, and not by when it was answered, which two pauses can make 20 s later. "Back under 15 ms" counts from that moment, and such late retries come after the 7 s of load that follow the overload. |
+| A client with no answer waits out the second since its last attempt began | **Easier, and reasonable.** It spun on closed ports, and so spent three attempts at once. Now they span 2 s, so a short outage is a delay where it was a miss, and a restarting cluster meets a thinner crowd. It also applies to a broken connection and to a timeout under 1 s. A timeout of 2 s is still retried at once. |
+| A dial outlives its caller, for up to 5 s | **No easier.** The caller's timeout still holds, and more requests reach the cluster. Earlier failures to recover may have been partly the generator's. |
+| A port that refused is not dialled for 10 ms | **Negligibly easier,** in every driver: a request goes to the next ingress, and the detour counts. |
+| A `Retry-After` must be a whole number of seconds | **Stricter.** Any other 503 is now a finding. |

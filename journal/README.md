@@ -61,7 +61,7 @@ words, which [ownership](ownership.md#words) translates.
 | [real-machines](real-machines.md) | What a real network taught |
 | [scaling-by-process](scaling-by-process.md) | The figures for many instances and machines, when each instance was a process |
 | [packets](packets.md) | Trunks and a write budget, for throughput on many machines |
-| [admission](admission.md) | When to refuse, and whom: one signal in place of four mechanisms |
+| [admission](admission.md) | When to refuse, and whom: a bound on runs, after two windows that learned and were fooled |
 | [comparison](comparison.md) | Giving Restate and DBOS their best case |
 
 ## Operating

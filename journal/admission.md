@@ -2,72 +2,79 @@
 
 ## The problem
 
-There were four mechanisms, each added for a case that the last had missed: a window for everything, suspects, a window for each
-suspect, and a list of stopped shards. They are in `85ae6c4`. Their windows could not go below 128 runs, which at 40 homes is
-over 5,000, and a chain counted as late only past 56 to 196 ms. So with the whole host overloaded they refused almost nothing, and queued for 9 to 33 s.
+At `3646300` a home had a window that steered a chain's round trip towards 22 ms. On one host that gave a short wait. Real machines are further apart than that,
+so the windows shut: at 12,000 a second, with clients that retry, 13 to 84% were refused. Offered 120,000, ten machines answered 21,000 to 29,000, where `7177834` had answered over 90,000.
+That design and its figures are in this file at `3646300`. The four mechanisms before it are in `85ae6c4`.
 
-## The design
+We want, in this order: no refusal while there is room; no less done under more load; recovery without help; and only then a short wait.
 
-[design.md](../docs/design.md#overload) has the rules, and `shard/admission/` the code. There is one signal, a chain's delay, and
-one kind of limit, a lane. Two questions are kept apart, because they want opposite answers:
+## What was tried
 
-- **Whether to refuse** is answered slowly, as in CoDel. A refusal costs its client a second, so a stall is better waited out. The
-  exception is a queue that grows just after demand has jumped: that will not pass, and waiting 2 s would make it a second long.
-- **How much** is answered quickly and tightly, by a window that follows the delay, as in Swift and Breakwater.
+[design.md](../docs/design.md#overload) has the rules that stayed, and `shard/admission/` the code. All figures are from ten virtual machines of 8 cores, with 400 instances
+and even traffic. **They are single runs, on hosts that took 0 to 30% of the time,** so differences under a fifth mean little. Rates are in thousands a second, and times in milliseconds.
 
-| not built | why |
-|---|---|
-| Each shard measures its own queue, and hands out credits or a priority level (Breakwater, DAGOR). | The queue is in sockets, other nodes' outboxes and the scheduler, where a shard cannot see it. In a general overload it is spread over ten hops, and each looks short. With 40 homes and 400 shards, a pair sees 20 chains a second. |
-| Each hop stamps its one-way delay, less the least that it has seen (LEDBAT). | It would name the slow shard exactly. It costs bytes and a lookup at every step, and still cannot tell a shard that has moved away from one with a standing queue. |
-| A rate in place of a window. | A window gives a cluster less at once when it slows down. A rate learns that a round trip later. |
+| a home's bound is | where | near the limit | offered 120 | p99 of the admitted |
+|---|---|---|--:|--:|
+| a window that never keeps a size that got less done, as in BBR | `aeca67a` | of 60, it answered 51 to 57, and refused the rest | 56, with 436 elections; 73 | 1,500 to 2,300 |
+| a window that follows the least wait | `41c184b` | of 65, it refused some; of 60 with retries, it answered 49 | 72 | 901 |
+| fixed at 400 runs | a switch in both | | 71; 82 | 536; 350 |
+| fixed at 800 | the same | | 85 | 727 |
+| fixed, plus a distance taken from the time to commit | not kept | none of 65 refused | 90 to 100 | a median of 500 to 1,000 |
+| **fixed, plus a distance taken from pings** | `1e5f20c` | of 80 with retries, it answered 77 | 80 to 100, of 130 with retries | 850 |
 
-## Figures
+- **Every window that learned from waits was fooled.** The rate of a few rounds is too noisy to say which size did better, so the first oscillated. Under the second, 40 homes share
+  one queue and each sees only its own delay: one ended with 25 places while others had 4,000.
+- **A fixed bound was steady and fair, but is wrong at a distance,** or behind a slow outside. So the runs that are only travelling are added to it, by Little's law.
+- **The distance must be one that no queue can lengthen.** The time to commit rose to 500 ms under load, and took the bound with it. Pings wait behind no work, and stayed at 4 to 7 ms.
+  With 20 ms of delay and 10 of jitter on every link, 55,000 a second from cold and a burst had no refusal and no election, at a p99 of 1,346.
+- **A request waits before it is refused.** Then a bound that is too small for a moment costs a wait, and no refusal. That is what lets the rest be crude.
 
-In the simulator (`features/overload.rs`), with clients that time out after 2 s and try three times. Times are to the reply, which takes 22 ms at rest.
+Windows remain for one slow shard, which a bound on the home cannot shelter the others from. Admission is 655 lines, where it was 831.
 
-| | 3 homes | 40 homes |
+## In turn with `7177834`
+
+`7fb038d` with 400 instances, and `7177834` with the 50 that it can run. The hosts were busier than when the latter answered 90,000.
+
+| | `7fb038d` | `7177834` |
 |---|---|---|
-| twice the capacity: goodput, and p99 of the admitted | 100%, 35 ms | 100%, 37 ms |
-| the same, in its first second | 99%, 173 ms | 99%, 210 ms |
-| capacity falls to two thirds of the load | 100%, 35 ms | 100%, 41 ms |
-| one shard at 1.5 times its capacity: its goodput and p99; the others' p99 | 100%, 36 ms; 22 ms | 100%, 38 ms; 22 ms |
-| a stall of 500 ms, or a shard 200 ms further away | nobody refused | nobody refused |
+| offered 120,000 for 20 s: answered | 75,800; 70,100; 79,900 | 60,700; 69,400; 71,400 |
+| p99 of the admitted | **810; 1,054; 687** | 376; 363; 374 |
+| shards that changed leader | 0; 0; **41** | 0; 0; 0 |
+| largest node, in MB | 2,015; 2,165; 1,985 | 1,403; 1,531; 1,499 |
+| 12,000 from cold, with retries, once | none refused; p99 94; **40** changed leader | none refused; p99 114; none |
 
-On real processes, with `skylark bench` ([how](../docs/drivers.md#bench)). **The host was busy with builds and other clusters,** so these are
-single runs, and the rate marked \* was given, not found: it is about twice what held 15 ms that day. Times are to the gateway, and memory is the largest node's, against before.
+No run left a payment unresolved, or rolled anything back. In the last row a machine was judged slow as the load began; one of those hosts lost 54% of a second.
 
-| | rate | offered | goodput | p99 of the admitted | 503, p99 | memory |
-|---|--:|--:|--:|--:|--:|--:|
-| 3 machines on 6 cores | 4,757 | twice | 199% | 34 ms | none | 1.8 times |
-| the same | 4,757 | five times | 161% | 87 ms | 20 ms | 1.9 times |
-| 400 instances on 12 machines, 10 cores | 8,000\* | twice | 109% | 43 ms | 11 ms | 1.4 times |
-| 400 instances on 80 machines, 12 cores | 3,000\* | twice | 101% | 53 ms | 16 ms | 1.3 times |
+## Coming back from an outage
 
-Batches grow with the load, so twice the rate that holds 15 ms is often no overload at all. A machine lost at 80% cost no refusal.
-The clients' last retries came about 2 s after each overload. The host's noise hid when the p99 was back under 15 ms; the median was within 2 s of those.
-In a profile at 8,000 a second, the functions of admission came to under 0.1%.
+All ten machines lose power for 10 s, while clients come at 56,000 a second and retry until answered. It took four runs.
 
-A tight target has its price. On four crowded cores, far past their limit, the old windows gave 8,000 a second at a p99 of 389 ms,
-and the new ones, without shedding at the ingress, 4,300 at 48 ms.
+| build | charges a second after the restart | why |
+|---|---|---|
+| `03a6254` | 63,000, then falling to none | not found in that run |
+| with `Retry-After` spread out (`4f76d4e`) | about 10,000, and falling | The generators spent two thirds of their time in the kernel, and the nodes' HTTP threads were idle. We infer that dials were cancelled by their callers' timeouts. |
+| with that mended (`2142320`) | 35,000, then none; a node grew to 5 GB in 15 s | Runs bound for a silent shard took no place. Once all were late, every shard seemed silent, and there was no bound at all. |
+| with a bound on those too (`7d8ca91`) | 60,000 to 85,000 from the fifth second, until all were charged | |
+
+At `7fb038d` and 50,000 a second, the 700,000 who had come meanwhile were worked off at 75,000 to 90,000 a second, and nearly all had gone 27 s after the first charge. Every answer was right.
+**A few waited for over a minute,** since the ingress sheds without regard to who has been trying longest, and some were still refused 45 s after the backlog had gone.
+A machine was then lost for good: the rate dipped for a second, and its 120 replicas were rebuilt in 28 s. The two faults left 1,468 payments unresolved.
+
+We did not run the last mend without the spread `Retry-After`, so what that adds is not known. It does nothing for clients that ignore the header.
 
 ## Refusals are most of the work
 
-With three attempts each, twice the capacity is nearly six times the requests. A refusal that went to the home and back took roughly 36 µs, against
-200 for a checkout, so refusals took more of the processor than the admitted did. An ingress now refuses for a saturated home, and sends it twice what
-it takes. Most of what is left is HTTP/2 itself. The median refusal takes about 1 ms; it was 5 to 9. We have no clean figure for the goodput that this saves.
+A refusal that went to the home and back took roughly 36 µs, against 200 for a checkout. So an ingress refuses for a saturated home, and sends it twice what
+it takes. Most of what is left is HTTP/2 itself. The price is that a repeated start may be refused although its workflow exists.
+Refusals for one slow shard are never made at the ingress, which cannot tell where a request is bound.
 
-The price is that a repeated start may be refused although its workflow exists. Refusals for one slow shard are never made at the ingress, which cannot tell where a request is bound.
-
-An HTTP thread's own queue is hidden from the home, so the thread times it, and refuses once it has stood for a second. That has a unit test, but no run has isolated it.
+Offered 260,000 with retries, ten machines answered about 75,000, but only 26,000 to 51,000 for 4 s, with their HTTP threads full.
 
 ## Which shard is it?
 
-On 80 machines the most popular hotel has an eighth of the traffic. Offered 300,000 a second, its queue grew until 6% of all clients timed out, while most
-chains were quick. A home cannot see which shard on a route was slow. Going by the majority of the chains through each shard failed the
+A home cannot see which shard on a route was slow. Going by the majority of the chains through each shard failed the
 [independent check](independent-check.md#found), which flooded the slow one until the majority was late everywhere.
-
-What marks the slow shard is not that late chains pass it, but that prompt ones do not. That rule stayed. A stopped shard is now the same thing as a slow one, with a lane of
-its own, which narrows to one place once the home is half full. An overdue chain is blamed on the one shard that has been silent longest, so no set of scouts is needed.
+What marks the slow shard is not that late chains pass it, but that prompt ones do not. So a lane goes by its quickest runs.
 
 ## A slow outside
 
@@ -78,19 +85,20 @@ Chains were also sent again after 274 ms, whatever they usually took. That would
 
 ## Wrong guesses
 
-- **That a window could let go of runs after a fixed time.** Behind a backlog of seconds, 40 homes kept adding to it, took its length for distance, and goodput fell to a sixth.
-  A run now keeps its place for as long as chains have lately been taking.
-- **That a window at its narrowest proves that the delay is no queue.** With 40 homes a few are there by chance. They raised their targets, pushed the others down, and all ended at a p99 of 200 ms.
-  Asking that a window *stay* narrow failed the other way: on a jittery host it wanders, and goodput stuck at an eighth. It now goes by the mean, against the lane's usual load, and the target rises by only a quarter.
+- **That BBR's rule would carry over.** It was our first choice, and did worst.
+- **That runs which wait for a stopped shard cost only memory.** True of one shard. The simulator never made all of them seem stopped at once.
+- **That one size suits every node.** With a whole cluster on one core, 1,536 runs a node were seconds of work, and clients timed out. Backlogs took 47 and 174 s to go. At 192 for each core they took 6 and 16.
+- **That a window could let go of runs after a fixed time.** Behind a backlog of seconds, 40 homes kept adding to it, and goodput fell to a sixth.
 - **That prompt chains clear the shards they passed, and no others.** Sold-out checkouts turn back before the barrier, and made suspects of every shard after it.
-- **That a slow shard hurts only its own checkouts.** Their intents filled the payment shard's room, and everyone waited a second. The last quarter is now kept for steps whose inputs are durable.
+- **That a slow shard hurts only its own checkouts.** Their intents filled the payment shard's room. The last quarter is now kept for steps whose inputs are durable.
 
 ## What is left
 
-- **With one shard starved or stopped, the others' p99 was 4 to 10 times the usual** on the busy host, against a limit of 1.5. While that room is crowded they wait
-  for a second flush. What else slows them was not found: the profile is flat. When a shard returns from 12 s, everyone waits 2 to 3 s behind its backlog.
-- A shard that suddenly loses nine tenths of its capacity has a backlog of many seconds by the time that 2 s are waited out.
-- A surge within 5 s of any failover is not acted on for 2 s, since the clients of a frozen machine look like one.
-- A lane that loses much more than a third of its capacity settles at a longer delay than the target.
+- **At three times the highest rate, a cluster on one core gets a third to a half as much done.** We take it that refusing uses the core: nothing puts admitted work ahead of reading new requests.
+- **Load alone can still move leaders,** and on that one core it can cost an election and a rollback.
+- **The admitted wait 700 to 1,050 ms at p99,** against a limit of 500, and twice what `7177834` gives.
+- **A rise in load can be refused with room, if the outside takes seconds.** The bound allows for a call only once it has been answered. [More such cases](test-changes.md#what-the-reader-found).
+- The 192 runs for a core are a constant that fits Skylark. Much heavier steps will queue for longer, and only the window is there to catch that.
 - A workflow that awaits each step is refused only for its first, so a slow shard further on holds back everyone, or nobody.
-- Scouts to a stopped shard wait too, so after some two hours of one outage the homes are full, and refuse everything.
+- Probes to a stopped shard wait too, so after some hours of one outage the homes are full, and refuse everything.
+- The one-host figures in [performance.md](../docs/performance.md) have not been taken again with this design.

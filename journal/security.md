@@ -113,6 +113,9 @@ three. Each lobby took about 23% of a core.
 - It took about 40% of a core, where 20% was meant, because closing sockets fell between turns and was charged to nobody.
 - After a flood of ClientHellos the ingress took no new client for many seconds: it was answering those of connections that had long been reset.
 
+**On ten machines,** in one run each, the lobby (`204476c`) cost little at 12,000 a second: a p99 of 51.8 ms against 48.5 before it, and the same CPU. Offered 120,000, both builds
+collapsed, as that admission did: 10,400 a second were answered with the lobby, and 16,100 without. Moving dials into the lobby ran there only as part of [later builds](admission.md).
+
 **Not mended.** A flood whose connections stay open keeps new clients of that ingress waiting.
 
 **A slow crowd.** With a grace of 2 s, one slow client that opened 500 or 1,000 TLS connections at once lost none. Of 3,000 it lost 1,976,

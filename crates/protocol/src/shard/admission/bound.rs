@@ -33,6 +33,11 @@ impl Bound {
         self.queued + self.travelling as usize
     }
 
+    /// The rest is kept for runs that do not need that shard.
+    pub fn share_of_one_shard(&self) -> usize {
+        self.size() * 3 / 4
+    }
+
     /// Counts a chain that has come back, by what it would have taken with no queue on its way.
     pub fn add_trip(&mut self, steps: usize, outside: Micros, env: &Environment) {
         let hops = steps as u64 + 1;

@@ -29,6 +29,9 @@ pub struct Lane {
     pub heard: Micros,
     pub silent_since: Option<Micros>,
     next_probe: Micros,
+    silent_on_last_probe: usize,
+    /// It has lately had its whole share of the bound, and its service has other shards.
+    pub is_crowded: bool,
     /// Of the last round.
     pub least: Micros,
     /// That, less what all lanes have in common, and how far it has been rising.
@@ -73,10 +76,13 @@ impl Lane {
         self.window.is_none()
     }
 
-    /// Whether it is time for one more run to find out if a silent shard is back.
-    pub fn take_probe(&mut self, env: &Environment) -> bool {
-        let is_due = env.now >= self.next_probe;
-        self.next_probe = if is_due { env.now + env.settings.resend_after() } else { self.next_probe };
+    /// Whether one more run should find out if a silent shard is back. A run that needs other `silent` shards may never
+    /// tell, so it does not use up the turn of one that needs fewer.
+    pub fn take_probe(&mut self, silent: usize, env: &Environment) -> bool {
+        let is_due = env.now >= self.next_probe || silent < self.silent_on_last_probe;
+        if is_due {
+            (self.next_probe, self.silent_on_last_probe) = (env.now + env.settings.resend_after(), silent);
+        }
         is_due
     }
 

@@ -57,7 +57,7 @@ pub enum Decision {
 pub struct Admission {
     home: ShardId,
     lanes: Lanes,
-    /// Those of other shards that have a window. Nearly always empty.
+    /// Those of other shards that have a window, or are crowded. Nearly always empty.
     limited: BTreeSet<ShardId>,
     bound: Bound,
     places: usize,
@@ -98,8 +98,9 @@ impl Admission {
         let Some(&shard) = route.iter().rfind(|&&shard| self.is_shut(shard)) else {
             return self.first_full(&route, now).map_or(Decision::Start, |shard| Decision::Wait(shard, route));
         };
+        let silent = route.iter().filter(|&&shard| self.is_shut(shard)).count();
         let lane = self.lanes.of(shard);
-        if lane.take_probe(context) {
+        if lane.take_probe(silent, context) {
             Decision::Start
         } else if lane.silent_since.is_some_and(|since| now - since < waitlist::PATIENCE) {
             Decision::Wait(shard, route)
@@ -140,7 +141,8 @@ impl Admission {
         None
     }
 
-    pub fn enter(&mut self, mut route: Route, now: Micros) -> Place {
+    pub fn enter(&mut self, mut route: Route, env: &Environment) -> Place {
+        let now = env.now;
         route.retain(|shard| *shard != self.home);
         if route.iter().any(|&shard| self.lanes.of(shard).silent_since.is_some()) {
             self.stranded += 1;
@@ -148,6 +150,13 @@ impl Admission {
         }
         route.iter().chain([&self.home]).for_each(|&shard| self.lanes.of(shard).under_way += 1);
         self.places += 1;
+        for &shard in &route {
+            let has_siblings = || env.layout.services[env.layout.shard(shard).service].shards.len() > 1;
+            if self.lanes.of(shard).under_way >= self.bound.share_of_one_shard() && has_siblings() {
+                self.lanes.of(shard).is_crowded = true;
+                self.limited.insert(shard);
+            }
+        }
         Place { since: now, is_stranded: false, route: Some(route), has_turned_back: false }
     }
 
@@ -209,7 +218,11 @@ impl Admission {
             self.refuse(shard, waiter, context);
         }
         self.lanes.of(self.home).open_if_unused(context.now);
-        self.limited.retain(|&shard| !self.lanes.of(shard).open_if_unused(context.now));
+        self.limited.retain(|&shard| {
+            let lane = self.lanes.of(shard);
+            lane.is_crowded &= lane.under_way >= self.bound.size() / 2;
+            !lane.open_if_unused(context.now) || lane.is_crowded
+        });
     }
 
     fn vacate(&mut self, place: &mut Place) -> Option<Route> {
@@ -220,7 +233,8 @@ impl Admission {
 
     fn is_full(&mut self, shard: ShardId, now: Micros) -> bool {
         let is_at_bound = if shard == self.home { self.places >= self.bound.size() } else { self.is_shut(shard) };
-        self.lanes.of(shard).is_full(now) || is_at_bound
+        let lane = self.lanes.of(shard);
+        lane.is_full(now) || is_at_bound || (lane.is_crowded && lane.under_way >= self.bound.share_of_one_shard())
     }
 
     /// In a bad enough overload every shard seems silent. If that let runs in freely, it would never end.

@@ -49,7 +49,7 @@ impl Workflows {
     pub(super) fn take_place(&mut self, id: RunId, context: &Context) {
         let run = self.live.get_mut(&id).expect("the run is live");
         if run.place.is_none() && run.is_busy(context) {
-            run.place = Some(self.admission.enter(run.progress.route(context), context.now));
+            run.place = Some(self.admission.enter(run.progress.route(context), context));
         }
     }
 

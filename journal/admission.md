@@ -29,7 +29,7 @@ and even traffic. **They are single runs, on hosts that took 0 to 30% of the tim
   With 20 ms of delay and 10 of jitter on every link, 55,000 a second from cold and a burst had no refusal and no election, at a p99 of 1,346.
 - **A request waits before it is refused.** Then a bound that is too small for a moment costs a wait, and no refusal. That is what lets the rest be crude.
 
-Windows remain for one slow shard, which a bound on the home cannot shelter the others from. Admission is 655 lines, where it was 831.
+Windows remain for one slow shard, which a bound on the home cannot shelter the others from. Admission is about 680 lines, where it was 831.
 
 ## In turn with `7177834`
 
@@ -45,6 +45,8 @@ Windows remain for one slow shard, which a bound on the home cannot shelter the 
 
 No run left a payment unresolved, or rolled anything back. In the last row a machine was judged slow as the load began; one of those hosts lost 54% of a second.
 
+`03d01aa` ran once, on quieter hosts: 90,300 answered of 120,000, the admitted at a p99 of **541**, and no new leader. From cold at 50,000 it refused nobody, but leaders changed **80** times.
+
 ## Coming back from an outage
 
 All ten machines lose power for 10 s, while clients come at 56,000 a second and retry until answered. It took four runs.
@@ -57,8 +59,9 @@ All ten machines lose power for 10 s, while clients come at 56,000 a second and 
 | with a bound on those too (`7d8ca91`) | 60,000 to 85,000 from the fifth second, until all were charged | |
 
 At `7fb038d` and 50,000 a second, the 700,000 who had come meanwhile were worked off at 75,000 to 90,000 a second, and nearly all had gone 27 s after the first charge. Every answer was right.
-**A few waited for over a minute,** since the ingress sheds without regard to who has been trying longest, and some were still refused 45 s after the backlog had gone.
+**A few waited for over a minute,** probably because the ingress sheds without regard to who has been trying longest. **Up to 4% still failed their first attempt** for the 25 s after that, as 2% had before the cut.
 A machine was then lost for good: the rate dipped for a second, and its 120 replicas were rebuilt in 28 s. The two faults left 1,468 payments unresolved.
+`03d01aa` recovered likewise at 56,000, at about 80,000 a second. No story in the simulator shows this collapse yet.
 
 We did not run the last mend without the spread `Retry-After`, so what that adds is not known. It does nothing for clients that ignore the header.
 
@@ -75,6 +78,12 @@ Offered 260,000 with retries, ten machines answered about 75,000, but only 26,00
 A home cannot see which shard on a route was slow. Going by the majority of the chains through each shard failed the
 [independent check](independent-check.md#found), which flooded the slow one until the majority was late everywhere.
 What marks the slow shard is not that late chains pass it, but that prompt ones do not. So a lane goes by its quickest runs.
+
+The [independent check](independent-check.md) found two cases in which `7fb038d` did not shelter the others. Both pass since `03d01aa`.
+
+- **A sudden flood of one slow shard** got 80% of the others refused. It filled the home's bound, and a full bound shows no rising wait to open a window.
+  A shard whose service has others may now hold only three quarters of the bound.
+- **A well shard stayed shut beside a dead one,** since its probes went to runs that needed both. A run that needs fewer silent shards than the last probe now goes too.
 
 ## A slow outside
 
@@ -94,9 +103,11 @@ Chains were also sent again after 274 ms, whatever they usually took. That would
 
 ## What is left
 
-- **At three times the highest rate, a cluster on one core gets a third to a half as much done.** We take it that refusing uses the core: nothing puts admitted work ahead of reading new requests.
-- **Load alone can still move leaders,** and on that one core it can cost an election and a rollback.
-- **The admitted wait 700 to 1,050 ms at p99,** against a limit of 500, and twice what `7177834` gives.
+- **At three times the highest rate, a cluster on one core may get only a third as much done.** At `2142320` two scenarios gave 31% and 55%, and at `7fb038d` 86% and 77%, the first of too low a rate.
+  We take it that refusing uses the core: nothing puts admitted work ahead of reading new requests.
+- **Load alone can still move leaders,** most often at a cold start. On that one core it has cost an election and a rollback.
+- **At two thirds of the highest rate, from cold, up to 2% failed their first attempt** in two runs of ten machines, and none in a third.
+- **The admitted wait 540 to 1,050 ms at p99,** against a limit of 500, and twice what `7177834` gives.
 - **A rise in load can be refused with room, if the outside takes seconds.** The bound allows for a call only once it has been answered. [More such cases](test-changes.md#what-the-reader-found).
 - The 192 runs for a core are a constant that fits Skylark. Much heavier steps will queue for longer, and only the window is there to catch that.
 - A workflow that awaits each step is refused only for its first, so a slow shard further on holds back everyone, or nobody.

@@ -114,7 +114,7 @@ Six of these nine have [since passed](#the-newest-check). `short` has none of th
 ## The newest check
 
 At `7fb038d`, by a reader who wrote none of the code. All 54 scenarios and `rules` ran once, unchanged, on one host of 32 cores, and none was run again.
-**50 passed and 5 failed. No answer, charge or book was wrong.** No scenario reported a noisy host. It was not repeated on real machines.
+**50 passed and 5 failed. No answer, charge or book was wrong.** No scenario reported a noisy host.
 
 | faults and surges | checkouts | requests | charges | rolled back | begun without a quorum | unresolved by node faults |
 |--:|--:|--:|--:|--:|--:|--:|
@@ -128,7 +128,7 @@ At `7fb038d`, by a reader who wrote none of the code. All 54 scenarios and `rule
 | `overload-faults` | The same | In the search for the highest rate, a busy node was judged slow and handed over seven shards. Nothing was rolled back. |
 | `overload-six` | It recovers by itself | After a siege with a freeze, a backlog of 27,213 took 23.3 s, where 22.8 were allowed. |
 
-None of these is mended.
+The two peaks [were mended](admission.md#which-shard-is-it) by `03d01aa`, and each then passed once. The other three are known failures.
 
 - **The two peaks are regressions:** both passed at `bc49498`, with the earlier admission. `peak-bottleneck` looks like [finding 6](#found) again, and its cause was not traced.
   For `peak-outage`, by reading only: a shard with little traffic is marked silent along with the dead one, and its probes then go to checkouts that also need the dead one.
@@ -137,6 +137,9 @@ None of these is mended.
   The 134% shows that the search found too low a rate, 2,906 a second, which flatters that scenario's other figures. The admitted had p99s of 0.9 to 1.7 s.
 - The four peaks that offer 30,000 a second began 29,436 to 29,960 in their median seconds. In `peak-silences` no checkout was judged as begun without a quorum, as before.
 - Not judged: in `peak-gray`, a node that ran a fifth of the time got 2,139 of 150,741 checkouts at the other ingresses refused, with a p99 of 318 ms to the gateway. With 5% loss it was none, and 238 ms.
+
+The same build passed on ten real machines, in a run that the authors made: 1.1 million checkouts, with a burst, a flood and a siege, a power cut to one machine, a cut of 3 s, and a power cut to all.
+The faults were noted as `other`. Each node was kept to two cores, but the highest rate was guessed, at a third of what they then carried, so **that run says little about overload**.
 
 [The gaps below](#what-no-scenario-checks) remain. So do these:
 

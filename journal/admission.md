@@ -103,7 +103,7 @@ Chains were also sent again after 274 ms, whatever they usually took. That would
 
 ## What is left
 
-- **At three times the highest rate, a cluster on one core may get only a third as much done.** At `2142320` two scenarios gave 31% and 55%, and at `7fb038d` 86% and 77%, the first of too low a rate.
+- **At three times the highest rate, a cluster on one core may get only a third as much done.** At `2142320` two scenarios gave 31% and 55%, and at `7fb038d` 86% and 77%, the first of too low a rate. At `03d01aa` they gave 52% and 33%.
   We take it that refusing uses the core: nothing puts admitted work ahead of reading new requests.
 - **Load alone can still move leaders,** most often at a cold start. On that one core it has cost an election and a rollback.
 - **At two thirds of the highest rate, from cold, up to 2% failed their first attempt** in two runs of ten machines, and none in a third.

@@ -138,7 +138,15 @@ The two peaks [were mended](admission.md#which-shard-is-it) by `03d01aa`, and ea
 - The four peaks that offer 30,000 a second began 29,436 to 29,960 in their median seconds. In `peak-silences` no checkout was judged as begun without a quorum, as before.
 - Not judged: in `peak-gray`, a node that ran a fifth of the time got 2,139 of 150,741 checkouts at the other ingresses refused, with a p99 of 318 ms to the gateway. With 5% loss it was none, and 238 ms.
 
-The same build passed on ten real machines, in a run that the authors made: 1.1 million checkouts, with a burst, a flood and a siege, a power cut to one machine, a cut of 3 s, and a power cut to all.
+All were run once more at `03d01aa`, by the authors: **52 passed and 3 failed, again with no wrong answer.** `overload-faults` passed, though nothing was done for it.
+
+| failed | what happened |
+|---|---|
+| `bad-link-six`, which had passed | 47 requests were refused or kept while a link was cut, and 2,177 while it was cut one way. The cause is not traced, and may be `03d01aa` itself. |
+| `overload-alone` | Goodput was 52% at three times and 57% with retries. Leaders changed in every surge, 136 times or more in all. |
+| `overload-six` | Goodput was 33% at three times, and 36 leaders changed. A backlog took 23.8 s, where 23.4 were allowed. |
+
+`7fb038d` passed on ten real machines, in a run that the authors made: 1.1 million checkouts, with a burst, a flood and a siege, a power cut to one machine, a cut of 3 s, and a power cut to all.
 The faults were noted as `other`. Each node was kept to two cores, but the highest rate was guessed, at a third of what they then carried, so **that run says little about overload**.
 
 [The gaps below](#what-no-scenario-checks) remain. So do these:

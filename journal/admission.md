@@ -85,6 +85,24 @@ The [independent check](independent-check.md) found two cases in which `7fb038d`
   A shard whose service has others may now hold only three quarters of the bound.
 - **A well shard stayed shut beside a dead one,** since its probes went to runs that needed both. A run that needs fewer silent shards than the last probe now goes too.
 
+## A window with no queue
+
+`bad-link-six` of the independent check failed at `03d01aa` on a busy host, and so did 4 of 8 copies run side by side. The link had no part in it. In the two worst,
+waits rose to about 200 ms everywhere for a moment, six seconds into the fault. Then one home admitted fewer and fewer, down to about 12 a second of 300, although those took only
+30 to 60 ms. It refused the rest for 4 s. The other two show shorter refusals by one home.
+
+The simulator does the same when a delay rises, and then stays 30 ms above what it was. The rise opens a window. Its target is now out of reach, so it shrinks to one run.
+It was to go after a second of getting half as much done, but only one run's time was counted for each round of four. Meanwhile the mere presence of a window had shortened the line.
+
+| option | result |
+|---|---|
+| No window for the home. | Not built. The stories of overload need one for their p99. |
+| A least size, as a share of the bound. | Not built. One small enough for those stories is smaller than what this home needed. |
+| Judge a window by the rate of the second before it. | After a real loss of capacity it went, and none came back: a p99 of 1,683 ms. |
+| **Count the runs by which a full window falls short of two thirds of its first rate, and shorten no line before a refusal.** | Nobody is refused, and the p99 is 903 ms at 1,000 a second and 727 at 10,000. |
+
+The share has little room. At 0.6 that p99 is 1,003 ms, and at 0.75 forty homes lose the windows that one slow shard needs. A wrong window still costs most of a second.
+
 ## A slow outside
 
 At 500 ms a charge, 30,000 a second are 15,000 open calls. The limit of 1,024 was there to bound what a failover leaves in doubt, and calls that have reached the outside are not in doubt.

@@ -97,8 +97,12 @@ impl Crowd {
 
     /// So many new clients a second come for so many seconds. Gives that span of time.
     pub fn come(&mut self, rate: u64, seconds: u64) -> Range<Micros> {
+        self.come_for(rate, seconds * SECOND)
+    }
+
+    pub fn come_for(&mut self, rate: u64, span: Micros) -> Range<Micros> {
         let began = self.cluster.now();
-        for _ in 0..1_000 * seconds {
+        for _ in 0..span / MILLISECOND {
             let now = self.cluster.now();
             for _ in 0..self.dice.within(0..=rate / 500) {
                 self.clients += 1;

@@ -48,6 +48,9 @@ pub struct Lane {
 /// How long it lasted, and what its runs took.
 pub struct Round {
     pub span: f32,
+    pub count: f32,
+    /// The lane's window kept someone waiting.
+    pub was_full: bool,
     pub least: f32,
     /// The least of all the home's runs, if this lane is another shard's.
     pub common: f32,
@@ -94,7 +97,7 @@ impl Lane {
     /// How many may wait for a place. A line is only useful to fill the gaps between requests, and in an overload there
     /// are hardly any.
     pub fn longest_line(&self, now: Micros) -> usize {
-        let calm = self.since_refusal(now).or(self.window.as_ref().map(|_| RECOVERS_IN));
+        let calm = self.since_refusal(now);
         calm.map_or(usize::MAX, |calm| self.under_way / 4 + (self.rate * calm as f32 / 2.0) as usize)
     }
 
@@ -111,7 +114,7 @@ impl Lane {
         self.rise = self.rise.saturating_add_signed(change.min((queue / RISES) as i64));
 
         if let Some(window) = &mut self.window {
-            window.adjust(self.rate, &round, self.under_way);
+            window.adjust(&round, self.under_way);
             self.rise = 0;
         } else if self.rise > queue {
             let base = self.least.saturating_sub(self.rise) as f32;
@@ -129,7 +132,8 @@ impl Lane {
         }
         let Tally { began, count, sum, .. } = std::mem::replace(tally, Tally { began: now, ..Tally::default() });
         let (span, least) = ((now - began) as f32, least.took.max(1) as f32);
-        self.rate += (count as f32 / span - self.rate) / 4.0;
-        Some(Round { span, least, common: common as f32, mean: least.max(sum as f32 / count as f32) })
+        let (count, was_full) = (count as f32, self.last_full >= began);
+        self.rate += (count / span - self.rate) / 4.0;
+        Some(Round { span, count, was_full, least, common: common as f32, mean: least.max(sum as f32 / count) })
     }
 }

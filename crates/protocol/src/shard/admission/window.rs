@@ -5,7 +5,7 @@
 //! often empty: only more runs keep them all busy, and fill their batches. So uneven waits are left to be long.
 
 use super::lane::Round;
-use crate::{MILLISECOND, SECOND};
+use crate::MILLISECOND;
 
 /// The target for the least wait, against what it is with no queue, and against how much longer the mean is.
 const TIMES_BASE: f32 = 1.5;
@@ -15,14 +15,18 @@ const MOST_FOR_JITTER: f32 = (400 * MILLISECOND) as f32;
 const GAIN: f32 = 0.5;
 /// What it gains in that time whatever the wait. That is the same for every home, and so evens out their shares.
 const GROWTH: f32 = 0.15;
+/// It must get this share done of what was done without it. It may fall behind that by so much time, and so many runs.
+const LEAST_SHARE: f32 = 2.0 / 3.0;
+const LEEWAY: f32 = (100 * MILLISECOND) as f32;
+const LEEWAY_IN_RUNS: f32 = 16.0;
 
 pub struct Window {
     size: f32,
     /// What the quickest runs take with no queue.
     base: f32,
-    /// Runs done in a microsecond while there was a queue, and for how long it has been under half of that.
+    /// Runs done in a microsecond without it, and how many it has fallen behind its share of that.
     full_rate: f32,
-    starved_for: f32,
+    shortfall: f32,
 }
 
 fn target(base: f32, round: &Round) -> f32 {
@@ -34,21 +38,21 @@ impl Window {
     pub fn new(base: f32, rate: f32, round: &Round) -> Option<Window> {
         let target = target(base, round);
         let size = (rate * target * round.mean / round.least).max(1.0);
-        (round.least > 3.0 * target).then_some(Window { size, base, full_rate: rate, starved_for: 0.0 })
+        (round.least > 3.0 * target).then_some(Window { size, base, full_rate: rate, shortfall: 0.0 })
     }
 
     pub fn is_filled_by(&self, under_way: usize) -> bool {
         under_way as f32 >= self.size
     }
 
-    /// Whether it gets much less done than no window did. Then what it took for a queue was something else.
+    /// Whether it gets less done than no window did. Then what it took for a queue was something else.
     pub fn is_harmful(&self) -> bool {
-        self.starved_for >= SECOND as f32
+        self.shortfall > self.full_rate * LEEWAY + LEEWAY_IN_RUNS
     }
 
-    pub fn adjust(&mut self, rate: f32, round: &Round, under_way: usize) {
-        self.starved_for =
-            if 2.0 * rate < self.full_rate { self.starved_for + round.span.min(round.mean) } else { 0.0 };
+    pub fn adjust(&mut self, round: &Round, under_way: usize) {
+        let due = if round.was_full { LEAST_SHARE * self.full_rate * round.span } else { 0.0 };
+        self.shortfall = (self.shortfall + due - round.count).max(0.0);
         self.base = self.base.min(round.least);
         let target = target(self.base, round);
         let error = (target - round.least) / target.max(round.least);

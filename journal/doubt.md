@@ -67,7 +67,7 @@ The independent check closed 917 of 70,602 checkouts with one crash, at 1,000 a 
 whole backlog logged its intents in one flush, and that flush's leaders were killed. The cap, sized for the highest
 rate, was a hundred times what this one needed.
 
-So intents now pass through a **window** that follows the rate. It starts at 128 for each 8 ms of flush, widens by one for
+So intents now pass through a **window** that follows the rate. It starts at 128 for each 8 ms of flush and round trip, widens by one for
 16 calls made while a quarter of it is in use, and narrows likewise. A backlog of 900 drains in seven flushes, and a crash
 closes 160 of it at most. A steady rate ends with four times the room that it uses. Calls already made do not count, so a
 slow gateway is not throttled. Two scenarios in `effects.rs` hold both ends. The options below were reasoned, not built:

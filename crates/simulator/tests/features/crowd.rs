@@ -48,6 +48,8 @@ pub struct Crowd {
     pub cluster: Cluster,
     /// What its clients ask for.
     pub workflow: &'static Workflow<String, ()>,
+    /// With each client come so many more, whose stock is all on this shard.
+    pub rush: Option<(ShardId, usize)>,
     dice: Dice,
     clients: usize,
     waiting: Vec<(Attempt, NodeId, Ticket)>,
@@ -73,6 +75,10 @@ impl Crowd {
 
     /// Likewise, with more workflows than the one that buys.
     pub fn with(homes: usize, more: Application) -> Crowd {
+        Crowd::configured(homes, more, Settings::default())
+    }
+
+    pub fn configured(homes: usize, more: Application, settings: Settings) -> Crowd {
         let machines: Vec<String> = (0..6).map(|number| format!("m{number}")).collect();
         let plan =
             |(name, shards): (&str, usize)| ServicePlan { name: name.into(), shards, nodes: shards, beside: None };
@@ -82,13 +88,17 @@ impl Crowd {
             seed: 1,
             layout: Arc::new(Layout::plan(&machines, &services).unwrap()),
             application: Arc::new(application),
-            settings: Settings::default(),
+            settings,
             conditions: Conditions::default(),
             narration: narration(),
         });
         cluster.run_for(7 * SECOND);
         let (waiting, refused, visits) = Default::default();
-        Crowd { cluster, workflow: &BUY, dice: Dice::new(1), clients: 0, waiting, refused, visits }
+        Crowd { cluster, workflow: &BUY, rush: None, dice: Dice::new(1), clients: 0, waiting, refused, visits }
+    }
+
+    pub fn asking_for(self, workflow: &'static Workflow<String, ()>) -> Crowd {
+        Crowd { workflow, ..self }
     }
 
     pub fn stock(&self) -> Vec<ShardId> {
@@ -107,6 +117,7 @@ impl Crowd {
             for _ in 0..self.dice.within(0..=rate / 500) {
                 self.clients += 1;
                 self.send(Attempt { client: self.clients, number: 1, sent: now });
+                self.rush.into_iter().for_each(|(stock, count)| (0..count).for_each(|_| self.send_one_for(stock)));
             }
             while let Some(again) = self.refused.pop_front_if(|again| again.sent <= now) {
                 self.send(again);
@@ -138,6 +149,15 @@ impl Crowd {
         self.visits.iter().filter(|visit| visit.is_refused && visit.ingress != ingress).count()
     }
 
+    fn stock_of(&self, client: usize) -> ShardId {
+        self.cluster.layout().shard_of("stock", &client.to_string()).unwrap()
+    }
+
+    fn send_one_for(&mut self, stock: ShardId) {
+        self.clients = (self.clients + 1..).find(|&client| self.stock_of(client) == stock).unwrap();
+        self.send(Attempt { client: self.clients, number: 1, sent: self.cluster.now() });
+    }
+
     fn send(&mut self, attempt: Attempt) {
         let (layout, key) = (self.cluster.layout(), attempt.client.to_string());
         let (request, ingress) =
@@ -156,7 +176,7 @@ impl Crowd {
         {
             let response = self.cluster.response(ticket);
             let (is_refused, is_silent) = (matches!(response, Some(Response::Unavailable(_))), response.is_none());
-            let stock = self.cluster.layout().shard_of("stock", &client.to_string()).unwrap();
+            let stock = self.stock_of(client);
             self.visits.push(Visit { stock, ingress, sent, ended: now, is_refused });
             if number < ATTEMPTS && is_refused {
                 self.refused.push_back(Attempt { client, number: number + 1, sent: now + RETRY_AFTER });

@@ -10,6 +10,7 @@ mod inputs;
 mod killing;
 mod large_state;
 mod limits;
+mod long_trips;
 mod mixed_loads;
 mod overload;
 mod panics;

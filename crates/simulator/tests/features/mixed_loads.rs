@@ -84,7 +84,6 @@ fn a_burst_may_wait_for_its_home_while_those_bound_for_an_overloaded_shard_are_b
 }
 
 #[test]
-#[ignore = "fails: the bound allows for calls only once they have been answered, see journal/test-changes.md"]
 fn a_rise_in_load_is_refused_nothing_though_the_outside_takes_seconds() {
     let mut crowd = Crowd::at(3);
     crowd.cluster.conditions.outside_time = 1_500 * MILLISECOND;

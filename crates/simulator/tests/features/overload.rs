@@ -103,6 +103,33 @@ fn a_rush_on_one_shard_soon_stops_costing_the_others_their_places() {
 }
 
 #[test]
+fn a_sudden_flood_of_one_slow_shard_does_not_take_every_place() {
+    let mut crowd = Crowd::at(1);
+    let stock = crowd.stock();
+    let (slow, others) = stock.split_at(1);
+    crowd.cluster.set_throttle(Throttle { shards: slow.into(), step_time: SECOND / 2_000, distance: 0 });
+    crowd.come(2_000, 2);
+    crowd.rush = Some((slow[0], 20));
+    let flood = crowd.come(2_000, 3);
+
+    assert!(crowd.figures(&flood, slow).refused > 0);
+    let others = crowd.figures(&flood, others);
+    assert!(others.refused == 0 && others.p99_millis < 25, "{others:?}");
+}
+
+#[test]
+fn a_stall_in_which_every_shard_seems_silent_leaves_no_backlog_for_later_clients_to_time_out_behind() {
+    let mut crowd = half_busy(3);
+    crowd.cluster.stall_throttle(8 * SECOND);
+    crowd.come(CAPACITY, 8);
+    crowd.come(CAPACITY, 3);
+    let after = crowd.come(CAPACITY, 3);
+
+    let after = crowd.figures(&after, &crowd.stock());
+    assert!(after.goodput > CAPACITY * 85 / 100, "{after:?}");
+}
+
+#[test]
 fn a_shard_that_is_200_ms_further_away_is_refused_nothing_and_nor_are_all_of_them() {
     for (homes, distant) in [(3, 1), (40, 1), (3, 5)] {
         let mut crowd = Crowd::at(homes);

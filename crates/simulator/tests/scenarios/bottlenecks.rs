@@ -202,3 +202,23 @@ fn a_well_shard_that_only_doomed_chains_have_passed_is_cleared_by_the_first_work
     serves_beta(&mut stage);
     stage.heal_and_check_every_promise();
 }
+
+#[test]
+fn a_flood_that_never_gets_as_far_as_a_well_shard_does_not_use_up_its_probes() {
+    let mut stage = Stage::new();
+    let flood = |stage: &mut Stage| {
+        let now = stage.now();
+        (0..100).for_each(|number| _ = stage.start(&format!("{now} {number}"), [step(ALPHA, []), step(BETA, [])]));
+    };
+    stage.set_link(HOME, ALPHA, Link::Cut);
+    for _ in 0..400 {
+        flood(&mut stage);
+        stage.run_for(10 * MILLISECOND);
+    }
+
+    flood(&mut stage);
+    stage.run_for(MILLISECOND);
+    let for_beta = start_many(&mut stage, 1, BETA);
+    assert!(stage.await_end(for_beta[0]).0.is_ok());
+    stage.heal_and_check_every_promise();
+}

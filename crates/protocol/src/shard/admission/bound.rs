@@ -2,8 +2,11 @@
 //!
 //! The distance is measured, not guessed from waits, so no queue can widen the bound and no jitter can narrow it. Every
 //! home may queue as many as any other, so none is crowded out.
+//!
+//! A trip is allowed for as it begins, or a rise in load would have to wait for its first runs to come back. But it
+//! earns less than the place that it takes. So if nothing comes back the bound fills, and then runs start only as others end.
 
-use crate::{MILLISECOND, Micros, ShardId, context::Environment};
+use crate::{MILLISECOND, Micros, SECOND, ShardId, context::Environment, message::Hop};
 
 /// The runs that may queue for a node's homes between them, for each of its cores. A node that is doing all that it can
 /// takes a tenth or a sixth of a second over them.
@@ -11,14 +14,42 @@ const QUEUED_FOR_A_CORE: f32 = 192.0;
 const LEAST_QUEUED: usize = 128;
 /// For jitter, and for the real disk's time.
 const MARGIN: f32 = 1.5;
-/// How long it takes to forget that runs were going further.
+/// How much longer than it takes a trip is remembered. For each such span in a trip, the fixed number may start on trust.
 const MEMORY: f32 = (250 * MILLISECOND) as f32;
+/// A call that took longer was held up by an outage, which says nothing about the next.
+const LONGEST_CALL: Micros = 5 * SECOND;
+/// How many trips, or calls, make up what is usual.
+const SAMPLES: f32 = 32.0;
+
+/// What a run has to get through, whatever the queues.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Trip {
+    /// Of its steps, those that call outside.
+    calls: u64,
+    steps: u64,
+}
+
+impl Trip {
+    pub fn along(hops: &[Hop], env: &Environment) -> Trip {
+        let calls = hops.iter().filter(|hop| env.application.is_effect(hop.handler)).count();
+        Trip { calls: calls as u64, steps: hops.len() as u64 }
+    }
+
+    /// Its time inside the cluster. Each call waits for a commit, and so does the run's end.
+    fn inside(self, is_first: bool, env: &Environment) -> Micros {
+        let hops = self.steps + u64::from(self.steps > 0);
+        let commits = u64::from(is_first) + self.calls + if env.settings.speculate { 0 } else { hops };
+        hops * env.round_trip / 2 + commits * (env.settings.flush + env.round_trip)
+    }
+}
 
 pub struct Bound {
     queued: usize,
     /// How many runs would be under way if none queued. By Little's law, it is the sum of their times in a unit of time.
     travelling: f32,
     as_of: Micros,
+    usual_trip: f32,
+    usual_call: f32,
 }
 
 impl Bound {
@@ -26,28 +57,39 @@ impl Bound {
         let service = &env.layout.services[env.layout.shard(home).service];
         let homes = service.shards.iter().filter(|&&it| env.layout.shard(it).preferred[0] == env.id).count().max(1);
         let queued = LEAST_QUEUED.max((QUEUED_FOR_A_CORE * env.cores) as usize).div_ceil(homes);
-        Bound { queued, travelling: 0.0, as_of: env.now }
+        Bound { queued, travelling: 0.0, as_of: env.now, usual_trip: 0.0, usual_call: 0.0 }
     }
 
     pub fn size(&self) -> usize {
         self.queued + self.travelling as usize
     }
 
-    /// The rest is kept for runs that do not need that shard.
+    /// Of those that may queue. The rest is kept for runs that do not need that shard.
     pub fn share_of_one_shard(&self) -> usize {
-        self.size() * 3 / 4
+        self.queued * 3 / 4
     }
 
-    /// Counts a chain that has come back, by what it would have taken with no queue on its way.
-    pub fn add_trip(&mut self, steps: usize, outside: Micros, env: &Environment) {
-        let hops = steps as u64 + 1;
-        let commits = if env.settings.speculate { 2 } else { hops + 1 };
-        let inside = hops * env.round_trip / 2 + commits * (env.settings.flush + env.round_trip);
-        self.travelling += (MARGIN * inside as f32 + outside as f32) / MEMORY;
+    /// Gives the part of a place that the trip has earned. The commit of a run's end is counted with its first trip.
+    pub fn begin(&mut self, trip: Trip, is_first: bool, env: &Environment) -> f32 {
+        let time = MARGIN * trip.inside(is_first, env) as f32 + trip.calls as f32 * self.usual_call;
+        self.usual_trip += (time - self.usual_trip) / SAMPLES;
+        let earned = self.usual_trip / (self.usual_trip + MEMORY);
+        self.travelling += earned;
+        earned
     }
 
-    pub fn tick(&mut self, now: Micros) {
-        let time = (now - std::mem::replace(&mut self.as_of, now)) as f32;
-        self.travelling *= MEMORY / (MEMORY + time);
+    /// It spent so long in `outside` calls.
+    pub fn end(&mut self, trip: Trip, outside: Micros) {
+        if let Some(call) = outside.checked_div(trip.calls) {
+            self.usual_call += (call.min(LONGEST_CALL) as f32 - self.usual_call) / SAMPLES;
+        }
+    }
+
+    /// Gives the part that is left of what had been earned.
+    pub fn tick(&mut self, now: Micros) -> f32 {
+        let (time, memory) = ((now - std::mem::replace(&mut self.as_of, now)) as f32, self.usual_trip + MEMORY);
+        let left = memory / (memory + time);
+        self.travelling *= left;
+        left
     }
 }

@@ -25,6 +25,8 @@ pub struct Sample {
 #[derive(Default)]
 pub struct Lane {
     pub under_way: usize,
+    /// The part of the home's bound that its runs' trips have earned.
+    pub travelling: f32,
     /// When a chain last came back through it, and when a later one became overdue.
     pub heard: Micros,
     pub silent_since: Option<Micros>,
@@ -67,6 +69,11 @@ struct Tally {
 }
 
 impl Lane {
+    /// Its runs beyond those that the distance explains.
+    pub fn queued(&self) -> usize {
+        self.under_way.saturating_sub(self.travelling as usize)
+    }
+
     pub fn is_full(&mut self, now: Micros) -> bool {
         let is_full = self.window.as_ref().is_some_and(|window| window.is_filled_by(self.under_way));
         self.last_full = if is_full { now } else { self.last_full };

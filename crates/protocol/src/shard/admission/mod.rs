@@ -16,13 +16,13 @@ use std::collections::BTreeSet;
 
 use smallvec::SmallVec;
 
-pub use self::waitlist::Waiter;
 use self::{
     bound::Bound,
     lane::{Lane, Sample},
     turned_away::TurnedAway,
     waitlist::Waitlist,
 };
+pub use self::{bound::Trip, waitlist::Waiter};
 use crate::{
     Micros, Response, SECOND, ShardId, Unavailable,
     context::{Context, Environment},
@@ -141,7 +141,7 @@ impl Admission {
         None
     }
 
-    pub fn enter(&mut self, mut route: Route, env: &Environment) -> Place {
+    pub fn enter(&mut self, mut route: Route, trip: Trip, env: &Environment) -> Place {
         let now = env.now;
         route.retain(|shard| *shard != self.home);
         if route.iter().any(|&shard| self.lanes.of(shard).silent_since.is_some()) {
@@ -150,9 +150,10 @@ impl Admission {
         }
         route.iter().chain([&self.home]).for_each(|&shard| self.lanes.of(shard).under_way += 1);
         self.places += 1;
+        self.begin_trip(trip, true, &route, env);
         for &shard in &route {
             let has_siblings = || env.layout.services[env.layout.shard(shard).service].shards.len() > 1;
-            if self.lanes.of(shard).under_way >= self.bound.share_of_one_shard() && has_siblings() {
+            if self.lanes.of(shard).queued() >= self.bound.share_of_one_shard() && has_siblings() {
                 self.lanes.of(shard).is_crowded = true;
                 self.limited.insert(shard);
             }
@@ -166,11 +167,19 @@ impl Admission {
         self.leave_lanes(&mut place, now);
     }
 
-    /// The run has more to do.
-    pub fn go_on(&mut self, place: &mut Place, now: Micros) {
-        if now - place.since >= LONGEST_IN_LANES {
-            self.leave_lanes(place, now);
+    /// The run has more to do, which may be a new `trip`.
+    pub fn go_on(&mut self, place: &mut Place, trip: Option<Trip>, env: &Environment) {
+        if let (Some(trip), false) = (trip, place.is_stranded) {
+            self.begin_trip(trip, false, place.route.as_deref().unwrap_or_default(), env);
         }
+        if env.now - place.since >= LONGEST_IN_LANES {
+            self.leave_lanes(place, env.now);
+        }
+    }
+
+    fn begin_trip(&mut self, trip: Trip, is_first: bool, route: &[ShardId], env: &Environment) {
+        let earned = self.bound.begin(trip, is_first, env);
+        route.iter().for_each(|&shard| self.lanes.of(shard).travelling += earned);
     }
 
     fn leave_lanes(&mut self, place: &mut Place, now: Micros) {
@@ -198,29 +207,25 @@ impl Admission {
     }
 
     /// It spent so long in `outside` calls.
-    pub fn chain_returned(
-        &mut self,
-        through: impl ExactSizeIterator<Item = ShardId>,
-        outside: Micros,
-        env: &Environment,
-    ) {
-        self.bound.add_trip(through.len(), outside, env);
+    pub fn chain_returned(&mut self, trip: Trip, through: impl Iterator<Item = ShardId>, outside: Micros, now: Micros) {
+        self.bound.end(trip, outside);
         for shard in through {
             let lane = self.lanes.of(shard);
-            (lane.heard, lane.silent_since) = (env.now, None);
+            (lane.heard, lane.silent_since) = (now, None);
         }
     }
 
     pub fn tick(&mut self, context: &mut Context) {
         self.turned_away.tick(context.now);
-        self.bound.tick(context.now);
+        let left = self.bound.tick(context.now);
+        self.lanes.0.iter_mut().for_each(|lane| lane.travelling *= left);
         for (shard, waiter) in self.waitlist.tick(context.now) {
             self.refuse(shard, waiter, context);
         }
         self.lanes.of(self.home).open_if_unused(context.now);
         self.limited.retain(|&shard| {
             let lane = self.lanes.of(shard);
-            lane.is_crowded &= lane.under_way >= self.bound.size() / 2;
+            lane.is_crowded &= lane.queued() >= self.bound.share_of_one_shard() / 2;
             !lane.open_if_unused(context.now) || lane.is_crowded
         });
     }
@@ -234,7 +239,7 @@ impl Admission {
     fn is_full(&mut self, shard: ShardId, now: Micros) -> bool {
         let is_at_bound = if shard == self.home { self.places >= self.bound.size() } else { self.is_shut(shard) };
         let lane = self.lanes.of(shard);
-        lane.is_full(now) || is_at_bound || (lane.is_crowded && lane.under_way >= self.bound.share_of_one_shard())
+        lane.is_full(now) || is_at_bound || (lane.is_crowded && lane.queued() >= self.bound.share_of_one_shard())
     }
 
     /// In a bad enough overload every shard seems silent. If that let runs in freely, it would never end.

@@ -11,11 +11,13 @@ use crate::{
 
 /// Any open call may be left in doubt by a failover, so a backlog must wait before its intents are logged, not after.
 const LEAST_ROOM: usize = 1_024;
-/// An outside that answers slowly, but does answer, earns more room for calls that have been made: up to this much.
+/// An outside that answers slowly, but does answer, earns more room for calls that have been made: so much for each
+/// millisecond by which it is slow, up to a limit.
+const EARNED_BY_A_MILLISECOND: usize = 64;
 const MOST_EARNED: usize = 32 * LEAST_ROOM;
 /// A quicker outside has no use for it, and would only be flooded after each stall.
 const SLOW_ANSWER: Micros = 50 * MILLISECOND;
-/// Intents that a quiet effect may log at once, for each 8 ms of a flush. A crash closes all that await their flush.
+/// Intents that a quiet effect may log at once, for each 8 ms that a commit takes. A crash may close all that await theirs.
 const FIRST_WINDOW: usize = 128;
 /// So slow a growth that a backlog is gone before the window is much wider, and only a lasting rate widens it.
 const CALLS_TO_WIDEN: usize = 16;
@@ -28,27 +30,32 @@ struct Room {
     open_calls: usize,
     /// Those of them that have not been made yet.
     intents: usize,
-    earned: usize,
+    usual_answer: Micros,
     /// Calls made while the window for intents was in use, less those made while it was not.
     busy_calls: usize,
     /// Steps that found it full, and when. Nothing of them is logged yet.
     backlog: Queue<(Micros, Box<Handoff>)>,
 }
 
-/// A call stays open for at least a flush, so a very slow disk needs more of them.
+fn first_window(env: &Environment) -> usize {
+    FIRST_WINDOW * ((env.settings.flush + env.round_trip) / (8 * MILLISECOND)).max(1) as usize
+}
+
+/// A call stays open for at least a commit, so a very slow disk or a long distance needs more of them.
 fn least_room(env: &Environment) -> usize {
-    LEAST_ROOM * (env.settings.flush / (100 * MILLISECOND)).max(1) as usize
+    LEAST_ROOM.max(2 * first_window(env))
 }
 
 impl Room {
     /// How many intents may wait to be called. It settles at four times as many as usually do.
     fn window(&self, env: &Environment) -> usize {
-        let first = FIRST_WINDOW * (env.settings.flush / (8 * MILLISECOND)).max(1) as usize;
-        (first + self.busy_calls / CALLS_TO_WIDEN).min(least_room(env))
+        (first_window(env) + self.busy_calls / CALLS_TO_WIDEN).min(least_room(env))
     }
 
     fn is_full(&self, env: &Environment) -> bool {
-        self.intents >= self.window(env) || self.open_calls >= least_room(env) + self.earned
+        let slow_by = (self.usual_answer.saturating_sub(SLOW_ANSWER) / MILLISECOND) as usize;
+        let earned = (EARNED_BY_A_MILLISECOND * slow_by).min(MOST_EARNED);
+        self.intents >= self.window(env) || self.open_calls >= least_room(env) + earned
     }
 }
 
@@ -78,11 +85,10 @@ impl Rooms {
         room.intents -= 1;
     }
 
-    /// A call got a clear answer after so long. While the room is in use, it triples in the time that a call takes.
+    /// A call got a clear answer after so long.
     pub fn answered(&mut self, effect: HandlerId, took: Micros) {
         let room = self.of(effect);
-        let is_needed = took >= SLOW_ANSWER && 2 * room.open_calls >= LEAST_ROOM + room.earned;
-        room.earned = if is_needed { (room.earned + 2).min(MOST_EARNED) } else { room.earned.saturating_sub(1) };
+        room.usual_answer = (31 * room.usual_answer + took) / 32;
     }
 
     pub fn leave(&mut self, effect: HandlerId, was_called: bool) {

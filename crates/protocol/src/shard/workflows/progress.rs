@@ -8,7 +8,7 @@ use crate::{
     application::{Command, Execution, Occurrence},
     context::{Context, Environment},
     message::ChainResult,
-    shard::admission::Route,
+    shard::admission::{Route, Trip},
     speculation::Tag,
     state_machine::{Ending, Start, StepDigest, Write, Writes},
 };
@@ -80,6 +80,12 @@ impl Progress {
             route.extend((!route.contains(&shard)).then_some(shard));
         }
         route
+    }
+
+    /// Chains go side by side, so only one of those that are `wanted` counts.
+    pub fn longest_trip(&self, wanted: impl Fn(&Sent) -> bool, env: &Environment) -> Option<Trip> {
+        let chains = self.sent.iter().filter(|sent| wanted(sent) && !sent.is_child(env));
+        chains.map(|sent| Trip::along(&sent.command.hops, env)).max()
     }
 
     /// Runs the code as far as it goes. An error says why it cannot go on.

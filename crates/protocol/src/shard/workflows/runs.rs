@@ -11,6 +11,7 @@ use crate::{
     context::Context,
     message::{Handoff, Return},
     shard::{
+        admission::Trip,
         chain::origin,
         executor::{Executor, Then},
     },
@@ -49,7 +50,8 @@ impl Workflows {
     pub(super) fn take_place(&mut self, id: RunId, context: &Context) {
         let run = self.live.get_mut(&id).expect("the run is live");
         if run.place.is_none() && run.is_busy(context) {
-            run.place = Some(self.admission.enter(run.progress.route(context), context));
+            let trip = run.progress.longest_trip(|_| true, context).unwrap_or_default();
+            run.place = Some(self.admission.enter(run.progress.route(context), trip, context));
         }
     }
 
@@ -87,7 +89,7 @@ impl Workflows {
             let visited = &hops[..hops.len().min(result.succeeded as usize + 1)];
             run.place.iter_mut().for_each(|place| place.has_turned_back |= result.outcome.is_err());
             let through = visited.iter().map(|&hop| context.routed(hop).shard);
-            self.admission.chain_returned(through, trail.outside.into(), context);
+            self.admission.chain_returned(Trip::along(hops, context), through, trail.outside.into(), context.now);
             self.resending.chain_returned(&sent, trail.sent_at, context.now);
         }
         let origin = Origin { attempt: trail.attempt, listener: self.shard, ..origin(&trail) };
@@ -146,7 +148,7 @@ impl Workflows {
         if run.place.is_some() && !run.is_busy(context) {
             self.admission.leave(run.place.take().expect("it has one"), context.now);
         } else if let Some(place) = &mut run.place {
-            self.admission.go_on(place, context.now);
+            self.admission.go_on(place, run.progress.longest_trip(|sent| sent.due == 0, context), context);
         }
         let Run { progress, parents, .. } = self.run(id);
         if let (Some(_), Some(end)) = (&progress.ending, progress.newest) {

@@ -1,0 +1,95 @@
+//! Admission, when a run takes so long with no queue at all that thousands have started before the first is back.
+
+use tidewater_protocol::{Application, Failure, Flow, MILLISECOND, Micros, SECOND, Settings, Workflow};
+use tidewater_simulator::Throttle;
+
+use crate::crowd::{Crowd, HOLD, PAY};
+
+const CAPACITY: u64 = 4_000;
+
+static NOTE: Workflow<String, ()> = Workflow::new("home", "note");
+static PAY_FIVE: Workflow<String, ()> = Workflow::new("home", "pay-five");
+static GATHER: Workflow<String, ()> = Workflow::new("home", "gather");
+
+async fn pay_five(flow: Flow, key: String) -> Result<(), Failure> {
+    (1..5).fold(flow.call(&PAY, &key, &()), |chain, part| chain.then(&PAY, &format!("{key} {part}"))).await
+}
+
+async fn gather(flow: Flow, key: String) -> Result<(), Failure> {
+    for part in 0..5 {
+        flow.call(&HOLD, &format!("{key} {part}"), &()).await?;
+    }
+    Ok(())
+}
+
+/// One home, which has served nobody yet.
+fn cold(flush: Micros, latency: Micros) -> Crowd {
+    let more = Application::new().workflow(&NOTE, |_, _| async { Ok(()) });
+    let more = more.workflow(&PAY_FIVE, pay_five).workflow(&GATHER, gather);
+    let mut crowd = Crowd::configured(1, more, Settings { flush, ..Settings::default() });
+    crowd.cluster.conditions.latency = latency;
+    crowd.come(0, 20);
+    crowd
+}
+
+fn with_a_slow_flush() -> Crowd {
+    cold(200 * MILLISECOND, 100)
+}
+
+fn far_apart() -> Crowd {
+    cold(8 * MILLISECOND, 50 * MILLISECOND)
+}
+
+#[track_caller]
+fn assert_serves(mut crowd: Crowd, rate: u64) {
+    let (onset, settled) = (crowd.come(rate, 5), crowd.come(rate, 2));
+    assert_eq!(crowd.figures(&(onset.start..settled.end), &crowd.stock()).refused, 0);
+    assert!(crowd.figures(&settled, &crowd.stock()).goodput > rate * 9 / 10);
+}
+
+#[test]
+fn a_slow_flush_gets_no_workflow_refused_that_has_no_step() {
+    assert_serves(with_a_slow_flush().asking_for(&NOTE), 12_000);
+}
+
+#[test]
+fn a_slow_flush_gets_no_purchase_refused() {
+    assert_serves(with_a_slow_flush(), 8_000);
+}
+
+#[test]
+fn a_slow_flush_gets_no_chain_of_five_calls_refused() {
+    assert_serves(with_a_slow_flush().asking_for(&PAY_FIVE), 8_000);
+}
+
+#[test]
+fn a_long_distance_gets_no_workflow_refused_that_has_no_step() {
+    assert_serves(far_apart().asking_for(&NOTE), 16_000);
+}
+
+#[test]
+fn a_long_distance_gets_no_purchase_refused() {
+    assert_serves(far_apart(), 8_000);
+}
+
+#[test]
+fn a_long_distance_gets_no_chain_of_five_calls_refused() {
+    assert_serves(far_apart().asking_for(&PAY_FIVE), 4_000);
+}
+
+#[test]
+fn a_long_distance_gets_no_workflow_refused_that_awaits_five_steps() {
+    assert_serves(far_apart().asking_for(&GATHER), 8_000);
+}
+
+#[test]
+fn long_trips_let_no_overload_run_away() {
+    for mut crowd in [with_a_slow_flush(), far_apart()] {
+        crowd.cluster.set_throttle(Throttle { shards: crowd.stock(), step_time: SECOND / CAPACITY, distance: 0 });
+        crowd.come(3 * CAPACITY, 6);
+        let settled = crowd.come(3 * CAPACITY, 3);
+
+        let settled = crowd.figures(&settled, &crowd.stock());
+        assert!(settled.goodput > CAPACITY * 85 / 100, "{settled:?}");
+    }
+}

@@ -146,7 +146,6 @@ fn a_leader_that_has_handed_over_still_speaks_for_calls_that_a_split_has_moved()
 }
 
 #[test]
-#[ignore = "fails: 5 of 20 calls are closed, see journal/doubt.md"]
 fn the_last_word_of_a_leader_that_has_stopped_moves_with_a_split() {
     // Healing ends the process that was leaving.
     hand_over_and_split().closes_nothing_of(20);

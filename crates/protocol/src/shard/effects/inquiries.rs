@@ -146,6 +146,10 @@ impl Inquiries {
         self.volunteered.insert(intent, (testimony, now));
     }
 
+    pub fn volunteered(&self) -> impl Iterator<Item = (IntentId, Testimony)> {
+        self.volunteered.iter().map(|(&intent, (testimony, _))| (intent, testimony.clone()))
+    }
+
     /// Asks again where an answer is overdue, and gives the inquiries that have waited long enough.
     pub fn tick(&mut self, shard: ShardId, context: &mut Context) -> Vec<Inquiry> {
         self.volunteered.retain(|_, (_, heard)| context.now - *heard <= KEPT_FOR);

@@ -7,10 +7,10 @@ use super::{
     inquiries::{Finding, Inquiry},
 };
 use crate::{
-    NodeId, OutsideKind,
+    NodeId, OutsideKind, ShardId,
     application::StepKind,
     context::Context,
-    message::Handoff,
+    message::{Handoff, LeaderMessage},
     shard::{
         executor::{Executor, Then},
         workflows::report_defect,
@@ -65,6 +65,13 @@ impl Effects {
     pub fn hear(&mut self, from: NodeId, said: (IntentId, Testimony), executor: &mut Executor, context: &mut Context) {
         if let Some((inquiry, finding)) = self.inquiries.hear(from, said, context) {
             self.act_on(inquiry, finding, executor, context);
+        }
+    }
+
+    /// Its witnesses may have stopped. An intent does not know its slot, so the child of a split is told of all.
+    pub fn pass_testimony_to(&self, child: ShardId, context: &mut Context) {
+        for said in self.inquiries.volunteered() {
+            context.send_to_leader(child, LeaderMessage::Testimony(Box::new(said)));
         }
     }
 

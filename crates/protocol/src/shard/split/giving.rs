@@ -155,7 +155,10 @@ impl Split {
                 let batch = next_rows(walk, giving.moving, limit, rows, &mut context.store);
                 giving.send(batch, context);
             }
-            Stage::Finishing(pieces) if pieces.is_empty() => return self.release(giving.child, executor, context),
+            Stage::Finishing(pieces) if pieces.is_empty() => {
+                effects.pass_testimony_to(giving.child, context);
+                return self.release(giving.child, executor, context);
+            }
             Stage::Finishing(pieces) => {
                 let batch = take_about(4 * context.settings.chunk_bytes, from_fn(|| pieces.pop_front()), Piece::size);
                 giving.send(batch, context);

@@ -110,6 +110,14 @@ So it now holds for calls that have not been made, and an outside that answers s
 
 Chains were also sent again after 274 ms, whatever they usually took. That would have doubled this load, and any overload's. The wait now grows with the slowest recent chain.
 
+## Copies that cannot be paid for
+
+When the resend budget was empty, one copy in 16 went all the same, by lot. While 6,000 chains waited for a dead outside, it was always empty: of 200 others that were
+really lost, 81 had ended 3 s later. Now a copy is put off for as long as its answer had been awaited, but 2 s at least and 8 at most, and all 200 have.
+The price is one copy of everything that is held up for over 2 s, and then one in about 10 s, where the lot gave about one in 9.
+
+A budget for each shard or effect was not built: the lost and the stuck may share both. Nor was a word from the shard that holds a chain, which is itself a message for each.
+
 ## Wrong guesses
 
 - **That BBR's rule would carry over.** It was our first choice, and did worst.

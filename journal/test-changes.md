@@ -544,7 +544,7 @@ By sending the crowd other workflows. `features/mixed_loads.rs` has the first fo
 | A burst, while another shard is overloaded | That shard's refusals shortened the home's line: 282 refused. | Each lane remembers its own last refusal. |
 | From 500 to 9,000 a second, with an outside that takes up to 3 s | 1,005 refused with room, since the bound allows for a call only once it has been answered. | **A known failure,** ignored. |
 | One home at 8,000 a second from cold, with a flush of 200 ms | Workflows with no step, which add nothing to the bound, had 5% refused. Chains of five calls had thousands refused each second; raised by steps to 4,000 a second, none. | Not mended. |
-| 200 chains lost, while 6,000 others wait for an outside that does not answer | Copies of the others use up the budget. After 12 s, 28 of the 200 were still waiting. | Not mended. |
+| 200 chains lost, while 6,000 others wait for an outside that does not answer | Copies of the others use up the budget. After 12 s, 28 of the 200 were still waiting. | A copy that cannot be paid for is [put off for a set time](admission.md#copies-that-cannot-be-paid-for). |
 | The whole cluster restarts at 75% of its capacity | It recovers by itself. But goodput halves for 3 s when the homes go back to their own machines in the middle of the backlog. | Not mended. |
 
 ## The generator's retries and dials

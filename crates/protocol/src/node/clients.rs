@@ -93,11 +93,11 @@ impl Clients {
                 return false;
             }
             // Each wait is as long as all before it together.
-            if context.now - pending.sent >= resend_after.max(pending.sent - pending.since) {
+            let due = pending.sent + resend_after.max(pending.sent - pending.since);
+            if context.now >= due {
                 context.locate(pending.shard);
-                match self.budget.spend(&mut context.random) {
-                    true => pending.send(ticket, context),
-                    false => pending.sent = context.now,
+                if self.budget.spend(pending.since, due, context.now) {
+                    pending.send(ticket, context);
                 }
             }
             true

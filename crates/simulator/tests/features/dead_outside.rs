@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Application, Effect, Failure, Flow, Handler, Idempotent, MILLISECOND, Outside, OutsideKind, Response, RunOrder,
-    SECOND, Settings, ShardId, Signal, Unclear, Until, Workflow,
+    Application, Effect, Failure, Flow, Handler, Idempotent, MILLISECOND, Message, Micros, Outside, OutsideKind,
+    Response, RunOrder, SECOND, Settings, ShardId, Signal, Unclear, Until, Workflow, message::LeaderMessage,
 };
 use tidewater_simulator::{Cluster, Link, Observation, check};
 
@@ -12,11 +12,14 @@ use crate::stage::{self, Role};
 
 const HOME: ShardId = ShardId(1);
 const DESK: ShardId = ShardId(2);
+const LATER: Micros = 3 * SECOND;
 
 static NOTIFY: Workflow<(), ()> = Workflow::new("home", "notify");
 static BUY: Workflow<bool, ()> = Workflow::new("home", "buy");
 static ORDER: Workflow<(), ()> = Workflow::new("home", "order");
 static SHIP: Workflow<(), ()> = Workflow::new("home", "ship");
+static PAY_LATER: Workflow<(), ()> = Workflow::new("home", "pay-later");
+static MAIL_SOON: Workflow<(), ()> = Workflow::new("home", "mail-soon");
 static REMIND: Workflow<(), ()> = Workflow::new("other", "remind");
 static NEVER: Signal<()> = Signal::new("never");
 
@@ -68,10 +71,22 @@ async fn order(flow: Flow, (): ()) -> Result<(), Failure> {
     flow.join(flow.call(&PAY, "key", &false), flow.child(&SHIP, "parcel", &())).await.0
 }
 
+async fn mail_soon(flow: Flow, (): ()) -> Result<(), Failure> {
+    flow.sleep(Duration::from_secs(1)).await?;
+    flow.call(&MAIL, "key", &()).await
+}
+
+async fn pay_later(flow: Flow, (): ()) -> Result<(), Failure> {
+    flow.sleep(Duration::from_micros(LATER)).await?;
+    flow.call(&PAY, "key", &true).await
+}
+
 fn start(mailer: DeadMailer) -> Cluster {
     let application = Application::new()
         .workflow(&NOTIFY, notify)
         .workflow(&ORDER, order)
+        .workflow(&MAIL_SOON, mail_soon)
+        .workflow(&PAY_LATER, pay_later)
         .workflow(&BUY, |flow, answers| async move { flow.call(&PAY, "key", &answers).await })
         .workflow(&SHIP, |flow, ()| async move { flow.signal(&NEVER).await });
     let application = application.handler(&HOLD).handler(&RELEASE).effect(&PAY, Bank).idempotent_effect(&MAIL, mailer);
@@ -184,4 +199,29 @@ fn neither_a_retry_nor_a_late_copy_makes_the_call_of_a_killed_run_again() {
     assert!(matches!(run.start(&mut cluster, &false), Response::Ended { .. }));
     cluster.come_to_rest().unwrap();
     assert_eq!((calls(&cluster, OutsideKind::Call), check(&mut cluster)), (1, vec![]));
+}
+
+#[test]
+fn chains_that_were_lost_are_soon_sent_again_though_thousands_of_others_wait_for_a_dead_outside() {
+    let mut cluster = start(DeadMailer::default());
+    let ids: Vec<_> = (0..200).map(|number| format!("instalment {number}")).collect();
+    let starts: Vec<_> = ids.iter().map(|id| PAY_LATER.start(cluster.layout(), id, &(), Until::Accepted)).collect();
+    let looks: Vec<_> = ids.iter().map(|id| PAY_LATER.look(cluster.layout(), id, Until::Accepted)).collect();
+    let ended = |cluster: &mut Cluster| {
+        cluster.ask_all(&looks).iter().filter(|response| matches!(response, Some(Response::Ended { .. }))).count()
+    };
+    let due = cluster.now() + LATER;
+    cluster.ask_all(&starts);
+    // So many are admitted only because they begin by sleeping.
+    let mail = |number: usize| MAIL_SOON.start(cluster.layout(), &number.to_string(), &(), Until::Accepted);
+    let mails: Vec<_> = (0..6_000).map(mail).collect();
+    assert!(mails.chunks(500).all(|some| !cluster.ask_all(some).contains(&None)));
+    cluster.run_for(due - cluster.now());
+
+    cluster.lose_messages(|message| matches!(message, Message::ForLeader { message: LeaderMessage::Chain(_), .. }));
+    cluster.run_for(200 * MILLISECOND);
+    cluster.lose_messages(|_| false);
+    assert_eq!(ended(&mut cluster), 0);
+    cluster.run_for(3 * SECOND);
+    assert_eq!(ended(&mut cluster), 200);
 }

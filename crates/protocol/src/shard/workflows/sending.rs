@@ -127,7 +127,7 @@ impl Workflows {
             if let Some((chain, place)) = overdue.zip(run.place.as_mut()) {
                 self.admission.strand(place, chain.first_sent, now);
             }
-            if overdue.is_none() || self.resending.budget.spend(&mut context.random) {
+            if overdue.is_none_or(|chain| self.resending.budget.spend(chain.first_sent, chain.due, now)) {
                 self.send_chains(id, count_resend, executor, context);
             } else {
                 let pause = context.settings.resend_after();

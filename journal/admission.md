@@ -29,7 +29,7 @@ and even traffic. **They are single runs, on hosts that took 0 to 30% of the tim
   With 20 ms of delay and 10 of jitter on every link, 55,000 a second from cold and a burst had no refusal and no election, at a p99 of 1,346.
 - **A request waits before it is refused.** Then a bound that is too small for a moment costs a wait, and no refusal. That is what lets the rest be crude.
 
-Windows remain for one slow shard, which a bound on the home cannot shelter the others from. Admission is about 680 lines, where it was 831.
+Windows remain for one slow shard, which a bound on the home cannot shelter the others from. Admission is about 750 lines, where it was 831.
 
 ## In turn with `7177834`
 
@@ -61,7 +61,7 @@ All ten machines lose power for 10 s, while clients come at 56,000 a second and 
 At `7fb038d` and 50,000 a second, the 700,000 who had come meanwhile were worked off at 75,000 to 90,000 a second, and nearly all had gone 27 s after the first charge. Every answer was right.
 **A few waited for over a minute,** probably because the ingress sheds without regard to who has been trying longest. **Up to 4% still failed their first attempt** for the 25 s after that, as 2% had before the cut.
 A machine was then lost for good: the rate dipped for a second, and its 120 replicas were rebuilt in 28 s. The two faults left 1,468 payments unresolved.
-`03d01aa` recovered likewise at 56,000, at about 80,000 a second. No story in the simulator shows this collapse yet.
+`03d01aa` recovered likewise at 56,000, at about 80,000 a second. The simulator shows the collapse with a stall of 8 s, in `overload.rs`.
 
 We did not run the last mend without the spread `Retry-After`, so what that adds is not known. It does nothing for clients that ignore the header.
 
@@ -82,7 +82,7 @@ What marks the slow shard is not that late chains pass it, but that prompt ones 
 The [independent check](independent-check.md) found two cases in which `7fb038d` did not shelter the others. Both pass since `03d01aa`.
 
 - **A sudden flood of one slow shard** got 80% of the others refused. It filled the home's bound, and a full bound shows no rising wait to open a window.
-  A shard whose service has others may now hold only three quarters of the bound.
+  A shard whose service has others may now hold only three quarters of the runs that may queue.
 - **A well shard stayed shut beside a dead one,** since its probes went to runs that needed both. A run that needs fewer silent shards than the last probe now goes too.
 
 ## A window with no queue
@@ -106,7 +106,7 @@ The share has little room. At 0.6 that p99 is 1,003 ms, and at 0.75 forty homes 
 ## A slow outside
 
 At 500 ms a charge, 30,000 a second are 15,000 open calls. The limit of 1,024 was there to bound what a failover leaves in doubt, and calls that have reached the outside are not in doubt.
-So it now holds for calls that have not been made, and an outside that answers slowly earns more room, two places for each answer. 30,073 a second went through with no refusal, at a median of 10.3 ms and a p99 of 39.
+So it now holds for calls that have not been made, and an outside that answers slowly earns more room: at first two places for each answer, and now [by its usual time](#long-trips). With the former, 30,073 a second went through with no refusal, at a median of 10.3 ms and a p99 of 39.
 
 Chains were also sent again after 274 ms, whatever they usually took. That would have doubled this load, and any overload's. The wait now grows with the slowest recent chain.
 
@@ -117,6 +117,45 @@ really lost, 81 had ended 3 s later. Now a copy is put off for as long as its an
 The price is one copy of everything that is held up for over 2 s, and then one in about 10 s, where the lot gave about one in 9.
 
 A budget for each shard or effect was not built: the lost and the stuck may share both. Nor was a word from the shard that holds a chain, which is itself a message for each.
+
+## Long trips
+
+The bound grew only by trips that had ended, so a cold start or a rise in load was refused when a trip was long. These figures are from the simulator's
+`long_trips.rs` and `mixed_loads.rs`. All but the last start cold, and nobody is refused in any row now.
+
+| | refused before | with trips counted as they begin | and the share mended |
+|---|--:|--:|--:|
+| a flush of 200 ms, no step, 12,000 a second | 86,130 | 0 | 0 |
+| a flush of 200 ms, five calls, 8,000 | 53,701 | 1,257 | 0, but a quarter were not answered in time |
+| 50 ms a hop, no step, 16,000 | 0, but only 13,900 a second were answered | 0 | 0 |
+| 50 ms a hop, one call, 8,000 | 6,847 | 0 | 0 |
+| 50 ms a hop, five calls, 4,000 | 35,420 | 0 | 0 |
+| from 500 to 9,000, with calls of 1.5 s | 24,177 | 36,756 | 8,596 |
+
+- **A trip is counted as it begins.** One that usually takes `d` earns `d / (d + 250 ms)` of a place, which fades over `d + 250 ms`. In a steady load that adds up to what
+  Little's law gave before. Each start costs more than it earns, so with nothing coming back the bound fills. A chain counts a commit for each call, and of chains that go side by side only the longest counts.
+- **The share of one shard was a ceiling.** Three quarters of the whole bound is less than the distance needs, once that is over three times the fixed number.
+  It hit any home whose runs all pass one shard, as they do when two services have the same keys. The share is now of the runs that may queue.
+- **An effect's room was the rest.** Its window for intents ignored distance (mended from the second column on). It could not widen with a slow flush, and room for a slow outside took several answers' time to earn.
+  Both now follow from how long a call stays open.
+
+| other options | why not |
+|---|---|
+| Count `d / 250 ms` as a trip begins, as was done at its end. | A start then earns more than it costs. In an overload at 50 ms a hop, goodput fell to 2,713 of 4,000. |
+| Do not count a run until its `d` is over. | Not built. Whenever one place was free, the whole waitlist would start. |
+
+In overloads with long trips, and after a stall of the outside, goodput was within a twentieth of what it had been, or better. **None of this has run on real machines yet.**
+
+## Could one of the shelters go?
+
+No. Each was switched off in turn.
+
+| without | the stories that fail |
+|---|---|
+| windows | Six. Goodput holds, but the admitted wait 551 to 1,809 ms at p99, against limits of 60 to 200. |
+| the share of one shard | One. In a sudden flood of one shard, the others' p99 is 936 ms in place of 22. |
+| the bound on stranded runs | Two. From 3 to 6 s after a stall of 8 s, nobody at all is answered in time. |
+| stranding, so that one bound holds all | Five in `bottlenecks.rs`: runs that wait for a stopped shard keep out the others. |
 
 ## Wrong guesses
 
@@ -134,7 +173,9 @@ A budget for each shard or effect was not built: the lost and the stuck may shar
 - **Load alone can still move leaders,** most often at a cold start. On that one core it has cost an election and a rollback.
 - **At two thirds of the highest rate, from cold, up to 2% failed their first attempt** in two runs of ten machines, and none in a third.
 - **The admitted wait 540 to 1,050 ms at p99,** against a limit of 500, and twice what `7177834` gives.
-- **A rise in load can be refused with room, if the outside takes seconds.** The bound allows for a call only once it has been answered. [More such cases](test-changes.md#what-the-reader-found).
+- **A cold start can be refused with room, if the outside takes seconds.** Until it has answered, it looks like a dead one. At 9,000 a second and 1.5 s a call, 14,852 attempts
+  are refused, where 42,872 were: a known failure in `long_trips.rs`. At 15,000 and 0.5 s none is. [Other cases](test-changes.md#what-the-reader-found).
+- **A delay that a home's pings do not see must fit in the fixed number.** With 200 ms more on the way to every stock shard, one home answered 8,000 a second of 10,000, and refused the rest.
 - The 192 runs for a core are a constant that fits Skylark. Much heavier steps will queue for longer, and only the window is there to catch that.
 - A workflow that awaits each step is refused only for its first, so a slow shard further on holds back everyone, or nobody.
 - Probes to a stopped shard wait too, so after some hours of one outage the homes are full, and refuse everything.

@@ -542,8 +542,8 @@ By sending the crowd other workflows. `features/mixed_loads.rs` has the first fo
 | 900 workflows that poll an outside, and an overload | A window learns only from runs that leave it, and these filled it. Nothing more was admitted, even 7 s after the overload. | A run leaves the lanes after a second, and keeps its place in the bound. |
 | Workflows that first sleep for 10 ms, at twice the capacity | They took no place, so nobody was refused, and 9 s after the overload nobody was answered in time. | A run takes a place when it wakes. The usual wait is back after 6 s, but in the overload the p99 is still over 2 s. |
 | A burst, while another shard is overloaded | That shard's refusals shortened the home's line: 282 refused. | Each lane remembers its own last refusal. |
-| From 500 to 9,000 a second, with an outside that takes up to 3 s | 1,005 refused with room, since the bound allows for a call only once it has been answered. | **A known failure,** ignored. |
-| One home at 8,000 a second from cold, with a flush of 200 ms | Workflows with no step, which add nothing to the bound, had 5% refused. Chains of five calls had thousands refused each second; raised by steps to 4,000 a second, none. | Not mended. |
+| From 500 to 9,000 a second, with an outside that takes up to 3 s | 1,005 refused with room, since the bound allows for a call only once it has been answered. | [Mended](admission.md#long-trips), and the story runs as written. |
+| One home at 8,000 a second from cold, with a flush of 200 ms | Workflows with no step, which add nothing to the bound, had 5% refused. Chains of five calls had thousands refused each second; raised by steps to 4,000 a second, none. | [Mended](admission.md#long-trips); the stories are in `features/long_trips.rs`. |
 | 200 chains lost, while 6,000 others wait for an outside that does not answer | Copies of the others use up the budget. After 12 s, 28 of the 200 were still waiting. | A copy that cannot be paid for is [put off for a set time](admission.md#copies-that-cannot-be-paid-for). |
 | The whole cluster restarts at 75% of its capacity | It recovers by itself. But goodput halves for 3 s when the homes go back to their own machines in the middle of the backlog. | Not mended. |
 

@@ -83,6 +83,16 @@ fn a_long_distance_gets_no_workflow_refused_that_awaits_five_steps() {
 }
 
 #[test]
+#[ignore = "fails: an outside that has never answered looks like a dead one, see journal/admission.md"]
+fn a_cold_start_is_refused_nothing_though_the_outside_takes_seconds() {
+    let mut crowd = Crowd::at(3);
+    crowd.cluster.conditions.outside_time = 1_500 * MILLISECOND;
+    let span = crowd.come(9_000, 8);
+
+    assert_eq!(crowd.figures(&span, &crowd.stock()).refused, 0);
+}
+
+#[test]
 fn long_trips_let_no_overload_run_away() {
     for mut crowd in [with_a_slow_flush(), far_apart()] {
         crowd.cluster.set_throttle(Throttle { shards: crowd.stock(), step_time: SECOND / CAPACITY, distance: 0 });

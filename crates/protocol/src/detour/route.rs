@@ -1,7 +1,8 @@
 //! The way to one other node, and the races that change it.
 //!
 //! No time limit condemns a link. It is left only when a probe that set out later, by a longer way, has come back well
-//! ahead of its own. That cannot happen if the fault is in either node, or in all links alike.
+//! ahead of its own. That cannot happen if either node is slow, or all links alike. It can if a node loses packets, since
+//! its connections stall one at a time. Such a detour avoids that one stall, and soon ends.
 
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +43,7 @@ pub struct Route {
     /// The first and the last of the probes that the direct link has answered promptly, with none missing between.
     streak: Option<(Probe, Probe)>,
     relapses: u32,
+    /// When the direct link ended its probation, unless a race has been lost since.
     returned: Option<Micros>,
 }
 
@@ -66,9 +68,11 @@ impl Route {
     /// Settles the way for a message that is about to be sent. Gives a probe, if one should go with it.
     pub fn carry(&mut self, now: Micros) -> Option<Probe> {
         if let Some((via, _)) = self.rival.filter(|&(_, wins)| now >= wins) {
-            self.switch(via, now);
+            self.count_lost_race(now);
+            self.switch(via);
         } else if self.via.is_some() && self.has_served_probation() {
-            self.switch(None, now);
+            self.returned = Some(now);
+            self.switch(None);
         }
         self.messages = self.messages.saturating_add(1);
         let interval = PROBE_INTERVAL * self.patience;
@@ -110,13 +114,13 @@ impl Route {
         self.asked.map_or(0, |asked| now.saturating_sub(asked))
     }
 
-    fn switch(&mut self, via: Via, now: Micros) {
-        if via.is_none() {
-            self.returned = Some(now);
-        } else if self.via.is_none() {
-            let has_relapsed = self.returned.is_some_and(|returned| now - returned < FORGIVEN_AFTER);
-            self.relapses = if has_relapsed { (self.relapses + 1).min(MOST_DOUBLINGS) } else { 0 };
-        }
+    /// Only a link's own relapses count against it. If its relay has lost a race too, the fault is probably in a node.
+    fn count_lost_race(&mut self, now: Micros) {
+        let has_relapsed = self.returned.take().is_some_and(|returned| now - returned < FORGIVEN_AFTER);
+        self.relapses = if has_relapsed { (self.relapses + 1).min(MOST_DOUBLINGS) } else { 0 };
+    }
+
+    fn switch(&mut self, via: Via) {
         (self.via, self.asked, self.rival, self.streak) = (via, None, None, None);
     }
 }

@@ -108,3 +108,34 @@ fn no_link_is_blamed_when_all_are_slow_and_uneven() {
     peak.pass(5 * SECOND);
     assert_eq!(peak.changes_of_route, 0);
 }
+
+#[test]
+fn a_link_that_often_seems_well_but_goes_on_losing_packets_is_tried_less_and_less_often() {
+    let mut peak = Peak::new();
+    let ((one, other), usual) = (peak.busy_link(false), peak.p99_of_next(0));
+    peak.set_flaw_between(one, other, Some(Flaw::Loss(0.05)));
+    peak.pass(2 * SECOND);
+    assert!(peak.p99_of_next(28 * SECOND) <= usual * 3 / 2);
+}
+
+/// Its connections stall one at a time, and each then looks like a bad link.
+#[test]
+fn the_detours_round_a_machine_that_loses_packets_end_soon_after_its_fault() {
+    let mut peak = Peak::new();
+    let (victim, _) = peak.busy_link(true);
+    peak.set_handicap(victim, Some(Handicap::Loss(0.05)));
+    peak.pass(10 * SECOND);
+    peak.mend_everything();
+    peak.pass(3 * SECOND);
+    assert!(peak.changes_of_route > 0 && peak.detours.is_empty(), "{:?}", peak.detours);
+}
+
+#[test]
+fn no_link_is_blamed_when_every_machine_has_more_work_than_it_can_do() {
+    let mut peak = Peak::new();
+    for node in peak.nodes() {
+        peak.set_handicap(node, Some(Handicap::CostlyWork(2 * MILLISECOND)));
+    }
+    peak.pass(3 * SECOND);
+    assert_eq!(peak.changes_of_route, 0);
+}

@@ -87,7 +87,7 @@ The [independent check](independent-check.md) found two cases in which `7fb038d`
 
 ## A window with no queue
 
-`bad-link-six` of the independent check failed at `03d01aa` on a busy host, and so did 4 of 8 copies run side by side. The link had no part in it. In the two worst,
+`bad-link-six` of the independent check failed at `03d01aa` on a busy host, and so did 4 of 8 copies run side by side. In the two worst the link had no part:
 waits rose to about 200 ms everywhere for a moment, six seconds into the fault. Then one home admitted fewer and fewer, down to about 12 a second of 300, although those took only
 30 to 60 ms. It refused the rest for 4 s. The other two show shorter refusals by one home.
 
@@ -102,6 +102,11 @@ It was to go after a second of getting half as much done, but only one run's tim
 | **Count the runs by which a full window falls short of two thirds of its first rate, and shorten no line before a refusal.** | Nobody is refused, and the p99 is 903 ms at 1,000 a second and 727 at 10,000. |
 
 The share has little room. At 0.6 that p99 is 1,003 ms, and at 0.75 forty homes lose the windows that one slow shard needs. A wrong window still costs most of a second.
+
+That the real refusals were a window's is inferred from their shape: a build that logged its windows failed 1 run of 14, and had none in that one.
+With the mend, 6 of 8 copies failed on a host whose median waits were up to 200 ms for seconds on end. One looks like a window again: one home refused about 1,000 in 3 s.
+Three failed 1 s after a mending, two of them as all eight clusters had a follower catching up, and two kept a few requests for just over a second. On a quieter host, 4 of 4 passed, and then 8 of 8.
+**So the scenario can still fail where processors are short.**
 
 ## A slow outside
 

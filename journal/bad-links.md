@@ -52,6 +52,20 @@ In `skylark chaos cut-link`, where the gateway takes 200 ms, the p99 after each 
 At 3,000 and 5,000 a second the slowest checkout of each cut took up to 3 s. Those runs also had refusals, some before any cut, and one had
 changes of leader, so they say nothing of the target. That needs separate machines.
 
+## Needless detours
+
+A node that loses packets has its connections stall one at a time, and each stall loses a race. One node cannot tell that from a bad link, and the detour does avoid that stall.
+The harm was that each counted as a relapse, so detours outlived the fault. The figures are from the simulator, with 5% loss.
+
+| option | the last detour ends, after a node's fault of 10 s (eight seeds) | p99 while one link stays lossy for 30 s |
+|---|---|--:|
+| Every relapse doubles the probation. | 2.3 to over 20 s later | 13 ms |
+| None does. | within 3 s (one seed) | 106 ms |
+| **A relay that loses a race clears the link's relapses.** | 2.3 to 2.5 s later | within 1.5 times the usual 12 |
+
+Routes change as often as before, 27 to 50 times in those runs. Load alone started no detour in the simulator, nor in 15 s at 40,000 a second on one overloaded host.
+So the flapping that was reported under plain load has not been reproduced, or explained.
+
 ## What we got wrong
 
 - Probation was at first a count of probes. A link with little traffic has few, and kept its detour for far longer than was meant.

@@ -105,7 +105,7 @@ We take it that its log was the longest: its late entries reach a follower durin
 | **A probation counts if the accuser's other peers have been well since.** | Chosen. Two of three cannot both be singled out by the third, and the move is a handover, which loses nothing. |
 
 At first we asked only that the others be well now. Then of three that had all been unwell, the one whose probation ended last lost its shards.
-This has not been run on real machines. Nor is the flapping of detours mended: a relay is no better when the loss is at the sender, but it wins a race whenever the direct connection is the one that is stalled.
+This has not been run on real machines. Such a node also causes [needless detours](bad-links.md#needless-detours).
 
 ## Figures
 

@@ -142,7 +142,7 @@ All were run once more at `03d01aa`, by the authors: **52 passed and 3 failed, a
 
 | failed | what happened |
 |---|---|
-| `bad-link-six`, which had passed | 47 requests were refused or kept while a link was cut, and 2,177 while it was cut one way. The cause is not traced, and may be `03d01aa` itself. |
+| `bad-link-six`, which had passed | 47 requests were refused or kept while a link was cut, and 2,177 while it was cut one way. Copies of that run led to [a window with no queue](admission.md#a-window-with-no-queue). |
 | `overload-alone` | Goodput was 52% at three times and 57% with retries. Leaders changed in every surge, 136 times or more in all. |
 | `overload-six` | Goodput was 33% at three times, and 36 leaders changed. A backlog took 23.8 s, where 23.4 were allowed. |
 

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use tidewater_protocol::{
     Application, Effect, Failure, Flow, Handler, Idempotent, Layout, MILLISECOND, Micros, NodeId, Response, SECOND,
-    ServicePlan, Settings, ShardId, Unclear, Until, Workflow,
+    ServicePlan, Settings, ShardId, Unavailable, Unclear, Until, Workflow,
 };
 use tidewater_simulator::{Blueprint, Cluster, Conditions, Dice, Ticket, narration};
 
@@ -41,7 +41,7 @@ struct Visit {
     ingress: NodeId,
     sent: Micros,
     ended: Micros,
-    is_refused: bool,
+    refusal: Option<Unavailable>,
 }
 
 pub struct Crowd {
@@ -132,10 +132,10 @@ impl Crowd {
     /// Of the clients whose stock is on one of these shards.
     pub fn figures(&self, span: &Range<Micros>, stock: &[ShardId]) -> Figures {
         let visits = || self.visits.iter().filter(|visit| stock.contains(&visit.stock));
-        let is_answered = |visit: &&Visit| !visit.is_refused && visit.ended - visit.sent < TIMEOUT;
+        let is_answered = |visit: &&Visit| visit.refusal.is_none() && visit.ended - visit.sent < TIMEOUT;
         let answers = visits().filter(is_answered).filter(|visit| span.contains(&visit.ended)).count() as u64;
         let (refused, admitted): (Vec<_>, Vec<_>) =
-            visits().filter(|visit| span.contains(&visit.sent)).partition(|visit| visit.is_refused);
+            visits().filter(|visit| span.contains(&visit.sent)).partition(|visit| visit.refusal.is_some());
         let mut waits: Vec<Micros> = admitted.iter().map(|visit| visit.ended - visit.sent).collect();
         waits.sort_unstable();
         let p99_millis = waits.get(waits.len() * 99 / 100).map_or(0, |wait| wait / MILLISECOND);
@@ -145,8 +145,12 @@ impl Crowd {
         figures
     }
 
+    pub fn refused_as(&self, why: Unavailable) -> usize {
+        self.visits.iter().filter(|visit| visit.refusal == Some(why)).count()
+    }
+
     pub fn refused_elsewhere_than(&self, ingress: NodeId) -> usize {
-        self.visits.iter().filter(|visit| visit.is_refused && visit.ingress != ingress).count()
+        self.visits.iter().filter(|visit| visit.refusal.is_some() && visit.ingress != ingress).count()
     }
 
     fn stock_of(&self, client: usize) -> ShardId {
@@ -175,9 +179,10 @@ impl Crowd {
             self.waiting.extract_if(.., is_over).collect::<Vec<_>>()
         {
             let response = self.cluster.response(ticket);
-            let (is_refused, is_silent) = (matches!(response, Some(Response::Unavailable(_))), response.is_none());
+            let refusal = if let Some(&Response::Unavailable(why)) = response { Some(why) } else { None };
+            let (is_refused, is_silent) = (refusal.is_some(), response.is_none());
             let stock = self.stock_of(client);
-            self.visits.push(Visit { stock, ingress, sent, ended: now, is_refused });
+            self.visits.push(Visit { stock, ingress, sent, ended: now, refusal });
             if number < ATTEMPTS && is_refused {
                 self.refused.push_back(Attempt { client, number: number + 1, sent: now + RETRY_AFTER });
             } else if number < ATTEMPTS && is_silent {

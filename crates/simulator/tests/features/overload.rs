@@ -1,6 +1,6 @@
 //! More is asked than the cluster, or one shard, can do. A reply takes two flushes, so about 20 ms at best.
 
-use tidewater_protocol::{MILLISECOND, SECOND};
+use tidewater_protocol::{MILLISECOND, SECOND, Unavailable};
 use tidewater_simulator::Throttle;
 
 use crate::crowd::Crowd;
@@ -115,6 +115,18 @@ fn a_sudden_flood_of_one_slow_shard_does_not_take_every_place() {
     assert!(crowd.figures(&flood, slow).refused > 0);
     let others = crowd.figures(&flood, others);
     assert!(others.refused == 0 && others.p99_millis < 25, "{others:?}");
+}
+
+/// Only then can the ingresses refuse for it. Waits are uneven, as on real machines, so no window opens.
+#[test]
+fn an_overloaded_home_says_that_it_is_saturated_and_does_not_blame_the_shard_that_most_of_its_runs_pass() {
+    let mut crowd = half_busy(1);
+    crowd.cluster.conditions.jitter = 40 * MILLISECOND;
+    crowd.rush = Some((crowd.stock()[0], 9));
+    crowd.come(CAPACITY / 4, 4);
+
+    let [saturated, slow_shard] = [Unavailable::Saturated, Unavailable::SlowShard].map(|why| crowd.refused_as(why));
+    assert!(saturated > 20 * slow_shard, "{saturated} and {slow_shard}");
 }
 
 #[test]

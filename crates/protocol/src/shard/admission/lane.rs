@@ -32,7 +32,7 @@ pub struct Lane {
     pub silent_since: Option<Micros>,
     next_probe: Micros,
     silent_on_last_probe: usize,
-    /// It has lately had its whole share of the bound, and its service has other shards.
+    /// It has lately had its whole share of the bound, and is slower than the other shards of its service.
     pub is_crowded: bool,
     /// Of the last round.
     pub least: Micros,
@@ -40,7 +40,7 @@ pub struct Lane {
     own_least: i64,
     rise: Micros,
     /// Runs done in a microsecond, lately.
-    rate: f32,
+    pub rate: f32,
     tally: Tally,
     window: Option<Window>,
     last_full: Micros,
@@ -109,7 +109,7 @@ impl Lane {
     }
 
     /// Counts a run that has left. Says whether that ended a round in which the lane had a window.
-    pub fn add(&mut self, sample: Sample, common: Micros, now: Micros) -> bool {
+    pub fn add(&mut self, sample: Sample, common: Micros, homes: usize, now: Micros) -> bool {
         let Some(round) = self.close_round(sample, common, now) else { return false };
         if self.least == 0 {
             self.own_least = round.least as i64 - common as i64;
@@ -121,7 +121,7 @@ impl Lane {
         self.rise = self.rise.saturating_add_signed(change.min((queue / RISES) as i64));
 
         if let Some(window) = &mut self.window {
-            window.adjust(&round, self.under_way);
+            window.adjust(&round, self.under_way, homes);
             self.rise = 0;
         } else if self.rise > queue {
             let base = self.least.saturating_sub(self.rise) as f32;

@@ -33,6 +33,10 @@ const LONGEST_RUN: Micros = 5 * SECOND;
 /// A window learns only from runs that leave it, so those that loop would fill it for good. The bound knows their chains.
 const LONGEST_IN_LANES: Micros = SECOND;
 
+/// A shard's mean time against the least of others, which is about twice in an overload that they all share.
+const LAGS_BY: f32 = 4.0;
+const IN_USE_FOR: Micros = 2 * SECOND;
+
 /// The shards that a run's chains pass, in order and each once.
 pub type Route = SmallVec<[ShardId; 10]>;
 
@@ -56,6 +60,8 @@ pub enum Decision {
 
 pub struct Admission {
     home: ShardId,
+    /// The shards of its service.
+    homes: usize,
     lanes: Lanes,
     /// Those of other shards that have a window, or are crowded. Nearly always empty.
     limited: BTreeSet<ShardId>,
@@ -76,13 +82,25 @@ impl Lanes {
         self.0.resize_with(self.0.len().max(index + 1), Lane::default);
         &mut self.0[index]
     }
+
+    /// Whether its runs will take much longer, by Little's law, than those through the other shards of its service do.
+    /// If not, it is merely popular: its lane fills because the home's does, and it is the home that should refuse.
+    fn lags_its_siblings(&self, shard: ShardId, env: &Environment) -> bool {
+        let lane = |shard: &ShardId| self.0.get(usize::from(shard.0));
+        let siblings = env.layout.services[env.layout.shard(shard).service].shards.iter().filter(|&&it| it != shard);
+        let in_use = siblings.filter_map(lane).filter(|it| it.heard > env.now.saturating_sub(IN_USE_FOR));
+        let (rate, runs) =
+            in_use.fold((0.0, 0.0), |(rate, runs), it| (rate + it.rate, runs + it.rate * it.least as f32));
+        lane(&shard).is_some_and(|own| own.under_way as f32 * rate > LAGS_BY * runs * own.rate)
+    }
 }
 
 impl Admission {
     pub fn new(home: ShardId, context: &Context) -> Admission {
         let (lanes, limited, waitlist, turned_away) = Default::default();
         let bound = Bound::new(home, context);
-        Admission { home, lanes, limited, bound, places: 0, stranded: 0, waitlist, turned_away }
+        let homes = context.layout.services[context.layout.shard(home).service].shards.len();
+        Admission { home, homes, lanes, limited, bound, places: 0, stranded: 0, waitlist, turned_away }
     }
 
     /// Whether a workflow may start beside `live` others. Its `route` is dear to find, and seldom asked for.
@@ -152,8 +170,9 @@ impl Admission {
         self.places += 1;
         self.begin_trip(trip, true, &route, env);
         for &shard in &route {
-            let has_siblings = || env.layout.services[env.layout.shard(shard).service].shards.len() > 1;
-            if self.lanes.of(shard).queued() >= self.bound.share_of_one_shard() && has_siblings() {
+            if self.lanes.of(shard).queued() >= self.bound.share_of_one_shard()
+                && self.lanes.lags_its_siblings(shard, env)
+            {
                 self.lanes.of(shard).is_crowded = true;
                 self.limited.insert(shard);
             }
@@ -185,11 +204,11 @@ impl Admission {
     fn leave_lanes(&mut self, place: &mut Place, now: Micros) {
         let Some(route) = self.vacate(place) else { return };
         let sample = Sample { took: (now - place.since).min(LONGEST_RUN), has_turned_back: place.has_turned_back };
-        self.lanes.of(self.home).add(sample, 0, now);
+        self.lanes.of(self.home).add(sample, 0, self.homes, now);
         // A queue that every run meets is the home's to deal with.
         let common = self.lanes.of(self.home).least;
         for shard in route {
-            if self.lanes.of(shard).add(sample, common, now) {
+            if self.lanes.of(shard).add(sample, common, self.homes, now) {
                 self.limited.insert(shard);
             }
         }
@@ -224,8 +243,9 @@ impl Admission {
         }
         self.lanes.of(self.home).open_if_unused(context.now);
         self.limited.retain(|&shard| {
+            let lags = self.lanes.lags_its_siblings(shard, context);
             let lane = self.lanes.of(shard);
-            lane.is_crowded &= lane.queued() >= self.bound.share_of_one_shard() / 2;
+            lane.is_crowded &= lags && lane.queued() >= self.bound.share_of_one_shard() / 2;
             !lane.open_if_unused(context.now) || lane.is_crowded
         });
     }
@@ -258,9 +278,9 @@ impl Admission {
     fn refuse(&mut self, shard: ShardId, waiter: Waiter, context: &mut Context) {
         self.lanes.of(shard).last_refusal = Some(context.now);
         let why = match shard == self.home {
-            true => Unavailable::Saturated,
             false if self.lanes.of(shard).silent_since.is_some() => Unavailable::SilentShard,
-            false => Unavailable::SlowShard,
+            false if self.limited.contains(&shard) => Unavailable::SlowShard,
+            _ => Unavailable::Saturated,
         };
         context.respond(waiter.client, Response::Unavailable(why));
     }

@@ -13,8 +13,11 @@ const TIMES_JITTER: f32 = 3.0;
 const MOST_FOR_JITTER: f32 = (400 * MILLISECOND) as f32;
 /// The share of its error that the size makes up in the time of one run. More would overshoot.
 const GAIN: f32 = 0.5;
-/// What it gains in that time whatever the wait. That is the same for every home, and so evens out their shares.
-const GROWTH: f32 = 0.15;
+/// What all the homes' windows gain in that time between them. Each gets as much of it as any other,
+/// which evens out their shares though their targets differ a little.
+const GROWTH: f32 = 5.0;
+/// A window that is further from its target gains nothing. If that is no queue's doing, it then shuts, and is dropped.
+const NEAR: f32 = 0.15;
 /// It must get this share done of what was done without it. It may fall behind that by so much time, and so many runs.
 const LEAST_SHARE: f32 = 2.0 / 3.0;
 const LEEWAY: f32 = (100 * MILLISECOND) as f32;
@@ -50,13 +53,13 @@ impl Window {
         self.shortfall > self.full_rate * LEEWAY + LEEWAY_IN_RUNS
     }
 
-    pub fn adjust(&mut self, round: &Round, under_way: usize) {
+    pub fn adjust(&mut self, round: &Round, under_way: usize, homes: usize) {
         let due = if round.was_full { LEAST_SHARE * self.full_rate * round.span } else { 0.0 };
         self.shortfall = (self.shortfall + due - round.count).max(0.0);
         self.base = self.base.min(round.least);
         let target = target(self.base, round);
         let error = (target - round.least) / target.max(round.least);
-        let change = GAIN * error * self.size + GROWTH;
+        let change = GAIN * error * self.size + if error > -NEAR { GROWTH / homes as f32 } else { 0.0 };
         // It shrinks only once it has drained, and grows only if it is used.
         let is_binding =
             if change < 0.0 { under_way as f32 <= self.size + 1.0 } else { self.is_filled_by(2 * under_way + 2) };

@@ -29,8 +29,9 @@ impl Consensus {
         if context.now + tick / 8 < self.timers.next_tick {
             return;
         }
+        let missed = context.now.saturating_sub(self.timers.next_tick) / tick;
         self.timers.next_tick = self.timers.next_tick.max(context.now.saturating_sub(tick / 2)) + tick;
-        if self.skips_tick(context) {
+        if self.skips_tick(missed, context) {
             return;
         }
         let least = Settings::ELECTION_TICKS;

@@ -19,7 +19,8 @@ pub struct Quiescence {
 }
 
 impl Consensus {
-    pub(super) fn skips_tick(&mut self, context: &Context) -> bool {
+    /// A leader counts the ticks that it has `missed`, or on a busy thread its heartbeats would come too seldom.
+    pub(super) fn skips_tick(&mut self, missed: u64, context: &Context) -> bool {
         let last = self.last().index;
         let has_grown = std::mem::replace(&mut self.quiescence.last_index, last) != last;
         let is_in_step = |follower| {
@@ -34,13 +35,15 @@ impl Consensus {
                 self.is_leader() && !has_grown && self.commit() == last && followers.all(is_in_step)
             }
         };
-        let ticks = &mut self.quiescence.quiet_ticks;
-        *ticks = if is_quiet { *ticks + 1 } else { 0 };
-        let is_quiescent = *ticks > SETTLING_TICKS;
+        let before = self.quiescence.quiet_ticks;
+        let ticks =
+            if is_quiet { before + 1 + missed * u64::from(self.is_leader() && before > SETTLING_TICKS) } else { 0 };
+        self.quiescence.quiet_ticks = ticks;
+        let is_quiescent = ticks > SETTLING_TICKS;
         if is_quiescent && self.is_leader() {
             self.answered.values_mut().for_each(|answered| *answered = context.now);
         }
-        is_quiescent && !self.quiescence.quiet_ticks.is_multiple_of(SLOWDOWN)
+        is_quiescent && ticks / SLOWDOWN == before / SLOWDOWN
     }
 
     /// The leader, unless even the slowed clock has run out on it. A learner would otherwise follow it for ever.

@@ -14,7 +14,8 @@ use tokio::{
 use crate::{
     cores,
     mailbox::{Envelope, Mailboxes},
-    reply, run_queue,
+    overload::{crowd, run_queue},
+    reply,
 };
 
 thread_local! {
@@ -55,11 +56,13 @@ pub struct Jobs {
 impl AsyncSide {
     pub fn start(threads: usize, application: &Arc<Application>) -> io::Result<AsyncSide> {
         let start = |number| {
-            let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+            let runtime =
+                runtime::Builder::new_current_thread().enable_all().on_thread_park(crowd::let_a_batch_form).build()?;
             let ((batches, arriving), handle) = (mpsc::unbounded_channel(), runtime.handle().clone());
             let working = runtime.spawn(work(arriving, application.clone()));
             thread::Builder::new().name(format!("async-{number}")).spawn(move || {
                 THIS_THREAD.set(number);
+                crowd::watch_on_this_thread();
                 cores::ask_for_short_slices();
                 runtime.block_on(working)
             })?;

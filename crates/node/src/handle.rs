@@ -2,16 +2,16 @@
 
 use std::{sync::Arc, time::Instant};
 
-use tidewater_protocol::{NodeId, Request, Response, Router, ShardRequest, ThreadId, Unavailable};
+use tidewater_protocol::{NodeId, Request, Response, Router, ShardId, ShardRequest, ThreadId, Unavailable};
 
 use crate::{
     Counters, Shape,
     async_side::Reply,
     mailbox::{Envelope, ForMain, Mailboxes},
+    overload::{Shedding, crowd, run_queue},
     refusals::Refusals,
-    reply, run_queue,
+    reply,
     shape::Shapes,
-    shedding::Shedding,
 };
 
 #[derive(Clone)]
@@ -36,25 +36,34 @@ impl Handle {
 
     /// Answers in bounded time.
     pub async fn request(&self, request: Request) -> Response {
-        let response = self.pass_on(request).await;
+        let response = match request {
+            Request::Shard(home, ShardRequest::Start { .. }) => self.start(home, request).await,
+            request => self.pass_on(request).await,
+        };
         if let Response::Unavailable(why) = response {
             self.0.refusals.count(why, Instant::now());
         }
         response
     }
 
-    async fn pass_on(&self, request: Request) -> Response {
-        let home = if let Request::Shard(home, ShardRequest::Start { .. }) = request { Some(home) } else { None };
-        if home.is_some_and(|home| run_queue::is_behind() || self.0.shedding.sheds(home, Instant::now)) {
-            return Response::Unavailable(Unavailable::Saturated);
+    async fn start(&self, home: ShardId, request: Request) -> Response {
+        let (came, mut response) = (Instant::now(), Response::Unavailable(Unavailable::Saturated));
+        if !run_queue::is_behind() && !self.0.shedding.sheds(home, came) {
+            response = self.pass_on(request).await;
+            self.0.shedding.note(home, &response, Instant::now);
         }
+        if let Some(hold) = crowd::count(response == Response::Unavailable(Unavailable::Saturated)) {
+            Box::pin(tokio::time::sleep_until((came + hold).into())).await;
+        }
+        response
+    }
+
+    async fn pass_on(&self, request: Request) -> Response {
         let ((reply, response), thread) = (Reply::new(), self.0.router.thread_for(&request));
-        let response = match self.0.mailboxes.of(thread).ask(Envelope::Request(request, reply)) {
+        match self.0.mailboxes.of(thread).ask(Envelope::Request(request, reply)) {
             Ok(()) => response.await.unwrap_or(Response::Unavailable(Unavailable::NodeDown)),
             Err(why) => Response::Unavailable(why),
-        };
-        home.inspect(|&home| self.0.shedding.note(home, &response, Instant::now));
-        response
+        }
     }
 
     /// Every node's counters in the layout's order, with `None` for a node that does not answer within a second.

@@ -14,11 +14,13 @@ pub struct Rests {
     usual: Micros,
     /// How late this thread wakes from a sleep, as a running median. Virtual machines differ in it severalfold.
     wake_up: Micros,
+    /// The time spent looking for work, in all.
+    pub spun: Micros,
 }
 
 impl Rests {
     pub fn new(has_spare_cores: bool) -> Rests {
-        Rests { has_spare_cores, usual: 0, wake_up: 0 }
+        Rests { has_spare_cores, usual: 0, wake_up: 0, spun: 0 }
     }
 
     /// Returns when there is work, or at `due`. `wait` waits for work for the given time, and says whether any came.
@@ -38,8 +40,10 @@ impl Rests {
             thread::yield_now();
             is_roused = wait(Duration::ZERO)?;
         }
+        let now = clock.now();
+        self.spun += now - began;
         if !is_roused {
-            let left = due.saturating_sub(clock.now());
+            let left = due.saturating_sub(now);
             wait(Duration::from_micros(left))?;
             if let Some(lateness) = clock.now().checked_sub(due).filter(|_| left > 0) {
                 self.woke_late_by(lateness);
@@ -66,7 +70,7 @@ mod tests {
 
     #[test]
     fn a_busy_thread_spins_for_a_usual_wake_up_however_long_the_odd_one_takes() {
-        let mut rests = Rests { has_spare_cores: true, usual: 50, wake_up: 0 };
+        let mut rests = Rests { has_spare_cores: true, usual: 50, wake_up: 0, spun: 0 };
         [30, 30, 30, 9_000].into_iter().cycle().take(400).for_each(|lateness| rests.woke_late_by(lateness));
         assert!((30..=31).contains(&rests.spin()));
 

@@ -20,6 +20,7 @@ use crate::{
     driver::Fault,
     mailbox::{Envelope, ForMain, Mail, Mailbox, Mailboxes},
     resting::Rests,
+    utilization::Utilization,
 };
 
 /// Requests that may wait for their answers on one thread. More are refused at once.
@@ -51,6 +52,7 @@ pub struct Shards {
     is_leaving: bool,
     mail: Mail,
     turn: Turn,
+    utilization: Utilization,
     // These are empty between turns, and kept for their capacity.
     outputs: Vec<Output>,
     /// By thread.
@@ -83,6 +85,7 @@ impl Shards {
             applying: Applying::start(wiring.thread, second)?,
             protocol: ShardThread::start(wiring.clock.now(), part, store)?,
             outgoing: wiring.mailboxes.iter().map(|_| vec![]).collect(),
+            utilization: Utilization::of_this_thread(wiring.clock.now()),
             wiring,
             replies: FxHashMap::default(),
             is_leaving: false,
@@ -109,6 +112,7 @@ impl Shards {
         let (this, clock, mut for_main) = (thread::current(), self.wiring.clock, vec![]);
         self.mailbox().wake_with(self.wiring.boot_id, Arc::new(move || this.unpark()));
         while self.collect_mail() {
+            self.tell_if_busy(&rests);
             while self.read_mail().is_some() {}
             let due = self.poll(&mut for_main)?;
             let outputs = for_main.drain(..).map(|output| Envelope::ForMain(ForMain::Output(output)));
@@ -142,6 +146,12 @@ impl Shards {
         }
         self.wiring.jobs.hand_over();
         self.applying.hand_over();
+    }
+
+    pub fn tell_if_busy(&mut self, rests: &Rests) {
+        if self.utilization.is_found_busy(self.turn.began, rests.spun) {
+            self.deliver(ThreadId::MAIN, Input::Busy);
+        }
     }
 
     pub fn has_mail(&self) -> bool {

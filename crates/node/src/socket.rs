@@ -47,7 +47,23 @@ pub fn tune_link(socket: SockRef) -> io::Result<()> {
     // A ping cannot pass what the kernel has queued.
     #[cfg(target_os = "linux")]
     socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
+    #[cfg(target_os = "linux")]
+    resend_sooner(&socket);
     socket.set_tcp_nodelay(true)
+}
+
+/// When the last packet of a few is lost, TCP waits 200 ms beyond the round trip. Kernels before 6.15 insist on that.
+#[cfg(target_os = "linux")]
+fn resend_sooner(socket: &Socket) {
+    use std::os::fd::AsRawFd;
+
+    use nix::libc::{IPPROTO_TCP, c_int, setsockopt};
+    const TCP_RTO_MIN_US: c_int = 45;
+    let micros: c_int = 20_000;
+    // SAFETY: the option is an `int`, which outlives the call.
+    unsafe {
+        setsockopt(socket.as_raw_fd(), IPPROTO_TCP, TCP_RTO_MIN_US, (&raw const micros).cast(), size_of::<c_int>() as _)
+    };
 }
 
 pub fn tune_client(socket: SockRef) -> io::Result<()> {

@@ -7,6 +7,8 @@ use std::{ffi::c_long, ops::Range, sync::Once, thread, time::Duration};
 
 use tidewater_protocol::{MILLISECOND, Micros, SECOND};
 
+use crate::cores::Cores;
+
 const LOOK_EVERY: Micros = 50 * MILLISECOND;
 /// Of log, in a whole second. Nodes that never reach it stay small, though an overload begins with a burst.
 const BUSY_BYTES: u64 = 1 << 20;
@@ -30,11 +32,12 @@ pub struct Warming {
 
 impl Warming {
     /// Begins once the node turns busy.
-    pub fn watch(&mut self, now: Micros, flushed: u64) {
+    pub fn watch(&mut self, now: Micros, flushed: u64, cores: Cores) {
         if now >= self.next_look {
             self.next_look = now + SECOND;
             if flushed - std::mem::replace(&mut self.flushed, flushed) >= BUSY_BYTES {
-                keep_memory_warm();
+                // With no other core to run on, the thread would only stall the node sooner, and for longer.
+                if cores.share > 1.0 { keep_memory_warm() } else { allow_huge_pages(true) }
             }
         }
     }

@@ -31,6 +31,10 @@ pub enum Input {
     Health(Arc<Health>),
     /// Likewise its measure of the network's round trip.
     RoundTrip(Micros),
+    /// From the node's [`Detours`](crate::Detours): a probe has been to this node and back.
+    Echo { from: NodeId, took: Micros },
+    /// For the main thread: some thread has lately had no time to spare. Give it every 50 ms, for as long as that lasts.
+    Busy,
     /// The oldest unanswered [`Output::Store`] of this shard is on disk, and visible to reads.
     Stored { shard: ShardId },
     /// The store has met damage in the shard's rows. It answers that shard's checkpoints without saving them, until an

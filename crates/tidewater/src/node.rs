@@ -108,7 +108,8 @@ pub fn answerer<R: Routes, Make: FnOnce(Ingress) -> R>(
     let tracer = Tracer::from_environment(Client::new(node.clone()));
     let ingress = Ingress { client: Client::new(node).traced_by(tracer), token };
     let both = Arc::new((operator::routes(ingress.clone()), routes(ingress)));
-    service_fn(move |request| answer(both.clone(), request))
+    // Boxed, since it is some kilobytes, and is moved several times before it runs.
+    service_fn(move |request| Box::pin(answer(both.clone(), request)))
 }
 
 async fn answer<R: Routes>(

@@ -159,7 +159,7 @@ impl<'host> Driver<'host> {
             self.wall_clock_due = now + WALL_CLOCK_INTERVAL;
             self.inputs.push(Input::WallClock { ahead: clock::wall_time().wrapping_sub(clock.now()) });
         }
-        self.warming.watch(now, self.host.counters.bytes_flushed);
+        self.warming.watch(now, self.host.counters.bytes_flushed, self.host.cores);
         self.disk.take_done(&mut self.inputs)?;
         for input in self.inputs.drain(..) {
             self.node.route(now, input, |thread, input| self.shards.deliver(thread, input));
@@ -167,6 +167,7 @@ impl<'host> Driver<'host> {
         self.read_links(now)?;
         // The other threads get going before this one turns to its own shards.
         self.shards.send_envelopes();
+        self.shards.tell_if_busy(&self.rests);
         self.read_mail(now)?;
 
         let shards_due = self.shards.poll(&mut self.outputs)?;
@@ -208,8 +209,8 @@ impl<'host> Driver<'host> {
         for heard in all_heard.drain(..) {
             match heard {
                 Heard::From(sender, Frame::Message(message)) => {
-                    if let Some((from, message)) = self.detours.receive(sender, message, now) {
-                        self.give(now, Input::Message { from, message });
+                    if let Some(input) = self.detours.receive(sender, message, now) {
+                        self.give(now, input);
                     }
                 }
                 Heard::Gone(peer) => self.give(now, Input::Gone(peer)),

@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use self::route::{Probe, Route, Via};
-use crate::{Class, Event, Layout, Message, Micros, NodeId, Output, Settings, codec};
+use crate::{Class, Event, Input, Layout, Message, Micros, NodeId, Output, Settings, codec};
 
 /// What the [`Detours`] of two nodes send each other, directly or through one relay.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,9 +74,9 @@ impl Detours {
         }
     }
 
-    /// Takes what came on the link with `sender`. If that is a message for this node's threads, gives it with its origin.
-    pub fn receive(&mut self, sender: NodeId, message: Message, now: Micros) -> Option<(NodeId, Message)> {
-        let Message::Parcel(parcel) = message else { return Some((sender, message)) };
+    /// Takes what came on the link with `sender`. Gives what this node's threads must hear of it.
+    pub fn receive(&mut self, sender: NodeId, message: Message, now: Micros) -> Option<Input> {
+        let Message::Parcel(parcel) = message else { return Some(Input::Message { from: sender, message }) };
         let (from, to, via) = (parcel.from, parcel.to, Some(sender).filter(|&it| it != parcel.from));
         if to != self.id {
             // Only from its origin, and only straight to its end, so nothing can circle.
@@ -84,11 +84,18 @@ impl Detours {
             return None;
         }
         match parcel.content {
-            Content::Message(_, bytes) => return Some((from, codec::decode(&bytes).ok().filter(may_go_round)?)),
-            Content::Probe(probe) => self.send(from, via, Content::Echo(probe), parcel.may_wait),
-            Content::Echo(probe) => self.routes.get_mut(&from)?.take_echo(via, probe, now),
+            Content::Message(_, bytes) => {
+                Some(Input::Message { from, message: codec::decode(&bytes).ok().filter(may_go_round)? })
+            }
+            Content::Probe(probe) => {
+                self.send(from, via, Content::Echo(probe), parcel.may_wait);
+                None
+            }
+            Content::Echo(probe) => {
+                self.routes.get_mut(&from)?.take_echo(via, probe, now);
+                Some(Input::Echo { from, took: now.checked_sub(probe.sent)? })
+            }
         }
-        None
     }
 
     /// What else the host must send or report. It asks after steering and receiving, before it writes to its links.

@@ -11,6 +11,8 @@ use crate::{Micros, NodeId, SECOND};
 /// A route that is in order is probed once in so many messages, and at most once in so many times the patience.
 const MESSAGES_FOR_A_PROBE: u32 = 16;
 const PROBE_INTERVAL: u64 = 5;
+/// One that goes round a link is probed more often, or a lossy link could get through its probation by luck.
+const PROBE_INTERVAL_ON_PROBATION: u64 = 2;
 
 /// A bad link is used again once it has answered every probe promptly for this long. Each relapse doubles that.
 const PROBATION: Micros = 2 * SECOND;
@@ -75,10 +77,10 @@ impl Route {
             self.switch(None);
         }
         self.messages = self.messages.saturating_add(1);
-        let interval = PROBE_INTERVAL * self.patience;
+        let interval = self.patience * if self.via.is_some() { PROBE_INTERVAL_ON_PROBATION } else { PROBE_INTERVAL };
         // Races grow rarer as the wait goes on, since the node is probably down.
-        let pause =
-            if self.asked.is_some() { (self.wait(now) / 2).clamp(self.patience, 5 * interval) } else { interval };
+        let longest = 5 * PROBE_INTERVAL * self.patience;
+        let pause = if self.asked.is_some() { (self.wait(now) / 2).clamp(self.patience, longest) } else { interval };
         let is_in_order = self.via.is_none() && self.asked.is_none();
         if now < self.probed + pause || (is_in_order && self.messages < MESSAGES_FOR_A_PROBE) {
             return None;

@@ -23,6 +23,10 @@ const LONGEST_STALL: Micros = SECOND / 2;
 /// Two followers are a quorum, so a slow disk delays nobody at first, and a passing stall is not worth a handover.
 const DISK_PATIENCE: Micros = SECOND;
 
+/// How long a word that this node is busy holds, and how many times as patient it is meanwhile.
+const BUSY_FOR: Micros = SECOND / 4;
+const BUSY_STRETCH: u64 = 5;
+
 pub struct Detector {
     boot: u64,
     interval: Micros,
@@ -32,7 +36,8 @@ pub struct Detector {
     next_round: Micros,
     /// The longest that this node has lately been kept from running.
     own_stall: Micros,
-    is_busy: bool,
+    has_work: bool,
+    busy_until: Micros,
 }
 
 impl Detector {
@@ -46,13 +51,24 @@ impl Detector {
             last_round: now,
             next_round: now,
             own_stall: 0,
-            is_busy: false,
+            has_work: false,
+            busy_until: 0,
         }
     }
 
     pub fn watch(&mut self, nodes: BTreeSet<NodeId>) {
         self.peers.retain(|node, _| nodes.contains(node));
         nodes.into_iter().for_each(|node| _ = self.peers.entry(node).or_default());
+    }
+
+    /// A node with no time to spare finds nobody slow. Its peers are probably as busy, and it could not take over their
+    /// work. If one of them does hold up the cluster, this node will soon have time.
+    pub fn note_busy(&mut self, now: Micros) {
+        self.busy_until = now + BUSY_FOR;
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.last_round < self.busy_until
     }
 
     pub fn next_round(&self) -> Micros {
@@ -65,14 +81,18 @@ impl Detector {
         let stall = now.saturating_sub(self.next_round);
         let time = now - self.last_round - stall;
         self.own_stall = fade(self.own_stall, time).max(if stall < LONGEST_STALL { stall } else { 0 });
-        self.is_busy = own_flush > 0;
+        self.has_work = own_flush > 0;
         // What an unwell node sees is its own doing, and no reason to be more patient with others.
         if self.peers.values().filter(|peer| peer.complaint.is_some()).count() > self.peers.len() / 2 {
             self.own_stall = 0;
             self.peers.values_mut().for_each(|peer| peer.longest = 0);
         }
+        let is_busy = self.is_busy();
         for peer in self.peers.values_mut() {
             peer.pass(time);
+            if is_busy && peer.ailment.is_none_or(|it| it == Ailment::Recovering) {
+                peer.answers_lost = 0;
+            }
             if own_flush > 0 && peer.flush > 4 * own_flush + self.interval && !peer.is_unreachable() {
                 peer.disk_lost = (peer.disk_lost + time).min(DISK_PATIENCE * 9 / 8);
             }
@@ -86,7 +106,7 @@ impl Detector {
         let (mut pings, idle_interval) = (vec![], self.idle_interval());
         for (&node, peer) in &mut self.peers {
             peer.single_out_among(unwell);
-            let is_urgent = (self.is_busy || peer.is_awaited()) && !peer.is_unreachable();
+            let is_urgent = (self.has_work || peer.is_awaited()) && !peer.is_unreachable();
             if is_urgent || now >= peer.next_ping {
                 peer.next_ping = now + idle_interval;
                 pings.push((node, peer.ping(self.boot, now)));
@@ -159,7 +179,7 @@ impl Detector {
 
     /// With nothing to do and every answer in, the node can sleep until the next pings.
     fn rest_if_idle(&mut self) {
-        if !self.is_busy && self.peers.values().all(|peer| !peer.is_awaited() || peer.is_unreachable()) {
+        if !self.has_work && self.peers.values().all(|peer| !peer.is_awaited() || peer.is_unreachable()) {
             let latest = self.last_round + self.idle_interval();
             self.next_round = self.peers.values().map(|peer| peer.next_ping).fold(latest, Micros::min);
         }
@@ -176,7 +196,8 @@ impl Detector {
     }
 
     fn patience(&self, hiccup: Micros) -> Micros {
-        (MARGIN * hiccup).clamp(self.least_patience, MOST_STRETCH * self.least_patience)
+        let least = if self.is_busy() { BUSY_STRETCH * self.least_patience } else { self.least_patience };
+        (MARGIN * hiccup).clamp(least, MOST_STRETCH * self.least_patience)
     }
 
     /// How much time a peer's answers must have lost for it to be called slow.

@@ -3,6 +3,7 @@
 
 mod clients;
 mod dispatch;
+mod distance;
 mod inspection;
 mod pinging;
 mod replicas;
@@ -103,7 +104,7 @@ impl Node {
                 let waiting = FlushQueue::lock(&self.flushes).ended(number, now) | ThreadId::MAIN.bit();
                 all.filter(|it| waiting & it.bit() != 0).for_each(|thread| deliver(thread, Input::Flushed { number }));
             }
-            Input::Appended => deliver(ThreadId::MAIN, input),
+            Input::Appended | Input::Busy | Input::Echo { .. } => deliver(ThreadId::MAIN, input),
             Input::Stored { shard } | Input::Damaged { shard, .. } => deliver(router.thread_of(shard), input),
             Input::OutsideAnswered { ticket, .. } => deliver(router.thread_of(shard_of_ticket(ticket)), input),
             Input::LinkLost(peer) => all.for_each(|thread| deliver(thread, Input::LinkLost(peer))),

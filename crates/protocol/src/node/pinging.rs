@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use super::ShardThread;
+use super::{ShardThread, distance::Distance};
 use crate::{
-    Event, Input, MILLISECOND, Message, Micros, NodeId, Output, SECOND, ThreadId,
+    Event, Input, MILLISECOND, Message, Micros, NodeId, Output, ThreadId,
     context::Context,
     health::{Detector, Health, Ping, Pong},
 };
@@ -13,18 +13,25 @@ pub struct Pinger {
     detector: Detector,
     /// The versions of the layout and of the shards' descriptors from which the peers were last worked out.
     peers_as_of: Option<(usize, u64)>,
-    /// The least lately. It follows a longer one within a few dozen pings.
-    round_trip: Micros,
+    distance: Distance,
 }
 
 impl Pinger {
     pub fn for_main_thread(context: &Context) -> Option<Pinger> {
         let detector = Detector::new(context.boot, &context.settings, context.now);
-        (context.thread == ThreadId::MAIN).then_some(Pinger { detector, peers_as_of: None, round_trip: 0 })
+        (context.thread == ThreadId::MAIN).then_some(Pinger {
+            detector,
+            peers_as_of: None,
+            distance: Distance::default(),
+        })
     }
 
     pub fn link_lost(&mut self, peer: NodeId, now: Micros) {
         self.detector.link_lost(peer, now);
+    }
+
+    pub fn note_busy(&mut self, now: Micros) {
+        self.detector.note_busy(now);
     }
 
     fn find_peers(&mut self, context: &Context) {
@@ -87,18 +94,23 @@ impl ShardThread {
     }
 
     pub(super) fn take_pong(&mut self, from: NodeId, pong: Pong) {
-        let context = &mut self.context;
-        let Some(Pinger { detector, round_trip, .. }) = &mut self.pinger else { return };
-        detector.take_pong(from, pong, context.now);
-        if pong.boot == context.boot {
-            let took = context.now.saturating_sub(pong.sent);
-            *round_trip = took.min(*round_trip + took.saturating_sub(*round_trip).min(SECOND / 4) / 16);
+        let now = self.context.now;
+        self.pinger.iter_mut().for_each(|pinger| pinger.detector.take_pong(from, pong, now));
+        if pong.boot == self.context.boot {
+            self.take_round_trip(from, now.saturating_sub(pong.sent));
         }
+    }
+
+    pub(super) fn take_round_trip(&mut self, node: NodeId, took: Micros) {
+        let context = &mut self.context;
+        let Some(Pinger { detector, distance, .. }) = &mut self.pinger else { return };
+        distance.add(node, took, detector.is_busy());
+        let round_trip = distance.mean_round_trip();
         // The other threads are not woken for a small change.
         if round_trip.abs_diff(context.round_trip) > context.round_trip / 4 + 2 * MILLISECOND {
-            context.set_round_trip(*round_trip);
+            context.set_round_trip(round_trip);
             for thread in context.router.threads().skip(1) {
-                context.emit(Output::Local { thread, input: Input::RoundTrip(*round_trip) });
+                context.emit(Output::Local { thread, input: Input::RoundTrip(round_trip) });
             }
         }
     }

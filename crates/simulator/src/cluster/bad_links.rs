@@ -1,6 +1,6 @@
 //! Flaws in single links, and the host's part in going round them.
 
-use tidewater_protocol::{Input, Message, Micros, NodeId, Output, ThreadId};
+use tidewater_protocol::{Message, Micros, NodeId, Output, ThreadId};
 
 use super::{Cluster, inbox::MOST_MESSAGES};
 
@@ -56,8 +56,8 @@ impl Cluster {
         let now = self.clock(node);
         let Some(process) = &mut self.host_mut(node).process else { return };
         let opened = process.parcels.drain(..).filter_map(|(sender, it)| process.detours.receive(sender, it, now));
-        for (from, message) in opened.collect::<Vec<_>>() {
-            self.give(node, Input::Message { from, message });
+        for input in opened.collect::<Vec<_>>() {
+            self.give(node, input);
         }
         self.serve_detours(node);
     }

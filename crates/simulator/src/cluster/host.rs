@@ -286,9 +286,9 @@ impl Cluster {
             thread.shards.handle(clock, Input::WallClock { ahead: wall_time.wrapping_sub(clock) });
         }
         thread.inbox.take_turn(now, cost_of_work).for_each(|input| thread.shards.handle(clock, input));
-        let mut outputs = vec![];
+        let (mut outputs, is_busy) = (vec![], thread.inbox.len() > 0);
         let again = match thread.shards.poll(clock, &mut outputs) {
-            Ok(_) if thread.inbox.len() > 0 => clock,
+            Ok(_) if is_busy => clock,
             Ok(again) => again,
             Err(_) if self.host(boot_id.node).disk.store.has_failed_a_read.get() => {
                 return self.stop_on_failed_read(boot_id.node);
@@ -296,6 +296,9 @@ impl Cluster {
             Err(error) => panic!("{} stopped on a sound store: {error}", self.names(&[boot_id.node])),
         };
         self.host_mut(boot_id.node).work.turns += 1;
+        if is_busy {
+            self.give(boot_id.node, Input::Busy);
+        }
         // Even a node that asks to be polled at once lets time move on.
         self.poll_by(boot_id.node, id, now.saturating_add(again.saturating_sub(clock).max(1)));
         self.carry_out(boot_id, outputs);

@@ -53,6 +53,22 @@ fn nothing_moves_when_one_machine_has_far_more_work_than_its_threads_or_its_link
 }
 
 #[test]
+fn a_slow_machine_keeps_its_shards_until_its_fellows_have_time_for_them() {
+    let mut peak = Peak::new();
+    let victim = peak.pick_victim();
+    let others = peak.others(victim);
+    others.iter().for_each(|&node| peak.set_handicap(node, Some(Handicap::CostlyWork(3 * MILLISECOND))));
+    peak.pass(SECOND / 2);
+    peak.set_handicap(victim, Some(STARVED));
+    peak.pass(3 * SECOND);
+    assert_eq!((peak.unwell(), peak.changes_of_leader), (vec![], 0));
+
+    others.iter().for_each(|&node| peak.set_handicap(node, None));
+    peak.pass(2 * SECOND);
+    assert_eq!(peak.led_by(victim), []);
+}
+
+#[test]
 fn nothing_moves_when_every_link_is_long_and_uneven_from_the_start_or_all_at_once() {
     for seed in 1..=4 {
         let far = Conditions {

@@ -1,9 +1,8 @@
 //! Refusing new workflows at the ingress, before they cost another thread or node anything.
 //!
 //! In an overload most requests are refused, some several times. Taken to their homes and back, they would use up the
-//! processor that the admitted need. So while a home is saturated, it is sent only twice what it has been taking: the
-//! "adaptive throttling" of Beyer and others, *Site Reliability Engineering*, chapter 21. The home still decides how
-//! much gets in.
+//! processor that the admitted need. So a saturated home is sent a request only for each one that it answers, and a few
+//! more. The home still decides how much gets in.
 
 use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},
@@ -14,41 +13,36 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tidewater_protocol::{Response, ShardId, Unavailable};
 
-const SENT_FOR_EACH_TAKEN: f32 = 2.0;
-/// So many go through whatever was taken, to find out when that changes.
-const PROBES: f32 = 4.0;
-const HALF_LIFE: Duration = Duration::from_millis(250);
-/// A home that has refused nothing for this long is sent everything again.
-const LINGER: Duration = Duration::from_millis(250);
+/// A little more than one, so that the home is never short of requests.
+const EARNED_BY_AN_ANSWER: f32 = 1.1;
+/// As the home's last refusal recedes, ever more of the other requests go too, and after this long all do.
+const OPENS_IN: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Shedding {
-    /// It spares a request the lock and the clock.
+    /// It spares a request the lock.
     is_any_saturated: AtomicBool,
     saturated: Mutex<FxHashMap<ShardId, Home>>,
 }
 
 struct Home {
-    asked: f32,
-    taken: f32,
-    /// Requests that may be sent on. Each that is asked adds the share that should be.
-    allowance: f32,
-    last_halved: Instant,
+    /// Requests that may be sent on.
+    credit: f32,
     last_refusal: Instant,
 }
 
 impl Shedding {
     /// Whether to refuse a request that would start a workflow at this home.
-    pub fn sheds(&self, home: ShardId, now: impl FnOnce() -> Instant) -> bool {
+    pub fn sheds(&self, home: ShardId, now: Instant) -> bool {
         if !self.is_any_saturated.load(Relaxed) {
             return false;
         }
-        let (now, mut saturated) = (now(), self.saturated.lock());
+        let mut saturated = self.saturated.lock();
         let Some(home) = saturated.get_mut(&home) else { return false };
-        if now - home.last_refusal < LINGER {
+        if now - home.last_refusal < OPENS_IN {
             return home.sheds(now);
         }
-        saturated.retain(|_, home| now - home.last_refusal < LINGER);
+        saturated.retain(|_, home| now - home.last_refusal < OPENS_IN);
         self.is_any_saturated.store(!saturated.is_empty(), Relaxed);
         false
     }
@@ -57,24 +51,22 @@ impl Shedding {
     pub fn note(&self, home: ShardId, response: &Response, now: impl FnOnce() -> Instant) {
         if matches!(response, Response::Unavailable(Unavailable::Saturated)) {
             let (now, mut saturated) = (now(), self.saturated.lock());
-            let new = Home { asked: 0.0, taken: 0.0, allowance: 0.0, last_halved: now, last_refusal: now };
+            let new = Home { credit: 0.0, last_refusal: now };
             saturated.entry(home).or_insert(new).last_refusal = now;
             self.is_any_saturated.store(true, Relaxed);
         } else if self.is_any_saturated.load(Relaxed) {
-            self.saturated.lock().entry(home).and_modify(|home| home.taken += 1.0);
+            self.saturated.lock().entry(home).and_modify(|home| home.credit += EARNED_BY_AN_ANSWER);
         }
     }
 }
 
 impl Home {
     fn sheds(&mut self, now: Instant) -> bool {
-        if now - self.last_halved >= HALF_LIFE {
-            (self.asked, self.taken, self.last_halved) = (self.asked / 2.0, self.taken / 2.0, now);
+        if self.credit < 1.0 {
+            self.credit += (now - self.last_refusal).div_duration_f32(OPENS_IN).powi(2);
         }
-        self.asked += 1.0;
-        self.allowance += ((SENT_FOR_EACH_TAKEN * self.taken + PROBES) / self.asked).min(1.0);
-        let is_sent = self.allowance >= 1.0;
-        self.allowance -= f32::from(is_sent);
+        let is_sent = self.credit >= 1.0;
+        self.credit -= f32::from(is_sent);
         !is_sent
     }
 }
@@ -89,7 +81,7 @@ mod tests {
     fn sent_in_a_second(shedding: &Shedding, now: &mut Instant, takes: usize, refusal: Unavailable) -> usize {
         let millisecond = |_| {
             *now += Duration::from_millis(1);
-            let sent = (0..10).filter(|_| !shedding.sheds(HOME, || *now)).count();
+            let sent = (0..10).filter(|_| !shedding.sheds(HOME, *now)).count();
             let response = |number| if number < takes { Response::Running } else { Response::Unavailable(refusal) };
             (0..sent).for_each(|number| shedding.note(HOME, &response(number), || *now));
             sent
@@ -98,15 +90,23 @@ mod tests {
     }
 
     #[test]
-    fn a_saturated_home_is_sent_twice_what_it_takes_and_everything_again_once_it_has_room() {
+    fn a_saturated_home_is_sent_little_more_than_it_takes_and_everything_again_once_it_has_room() {
         let (shedding, mut now) = (Shedding::default(), Instant::now());
         let mut second = |takes| sent_in_a_second(&shedding, &mut now, takes, Unavailable::Saturated);
         second(2);
-        assert!((3_900..4_200).contains(&second(2)));
-        assert!(!shedding.sheds(ShardId(2), Instant::now));
+        assert!((2_100..2_300).contains(&second(2)));
+        assert!(!shedding.sheds(ShardId(2), Instant::now()));
 
         assert!(second(10) > 8_500);
         assert_eq!(second(10), 10_000);
+    }
+
+    #[test]
+    fn a_home_that_answers_nothing_for_a_while_is_not_shut_for_good() {
+        let (shedding, now) = (Shedding::default(), Instant::now());
+        shedding.note(HOME, &Response::Unavailable(Unavailable::Saturated), || now);
+        let sent = |after| (0..100).filter(|_| !shedding.sheds(HOME, now + Duration::from_millis(after))).count();
+        assert_eq!([sent(0), sent(500), sent(1_000)], [0, 25, 100]);
     }
 
     #[test]

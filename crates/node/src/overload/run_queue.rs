@@ -7,7 +7,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-const TARGET: Duration = Duration::from_millis(20);
+/// On a crowded core a thread that keeps up may wait half of this for its turn.
+const TARGET: Duration = Duration::from_millis(200);
 /// For the replies that a stall has held back.
 const WAIT_OUT: Duration = Duration::from_secs(1);
 /// An overload is not over until the queue has been short for this long, which outlasts the pause before a retry.
@@ -69,12 +70,12 @@ mod tests {
             }
             queue.is_behind
         };
-        assert!(!is_behind_after(9, 100) && !is_behind_after(1, 1));
-        assert!(!is_behind_after(9, 100));
-        assert!(is_behind_after(2, 100));
+        assert!(!is_behind_after(4, 250) && !is_behind_after(1, 1));
+        assert!(!is_behind_after(4, 250));
+        assert!(is_behind_after(1, 250));
 
         assert!(!is_behind_after(1, 1));
-        assert!(is_behind_after(1, 30));
-        assert!(!is_behind_after(2_000, 1) && !is_behind_after(1, 30));
+        assert!(is_behind_after(1, 210));
+        assert!(!is_behind_after(2_000, 1) && !is_behind_after(1, 210));
     }
 }

@@ -1,0 +1,44 @@
+//! Whether a thread has time to spare, going by what the kernel says of it.
+
+use std::{fs::File, os::unix::fs::FileExt};
+
+use tidewater_protocol::{MILLISECOND, Micros};
+
+const LOOK_EVERY: Micros = 50 * MILLISECOND;
+const MEMORY: f32 = (150 * MILLISECOND) as f32;
+/// A thread at two thirds may have room for five times its load, since its batches grow.
+const BUSY: f32 = 0.9;
+
+pub struct Utilization {
+    /// Only Linux has it. Elsewhere no thread is ever found busy.
+    schedstat: Option<File>,
+    last_look: Micros,
+    used: Micros,
+    share: f32,
+}
+
+impl Utilization {
+    pub fn of_this_thread(now: Micros) -> Utilization {
+        let schedstat = File::open("/proc/thread-self/schedstat").ok();
+        Utilization { used: schedstat.as_ref().and_then(time_used).unwrap_or(0), schedstat, last_look: now, share: 0.0 }
+    }
+
+    /// Says so at most once for each look. Time that it has `spun` in all, in search of work, was spare.
+    pub fn is_found_busy(&mut self, now: Micros, spun: Micros) -> bool {
+        let used = self.schedstat.as_ref().filter(|_| now >= self.last_look + LOOK_EVERY).and_then(time_used);
+        let Some(used) = used.map(|used| used.saturating_sub(spun)) else { return false };
+        let time = (now - std::mem::replace(&mut self.last_look, now)) as f32;
+        let share = used.saturating_sub(std::mem::replace(&mut self.used, used)) as f32 / time;
+        self.share += (share - self.share) * time / (time + MEMORY);
+        self.share > BUSY
+    }
+}
+
+/// Time spent waiting for a core counts twice, since it shows that whatever more the thread took, another would lack.
+fn time_used(schedstat: &File) -> Option<Micros> {
+    let mut text = [0; 64];
+    let length = schedstat.read_at(&mut text, 0).ok()?;
+    let mut nanos = str::from_utf8(&text[..length]).ok()?.split(' ').map(|number| number.parse::<u64>().ok());
+    let (ran, waited) = (nanos.next()??, nanos.next()??);
+    Some((ran + 2 * waited) / 1_000)
+}

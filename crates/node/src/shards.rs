@@ -150,7 +150,7 @@ impl Shards {
 
     pub fn tell_if_busy(&mut self, rests: &Rests) {
         if self.utilization.is_found_busy(self.turn.began, rests.spun) {
-            self.deliver(ThreadId::MAIN, Input::Busy);
+            self.outgoing.iter_mut().for_each(|thread| thread.push(Envelope::Input(Input::Busy)));
         }
     }
 

@@ -33,7 +33,7 @@ pub enum Input {
     RoundTrip(Micros),
     /// From the node's [`Detours`](crate::Detours): a probe has been to this node and back.
     Echo { from: NodeId, took: Micros },
-    /// For the main thread: some thread has lately had no time to spare. Give it every 50 ms, for as long as that lasts.
+    /// Some thread of the node has lately had no time to spare. Give it every 50 ms, for as long as that lasts.
     Busy,
     /// The oldest unanswered [`Output::Store`] of this shard is on disk, and visible to reads.
     Stored { shard: ShardId },

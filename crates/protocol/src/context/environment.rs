@@ -20,8 +20,9 @@ pub struct Environment {
     pub cores: f32,
     /// What this node and its peers think of each other.
     pub health: Arc<Health>,
-    /// The least that a ping has lately taken. Pings wait behind no work, so it is distance alone.
+    /// To the other nodes, on average. It is measured by messages that wait behind no work, so it is distance alone.
     pub round_trip: Micros,
+    pub(super) busy_until: Micros,
     /// Nothing has come in since the last poll, and the replica at hand may use the time.
     pub has_time_to_spare: bool,
     /// The process is about to stop.
@@ -45,9 +46,15 @@ impl Environment {
             cores,
             health: Arc::default(),
             round_trip: 0,
+            busy_until: 0,
             has_time_to_spare,
             is_leaving,
         }
+    }
+
+    /// Whether some thread of this node has lately had no time to spare.
+    pub fn is_busy(&self) -> bool {
+        self.now < self.busy_until
     }
 
     pub fn wall_time(&self) -> WallTime {

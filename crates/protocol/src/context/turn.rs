@@ -54,6 +54,10 @@ impl Context {
         self.env.round_trip = time;
     }
 
+    pub fn note_busy(&mut self) {
+        self.env.busy_until = self.env.now + crate::SECOND / 4;
+    }
+
     pub fn begin_leaving(&mut self) {
         self.env.is_leaving = true;
     }

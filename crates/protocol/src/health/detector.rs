@@ -23,8 +23,7 @@ const LONGEST_STALL: Micros = SECOND / 2;
 /// Two followers are a quorum, so a slow disk delays nobody at first, and a passing stall is not worth a handover.
 const DISK_PATIENCE: Micros = SECOND;
 
-/// How long a word that this node is busy holds, and how many times as patient it is meanwhile.
-const BUSY_FOR: Micros = SECOND / 4;
+/// How many times as patient a busy node is.
 const BUSY_STRETCH: u64 = 5;
 
 pub struct Detector {
@@ -37,7 +36,7 @@ pub struct Detector {
     /// The longest that this node has lately been kept from running.
     own_stall: Micros,
     has_work: bool,
-    busy_until: Micros,
+    is_busy: bool,
 }
 
 impl Detector {
@@ -52,7 +51,7 @@ impl Detector {
             next_round: now,
             own_stall: 0,
             has_work: false,
-            busy_until: 0,
+            is_busy: false,
         }
     }
 
@@ -61,33 +60,25 @@ impl Detector {
         nodes.into_iter().for_each(|node| _ = self.peers.entry(node).or_default());
     }
 
-    /// A node with no time to spare finds nobody slow. Its peers are probably as busy, and it could not take over their
-    /// work. If one of them does hold up the cluster, this node will soon have time.
-    pub fn note_busy(&mut self, now: Micros) {
-        self.busy_until = now + BUSY_FOR;
-    }
-
-    pub fn is_busy(&self) -> bool {
-        self.last_round < self.busy_until
-    }
-
     pub fn next_round(&self) -> Micros {
         self.next_round
     }
 
     /// Judges the peers, and gives the pings to send. `own_flush` is as in a [`Pong`].
-    pub fn round(&mut self, own_flush: Micros, now: Micros) -> Vec<(NodeId, Ping)> {
+    ///
+    /// A node that `is_busy` finds nobody slow. Its peers are probably as busy, and it could not take over their work.
+    /// If one of them does hold up the cluster, this node will soon have time.
+    pub fn round(&mut self, own_flush: Micros, is_busy: bool, now: Micros) -> Vec<(NodeId, Ping)> {
         // Time for which this node did not run is not counted against its peers, whose answers may be waiting to be read.
         let stall = now.saturating_sub(self.next_round);
         let time = now - self.last_round - stall;
         self.own_stall = fade(self.own_stall, time).max(if stall < LONGEST_STALL { stall } else { 0 });
-        self.has_work = own_flush > 0;
+        (self.has_work, self.is_busy) = (own_flush > 0, is_busy);
         // What an unwell node sees is its own doing, and no reason to be more patient with others.
         if self.peers.values().filter(|peer| peer.complaint.is_some()).count() > self.peers.len() / 2 {
             self.own_stall = 0;
             self.peers.values_mut().for_each(|peer| peer.longest = 0);
         }
-        let is_busy = self.is_busy();
         for peer in self.peers.values_mut() {
             peer.pass(time);
             if is_busy && peer.ailment.is_none_or(|it| it == Ailment::Recovering) {
@@ -196,7 +187,7 @@ impl Detector {
     }
 
     fn patience(&self, hiccup: Micros) -> Micros {
-        let least = if self.is_busy() { BUSY_STRETCH * self.least_patience } else { self.least_patience };
+        let least = if self.is_busy { BUSY_STRETCH * self.least_patience } else { self.least_patience };
         (MARGIN * hiccup).clamp(least, MOST_STRETCH * self.least_patience)
     }
 

@@ -104,7 +104,7 @@ impl Node {
                 let waiting = FlushQueue::lock(&self.flushes).ended(number, now) | ThreadId::MAIN.bit();
                 all.filter(|it| waiting & it.bit() != 0).for_each(|thread| deliver(thread, Input::Flushed { number }));
             }
-            Input::Appended | Input::Busy | Input::Echo { .. } => deliver(ThreadId::MAIN, input),
+            Input::Appended | Input::Echo { .. } => deliver(ThreadId::MAIN, input),
             Input::Stored { shard } | Input::Damaged { shard, .. } => deliver(router.thread_of(shard), input),
             Input::OutsideAnswered { ticket, .. } => deliver(router.thread_of(shard_of_ticket(ticket)), input),
             Input::LinkLost(peer) => all.for_each(|thread| deliver(thread, Input::LinkLost(peer))),
@@ -113,6 +113,7 @@ impl Node {
             Input::Grow(layout) => all.for_each(|thread| deliver(thread, Input::Grow(layout.clone()))),
             Input::RoundTrip(time) => all.for_each(|thread| deliver(thread, Input::RoundTrip(time))),
             Input::Health(health) => all.for_each(|thread| deliver(thread, Input::Health(health.clone()))),
+            Input::Busy => all.for_each(|thread| deliver(thread, Input::Busy)),
             Input::Leave => all.for_each(|thread| deliver(thread, Input::Leave)),
         }
     }

@@ -30,10 +30,6 @@ impl Pinger {
         self.detector.link_lost(peer, now);
     }
 
-    pub fn note_busy(&mut self, now: Micros) {
-        self.detector.note_busy(now);
-    }
-
     fn find_peers(&mut self, context: &Context) {
         let versions = (context.layout.shards.len(), context.fates.version());
         if self.peers_as_of.replace(versions) != Some(versions) {
@@ -54,7 +50,7 @@ impl ShardThread {
         let Some(pinger) = self.pinger.as_mut().filter(|it| context.now >= it.detector.next_round()) else { return };
         pinger.find_peers(context);
         let own_flush = self.log.queue().latency(context.now);
-        for (peer, ping) in pinger.detector.round(own_flush, context.now) {
+        for (peer, ping) in pinger.detector.round(own_flush, context.is_busy(), context.now) {
             context.send(peer, Message::Ping(ping));
         }
         let health = pinger.detector.health();
@@ -103,8 +99,8 @@ impl ShardThread {
 
     pub(super) fn take_round_trip(&mut self, node: NodeId, took: Micros) {
         let context = &mut self.context;
-        let Some(Pinger { detector, distance, .. }) = &mut self.pinger else { return };
-        distance.add(node, took, detector.is_busy());
+        let Some(Pinger { distance, .. }) = &mut self.pinger else { return };
+        distance.add(node, took, context.is_busy());
         let round_trip = distance.mean_round_trip();
         // The other threads are not woken for a small change.
         if round_trip.abs_diff(context.round_trip) > context.round_trip / 4 + 2 * MILLISECOND {

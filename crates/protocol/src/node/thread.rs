@@ -78,7 +78,7 @@ impl ShardThread {
             Input::Gone(peer) => context.note_gone(peer),
             Input::RoundTrip(time) => context.set_round_trip(time),
             Input::Echo { from, took } => self.take_round_trip(from, took),
-            Input::Busy => self.pinger.iter_mut().for_each(|pinger| pinger.note_busy(context.now)),
+            Input::Busy => context.note_busy(),
             Input::Health(health) => self.take_health(health),
             Input::WallClock { ahead } => context.set_wall_offset(ahead),
             Input::Request { ticket, request } => self.take_request(ticket, request),

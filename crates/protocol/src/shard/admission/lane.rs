@@ -11,7 +11,12 @@ const LEAST_ROUND: Micros = 50 * MILLISECOND;
 const LEAST_SAMPLES: u32 = 4;
 /// How far the quickest runs must have fallen behind, in at least so many rounds, to show a queue.
 const QUEUE: Micros = 180 * MILLISECOND;
+/// Where cores are short, the bound is the right size unless steps are heavy, and a window would only shrink the batches.
+const QUEUE_ON_A_BUSY_NODE: Micros = 600 * MILLISECOND;
 const RISES: u64 = 3;
+/// A lane with fewer than one in so many of its home's runs gets no window. It keeps nobody out, and its few runs come so
+/// unevenly that a window would refuse some while its shard had room.
+const THIN: usize = 4;
 /// How long an overload must have been over. It outlasts the pause before a client's retry.
 const RECOVERS_IN: Micros = 2 * SECOND;
 
@@ -41,10 +46,23 @@ pub struct Lane {
     rise: Micros,
     /// Runs done in a microsecond, lately.
     pub rate: f32,
+    /// How much longer than the quickest its runs usually take. One round's may all be alike by chance.
+    spread: f32,
     tally: Tally,
     window: Option<Window>,
     last_full: Micros,
     pub last_refusal: Option<Micros>,
+}
+
+/// What a lane is measured against.
+#[derive(Clone, Copy)]
+pub struct Home {
+    /// Of its service.
+    pub shards: usize,
+    pub under_way: usize,
+    pub is_busy: bool,
+    /// The least that its runs take. A queue that they all meet is for its own lane to deal with, which is told zero.
+    pub least: Micros,
 }
 
 /// How long it lasted, and what its runs took.
@@ -109,22 +127,25 @@ impl Lane {
     }
 
     /// Counts a run that has left. Says whether that ended a round in which the lane had a window.
-    pub fn add(&mut self, sample: Sample, common: Micros, homes: usize, now: Micros) -> bool {
+    pub fn add(&mut self, sample: Sample, home: Home, now: Micros) -> bool {
+        let common = home.least;
         let Some(round) = self.close_round(sample, common, now) else { return false };
         if self.least == 0 {
             self.own_least = round.least as i64 - common as i64;
         }
-        let queue = QUEUE.max(self.least.saturating_sub(self.rise));
+        let queue = if home.is_busy { QUEUE_ON_A_BUSY_NODE } else { QUEUE }.max(self.least.saturating_sub(self.rise));
         self.least = round.least as Micros;
+        self.spread += (round.mean - round.least - self.spread) / 8.0;
         let own_least = self.least as i64 - common as i64;
         let change = own_least - std::mem::replace(&mut self.own_least, own_least);
         self.rise = self.rise.saturating_add_signed(change.min((queue / RISES) as i64));
 
         if let Some(window) = &mut self.window {
-            window.adjust(&round, self.under_way, homes);
+            window.adjust(&round, self.under_way, home.shards);
             self.rise = 0;
-        } else if self.rise > queue {
+        } else if self.rise > queue && self.under_way * THIN >= home.under_way {
             let base = self.least.saturating_sub(self.rise) as f32;
+            let round = Round { mean: round.mean.max(round.least + self.spread), ..round };
             (self.window, self.last_full) = (Window::new(base, self.rate, &round), now);
         }
         self.window.is_some()

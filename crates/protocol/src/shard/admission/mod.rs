@@ -18,7 +18,7 @@ use smallvec::SmallVec;
 
 use self::{
     bound::Bound,
-    lane::{Lane, Sample},
+    lane::{Home, Lane, Sample},
     turned_away::TurnedAway,
     waitlist::Waitlist,
 };
@@ -62,6 +62,8 @@ pub struct Admission {
     home: ShardId,
     /// The shards of its service.
     homes: usize,
+    /// Its node, as of the last tick.
+    is_busy: bool,
     lanes: Lanes,
     /// Those of other shards that have a window, or are crowded. Nearly always empty.
     limited: BTreeSet<ShardId>,
@@ -100,7 +102,7 @@ impl Admission {
         let (lanes, limited, waitlist, turned_away) = Default::default();
         let bound = Bound::new(home, context);
         let homes = context.layout.services[context.layout.shard(home).service].shards.len();
-        Admission { home, homes, lanes, limited, bound, places: 0, stranded: 0, waitlist, turned_away }
+        Admission { home, homes, is_busy: false, lanes, limited, bound, places: 0, stranded: 0, waitlist, turned_away }
     }
 
     /// Whether a workflow may start beside `live` others. Its `route` is dear to find, and seldom asked for.
@@ -204,11 +206,12 @@ impl Admission {
     fn leave_lanes(&mut self, place: &mut Place, now: Micros) {
         let Some(route) = self.vacate(place) else { return };
         let sample = Sample { took: (now - place.since).min(LONGEST_RUN), has_turned_back: place.has_turned_back };
-        self.lanes.of(self.home).add(sample, 0, self.homes, now);
-        // A queue that every run meets is the home's to deal with.
-        let common = self.lanes.of(self.home).least;
+        let own = self.lanes.of(self.home);
+        let mut home = Home { shards: self.homes, under_way: own.under_way, is_busy: self.is_busy, least: 0 };
+        own.add(sample, home, now);
+        home.least = own.least;
         for shard in route {
-            if self.lanes.of(shard).add(sample, common, self.homes, now) {
+            if self.lanes.of(shard).add(sample, home, now) {
                 self.limited.insert(shard);
             }
         }
@@ -235,6 +238,7 @@ impl Admission {
     }
 
     pub fn tick(&mut self, context: &mut Context) {
+        self.is_busy = context.is_busy();
         self.turned_away.tick(context.now);
         let left = self.bound.tick(context.now);
         self.lanes.0.iter_mut().for_each(|lane| lane.travelling *= left);

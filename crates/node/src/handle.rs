@@ -36,10 +36,13 @@ impl Handle {
 
     /// Answers in bounded time.
     pub async fn request(&self, request: Request) -> Response {
-        let response = match request {
+        match request {
             Request::Shard(home, ShardRequest::Start { .. }) => self.start(home, request).await,
-            request => self.pass_on(request).await,
-        };
+            request => self.counted(self.pass_on(request).await),
+        }
+    }
+
+    fn counted(&self, response: Response) -> Response {
         if let Response::Unavailable(why) = response {
             self.0.refusals.count(why, Instant::now());
         }
@@ -52,6 +55,8 @@ impl Handle {
             response = self.pass_on(request).await;
             self.0.shedding.note(home, &response, Instant::now);
         }
+        // Before it is held, since its client may not wait.
+        let response = self.counted(response);
         if let Some(hold) = crowd::count(response == Response::Unavailable(Unavailable::Saturated)) {
             Box::pin(tokio::time::sleep_until((came + hold).into())).await;
         }
@@ -90,5 +95,32 @@ impl Handle {
         let (reply, answer) = reply::channel();
         self.0.mailboxes.of(ThreadId::MAIN).ask(Envelope::ForMain(envelope(reply)))?;
         answer.await.map_err(|_| Unavailable::NodeDown)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tidewater_protocol::{Layout, ServicePlan, Until, Workflow};
+
+    use super::*;
+
+    static BUY: Workflow<(), ()> = Workflow::new("shop", "buy");
+
+    #[tokio::test(start_paused = true)]
+    async fn a_refusal_that_is_held_is_counted_though_its_client_does_not_wait_for_it() {
+        let shop = ServicePlan { name: "shop".into(), shards: 1, nodes: 1, beside: None };
+        let layout = Layout::plan(&["a", "b", "c"].map(String::from), &[shop]).unwrap();
+        let (request, home) = (BUY.start(&layout, "id", &(), Until::Ended), layout.shard_of("shop", "id").unwrap());
+        let handle = Handle::new(NodeId(0), Shape { layout, places: vec![] }, 1);
+        crowd::watch_on_this_thread();
+        (0..3_000).for_each(|_| _ = crowd::count(true));
+        let stays_saturated = || Instant::now() + Duration::from_secs(60);
+        handle.0.shedding.note(home, &Response::Unavailable(Unavailable::Saturated), stays_saturated);
+
+        assert!(tokio::time::timeout(Duration::from_secs(1), handle.request(request)).await.is_err());
+        let counted = handle.0.refusals.so_far(Instant::now());
+        assert_eq!(counted.get(&Unavailable::Saturated).map(|refused| refused.total), Some(1));
     }
 }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{Application, Failure, Flow, MILLISECOND, NodeId, SECOND, Until, Workflow};
+use tidewater_protocol::{
+    Application, Effect, Failure, Flow, Idempotent, MILLISECOND, NodeId, Response, SECOND, Unclear, Until, Workflow,
+};
 use tidewater_simulator::Throttle;
 
 use crate::crowd::{Crowd, HOLD, PAY};
@@ -12,6 +14,17 @@ const CAPACITY: u64 = 8_000;
 static POLL: Workflow<String, ()> = Workflow::new("home", "poll");
 static RESERVE: Workflow<String, ()> = Workflow::new("home", "reserve");
 static DAWDLE: Workflow<String, ()> = Workflow::new("home", "dawdle");
+static PAY_ALL: Workflow<String, ()> = Workflow::new("home", "pay-all");
+static NOTIFY: Workflow<String, ()> = Workflow::new("home", "notify");
+static MAIL: Effect<(), (), ()> = Effect::new("till", "mail", |_, (), ()| Ok(()));
+
+struct DeadMailer;
+
+impl Idempotent<(), ()> for DeadMailer {
+    async fn call(&self, _: String, (): ()) -> Result<(), Unclear> {
+        Err(Unclear)
+    }
+}
 
 async fn poll(flow: Flow, key: String) -> Result<(), Failure> {
     loop {
@@ -26,6 +39,10 @@ async fn reserve(flow: Flow, key: String) -> Result<(), Failure> {
 async fn dawdle(flow: Flow, key: String) -> Result<(), Failure> {
     flow.sleep(Duration::from_millis(10)).await?;
     reserve(flow, key).await
+}
+
+async fn pay_all(flow: Flow, key: String) -> Result<(), Failure> {
+    flow.join_all((0..5).map(|part| flow.call(&PAY, &format!("{key} {part}"), &()))).await.into_iter().collect()
 }
 
 /// All its stock shards share one processor.
@@ -91,4 +108,31 @@ fn a_rise_in_load_is_refused_nothing_though_the_outside_takes_seconds() {
     let risen = crowd.come(9_000, 5);
 
     assert_eq!(crowd.figures(&risen, &crowd.stock()).refused, 0);
+}
+
+#[test]
+fn calls_that_go_side_by_side_are_allowed_the_time_of_the_slowest() {
+    let mut crowd = Crowd::with(1, Application::new().workflow(&PAY_ALL, pay_all)).asking_for(&PAY_ALL);
+    crowd.cluster.conditions.outside_time = 1_200 * MILLISECOND;
+    crowd.come(500, 4);
+    let risen = crowd.come(4_000, 7);
+
+    assert_eq!(crowd.figures(&risen, &crowd.stock()).refused, 0);
+}
+
+#[test]
+#[ignore = "fails: a home takes a dead outside for a silent shard, see journal/test-changes.md"]
+fn rare_payments_are_not_refused_while_a_stream_of_mail_waits_for_a_dead_outside() {
+    let more = Application::new().workflow(&PAY_ALL, pay_all).idempotent_effect(&MAIL, DeadMailer);
+    let more = more.workflow(&NOTIFY, |flow, key| async move { flow.call(&MAIL, &key, &()).await });
+    let mut crowd = Crowd::with(1, more).asking_for(&NOTIFY);
+    crowd.come(1_000, 4);
+
+    for id in (0..10).map(|number| format!("payment {number}")) {
+        let request = PAY_ALL.start(crowd.cluster.layout(), &id, &id, Until::Ended);
+        let ticket = crowd.cluster.submit(NodeId(0), request);
+        crowd.come_for(1_000, 500 * MILLISECOND);
+        let response = crowd.cluster.response(ticket);
+        assert!(matches!(response, Some(Response::Ended { .. })), "{id}: {response:?}");
+    }
 }

@@ -228,9 +228,12 @@ impl Admission {
         }
     }
 
-    /// It spent so long in `outside` calls.
-    pub fn chain_returned(&mut self, trip: Trip, through: impl Iterator<Item = ShardId>, outside: Micros, now: Micros) {
+    /// The last of the chains that set out together is back, after so long in `outside` calls.
+    pub fn end_trip(&mut self, trip: Trip, outside: Micros) {
         self.bound.end(trip, outside);
+    }
+
+    pub fn chain_returned(&mut self, through: impl Iterator<Item = ShardId>, now: Micros) {
         for shard in through {
             let lane = self.lanes.of(shard);
             (lane.heard, lane.silent_since) = (now, None);

@@ -89,7 +89,10 @@ impl Workflows {
             let visited = &hops[..hops.len().min(result.succeeded as usize + 1)];
             run.place.iter_mut().for_each(|place| place.has_turned_back |= result.outcome.is_err());
             let through = visited.iter().map(|&hop| context.routed(hop).shard);
-            self.admission.chain_returned(Trip::along(hops, context), through, trail.outside.into(), context.now);
+            self.admission.chain_returned(through, context.now);
+            if !run.progress.sent.iter().any(|other| other.first_sent == sent.first_sent && !other.is_child(context)) {
+                self.admission.end_trip(Trip::along(hops, context), trail.outside.into());
+            }
             self.resending.chain_returned(&sent, trail.sent_at, context.now);
         }
         let origin = Origin { attempt: trail.attempt, listener: self.shard, ..origin(&trail) };

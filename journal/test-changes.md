@@ -560,3 +560,28 @@ Only `bench`'s overload rows and `load --attempts` retry. No limit changed, and 
 | A dial outlives its caller, for up to 5 s | **No easier.** The caller's timeout still holds, and more requests reach the cluster. Earlier failures to recover may have been partly the generator's. |
 | A port that refused is not dialled for 10 ms | **Negligibly easier,** in every driver: a request goes to the next ingress, and the detour counts. |
 | A `Retry-After` must be a whole number of seconds | **Stricter.** Any other 503 is now a finding. |
+
+## The ingress's two rules
+
+`e313ef7` replaced two rules in `crates/node/src/overload`, and rewrote their unit tests. A second reader read both forms, and ran the new.
+
+| change | verdict |
+|---|---|
+| A saturated home is sent 1.1 times what it takes, where it was sent twice | **As strict.** The band is as narrow (2,100 to 2,300 for 2,000 taken), the demands on reopening are unchanged, and a new test shows that a silent home is not shut for good. But this home answers at once, so credit is spent a millisecond after it is earned. Real answers take far longer, and the test says nothing of how soon such a home is sent everything again. |
+| An HTTP thread is behind at 200 ms, where it was at 20 | **As strict for the new rule, which promises less.** The same six cases are kept, and the edges are closer: 210 against 200, and exactly a second. A thread that stays 190 ms behind now refuses nobody. Neither form had a wait just under the target, so the old target would have passed too. That case is added. |
+
+### What that reader found
+
+All in the simulator, but for the first, which is a unit test.
+
+| | seen | now |
+|---|---|---|
+| A client that gives up within 1.4 s, while refusals are held | Its refusal was never counted, so the metrics missed the worst of an overload. | It is counted before it is held. |
+| Five calls side by side, of up to 2.4 s each, at 4,000 runs a second | 19,507 refused with room. The bound allowed for the mean call, and a run waits for the slowest. | Only the last of the chains that set out together is timed. None is refused. |
+| A bottleneck of 1,000 steps a second, offered 3,000 through three homes | Their bounds are 4.6 s of its work. A window holds for 3 s, is dropped, and does not come back. Runs become overdue and give up their places, and goodput falls to 187. With the load at 500 it is still 0 after 15 s, and the queue grows by its copies. | **Not mended:** a known failure in `overload.rs`. |
+| 1,000 mails a second for a dead outside, and two payments a second on the same shards | The shards seem silent, and the mail takes every probe. All of 30 payments were refused. | **Not mended:** a known failure in `mixed_loads.rs`. A home cannot tell a dead outside from a dead shard. |
+
+The simulator charges a copy as much as a step. At a twentieth, the heavy steps still fell to no goodput, but their queue then shrank. Two mends were tried.
+Neither stranding nor copying a chain while earlier ones are still coming back let three homes recover, but left their goodput at 376.
+Cutting the bound to half a second of work when a queue shows, and letting it grow by 1% a tick, kept it at 1,000, and 3, 10 and 40 homes recovered. But when a delay that
+pings do not see rose to 800 ms, 2,408 were refused with room, where none is now. And 40 homes that were offered ten times the capacity still built a queue of 30 s.

@@ -77,5 +77,6 @@ mod tests {
         assert!(!is_behind_after(1, 1));
         assert!(is_behind_after(1, 210));
         assert!(!is_behind_after(2_000, 1) && !is_behind_after(1, 210));
+        assert!(!is_behind_after(20, 190));
     }
 }

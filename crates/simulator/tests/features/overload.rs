@@ -210,3 +210,19 @@ fn a_host_that_turns_a_little_jittery_in_an_overload_stays_nearly_full() {
 
     assert!(crowd.figures(&settled, &crowd.stock()).goodput > CAPACITY * 85 / 100);
 }
+
+/// A home's bound is then over a second of the bottleneck's work.
+#[test]
+#[ignore = "fails: the bound does not fit heavy steps, and the window goes, see journal/test-changes.md"]
+fn an_overload_of_heavy_steps_costs_only_refusals_and_ends_with_its_cause() {
+    let (mut crowd, can_do) = (Crowd::at(3), 1_000);
+    crowd.cluster.set_throttle(Throttle { shards: crowd.stock(), step_time: SECOND / can_do, distance: 0 });
+    crowd.come(3 * can_do, 12);
+    let overload = crowd.come(3 * can_do, 4);
+    crowd.come(can_do / 2, 15);
+    let after = crowd.come(can_do / 2, 5);
+
+    let [overload, after] = [overload, after].map(|span| crowd.figures(&span, &crowd.stock()));
+    assert!(overload.goodput > can_do * 70 / 100, "{overload:?}");
+    assert!(after.p99_millis < 25 && after.refused == 0, "{after:?}");
+}

@@ -22,6 +22,8 @@ pub struct Environment {
     pub health: Arc<Health>,
     /// To the other nodes, on average. It is measured by messages that wait behind no work, so it is distance alone.
     pub round_trip: Micros,
+    /// On this node's real disk, at present. Unlike the round trip, it grows with the load.
+    pub flush_takes: Micros,
     pub(super) busy_until: Micros,
     /// Nothing has come in since the last poll, and the replica at hand may use the time.
     pub has_time_to_spare: bool,
@@ -46,6 +48,7 @@ impl Environment {
             cores,
             health: Arc::default(),
             round_trip: 0,
+            flush_takes: 0,
             busy_until: 0,
             has_time_to_spare,
             is_leaving,

@@ -54,6 +54,10 @@ impl Context {
         self.env.round_trip = time;
     }
 
+    pub fn set_flush_takes(&mut self, time: Micros) {
+        self.env.flush_takes = time;
+    }
+
     pub fn note_busy(&mut self) {
         self.env.busy_until = self.env.now + crate::SECOND / 4;
     }

@@ -160,6 +160,7 @@ impl ShardThread {
         }
         let is_behind = self.replicas.iter().any(|(_, replica)| replica.is_behind());
         self.pulses[context.thread.index()].set_behind(is_behind);
+        context.set_flush_takes(self.log.queue().latency(context.now));
         context.forget_watches();
         self.clients.tick(context);
         self.reporter.tick(self.replicas.iter(), context);

@@ -1,7 +1,7 @@
 //! Admission, when a run takes so long with no queue at all that thousands have started before the first is back.
 
 use tidewater_protocol::{Application, Failure, Flow, MILLISECOND, Micros, SECOND, Settings, Workflow};
-use tidewater_simulator::Throttle;
+use tidewater_simulator::{Handicap, Throttle};
 
 use crate::crowd::{Crowd, HOLD, PAY};
 
@@ -102,4 +102,25 @@ fn long_trips_let_no_overload_run_away() {
         let settled = crowd.figures(&settled, &crowd.stock());
         assert!(settled.goodput > CAPACITY * 85 / 100, "{settled:?}");
     }
+}
+
+fn refused_once_every_flush_takes_700_ms(rate: u64, seconds: u64) -> usize {
+    let mut crowd = Crowd::at(3);
+    crowd.come(rate, 1);
+    for node in crowd.cluster.layout().clone().node_ids() {
+        crowd.cluster.set_handicap(node, Some(Handicap::SlowDisk(700 * MILLISECOND)));
+    }
+    let span = crowd.come(rate, seconds);
+    crowd.figures(&span, &crowd.stock()).refused
+}
+
+#[test]
+#[ignore = "fails: an effect's room for intents goes by the flush that is set, see journal/admission.md"]
+fn disks_that_all_turn_very_slow_are_not_taken_for_heavy_steps() {
+    assert_eq!(refused_once_every_flush_takes_700_ms(1_000, 10), 0);
+}
+
+#[test]
+fn nor_are_they_at_a_rate_for_which_the_effects_have_room() {
+    assert_eq!(refused_once_every_flush_takes_700_ms(300, 60), 0);
 }

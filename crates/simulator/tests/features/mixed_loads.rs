@@ -121,7 +121,6 @@ fn calls_that_go_side_by_side_are_allowed_the_time_of_the_slowest() {
 }
 
 #[test]
-#[ignore = "fails: a home takes a dead outside for a silent shard, see journal/test-changes.md"]
 fn rare_payments_are_not_refused_while_a_stream_of_mail_waits_for_a_dead_outside() {
     let more = Application::new().workflow(&PAY_ALL, pay_all).idempotent_effect(&MAIL, DeadMailer);
     let more = more.workflow(&NOTIFY, |flow, key| async move { flow.call(&MAIL, &key, &()).await });

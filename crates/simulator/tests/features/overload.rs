@@ -213,7 +213,6 @@ fn a_host_that_turns_a_little_jittery_in_an_overload_stays_nearly_full() {
 
 /// A home's bound is then over a second of the bottleneck's work.
 #[test]
-#[ignore = "fails: the bound does not fit heavy steps, and the window goes, see journal/test-changes.md"]
 fn an_overload_of_heavy_steps_costs_only_refusals_and_ends_with_its_cause() {
     let (mut crowd, can_do) = (Crowd::at(3), 1_000);
     crowd.cluster.set_throttle(Throttle { shards: crowd.stock(), step_time: SECOND / can_do, distance: 0 });

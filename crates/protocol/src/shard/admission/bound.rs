@@ -12,6 +12,9 @@ use crate::{MILLISECOND, Micros, SECOND, ShardId, context::Environment, message:
 /// takes a tenth or a sixth of a second over them.
 const QUEUED_FOR_A_CORE: f32 = 192.0;
 const LEAST_QUEUED: usize = 128;
+/// Heavy steps would queue for many seconds in that number, and every client would have left. So it gives way at this.
+const LONGEST_QUEUE: f32 = (600 * MILLISECOND) as f32;
+const FEWEST_FITTING: f32 = 4.0;
 /// For jitter, and for the real disk's time.
 const MARGIN: f32 = 1.5;
 /// How much longer than it takes a trip is remembered. For each such span in a trip, the fixed number may start on trust.
@@ -45,6 +48,8 @@ impl Trip {
 
 pub struct Bound {
     queued: usize,
+    /// How many of those fit in the longest queue. For light steps, all.
+    fitting: f32,
     /// How many runs would be under way if none queued. By Little's law, it is the sum of their times in a unit of time.
     travelling: f32,
     as_of: Micros,
@@ -57,16 +62,16 @@ impl Bound {
         let service = &env.layout.services[env.layout.shard(home).service];
         let homes = service.shards.iter().filter(|&&it| env.layout.shard(it).preferred[0] == env.id).count().max(1);
         let queued = LEAST_QUEUED.max((QUEUED_FOR_A_CORE * env.cores) as usize).div_ceil(homes);
-        Bound { queued, travelling: 0.0, as_of: env.now, usual_trip: 0.0, usual_call: 0.0 }
+        Bound { queued, fitting: queued as f32, travelling: 0.0, as_of: env.now, usual_trip: 0.0, usual_call: 0.0 }
     }
 
     pub fn size(&self) -> usize {
-        self.queued + self.travelling as usize
+        self.fitting as usize + self.travelling as usize
     }
 
     /// Of those that may queue. The rest is kept for runs that do not need that shard.
     pub fn share_of_one_shard(&self) -> usize {
-        self.queued * 3 / 4
+        self.fitting as usize * 3 / 4
     }
 
     /// Gives the part of a place that the trip has earned. The commit of a run's end is counted with its first trip.
@@ -78,8 +83,13 @@ impl Bound {
         earned
     }
 
-    /// It spent so long in `outside` calls.
-    pub fn end(&mut self, trip: Trip, outside: Micros) {
+    /// Of the time that it `took`, it spent so long in `outside` calls.
+    pub fn end(&mut self, trip: Trip, took: Micros, outside: Micros, env: &Environment) {
+        let unqueued = MARGIN * trip.inside(false, env) as f32 + (2 * trip.calls * env.flush_takes + outside) as f32;
+        let queue = (took as f32 - unqueued).max(0.0);
+        // Over one trip's time, this scales the number by how much too long or too short the queue is.
+        let change = (LONGEST_QUEUE - queue) / LONGEST_QUEUE.max(queue);
+        self.fitting = (self.fitting + change).max(FEWEST_FITTING).min(self.queued as f32);
         if let Some(call) = outside.checked_div(trip.calls) {
             self.usual_call += (call.min(LONGEST_CALL) as f32 - self.usual_call) / SAMPLES;
         }

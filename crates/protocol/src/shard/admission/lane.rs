@@ -5,7 +5,7 @@
 //! shard is not blamed for runs that go on to wait somewhere else.
 
 use super::window::Window;
-use crate::{MILLISECOND, Micros, SECOND, context::Environment};
+use crate::{HandlerId, MILLISECOND, Micros, SECOND, context::Environment};
 
 const LEAST_ROUND: Micros = 50 * MILLISECOND;
 const LEAST_SAMPLES: u32 = 4;
@@ -35,8 +35,7 @@ pub struct Lane {
     /// When a chain last came back through it, and when a later one became overdue.
     pub heard: Micros,
     pub silent_since: Option<Micros>,
-    next_probe: Micros,
-    silent_on_last_probe: usize,
+    probes: Vec<Probe>,
     /// It has lately had its whole share of the bound, and is slower than the other shards of its service.
     pub is_crowded: bool,
     /// Of the last round.
@@ -52,6 +51,13 @@ pub struct Lane {
     window: Option<Window>,
     last_full: Micros,
     pub last_refusal: Option<Micros>,
+}
+
+/// The last run of one workflow that went to find out if a silent shard was back.
+struct Probe {
+    workflow: HandlerId,
+    sent: Micros,
+    silent_on_its_route: usize,
 }
 
 /// What a lane is measured against.
@@ -104,13 +110,12 @@ impl Lane {
         self.window.is_none()
     }
 
-    /// Whether one more run should find out if a silent shard is back. A run that needs other `silent` shards may never
-    /// tell, so it does not use up the turn of one that needs fewer.
-    pub fn take_probe(&mut self, silent: usize, env: &Environment) -> bool {
-        let is_due = env.now >= self.next_probe || silent < self.silent_on_last_probe;
-        if is_due {
-            (self.next_probe, self.silent_on_last_probe) = (env.now + env.settings.resend_after(), silent);
-        }
+    /// Whether one more run should find out if a silent shard is back. A run may never tell, if it needs other `silent`
+    /// shards or a dead outside. So it does not use up the turn of one that needs fewer, or is of another workflow.
+    pub fn take_probe(&mut self, workflow: HandlerId, silent: usize, env: &Environment) -> bool {
+        self.probes.retain(|probe| env.now - probe.sent < env.settings.resend_after());
+        let is_due = !self.probes.iter().any(|it| it.workflow == workflow && it.silent_on_its_route <= silent);
+        self.probes.extend(is_due.then_some(Probe { workflow, sent: env.now, silent_on_its_route: silent }));
         is_due
     }
 

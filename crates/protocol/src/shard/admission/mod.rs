@@ -24,7 +24,7 @@ use self::{
 };
 pub use self::{bound::Trip, waitlist::Waiter};
 use crate::{
-    Micros, Response, SECOND, ShardId, Unavailable,
+    HandlerId, Micros, Response, SECOND, ShardId, Unavailable,
     context::{Context, Environment},
 };
 
@@ -106,7 +106,13 @@ impl Admission {
     }
 
     /// Whether a workflow may start beside `live` others. Its `route` is dear to find, and seldom asked for.
-    pub fn decide(&mut self, live: usize, route: impl FnOnce() -> Route, context: &Context) -> Decision {
+    pub fn decide(
+        &mut self,
+        workflow: HandlerId,
+        live: usize,
+        route: impl FnOnce() -> Route,
+        context: &Context,
+    ) -> Decision {
         let now = context.now;
         if live >= context.settings.live_runs {
             return Decision::Refuse(Unavailable::Full);
@@ -120,7 +126,7 @@ impl Admission {
         };
         let silent = route.iter().filter(|&&shard| self.is_shut(shard)).count();
         let lane = self.lanes.of(shard);
-        if lane.take_probe(silent, context) {
+        if lane.take_probe(workflow, silent, context) {
             Decision::Start
         } else if lane.silent_since.is_some_and(|since| now - since < waitlist::PATIENCE) {
             Decision::Wait(shard, route)
@@ -228,9 +234,9 @@ impl Admission {
         }
     }
 
-    /// The last of the chains that set out together is back, after so long in `outside` calls.
-    pub fn end_trip(&mut self, trip: Trip, outside: Micros) {
-        self.bound.end(trip, outside);
+    /// The last of the chains that set out together is back. Of the time that it `took`, so much was `outside`.
+    pub fn end_trip(&mut self, trip: Trip, took: Micros, outside: Micros, env: &Environment) {
+        self.bound.end(trip, took, outside, env);
     }
 
     pub fn chain_returned(&mut self, through: impl Iterator<Item = ShardId>, now: Micros) {

@@ -15,7 +15,7 @@ const MOST_FOR_JITTER: f32 = (400 * MILLISECOND) as f32;
 const GAIN: f32 = 0.5;
 /// What all the homes' windows gain in that time between them. Each gets as much of it as any other,
 /// which evens out their shares though their targets differ a little.
-const GROWTH: f32 = 5.0;
+const GROWTH: f32 = 6.0;
 /// A window that is further from its target gains nothing. If that is no queue's doing, it then shuts, and is dropped.
 const NEAR: f32 = 0.15;
 /// It must get this share done of what was done without it. It may fall behind that by so much time, and so many runs.

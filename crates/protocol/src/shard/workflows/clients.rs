@@ -63,7 +63,7 @@ impl Workflows {
         context: &mut Context,
     ) {
         let route = || Progress::try_out(&start, context).route(context);
-        match self.admission.decide(self.live.len() + self.extra_places, route, context) {
+        match self.admission.decide(start.workflow(), self.live.len() + self.extra_places, route, context) {
             Decision::Start => {
                 let run = self.start_run(start, None, executor, context);
                 self.join(client, run, until, executor, context);

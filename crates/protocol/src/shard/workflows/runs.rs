@@ -91,7 +91,8 @@ impl Workflows {
             let through = visited.iter().map(|&hop| context.routed(hop).shard);
             self.admission.chain_returned(through, context.now);
             if !run.progress.sent.iter().any(|other| other.first_sent == sent.first_sent && !other.is_child(context)) {
-                self.admission.end_trip(Trip::along(hops, context), trail.outside.into());
+                let took = (context.now as u32).wrapping_sub(trail.sent_at);
+                self.admission.end_trip(Trip::along(hops, context), took.into(), trail.outside.into(), context);
             }
             self.resending.chain_returned(&sent, trail.sent_at, context.now);
         }

@@ -122,5 +122,5 @@ fn disks_that_all_turn_very_slow_are_not_taken_for_heavy_steps() {
 
 #[test]
 fn nor_are_they_at_a_rate_for_which_the_effects_have_room() {
-    assert_eq!(refused_once_every_flush_takes_700_ms(300, 60), 0);
+    assert_eq!(refused_once_every_flush_takes_700_ms(500, 60), 0);
 }

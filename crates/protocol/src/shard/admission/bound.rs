@@ -77,8 +77,10 @@ impl Bound {
     /// Gives the part of a place that the trip has earned. The commit of a run's end is counted with its first trip.
     pub fn begin(&mut self, trip: Trip, is_first: bool, env: &Environment) -> f32 {
         let time = MARGIN * trip.inside(is_first, env) as f32 + trip.calls as f32 * self.usual_call;
-        self.usual_trip += (time - self.usual_trip) / SAMPLES;
-        let earned = self.usual_trip / (self.usual_trip + MEMORY);
+        // A trip counts by its length, or a batch of short ones would make the long ones be forgotten early.
+        let longer = self.usual_trip.max(time).max(1.0);
+        self.usual_trip += (time - self.usual_trip) * (time / longer).max(1.0 / SAMPLES) / SAMPLES;
+        let earned = time / (longer + MEMORY);
         self.travelling += earned;
         earned
     }
@@ -90,7 +92,8 @@ impl Bound {
         // Over one trip's time, this scales the number by how much too long or too short the queue is.
         let change = (LONGEST_QUEUE - queue) / LONGEST_QUEUE.max(queue);
         self.fitting = (self.fitting + change).max(FEWEST_FITTING).min(self.queued as f32);
-        if let Some(call) = outside.checked_div(trip.calls) {
+        // A chain may have turned back before its call.
+        if let Some(call) = outside.checked_div(trip.calls).filter(|&call| call > 0) {
             self.usual_call += (call.min(LONGEST_CALL) as f32 - self.usual_call) / SAMPLES;
         }
     }

@@ -22,7 +22,7 @@ pub struct Environment {
     pub health: Arc<Health>,
     /// To the other nodes, on average. It is measured by messages that wait behind no work, so it is distance alone.
     pub round_trip: Micros,
-    /// On this node's real disk, at present. Unlike the round trip, it grows with the load.
+    /// On this node's real disk, at present, up to a second. Unlike the round trip, it grows with the load.
     pub flush_takes: Micros,
     pub(super) busy_until: Micros,
     /// Nothing has come in since the last poll, and the replica at hand may use the time.

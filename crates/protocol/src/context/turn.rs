@@ -55,7 +55,7 @@ impl Context {
     }
 
     pub fn set_flush_takes(&mut self, time: Micros) {
-        self.env.flush_takes = time;
+        self.env.flush_takes = time.min(crate::SECOND);
     }
 
     pub fn note_busy(&mut self) {

@@ -115,12 +115,11 @@ fn refused_once_every_flush_takes_700_ms(rate: u64, seconds: u64) -> usize {
 }
 
 #[test]
-#[ignore = "fails: an effect's room for intents goes by the flush that is set, see journal/admission.md"]
 fn disks_that_all_turn_very_slow_are_not_taken_for_heavy_steps() {
     assert_eq!(refused_once_every_flush_takes_700_ms(1_000, 10), 0);
 }
 
 #[test]
-fn nor_are_they_at_a_rate_for_which_the_effects_have_room() {
+fn nor_are_they_after_a_minute() {
     assert_eq!(refused_once_every_flush_takes_700_ms(500, 60), 0);
 }

@@ -14,7 +14,10 @@ const QUEUED_FOR_A_CORE: f32 = 192.0;
 const LEAST_QUEUED: usize = 128;
 /// Heavy steps would queue for many seconds in that number, and every client would have left. So it gives way at this.
 const LONGEST_QUEUE: f32 = (600 * MILLISECOND) as f32;
-const FEWEST_FITTING: f32 = 4.0;
+/// A wait that fewer runs cannot shorten would otherwise cut it to nothing.
+const FITTING_AT_LEAST: f32 = 1.0 / 16.0;
+/// On a slow disk a call waits for room, then for the flush in flight, and then for its own.
+const FLUSHES_FOR_A_CALL: u64 = 5;
 /// For jitter, and for the real disk's time.
 const MARGIN: f32 = 1.5;
 /// How much longer than it takes a trip is remembered. For each such span in a trip, the fixed number may start on trust.
@@ -87,11 +90,12 @@ impl Bound {
 
     /// Of the time that it `took`, it spent so long in `outside` calls.
     pub fn end(&mut self, trip: Trip, took: Micros, outside: Micros, env: &Environment) {
-        let unqueued = MARGIN * trip.inside(false, env) as f32 + (2 * trip.calls * env.flush_takes + outside) as f32;
+        let unqueued = MARGIN * trip.inside(false, env) as f32
+            + (FLUSHES_FOR_A_CALL * trip.calls * env.flush_takes + outside) as f32;
         let queue = (took as f32 - unqueued).max(0.0);
         // Over one trip's time, this scales the number by how much too long or too short the queue is.
         let change = (LONGEST_QUEUE - queue) / LONGEST_QUEUE.max(queue);
-        self.fitting = (self.fitting + change).max(FEWEST_FITTING).min(self.queued as f32);
+        self.fitting = (self.fitting + change).clamp(FITTING_AT_LEAST * self.queued as f32, self.queued as f32);
         // A chain may have turned back before its call.
         if let Some(call) = outside.checked_div(trip.calls).filter(|&call| call > 0) {
             self.usual_call += (call.min(LONGEST_CALL) as f32 - self.usual_call) / SAMPLES;

@@ -38,7 +38,9 @@ struct Room {
 }
 
 fn first_window(env: &Environment) -> usize {
-    FIRST_WINDOW * ((env.settings.flush + env.round_trip) / (8 * MILLISECOND)).max(1) as usize
+    // Half, so that the usual ups and downs of a disk put no more calls at risk.
+    let commit = env.settings.flush.max(env.flush_takes / 2) + env.round_trip;
+    FIRST_WINDOW * (commit / (8 * MILLISECOND)).max(1) as usize
 }
 
 /// A call stays open for at least a commit, so a very slow disk or a long distance needs more of them.

@@ -109,45 +109,35 @@ the cluster can do, and no build could then meet 85% of it. It is now the rate o
 
 With that, all four failed again at `e8a47bf`, with no election, rollback or closed payment from load alone. Others had 12 to 32% of the core in the surges of two of them.
 In `overload-six`, which was not disturbed so in its flood, goodput was 22%. After its siege the cluster took 162 s to recover, and 373 clients never got in.
-Six of these nine have [since passed](#the-newest-check). `short` has none of their faults.
+All nine have [since passed](#the-newest-check). `short` has none of their faults.
 
 ## The newest check
 
-At `7fb038d`, by a reader who wrote none of the code. All 54 scenarios and `rules` ran once, unchanged, on one host of 32 cores, and none was run again.
-**50 passed and 5 failed. No answer, charge or book was wrong.** No scenario reported a noisy host.
+At `7414cd7`, by a reader who wrote none of the code. All 54 scenarios and `rules` ran once, unchanged, on one host of 32 cores, and none was run again.
+**All 55 passed. No answer, charge or book was wrong.** No scenario reported a noisy host.
 
 | faults and surges | checkouts | requests | charges | rolled back | begun without a quorum | unresolved by node faults |
 |--:|--:|--:|--:|--:|--:|--:|
-| 426 | 6,328,110 | 17,761,310 | 5,004,942 | 3,769 | 275,124 | 3,261 |
+| 426 | 6,197,780 | 16,938,844 | 4,919,554 | 3,132 | 282,582 | 2,926 |
 
-| failed | the promise | what happened |
-|---|---|---|
-| `peak-bottleneck` | An overloaded shard spares the others | 791 of 987 checkouts that did without the slow shard were refused or kept, for up to 9.4 s. The share was about 80% in every second and on every shard. |
-| `peak-outage` | A stopped shard spares the others | 87 of 1,988 were refused, for up to 14.1 s. They were those that needed `payment/3` and `confirmation/3`, which were well, and for 14 s none of those got in. |
-| `overload-alone` | Busy is not unwell | About 2 s into the flood a busy node was taken for silent, and lost its seven shards. 211 checkouts were rolled back. No payment was closed. |
-| `overload-faults` | The same | In the search for the highest rate, a busy node was judged slow and handed over seven shards. Nothing was rolled back. |
-| `overload-six` | It recovers by itself | After a siege with a freeze, a backlog of 27,213 took 23.3 s, where 22.8 were allowed. |
+- Goodput in `overload-alone` was 139% at 1.5 times, 110% at three times and 135% with retries, and in `overload-six` 99% at three times. The admitted had p99s of 0.7 to 0.9 s.
+  **The 139% shows that the search again found too low a rate,** 2,906 a second. Against the 4,040 that it then answered, the surges were about 1.1 and 2.2 times, and the flood's goodput 79%.
+- Backlogs after a siege took 2.2 to 12.0 s, at most 57% of what was allowed. `disks` left most unresolved, 0.48%.
+- The four peaks that offer 30,000 a second began 29,842 to 29,962 in their median seconds. In `peak-silences` no checkout was judged as begun without a quorum, as before.
+- **Not judged, and worse:** in `peak-gray`, a node that ran a fifth of the time got 11,851 of 181,206 checkouts at the other ingresses refused, with a p99 of 2.7 s to the gateway.
+  At `7fb038d` it was 2,139 of 150,741, and 318 ms. Each is one run, and the cause was not traced. With 5% loss it was none, and 133 ms.
 
-The two peaks [were mended](admission.md#which-shard-is-it) by `03d01aa`, and each then passed once. The other three are known failures.
+**On real machines,** the authors ran it at `30031e1`: ten machines with 400 instances, each node kept to one core, and the highest rate taken as 20,000 a second
+(they answered 26,000 of 36,000 offered). It had a burst, steady load, an overload, a flood and a siege; a bad link, a one-way cut, a freeze and a slow disk; and a power cut
+to one machine and to all, each inside a siege. All five parts passed. Of 3,378,165 checkouts, 55 were rolled back, and the power cuts left 965 unresolved.
+Goodput was 103 to 114%. The last backlog took 23.3 s, of 23.9 allowed.
 
-- **The two peaks are regressions:** both passed at `bc49498`, with the earlier admission. `peak-bottleneck` looks like [finding 6](#found) again, and its cause was not traced.
-  For `peak-outage`, by reading only: a shard with little traffic is marked silent along with the dead one, and its probes then go to checkouts that also need the dead one.
-- **Passed for the first time:** `suspicion` and `suspicion-six`, with no payment closed; the three `bad-link` scenarios; and `overload-room`. `exact-rollback-six` passed too.
-- **Every rule on goodput held.** In `overload-alone` it was 134% at 1.5 times, 86% at three times and 74% with retries, and in `overload-six` 77% at three times.
-  The 134% shows that the search found too low a rate, 2,906 a second, which flatters that scenario's other figures. The admitted had p99s of 0.9 to 1.7 s.
-- The four peaks that offer 30,000 a second began 29,436 to 29,960 in their median seconds. In `peak-silences` no checkout was judged as begun without a quorum, as before.
-- Not judged: in `peak-gray`, a node that ran a fifth of the time got 2,139 of 150,741 checkouts at the other ingresses refused, with a p99 of 318 ms to the gateway. With 5% loss it was none, and 238 ms.
+The two checks before had no wrong answer either:
 
-All were run once more at `03d01aa`, by the authors: **52 passed and 3 failed, again with no wrong answer.** `overload-faults` passed, though nothing was done for it.
-
-| failed | what happened |
-|---|---|
-| `bad-link-six`, which had passed | 47 requests were refused or kept while a link was cut, and 2,177 while it was cut one way. Copies of that run led to [a window with no queue](admission.md#a-window-with-no-queue). |
-| `overload-alone` | Goodput was 52% at three times and 57% with retries. Leaders changed in every surge, 136 times or more in all. |
-| `overload-six` | Goodput was 33% at three times, and 36 leaders changed. A backlog took 23.8 s, where 23.4 were allowed. |
-
-`7fb038d` passed on ten real machines, in a run that the authors made: 1.1 million checkouts, with a burst, a flood and a siege, a power cut to one machine, a cut of 3 s, and a power cut to all.
-The faults were noted as `other`. Each node was kept to two cores, but the highest rate was guessed, at a third of what they then carried, so **that run says little about overload**.
+- **At `7fb038d`, 50 passed and 5 failed.** `peak-bottleneck` and `peak-outage` refused or kept 791 of 987 and 87 of 1,988 other checkouts, and [were mended](admission.md#which-shard-is-it).
+  In `overload-alone` and `overload-faults` a busy node lost its shards, and in `overload-six` a backlog took 23.3 s of 22.8. The authors' run on ten machines passed, with too low a highest rate to say much about overload.
+- **At `03d01aa`, run by the authors, 52 passed and 3 failed.** `bad-link-six` refused or kept 2,224 requests, which led to [a window with no queue](admission.md#a-window-with-no-queue).
+  In `overload-alone` and `overload-six` leaders changed, and goodput at three times was 52% and 33%. The latter's backlog took 23.8 s of 23.4.
 
 [The gaps below](#what-no-scenario-checks) remain. So do these:
 
@@ -156,6 +146,9 @@ The faults were noted as `other`. Each node was kept to two cores, but the highe
 | No customer loses anything unless something dies | Silences between 2.9 s and the 4 s that the guarantees allow, and any of those faults at a peak rate. |
 | A cluster with room refuses nobody | A cold start, distance or jitter on every link, and 80% of the highest rate on more than one core. |
 | It recovers whatever its clients do | Clients that retry at once: the crowd waits 1 to 2 s. A long run of random faults at a peak rate. |
+| Nobody is refused for a short stall, or a shard that is slow but keeps up | Either of them, or every disk turning slow at once. Only bursts, steady load and bad links are judged for this. |
+| Copies are paid for | The number of messages that are sent again. Only its effect on goodput shows. |
+| A replica that turns up with lost work stops, and keeps it | All of it: no scenario makes one diverge. |
 | `Retry-After` | Its value. The clients demand the header, and ignore what it says. |
 | The contract's flags | `--workers`, and the effect of `--flush-depth`. |
 

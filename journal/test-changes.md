@@ -578,10 +578,16 @@ All in the simulator, but for the first, which is a unit test.
 |---|---|---|
 | A client that gives up within 1.4 s, while refusals are held | Its refusal was never counted, so the metrics missed the worst of an overload. | It is counted before it is held. |
 | Five calls side by side, of up to 2.4 s each, at 4,000 runs a second | 19,507 refused with room. The bound allowed for the mean call, and a run waits for the slowest. | Only the last of the chains that set out together is timed. None is refused. |
-| A bottleneck of 1,000 steps a second, offered 3,000 through three homes | Their bounds are 4.6 s of its work. A window holds for 3 s, is dropped, and does not come back. Runs become overdue and give up their places, and goodput falls to 187. With the load at 500 it is still 0 after 15 s, and the queue grows by its copies. | **Not mended:** a known failure in `overload.rs`. |
-| 1,000 mails a second for a dead outside, and two payments a second on the same shards | The shards seem silent, and the mail takes every probe. All of 30 payments were refused. | **Not mended:** a known failure in `mixed_loads.rs`. A home cannot tell a dead outside from a dead shard. |
+| A bottleneck of 1,000 steps a second, offered 3,000 through three homes | Their bounds are 4.6 s of its work. A window holds for 3 s, is dropped, and does not come back. Runs become overdue and give up their places, and goodput falls to 187. With the load at 500 it is still 0 after 15 s, and the queue grows by its copies. | [Mended](admission.md#heavy-steps). Its test in `overload.rs` runs, unchanged, since `30031e1`. |
+| 1,000 mails a second for a dead outside, and two payments a second on the same shards | The shards seem silent, and the mail takes every probe. All of 30 payments were refused. | Mended: each workflow has its own probe of a silent shard. Its test in `mixed_loads.rs` runs, unchanged, since `30031e1`. |
 
 The simulator charges a copy as much as a step. At a twentieth, the heavy steps still fell to no goodput, but their queue then shrank. Two mends were tried.
 Neither stranding nor copying a chain while earlier ones are still coming back let three homes recover, but left their goodput at 376.
 Cutting the bound to half a second of work when a queue shows, and letting it grow by 1% a tick, kept it at 1,000, and 3, 10 and 40 homes recovered. But when a delay that
 pings do not see rose to 800 ms, 2,408 were refused with room, where none is now. And 40 homes that were offered ten times the capacity still built a queue of 30 s.
+
+## A story that sent nobody
+
+`nor_are_they_after_a_minute`, in `long_trips.rs`, was first written (`30031e1`) at 300 a second. `Crowd::come` rounds a rate down to a multiple of 500, so it could not fail. At 500 it failed, and the system was mended.
+A second reader read `660d8ec..7414cd7`, and ran nothing. **Stricter, and no test was eased:** the rest only adds a story and takes `#[ignore]` off three.
+No other story is empty: every rate is a multiple of 500, or 0 for a rest. But `come` still takes a lower one without complaint.

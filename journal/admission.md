@@ -29,7 +29,7 @@ and even traffic. **They are single runs, on hosts that took 0 to 30% of the tim
   With 20 ms of delay and 10 of jitter on every link, 55,000 a second from cold and a burst had no refusal and no election, at a p99 of 1,346.
 - **A request waits before it is refused.** Then a bound that is too small for a moment costs a wait, and no refusal. That is what lets the rest be crude.
 
-Windows remain for one slow shard, which a bound on the home cannot shelter the others from. Admission is about 750 lines, where it was 831.
+Windows remain for one slow shard, which a bound on the home cannot shelter the others from. Admission is about 820 lines, where it was 831, so it is hardly smaller.
 
 ## In turn with `7177834`
 
@@ -67,11 +67,25 @@ We did not run the last mend without the spread `Retry-After`, so what that adds
 
 ## Refusals are most of the work
 
-A refusal that went to the home and back took roughly 36 µs, against 200 for a checkout. So an ingress refuses for a saturated home, and sends it twice what
-it takes. Most of what is left is HTTP/2 itself. The price is that a repeated start may be refused although its workflow exists.
-Refusals for one slow shard are never made at the ingress, which cannot tell where a request is bound.
+A refusal that went to the home and back took roughly 36 µs, against 200 for a checkout. So an ingress refuses for a saturated home.
+The price is that a repeated start may be refused although its workflow exists. Refusals for one slow shard are never made at the ingress, which cannot tell where a request is bound.
 
-Offered 260,000 with retries, ten machines answered about 75,000, but only 26,000 to 51,000 for 4 s, with their HTTP threads full.
+With a whole cluster on one core, three times the highest rate still got only 17 to 57% as much done. We had guessed at the cost of reading requests. **The metrics showed that the ingress was shedding nothing:**
+nearly every refusal blamed a shard. A home's runs all pass its partner in `payment`, and three quarters passed the popular flights' shard, so those lanes filled before the home's did. A shard is now blamed only if it lags the others of its service.
+
+Then, with six nodes flooded or three besieged. These are single runs on a busy host, good to about ten points:
+
+| the ingress | flood | siege |
+|---|--:|--:|
+| sends a home 1.2 requests for each answer, where it had sent twice the rate | 59% | |
+| and sleeps 20 ms between batches while it refuses over half | 74% | 80% |
+| and holds refusals for 1.4 s while it refuses over three quarters | 80% | 84% |
+| holds them, but does not sleep | | 75% |
+
+- **Holding is for clients that ignore `Retry-After`.** Without it, a siege of the whole scenario got 52% done, and with it 74%, though against a lower highest rate. It costs a twentieth of a core in a flood, so it now begins at four fifths.
+- **Lowering the HTTP threads' priority** gave 30% against 28%. Refusing before the body is parsed would save 2% of the core: the rest is HTTP/2 and the kernel.
+- **A thread that is 20 ms behind is not overloaded** on a crowded core. It refused everything while the homes were idle. The limit is now 200 ms.
+- **Warming memory took a third of that core for 6 s,** just as a flood began. It now needs a second core.
 
 ## Which shard is it?
 
@@ -107,6 +121,30 @@ That the real refusals were a window's is inferred from their shape: a build tha
 With the mend, 6 of 8 copies failed on a host whose median waits were up to 200 ms for seconds on end. One looks like a window again: one home refused about 1,000 in 3 s.
 Three failed 1 s after a mending, two of them as all eight clusters had a follower catching up, and two kept a few requests for just over a second. On a quieter host, 4 of 4 passed, and then 8 of 8.
 **So the scenario can still fail where processors are short.**
+
+## Windows refuse with room
+
+Ten machines that could do about 125,000 a second were given 95,000, with bursts. 59,000 and 61,000 attempts were refused, over many seconds. A build that logged its windows showed why.
+
+| what opened a window | mend | refused, in two runs |
+|---|---|--:|
+| A lane of 4 to 6 runs, out of 500. Its requests come so unevenly that some always overflow. | None for a lane with under a quarter of its home's runs. | 900; 8,900 |
+| One round whose runs all ended in the same batch, and so looked like a single queue. | Go by the usual spread. | 43,000; 13,000, on busier hosts |
+| The ordinary queue of a node that is working off a burst. | On a busy node it takes a rise of 600 ms. | 0; 0, at 85,000 |
+
+Windows also drifted apart, since homes' targets differ by a millisecond. One home took all it wanted, and then admitted those who had waited longest. The term that evens them out is now shared among the homes.
+We first tried to tune it by the window's size, and each value failed another story.
+
+**Windows have now needed five special cases, and have been behind most refusals with room.** On real machines they have never been seen to help. They stay only because six stories ask for a wait under 60 to 200 ms behind one queue.
+They should be replaced, perhaps by marks from the shard that has the queue.
+
+## Heavy steps
+
+A second reader gave the simulator a bottleneck of 1,000 steps a second. The bounds held 4.6 s of its work, every client left, and it never recovered. Now each trip adjusts the bound, by how far its time in queues was from 0.6 s.
+Light steps never reach that. With 0.8 s the goodput was 62%, and the story asks for 70%.
+
+A wait that is no queue would cut the bound to nothing, and disks that take 700 ms did: at 500 a second, 59,713 attempts were refused in a minute. So flushes are allowed for at their real length, here and in an effect's room, and a sixteenth of the bound always stays.
+The reader's other form cut the bound whenever a window was open. It refused 2,408 with room, and was not kept.
 
 ## A slow outside
 
@@ -149,7 +187,10 @@ The bound grew only by trips that had ended, so a cold start or a rise in load w
 | Count `d / 250 ms` as a trip begins, as was done at its end. | A start then earns more than it costs. In an overload at 50 ms a hop, goodput fell to 2,713 of 4,000. |
 | Do not count a run until its `d` is over. | Not built. Whenever one place was free, the whole waitlist would start. |
 
-In overloads with long trips, and after a stall of the outside, goodput was within a twentieth of what it had been, or better. **None of this has run on real machines yet.**
+In overloads with long trips, and after a stall of the outside, goodput was within a twentieth of what it had been, or better.
+
+On real processes it broke the gateway of 500 ms: 3,900 to 69,000 attempts were refused. A batch of chains that turned back early, or of compensations, dragged the usual times down just as a wave began.
+Calls that were not made no longer count, and a trip counts by its length. Two runs then refused 200 and none.
 
 ## Could one of the shelters go?
 
@@ -173,15 +214,14 @@ No. Each was switched off in turn.
 
 ## What is left
 
-- **At three times the highest rate, a cluster on one core may get only a third as much done.** At `2142320` two scenarios gave 31% and 55%, and at `7fb038d` 86% and 77%, the first of too low a rate. At `03d01aa` they gave 52% and 33%.
-  We take it that refusing uses the core: nothing puts admitted work ahead of reading new requests.
-- **Load alone can still move leaders,** most often at a cold start. On that one core it has cost an election and a rollback.
-- **At two thirds of the highest rate, from cold, up to 2% failed their first attempt** in two runs of ten machines, and none in a third.
-- **The admitted wait 540 to 1,050 ms at p99,** against a limit of 500, and twice what `7177834` gives.
-- **A cold start can be refused with room, if the outside takes seconds.** Until it has answered, it looks like a dead one. At 9,000 a second and 1.5 s a call, 14,852 attempts
-  are refused, where 42,872 were: a known failure in `long_trips.rs`. At 15,000 and 0.5 s none is. [Other cases](test-changes.md#what-the-reader-found).
-- **A delay that a home's pings do not see must fit in the fixed number.** With 200 ms more on the way to every stock shard, one home answered 8,000 a second of 10,000, and refused the rest.
-- The 192 runs for a core are a constant that fits Skylark. Much heavier steps will queue for longer, and only the window is there to catch that.
+- **The admitted wait 600 to 1,050 ms at p99,** against a limit of 500, and over twice what `7177834` gives. Their median is 200 to 250. A bound of 128 for a core gave 470, and a tenth less done.
+  Turning away anyone who had waited 100 ms at a refusing home changed nothing (641 against 595), so the tail is probably the mailbox of the slowest node.
+- **A cold start can be refused with room, if the outside takes seconds.** Until it has answered, it looks like a dead one. At 9,000 a second and 1.5 s a call, 2,181 attempts
+  are refused, where 42,872 were: a known failure in `long_trips.rs`.
+- **At a distance the bound may be too small.** With 20 ms of delay and 10 of jitter on ten machines, 70,000 a second with bursts had 1.3% refused, while the machines were a third idle.
+  A node that is first heard while this one is busy counts as no distance away (`distance.rs`), which is the first suspect. The highest rate at that distance was not measured.
+- **A delay that no probe sees** must fit in the fixed number, and one of over 0.6 s cuts it.
+- **After an outage near the limit, a few clients wait for minutes,** since the ingress sheds without regard to who has been trying longest.
+- A flood of one slow shard is refused by its homes alone, at their higher cost.
 - A workflow that awaits each step is refused only for its first, so a slow shard further on holds back everyone, or nobody.
 - Probes to a stopped shard wait too, so after some hours of one outage the homes are full, and refuse everything.
-- The one-host figures in [performance.md](../docs/performance.md) have not been taken again with this design.

@@ -91,6 +91,28 @@ machine cost 8,000 late checkouts in the simulator. This way it costs 5,800, as 
 
 The simulator has the same classes, and two ways to overload a node: `CostlyWork` and `NarrowLinks`. The sweeps use both.
 
+## A busy node finds nobody slow
+
+Load still moved leaders: up to 80 in a run on ten machines, and over 130 with a whole cluster on one core. There the busiest nodes' main threads got a sixth of the core, so each turn took 20 to 50 ms.
+Their peers found them slow, took their leaders, and were found slow in turn.
+
+| option | why, or why not |
+|---|---|
+| A thread and a connection for pings alone. | Not built. It would also hide a machine whose cores another program has taken. |
+| Higher limits. | Not built. No figure suits both one crowded core and a machine that runs a fifth of the time. |
+| The accused says that it is busy. | A starved machine is busy too. |
+| **The accuser must have time to spare.** | Chosen. It could not take the work otherwise. If the slow one does hold up the cluster, the others soon have time. |
+
+A thread is busy when the time it ran, and twice the time it waited for a core, come to nine tenths. The wait matters: on one core, the lightest node ran for 5% of the time and waited for 50%.
+Our first limit was two thirds. But real machines were there at 20,000 a second, a fifth of what they could do, since batches grow with the load.
+
+No overload has moved a leader since, on one core or on ten machines. Leaders did still move in some runs with room to spare, always by handover, and with nothing lost:
+
+- On one set of machines, links stalled for 120 ms or more now and then, and a node handed over its 40 shards and took them back. Demanding two stalls would break `lossy_node.rs`, so it stays.
+- A cluster that starts with 20 ms of delay on every link finds some peers slow in its first seconds.
+
+The story for this rule found another fault. A quiet leader counted Raft's ticks only when it ran, so on a starved node its rare heartbeat came later than its followers' timeout. It now counts those that it missed.
+
 ## Lost packets stall one link at a time
 
 On ten real machines, with 5% of one node's outgoing packets lost for 6 s, the p99 stayed near 250 ms for 3 s, and the second time throughout. Each timeout of TCP
@@ -105,7 +127,8 @@ We take it that its log was the longest: its late entries reach a follower durin
 | **A probation counts if the accuser's other peers have been well since.** | Chosen. Two of three cannot both be singled out by the third, and the move is a handover, which loses nothing. |
 
 At first we asked only that the others be well now. Then of three that had all been unwell, the one whose probation ended last lost its shards.
-This has not been run on real machines. Such a node also causes [needless detours](bad-links.md#needless-detours).
+**On real machines it did not help.** Pings travel on busy links, where the next packet reveals a loss at once, so the followers saw almost nothing. The p99 stayed at 260 ms for all 6 s, with nobody refused.
+Lowering TCP's least timeout on the links to 20 ms gave 237 against a usual 39, and no change under load. We have not found where the 200 ms remain; the connections to the gateway are one suspect. Such a node also causes [needless detours](bad-links.md#needless-detours).
 
 ## Figures
 

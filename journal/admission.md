@@ -31,7 +31,7 @@ and even traffic. **They are single runs, on hosts that took 0 to 30% of the tim
 
 Windows remain for one slow shard, which a bound on the home cannot shelter the others from. Admission is about 820 lines, where it was 831, so it is hardly smaller.
 
-## In turn with `7177834`
+## In turn with `7177834`, at first
 
 `7fb038d` with 400 instances, and `7177834` with the 50 that it can run. The hosts were busier than when the latter answered 90,000.
 
@@ -214,6 +214,10 @@ No. Each was switched off in turn.
 
 ## What is left
 
+[scaling.md](../docs/scaling.md) has the last figures from ten machines.
+
+- **At 75 to 80% of the highest rate, some are still refused:** 0.5% in the one run of the last build. A cold start was refused for 9 s, though its backlog was a third of a second.
+  No log says why. A first refusal shortens the line and has the ingresses shed, which may keep itself going; or a machine that was losing a fifth of its time had no room.
 - **The admitted wait 600 to 1,050 ms at p99,** against a limit of 500, and over twice what `7177834` gives. Their median is 200 to 250. A bound of 128 for a core gave 470, and a tenth less done.
   Turning away anyone who had waited 100 ms at a refusing home changed nothing (641 against 595), so the tail is probably the mailbox of the slowest node.
 - **A cold start can be refused with room, if the outside takes seconds.** Until it has answered, it looks like a dead one. At 9,000 a second and 1.5 s a call, 2,181 attempts

@@ -224,6 +224,7 @@ No. Each was switched off in turn.
   are refused, where 42,872 were: a known failure in `long_trips.rs`.
 - **At a distance the bound may be too small.** With 20 ms of delay and 10 of jitter on ten machines, 70,000 a second with bursts had 1.3% refused, while the machines were a third idle.
   A node that is first heard while this one is busy counts as no distance away (`distance.rs`), which is the first suspect. The highest rate at that distance was not measured.
+- **A starved machine now gets more refused elsewhere:** 6.5% in `peak-gray`, with a p99 of 2.7 s, where `7fb038d` had 1.4% and 318 ms. That is one run each. Its peers may be too busy to find it slow.
 - **A delay that no probe sees** must fit in the fixed number, and one of over 0.6 s cuts it.
 - **After an outage near the limit, a few clients wait for minutes,** since the ingress sheds without regard to who has been trying longest.
 - A flood of one slow shard is refused by its homes alone, at their higher cost.

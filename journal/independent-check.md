@@ -132,6 +132,9 @@ At `7414cd7`, by a reader who wrote none of the code. All 54 scenarios and `rule
 to one machine and to all, each inside a siege. All five parts passed. Of 3,378,165 checkouts, 55 were rolled back, and the power cuts left 965 unresolved.
 Goodput was 103 to 114%. The last backlog took 23.3 s, of 23.9 allowed.
 
+At `7414cd7` they ran it again, on other hosts, with the highest rate taken as 18,000 (22,500 were answered of 36,000). All five parts passed. Of 3,039,166 checkouts, 151 were rolled back
+and 597 left unresolved. Goodput was 106 to 124%. Both rates are four fifths of what an overloaded cluster answered, which flatters the goodput by a quarter.
+
 The two checks before had no wrong answer either:
 
 - **At `7fb038d`, 50 passed and 5 failed.** `peak-bottleneck` and `peak-outage` refused or kept 791 of 987 and 87 of 1,988 other checkouts, and [were mended](admission.md#which-shard-is-it).

@@ -106,9 +106,10 @@ Their peers found them slow, took their leaders, and were found slow in turn.
 A thread is busy when the time it ran, and twice the time it waited for a core, come to nine tenths. The wait matters: on one core, the lightest node ran for 5% of the time and waited for 50%.
 Our first limit was two thirds. But real machines were there at 20,000 a second, a fifth of what they could do, since batches grow with the load.
 
-No overload has moved a leader since, on one core or on ten machines. Leaders did still move in some runs with room to spare, always by handover, and with nothing lost:
+No leader has moved since while a surge lasted, on one core or on ten machines. Leaders did still move in other runs, once as an overload's backlog drained. It was always by handover, and nothing was lost:
 
 - On one set of machines, links stalled for 120 ms or more now and then, and a node handed over its 40 shards and took them back. Demanding two stalls would break `lossy_node.rs`, so it stays.
+- At three quarters of the highest rate, a machine that was losing a fifth of its time to its host did the same.
 - A cluster that starts with 20 ms of delay on every link finds some peers slow in its first seconds.
 
 The story for this rule found another fault. A quiet leader counted Raft's ticks only when it ran, so on a starved node its rare heartbeat came later than its followers' timeout. It now counts those that it missed.

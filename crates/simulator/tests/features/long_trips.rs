@@ -83,7 +83,7 @@ fn a_long_distance_gets_no_workflow_refused_that_awaits_five_steps() {
 }
 
 #[test]
-#[ignore = "fails: an outside that has never answered looks like a dead one, see journal/admission.md"]
+#[should_panic(expected = "right: 0")] // Known issue: journal/bug-cold-start-refused.md
 fn a_cold_start_is_refused_nothing_though_the_outside_takes_seconds() {
     let mut crowd = Crowd::at(3);
     crowd.cluster.conditions.outside_time = 1_500 * MILLISECOND;

@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Micros;
+use crate::{Micros, ShardId};
 
 pub const MILLISECOND: Micros = 1_000;
 pub const SECOND: Micros = 1_000_000;
@@ -39,6 +39,8 @@ pub struct Settings {
     pub timelines: bool,
     /// Whether to report every action as an [`Event`](crate::Event).
     pub trace: bool,
+    /// If the cluster was restored, how many shards the backup had. They are never founded, whatever the disks lack.
+    pub restored_shards: usize,
 }
 
 impl Default for Settings {
@@ -58,12 +60,18 @@ impl Default for Settings {
             retention: 7 * 24 * 3_600 * SECOND,
             timelines: true,
             trace: false,
+            restored_shards: 0,
         }
     }
 }
 
 impl Settings {
     pub(crate) const ELECTION_TICKS: usize = 6;
+
+    /// Whether the shard's state must come from a backup. Only the coordinator's is not in one.
+    pub fn is_restored(&self, shard: ShardId) -> bool {
+        (1..=self.restored_shards).contains(&usize::from(shard.0))
+    }
 
     /// Raft's clock. An election takes two flushes, so a slow disk stretches it.
     pub(crate) fn tick(&self) -> Micros {

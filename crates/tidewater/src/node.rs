@@ -76,9 +76,9 @@ pub fn run_node<R: Routes>(
     let program = std::env::current_exe().map_err(Error::System)?;
     let config = NodeConfig {
         id,
+        settings: plan.settings(),
         key: ClusterKey { cluster: plan.cluster, secret: secret.link_key(), tls },
         data: folder.data(&args.name),
-        settings: plan.tuning.settings(),
         threads: plan.tuning.threads.map(|count| count as usize),
         application: Arc::new(application),
         save_shape: Box::new(move |shape| {

@@ -103,7 +103,9 @@ impl Coordinator {
     pub fn hear(&mut self, from: NodeId, status: Status, leader: &mut Leader, context: &mut Context) {
         self.health.hear(from, &status, context);
         status.descriptors.into_iter().for_each(|descriptor| context.fates.learn_common_descriptor(descriptor));
-        let is_new = |shard: &ShardId| context.fates.descriptor(*shard).incarnation == 0;
+        let is_new = |shard: &ShardId| {
+            context.fates.descriptor(*shard).incarnation == 0 && !context.settings.is_restored(*shard)
+        };
         let may_found: Vec<ShardId> = status.empty.into_iter().filter(is_new).collect();
         let is_binding = !may_found.is_empty() || !status.tallies.is_empty();
         let (descriptors, bookmark) = self.changes_since(status.bookmark, context);

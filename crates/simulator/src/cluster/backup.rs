@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tidewater_protocol::{
-    BackupStep, Capture, Part, Request, Response, Restoration, ShardId, ShardRequest, StoreChange, codec,
+    BackupStep, Capture, NodeId, Part, Request, Response, Restoration, ShardId, ShardRequest, StoreChange, codec,
 };
 
 use super::{Blueprint, Cluster, DiskCopy};
@@ -46,23 +46,27 @@ impl Cluster {
     }
 
     /// The new cluster's history lacks all that came before, so [`check`](crate::check) cannot judge it.
-    pub fn restore(blueprint: Blueprint, backup: &Backup, restoration: &Restoration) -> Cluster {
+    pub fn restore(mut blueprint: Blueprint, backup: &Backup, restoration: &Restoration) -> Cluster {
+        blueprint.settings.restored_shards = backup.len();
         let mut cluster = Cluster::start(blueprint);
-        for node in cluster.nodes() {
-            cluster.crash(node);
-            cluster.replace_disk(node, DiskCopy::default());
-            let (layout, store) = (&cluster.layout, &cluster.host(node).disk.store);
-            for (capture, parts) in backup.iter().filter(|(it, _)| layout.shard(it.shard).founders.contains(&node)) {
-                let mut restoring = restoration.shard(capture.shard);
-                let changes = parts.iter().flat_map(|part| restoring.take(part).expect("this build made it"));
-                for change in [StoreChange::BeginInstall].into_iter().chain(changes) {
-                    store.enqueue(capture.shard, change);
-                    store.apply(capture.shard);
-                }
-                store.sync(capture.shard);
-            }
-            cluster.restart(node);
-        }
+        cluster.nodes().into_iter().for_each(|node| cluster.restore_node(node, backup, restoration));
         cluster
+    }
+
+    /// Restarts the node on a new disk that holds its share of the backup.
+    pub fn restore_node(&mut self, node: NodeId, backup: &Backup, restoration: &Restoration) {
+        self.crash(node);
+        self.replace_disk(node, DiskCopy::default());
+        let (layout, store) = (&self.layout, &self.host(node).disk.store);
+        for (capture, parts) in backup.iter().filter(|(it, _)| layout.shard(it.shard).founders.contains(&node)) {
+            let mut restoring = restoration.shard(capture.shard);
+            let changes = parts.iter().flat_map(|part| restoring.take(part).expect("this build made it"));
+            for change in [StoreChange::BeginInstall].into_iter().chain(changes) {
+                store.enqueue(capture.shard, change);
+                store.apply(capture.shard);
+            }
+            store.sync(capture.shard);
+        }
+        self.restart(node);
     }
 }

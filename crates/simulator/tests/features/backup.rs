@@ -6,7 +6,7 @@ use tidewater_protocol::{
     Application, BackupStep, Effect, Failure, Flow, Handler, Idempotent, MILLISECOND, Outside, OutsideKind, Request,
     Response, Restoration, SECOND, Settings, ShardId, ShardRequest, Signal, Unclear, Until, Workflow, codec,
 };
-use tidewater_simulator::{Backup, Blueprint, Cluster, Conditions, Observation, Sighting, narration};
+use tidewater_simulator::{Backup, Blueprint, Cluster, Conditions, DiskCopy, Observation, Sighting, narration};
 
 use crate::stage::{self, Role};
 
@@ -95,6 +95,27 @@ fn a_child_started_after_the_restore_shares_its_parents_doubt() {
     new.insist(&PARENT.signal(new.layout(), "parent", &GO, "1", &())).unwrap();
     newcomer.start(&mut new, &());
     assert_eq!([parent.result(&mut new).unwrap(), newcomer.result(&mut new).unwrap()], ["resolved", "called"]);
+}
+
+#[test]
+fn a_shard_that_the_restore_missed_waits_until_its_nodes_are_restored() {
+    let (mut old, order) = (start(), Role(ORDER, "saved"));
+    order.start(&mut old, &());
+    order.result(&mut old).unwrap();
+    let backup = old.back_up(|_| ()).unwrap();
+
+    let (mut new, missed) = (restore(&old, &backup), old.layout().shard(ORDERS).founders.clone());
+    for &node in &missed {
+        new.crash(node);
+        new.replace_disk(node, DiskCopy::default());
+        new.restart(node);
+    }
+    new.run_for(30 * SECOND);
+    assert_eq!(new.leader(ORDERS), None, "it has started empty");
+
+    let restoration = Restoration::new(old.layout(), backup.iter().map(|(capture, _)| capture.clone()), "new");
+    missed.iter().for_each(|&node| new.restore_node(node, &backup, &restoration));
+    assert_eq!(order.result(&mut new).unwrap(), "called");
 }
 
 #[test]

@@ -10,6 +10,7 @@
 //! run/NAME.pid    locked by each running node or companion
 //! logs/NAME.log
 //! nodes/NAME/     all that a node saves
+//! .nodes.draft/   there from the start of a restore until it becomes `nodes`
 //! ```
 
 use std::{
@@ -42,6 +43,10 @@ impl Folder {
 
     pub fn data(&self, node: &str) -> PathBuf {
         self.0.join("nodes").join(node)
+    }
+
+    pub fn restore_draft(&self) -> PathBuf {
+        self.0.join(".nodes.draft")
     }
 
     pub fn log(&self, process: &str) -> PathBuf {

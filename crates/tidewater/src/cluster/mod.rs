@@ -11,6 +11,7 @@ mod plan;
 mod ports;
 pub(crate) mod private_file;
 mod proposal;
+pub(crate) mod restored;
 mod secret;
 
 pub(crate) use certificates::Certificates;

@@ -7,7 +7,7 @@ use tidewater_protocol::{
     Application, Layout, MILLISECOND, NodeId, NodeLayout, SECOND, Settings, ThreadId, check_file_name,
 };
 
-use super::{Certificates, Place, Shape};
+use super::{Certificates, Place, Shape, restored};
 
 #[derive(Serialize, Deserialize)]
 pub struct Plan {
@@ -64,6 +64,10 @@ impl Plan {
                 Plan::FORMAT
             ))),
         }
+    }
+
+    pub fn settings(&self) -> Settings {
+        Settings { restored_shards: restored::shards_in(&self.cluster), ..self.tuning.settings() }
     }
 
     pub fn shape(&self) -> Shape {

@@ -18,7 +18,7 @@ use workflows::WorkflowCommand;
 
 use crate::{
     Error, ServicePlan,
-    cluster::{Folder, expiry},
+    cluster::{Folder, expiry, restored},
     http::reports::{ClusterReport, CountersReport, RecoveriesReport},
     remote::Remote,
 };
@@ -130,6 +130,7 @@ impl Target {
         {
             tables::refusals(&counters).iter().for_each(|line| eprintln!("{line}"));
         }
+        report.iter().filter_map(|report| restored::advice(&plan, report)).for_each(|advice| eprintln!("{advice}"));
         expiry::all_warnings(&plan, &folder).iter().for_each(|warning| eprintln!("{warning}"));
         match report?.unhealthy().count() {
             0 => Ok(()),

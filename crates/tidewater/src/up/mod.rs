@@ -56,6 +56,9 @@ impl Up {
         folder.create()?;
         let what = format!("`up` on {}", folder.path().display());
         let running = PidFile::claim(&folder.up_pid_file(), &what, Duration::from_millis(500))?;
+        if folder.restore_draft().exists() {
+            return Err(Error::UnfinishedRestore(folder.path().into()));
+        }
         running.sign(std::process::id());
 
         let saved = folder.saved_plan()?;
@@ -144,7 +147,7 @@ impl Up {
         let supervisor = Supervisor { folder: self.folder, roster, children, info, restarts, others_go_on };
         #[cfg(target_os = "linux")]
         disk_core::guard();
-        supervisor.run(move || readiness::wait(&remote, awaited))
+        supervisor.run(move || readiness::wait(&self.plan, &remote, awaited))
     }
 }
 

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use tidewater_node::Place;
 use tidewater_protocol::{Capture, Layout, codec};
 
-use crate::harness::{Site, ask, eventually, free_ports, is_private, leader, shop, signal};
+use crate::harness::{Process, Site, ask, eventually, free_ports, is_private, leader, shop, signal};
 
 type Damage = fn(&mut Vec<u8>);
 
@@ -208,4 +208,39 @@ pub fn three_machines_are_restored_under_a_new_id_and_resolve_the_ids_in_doubt()
     assert!(list.wait().success() && list.output().contains("before") && !list.output().contains("after"));
     let receipts = ["before", "after", "new"].map(|order| ask(&info, "PUT", &format!("/orders/{order}")));
     assert_eq!(receipts, ["sent", "resolved", "sent"]);
+}
+
+pub fn up_refuses_a_folder_whose_restore_was_cut_short_and_the_restore_can_be_run_again() {
+    let (old, new) = (Site::new(), Site::new());
+    let ((up, info), backup, ids) = (old.up(""), old.beside("backup"), old.beside("ids"));
+    ask(&info, "PUT", "/orders/first");
+    back_up(&old, &backup);
+    up.stop(Signal::SIGTERM);
+
+    // Nobody writes to this pipe, so the restore gets no further than reading its list.
+    Process::start(&["mkfifo".into(), ids.clone()]).ends_with(0, "");
+    let stuck = new.run(&format!("restore --from {backup} --in-doubt orders/order={ids}"));
+    eventually("the restore has begun", || new.dir().join(".nodes.draft").exists().then_some(()));
+    drop(stuck);
+    new.run("up").ends_with(1, "has not finished");
+
+    new.run(&format!("restore --from {backup} --nothing-in-doubt")).ends_with(0, "Restored");
+    let (_up, info) = new.up("");
+    assert!(ask(&info, "GET", "/taken").contains("first"));
+}
+
+pub fn a_restored_cluster_without_its_data_founds_no_shard_and_says_what_to_do() {
+    let (old, new) = (Site::new(), Site::new());
+    let ((up, _), backup) = (old.up(""), old.beside("backup"));
+    back_up(&old, &backup);
+    up.stop(Signal::SIGTERM);
+    new.run(&format!("restore --from {backup} --nothing-in-doubt")).ends_with(0, "Restored");
+    fs::remove_dir_all(new.dir().join("nodes")).unwrap();
+
+    let up = new.run("up");
+    eventually("`up` says why it waits", || {
+        assert!(!up.output().contains("ready:"), "it serves empty shards");
+        up.output().contains("`restore` has missed").then_some(())
+    });
+    new.run("status").ends_with(3, "`restore` has missed");
 }

@@ -14,7 +14,7 @@ use tidewater_storage::{Disk, DiskConfig};
 use super::files::{Manifest, SavedShard};
 use crate::{
     Error,
-    cluster::{ClusterFile, Folder, PidFile, Plan, Ports, Secret, private_file, random_hex},
+    cluster::{ClusterFile, Folder, PidFile, Plan, Ports, Secret, private_file, random_hex, restored},
     operator::print,
 };
 
@@ -51,6 +51,33 @@ fn workflow_and_file(text: &str) -> Result<(String, PathBuf), &'static str> {
 
 impl RestoreArgs {
     pub fn run(self, services: &[ServicePlan]) -> Result<(), Error> {
+        let folder = Folder::at(&self.dir)?;
+        check_empty(&folder)?;
+        // The draft keeps `up` off the folder, and checking a large backup takes long enough to be interrupted.
+        let draft = folder.restore_draft();
+        let made: Vec<_> = draft.ancestors().take_while(|path| !path.exists()).collect();
+        fs::create_dir_all(folder.path()).map_err(Error::file(folder.path()))?;
+        private_file::create_folder(&draft)?;
+        let take_back = |_: &Error| made.iter().for_each(|path| _ = fs::remove_dir(path));
+        let (manifest, plan, restoration) = self.rehearse(services).inspect_err(take_back)?;
+        let _running = claim_empty(&folder).inspect_err(take_back)?;
+
+        for entry in fs::read_dir(&draft).map_err(Error::file(&draft))? {
+            entry.and_then(|entry| fs::remove_dir_all(entry.path())).map_err(Error::file(&draft))?;
+        }
+        plan.local_nodes().try_for_each(|(node, _)| self.fill_node(&draft, node, &plan, &manifest, &restoration))?;
+        if plan.machine.is_none() {
+            folder.save(&plan, &Secret::generate())?;
+        }
+        // The data takes its place in one step, which is also the one that lets `up` in.
+        let place = || fs::rename(&draft, folder.data("")).and_then(|()| File::open(folder.path())?.sync_all());
+        place().map_err(Error::file(&draft))?;
+        print(&format!("Restored. Once the old cluster has stopped for good, run `up` on {}.", self.dir.display()));
+        Ok(())
+    }
+
+    /// It covers other machines' shards too, so that a bad backup is refused everywhere and changes nothing.
+    fn rehearse(&self, services: &[ServicePlan]) -> Result<(Manifest, Plan, Restoration), Error> {
         let (manifest, lists) = (Manifest::read(&self.from)?, self.read_lists()?);
         let plan = match self.config.as_ref().zip(self.machine.as_ref()) {
             Some((config, machine)) => plan_machine(config, machine, services, &manifest, &lists)?,
@@ -61,25 +88,8 @@ impl RestoreArgs {
         for (workflow, ids) in &lists {
             restoration.doubt(workflow, ids.lines().filter(|id| !id.is_empty()))?;
         }
-        // A rehearsal, of other machines' shards too, so that a bad backup is refused everywhere and changes nothing.
         manifest.shards.iter().try_for_each(|saved| self.each_change(saved, &restoration, |_| Ok(())))?;
-
-        let folder = Folder::at(&self.dir)?;
-        let _running = claim_empty(&folder)?;
-        // The data takes its place in one step, so that `up` never finds some of it.
-        let draft = folder.path().join(".nodes.draft");
-        fs::remove_dir_all(&draft).ok();
-        private_file::create_folder(&draft)?;
-        for (node, _) in plan.local_nodes() {
-            self.fill_node(&draft, node, &plan, &manifest, &restoration)?;
-        }
-        let place = || fs::rename(&draft, folder.data("")).and_then(|()| File::open(folder.path())?.sync_all());
-        place().map_err(Error::file(&draft))?;
-        if plan.machine.is_none() {
-            folder.save(&plan, &Secret::generate())?;
-        }
-        print(&format!("Restored. Once the old cluster has stopped for good, run `up` on {}.", self.dir.display()));
-        Ok(())
+        Ok((manifest, plan, restoration))
     }
 
     fn read_lists(&self) -> Result<Lists, Error> {
@@ -121,7 +131,8 @@ fn plan_locally(manifest: &Manifest) -> Result<Plan, Error> {
     let (layout, mut ports) = (&manifest.shape.layout, Ports::default());
     let old = layout.nodes.iter().zip(&manifest.shape.places);
     let places = old.map(|(node, place)| ports.place(layout, node.machine, place.ingress.is_some()));
-    Ok(Plan::new(random_hex::<16>(), None, layout.clone(), places.collect::<Result<_, _>>()?))
+    let cluster = format!("local{}", restored::mark(manifest.shards.len(), &random_hex::<16>()));
+    Ok(Plan::new(cluster, None, layout.clone(), places.collect::<Result<_, _>>()?))
 }
 
 /// The cluster's id must name the backup and the lists. So the new cluster refuses the old one's nodes and disks, and
@@ -135,20 +146,20 @@ fn plan_machine(
 ) -> Result<Plan, Error> {
     // Only ports depend on the application, and `up` works those out again.
     let plan = ClusterFile::read(config)?.plan(machine, &Application::new(), services)?;
-    let mark = blake3::hash(&codec::encode(&(manifest.checksum(), lists))).to_hex()[..12].to_owned();
+    let source = blake3::hash(&codec::encode(&(manifest.checksum(), lists))).to_hex();
+    let mark = restored::mark(manifest.shards.len(), &source[..12]);
     if plan.layout != manifest.shape.layout {
         let advice = "give the cluster file the machine names, domains, shards and growth that the old one had";
         Err(Error::Refused(advice.into()))
-    } else if !plan.cluster.contains(&mark) {
-        Err(Error::Refused(format!("end the cluster file's `id` with `-{mark}`, on every machine")))
+    } else if !plan.cluster.rsplit_once('-').is_some_and(|(id, _)| id.ends_with(&mark)) {
+        Err(Error::Refused(format!("end the cluster file's `id` with `{mark}`, on every machine")))
     } else {
         Ok(plan)
     }
 }
 
+/// The folder is checked once more, now that nobody else can fill it.
 fn claim_empty(folder: &Folder) -> Result<PidFile, Error> {
-    // Once so that a refusal changes nothing, and once more when nobody else can fill it.
-    check_empty(folder)?;
     folder.create()?;
     let running =
         PidFile::claim(&folder.up_pid_file(), &format!("`up` on {}", folder.path().display()), Duration::ZERO)?;
@@ -157,10 +168,11 @@ fn claim_empty(folder: &Folder) -> Result<PidFile, Error> {
 
 fn check_empty(folder: &Folder) -> Result<(), Error> {
     let has_data = fs::read_dir(folder.data("")).is_ok_and(|mut entries| entries.next().is_some());
-    let problem = if has_data || folder.saved_plan()?.is_some() {
+    // A plan beside a draft is that of a restore that was cut short.
+    let problem = if has_data || (folder.saved_plan()?.is_some() && !folder.restore_draft().exists()) {
         "it holds a cluster; restore into a new folder"
-    } else if ["nodes", "up.pid"].iter().any(|name| folder.path().join(name).is_symlink()) {
-        "its `nodes` or `up.pid` is a link, and a restore writes nothing elsewhere; restore into a new folder"
+    } else if ["nodes", ".nodes.draft", "up.pid"].iter().any(|name| folder.path().join(name).is_symlink()) {
+        "its `nodes`, `.nodes.draft` or `up.pid` is a link, and a restore writes nothing elsewhere; restore into a new folder"
     } else {
         return Ok(());
     };

@@ -1,0 +1,65 @@
+"""Skylark's gateway, and what clients ask of Skylark and of `hello`."""
+
+import json
+import time
+from pathlib import Path
+
+from .world import NotSetUp, ask, end, need, program, spawn
+
+
+class Gateway:
+    """The fake payment gateway, which is started at once."""
+
+    URL, LOG = "http://127.0.0.1:6999", Path("gateway.jsonl")
+
+    def __init__(self):
+        self.start()
+
+    def start(self):
+        self.process = spawn("gateway", program("skylark"), "gateway", "--listen", self.URL.removeprefix("http://"), "--log", self.LOG)
+        self.takes(0)
+
+    def stop(self):
+        end(self.process)
+
+    def takes(self, milliseconds):
+        faults = [{"fault": {"slow_ms": milliseconds}, "probability": 1}] if milliseconds else []
+        need("the gateway to answer", lambda: ask("PUT", self.URL, "/faults", faults)[0] == 200)
+
+    def calls(self):
+        # The last line may be half written.
+        return [json.loads(line) for line in self.LOG.read_text().split("\n")[:-1]]
+
+    def charges(self, checkout=None):
+        return [it for it in self.calls() if it["kind"] == "charge" and checkout in (None, it["checkout"])]
+
+    def closed(self):
+        """The checkouts that failed as `payment_unresolved`."""
+        return {it["checkout"] for it in self.calls() if it.get("answer") == "closed"}
+
+
+def order(who, **more):
+    return {"traveler": who, "card": f"visa-{who}", "flight": "f", "seats": 1, **more}
+
+
+def stock(cluster, item="flights/f", capacity=1_000_000, price=100, via=0):
+    if (answer := cluster.insist("PUT", f"/v1/{item}", {"capacity": capacity, "price": price}, via=via))[0] != 200:
+        raise NotSetUp(f"{item} was not put on sale: {answer}")
+
+
+def book(cluster, checkout, via=0, **more):
+    path = f"/v1/checkouts/{checkout}"
+    answer = cluster.insist("PUT", path, order(checkout, **more), via=via)
+    if answer[0] != 200 or answer[1]["status"] != "confirmed":
+        raise NotSetUp(f"{checkout} was not confirmed: {answer}")
+    return answer[1]
+
+
+def greet(cluster, id, name="Ada", seconds=20):
+    """Which visit of that name this is, or None if no node says so in time."""
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        status, answer = cluster.ask_any("PUT", f"/v1/workflows/greeter/greet/{id}", name)
+        if status == 200 and answer["status"] == "succeeded":
+            return int(answer["output"].rstrip(".").split()[-1])
+        time.sleep(0.05)

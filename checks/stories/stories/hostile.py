@@ -1,0 +1,104 @@
+"""Strangers, and clients that have a token and mean harm."""
+
+import contextlib
+import json
+import os
+import socket
+import ssl
+import struct
+import subprocess
+import time
+
+from harness import *
+
+
+def starts_without_bodies(token, count):
+    """What a client sends on a new HTTP/2 connection. The first head is remembered, so that each later one takes four bytes."""
+    frame = lambda kind, flags, stream, payload: struct.pack(">I", len(payload))[1:] + struct.pack(">BBI", kind, flags, stream) + payload
+    remembered = lambda name, value: bytes([0x40 | name, len(value)]) + value.encode()
+    first = remembered(2, "PUT") + b"\x86" + remembered(4, "/v1/workflows/greeter/greet/x") + remembered(23, f"Bearer {token}")
+    heads = (frame(1, 4, 2 * number + 1, b"\xc0\x86\xbf\xbe" if number else first) for number in range(count))
+    return b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(4, 0, 0, b"") + b"".join(heads)
+
+
+@known_issue("journal/bug-request-memory.md", "out of memory", by_chance=True)
+@story(seconds=35)
+def requests_that_never_end_take_bounded_memory(is_control):
+    """Each node may have 2 GiB, and gets 80 connections with 8,000 starts whose bodies never come. Control: a wrong token."""
+    hello = OneHost("hello", limits=[f"--data={2 << 30}"])
+    flight = starts_without_bodies("0" * 32 if is_control else hello.info["client_token"], 8000)
+    for node in range(3):
+        host, port = hello.ingress(node).removeprefix("http://").split(":")
+        with contextlib.ExitStack() as held, contextlib.suppress(OSError):
+            for _ in range(80):
+                held.enter_context(socket.create_connection((host, int(port)), 10)).sendall(flight)
+                time.sleep(0.1)
+        demand(not within(1, lambda: "memory allocation of" in hello.log(node)), f"a client made node-{node} run out of memory")
+
+
+@known_issue("journal/bug-deep-undo.md", "does not end")
+@story(seconds=25)
+def the_deepest_input_that_is_acknowledged_ends(is_control):
+    """JSON of 100 levels, which the workflow wraps once more for an undo. Control: 99 levels. It may be refused."""
+    hooks, path, depth = OneHost("examples/any_json"), "/v1/workflows/hooks/book/deep", 99 if is_control else 100
+    status, answer = hooks.insist("PUT", path, json.loads("[" * depth + "]" * depth))
+    need(f"an answer other than {status} {answer}", lambda: status in (200, 202, 400), seconds=0)
+    if status == 202:
+        hooks.insist("POST", f"{path}/cancel")
+        hooks.stop()
+        hooks.resume()
+        status, _ = hooks.insist("GET", f"{path}?wait=true")
+        demand(status == 200, "an acknowledged run does not end, though it was cancelled and the cluster restarted")
+
+
+HOSTS, STRANGER, PORT = ["10.9.0.1", "10.9.0.2", "10.9.0.3"], "10.9.0.9", 7000
+ON_THE_PATH = f"""table ip path {{
+    chain divert {{ type nat hook output priority -100; ip saddr {HOSTS[0]} ip daddr {HOSTS[2]} tcp dport {PORT} dnat to {STRANGER}; }}
+    chain block {{ type filter hook input priority 0; ip saddr {HOSTS[2]} ip daddr {HOSTS[0]} tcp dport {PORT} drop; }}
+}}"""
+# These follow crates/node/src/links.
+GREETING_BYTES, PROOF_BYTES, ASK_COUNTERS, COUNTERS = 92, 32, b"\x01", 2
+
+
+def take(link, count):
+    taken = b""
+    while len(taken) < count:
+        if not (more := link.recv(count - len(taken))):
+            raise ConnectionError("closed")
+        taken += more
+    return taken
+
+
+def is_obeyed(listener, certificate, makes_up_the_proof):
+    """Answers a dial of node-0 with what the real node-2 says to the same greeting, and then gives an order."""
+    server, client = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), ssl._create_unverified_context()
+    for context in (server, client):
+        context.load_cert_chain(f"{certificate}.pem", f"{certificate}.key")
+    dialled, _ = listener.accept()
+    dialled.settimeout(10)
+    with contextlib.suppress(ConnectionError, ssl.SSLError), server.wrap_socket(dialled, server_side=True) as node_0:
+        with client.wrap_socket(socket.create_connection((HOSTS[2], PORT), 10, (STRANGER, 0))) as node_2:
+            node_2.sendall(take(node_0, GREETING_BYTES))
+            greeting, proof = take(node_2, GREETING_BYTES), take(node_2, PROOF_BYTES)
+        node_0.sendall(greeting + (os.urandom(PROOF_BYTES) if makes_up_the_proof else proof))
+        take(node_0, PROOF_BYTES)
+        node_0.sendall(struct.pack("<I", 1) + ASK_COUNTERS)
+        return any(take(node_0, *struct.unpack("<I", take(node_0, 4)))[0] == COUNTERS for _ in range(1000))
+
+
+@known_issue("journal/bug-borrowed-proof.md", "without the secret", by_chance=True)
+@story(seconds=15, needs=["nft"])
+def a_certificate_without_the_secret_takes_no_link(is_control):
+    """A stranger has m2's certificate, gets m0's dials to m2, and passes m2's proof of the secret on. Control: it makes one up."""
+    for host in (*HOSTS, STRANGER):
+        subprocess.run(["ip", "addr", "add", f"{host}/32", "dev", "lo"], check=True)
+    subprocess.run(["nft", "-f", "-"], input=ON_THE_PATH, text=True, check=True)
+    subprocess.run([program("hello"), "init-cluster", ",".join(HOSTS)], check=True)
+    with socket.create_server((STRANGER, PORT)) as listener:
+        for machine in ("m1", "m2", "m0"):
+            spawn(machine, program("hello"), "up", "--dir", machine, "--config", "cluster.toml", "--machine", machine)
+            time.sleep(1)
+        listener.settimeout(20)
+        for _ in range(3):
+            has_link = is_obeyed(listener, "cluster.certificates/machine-m2", makes_up_the_proof=is_control)
+            demand(not has_link, "a stranger with a certificate and without the secret has node-2's link to node-0")

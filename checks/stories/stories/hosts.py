@@ -1,0 +1,52 @@
+"""What the host gives a node: its clock, its limit on open files, and its command line."""
+
+import subprocess
+import time
+from pathlib import Path
+
+from harness import *
+
+
+@known_issue("journal/bug-clock-1970.md", "have no leader")
+@story(seconds=70, needs=["faketime"])
+def a_machine_whose_clock_says_1970_rejoins(is_control):
+    """Three machines with TLS lose their power, and one comes back with a flat battery. Control: its clock says 1980."""
+    shop = Machines(3).start(0, 1, 2, flags=["--tls"])
+    need("the cluster to start", (shop.folder(0) / "cluster.json").exists)
+    time.sleep(2)
+    shop.kill()
+    library = str(next(Path("/usr/lib").glob("**/faketime/libfaketimeMT.so.1")))
+    clock = dict(FAKETIME=f"@{1980 if is_control else 1970}-01-02 00:00:00", FAKETIME_DONT_FAKE_MONOTONIC="1", FAKETIME_FORCE_MONOTONIC_FIX="0")
+    shop.start(0, 1, flags=["--tls"]).start(2, flags=["--tls"], LD_PRELOAD=library, **clock)
+
+    def all_are_led():
+        time.sleep(1)
+        status = shop.command("status", must=False)
+        return status.returncode in (0, 3) and "NO LEADER" not in status.stdout
+
+    demand(within(60, all_are_led), "60 s after the power came back, shards have no leader")
+
+
+@known_issue("journal/bug-gateway-uses-up-files.md", "a node is still down", by_chance=True)
+@story(seconds=100, cores=5)
+def a_slow_gateway_costs_only_time_at_a_limit_of_4096_files(is_control):
+    """It takes 2 s for 25 s, at 4,096 checkouts a second. Then it is mended and the load ends. Control: it is quick."""
+    gateway = Gateway()
+    shop = OneHost("skylark", "--gateway", Gateway.URL, limits=["--nofile=4096"])
+    gateway.takes(0 if is_control else 2000)
+    flags = ["--gateway-log", Gateway.LOG, "--rate", 4096, "--seconds", 40, "--answers-only"]
+    load = spawn("load", shop.program, "load", "--dir", shop.folder(), *flags)
+    need("the first charge", lambda: Gateway.LOG.stat().st_size)
+    time.sleep(25)
+    end(load)
+    gateway.takes(0)
+    demand(within(65, shop.is_well), "65 s after the gateway was mended and the load ended, a node is still down")
+
+
+@known_issue("journal/bug-no-workers-flag.md", "has no --workers")
+@story(seconds=1)
+def skylark_up_takes_the_workers_flag(is_control):
+    """Skylark's outside interface lists it. Control: --machines, which it lists too."""
+    flag = "--machines" if is_control else "--workers"
+    usage = subprocess.run([program("skylark"), "up", "--help"], capture_output=True, text=True, check=True).stdout
+    demand(flag in usage, f"`skylark up` has no {flag}")

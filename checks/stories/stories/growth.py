@@ -8,7 +8,6 @@ from pathlib import Path
 from harness import *
 
 
-@known_issue("journal/bug-other-growth.md", "m3 answers 404")
 @story(seconds=45)
 def a_machine_whose_file_tells_of_another_growth_answers_nothing_wrongly(is_control):
     """The cluster has grown three times, and m3's file has the same totals in one section. Control: it has the right file."""
@@ -32,7 +31,6 @@ def a_machine_whose_file_tells_of_another_growth_answers_nothing_wrongly(is_cont
     demand(not unknown and not again, f"m3 answers 404 for {unknown} of 40 confirmed checkouts, and retries there charged {again} again")
 
 
-@known_issue("journal/bug-second-founding.md", "m0 answers 404")
 @story(seconds=85)
 def founders_that_are_installed_afresh_found_no_second_cluster(is_control):
     """All three are drained, wiped, and started with the file that they always had. Control: with the newest file."""
@@ -58,7 +56,6 @@ def founders_that_are_installed_afresh_found_no_second_cluster(is_control):
     demand(len(gateway.charges("ada")) == 1, "a retry at m0 was charged again")
 
 
-@known_issue("journal/bug-two-hosts.md", "two travelers", by_chance=True)
 @story(seconds=50, needs=["nft"])
 def a_machines_old_host_does_not_vote_beside_its_new_one(is_control):
     """m2 gets a new host, its old one boots again, and a partition leaves one on each side. Control: the old one stays off."""
@@ -108,7 +105,6 @@ def a_growth_beside_a_dead_machine_leaves_no_shard_that_never_starts(is_control)
     demand(not failed, f"{shop.leaderless()} never start, and these fail: {failed}")
 
 
-@known_issue("journal/bug-left-behind.md", "never rejoins")
 @story(seconds=50)
 def a_machine_that_was_down_while_its_peers_were_replaced_comes_back(is_control):
     """It has the newest cluster file, and every machine that it knew is off. Control: one of those stays on."""

@@ -19,7 +19,6 @@ def restore(shop, gateway, machines):
         shop.command(*words, f"m{it}", via=it)
 
 
-@known_issue("journal/bug-partial-restore.md", "are unknown")
 @story(seconds=75)
 def machines_that_a_restore_missed_serve_no_empty_shard(is_control):
     """`up` runs on three machines of six before `restore` has. Control: on two. The cluster may wait, but not answer wrongly."""
@@ -39,7 +38,6 @@ def machines_that_a_restore_missed_serve_no_empty_shard(is_control):
     demand(not unknown, f"{unknown} of the backup's 40 flights and checkouts are unknown")
 
 
-@known_issue("journal/bug-partial-restore.md", "is in the backup")
 @story(seconds=15)
 def a_restore_that_is_cut_short_starts_no_empty_cluster(is_control):
     """`restore` is killed in the middle. Control: it ends. `up` may refuse, but not answer wrongly."""

@@ -8,15 +8,14 @@ use std::{
 
 use tidewater_protocol::{Application, NodeId, Settings};
 
-use crate::{Shape, Tls};
+use crate::{Shape, Tenancies, Tls};
 
-pub type SaveShape = Box<dyn Fn(&Shape) -> io::Result<()>>;
+pub type Save<T> = Box<dyn Fn(&T) -> io::Result<()>>;
 
 pub struct NodeConfig {
     pub id: NodeId,
     pub key: ClusterKey,
-    /// Keeps a grown shape durably, for the node's next start.
-    pub save_shape: SaveShape,
+    pub membership: Membership,
     /// Once this is set, the node hands its work over and stops.
     pub stop: Arc<AtomicBool>,
     pub data: PathBuf,
@@ -25,6 +24,28 @@ pub struct NodeConfig {
     /// How many threads run shards. `None` suits them to the cores that the node has.
     pub threads: Option<usize>,
     pub application: Arc<Application>,
+}
+
+/// What a node learns of its cluster outside any shard's log, and must still know at its next start.
+pub struct Membership {
+    /// The cluster is known to have reached the node's shape. Otherwise only a cluster file says so.
+    pub is_shape_confirmed: bool,
+    /// Keeps a confirmed shape durably.
+    pub save_shape: Save<Shape>,
+    pub tenancies: Tenancies,
+    pub save_tenancies: Save<Tenancies>,
+}
+
+/// For a cluster that never grows, and whose nodes never move.
+impl Default for Membership {
+    fn default() -> Membership {
+        Membership {
+            is_shape_confirmed: true,
+            save_shape: Box::new(|_| Ok(())),
+            tenancies: Tenancies::default(),
+            save_tenancies: Box::new(|_| Ok(())),
+        }
+    }
 }
 
 /// What makes a node a member. It has no `Debug`, so that it cannot end up in a log.

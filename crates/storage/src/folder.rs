@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// Covers every file in the folder, and the protocol's records inside them.
-const FORMAT: u32 = 10;
+const FORMAT: u32 = 11;
 
 const IDENTITY: &str = "identity";
 // Wiping removes these two, so they have names that no folder given by mistake would hold.

@@ -2,7 +2,6 @@
 
 use std::{
     convert::Infallible,
-    io,
     net::IpAddr,
     os::unix::process::CommandExt,
     path::PathBuf,
@@ -19,7 +18,7 @@ use tidewater_protocol::door::Guarded;
 
 use crate::{
     Application, Client, Error, NodeId,
-    cluster::{Folder, PidFile, Place, Plan},
+    cluster::{Folder, PidFile, Place, Plan, membership},
     http::{Ingress, Problem, Request, Routes, StatusCode, Token, operator},
     telemetry::{self, Tracer},
 };
@@ -63,7 +62,7 @@ pub fn run_node<R: Routes>(
     routes: impl FnOnce(Ingress) -> R + 'static,
 ) -> Result<(), Error> {
     let folder = Folder::at(&args.dir)?;
-    let (plan, secret) = (folder.plan()?, folder.secret()?);
+    let (plan, secret) = (membership::plan_for(&folder, &args.name)?, folder.secret()?);
     let (id, place) = args.find_in(&plan)?;
     let tls = plan.tls.then(|| folder.certificates().load(plan.certified_machine(), place.listen.ip())).transpose()?;
     let running = PidFile::claim(&folder.pid_file(&args.name), &args.name, PREDECESSOR_GONE)?;
@@ -77,13 +76,11 @@ pub fn run_node<R: Routes>(
     let config = NodeConfig {
         id,
         settings: plan.settings(),
+        membership: membership::take_up(&folder, &plan, id, place.listen)?,
         key: ClusterKey { cluster: plan.cluster, secret: secret.link_key(), tls },
         data: folder.data(&args.name),
         threads: plan.tuning.threads.map(|count| count as usize),
         application: Arc::new(application),
-        save_shape: Box::new(move |shape| {
-            folder.save_grown(shape).map_err(|error| io::Error::other(error.to_string()))
-        }),
         stop,
     };
     let mut host = Host::start(config, shape)?;

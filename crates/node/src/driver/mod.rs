@@ -1,6 +1,7 @@
 //! One boot of a node's main thread: the turns that serve the links and the disk, until something fails.
 
 mod growing;
+mod knocking;
 mod leaving;
 
 use std::{io, sync::Arc};
@@ -13,9 +14,9 @@ use tidewater_protocol::{
 use tidewater_storage::{Disk, DiskError};
 
 pub use self::leaving::Departure;
-use self::leaving::Leaving;
+use self::{knocking::Knocking, leaving::Leaving};
 use crate::{
-    Counters, Host, Shape, StartError,
+    Counters, Host, Shape, StartError, Tenancies,
     census::{Census, Tally},
     clock, events,
     injected_faults::DelayLine,
@@ -43,6 +44,7 @@ pub enum Frame {
     Restart {
         started: u64,
     },
+    Tenancies(Tenancies),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -55,6 +57,8 @@ pub enum Fault {
     Store(#[from] StoreError),
     #[error("the cluster has grown, and its new shape cannot be saved: {0}")]
     Shape(io::Error),
+    #[error("a node has a new host, and that cannot be saved: {0}")]
+    Tenancies(io::Error),
     #[error("the operating system refused a resource: {0}")]
     System(#[from] io::Error),
     #[error("it panicked, which is a bug; please report the message above")]
@@ -70,6 +74,7 @@ pub struct Driver<'host> {
     census: Option<Census>,
     rests: Rests,
     warming: Warming,
+    knocking: Knocking,
     leaving: Option<Leaving>,
     node: Node,
     shards: Shards,
@@ -120,6 +125,7 @@ impl<'host> Driver<'host> {
         Ok(Driver {
             shards: Shards::start(part, [disk.reader(), disk.reader()], host.wiring(main))?,
             detours: Detours::new(host.config.id, &host.config.settings),
+            knocking: Knocking::new(host.config.id, host.clock.now()),
             host,
             links,
             delayed: DelayLine::new(),
@@ -138,7 +144,7 @@ impl<'host> Driver<'host> {
     }
 
     pub fn run(mut self) -> Result<(), Fault> {
-        self.tell_links_the_shape();
+        self.introduce_to_links()?;
         let mut due = 0;
         while !self.has_left() {
             due = self.turn(due)?;
@@ -173,11 +179,12 @@ impl<'host> Driver<'host> {
         let shards_due = self.shards.poll(&mut self.outputs)?;
         self.shards.send_envelopes();
         let mut outputs = std::mem::take(&mut self.outputs);
-        outputs.drain(..).for_each(|output| self.carry_out(now, output));
+        outputs.drain(..).try_for_each(|output| self.carry_out(now, output))?;
         self.outputs = outputs;
         while let Some(output) = self.detours.next_output() {
-            self.carry_out(now, output);
+            self.carry_out(now, output)?;
         }
+        let knock_due = self.knock_if_due(now);
 
         while let Some((to, message)) = self.delayed.take_due(now) {
             self.links.send_by(0, message.class(), to, &Frame::Message(message), &mut self.host.counters);
@@ -187,7 +194,7 @@ impl<'host> Driver<'host> {
             census.finish();
         }
         let census_due = self.census.as_ref().map(|census| census.deadline);
-        Ok(census_due.into_iter().fold(shards_due.min(links_due), Micros::min))
+        Ok(census_due.into_iter().fold(shards_due.min(links_due).min(knock_due), Micros::min))
     }
 
     fn give(&mut self, now: Micros, input: Input) {
@@ -206,17 +213,31 @@ impl<'host> Driver<'host> {
     fn read_links(&mut self, now: Micros) -> Result<(), Fault> {
         let mut all_heard = std::mem::take(&mut self.heard);
         self.links.read(now, &self.ready, &mut self.host.counters, &mut all_heard);
+        let mut estranged = vec![];
         for heard in all_heard.drain(..) {
             match heard {
+                Heard::From(sender, _) if estranged.contains(&sender) => {}
                 Heard::From(sender, Frame::Message(message)) => {
-                    if let Some(input) = self.detours.receive(sender, message, now) {
-                        self.give(now, input);
+                    let Some(input) = self.detours.receive(sender, message, now) else { continue };
+                    if let Input::Message { message, .. } = &input {
+                        self.confirm_shape_by(message)?;
+                        if self.is_too_early_for(message, now) {
+                            continue;
+                        }
                     }
+                    self.give(now, input);
                 }
                 Heard::Gone(peer) => self.give(now, Input::Gone(peer)),
                 Heard::Lost(peer) => self.give(now, Input::LinkLost(peer)),
-                Heard::From(_, Frame::Shape(shape)) => self.adopt(now, *shape)?,
-                Heard::From(_, Frame::Hello) => {}
+                Heard::From(sender, Frame::Shape(shape))
+                    if !shape.layout.agrees_with(&self.host.handle.shape().layout) =>
+                {
+                    self.links.part_from(now, sender);
+                    estranged.push(sender);
+                }
+                Heard::From(_, Frame::Shape(shape)) | Heard::Herald(Frame::Shape(shape)) => self.adopt(now, *shape)?,
+                Heard::From(_, Frame::Tenancies(heard)) => self.take_tenancies(now, &heard)?,
+                Heard::From(_, Frame::Hello) | Heard::Herald(_) => {}
                 Heard::From(_, Frame::Restart { started }) => self.restart(now, self.host.config.id, started),
                 Heard::From(from, Frame::AskCounters) => self.send(from, &Frame::Counters(Box::new(self.counters()))),
                 Heard::From(from, Frame::Counters(counters)) => {
@@ -234,7 +255,7 @@ impl<'host> Driver<'host> {
         self.shards.collect_mail();
         while let Some(envelope) = self.shards.read_mail() {
             match envelope {
-                ForMain::Output(output) => self.carry_out(now, output),
+                ForMain::Output(output) => self.carry_out(now, output)?,
                 ForMain::Failed(fault) => return Err(fault),
                 ForMain::Census(reply) => self.join_census(now, reply),
                 ForMain::Adopt(shape, reply) => {
@@ -266,7 +287,10 @@ impl<'host> Driver<'host> {
         census.add_asker(reply);
     }
 
-    fn carry_out(&mut self, now: Micros, output: Output) {
+    fn carry_out(&mut self, now: Micros, output: Output) -> Result<(), Fault> {
+        if let Output::Send { message, .. } = &output {
+            self.confirm_shape_by(message)?;
+        }
         let Host { handle, counters, .. } = &mut *self.host;
         match output {
             Output::Send { to, message } => {
@@ -291,6 +315,7 @@ impl<'host> Driver<'host> {
                 unreachable!("each thread sees to these itself")
             }
         }
+        Ok(())
     }
 }
 

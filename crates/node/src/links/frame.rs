@@ -38,3 +38,11 @@ pub fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<Option<T>, Broken>
     *bytes = rest;
     codec::decode(frame).map(Some).map_err(|_| Broken::Garbled)
 }
+
+/// Whether [`take`] needs no more bytes than these.
+pub fn is_whole(bytes: &[u8]) -> bool {
+    let length = |header: &[u8; HEADER_BYTES]| u32::from_le_bytes(*header) as usize;
+    bytes
+        .split_first_chunk()
+        .is_some_and(|(header, rest)| !(rest.len() + 1..=MAX_MESSAGE_BYTES).contains(&length(header)))
+}

@@ -3,22 +3,30 @@
 //! Each sends a greeting with a fresh challenge, then a keyed hash of both greetings. The secret never travels, and a
 //! recorded proof is of no use on another connection. With TLS all of this happens inside it; without,
 //! what follows is neither encrypted nor signed.
+//!
+//! Some objections need what only one end knows. That end sends the hash of its proof and its objection in place of the
+//! proof, so neither end gets a link, and both can say why.
 
 use std::{
     net::{IpAddr, SocketAddr},
     sync::Arc,
 };
 
-use tidewater_protocol::{Layout, NodeId, codec};
+use tidewater_protocol::{Layout, NodeId};
 
-use crate::ClusterKey;
+use crate::{ClusterKey, Tenancies, tenancy::Claim};
 
 /// Raise it whenever the handshake, the frames or any message changes its encoding.
-const WIRE_VERSION: u16 = 18;
+const WIRE_VERSION: u16 = 19;
 const MAGIC: &[u8; 4] = b"TIDE";
 const CHALLENGE_BYTES: usize = 16;
-const GREETING_BYTES: usize =
-    MAGIC.len() + size_of::<(u16, NodeId)>() + blake3::OUT_LEN + size_of::<LayoutVersion>() + CHALLENGE_BYTES;
+const GREETING_BYTES: usize = MAGIC.len()
+    + size_of::<(u16, NodeId)>()
+    + blake3::OUT_LEN
+    + size_of::<u32>()
+    + size_of::<u64>()
+    + Claim::BYTES
+    + CHALLENGE_BYTES;
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum Refusal {
@@ -32,7 +40,15 @@ pub enum Refusal {
     OtherCluster,
     #[error("it has grown in another way than this node; give every machine the same cluster file")]
     OtherGrowth,
-    #[error("it says that it is node {}, which does not belong at that address; check the cluster file, and that `grow` has been run", .0.0)]
+    #[error("one of the two has a cluster file with a growth that the cluster has not made; run `grow` with that file")]
+    NotGrown,
+    #[error("it is the former host of a machine that has got a new one; switch it off")]
+    FormerHost,
+    #[error(
+        "it knows of a newer host for this machine; switch this one off, or if this is the newer, see \"A new host\" in the guide to growing"
+    )]
+    Replaced,
+    #[error("it says that it is node {}, which does not belong at that address; check the cluster file", .0.0)]
     WrongNode(NodeId),
     #[error("it says that it is node {}, and its certificate is not for that node's address, {}; give every machine the same cluster file, and its own certificate", .0.0, .1)]
     WrongCertificate(NodeId, IpAddr),
@@ -49,24 +65,75 @@ pub struct Identity {
     /// Where each node of the cluster listens.
     pub addresses: Arc<[SocketAddr]>,
     pub layout_version: LayoutVersion,
+    pub tenancies: Tenancies,
 }
 
-/// Of the layout. The first needs no digest, because the cluster's name vouches for it.
-#[derive(Clone, Copy, Default)]
+/// Of the layout.
+#[derive(Clone)]
 pub struct LayoutVersion {
-    pub number: u32,
-    digest: [u8; blake3::OUT_LEN],
+    /// Of each version so far. The first needs none, because the cluster's name vouches for it.
+    digests: Arc<[u64]>,
+    /// The cluster is known to have reached it. Otherwise only a cluster file says so.
+    is_confirmed: bool,
+}
+
+impl Default for LayoutVersion {
+    fn default() -> LayoutVersion {
+        LayoutVersion { digests: [0].into(), is_confirmed: true }
+    }
 }
 
 impl LayoutVersion {
-    pub fn of(layout: &Layout) -> LayoutVersion {
-        LayoutVersion { number: layout.version, digest: blake3::hash(&codec::encode(layout)).into() }
+    pub fn of(layout: &Layout, is_confirmed: bool) -> LayoutVersion {
+        let grown = layout.ancestors.iter().copied().chain([layout.digest()]).skip(1);
+        LayoutVersion { digests: [0].into_iter().chain(grown).collect(), is_confirmed }
+    }
+
+    pub fn number(&self) -> u32 {
+        self.digests.len() as u32 - 1
+    }
+
+    /// A peer that is further on does the judging.
+    fn objection_to(&self, number: u32, digest: u64) -> Option<Objection> {
+        if *self.digests.get(number as usize)? != digest {
+            Some(Objection::OtherGrowth)
+        } else {
+            (number < self.number() && !self.is_confirmed).then_some(Objection::NotGrown)
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Objection {
+    OtherGrowth,
+    NotGrown,
+    FormerHost,
+}
+
+impl Objection {
+    const ALL: [Objection; 3] = [Objection::OtherGrowth, Objection::NotGrown, Objection::FormerHost];
+
+    fn in_place_of(self, proof: blake3::Hash) -> blake3::Hash {
+        blake3::keyed_hash(proof.as_bytes(), &[self as u8])
+    }
+
+    fn refusal(self, is_own: bool) -> Refusal {
+        match self {
+            Objection::OtherGrowth => Refusal::OtherGrowth,
+            Objection::NotGrown => Refusal::NotGrown,
+            Objection::FormerHost if is_own => Refusal::FormerHost,
+            Objection::FormerHost => Refusal::Replaced,
+        }
     }
 }
 
 impl Identity {
     pub fn address_of(&self, node: NodeId) -> SocketAddr {
         self.addresses[usize::from(node.0)]
+    }
+
+    pub fn knows(&self, node: NodeId) -> bool {
+        usize::from(node.0) < self.addresses.len()
     }
 
     fn cluster_hash(&self) -> [u8; blake3::OUT_LEN] {
@@ -80,7 +147,9 @@ pub struct Handshake {
     greeting: Vec<u8>,
     /// Who the peer claims to be, and the proof that it owes.
     awaited: Option<(NodeId, blake3::Hash)>,
+    objection: Option<Objection>,
     pub peers_layout_version: u32,
+    pub peers_claim: Claim,
 }
 
 impl Handshake {
@@ -88,10 +157,19 @@ impl Handshake {
         let mut challenge = [0; CHALLENGE_BYTES];
         getrandom::fill(&mut challenge).expect("the system supplies randomness");
         let (version, node, cluster) = (WIRE_VERSION, identity.node.0, identity.cluster_hash());
-        let (layout_version, digest) = (identity.layout_version.number.to_le_bytes(), identity.layout_version.digest);
-        let greeting =
-            [&MAGIC[..], &version.to_le_bytes(), &node.to_le_bytes(), &cluster, &layout_version, &digest, &challenge];
-        Handshake { dialled, greeting: greeting.concat(), awaited: None, peers_layout_version: 0 }
+        let number = identity.layout_version.number();
+        let greeting = [
+            &MAGIC[..],
+            &version.to_le_bytes(),
+            &node.to_le_bytes(),
+            &cluster,
+            &number.to_le_bytes(),
+            &identity.layout_version.digests[number as usize].to_le_bytes(),
+            &identity.tenancies.claim_of(identity.node).to_bytes(),
+            &challenge,
+        ];
+        let (greeting, peers_claim) = (greeting.concat(), Claim::default());
+        Handshake { dialled, greeting, awaited: None, objection: None, peers_layout_version: 0, peers_claim }
     }
 
     /// To be sent first.
@@ -110,14 +188,20 @@ impl Handshake {
             let Some(theirs) = received.split_off(..GREETING_BYTES) else { return Ok(None) };
             let peer = self.check_greeting(identity, theirs)?;
             let is_dialler = self.dialled.is_some();
-            send(proof(identity, is_dialler, &self.greeting, theirs).as_bytes());
+            let own = proof(identity, is_dialler, &self.greeting, theirs);
+            send(self.objection.map_or(own, |objection| objection.in_place_of(own)).as_bytes());
             self.awaited = Some((peer, proof(identity, !is_dialler, theirs, &self.greeting)));
         }
-        match self.awaited.zip(received.split_off(..blake3::OUT_LEN)) {
-            // A `Hash` compares in constant time.
-            Some(((peer, owed), given)) if owed == *given => Ok(Some(peer)),
-            Some(_) => Err(Refusal::WrongSecret),
-            None => Ok(None),
+        let Some(((peer, owed), given)) = self.awaited.zip(received.split_off(..blake3::OUT_LEN)) else {
+            return Ok(None);
+        };
+        // A `Hash` compares in constant time.
+        let theirs = Objection::ALL.into_iter().find(|objection| objection.in_place_of(owed) == *given);
+        match (self.objection, theirs) {
+            (_, None) if owed != *given => Err(Refusal::WrongSecret),
+            (Some(objection), _) => Err(objection.refusal(true)),
+            (None, Some(objection)) => Err(objection.refusal(false)),
+            (None, None) => Ok(Some(peer)),
         }
     }
 
@@ -128,23 +212,31 @@ impl Handshake {
         };
         let version = u16::from_le_bytes([version_low, version_high]);
         let peer = NodeId(u16::from_le_bytes([node_low, node_high]));
-        let (layout_version, digest) =
-            rest[blake3::OUT_LEN..].split_first_chunk().expect("a greeting has a fixed length");
-        self.peers_layout_version = u32::from_le_bytes(*layout_version);
+        let mut fields = &rest[blake3::OUT_LEN..];
+        self.peers_layout_version = u32::from_le_bytes(field(&mut fields));
+        let digest = u64::from_le_bytes(field(&mut fields));
+        self.peers_claim = Claim::from_bytes(field(&mut fields));
+        let is_ousted = identity.tenancies.has_ousted(peer, self.peers_claim);
+        self.objection = (identity.layout_version.objection_to(self.peers_layout_version, digest))
+            .or(is_ousted.then_some(Objection::FormerHost));
+        // A node that a later growth has added may call, to tell of that growth.
+        let may_exist = identity.knows(peer) || self.peers_layout_version > identity.layout_version.number();
         if version != WIRE_VERSION {
             Err(Refusal::Version(version))
         } else if !rest.starts_with(&identity.cluster_hash()) {
             Err(Refusal::OtherCluster)
-        } else if self.peers_layout_version == identity.layout_version.number
-            && !digest.starts_with(&identity.layout_version.digest)
-        {
-            Err(Refusal::OtherGrowth)
-        } else if usize::from(peer.0) >= identity.addresses.len() || self.dialled.is_some_and(|node| node != peer) {
+        } else if !(may_exist || self.objection.is_some()) || self.dialled.is_some_and(|node| node != peer) {
             Err(Refusal::WrongNode(peer))
         } else {
             Ok(peer)
         }
     }
+}
+
+fn field<const N: usize>(fields: &mut &[u8]) -> [u8; N] {
+    let (first, rest) = fields.split_first_chunk().expect("a greeting has a fixed length");
+    *fields = rest;
+    *first
 }
 
 /// It covers the prover's role, so that nobody can hand a node its own proof back.

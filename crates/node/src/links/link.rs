@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use tidewater_protocol::{Micros, NodeId, SECOND};
 
 use super::{Broken, frame, session::Session};
-use crate::{Counters, poller::Ready};
+use crate::{Counters, poller::Ready, tenancy::Claim};
 
 /// For connecting and the handshake together, and for the answer to a goodbye.
 pub const TIMEOUT: Micros = 2 * SECOND;
@@ -25,6 +25,12 @@ pub struct Link {
     pub was_dialled: bool,
     /// The version of the layout that the peer will have by the time that it reads the next frame, at least.
     pub layout_version: u32,
+    /// This node had not heard of the peer, and so could not hold it to its certificate.
+    pub is_herald: bool,
+    /// By which the peer speaks for its node.
+    pub claim: Claim,
+    /// It has carried all the claims that this node knows of.
+    pub has_told_tenancies: bool,
     /// When it last carried a frame, or this end said goodbye.
     active_at: Micros,
     /// The start of a frame whose end has not come yet.
@@ -44,6 +50,9 @@ impl Link {
             peer,
             was_dialled: false,
             layout_version: 0,
+            is_herald: false,
+            claim: Claim::default(),
+            has_told_tenancies: false,
             active_at: 0,
             partial,
             unsent: BytesMut::new(),

@@ -18,7 +18,7 @@ mod tests;
 use std::{io, net::SocketAddr, sync::Arc};
 
 use broken::Broken;
-use handshake::{Identity, LayoutVersion};
+use handshake::{Identity, LayoutVersion, Refusal};
 use link::{KEPT_BUFFER_BYTES, Link};
 use mio::{Registry, Token};
 use opening::Opened;
@@ -32,7 +32,7 @@ use tidewater_protocol::{
 };
 use tidewater_storage::Wake;
 
-use crate::{ClusterKey, Counters, Shape, poller::Ready, socket};
+use crate::{ClusterKey, Counters, Shape, Tenancies, poller::Ready, socket};
 
 /// One read takes at most this, so that a flood on one link cannot starve the others.
 const READ_BYTES: usize = 512 << 10;
@@ -42,6 +42,8 @@ type LinkId = usize;
 #[derive(Debug, PartialEq)]
 pub enum Heard<T> {
     From(NodeId, T),
+    /// The first frame of a node that a later growth has added. Its link is not kept.
+    Herald(T),
     /// The link with this peer was reset or refused.
     Lost(NodeId),
     /// Nothing listens at its address.
@@ -52,6 +54,8 @@ pub struct Links<T> {
     identity: Identity,
     /// The frame that brings a peer up to this version of the layout.
     preface: Vec<u8>,
+    /// Likewise for the tenancies.
+    tenancies_preface: Vec<u8>,
     registry: Registry,
     reception: Reception<T>,
     links: Slab<Link>,
@@ -79,11 +83,18 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
         registry: Registry,
         wake: Wake,
     ) -> io::Result<Links<T>> {
-        let identity = Identity { node, key, addresses, layout_version: LayoutVersion::default() };
+        let identity = Identity {
+            node,
+            key,
+            addresses,
+            layout_version: LayoutVersion::default(),
+            tenancies: Tenancies::default(),
+        };
         let reception = Reception::new(listener, &identity, wake)?;
         reception.expect(&identity);
         Ok(Links {
             preface: vec![],
+            tenancies_preface: vec![],
             peers: identity.addresses.iter().map(|_| Peer::default()).collect(),
             identity,
             registry,
@@ -101,13 +112,41 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
     }
 
     /// From now on, a peer that is not known to have this shape is sent `preface` ahead of anything else.
-    pub fn grow(&mut self, shape: &Shape, preface: &T) {
+    pub fn grow(&mut self, shape: &Shape, is_confirmed: bool, preface: &T) {
         self.identity.addresses = shape.places.iter().map(|place| place.listen).collect();
         self.peers.resize_with(self.identity.addresses.len(), Peer::default);
-        self.identity.layout_version = LayoutVersion::of(&shape.layout);
+        self.identity.layout_version = LayoutVersion::of(&shape.layout, is_confirmed);
         self.reception.expect(&self.identity);
         self.preface.clear();
         assert!(frame::append(preface, &mut self.preface), "the largest layout fits a frame");
+    }
+
+    /// From now on no host that these have ousted is heard or written to, and every other gets `preface` first.
+    pub fn settle(&mut self, now: Micros, tenancies: &Tenancies, preface: &T) {
+        self.identity.tenancies = tenancies.clone();
+        self.reception.expect(&self.identity);
+        self.tenancies_preface.clear();
+        assert!(frame::append(preface, &mut self.tenancies_preface), "a claim for every node fits a frame");
+        self.links.iter_mut().for_each(|(_, link)| link.has_told_tenancies = false);
+        self.refuse(now, |link| tenancies.has_ousted(link.peer, link.claim).then_some(Refusal::FormerHost));
+    }
+
+    /// Ends the links with a peer that has grown in another way since they opened.
+    pub fn part_from(&mut self, now: Micros, node: NodeId) {
+        self.refuse(now, |link| (link.peer == node).then_some(Refusal::OtherGrowth));
+    }
+
+    fn refuse(&mut self, now: Micros, why: impl Fn(&Link) -> Option<Refusal>) {
+        let refused: Vec<_> = self.links.iter().filter_map(|(id, link)| Some((id, why(link)?))).collect();
+        refused.into_iter().for_each(|(id, why)| self.close(now, id, why.into()));
+    }
+
+    /// Sends a value only so that the prefaces go ahead of it. The log says nothing if the peer cannot be dialled.
+    pub fn knock(&mut self, to: NodeId, value: &T, counters: &mut Counters) {
+        if self.peers[usize::from(to.0)].outbox.is_empty() {
+            self.send(to, value, counters);
+            self.peers[usize::from(to.0)].is_knocked_at = true;
+        }
     }
 
     /// Serves the sockets that are ready, and fills the empty `heard` with what came of it.
@@ -137,6 +176,7 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
         let Some(peer) = self.peers.get_mut(usize::from(to.0)) else { return };
         let (was_empty, queued) = (peer.outbox.is_empty(), peer.outbox.bytes(class));
         let address = self.identity.address_of(to);
+        peer.is_knocked_at = false;
         if queued >= BACKLOG_BYTES {
             if !std::mem::replace(&mut peer.is_backlogged, true) {
                 tracing::warn!(peer = %address, "dropping messages, since {BACKLOG_BYTES} bytes already wait for this peer");
@@ -194,9 +234,12 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
         let link = &mut self.links[id];
         // What a link has been given can no longer be passed, so it is given little at a time.
         while !link.is_full() && !peer.outbox.is_empty() {
-            if link.layout_version < self.identity.layout_version.number {
-                link.layout_version = self.identity.layout_version.number;
+            if link.layout_version < self.identity.layout_version.number() {
+                link.layout_version = self.identity.layout_version.number();
                 self.frames.extend_from_slice(&self.preface);
+            }
+            if !std::mem::replace(&mut link.has_told_tenancies, true) {
+                self.frames.extend_from_slice(&self.tenancies_preface);
             }
             peer.outbox.take_write(&mut self.frames);
             counters.writes += 1;
@@ -250,6 +293,7 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
 
     fn dial_failed(&mut self, now: Micros, node: NodeId, why: Broken) {
         let (peer, address) = (&mut self.peers[usize::from(node.0)], self.identity.address_of(node));
+        let is_needed = !peer.is_knocked_at;
         if peer.sending_on.is_none() {
             peer.failed(now, &why);
             self.heard.extend(why.suggests_death().then_some(Heard::Lost(node)));
@@ -259,7 +303,7 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
             Broken::Refused(_) | Broken::Garbled if self.may_warn(now) => {
                 tracing::warn!(peer = %address, "refused a link: {why}")
             }
-            Broken::Socket(_) if !why.suggests_death() && self.may_warn(now) => {
+            Broken::Socket(_) if is_needed && !why.suggests_death() && self.may_warn(now) => {
                 tracing::warn!(peer = %address, "cannot dial: {why}")
             }
             _ => tracing::debug!(peer = node.0, "a dial failed: {why}"),
@@ -281,6 +325,13 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
 
     fn add(&mut self, now: Micros, (mut link, frames): Opened<T>, counters: &mut Counters) -> Result<(), Broken> {
         let (node, dialled_by_lower) = (link.peer, link.was_dialled == (self.identity.node < link.peer));
+        if link.is_herald {
+            self.heard.extend(frames.into_iter().next().map(Heard::Herald));
+            return Ok(());
+        } else if self.identity.tenancies.has_ousted(node, link.claim) {
+            // It was ousted during its handshake.
+            return Err(Refusal::FormerHost.into());
+        }
         counters.messages_received += frames.len() as u64;
         self.heard.extend(frames.into_iter().map(|frame| Heard::From(node, frame)));
         link.register(now, &self.registry, Token(self.links.vacant_key()))?;

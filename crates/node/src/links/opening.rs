@@ -23,6 +23,8 @@ pub struct Opening {
     handshake: Handshake,
     session: Option<Box<Session>>,
     was_dialled: bool,
+    /// The peer, once it has proved itself.
+    proved: Option<NodeId>,
     /// Decrypted, and not yet understood.
     received: Vec<u8>,
     unsent: BytesMut,
@@ -34,7 +36,7 @@ impl Opening {
         let address = dialled.map(|node| identity.address_of(node).ip());
         let mut session = identity.key.tls.as_ref().map(|tls| Box::new(Session::new(tls, address)));
         queue(&mut session, handshake.greeting(), &mut unsent);
-        Opening { handshake, session, was_dialled: dialled.is_some(), received: vec![], unsent }
+        Opening { handshake, session, was_dialled: dialled.is_some(), proved: None, received: vec![], unsent }
     }
 
     pub async fn complete<T: DeserializeOwned>(
@@ -53,8 +55,9 @@ impl Opening {
             // Even a peer that is being refused gets this end's half, so that its log tells the reason too.
             let written = stream.write_all_buf(&mut self.unsent).await;
             match proved? {
-                Some(peer) => break peer,
-                None => written?,
+                // One that this node has never heard of is given the time to say why, and no more.
+                Some(peer) if identity.knows(peer) || frame::is_whole(&self.received) => break peer,
+                _ => written?,
             }
             tokio::task::yield_now().await;
         };
@@ -62,6 +65,7 @@ impl Opening {
         let frames = std::iter::from_fn(|| frame::take(&mut rest).transpose()).collect::<Result<_, _>>()?;
         let mut link = Link::new(stream.into_std()?, self.session, peer, rest.to_vec());
         (link.was_dialled, link.layout_version) = (self.was_dialled, self.handshake.peers_layout_version);
+        (link.claim, link.is_herald) = (self.handshake.peers_claim, !identity.knows(peer));
         Ok((link, frames))
     }
 
@@ -71,13 +75,17 @@ impl Opening {
             Some(session) => session.decrypt(bytes, &mut self.received, &mut self.unsent)?,
             None => self.received.extend_from_slice(bytes),
         }
+        if self.proved.is_some() {
+            return Ok(self.proved);
+        }
         let mut rest = &self.received[..];
         let send = |reply: &[u8]| queue(&mut self.session, reply, &mut self.unsent);
         let proved = self.handshake.advance(identity, &mut rest, send)?;
         self.received.drain(..self.received.len() - rest.len());
-        if let Some((peer, session)) = proved.zip(self.session.as_ref()) {
+        if let Some((peer, session)) = proved.filter(|&peer| identity.knows(peer)).zip(self.session.as_ref()) {
             session.check_peer_is(peer, identity)?;
         }
+        self.proved = proved;
         Ok(proved)
     }
 }

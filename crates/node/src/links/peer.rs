@@ -18,6 +18,8 @@ pub struct Peer {
     pub write_by: Micros,
     /// Messages have been dropped since its backlog was last empty, and the log has said so.
     pub is_backlogged: bool,
+    /// All that waits is a knock, so the peer may well be switched off for good.
+    pub is_knocked_at: bool,
     /// The open link that frames go out on.
     pub sending_on: Option<LinkId>,
     /// The lobby has a dial in hand, and will say how it ended.

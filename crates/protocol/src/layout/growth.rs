@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{Layout, LayoutError, NodeLayout, REPLICAS, ShardLayout, Slot};
-use crate::{NodeId, ShardId};
+use crate::{NodeId, ShardId, codec};
 
 /// One step of growth.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,17 +52,29 @@ impl Layout {
     pub fn extends(&self, earlier: &Layout) -> bool {
         let is_same_shard =
             |(now, then): (&ShardLayout, &ShardLayout)| (&now.name, &now.founders) == (&then.name, &then.founders);
-        self.version > earlier.version
+        // Anyone can work a digest out, so it shows no more than which growths were meant.
+        self.ancestors.get(earlier.version as usize) == Some(&earlier.digest())
             && self.machines.starts_with(&earlier.machines)
             && self.nodes.starts_with(&earlier.nodes)
             && self.shards.len() >= earlier.shards.len()
             && self.shards.iter().zip(&earlier.shards).all(is_same_shard)
     }
+
+    /// Whether both are versions of one layout, so that an id means the same in each.
+    pub fn agrees_with(&self, other: &Layout) -> bool {
+        self == other || self.extends(other) || other.extends(self)
+    }
+
+    /// Tells this layout, and the growths that led to it, from any other.
+    pub fn digest(&self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(&codec::encode(self))
+    }
 }
 
 impl<'a> Grower<'a> {
     fn new(layout: &Layout, growth: &'a Growth) -> Result<Grower<'a>, LayoutError> {
-        let mut layout = Layout { version: layout.version + 1, ..layout.clone() };
+        let ancestors = [&layout.ancestors[..], &[layout.digest()]].concat();
+        let mut layout = Layout { version: layout.version + 1, ancestors, ..layout.clone() };
         for domain in &growth.machines {
             let machine = layout.machines.iter().take_while(|known| *known != domain).count();
             layout.machines.extend((machine == layout.machines.len()).then(|| domain.clone()));

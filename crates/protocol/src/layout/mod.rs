@@ -37,6 +37,8 @@ pub struct Layout {
     /// How often it has grown.
     #[serde(rename = "edition")]
     pub version: u32,
+    /// The [digest](Self::digest) of each earlier version.
+    pub ancestors: Vec<u64>,
     /// The coordinator comes first.
     pub services: Vec<ServiceLayout>,
     /// Indexed by [`ShardId`].

@@ -26,6 +26,7 @@ impl Layout {
         let listed: usize = self.services.iter().map(|service| service.shards.len()).sum();
         let is_sound = (1..=usize::from(u16::MAX)).contains(&listed)
             && listed == self.shards.len()
+            && self.ancestors.len() == self.version as usize
             && self.nodes.len() <= usize::from(u16::MAX)
             && self.services.iter().enumerate().all(|(index, service)| self.is_sound_service(index, service))
             && self.shards.iter().all(|it| self.are_replicas(&it.founders) && self.are_replicas(&it.preferred))

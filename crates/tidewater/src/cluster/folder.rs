@@ -3,6 +3,7 @@
 //! ```text
 //! plan.json       layout, addresses and settings: what a node needs in order to start
 //! plan.lock       held by a node while it rewrites the plan, after the cluster has grown
+//! hosts/NAME      with a cluster file: which host speaks for each node, as far as this one has heard
 //! secret          readable by its owner alone
 //! certificates/   with TLS: the authority's, and this machine's with its key
 //! cluster.json    for clients, and there only while the cluster takes requests
@@ -96,8 +97,9 @@ impl Folder {
     }
 
     /// All of the folder's nodes do this at about the same time, and most find it done.
-    pub fn save_grown(&self, shape: &Shape) -> Result<(), Error> {
-        let outdated = || self.plan().map(|plan| Some(plan).filter(|plan| plan.layout.version < shape.layout.version));
+    pub fn save_confirmed(&self, shape: &Shape) -> Result<(), Error> {
+        let is_behind = |plan: &Plan| (plan.layout.version, !plan.is_unconfirmed) < (shape.layout.version, true);
+        let outdated = || self.plan().map(|plan| Some(plan).filter(is_behind));
         if outdated()?.is_none() {
             return Ok(());
         }
@@ -106,6 +108,7 @@ impl Folder {
         held.lock().map_err(Error::file(&path))?;
         let Some(mut plan) = outdated()? else { return Ok(()) };
         plan.reshape(shape.clone());
+        plan.is_unconfirmed = false;
         self.replace_json("plan.json", &plan)
     }
 

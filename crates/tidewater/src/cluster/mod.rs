@@ -6,6 +6,7 @@ pub(crate) mod expiry;
 mod file;
 mod folder;
 mod info;
+pub(crate) mod membership;
 mod pid_file;
 mod plan;
 mod ports;

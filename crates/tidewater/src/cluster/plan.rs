@@ -19,6 +19,8 @@ pub struct Plan {
     pub layout: Layout,
     /// In the order of the layout's nodes.
     pub places: Vec<Place>,
+    /// The layout comes from a cluster file, and no node here has heard yet that the cluster has it.
+    pub is_unconfirmed: bool,
     pub companions: BTreeMap<String, SocketAddr>,
     pub tuning: Tuning,
     /// Whether links and ingresses use TLS.
@@ -41,11 +43,11 @@ pub struct Tuning {
 }
 
 impl Plan {
-    const FORMAT: u32 = 3;
+    const FORMAT: u32 = 4;
 
     pub fn new(cluster: String, machine: Option<String>, layout: Layout, places: Vec<Place>) -> Plan {
-        let (companions, tuning) = Default::default();
-        Plan { format: Plan::FORMAT, cluster, machine, layout, places, companions, tuning, tls: false }
+        let ((companions, tuning), is_unconfirmed) = (Default::default(), machine.is_some());
+        Plan { format: Plan::FORMAT, cluster, machine, layout, places, is_unconfirmed, companions, tuning, tls: false }
     }
 
     pub fn parse(json: &[u8]) -> io::Result<Plan> {

@@ -35,7 +35,7 @@ impl Requested {
     /// cluster file is behind that or ahead of it.
     pub fn follow(&mut self, saved: &Plan) {
         if let Requested::Machine(plan, _) = self
-            && (plan.layout.extends(&saved.layout) || saved.layout.extends(&plan.layout))
+            && plan.layout.agrees_with(&saved.layout)
         {
             plan.reshape(saved.shape().keeping(&plan.places));
         }
@@ -80,6 +80,7 @@ impl Requested {
                 (saved, folder.secret()?)
             }
             (Requested::Machine(mut plan, secret), saved) => {
+                plan.is_unconfirmed = saved.as_ref().is_none_or(|saved| saved.is_unconfirmed);
                 plan.companions = saved.map(|saved| saved.companions).unwrap_or_default();
                 (*plan, secret)
             }

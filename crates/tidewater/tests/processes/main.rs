@@ -4,6 +4,7 @@ mod backup;
 mod encryption;
 mod harness;
 mod lifecycle;
+mod membership;
 mod mistakes;
 mod reshaping;
 mod retries;
@@ -53,6 +54,12 @@ fn main() -> ExitCode {
         lifecycle::a_route_that_panics_fails_only_its_own_request_and_says_why,
         lifecycle::a_damaged_table_is_rebuilt_while_its_node_goes_on_with_the_other_shards,
         lifecycle::three_machines_form_a_cluster_from_one_file,
+        membership::a_new_machine_whose_file_has_the_same_totals_in_fewer_growths_is_refused,
+        membership::a_file_that_is_ahead_of_the_cluster_does_not_grow_it,
+        membership::founders_that_are_installed_afresh_with_their_old_file_join_the_cluster_that_has_left_them,
+        membership::a_machine_that_was_away_while_all_its_peers_were_replaced_rejoins,
+        membership::a_machines_old_host_is_refused_for_good_once_it_has_had_a_new_one,
+        membership::a_plan_from_before_a_growth_is_brought_up_to_the_data,
         mistakes::bad_flags_leave_no_folder_behind,
         mistakes::a_second_up_or_a_second_copy_of_a_node_is_refused,
         mistakes::resuming_in_another_shape_or_on_a_taken_port_is_refused,

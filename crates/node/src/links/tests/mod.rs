@@ -1,6 +1,7 @@
 //! Links over real loopback sockets. Time is told to them, so only a handshake's timeout is ever waited for.
 
 mod encrypted;
+mod membership;
 mod strangers;
 
 use std::{
@@ -288,7 +289,7 @@ fn grow_to(end: &mut End, new_machine: &str, addresses: &[SocketAddr]) {
     let first = Layout::plan(&["a", "b", "c"].map(String::from), &[]).unwrap();
     let layout = first.grown(&Growth { machines: vec![new_machine.into()], ..Growth::default() }).unwrap();
     let places = addresses.iter().map(|&listen| Place { machine: String::new(), listen, ingress: None });
-    end.links.grow(&Shape { layout, places: places.collect() }, &"the new shape".into());
+    end.links.grow(&Shape { layout, places: places.collect() }, true, &"the new shape".into());
 }
 
 #[test]

@@ -16,7 +16,7 @@ use tidewater_protocol::{Capture, Part, ShardId, codec};
 
 use crate::{Error, cluster::Shape};
 
-const FORMAT: u32 = 9;
+const FORMAT: u32 = 10;
 const MANIFEST: &str = "manifest.json";
 const WRONG_CHECKSUM: &str = "its checksum is wrong";
 

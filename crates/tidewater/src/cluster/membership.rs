@@ -1,0 +1,60 @@
+//! Where a node keeps what it has learnt of its cluster's growth, and of its machines' hosts.
+
+use std::{fs, io, net::SocketAddr, path::Path};
+
+use tidewater_node::{Membership, Tenancies};
+use tidewater_protocol::NodeId;
+
+use super::{Folder, Plan, Shape, private_file};
+use crate::Error;
+
+/// In a node's data folder, since its data cannot be read with an earlier shape. Only a grown cluster has one.
+const SHAPE: &str = "grown-shape.json";
+
+/// The folder's plan, brought up to the shape in which this node saved its data, if it has been put back since.
+pub fn plan_for(folder: &Folder, node: &str) -> Result<Plan, Error> {
+    let plan = folder.plan()?;
+    match shape_in(&folder.data(node), &plan.cluster).filter(|shape| shape.layout.extends(&plan.layout)) {
+        Some(shape) => folder.save_confirmed(&shape.keeping(&plan.places)).and_then(|()| folder.plan()),
+        None => Ok(plan),
+    }
+}
+
+/// Nothing is lost by passing over a file that cannot be read: as a rule, the plan says the same.
+fn shape_in(data: &Path, cluster: &str) -> Option<Shape> {
+    let (owner, shape): (String, Shape) = serde_json::from_slice(&fs::read(data.join(SHAPE)).ok()?).ok()?;
+    (owner == cluster).then_some(shape)
+}
+
+/// Only a node of a cluster file can get another host, so only that claims its own.
+pub fn take_up(folder: &Folder, plan: &Plan, node: NodeId, listen: SocketAddr) -> Result<Membership, Error> {
+    let (name, hosts) = (plan.layout.node(node).name.clone(), folder.path().join("hosts"));
+    let (path, data) = (hosts.join(&name), folder.data(&name));
+    let mut tenancies = match fs::read(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Tenancies::default(),
+        read => read.and_then(|json| Ok(serde_json::from_slice(&json)?)).map_err(Error::file(&path))?,
+    };
+    let save_tenancies = move |tenancies: &Tenancies| {
+        private_file::replace(&hosts, &name, &serde_json::to_vec_pretty(tenancies).expect("it is plain data"))
+    };
+    if plan.machine.is_some() && tenancies.claim(node, listen) {
+        private_file::create_folder(path.parent().expect("it is in a folder"))?;
+        save_tenancies(&tenancies)?;
+        fs::File::open(folder.path()).and_then(|folder| folder.sync_all()).map_err(Error::file(folder.path()))?;
+    }
+    let (folder, cluster) = (folder.clone(), plan.cluster.clone());
+    let save_shape = move |shape: &Shape| {
+        folder.save_confirmed(shape)?;
+        if shape.layout.version == 0 || shape_in(&data, &cluster).is_some_and(|saved| saved.layout == shape.layout) {
+            return Ok(());
+        }
+        private_file::replace(&data, SHAPE, &serde_json::to_vec(&(&cluster, shape)).expect("it is plain data"))
+    };
+    let plainly = |error: Error| io::Error::other(error.to_string());
+    Ok(Membership {
+        is_shape_confirmed: !plan.is_unconfirmed,
+        save_shape: Box::new(move |shape| save_shape(shape).map_err(plainly)),
+        tenancies,
+        save_tenancies: Box::new(move |tenancies| save_tenancies(tenancies).map_err(plainly)),
+    })
+}

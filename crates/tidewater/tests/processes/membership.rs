@@ -1,0 +1,139 @@
+//! Machines that come back, or newly come, with a wrong idea of the cluster.
+
+use std::fs;
+
+use nix::sys::signal::Signal;
+use tidewater::{ClusterInfo, http::reports::ClusterReport};
+
+use crate::harness::{Process, Site, ask, eventually, free_ports, shop};
+
+/// The machines of a cluster file, each with a folder. They share this host's address.
+pub struct Machines {
+    pub sites: Vec<Site>,
+    /// The file with which the first three began.
+    pub first_file: String,
+}
+
+impl Machines {
+    pub fn found(most: usize) -> (Machines, Vec<Process>, ClusterInfo) {
+        let sites: Vec<_> = (0..most).map(|_| Site::new()).collect();
+        let (first_file, base_port) = (sites[0].beside("cluster.toml"), free_ports().to_string());
+        shop(["init-cluster", "127.0.0.1,127.0.0.1,127.0.0.1", "--base-port", &base_port, "--out", &first_file])
+            .ends_with(0, "Wrote");
+        let machines = Machines { sites, first_file };
+        let mut ups: Vec<_> = (0..3).map(|number| machines.start(number, &machines.first_file)).collect();
+        let [info, ..] = [0, 1, 2].map(|number| machines.sites[number].ready(&mut ups[number]));
+        (machines, ups, info)
+    }
+
+    pub fn start(&self, number: usize, file: &str) -> Process {
+        self.sites[number].run(&format!("up --config {file} --machine m{number} --replace-after-s 2"))
+    }
+
+    /// The first file, and for each growth the machines that it adds and the rest of its section.
+    pub fn file(&self, name: &str, growths: &[(&[usize], &str)]) -> String {
+        let section = |(added, rest): &(&[usize], &str)| {
+            let added: Vec<_> =
+                added.iter().map(|it| format!("{{ name = \"m{it}\", host = \"127.0.0.1\" }}")).collect();
+            format!("\n[[growth]]\nmachines = [{}]\n{rest}\n", added.join(", "))
+        };
+        let (path, first) = (self.sites[0].beside(name), fs::read_to_string(&self.first_file).unwrap());
+        fs::write(&path, first + &growths.iter().map(section).collect::<String>()).unwrap();
+        path
+    }
+
+    #[track_caller]
+    pub fn wait_for_log(&self, number: usize, words: &str) {
+        let log = self.sites[number].dir().join(format!("logs/node-{number}.log"));
+        eventually(words, || fs::read_to_string(&log).ok()?.contains(words).then_some(()));
+    }
+}
+
+fn shard_count(info: &ClusterInfo) -> usize {
+    serde_json::from_str::<ClusterReport>(&ask(info, "GET", "/v1/cluster")).unwrap().shards.len()
+}
+
+pub fn a_new_machine_whose_file_has_the_same_totals_in_fewer_growths_is_refused() {
+    let (machines, _ups, info) = Machines::found(4);
+    let growths: [(&[usize], _); 3] = [(&[], "shards.stock = 3"), (&[], "shards.orders = 3"), (&[3], "")];
+    machines.sites[0].run(&format!("grow --config {}", machines.file("two.toml", &growths[..2]))).ends_with(0, "");
+    let _grow = machines.sites[0].run(&format!("grow --config {}", machines.file("three.toml", &growths)));
+    let _up = machines.start(3, &machines.file("other.toml", &[(&[3], "shards = { orders = 3, stock = 3 }")]));
+
+    machines.wait_for_log(3, "refused a link: it has grown in another way");
+    assert_eq!(ask(&info, "PUT", "/orders/first"), "sent");
+}
+
+pub fn a_file_that_is_ahead_of_the_cluster_does_not_grow_it() {
+    let (machines, mut ups, info) = Machines::found(3);
+    let (shards, ahead) = (shard_count(&info), machines.file("ahead.toml", &[(&[], "shards.stock = 3")]));
+    ups.remove(2).stop(Signal::SIGTERM);
+    fs::remove_dir_all(machines.sites[2].dir()).unwrap();
+    let _up = machines.start(2, &ahead);
+    machines.wait_for_log(2, "a growth that the cluster has not made");
+    assert_eq!(shard_count(&info), shards);
+
+    machines.sites[0].run(&format!("grow --config {ahead}")).ends_with(0, "");
+    assert_eq!(shard_count(&info), shards + 1);
+}
+
+pub fn founders_that_are_installed_afresh_with_their_old_file_join_the_cluster_that_has_left_them() {
+    let (machines, founders, info) = Machines::found(6);
+    ask(&info, "PUT", "/orders/first");
+    let grown = machines.file("grown.toml", &[(&[3, 4, 5], r#"without = ["m0", "m1", "m2"]"#)]);
+    let _others = [3, 4, 5].map(|number| machines.start(number, &grown));
+    machines.sites[0].run(&format!("grow --config {grown}")).ends_with(0, "");
+    founders.into_iter().for_each(|up| up.stop(Signal::SIGTERM));
+
+    (0..3).for_each(|number| fs::remove_dir_all(machines.sites[number].dir()).unwrap());
+    let mut founders = [0, 1, 2].map(|number| machines.start(number, &machines.first_file));
+    assert_eq!(ask(&machines.sites[0].ready(&mut founders[0]), "GET", "/taken"), r#"["first"]"#);
+}
+
+pub fn a_machine_that_was_away_while_all_its_peers_were_replaced_rejoins() {
+    let (machines, mut ups, info) = Machines::found(6);
+    ask(&info, "PUT", "/orders/first");
+    ups.remove(0).stop(Signal::SIGTERM);
+    let grown = machines.file("grown.toml", &[(&[3, 4, 5], r#"without = ["m1", "m2"]"#)]);
+    let _others = [3, 4, 5].map(|number| machines.start(number, &grown));
+    let _grow = machines.sites[1].run(&format!("grow --config {grown}"));
+    (3..6).for_each(|number| machines.wait_for_log(number, "may vote"));
+    for machine in ["m1", "m2"] {
+        machines.sites[3].run(&format!("decommission {machine}")).ends_with(0, "");
+    }
+    ups.into_iter().for_each(|up| up.stop(Signal::SIGTERM));
+
+    let mut up = machines.start(0, &machines.first_file);
+    assert_eq!(ask(&machines.sites[0].ready(&mut up), "GET", "/taken"), r#"["first"]"#);
+}
+
+pub fn a_machines_old_host_is_refused_for_good_once_it_has_had_a_new_one() {
+    let (machines, mut ups, _) = Machines::found(3);
+    ups.remove(2).stop(Signal::SIGTERM);
+    let text = fs::read_to_string(&machines.first_file).unwrap();
+    let (moved, new_host) = (machines.sites[0].beside("moved.toml"), Site::new());
+    fs::write(&moved, text.replace(r#""m2", host = "127.0.0.1""#, r#""m2", host = "127.0.0.9""#)).unwrap();
+    let mut up = new_host.run(&format!("up --config {moved} --machine m2"));
+    new_host.ready(&mut up);
+    up.stop(Signal::SIGTERM);
+
+    // The others have never seen the new file, and restart with the old.
+    ups.into_iter().for_each(|up| up.stop(Signal::SIGTERM));
+    let _ups = [0, 1, 2].map(|number| machines.start(number, &machines.first_file));
+    machines.wait_for_log(2, "it knows of a newer host for this machine");
+    let mut up = new_host.run(&format!("up --config {moved} --machine m2"));
+    assert_eq!(ask(&new_host.ready(&mut up), "PUT", "/orders/first"), "sent");
+}
+
+pub fn a_plan_from_before_a_growth_is_brought_up_to_the_data() {
+    let site = Site::new();
+    let (up, _) = site.up("");
+    let (plan, before) = (site.dir().join("plan.json"), fs::read(site.dir().join("plan.json")).unwrap());
+    site.run("grow --machines 4 --shards stock=4").ends_with(0, "");
+    ask(&site.info(), "PUT", "/orders/first");
+    up.stop(Signal::SIGTERM);
+
+    fs::write(plan, before).unwrap();
+    let (_up, info) = site.up("");
+    assert_eq!((info.nodes.len(), ask(&info, "GET", "/taken")), (4, r#"["first"]"#.into()));
+}

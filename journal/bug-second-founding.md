@@ -1,0 +1,35 @@
+# Three founders that were installed afresh began a second, empty cluster
+
+**Partly mended.** Wrong answer.
+
+## How it showed
+
+A cluster grew from three machines to six. The first three were drained, wiped, and started with the file that they had always
+had. They founded a cluster, which answered 404 for a confirmed checkout and charged it again, while the true one served.
+
+## Cause
+
+Before a founding, the commit probe asks every node in the founders' layout, and that had only themselves. Nor would they
+listen to nodes that they had not heard of.
+
+## Fix
+
+They [now listen](bug-left-behind.md). Every node of a grown cluster knocks at the coordinator's founders four times a second, for
+ever, drained or not. A node whose layout comes only from a file answers no commit probe for its first 1.5 s. So if any node of the
+true cluster can reach any one of the three, they learn of the growth, ask the new nodes too, and join.
+
+## What is left, and why no node can tell
+
+The three may start while every later machine is off, or cut off from them. Compare that with the cluster's true first start.
+Each of the three has the same file, secret and certificate, and an empty folder, and hears only the other two. Whatever a node
+does, it does in both, and in a first start it must found a cluster, since `up` with the file is all that the operator runs. A longer
+wait only moves the line. Only something that the operator gives could differ, and the newest file is just that: with it the
+probe asks the later machines, and waits for them. [The guide](../docs/growing.md) now asks for it on any empty folder.
+
+## Test
+
+`processes/membership.rs`: `founders_that_are_installed_afresh_with_their_old_file_join_the_cluster_that_has_left_them`.
+
+## Cost
+
+A first start from a cluster file takes 1.5 s longer. A grown cluster sends twelve small frames or dials a second from each node.

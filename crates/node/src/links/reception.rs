@@ -60,6 +60,7 @@ struct Desk<T> {
     arrivals: mpsc::Sender<Arrival<T>>,
     wake: Wake,
     next_warning: Mutex<Instant>,
+    handshake_time: Mutex<Duration>,
 }
 
 impl<T: DeserializeOwned + Send + 'static> Reception<T> {
@@ -78,6 +79,7 @@ impl<T: DeserializeOwned + Send + 'static> Reception<T> {
             arrivals: sender,
             wake,
             next_warning: Mutex::new(Instant::now()),
+            handshake_time: Mutex::new(Duration::from_micros(TIMEOUT)),
         };
         Ok(Reception { lobby, listener: Some(listener), desk: Arc::new(desk), arrivals })
     }
@@ -89,6 +91,12 @@ impl<T: DeserializeOwned + Send + 'static> Reception<T> {
         for peer in identity.addresses.iter() {
             machines.entry(peer.ip()).or_insert_with(|| Room::new(PLACES));
         }
+    }
+
+    /// The lobby goes by the real time, whatever the links are told.
+    #[cfg(test)]
+    pub fn stop_the_clock(&self) {
+        *self.desk.handshake_time.lock() = Duration::MAX;
     }
 
     /// Takes over a connection that has been begun.
@@ -120,7 +128,7 @@ impl<T: DeserializeOwned + Send + 'static> Desk<T> {
 
     async fn receive(self: Arc<Self>, stream: TcpStream, from: IpAddr, visit: Visit) {
         let mut bytes_received = 0;
-        match in_time(self.shake_hands(stream, None, visit, &mut bytes_received)).await {
+        match self.in_time(self.shake_hands(stream, None, visit, &mut bytes_received)).await {
             outcome @ Ok(_) => self.announce(Arrival { dialled: None, bytes_received, outcome }),
             Err(why @ (Broken::Refused(_) | Broken::Garbled)) => {
                 let mut next_warning = self.next_warning.lock();
@@ -135,7 +143,7 @@ impl<T: DeserializeOwned + Send + 'static> Desk<T> {
 
     async fn call(self: Arc<Self>, node: NodeId, stream: std::net::TcpStream) {
         let mut bytes_received = 0;
-        let outcome = in_time(async {
+        let outcome = self.in_time(async {
             // Failover waits for news of a refusal, so connecting waits for no budget.
             let stream = TcpStream::from_std(stream)?;
             stream.writable().await?;
@@ -170,8 +178,9 @@ impl<T: DeserializeOwned + Send + 'static> Desk<T> {
         self.arrivals.send(arrival).ok();
         (self.wake)();
     }
-}
 
-async fn in_time<T>(opening: impl Future<Output = Result<T, Broken>>) -> Result<T, Broken> {
-    timeout(Duration::from_micros(TIMEOUT), opening).await.unwrap_or(Err(Broken::Silent))
+    async fn in_time(&self, opening: impl Future<Output = Result<Opened<T>, Broken>>) -> Result<Opened<T>, Broken> {
+        let limit = *self.handshake_time.lock();
+        timeout(limit, opening).await.unwrap_or(Err(Broken::Silent))
+    }
 }

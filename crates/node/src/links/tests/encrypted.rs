@@ -136,7 +136,9 @@ fn hundreds_of_links_open_at_the_first_dial_and_hundreds_of_refusals_are_all_los
         Vec::from_iter((0..=PEERS).zip(listeners).map(start)).try_into().ok().unwrap();
     ends.iter_mut().for_each(End::turn);
 
-    // The clock stands still, so a dial that failed would never be made again.
+    // The clocks stand still, so a dial that failed would never be made again. Two hundred machines share this one's
+    // cores, so none of them is held to the time that a handshake takes on its own.
+    ends.iter().for_each(|end| end.links.reception.stop_the_clock());
     (1..=2 * PEERS).for_each(|node| ends[0].say(NodeId(node), "hello"));
     run_until(&mut ends, |[ann, peers @ ..]| {
         ann.heard.len() == 2 * peers.len() && peers.iter().all(|peer| peer.heard == [from(ANN, "hello")])

@@ -9,13 +9,13 @@ use std::{
     io::{self, IoSlice},
     pin::Pin,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     task::{Context, Poll, ready},
 };
 
-use hyper::{HeaderMap, Request, Version, http::Extensions};
+use hyper::{HeaderMap, Request, http::Extensions};
 use socket2::SockRef;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
@@ -28,8 +28,6 @@ use crate::lobby::{SLICE_BYTES, Visit};
 /// There is no telling how much of what an HTTP/2 connection has sent is still in memory, so all of it counts. One that
 /// has sent this much without a token is asked to reconnect, well before it would be turned out.
 const RECONNECT_AFTER_BYTES: usize = 4 << 10;
-/// A connection that begins in any other way is taken for HTTP/1.1, until a request shows otherwise.
-const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
 /// Whether a request's headers prove who sent it.
 pub type Credentials = Arc<dyn Fn(&HeaderMap) -> bool + Send + Sync>;
@@ -50,15 +48,16 @@ pub struct Guest {
     received: AtomicUsize,
     /// What may still be read in this turn.
     ration: AtomicUsize,
-    /// That has one request at a time, so its place alone bounds its memory.
-    is_http1: AtomicBool,
+    /// Read off the first byte that hyper writes, since a stranger chooses those that it reads. HTTP/2 sends its settings
+    /// before it takes in a frame. Until then, and in HTTP/1.1, there is one request at a time, which a place bounds.
+    is_http2: OnceLock<bool>,
     should_reconnect: AtomicBool,
 }
 
 impl Guest {
     pub fn new(visit: Visit, credentials: Credentials, home: runtime::Handle) -> Arc<Guest> {
-        let (received, ration, is_http1, should_reconnect) = Default::default();
-        Arc::new(Guest { visit, credentials, home, received, ration, is_http1, should_reconnect })
+        let (received, ration, is_http2, should_reconnect) = Default::default();
+        Arc::new(Guest { visit, credentials, home, received, ration, is_http2, should_reconnect })
     }
 
     /// Runs the connection, or one of its streams, wherever the guest belongs.
@@ -86,10 +85,6 @@ impl Guest {
         } else if (self.credentials)(request.headers()) {
             self.visit.prove();
             return false;
-        } else if request.version() >= Version::HTTP_2 {
-            // Its first bytes may have misled: hyper skips blank lines before the preface.
-            self.is_http1.store(false, Relaxed);
-            self.visit.hold(self.received.load(Relaxed));
         }
         request.extensions_mut().insert(self.clone());
         true
@@ -97,10 +92,7 @@ impl Guest {
 
     /// Only now is it known that the route does not vouch for it.
     pub fn note_answer(&self) {
-        if !self.visit.is_proved()
-            && !self.is_http1.load(Relaxed)
-            && self.received.load(Relaxed) > RECONNECT_AFTER_BYTES
-        {
+        if !self.visit.is_proved() && self.is_http2() && self.received.load(Relaxed) > RECONNECT_AFTER_BYTES {
             self.should_reconnect.store(true, Relaxed);
         }
     }
@@ -109,12 +101,22 @@ impl Guest {
         self.should_reconnect.load(Relaxed)
     }
 
-    fn count(&self, read: &[u8]) {
-        let before = self.received.fetch_add(read.len(), Relaxed);
-        self.ration.fetch_sub(read.len(), Relaxed);
-        self.is_http1.fetch_or(HTTP2_PREFACE.iter().skip(before).zip(read).any(|(due, byte)| due != byte), Relaxed);
-        if !self.is_http1.load(Relaxed) {
-            self.visit.hold(before + read.len());
+    fn is_http2(&self) -> bool {
+        self.is_http2.get() == Some(&true)
+    }
+
+    fn count(&self, read: usize) {
+        let before = self.received.fetch_add(read, Relaxed);
+        self.ration.fetch_sub(read, Relaxed);
+        if self.is_http2() {
+            self.visit.hold(before + read);
+        }
+    }
+
+    fn note_write(&self, first: u8) {
+        // Every answer in HTTP/1.1 begins with the protocol's name.
+        if self.is_http2.set(first != b'H').is_ok() {
+            self.count(0);
         }
     }
 }
@@ -131,6 +133,12 @@ pub struct Rationed<Stream> {
 impl<Stream: Unpin> Rationed<Stream> {
     pub fn new(stream: Stream, socket: fn(&mut Stream) -> &mut TcpStream, guest: Arc<Guest>) -> Rationed<Stream> {
         Rationed { stream, socket, guest: Some(guest) }
+    }
+
+    fn note_write<'a>(&self, mut bytes: impl Iterator<Item = &'a u8>) {
+        if let Some((guest, &first)) = self.guest.as_ref().zip(bytes.next()) {
+            guest.note_write(first);
+        }
     }
 
     fn stream(&mut self) -> io::Result<Pin<&mut Stream>> {
@@ -156,7 +164,7 @@ impl<Stream: AsyncRead + Unpin> AsyncRead for Rationed<Stream> {
         let mut slice = ReadBuf::new(buffer.initialize_unfilled_to(left.min(buffer.remaining())));
         ready!(self.stream()?.poll_read(context, &mut slice))?;
         let count = slice.filled().len();
-        self.guest.iter().for_each(|guest| guest.count(slice.filled()));
+        self.guest.iter().for_each(|guest| guest.count(count));
         buffer.advance(count);
         Poll::Ready(Ok(()))
     }
@@ -164,6 +172,7 @@ impl<Stream: AsyncRead + Unpin> AsyncRead for Rationed<Stream> {
 
 impl<Stream: AsyncWrite + Unpin> AsyncWrite for Rationed<Stream> {
     fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.note_write(bytes.iter());
         self.stream()?.poll_write(context, bytes)
     }
 
@@ -172,6 +181,7 @@ impl<Stream: AsyncWrite + Unpin> AsyncWrite for Rationed<Stream> {
         context: &mut Context,
         all: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
+        self.note_write(all.iter().flat_map(|slice| slice.iter()));
         self.stream()?.poll_write_vectored(context, all)
     }
 

@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 from harness import *
 
 
-@known_issue("journal/bug-refused-order-acts.md", "answered 404", by_chance=True)
 @story(seconds=25)
 def a_signal_that_is_answered_404_changes_nothing(is_control):
     """An approval comes just before its transfer, while every sync takes half a second. Control: the disks are well."""

@@ -35,7 +35,8 @@ pub enum ShardRequest {
     /// Answers `Ended`, `Running` or `NotFound`.
     Look { workflow: HandlerId, id: String, until: Until },
     /// Answers `Done` once the order is durable, or else `Ended`, `NotFound`, or an `Answer` that refuses it.
-    Order { workflow: HandlerId, id: String, order: RunOrder },
+    /// A client leaves the `aim` out.
+    Order { workflow: HandlerId, id: String, order: RunOrder, aim: Option<Aim> },
     /// Answers `Runs`, without their journals.
     List(Cursor),
     /// Answers `Timeline`.
@@ -131,6 +132,17 @@ pub enum RunOrder {
     Describe,
 }
 
+/// One execution of one run under one leader: the only one that an order with this aim may change.
+///
+/// Copies of an order can be on their way for any time. Without an aim, one might be refused because its run has not
+/// started or is paused, and another arrive later and act.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Aim {
+    pub(crate) home: ShardId,
+    pub(crate) incarnation: Incarnation,
+    pub(crate) execution: u64,
+}
+
 /// Where a page of a shard's workflows begins.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Cursor {
@@ -206,6 +218,10 @@ pub enum Response {
     Done,
     /// The outcome is not known. The same request may be sent again.
     Unavailable(Unavailable),
+    /// Only for the ingress: the order has done nothing yet, and must come again with this aim.
+    TakeAim(Aim),
+    /// Only for the ingress: a conflict with a run that has ended, so that the id may be free at any moment.
+    PassingConflict,
 }
 
 /// Why a request got no answer. It may be sent again.

@@ -4,7 +4,7 @@
 //! replayed like one, and the code sees the same things in the same order every time.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     fmt,
     future::poll_fn,
     mem::discriminant,
@@ -68,7 +68,6 @@ pub(crate) struct Inbox {
     awaitables: BTreeMap<u32, Waiting>,
     /// Signals that the code has not taken yet, oldest first.
     unread: VecDeque<(String, Bytes)>,
-    signal_ids: BTreeSet<String>,
     /// The name of the newest signal, until it is taken or every wait for it has been woken.
     on_offer: Option<String>,
     /// The latest time that the code has seen.
@@ -93,8 +92,7 @@ impl Inbox {
                 waiting.granted = Some(*value);
                 woken.extend(waiting.waker.take());
             }
-            Occurrence::Signal { name, id, value } => {
-                self.signal_ids.insert(id.clone());
+            Occurrence::Signal { name, value, .. } => {
                 self.unread.push_back((name.clone(), value.clone()));
                 self.on_offer = Some(name.clone());
                 woken.extend(self.next_taker());
@@ -134,10 +132,6 @@ impl Inbox {
 
     pub fn waits(&self) -> usize {
         self.awaitables.len()
-    }
-
-    pub fn has_signal(&self, id: &str) -> bool {
-        self.signal_ids.contains(id)
     }
 
     pub fn unread(&self) -> usize {

@@ -31,6 +31,7 @@ struct Pending {
     request: ShardRequest,
     since: Micros,
     sent: Micros,
+    copies: u32,
 }
 
 impl Clients {
@@ -41,7 +42,7 @@ impl Clients {
             let response = Response::Unavailable(Unavailable::Overloaded);
             return context.emit(Output::Respond { ticket, response });
         }
-        let mut pending = Pending { shard, request, since: context.now, sent: 0 };
+        let mut pending = Pending { shard, request, since: context.now, sent: 0, copies: 0 };
         pending.send(ticket, context);
         self.pending.insert(ticket, pending);
     }
@@ -62,7 +63,9 @@ impl Clients {
     }
 
     pub fn answer(&mut self, client: ClientId, response: Response, context: &mut Context) {
-        if client.boot == context.boot && self.pending.remove(&client.ticket).is_some() {
+        let pending = self.pending.get_mut(&client.ticket).filter(|_| client.boot == context.boot);
+        if let Some(response) = pending.and_then(|pending| pending.hear(client.ticket, response, context)) {
+            self.pending.remove(&client.ticket);
             self.budget.answered(false);
             context.emit(Output::Respond { ticket: client.ticket, response });
         }
@@ -117,8 +120,27 @@ fn time_limit(context: &Context) -> (Micros, Unavailable) {
 }
 
 impl Pending {
+    /// Gives what the client is told, if anything yet. A response speaks for one copy alone, so a refusal is passed
+    /// on only if no other copy can act.
+    fn hear(&mut self, ticket: u64, response: Response, context: &mut Context) -> Option<Response> {
+        let unknown = Response::Unavailable(Unavailable::TimedOut);
+        match (response, &mut self.request) {
+            (Response::TakeAim(taken), request) => {
+                if let ShardRequest::Order { aim, .. } = request
+                    && aim.replace(taken) != Some(taken)
+                {
+                    self.send(ticket, context);
+                }
+                None
+            }
+            (Response::NotFound | Response::Answer(Err(_)), ShardRequest::Order { aim: Some(_), .. }) => Some(unknown),
+            (Response::PassingConflict, _) => Some(if self.copies == 1 { Response::Conflict } else { unknown }),
+            (response, _) => Some(response),
+        }
+    }
+
     fn send(&mut self, ticket: u64, context: &mut Context) {
-        self.sent = context.now;
+        (self.sent, self.copies) = (context.now, self.copies + 1);
         if context.fates.descriptor(self.shard).depth > 0
             && let Some(slot) = self.request.slot(self.shard, &context.layout)
         {

@@ -13,6 +13,7 @@ mod no_orphan_survives;
 mod nothing_early;
 mod nothing_revives;
 mod only_time_is_lost;
+mod refusals;
 mod replay;
 mod saved_stays_saved;
 mod tally;
@@ -70,7 +71,7 @@ impl fmt::Display for Violation {
 /// An error describes the first breach found.
 type Checker = fn(&Evidence) -> Result<(), String>;
 
-const CHECKERS: [(Promise, Checker); 8] = [
+const CHECKERS: [(Promise, Checker); 9] = [
     (Promise::NeverUndone, never_undone::check),
     (Promise::FinishesOnce, finishes_once::check),
     (Promise::NoOrphanSurvives, no_orphan_survives::check),
@@ -79,6 +80,7 @@ const CHECKERS: [(Promise, Checker); 8] = [
     (Promise::ExactRollback, exact_rollback::check),
     (Promise::NothingRevives, nothing_revives::check),
     (Promise::OnlyTimeIsLost, only_time_is_lost::check),
+    (Promise::OnlyTimeIsLost, refusals::check),
 ];
 
 /// Checks the history so far, and adds what it shows to the cluster's coverage. Actions that are still undecided get

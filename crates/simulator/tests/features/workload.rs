@@ -56,6 +56,9 @@ impl Workload for Errands {
         let mut recent = format!("w{}", self.started.saturating_sub(dice.below(3)));
         if dice.chance(0.2) {
             recent += ":0";
+        } else if dice.chance(0.25) {
+            // It races the start.
+            recent = format!("w{}", self.started + 1);
         }
         match dice.below(12) {
             0..=2 => {

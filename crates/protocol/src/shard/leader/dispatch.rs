@@ -88,8 +88,8 @@ impl Leader {
             ShardRequest::Look { workflow, id, until } => {
                 self.answer_about(client, (workflow, &id), None, until, context)
             }
-            ShardRequest::Order { workflow, id, order } => {
-                workflows.take_order(client, (workflow, id), order, executor, context)
+            ShardRequest::Order { workflow, id, order, aim } => {
+                workflows.take_order(client, (workflow, id), (order, aim), executor, context)
             }
             ShardRequest::Timeline(of) => context.respond(client, executor.timeline.answer(of, context)),
             ShardRequest::List(from) => workflows.list_runs(client, from, executor, context),

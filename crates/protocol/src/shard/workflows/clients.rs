@@ -40,7 +40,7 @@ impl Workflows {
         let (ended, is_in_doubt) = executor.past_of(&key, &mut context.store);
         match (ended, input) {
             (Some(ended), Some(input)) if !is_retry(workflow, &input, &ended.input, ended.body, context) => {
-                context.respond(client, Response::Conflict);
+                context.respond(client, Response::PassingConflict);
             }
             (Some(EndedRun { ending: Ending { outcome, rollbacks, .. }, .. }), _) => {
                 context.respond(client, Response::Ended { outcome, rollbacks });

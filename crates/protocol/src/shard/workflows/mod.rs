@@ -63,6 +63,8 @@ pub struct Workflows {
     backlog: BTreeMap<RunId, Vec<u64>>,
     slice: Slice,
     next_serial: u64,
+    /// How many times this leader has begun some run's code, whether to start or to replay it.
+    executions: u64,
     /// Runs up to this one have been waiting unusually long. No tick looks at them, unless the agenda says so.
     stalled_through: Option<RunId>,
     /// When stalled runs may have a chain to send again.
@@ -91,6 +93,8 @@ pub struct Run {
     started_by: Option<StepId>,
     /// Its place among the alarms.
     alarm: Option<WallTime>,
+    /// Which of the leader's executions is this run's latest, for orders to aim at.
+    execution: u64,
     attempt: u8,
     /// One bit for each attempt of which work was discarded.
     discarded: u64,
@@ -118,6 +122,7 @@ impl Run {
             first_action: None,
             started_by: None,
             alarm: None,
+            execution: 0,
             attempt: 0,
             discarded: 0,
             losses: vec![],
@@ -138,6 +143,7 @@ impl Workflows {
             backlog: BTreeMap::new(),
             slice: Slice::default(),
             next_serial: 0,
+            executions: 0,
             stalled_through: None,
             agenda: BTreeSet::new(),
             alarms: BTreeSet::new(),

@@ -1,10 +1,11 @@
 //! What a client can do to a running workflow: signal it, cancel it, resume it, kill it.
 //!
+//! An order that would change the run first fetches an [`Aim`], so that no copy of one that was refused can act.
 //! The answer waits at the barrier. If a rollback takes the order with it, the order is carried out again.
 
-use super::Workflows;
+use super::{Workflows, progress::Progress};
 use crate::{
-    Failure, HandlerId, Response, RunId, RunOrder, ShardRequest, Unavailable,
+    Aim, Failure, HandlerId, Response, RunId, RunOrder, ShardRequest, Unavailable,
     application::{KEY_BYTES, Occurrence},
     context::Context,
     message::ClientId,
@@ -20,7 +21,7 @@ impl Workflows {
         &mut self,
         client: ClientId,
         (workflow, id): (HandlerId, String),
-        order: RunOrder,
+        (order, aim): (RunOrder, Option<Aim>),
         executor: &mut Executor,
         context: &mut Context,
     ) {
@@ -36,47 +37,33 @@ impl Workflows {
                 None => executor.vouch(client, Response::NotFound, context),
             };
         };
-        let request = ShardRequest::Order { workflow, id, order: order.clone() };
+        let request = ShardRequest::Order { workflow, id, order: order.clone(), aim };
         let ending = &self.run(run).progress;
         let ending = ending.ending.is_some().then(|| ending.tag.clone());
         if let Some(doubt) = self.doubt_about_start(run, executor.head()).or(ending) {
             return executor.wait(doubt, false, Then::Ask { client, request }, context);
         }
-        let response = self.carry_out(run, order, executor, context);
+        let target = Aim { home: self.shard, incarnation: self.incarnation, execution: self.run(run).execution };
+        let needs_aim = matches!(order, RunOrder::Signal { .. } | RunOrder::Cancel | RunOrder::Kill);
+        let response = match needs_no_change(&order, &self.run(run).progress) {
+            Some(response) => response,
+            None if needs_aim && aim != Some(target) => return context.respond(client, Response::TakeAim(target)),
+            None => self.carry_out(run, order, executor, context),
+        };
         let point = executor.fresh_point(context);
         let tag = self.run(run).progress.tag.clone().with(point);
         executor.wait(tag, false, Then::Respond { client, response, request: Some(request) }, context);
     }
 
+    /// For an order that [`needs_no_change`] has let through.
     fn carry_out(&mut self, id: RunId, order: RunOrder, executor: &mut Executor, context: &mut Context) -> Response {
-        let refuse = |why: &str| Response::Answer(Err(Failure::new(why)));
-        let progress = &mut self.run(id).progress;
         match order {
             RunOrder::Signal { name, id: signal_id, value } => {
-                let Some(execution) = &progress.execution else {
-                    return refuse("the workflow is paused, and takes signals again once it is mended");
-                };
-                let bytes = name.len() + signal_id.len() + value.len();
-                if execution.inbox().has_signal(&signal_id) {
-                    return Response::Done;
-                } else if bytes > LARGEST_SIGNAL_BYTES {
-                    return refuse("a signal may have 64 KiB at most");
-                } else if !execution.usage().has_room_for_line(bytes) {
-                    return refuse("the workflow's journal is full");
-                } else if execution.inbox().unread() >= MOST_UNREAD_SIGNALS {
-                    return Response::Unavailable(Unavailable::Overloaded);
-                }
                 self.occur(id, Occurrence::Signal { name, id: signal_id, value }, executor, context);
             }
-            RunOrder::UnreadableSignal { id } => {
-                if !progress.execution.as_ref().is_some_and(|execution| execution.inbox().has_signal(&id)) {
-                    return refuse("the signal cannot be read");
-                }
-            }
-            RunOrder::Cancel if progress.can_be_cancelled() => {
-                self.occur(id, Occurrence::Cancelled { by: None }, executor, context);
-            }
-            RunOrder::Resume if progress.paused.is_some() => {
+            RunOrder::UnreadableSignal { .. } => return refuse("the signal cannot be read"),
+            RunOrder::Cancel => self.occur(id, Occurrence::Cancelled { by: None }, executor, context),
+            RunOrder::Resume => {
                 self.replay_runs(|run| run == id, executor, context);
                 self.catch_up(id, executor, context);
                 if let Some(why) = &self.run(id).progress.paused {
@@ -88,7 +75,6 @@ impl Workflows {
                 let Ending { outcome, rollbacks, .. } = self.run(id).progress.ending.clone().expect("it was killed");
                 return Response::Ended { outcome, rollbacks };
             }
-            RunOrder::Cancel | RunOrder::Resume => {}
             RunOrder::Describe => {
                 let report = self.describe_run(id, executor.head(), context);
                 self.slice.spend(report.journal.len(), context);
@@ -97,4 +83,34 @@ impl Workflows {
         }
         Response::Done
     }
+}
+
+/// The answer to an order that has been carried out already, or cannot be.
+fn needs_no_change(order: &RunOrder, progress: &Progress) -> Option<Response> {
+    match order {
+        RunOrder::Signal { id, .. } | RunOrder::UnreadableSignal { id } if progress.signals.contains(id) => {
+            Some(Response::Done)
+        }
+        RunOrder::Signal { name, id, value } => refuse_signal(name.len() + id.len() + value.len(), progress),
+        RunOrder::Cancel if !progress.can_be_cancelled() => Some(Response::Done),
+        RunOrder::Resume if progress.paused.is_none() => Some(Response::Done),
+        _ => None,
+    }
+}
+
+fn refuse_signal(bytes: usize, progress: &Progress) -> Option<Response> {
+    let Some(execution) = &progress.execution else {
+        return Some(refuse("the workflow is paused, and takes signals again once it is mended"));
+    };
+    if bytes > LARGEST_SIGNAL_BYTES {
+        Some(refuse("a signal may have 64 KiB at most"))
+    } else if !execution.usage().has_room_for_line(bytes) {
+        Some(refuse("the workflow's journal is full"))
+    } else {
+        (execution.inbox().unread() >= MOST_UNREAD_SIGNALS).then_some(Response::Unavailable(Unavailable::Overloaded))
+    }
+}
+
+fn refuse(why: &str) -> Response {
+    Response::Answer(Err(Failure::new(why)))
 }

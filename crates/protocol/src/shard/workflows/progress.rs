@@ -1,5 +1,7 @@
 //! All of a run that follows from its journal, and is rebuilt when the journal is rolled back.
 
+use std::collections::BTreeSet;
+
 use smallvec::SmallVec;
 
 use super::{inputs::Inputs, unsupported::Obstacle};
@@ -38,6 +40,8 @@ pub struct Progress {
     pub work: usize,
     pub counted_work: usize,
     pub is_cancelled: bool,
+    /// The ids of the signals that it has had. They are known even while it is paused.
+    pub signals: BTreeSet<String>,
     /// What the code returned. The run ends once nothing that it sent is still under way.
     pub returned: Option<Outcome>,
     pub ending: Option<Ending>,
@@ -171,6 +175,9 @@ impl Progress {
     pub fn witness(&mut self, occurrence: &Occurrence) -> bool {
         self.lines += 1;
         self.is_cancelled |= matches!(occurrence, Occurrence::Cancelled { .. });
+        if let Occurrence::Signal { id, .. } = occurrence {
+            self.signals.insert(id.clone());
+        }
         self.execution.as_mut().is_none_or(|execution| execution.witness(occurrence))
     }
 

@@ -56,6 +56,8 @@ impl Workflows {
     }
 
     pub(super) fn begin(&mut self, id: RunId, context: &mut Context) {
+        self.executions += 1;
+        self.run(id).execution = self.executions;
         let Run { start, progress, .. } = self.run(id);
         let execution = context.application.begin(start.workflow(), start.id(), start.input.clone(), &context.layout);
         *progress = Progress { execution, inputs: Inputs::new(start.input.clone()), ..Progress::default() };

@@ -126,7 +126,10 @@ async fn give_order(
 
 fn request(client: &Client, service: &str, name: &str, id: &str, order: RunOrder) -> Result<Request, ClientError> {
     let (shard, _) = client.layout().address_of(service, id).ok_or(ClientError::NotFound)?;
-    Ok(Request::Shard(shard, ShardRequest::Order { workflow: HandlerId::of(service, name), id: id.into(), order }))
+    Ok(Request::Shard(
+        shard,
+        ShardRequest::Order { workflow: HandlerId::of(service, name), id: id.into(), order, aim: None },
+    ))
 }
 
 impl From<RunReport> for WorkflowReport {

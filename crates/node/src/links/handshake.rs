@@ -1,8 +1,8 @@
 //! How two nodes show each other who they are.
 //!
 //! Each sends a greeting with a fresh challenge, then a keyed hash of both greetings. The secret never travels, and a
-//! recorded proof is of no use on another connection. With TLS all of this happens inside it; without,
-//! what follows is neither encrypted nor signed.
+//! recorded proof is of no use on another connection. With TLS all of this happens inside it, and the hash covers the
+//! session, so that a proof cannot be passed on either. Without, what follows is neither encrypted nor signed.
 //!
 //! Some objections need what only one end knows. That end sends the hash of its proof and its objection in place of the
 //! proof, so neither end gets a link, and both can say why.
@@ -141,6 +141,8 @@ impl Identity {
     }
 }
 
+pub type Binding = [u8; 32];
+
 pub struct Handshake {
     /// Whom this end dialled, if it is the end that did.
     dialled: Option<NodeId>,
@@ -148,6 +150,8 @@ pub struct Handshake {
     /// Who the peer claims to be, and the proof that it owes.
     awaited: Option<(NodeId, blake3::Hash)>,
     objection: Option<Objection>,
+    /// What only the two ends of the TLS session know. Zeros without one.
+    pub binding: Binding,
     pub peers_layout_version: u32,
     pub peers_claim: Claim,
 }
@@ -168,8 +172,8 @@ impl Handshake {
             &identity.tenancies.claim_of(identity.node).to_bytes(),
             &challenge,
         ];
-        let (greeting, peers_claim) = (greeting.concat(), Claim::default());
-        Handshake { dialled, greeting, awaited: None, objection: None, peers_layout_version: 0, peers_claim }
+        let (greeting, binding, peers_claim) = (greeting.concat(), Binding::default(), Claim::default());
+        Handshake { dialled, greeting, awaited: None, objection: None, binding, peers_layout_version: 0, peers_claim }
     }
 
     /// To be sent first.
@@ -188,9 +192,9 @@ impl Handshake {
             let Some(theirs) = received.split_off(..GREETING_BYTES) else { return Ok(None) };
             let peer = self.check_greeting(identity, theirs)?;
             let is_dialler = self.dialled.is_some();
-            let own = proof(identity, is_dialler, &self.greeting, theirs);
+            let own = proof(identity, &self.binding, is_dialler, &self.greeting, theirs);
             send(self.objection.map_or(own, |objection| objection.in_place_of(own)).as_bytes());
-            self.awaited = Some((peer, proof(identity, !is_dialler, theirs, &self.greeting)));
+            self.awaited = Some((peer, proof(identity, &self.binding, !is_dialler, theirs, &self.greeting)));
         }
         let Some(((peer, owed), given)) = self.awaited.zip(received.split_off(..blake3::OUT_LEN)) else {
             return Ok(None);
@@ -240,6 +244,15 @@ fn field<const N: usize>(fields: &mut &[u8]) -> [u8; N] {
 }
 
 /// It covers the prover's role, so that nobody can hand a node its own proof back.
-fn proof(identity: &Identity, by_dialler: bool, provers_greeting: &[u8], other_greeting: &[u8]) -> blake3::Hash {
-    blake3::keyed_hash(&identity.key.secret, &[&[u8::from(by_dialler)], provers_greeting, other_greeting].concat())
+fn proof(
+    identity: &Identity,
+    binding: &Binding,
+    by_dialler: bool,
+    provers_greeting: &[u8],
+    other_greeting: &[u8],
+) -> blake3::Hash {
+    blake3::keyed_hash(
+        &identity.key.secret,
+        &[&[u8::from(by_dialler)][..], binding, provers_greeting, other_greeting].concat(),
+    )
 }

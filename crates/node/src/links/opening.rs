@@ -78,6 +78,10 @@ impl Opening {
         if self.proved.is_some() {
             return Ok(self.proved);
         }
+        if let Some(session) = &self.session {
+            let Some(binding) = session.binding() else { return Ok(None) };
+            self.handshake.binding = binding;
+        }
         let mut rest = &self.received[..];
         let send = |reply: &[u8]| queue(&mut self.session, reply, &mut self.unsent);
         let proved = self.handshake.advance(identity, &mut rest, send)?;

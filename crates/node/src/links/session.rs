@@ -11,7 +11,7 @@ use tidewater_protocol::NodeId;
 
 use super::{
     Broken,
-    handshake::{Identity, Refusal},
+    handshake::{Binding, Identity, Refusal},
 };
 use crate::{Tls, tls::is_for};
 
@@ -34,6 +34,11 @@ impl Session {
     pub fn check_peer_is(&self, node: NodeId, identity: &Identity) -> Result<(), Refusal> {
         let (address, shown) = (identity.address_of(node).ip(), self.0.peer_certificates().and_then(<[_]>::first));
         if shown.is_some_and(|it| is_for(it, address)) { Ok(()) } else { Err(Refusal::WrongCertificate(node, address)) }
+    }
+
+    /// `None` until the TLS handshake is over.
+    pub fn binding(&self) -> Option<Binding> {
+        self.0.export_keying_material(Binding::default(), b"EXPORTER-Tidewater-link", None).ok()
     }
 
     /// Until the TLS handshake is over, `plain` is held back.

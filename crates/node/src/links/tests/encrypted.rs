@@ -76,6 +76,39 @@ fn a_certificate_is_not_enough_and_serves_only_at_its_own_address() {
     assert_never_heard(ours.member(), ours.certify("127.0.0.9", &ours));
 }
 
+/// Ends the TLS of whoever dials it, opens a session of its own to `to`, and passes on all that either says.
+fn stand_between(listener: TcpListener, to: SocketAddr, tls: Tls) {
+    let mut streams = [listener.accept().unwrap().0, TcpStream::connect(to).unwrap()];
+    let mut sessions = [None, Some(to.ip())].map(|dialled| session::Session::new(&tls, dialled));
+    let (mut unsent, mut slice) = ([bytes::BytesMut::new(), bytes::BytesMut::new()], [0; 4_096]);
+    for (near, far) in [(0, 1), (1, 0)].into_iter().cycle() {
+        let mut plain = vec![];
+        streams[near].set_read_timeout(Some(Duration::from_millis(1))).unwrap();
+        match streams[near].read(&mut slice) {
+            Ok(count @ 1..) => _ = sessions[near].decrypt(&slice[..count], &mut plain, &mut unsent[near]),
+            Err(error) if error.kind() == std::io::ErrorKind::WouldBlock => {}
+            _ => return,
+        }
+        sessions[far].encrypt(&plain, &mut unsent[far]);
+        streams.iter_mut().zip(&mut unsent).for_each(|(stream, unsent)| _ = stream.write_all(&unsent.split()));
+    }
+}
+
+#[test]
+fn a_certificate_is_not_enough_to_pass_on_the_proofs_of_two_real_nodes() {
+    let ours = Authority::new();
+    let [ann, bob] = [(); 2].map(|()| socket::listen(([127, 0, 0, 1], 0).into()).unwrap());
+    let between = TcpListener::bind("127.0.0.1:0").unwrap();
+    let [anns, bobs, strangers] = [&ann, &bob, &between].map(|it| it.local_addr().unwrap());
+    let stolen = ours.member().tls.unwrap();
+    std::thread::spawn(move || stand_between(between, bobs, stolen));
+
+    assert_bob_never_hears([
+        End::new(ANN, ours.member(), [anns, strangers].into(), ann),
+        End::new(BOB, ours.member(), [anns, bobs].into(), bob),
+    ]);
+}
+
 #[test]
 fn one_machines_certificate_cannot_claim_the_node_of_another() {
     let ours = Authority::new();

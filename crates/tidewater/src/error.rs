@@ -101,7 +101,7 @@ impl Error {
     /// Prints the message, and gives the code that the process should exit with: 2 for a command that needs another
     /// flag, 3 for an unhealthy cluster, 4 for one that does not answer, and otherwise 1.
     pub fn report(&self) -> ExitCode {
-        eprintln!("error: {self}");
+        eprintln!("error: {}", crate::printable::printable(&self.to_string()));
         ExitCode::from(match self {
             Error::Unconfirmed | Error::Unknown { .. } => 2,
             Error::Unhealthy(_) | Error::Stalled(_) => 3,

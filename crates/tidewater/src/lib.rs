@@ -17,6 +17,7 @@ mod error;
 pub mod http;
 mod node;
 mod operator;
+mod printable;
 mod program;
 mod remote;
 mod telemetry;

@@ -20,6 +20,7 @@ use crate::{
     Error, ServicePlan,
     cluster::{Folder, expiry, restored},
     http::reports::{ClusterReport, CountersReport, RecoveriesReport},
+    printable::printable,
     remote::Remote,
 };
 
@@ -162,5 +163,5 @@ impl Target {
 
 /// A reader that has seen enough, such as `head`, is no error.
 fn print(text: &str) {
-    writeln!(std::io::stdout(), "{text}").ok();
+    writeln!(std::io::stdout(), "{}", printable(text)).ok();
 }

@@ -26,6 +26,9 @@ static SEND: Effect<String, String, String> = Effect::new("stock", "send", |_, _
 static ORDER: Workflow<String, String> = Workflow::new("orders", "order");
 
 async fn order(flow: Flow, id: String) -> Result<String, Failure> {
+    if id.starts_with("bad") {
+        return Err(Failure::new(format!("there is no such thing as {id}")));
+    }
     flow.chain(&id).then(&TAKE, &id).then(&SEND, &id).await
 }
 

@@ -169,3 +169,17 @@ pub fn the_graph_of_a_recovery_leads_from_the_lost_work_to_the_shard_that_used_i
     assert_eq!(touched, [("orders/0", 1, 0), ("stock/0", 0, 2)]);
     site.run("recovery-graph orders/0").ends_with(0, r#""orders/0" -> "stock/0" [label=1]"#);
 }
+
+pub fn a_clients_control_characters_do_not_reach_the_operators_terminal() {
+    let site = Site::new();
+    let (_up, info) = site.up("");
+    // Both ways to clear a screen: with an escape, and with the one character that stands for it.
+    let url = format!("{}/orders/bad%1B%5B2J%C2%9B2J", info.ingress[0]);
+    eventually("the order fails", || (http("PUT", &url, &info.token).0 == 400).then_some(()));
+
+    for command in ["workflows list --ended", "workflows list --ended --json"] {
+        let mut listing = site.run(command);
+        assert!(listing.wait().success(), "{}", listing.output());
+        assert!(listing.output().contains(r"no such thing as bad\u001b[2J\u009b2J"), "{:?}", listing.output());
+    }
+}

@@ -25,6 +25,8 @@ use crate::Error;
 
 const AUTHORITY: &str = "authority.pem";
 const AUTHORITY_KEY: &str = "authority.key";
+/// A machine whose clock has lost its battery starts in this year, and must still accept its peers.
+const FIRST_YEAR: i32 = 1970;
 
 pub struct Certificates(pub PathBuf);
 
@@ -49,6 +51,7 @@ impl Certificates {
             params.distinguished_name.push(DnType::CommonName, format!("Tidewater machine {machine}"));
             params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
             params.use_authority_key_identifier_extension = true;
+            params.not_before = rcgen::date_time_ymd(FIRST_YEAR, 1, 1);
             Ok([params.signed_by(&key, &issuer)?.pem(), key.serialize_pem()])
         };
         let texts = sign().map_err(|error: rcgen::Error| self.error(error))?;
@@ -129,5 +132,24 @@ fn authority_params() -> CertificateParams {
     params.distinguished_name.push(DnType::CommonName, "Tidewater cluster authority");
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    params.not_before = rcgen::date_time_ymd(FIRST_YEAR, 1, 1);
     params
+}
+
+#[cfg(test)]
+mod tests {
+    use x509_parser::{pem::parse_x509_pem, time::ASN1Time};
+
+    use super::*;
+
+    #[test]
+    fn certificates_are_valid_by_a_clock_that_has_just_started_from_zero() {
+        let folder = tempfile::tempdir().unwrap();
+        let certificates = Certificates(folder.path().into());
+        certificates.issue("m0", vec!["127.0.0.2".into()]).unwrap();
+        for name in [AUTHORITY, "machine-m0.pem"] {
+            let (_, pem) = parse_x509_pem(certificates.read(name).unwrap().as_bytes()).unwrap();
+            assert!(pem.parse_x509().unwrap().validity().is_valid_at(ASN1Time::from_timestamp(0).unwrap()), "{name}");
+        }
+    }
 }

@@ -89,6 +89,8 @@ impl Health {
                 loads.replicas_by_node[usize::from(joining.0)] += 1;
                 orders
                     .push((descriptor.shard, Order::Replace { version: descriptor.members.version, leaving, joining }));
+            } else if descriptor.members.joining.is_some_and(|node| self.must_go(node, context)) {
+                orders.push((descriptor.shard, Order::GiveUp(descriptor.members.version)));
             } else if let Some(to) = self.better_leader(descriptor, &loads, context) {
                 orders.push((descriptor.shard, Order::HandOver { to }));
             } else if let Some(to) = self.less_busy_leader(descriptor, &loads, context) {

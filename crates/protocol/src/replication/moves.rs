@@ -26,6 +26,8 @@ pub enum Order {
     },
     /// These nodes are never to be members again. It applies only once none of them is one.
     Decommission(Vec<NodeId>),
+    /// The learner among the members of this version is not coming.
+    GiveUp(EntryId),
 }
 
 impl Order {
@@ -33,6 +35,7 @@ impl Order {
         match self {
             Order::Replace { joining: node, .. } | Order::HandOver { to: node } => layout.has_node(*node),
             Order::Decommission(nodes) => nodes.iter().all(|&node| layout.has_node(node)),
+            Order::GiveUp(_) => true,
         }
     }
 }
@@ -94,7 +97,10 @@ impl Replica {
                 members.decommissioned.extend(nodes);
                 self.change_members(members);
             }
-            Order::HandOver { .. } | Order::Decommission(_) => {}
+            Order::GiveUp(version) if members.version == version && members.joining.is_some() => {
+                self.change_members(Members { joining: None, leaving: None, ..members });
+            }
+            Order::HandOver { .. } | Order::Decommission(_) | Order::GiveUp(_) => {}
         }
     }
 

@@ -49,11 +49,11 @@ impl RecoveryElections {
     }
 
     /// A new recovery election voids the grants that are on their way, so each of a series stays open longer than the
-    /// last.
+    /// last, up to what syncs of ten seconds need.
     fn next_span(&self, context: &Context) -> Micros {
         let least = context.settings.election_span();
         let just_failed = self.open.as_ref().filter(|last| context.now < last.closes + least);
-        just_failed.map_or(least, |last| (2 * last.span).min(8 * least))
+        just_failed.map_or(least, |last| (2 * last.span).min(64 * least))
     }
 
     pub fn recent_reporters(&self, context: &Context) -> impl Iterator<Item = NodeId> {

@@ -7,6 +7,8 @@ use crate::{Incarnation, MILLISECOND, Micros, NodeId, Settings, context::Context
 
 /// For how many turns a follower that has abandoned its leader keeps asking, before it leaves that to Raft's timeout.
 const HASTY_TURNS: u64 = 8;
+/// Enough for syncs of half a minute.
+const MOST_DOUBLINGS: u32 = 8;
 
 #[derive(Default)]
 pub struct Timers {
@@ -14,6 +16,26 @@ pub struct Timers {
     /// The library would draw this itself, and then no run would repeat.
     election_ticks: Option<usize>,
     haste: Option<Haste>,
+    back_off: BackOff,
+}
+
+/// A vote waits for a disk, however slow that is. So each term of a series that commits nothing gets twice the time of
+/// the last, from voters as from candidates. A pre-vote begins no term, so being cut off does not count.
+#[derive(Default)]
+struct BackOff {
+    term: Incarnation,
+    fruitless_terms: u32,
+    ticks: u64,
+}
+
+impl BackOff {
+    /// Gives how many ticks now count as one.
+    fn tick(&mut self, term: Incarnation, has_committed: bool) -> u64 {
+        let is_new = std::mem::replace(&mut self.term, term) != term;
+        self.fruitless_terms = if has_committed { 0 } else { self.fruitless_terms.saturating_add(is_new.into()) };
+        self.ticks += 1;
+        1 << self.fruitless_terms.saturating_sub(1).min(MOST_DOUBLINGS)
+    }
 }
 
 struct Haste {
@@ -31,7 +53,9 @@ impl Consensus {
         }
         let missed = context.now.saturating_sub(self.timers.next_tick) / tick;
         self.timers.next_tick = self.timers.next_tick.max(context.now.saturating_sub(tick / 2)) + tick;
-        if self.skips_tick(missed, context) {
+        let stretch = self.timers.back_off.tick(self.term(), self.last_committed().term == self.term());
+        let is_put_off = self.raw.raft.leader_id == INVALID_ID && !self.timers.back_off.ticks.is_multiple_of(stretch);
+        if self.skips_tick(missed, context) || is_put_off {
             return;
         }
         let least = Settings::ELECTION_TICKS;

@@ -86,7 +86,6 @@ def is_obeyed(listener, certificate, makes_up_the_proof):
         return any(take(node_0, *struct.unpack("<I", take(node_0, 4)))[0] == COUNTERS for _ in range(1000))
 
 
-@known_issue("journal/bug-borrowed-proof.md", "without the secret", by_chance=True)
 @story(seconds=15, needs=["nft"])
 def a_certificate_without_the_secret_takes_no_link(is_control):
     """A stranger has m2's certificate, gets m0's dials to m2, and passes m2's proof of the secret on. Control: it makes one up."""

@@ -7,7 +7,6 @@ from pathlib import Path
 from harness import *
 
 
-@known_issue("journal/bug-clock-1970.md", "have no leader")
 @story(seconds=70, needs=["faketime"])
 def a_machine_whose_clock_says_1970_rejoins(is_control):
     """Three machines with TLS lose their power, and one comes back with a flat battery. Control: its clock says 1980."""

@@ -89,8 +89,11 @@ class OneHost(Cluster):
     def ingress(self, node):
         return self.info["ingress"][node]
 
-    def resume(self):
+    def start_up(self):
         self.up = spawn(self.name, "prlimit", *self.limits, self.program, "up", "--dir", self.folder(), *self.flags)
+
+    def resume(self):
+        self.start_up()
         need("the cluster to start", (self.folder() / "cluster.json").exists)
         self.info = json.loads((self.folder() / "cluster.json").read_text())
         self.token, self.names = self.info["token"], [it["name"] for it in self.info["nodes"]]

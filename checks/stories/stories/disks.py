@@ -121,30 +121,34 @@ def a_folder_from_an_earlier_life_replaces_no_sound_replica(is_control):
     """A cluster is emptied and begun again, and later one node gets its folder from before. Control: it is never emptied."""
     hello = hello_without_up()
 
-    def restart(meanwhile=lambda: None):
+    def restart(meanwhile=lambda: None, may_stop=False):
         hello.kill(0, 1, 2)
         meanwhile()
         hello.start(0, 1, 2)
+        within(20, hello.is_well) if may_stop else need("every shard to catch up", hello.is_well)
+
+    def empty():
+        for node in (0, 1, 2):
+            shutil.rmtree(hello.data(node))
 
     def keep_a_copy_and_begin_again():
         shutil.copytree(hello.data(2), "copy")
-        for node in () if is_control else (0, 1, 2):
-            shutil.rmtree(hello.data(node))
+        if not is_control:
+            empty()
 
     def put_the_copy_back():
         shutil.rmtree(hello.data(2))
         shutil.copytree("copy", hello.data(2))
 
+    # So that each life's visits begin in its first incarnation.
+    restart(empty)
     visit(hello, "Eve", 1, 400)
     restart()
-    need("every shard to catch up", hello.is_well)
     visit(hello, "Eve", 401, 410)
     await_checkpoint()
     restart(keep_a_copy_and_begin_again)
-    need("every shard to catch up", hello.is_well)
     visit(hello, "Ada", 1, 60)
-    restart(put_the_copy_back)
-    within(20, hello.is_well)
+    restart(put_the_copy_back, may_stop=True)
     next_visit = greet(hello, "Ada-again", seconds=10)
     demand(next_visit in (None, 61), f"Ada's 61st visit was answered as number {next_visit}")
 

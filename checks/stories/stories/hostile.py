@@ -36,6 +36,34 @@ def requests_that_never_end_take_bounded_memory(is_control):
         demand(not within(1, lambda: "memory allocation of" in hello.log(node)), f"a client made node-{node} run out of memory")
 
 
+@known_issue("journal/bug-signal-memory.md", "out of memory", by_chance=True)
+@story(seconds=125, cores=5)
+def signals_that_were_acknowledged_fit_in_memory_after_a_restart(is_control):
+    """Each node may have 2 GiB, and 100 runs are each sent 240 signals of 60 KB. Control: each run ends after its last."""
+    hooks = OneHost("examples/any_json", limits=[f"--data={2 << 30}"])
+    deaths = lambda: sum(hooks.log(it).count("memory allocation of") for it in range(3))
+    until = time.monotonic() + 50
+
+    def fill(run):
+        path = f"/v1/workflows/hooks/await/{run}"
+        notes = [(f"{path}/signals/note/{it}", "z" * 60_000) for it in range(240)] + [(f"{path}/signals/note/last", "last")] * is_control
+        for request in [(f"{path}?wait=false", None), *notes]:
+            if (left := until - time.monotonic()) > 0:
+                hooks.insist("PUT", *request, via=run % 3, seconds=left)
+
+    def ask_for_little(label, seconds):
+        steadily(2, 2 * seconds, lambda it: hooks.ask("PUT", f"/v1/workflows/hooks/take/{label}-{it}", {}, via=it % 3, timeout=6))
+
+    each(fill, range(100), at_once=8)
+    ask_for_little("before", 20)
+    hooks.stop()
+    before = deaths()
+    hooks.start_up()
+    within(20, hooks.is_well)
+    ask_for_little("after", 25)
+    demand(deaths() == before, f"with no client left, nodes ran out of memory {deaths() - before} more times after a restart")
+
+
 @known_issue("journal/bug-deep-undo.md", "does not end")
 @story(seconds=25)
 def the_deepest_input_that_is_acknowledged_ends(is_control):

@@ -64,15 +64,12 @@ fn last_append(cluster: &TinyCluster) -> Option<EntryId> {
     })
 }
 
-#[test]
-fn no_lie_in_rafts_messages_makes_a_node_panic() {
+fn tell_lies(starts_workflows: bool) {
     let replicas = &LAYOUT.shard(SHARD).founders;
     let seeds = std::env::var("TIDEWATER_LIARS").map_or(1_000, |count| count.parse().expect("a count of seeds"));
     for seed in 0..seeds {
         let (mut cluster, mut dice) = (TinyCluster::start(), Rng::with_seed(seed));
-        // Forged entries among real work could make any state machine at all. This is about Raft, so the log holds no
-        // work.
-        cluster.starts_workflows = false;
+        cluster.starts_workflows = starts_workflows;
         while last_append(&cluster).is_none() {
             cluster.step();
         }
@@ -89,4 +86,16 @@ fn no_lie_in_rafts_messages_makes_a_node_panic() {
             cluster.step();
         }
     }
+}
+
+/// This is about Raft, so the log holds no work.
+#[test]
+fn no_lie_in_rafts_messages_makes_a_node_panic() {
+    tell_lies(false);
+}
+
+#[test]
+#[should_panic(expected = "a forged entry made a node panic")] // Known issue: journal/bug-forged-entries.md
+fn nor_does_a_forged_entry_among_real_work() {
+    assert!(std::panic::catch_unwind(|| tell_lies(true)).is_ok(), "a forged entry made a node panic");
 }

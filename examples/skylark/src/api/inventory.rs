@@ -1,29 +1,48 @@
 //! `/v1/flights/{id}`, `/v1/hotels/{id}`, `/v1/cars/{id}` and `/v1/travelers/{id}`.
 
-use hyper::body::Incoming;
+use hyper::{HeaderMap, body::Incoming};
 use tidewater::{
     Client, ClientError, Progress, Unavailable, Until,
     http::{Problem, StatusCode},
 };
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Reply, body, validate};
 use crate::{
     services::{CAPACITY_IS_FIXED, car, hotel, loyalty, pricing, seat_hold},
     wire::{Id, StockReply, TravelerReply},
-    workflows::inventory::{Kind, PUT_STOCK, StockChange},
+    workflows::inventory::{Kind, PUT_IN_TURN, StockChange, TAKE_TURN},
 };
 
-pub async fn put(client: &Client, kind: Kind, id: Id, body: &mut Incoming) -> Reply {
+/// The change is sent only once its turn is known here. So a try that is answered 503, or whose client has hung up,
+/// either changes nothing, or has an earlier turn than any request that comes after it.
+pub async fn put(client: &Client, kind: Kind, id: Id, headers: &HeaderMap, body: &mut Incoming) -> Reply {
     let stock = validate::stock(body::read(body).await?)?;
-    // Every request is a change of its own, since a price may return to an earlier one. No checkout's id has a colon.
-    let workflow_id = format!("stock:{}", uuid::Uuid::new_v4().simple());
-    match client.start(&PUT_STOCK, &workflow_id, &StockChange { kind, id, stock }, Until::Ended).await? {
-        Progress::Ended { result: Ok(()), .. } => Ok(body::reply(StatusCode::OK, &stock)),
-        Progress::Ended { result: Err(failure), .. } if failure.reason() == CAPACITY_IS_FIXED => {
+    // Without a key each try is a change of its own, since a price may return to an earlier one.
+    let this_try = format!("stock:{}", uuid::Uuid::new_v4().simple());
+    let key = headers.get("idempotency-key").filter(|key| !key.is_empty());
+    let keyed = key.map(|key| format!("stock:{kind:?}:{id}:{:032x}", xxh3_128(key.as_bytes())));
+    let change = StockChange { kind, id, stock };
+    let turn = result(client.start(&TAKE_TURN, keyed.as_ref().unwrap_or(&this_try), &change, Until::Ended).await)?;
+    result(client.start(&PUT_IN_TURN, &this_try, &(change, turn), Until::Ended).await)?;
+    Ok(body::reply(StatusCode::OK, &stock))
+}
+
+fn result<Output>(progress: Result<Progress<Output>, ClientError>) -> Result<Output, Problem> {
+    match progress {
+        Ok(Progress::Ended { result: Ok(output), .. }) => Ok(output),
+        Ok(Progress::Ended { result: Err(failure), .. }) if failure.reason() == CAPACITY_IS_FIXED => {
             Err(Problem::new(StatusCode::CONFLICT, "the capacity cannot change; send the one that it has"))
         }
-        Progress::Ended { result: Err(failure), .. } => Err(ClientError::Refused(failure).into()),
-        Progress::Running => Err(ClientError::Unavailable(Unavailable::TimedOut).into()),
+        // A run that was killed may have made its change, and a 4xx would deny that.
+        Ok(Progress::Ended { result: Err(failure), .. }) => {
+            Err(Problem::new(StatusCode::INTERNAL_SERVER_ERROR, failure.to_string()))
+        }
+        Ok(Progress::Running) => Err(ClientError::Unavailable(Unavailable::TimedOut).into()),
+        Err(ClientError::Conflict) => {
+            Err(Problem::new(StatusCode::CONFLICT, "this `Idempotency-Key` was sent with another body; pick a new one"))
+        }
+        Err(error) => Err(error.into()),
     }
 }
 

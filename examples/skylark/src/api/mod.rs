@@ -57,7 +57,9 @@ impl Api {
         match (&head.method, collection) {
             (&Method::PUT, Collection::Checkouts) => checkouts::put(client, id, &head.headers, body).await,
             (&Method::GET, Collection::Checkouts) => Box::pin(checkouts::get(client, id)).await,
-            (&Method::PUT, Collection::Stock(kind)) => Box::pin(inventory::put(client, kind, id, body)).await,
+            (&Method::PUT, Collection::Stock(kind)) => {
+                Box::pin(inventory::put(client, kind, id, &head.headers, body)).await
+            }
             (&Method::GET, Collection::Stock(kind)) => Box::pin(inventory::get(client, kind, id)).await,
             (&Method::GET, Collection::Travelers) => Box::pin(inventory::get_traveler(client, id)).await,
             (&Method::GET, Collection::Records) => Box::pin(records::get(client, &id)).await,

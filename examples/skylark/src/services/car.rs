@@ -2,7 +2,10 @@
 
 use tidewater::{Failure, Handler, State, Table};
 
-use super::rentals::{self, Refusal};
+use super::{
+    rentals::{self, Refusal},
+    turns::{self, Turn},
+};
 use crate::{
     gateway::Charge,
     order::{Checkout, Trip},
@@ -15,7 +18,8 @@ pub const RECORDS: Table<CarRecord> = Table::new("records");
 /// The car's is the last price, so this step's result is what there is to pay.
 pub const HOLD: Handler<Trip, Charge> = Handler::new(SERVICE, "hold", hold);
 pub const RELEASE: Handler<Checkout, ()> = Handler::new(SERVICE, "release", release);
-pub const STOCK: Handler<(Id, Stock), ()> = Handler::new(SERVICE, "stock", rentals::stock);
+pub const TAKE_TURN: Handler<Id, Turn> = Handler::new(SERVICE, "take-turn", turns::take);
+pub const STOCK: Handler<(Id, Stock, Turn), ()> = Handler::new(SERVICE, "stock", rentals::stock);
 pub const SHOW: Handler<Id, Option<StockReply>> = Handler::new(SERVICE, "show", rentals::show);
 
 fn hold(state: &mut State, mut trip: Trip) -> Result<Charge, Failure> {

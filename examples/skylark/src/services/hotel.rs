@@ -2,7 +2,10 @@
 
 use tidewater::{Failure, Handler, State, Table};
 
-use super::rentals::{self, Refusal};
+use super::{
+    rentals::{self, Refusal},
+    turns::{self, Turn},
+};
 use crate::{
     order::{Checkout, Trip},
     wire::{HotelRecord, Id, Reason, Stock, StockReply},
@@ -13,7 +16,8 @@ pub const RECORDS: Table<HotelRecord> = Table::new("records");
 
 pub const HOLD: Handler<Trip, Trip> = Handler::new(SERVICE, "hold", hold);
 pub const RELEASE: Handler<Checkout, ()> = Handler::new(SERVICE, "release", release);
-pub const STOCK: Handler<(Id, Stock), ()> = Handler::new(SERVICE, "stock", rentals::stock);
+pub const TAKE_TURN: Handler<Id, Turn> = Handler::new(SERVICE, "take-turn", turns::take);
+pub const STOCK: Handler<(Id, Stock, Turn), ()> = Handler::new(SERVICE, "stock", rentals::stock);
 pub const SHOW: Handler<Id, Option<StockReply>> = Handler::new(SERVICE, "show", rentals::show);
 
 fn hold(state: &mut State, mut trip: Trip) -> Result<Trip, Failure> {

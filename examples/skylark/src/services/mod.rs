@@ -13,8 +13,10 @@ pub mod payment;
 pub mod pricing;
 mod rentals;
 pub mod seat_hold;
+mod turns;
 
 use tidewater::Failure;
+pub use turns::Turn;
 
 /// The reason with which a flight, hotel or car refuses a new capacity.
 pub const CAPACITY_IS_FIXED: &str = "capacity_is_fixed";

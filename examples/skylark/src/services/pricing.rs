@@ -2,6 +2,7 @@
 
 use tidewater::{Failure, Handler, State, Table};
 
+use super::turns::{self, Turn};
 use crate::{
     order::Trip,
     wire::{Cents, Id, PricingRecord},
@@ -14,7 +15,8 @@ const PRICES: Table<Cents> = Table::new("prices");
 
 /// Also takes the flight's opening price.
 pub const QUOTE: Handler<(Trip, Cents), Trip> = Handler::new(SERVICE, "quote", quote);
-pub const REPRICE: Handler<(Id, Cents), ()> = Handler::new(SERVICE, "reprice", reprice);
+pub const TAKE_TURN: Handler<Id, Turn> = Handler::new(SERVICE, "take-turn", turns::take);
+pub const REPRICE: Handler<(Id, Cents, Turn), ()> = Handler::new(SERVICE, "reprice", reprice);
 pub const SHOW: Handler<Id, Option<Cents>> = Handler::new(SERVICE, "show", show);
 
 fn quote(state: &mut State, (trip, opening_price): (Trip, Cents)) -> Result<Trip, Failure> {
@@ -23,8 +25,10 @@ fn quote(state: &mut State, (trip, opening_price): (Trip, Cents)) -> Result<Trip
     Ok(Trip { subtotal: fare, ..trip })
 }
 
-fn reprice(state: &mut State, (flight, price): (Id, Cents)) -> Result<(), Failure> {
-    state.put(&PRICES, &flight, &price);
+fn reprice(state: &mut State, (flight, price, turn): (Id, Cents, Turn)) -> Result<(), Failure> {
+    if turns::spend(state, &flight, turn) {
+        state.put(&PRICES, &flight, &price);
+    }
     Ok(())
 }
 

@@ -2,7 +2,10 @@
 
 use tidewater::{Counter, Failure, State, Table};
 
-use super::keep_capacity;
+use super::{
+    keep_capacity,
+    turns::{self, Turn},
+};
 use crate::wire::{Cents, Id, Stock, StockReply};
 
 const STOCK: Table<Stock> = Table::new("stock");
@@ -23,11 +26,13 @@ pub fn release(state: &mut State, id: &str) {
     state.give_back(&HELD, id, 1);
 }
 
-pub fn stock(state: &mut State, (id, stock): (Id, Stock)) -> Result<(), Failure> {
+pub fn stock(state: &mut State, (id, stock, turn): (Id, Stock, Turn)) -> Result<(), Failure> {
     if let Some(current) = state.get(&STOCK, &id) {
         keep_capacity(current.capacity, stock.capacity)?;
     }
-    state.put(&STOCK, &id, &stock);
+    if turns::spend(state, &id, turn) {
+        state.put(&STOCK, &id, &stock);
+    }
     Ok(())
 }
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidewater::{Failure, Handler, Pool, State, Table};
 
-use super::keep_capacity;
+use super::{Turn, keep_capacity};
 use crate::{
     order::{Checkout, Order, Seating, Trip},
     wire::{Cents, Id, Reason, SeatRecord, Seats, Stock},
@@ -17,8 +17,8 @@ const SEATS: Pool = Pool::new("seats");
 /// Also gives the flight's opening price.
 pub const HOLD: Handler<Checkout, (Trip, Cents)> = Handler::new(SERVICE, "hold", hold);
 pub const RELEASE: Handler<Checkout, ()> = Handler::new(SERVICE, "release", release);
-/// Says whether the flight is new.
-pub const OPEN: Handler<(Id, Stock), bool> = Handler::new(SERVICE, "open", open);
+/// Gives the turn of the change that put the flight on sale, which may be this one.
+pub const OPEN: Handler<(Id, Stock, Turn), Turn> = Handler::new(SERVICE, "open", open);
 /// Gives the flight and how many of its seats are held.
 pub const SHOW: Handler<Id, Option<(Flight, u64)>> = Handler::new(SERVICE, "show", show);
 
@@ -28,11 +28,13 @@ pub struct Flight {
     pub capacity: u32,
     /// Holds until `pricing` has a price. So a flight goes on sale in one action, and is never without a price.
     pub opening_price: Cents,
+    #[serde(default)]
+    pub opening_turn: Turn,
 }
 
 fn hold(state: &mut State, Checkout { id, order }: Checkout) -> Result<(Trip, Cents), Failure> {
     let Order { traveler, card, flight, seats, hotel, car, points } = order;
-    let Flight { capacity, opening_price } = state.get(&FLIGHTS, &flight).ok_or(Reason::UnknownFlight)?;
+    let Flight { capacity, opening_price, .. } = state.get(&FLIGHTS, &flight).ok_or(Reason::UnknownFlight)?;
     let record = SeatRecord { seats: take_seats(state, &flight, capacity, seats)?, flight };
     state.put(&RECORDS, &id, &record);
     let SeatRecord { flight, seats } = record;
@@ -62,12 +64,12 @@ fn release(state: &mut State, checkout: Checkout) -> Result<(), Failure> {
     Ok(())
 }
 
-fn open(state: &mut State, (id, stock): (Id, Stock)) -> Result<bool, Failure> {
+fn open(state: &mut State, (id, stock, turn): (Id, Stock, Turn)) -> Result<Turn, Failure> {
     if let Some(flight) = state.get(&FLIGHTS, &id) {
-        return keep_capacity(flight.capacity, stock.capacity).map(|()| false);
+        return keep_capacity(flight.capacity, stock.capacity).map(|()| flight.opening_turn);
     }
-    state.put(&FLIGHTS, &id, &Flight { capacity: stock.capacity, opening_price: stock.price });
-    Ok(true)
+    state.put(&FLIGHTS, &id, &Flight { capacity: stock.capacity, opening_price: stock.price, opening_turn: turn });
+    Ok(turn)
 }
 
 fn show(state: &mut State, id: Id) -> Result<Option<(Flight, u64)>, Failure> {

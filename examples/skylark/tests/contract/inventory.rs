@@ -1,10 +1,11 @@
 //! Flights, hotels and cars.
 
 use futures_util::future::join_all;
+use reqwest::Method;
 use serde_json::json;
 
 use crate::{
-    harness::{Cluster, eventually},
+    harness::{Cluster, Reply, eventually},
     order,
 };
 
@@ -46,5 +47,23 @@ async fn racing_first_puts_have_one_winner_whose_price_is_the_only_one_charged()
             assert_eq!(put.status, if rival == price { 200 } else { 409 });
         }
         assert_eq!(api.get(&path).await.json(200), json!({"capacity": 50 + price, "price": price, "held": 1}));
+    }
+}
+
+#[tokio::test]
+async fn a_late_try_with_the_key_of_a_confirmed_change_does_not_undo_a_later_price() {
+    let cluster = Cluster::start(&[]).await;
+    let api = &cluster.api;
+    for what in ["flights/x", "hotels/x", "cars/x"] {
+        let path = format!("/v1/{what}");
+        let put = |key: &str, price: u64| {
+            let request = api.request(Method::PUT, &path).header("idempotency-key", key);
+            Reply::to(request.json(&json!({"capacity": 10, "price": price})))
+        };
+        for (key, price) in [("opening", 50), ("sale", 100), ("season", 900), ("sale", 100), ("opening", 50)] {
+            put(key, price).await.json(200);
+        }
+        put("sale", 101).await.assert_problem(409);
+        assert_eq!(api.get(&path).await.json(200)["price"], 900);
     }
 }

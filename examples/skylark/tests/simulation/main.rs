@@ -4,6 +4,7 @@ mod audit;
 mod awaited_steps;
 mod faults;
 mod gateway;
+mod late_prices;
 mod latency;
 mod restore;
 mod scale;

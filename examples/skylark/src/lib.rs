@@ -60,6 +60,6 @@ pub fn application_with(steps: Steps, gateway: impl Outside<Charge, ChargeStatus
         .handler(&car::TAKE_TURN)
         .handler(&car::STOCK)
         .handler(&car::SHOW)
-        .effect(&payment::CHARGE, gateway)
+        .effect(&payment::CHARGE, payment::Asking(gateway))
         .handler(&confirmation::CONFIRM)
 }

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Reply;
 use crate::{
-    services::{car, cart, confirmation, fraud, hotel, loyalty, payment, pricing, seat_hold},
+    services::{car, cart, checkout_in, confirmation, fraud, hotel, loyalty, payment, pricing, seat_hold},
     wire::{END_LINE, RecordLine},
 };
 
@@ -64,8 +64,8 @@ async fn insist<Record: Value>(scan: &mut Scan<Record>) -> Result<Option<Vec<(St
 
 fn lines<Record: Value>(page: Vec<(String, Record)>) -> Vec<u8> {
     let mut lines = vec![];
-    for (checkout, record) in page {
-        let line = RecordLine { checkout: checkout.into(), record };
+    for (key, record) in page {
+        let line = RecordLine { checkout: checkout_in(&key).into(), record };
         serde_json::to_writer(&mut lines, &line).expect("a record is valid JSON");
         lines.push(b'\n');
     }

@@ -3,6 +3,7 @@
 use tidewater::{Failure, Handler, State, Table};
 
 use super::{
+    keys::record_key,
     rentals::{self, Refusal},
     turns::{self, Turn},
 };
@@ -28,16 +29,17 @@ fn hold(state: &mut State, mut trip: Trip) -> Result<Charge, Failure> {
             Refusal::Unknown => Reason::UnknownCar,
             Refusal::AllHeld => Reason::NoCar,
         })?;
-        state.put(&RECORDS, &trip.checkout, &CarRecord { car });
+        state.put(&RECORDS, &record_key(state, &trip.checkout), &CarRecord { car });
     }
     let Trip { checkout, card, flight, seats, subtotal, points, .. } = trip;
     Ok(Charge { checkout, card, amount: subtotal.saturating_sub(points), flight, seats })
 }
 
 fn release(state: &mut State, checkout: Checkout) -> Result<(), Failure> {
-    if let Some(CarRecord { car }) = state.get(&RECORDS, &checkout.id) {
+    let key = record_key(state, &checkout.id);
+    if let Some(CarRecord { car }) = state.get(&RECORDS, &key) {
         rentals::release(state, &car);
-        state.delete(&RECORDS, &checkout.id);
+        state.delete(&RECORDS, &key);
     }
     Ok(())
 }

@@ -2,6 +2,7 @@
 
 use tidewater::{Failure, Handler, State, Table};
 
+use super::keys::record_key;
 use crate::{order::Checkout, wire::CartRecord};
 
 pub const SERVICE: &str = "cart";
@@ -10,6 +11,6 @@ pub const RECORDS: Table<CartRecord> = Table::new("records");
 pub const RECORD: Handler<Checkout, Checkout> = Handler::new(SERVICE, "record", record);
 
 fn record(state: &mut State, checkout: Checkout) -> Result<Checkout, Failure> {
-    state.put(&RECORDS, &checkout.id, &CartRecord { traveler: checkout.order.traveler.clone() });
+    state.put(&RECORDS, &record_key(state, &checkout.id), &CartRecord { traveler: checkout.order.traveler.clone() });
     Ok(checkout)
 }

@@ -2,6 +2,7 @@
 
 use tidewater::{Failure, Handler, RunId, State, Table};
 
+use super::keys::record_key;
 use crate::{
     order::{Booking, Paid},
     wire::{ConfirmationRecord, Id},
@@ -14,13 +15,13 @@ pub const CONFIRM: Handler<Paid, Booking> = Handler::new(SERVICE, "confirm", con
 
 fn confirm(state: &mut State, Paid { checkout, seats, amount }: Paid) -> Result<Booking, Failure> {
     let record = ConfirmationRecord { booking: booking_code(state.step().expect("only a workflow confirms").run) };
-    state.put(&RECORDS, &checkout, &record);
+    state.put(&RECORDS, &record_key(state, &checkout), &record);
     Ok(Booking { code: record.booking, seats, amount })
 }
 
 /// Spells out the run's id, so codes are unique with no shared counter and no luck. Each of the id's three numbers is
 /// written in base 16, with its last digit from a second alphabet, so a code can be read back in only one way.
-fn booking_code(RunId { home, incarnation, serial }: RunId) -> Id {
+pub(super) fn booking_code(RunId { home, incarnation, serial }: RunId) -> Id {
     const MORE: &[u8; 16] = b"23456789ABCDEFGH";
     const LAST: &[u8; 16] = b"JKLMNPQRSTUVWXYZ";
     let mut code = Id::default();

@@ -2,6 +2,7 @@
 
 use tidewater::{Failure, Handler, State, Table};
 
+use super::keys::record_key;
 use crate::{
     order::Trip,
     wire::{FraudRecord, Reason},
@@ -13,7 +14,7 @@ pub const RECORDS: Table<FraudRecord> = Table::new("records");
 pub const SCREEN: Handler<Trip, Trip> = Handler::new(SERVICE, "screen", screen);
 
 fn screen(state: &mut State, trip: Trip) -> Result<Trip, Failure> {
-    state.put(&RECORDS, &trip.checkout, &FraudRecord { card: trip.card.clone() });
+    state.put(&RECORDS, &record_key(state, &trip.checkout), &FraudRecord { card: trip.card.clone() });
     if trip.card.starts_with("fraud-") {
         return Err(Failure::from(Reason::Fraud).keeping_writes());
     }

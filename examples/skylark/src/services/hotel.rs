@@ -3,6 +3,7 @@
 use tidewater::{Failure, Handler, State, Table};
 
 use super::{
+    keys::record_key,
     rentals::{self, Refusal},
     turns::{self, Turn},
 };
@@ -26,15 +27,16 @@ fn hold(state: &mut State, mut trip: Trip) -> Result<Trip, Failure> {
             Refusal::Unknown => Reason::UnknownHotel,
             Refusal::AllHeld => Reason::NoRoom,
         })?;
-        state.put(&RECORDS, &trip.checkout, &HotelRecord { hotel });
+        state.put(&RECORDS, &record_key(state, &trip.checkout), &HotelRecord { hotel });
     }
     Ok(trip)
 }
 
 fn release(state: &mut State, checkout: Checkout) -> Result<(), Failure> {
-    if let Some(HotelRecord { hotel }) = state.get(&RECORDS, &checkout.id) {
+    let key = record_key(state, &checkout.id);
+    if let Some(HotelRecord { hotel }) = state.get(&RECORDS, &key) {
         rentals::release(state, &hotel);
-        state.delete(&RECORDS, &checkout.id);
+        state.delete(&RECORDS, &key);
     }
     Ok(())
 }

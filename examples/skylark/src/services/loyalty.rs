@@ -2,6 +2,7 @@
 
 use tidewater::{Counter, Failure, Handler, State, Table};
 
+use super::keys::record_key;
 use crate::{
     order::{Checkout, Trip},
     wire::{Id, LoyaltyRecord, Reason},
@@ -23,14 +24,15 @@ fn spend(state: &mut State, mut trip: Trip) -> Result<Trip, Failure> {
     } else if points > OPENING_BALANCE || !state.take(&SPENT, &traveler, points, OPENING_BALANCE) {
         return Err(Reason::NotEnoughPoints.into());
     }
-    state.put(&RECORDS, &trip.checkout, &LoyaltyRecord { traveler, points });
+    state.put(&RECORDS, &record_key(state, &trip.checkout), &LoyaltyRecord { traveler, points });
     Ok(trip)
 }
 
 fn refund(state: &mut State, checkout: Checkout) -> Result<(), Failure> {
-    if let Some(LoyaltyRecord { traveler, points }) = state.get(&RECORDS, &checkout.id) {
+    let key = record_key(state, &checkout.id);
+    if let Some(LoyaltyRecord { traveler, points }) = state.get(&RECORDS, &key) {
         state.give_back(&SPENT, &traveler, points);
-        state.delete(&RECORDS, &checkout.id);
+        state.delete(&RECORDS, &key);
     }
     Ok(())
 }

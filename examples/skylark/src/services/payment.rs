@@ -3,8 +3,10 @@
 //! This is the one step that cannot be rolled back, so it is an effect: the runtime calls the gateway at most once,
 //! and only when all the steps before it are durable.
 
-use tidewater::{Effect, Failure, State, Table};
+use serde::{Deserialize, Serialize};
+use tidewater::{Effect, Failure, Outside, State, Table, Unclear};
 
+use super::keys::record_key;
 use crate::{
     gateway::{Charge, ChargeStatus},
     order::Paid,
@@ -12,13 +14,48 @@ use crate::{
 };
 
 pub const SERVICE: &str = "payment";
+/// The first charge with each id is kept under the bare id, so that a later one can find it.
 pub const RECORDS: Table<PaymentRecord> = Table::new("records");
 
-pub const CHARGE: Effect<Charge, ChargeStatus, Paid> = Effect::new(SERVICE, "charge", record);
+pub const CHARGE: Effect<Charge, Answer, Paid> = Effect::new(SERVICE, "charge", record);
 
-fn record(state: &mut State, charge: Charge, status: ChargeStatus) -> Result<Paid, Failure> {
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Answer {
+    ToCharge(ChargeStatus),
+    /// The gateway was given only the id, so this may be about an earlier checkout that had it.
+    ToResolve(ChargeStatus),
+}
+
+/// Notes which question a gateway's answer is to.
+pub struct Asking<Gateway>(pub Gateway);
+
+impl<Gateway: Outside<Charge, ChargeStatus>> Outside<Charge, Answer> for Asking<Gateway> {
+    async fn call(&self, charge: Charge) -> Result<Answer, Unclear> {
+        self.0.call(charge).await.map(Answer::ToCharge)
+    }
+
+    async fn resolve(&self, charge: Charge) -> Result<Answer, Unclear> {
+        self.0.resolve(charge).await.map(Answer::ToResolve)
+    }
+
+    fn time_limit(&self) -> Option<std::time::Duration> {
+        self.0.time_limit()
+    }
+}
+
+fn record(state: &mut State, charge: Charge, answer: Answer) -> Result<Paid, Failure> {
     let Charge { checkout, amount, seats, .. } = charge;
-    state.put(&RECORDS, &checkout, &PaymentRecord { amount, status });
+    let is_reused = state.get(&RECORDS, &checkout).is_some();
+    let status = match answer {
+        Answer::ToResolve(status) if is_reused && status != ChargeStatus::Closed => {
+            return Err(Failure::new(
+                "the charge got no answer, and the gateway cannot tell it from an earlier one with the same id",
+            ));
+        }
+        Answer::ToCharge(status) | Answer::ToResolve(status) => status,
+    };
+    let key = if is_reused { &record_key(state, &checkout) } else { checkout.as_str() };
+    state.put(&RECORDS, key, &PaymentRecord { amount, status });
     match status {
         ChargeStatus::Approved => Ok(Paid { checkout, seats, amount }),
         ChargeStatus::Declined => Err(Failure::from(Reason::Declined).keeping_writes()),

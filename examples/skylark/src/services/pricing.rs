@@ -2,7 +2,10 @@
 
 use tidewater::{Failure, Handler, State, Table};
 
-use super::turns::{self, Turn};
+use super::{
+    keys::record_key,
+    turns::{self, Turn},
+};
 use crate::{
     order::Trip,
     wire::{Cents, Id, PricingRecord},
@@ -21,7 +24,7 @@ pub const SHOW: Handler<Id, Option<Cents>> = Handler::new(SERVICE, "show", show)
 
 fn quote(state: &mut State, (trip, opening_price): (Trip, Cents)) -> Result<Trip, Failure> {
     let fare = state.get(&PRICES, &trip.flight).unwrap_or(opening_price) * trip.seats.len() as u64;
-    state.put(&RECORDS, &trip.checkout, &PricingRecord { fare });
+    state.put(&RECORDS, &record_key(state, &trip.checkout), &PricingRecord { fare });
     Ok(Trip { subtotal: fare, ..trip })
 }
 

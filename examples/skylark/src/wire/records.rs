@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::{Cents, Id, Seats};
 use crate::gateway::ChargeStatus;
 
-/// What one service keeps for one checkout. The service stores `record` under the checkout's id.
+/// What one service keeps for one checkout. The service stores `record` under a key that begins with the checkout's id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecordLine<Record> {
     pub checkout: Id,

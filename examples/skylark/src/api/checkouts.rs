@@ -1,9 +1,10 @@
 //! `/v1/checkouts/{id}`.
 
 use hyper::{HeaderMap, body::Incoming};
+use serde_json::json;
 use tidewater::{
     Client, ClientError, Layout, Progress, Until,
-    http::{Problem, StatusCode},
+    http::{Problem, Response, StatusCode},
 };
 
 use super::{Reply, body, validate};
@@ -21,13 +22,13 @@ pub async fn put(client: &Client, id: Id, headers: &HeaderMap, body: &mut Incomi
         other => other.into(),
     })?;
     let status = if matches!(progress, Progress::Running) { StatusCode::ACCEPTED } else { StatusCode::OK };
-    Ok(body::reply(status, &describe(client.layout(), id, progress)?))
+    Ok(reply(status, client.layout(), id, progress))
 }
 
 pub async fn get(client: &Client, id: Id) -> Reply {
     let progress = client.look(&CHECKOUT, &id, Until::Accepted).await?;
     let progress = progress.ok_or_else(|| Problem::not_found("no checkout has this id"))?;
-    Ok(body::reply(StatusCode::OK, &describe(client.layout(), id, progress)?))
+    Ok(reply(StatusCode::OK, client.layout(), id, progress))
 }
 
 /// `Prefer` may come more than once, each time with a list of preferences that may have parameters (RFC 7240).
@@ -37,18 +38,30 @@ fn prefers_async(headers: &HeaderMap) -> bool {
     names.any(|name| name.trim().eq_ignore_ascii_case("respond-async"))
 }
 
-fn describe(layout: &Layout, id: Id, progress: Progress<Ending>) -> Result<CheckoutReply, ClientError> {
+fn reply(status: StatusCode, layout: &Layout, id: Id, progress: Progress<Ending>) -> Response {
+    match progress {
+        Progress::Running => body::reply(status, &CheckoutReply::running(id)),
+        Progress::Ended { result: Ok(ending), rollbacks } => {
+            body::reply(status, &describe(layout, id, ending, rollbacks))
+        }
+        // Neither an error nor `failed` would do: both say that the card was not charged.
+        Progress::Ended { result: Err(failure), rollbacks } => {
+            let detail = failure.reason();
+            body::reply(status, &json!({"id": id, "status": Status::InDoubt, "detail": detail, "rollbacks": rollbacks}))
+        }
+    }
+}
+
+fn describe(layout: &Layout, id: Id, ending: Ending, rollbacks: u32) -> CheckoutReply {
     let running = CheckoutReply::running(id);
-    let Progress::Ended { result, rollbacks } = progress else { return Ok(running) };
-    let ending = result.map_err(ClientError::Refused)?;
     let shards = ending.route(&running.id).map(|(role, key)| shard_name(layout, role, key)).collect();
     let ended = CheckoutReply { shards, rollbacks: Some(rollbacks), ..running };
-    Ok(match ending.result {
+    match ending.result {
         Ok(Booking { code, seats, amount }) => {
             CheckoutReply { status: Status::Confirmed, seats, amount: Some(amount), booking: Some(code), ..ended }
         }
         Err(reason) => CheckoutReply { status: Status::Failed, reason: Some(reason), ..ended },
-    })
+    }
 }
 
 fn shard_name(layout: &Layout, role: &str, key: &str) -> Id {

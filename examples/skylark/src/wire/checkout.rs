@@ -96,6 +96,8 @@ pub enum Status {
     Running,
     Confirmed,
     Failed,
+    /// It has ended, as by an operator's kill, and may have been charged and booked.
+    InDoubt,
 }
 
 /// Why a checkout failed.

@@ -10,7 +10,7 @@ use crate::{
     wire::Reason,
 };
 
-/// A checkout that is refused still has an [`Ending`]. The workflow itself fails only on a defect.
+/// A checkout that is refused still has an [`Ending`]. The workflow itself fails only if it is left in doubt.
 pub const CHECKOUT: Workflow<Order, Ending> = Workflow::new(SERVICE, "checkout");
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

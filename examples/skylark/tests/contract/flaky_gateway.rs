@@ -1,11 +1,12 @@
 //! Checkouts against a gateway that misbehaves.
 
 use futures_util::future::join_all;
+use reqwest::Method;
 use serde_json::{Value, json};
 use skylark::gateway::ChargeStatus;
 
 use crate::{
-    harness::{Cluster, eventually},
+    harness::{Cluster, Reply, eventually},
     open_shop, order,
 };
 
@@ -63,4 +64,19 @@ async fn under_a_mix_of_faults_every_outcome_agrees_with_the_gateway() {
     assert!(bookings > 0 && count("reason", "declined") > 0, "the gateway decided nothing");
     assert!(count("reason", "payment_unresolved") > 0, "no fault struck");
     assert_eq!(cluster.api.held("flights/f").await, 2 * bookings);
+}
+
+#[tokio::test]
+async fn a_checkout_that_is_killed_after_its_charge_is_in_doubt_and_not_refused() {
+    let cluster = open_shop(&[]).await;
+    let api = &cluster.api;
+    cluster.set_gateway_faults(json!([{"fault": "fail_after", "probability": 1}])).await;
+    api.begin_checkout("k", &order(json!({}))).await.json(202);
+    eventually("the charge arrives", async || (cluster.charges("k") > 0).then_some(())).await;
+    assert_eq!(Reply::to(api.request(Method::POST, "/v1/runs/checkout/checkout/k/kill")).await.status, 200);
+
+    let outcome = api.outcome("k").await;
+    assert_eq!(outcome["status"], "in_doubt");
+    assert!(outcome["detail"].as_str().unwrap().contains("payment/charge"), "{outcome}");
+    assert_eq!(api.checkout("k", &order(json!({}))).await, outcome);
 }

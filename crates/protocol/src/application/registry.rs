@@ -26,6 +26,7 @@ type RunStep = Box<dyn Fn(&mut State, &[u8], &[u8]) -> Outcome + Send + Sync>;
 type CallOutside = Box<dyn Fn(OutsideCall) -> OutsideFuture + Send + Sync>;
 type BeginWorkflow = Box<dyn Fn(Flow, Bytes) -> WorkflowFuture + Send + Sync>;
 type ReadInput = fn(&[u8]) -> Result<(), Failure>;
+type FitsAnswer = fn(&[u8]) -> bool;
 type SameInput = fn(&[u8], &[u8]) -> bool;
 
 /// How a build carries out a step.
@@ -40,7 +41,7 @@ pub enum StepKind {
 
 enum Code {
     Handler(RunStep),
-    Effect(RunStep, CallOutside, ReadInput),
+    Effect(RunStep, CallOutside, FitsAnswer, ReadInput),
     Workflow(BeginWorkflow, SameInput),
 }
 
@@ -131,7 +132,8 @@ impl Application {
             )
         });
         let read: ReadInput = |input| decode::<Input>(input).map(drop);
-        self.register(effect.service, effect.name, kind, Code::Effect(run, call, read))
+        let fits: FitsAnswer = |answer| decode::<Answer>(answer).and_then(encode_and_drop).is_ok_and(|it| it == answer);
+        self.register(effect.service, effect.name, kind, Code::Effect(run, call, fits, read))
     }
 
     /// Gives a workflow its code: an `async fn(Flow, Input) -> Result<Output, Failure>`.
@@ -200,7 +202,7 @@ impl Application {
         call: OutsideCall,
     ) -> impl Future<Output = Result<Option<Bytes>, Failure>> + Send + use<> {
         let calling = self.enter(call.effect, |code| match code {
-            Code::Effect(_, outside, _) => Some(Guarded::new(outside(call))),
+            Code::Effect(_, outside, ..) => Some(Guarded::new(outside(call))),
             _ => None,
         });
         async move { calling?.await? }
@@ -240,6 +242,12 @@ impl Application {
             Code::Workflow(..) => None,
         });
         outcome.flatten().map_err(|failure| if self.is_effect(id) { failure.after_call() } else { failure })
+    }
+
+    /// Whether this build would have written the answer just so. One that it can merely read may have lost a field.
+    pub(crate) fn fits_answer(&self, effect: HandlerId, answer: &[u8]) -> bool {
+        self.enter(effect, |code| if let Code::Effect(.., fits, _) = code { Some(fits(answer)) } else { None })
+            .unwrap_or(false)
     }
 
     /// Whether the effect's outside could be given this input.

@@ -12,6 +12,7 @@ use crate::{
     context::Context,
     message::{Handoff, LeaderMessage},
     shard::{
+        chain::next_hop,
         executor::{Executor, Then},
         workflows::report_defect,
     },
@@ -98,12 +99,13 @@ impl Effects {
                     Self::log_intent(&chain, Tag::default(), (StepKind::AtMostOnce, digest), executor, context);
                 self.begin(since, chain, Some(intent), digest);
             }
-            Finding::Answered(answer) => {
+            Finding::Answered(answer) if context.application.fits_answer(next_hop(&chain).handler, &answer) => {
                 self.begin(since, chain, None, digest);
                 self.note_attempt(step, context);
                 executor.wait(Tag::default(), true, Then::Record { step, answer }, context);
             }
-            Finding::InDoubt => {
+            // Another build's answer may be of another type. Its call has ended, so asking again closes nothing.
+            Finding::Answered(_) | Finding::InDoubt => {
                 self.begin(since, chain, None, digest);
                 self.call_outside(step, OutsideKind::Resolve, executor, context);
             }

@@ -165,6 +165,9 @@ pub struct Handoff {
     pub watermark: RunId,
     /// How often the workflow has sent this chain before without an answer.
     pub resends: u8,
+    /// When it reached the leader that has it, by that node's clock. An effect's deadline counts from then.
+    #[serde(skip)]
+    pub arrived: Micros,
 }
 
 impl Handoff {

@@ -59,8 +59,6 @@ struct Call {
     intent: Option<Intent>,
     /// Of the input, as the intent has it.
     digest: u64,
-    /// When the step reached this leader.
-    since: Micros,
     /// When the outside was first called.
     called: Option<Micros>,
     unclear_answers: u32,
@@ -75,7 +73,7 @@ impl Call {
     fn reason_to_give_up(&self, env: &Environment) -> Option<Failure> {
         let (effect, attempts) = (next_hop(&self.chain).handler, self.unclear_answers);
         let limits = env.application.call_limits(effect);
-        (!limits.allows_more_than(attempts) || limits.is_late(self.since, env.now)).then(|| {
+        (!limits.allows_more_than(attempts) || limits.is_late(self.chain.arrived, env.now)).then(|| {
             let effect = env.application.name_of(effect);
             Failure::in_doubt(format!(
                 "`{effect}` got no clear answer in {attempts} attempts, and gave up; the outside may have acted"
@@ -84,18 +82,27 @@ impl Call {
     }
 }
 
+/// For a step that has made no attempt yet.
+fn lateness(chain: &Handoff, env: &Environment) -> Option<Failure> {
+    let effect = next_hop(chain).handler;
+    env.application.call_limits(effect).is_late(chain.arrived, env.now).then(|| {
+        let why =
+            format!("`{}` passed its deadline, waiting behind other calls or steps", env.application.name_of(effect));
+        if chain.trail.is_in_doubt { Failure::in_doubt(why) } else { Failure::retryable(why) }
+    })
+}
+
 impl Effects {
-    fn begin(&mut self, since: Micros, chain: Box<Handoff>, intent: Option<Intent>, digest: u64) {
+    fn begin(&mut self, chain: Box<Handoff>, intent: Option<Intent>, digest: u64) {
         self.rooms.enter(next_hop(&chain).handler);
         let call = Call {
             chain,
             intent,
             digest,
-            since,
             called: None,
             unclear_answers: 0,
             defect: None,
-            attempted: since,
+            attempted: 0,
             longest_attempt: 0,
         };
         // After a rollback, the step's earlier call may not have left the barrier yet.
@@ -114,8 +121,8 @@ impl Effects {
         self.rooms.waiting_runs()
     }
 
-    /// A step that need wait no longer, and when it came.
-    pub fn next_from_backlog(&mut self, env: &Environment) -> Option<(Micros, Box<Handoff>)> {
+    /// A step that need wait no longer.
+    pub fn next_from_backlog(&mut self, env: &Environment) -> Option<Box<Handoff>> {
         self.rooms.next_due(env)
     }
 
@@ -131,22 +138,12 @@ impl Effects {
         self.open.values().any(|call| slots.contains(next_hop(&call.chain).slot)) || self.inquiries.any_on(slots)
     }
 
-    pub fn intend(
-        &mut self,
-        since: Micros,
-        mut chain: Box<Handoff>,
-        kind: StepKind,
-        executor: &mut Executor,
-        context: &mut Context,
-    ) {
+    pub fn intend(&mut self, mut chain: Box<Handoff>, kind: StepKind, executor: &mut Executor, context: &mut Context) {
         let (handler, trail) = (next_hop(&chain).handler, &chain.trail);
-        if context.application.call_limits(handler).is_late(since, context.now) {
-            let why =
-                format!("`{}` passed its deadline, waiting behind other calls", context.application.name_of(handler));
-            let failure = if trail.is_in_doubt { Failure::in_doubt(why) } else { Failure::retryable(why) };
+        if let Some(failure) = lateness(&chain, context) {
             return executor.refuse_step(chain, failure, context);
         } else if self.rooms.is_full(handler, context) {
-            return self.rooms.queue(since, chain);
+            return self.rooms.queue(chain);
         } else if !trail.tag.points().is_empty() && self.rooms.is_crowded(handler, context) {
             // Intents that wait for one slow shard must not take the last places from those that need not.
             let unsaved = trail.tag.clone();
@@ -160,7 +157,7 @@ impl Effects {
         let tag = std::mem::take(&mut chain.trail.tag);
         let intent = Self::log_intent(&chain, tag, (kind, digest), executor, context);
         chain.trail.announced = true;
-        self.begin(since, chain, Some(intent), digest);
+        self.begin(chain, Some(intent), digest);
     }
 
     /// Its call is made once it is durable, and all of `tag` too.
@@ -196,7 +193,10 @@ impl Effects {
         if is_durable {
             let kind = if call.chain.trail.is_in_doubt { OutsideKind::Resolve } else { OutsideKind::Call };
             executor.settle_released(step.run, intent, context);
-            self.call_outside(step, kind, executor, context);
+            match lateness(&call.chain, context).filter(|_| !executor.head().is_over(step.run)) {
+                Some(failure) => self.give_up(step, failure, executor, context),
+                None => self.call_outside(step, kind, executor, context),
+            }
         } else {
             self.end(step);
         }
@@ -251,15 +251,19 @@ impl Effects {
     pub fn resolve_unclear_calls(&mut self, executor: &mut Executor, context: &mut Context) {
         for (at, step) in std::mem::take(&mut self.unclear) {
             if let Some(failure) = self.open[&step].reason_to_give_up(context) {
-                let (call, outcome) = (self.end(step), Err(failure));
-                let footprint = Footprint::of_refusal(&call.chain.input, &outcome, context);
-                self.conclude(call, outcome, footprint, executor, context);
+                self.give_up(step, failure, executor, context);
             } else if at <= context.now {
                 self.call_outside(step, OutsideKind::Resolve, executor, context);
             } else {
                 self.unclear.push((at, step));
             }
         }
+    }
+
+    fn give_up(&mut self, step: StepId, failure: Failure, executor: &mut Executor, context: &mut Context) {
+        let (call, outcome) = (self.end(step), Err(failure));
+        let footprint = Footprint::of_refusal(&call.chain.input, &outcome, context);
+        self.conclude(call, outcome, footprint, executor, context);
     }
 
     pub fn record_answer(&mut self, step: StepId, answer: Bytes, executor: &mut Executor, context: &mut Context) {

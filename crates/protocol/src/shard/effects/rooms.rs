@@ -33,8 +33,8 @@ struct Room {
     usual_answer: Micros,
     /// Calls made while the window for intents was in use, less those made while it was not.
     busy_calls: usize,
-    /// Steps that found it full, and when. Nothing of them is logged yet.
-    backlog: Queue<(Micros, Box<Handoff>)>,
+    /// Steps that found it full. Nothing of them is logged yet.
+    backlog: Queue<Box<Handoff>>,
 }
 
 fn first_window(env: &Environment) -> usize {
@@ -102,22 +102,22 @@ impl Rooms {
         self.0.get_mut(&effect).expect("the call has entered")
     }
 
-    pub fn queue(&mut self, since: Micros, chain: Box<Handoff>) {
+    pub fn queue(&mut self, chain: Box<Handoff>) {
         let backlog = &mut self.0.entry(next_hop(&chain).handler).or_default().backlog;
         if backlog.has_room() {
-            backlog.push(chain.input.len(), (since, chain));
+            backlog.push(chain.input.len(), chain);
         }
     }
 
     pub fn waiting_runs(&self) -> BTreeSet<RunId> {
-        self.0.values().flat_map(|room| room.backlog.iter()).map(|(_, chain)| chain.trail.run).collect()
+        self.0.values().flat_map(|room| room.backlog.iter()).map(|chain| chain.trail.run).collect()
     }
 
     /// A step that need wait no longer: there is room for it, or its deadline has passed.
-    pub fn next_due(&mut self, env: &Environment) -> Option<(Micros, Box<Handoff>)> {
+    pub fn next_due(&mut self, env: &Environment) -> Option<Box<Handoff>> {
         self.0.iter_mut().find_map(|(&effect, room)| {
             let has_room = !room.is_full(env);
-            room.backlog.pop_if(|(since, _)| has_room || env.application.call_limits(effect).is_late(*since, env.now))
+            room.backlog.pop_if(|chain| has_room || env.application.call_limits(effect).is_late(chain.arrived, env.now))
         })
     }
 }

@@ -54,7 +54,8 @@ impl Effects {
         // intent is this incarnation's, it has called, and the record of the answer was rolled back.
         let is_own = (caller.point.shard, caller.point.incarnation) == (executor.shard(), executor.incarnation());
         if kind == StepKind::Idempotent || chain.trail.is_in_doubt || is_own {
-            self.begin(context.now, chain, None, digest);
+            chain.arrived = context.now;
+            self.begin(chain, None, digest);
             return self.call_outside(step, OutsideKind::Resolve, executor, context);
         }
         let group = (executor.shard(), &executor.head().members);
@@ -97,16 +98,16 @@ impl Effects {
             Finding::NeverCalled => {
                 let intent =
                     Self::log_intent(&chain, Tag::default(), (StepKind::AtMostOnce, digest), executor, context);
-                self.begin(since, chain, Some(intent), digest);
+                self.begin(chain, Some(intent), digest);
             }
             Finding::Answered(answer) if context.application.fits_answer(next_hop(&chain).handler, &answer) => {
-                self.begin(since, chain, None, digest);
+                self.begin(chain, None, digest);
                 self.note_attempt(step, context);
                 executor.wait(Tag::default(), true, Then::Record { step, answer }, context);
             }
             // Another build's answer may be of another type. Its call has ended, so asking again closes nothing.
             Finding::Answered(_) | Finding::InDoubt => {
-                self.begin(since, chain, None, digest);
+                self.begin(chain, None, digest);
                 self.call_outside(step, OutsideKind::Resolve, executor, context);
             }
         }

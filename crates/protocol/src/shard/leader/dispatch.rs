@@ -2,7 +2,7 @@
 
 use super::Leader;
 use crate::{
-    HandlerId, Micros, Response, ShardRequest, StartInput, Until,
+    HandlerId, Response, ShardRequest, StartInput, Until,
     application::StepKind,
     context::Context,
     message::{ClientId, Handoff, LeaderMessage},
@@ -21,7 +21,7 @@ impl Leader {
             context.tallies.hear(trail.previous, trail.action_count);
         }
         match work {
-            LeaderMessage::Chain(chain) => self.run_step(context.now, chain, context),
+            LeaderMessage::Chain(chain) => self.run_step(chain, context),
             LeaderMessage::Return(back) => self.workflows.take_result(*back, &mut self.executor, context),
             LeaderMessage::Request { client, request } => self.answer(client, request, context),
             LeaderMessage::Delegated { client, request } => self.answer_here(client, request, context),
@@ -29,8 +29,8 @@ impl Leader {
         }
     }
 
-    /// Carries out a step at most once. `since` is when it reached this shard, from which an effect's deadline counts.
-    pub(super) fn run_step(&mut self, since: Micros, mut chain: Box<Handoff>, context: &mut Context) {
+    /// Carries out a step at most once.
+    pub(super) fn run_step(&mut self, mut chain: Box<Handoff>, context: &mut Context) {
         let Leader { executor, workflows, effects, watermarks, split, .. } = self;
         let (step, handler) = (chain.step(), next_hop(&chain).handler);
         if let Fate::Lost(lost) = context.fates.prune(&mut chain.trail.tag) {
@@ -67,7 +67,7 @@ impl Leader {
                 workflows.run_child(chain, executor, context);
             }
             (None, Some(kind @ (StepKind::AtMostOnce | StepKind::Idempotent))) => {
-                effects.intend(since, chain, kind, executor, context);
+                effects.intend(chain, kind, executor, context);
             }
             (None, Some(StepKind::Handler)) => executor.run_handler(chain, context),
         }
@@ -131,7 +131,7 @@ impl Leader {
                 let point = executor.fresh_point(context);
                 executor.wait(point.into(), true, then, context);
             }
-            (Then::Step(chain), _) => self.run_step(context.now, chain, context),
+            (Then::Step(chain), _) => self.run_step(chain, context),
             (Then::Record { step, answer }, _) => effects.record_answer(step, answer, executor, context),
             (Then::PassOn { to, message }, true) => context.send_to_leader(to, without_tag(message)),
             (Then::Call { step, intent }, _) => effects.make_call(step, intent, is_durable, executor, context),

@@ -54,7 +54,10 @@ impl Leader {
         }
     }
 
-    pub fn receive(&mut self, from: NodeId, message: LeaderMessage, context: &mut Context) {
+    pub fn receive(&mut self, from: NodeId, mut message: LeaderMessage, context: &mut Context) {
+        if let LeaderMessage::Chain(chain) = &mut message {
+            chain.arrived = context.now;
+        }
         let takes_work = self.takes_work(context);
         let Leader { executor, workflows, effects, watermarks, split, backup, held, .. } = self;
         match message {

@@ -28,7 +28,7 @@ impl Leader {
     }
 
     fn begin_a_call(&mut self, context: &mut Context) -> bool {
-        self.effects.next_from_backlog(context).map(|(since, chain)| self.run_step(since, chain, context)).is_some()
+        self.effects.next_from_backlog(context).map(|chain| self.run_step(chain, context)).is_some()
     }
 
     fn take_held_work(&mut self, context: &mut Context) -> bool {

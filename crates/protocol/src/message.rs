@@ -14,7 +14,7 @@ pub use crate::{
     health::{Ping, Pong},
     log::{Entry, EntryId, Members, Payload},
     replication::{Order, RaftKind, RaftMessage, Registration, ReplicaMessage, ReplicaStatus},
-    shard::{IntentId, SplitMessage, Testimony, Unsupported},
+    shard::{IntentId, Round, SplitMessage, Testimony, Unsupported},
     speculation::{ShardDescriptor, Tag},
     state_machine::LowWatermark,
     tallies::ActionCount,
@@ -119,6 +119,12 @@ pub enum LeaderMessage {
     Register(Box<Registration>),
     /// About an intent that an earlier leader logged.
     Testimony(Box<(IntentId, Testimony)>),
+    /// From a home, to every shard: a low watermark that passes the runs that were killed there.
+    Kills(Box<(Round, LowWatermark)>),
+    KillsHeard {
+        round: Round,
+        by: ShardId,
+    },
 }
 
 /// The point, and all before it in its incarnation, is durable.
@@ -312,7 +318,8 @@ impl LeaderMessage {
             }
             LeaderMessage::Split(message) => message.fits(layout),
             LeaderMessage::Status(status) => status.fits(layout),
-            LeaderMessage::Testimony(_) => true,
+            LeaderMessage::Testimony(_) | LeaderMessage::KillsHeard { .. } => true,
+            LeaderMessage::Kills(kills) => layout.has_shard(kills.1.below.home),
             LeaderMessage::Order(order) => order.fits(layout),
             LeaderMessage::Register(registration) => registration.descriptor.fits(layout),
         }

@@ -8,6 +8,7 @@
 //! | [`leader`] | the parts below, and the work that is held back | all of them, by dispatching | |
 //! | [`split`] | the open slots, and a copy under way | executor, workflows, effects | |
 //! | [`watermarks`] | those heard and not logged yet | executor | effects |
+//! | [`kills`] | who has yet to hear of them | executor | workflows |
 //! | [`backup`] | a hold, and a capture | executor | |
 //! | [`workflows`] | the live runs, their alarms, the shard's age, their [`admission`] | executor | |
 //! | [`effects`] | the open outside calls, and their backlog | executor | |
@@ -21,6 +22,7 @@ mod batch;
 mod chain;
 mod effects;
 mod executor;
+mod kills;
 mod leader;
 mod queue;
 mod split;
@@ -29,6 +31,7 @@ mod workflows;
 
 pub use self::{
     effects::{IntentId, PastCalls, Testimony},
+    kills::Round,
     leader::Leader,
     split::SplitMessage,
     workflows::Unsupported,

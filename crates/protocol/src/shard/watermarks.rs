@@ -91,7 +91,7 @@ impl Watermarks {
     }
 }
 
-fn log_if_higher(mut watermark: LowWatermark, executor: &mut Executor, context: &mut Context) {
+pub fn log_if_higher(mut watermark: LowWatermark, executor: &mut Executor, context: &mut Context) {
     let logged = executor.head().watermarks.get(&watermark.below.home);
     if logged.is_some_and(|logged| logged.outruns(&watermark)) {
         return;

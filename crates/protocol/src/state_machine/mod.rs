@@ -16,7 +16,7 @@ mod step_digest;
 mod undecided;
 mod watermark;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use numbered::Numbered;
@@ -67,6 +67,8 @@ pub struct Head {
     pub discarded: BTreeMap<RunId, u64>,
     /// This shard's own runs, as far as they are settled.
     pub runs: BTreeMap<RunId, SavedRun>,
+    /// Those that were killed, until every shard has heard.
+    pub killed: BTreeSet<RunId>,
     pub aging: Aging,
     pub share: Share,
 }
@@ -113,6 +115,7 @@ impl Head {
             watermarks: BTreeMap::new(),
             discarded: BTreeMap::new(),
             runs: BTreeMap::new(),
+            killed: BTreeSet::new(),
             aging: Aging::default(),
             share: Share::default(),
         }
@@ -171,6 +174,8 @@ impl StateMachine {
                     self.rows.set(&key, None, slot);
                 }
             }
+            Item::Killed(run) => _ = self.head.killed.insert(run),
+            Item::KillsHeard(runs) => runs.iter().for_each(|run| _ = self.head.killed.remove(run)),
             Item::Share(change) => self.change_share(*change, context),
         }
     }

@@ -24,6 +24,9 @@ pub enum Item<'a> {
         expired: Vec<Bytes>,
     },
     Share(Box<ShareChange>),
+    /// Every shard must be told when this run is over.
+    Killed(RunId),
+    KillsHeard(Vec<RunId>),
 }
 
 /// How far a shard has got with forgetting old endings.

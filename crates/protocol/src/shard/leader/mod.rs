@@ -10,7 +10,13 @@ mod replica;
 use bytes::Bytes;
 
 use super::{
-    backup::Backup, effects::Effects, executor::Executor, queue::Queue, split::Split, watermarks::Watermarks,
+    backup::Backup,
+    effects::Effects,
+    executor::Executor,
+    kills::{self, Kills},
+    queue::Queue,
+    split::Split,
+    watermarks::Watermarks,
     workflows::Workflows,
 };
 use crate::{
@@ -26,6 +32,7 @@ pub struct Leader {
     workflows: Workflows,
     effects: Effects,
     watermarks: Watermarks,
+    kills: Kills,
     split: Split,
     backup: Backup,
     /// Work that came while none was being taken.
@@ -46,6 +53,7 @@ impl Leader {
             executor,
             effects: Effects::default(),
             watermarks: Watermarks::default(),
+            kills: Kills::default(),
             split,
             backup: Backup::default(),
             held: Queue::default(),
@@ -59,7 +67,7 @@ impl Leader {
             chain.arrived = context.now;
         }
         let takes_work = self.takes_work(context);
-        let Leader { executor, workflows, effects, watermarks, split, backup, held, .. } = self;
+        let Leader { executor, workflows, effects, watermarks, kills, split, backup, held, .. } = self;
         match message {
             LeaderMessage::Watch(wanted) => executor.answer_watch(from, wanted, context),
             LeaderMessage::Rewind { run, attempt, lost } => workflows.rewind(run, attempt, lost, executor, context),
@@ -67,8 +75,10 @@ impl Leader {
             LeaderMessage::Unsupported(refusal) => workflows.note_unsupported(refusal, context),
             LeaderMessage::AskWatermark { asker } => workflows.tell_watermark(asker, context),
             // It may pass a run that is still live in its own shard's capture. Low watermarks are sent again.
-            LeaderMessage::LowWatermark(_) if backup.is_holding() => {}
+            LeaderMessage::LowWatermark(_) | LeaderMessage::Kills(_) if backup.is_holding() => {}
             LeaderMessage::LowWatermark(watermark) => watermarks.note(watermark),
+            LeaderMessage::Kills(news) => kills::hear(*news, executor, context),
+            LeaderMessage::KillsHeard { round, by } => kills.note_heard(round, by, executor, context),
             LeaderMessage::Split(_) if !takes_work => {}
             LeaderMessage::Split(message) => {
                 split.receive(*message, effects, workflows, executor, context);
@@ -134,6 +144,7 @@ impl Leader {
             self.sweep_and_ask(context);
         }
         self.watermarks.ask_if_stalled(&self.executor, &self.effects, context);
+        self.kills.tell_if_due(&self.workflows, &self.executor, context);
         self.workflows.expire_endings(self.takes_work(context), &mut self.executor, context);
         self.effects.resolve_unclear_calls(&mut self.executor, context);
         self.effects.tend_inquiries(&mut self.executor, context);

@@ -2,6 +2,7 @@
 //!
 //! A kill is an end like any other, so it needs no rule of its own. The id stays taken, nothing is sent again, and once
 //! the low watermark passes the run, services refuse its late steps and stop asking the outside about its calls.
+//! [`kills`](crate::shard::kills) sees to it that they all hear.
 
 use std::collections::BTreeMap;
 
@@ -13,7 +14,7 @@ use crate::{
     context::Context,
     message::ChainResult,
     shard::executor::Executor,
-    state_machine::{Head, Write},
+    state_machine::{Head, Item, LowWatermark, Write},
 };
 
 /// All the lists together must fit in an ending, which may be as large as any output.
@@ -33,7 +34,18 @@ impl Workflows {
         (progress.execution, progress.returned) = (None, Some(Err(Failure::killed(reason))));
         progress.sent.clear();
         let origin = self.own_origin(id);
+        executor.log(Item::Killed(id), context);
         self.advance(origin, None, executor, context);
+    }
+
+    pub fn is_live(&self, id: RunId) -> bool {
+        self.live.contains_key(&id)
+    }
+
+    /// It passes every run up to `last` that is not live.
+    pub fn watermark_through(&self, last: RunId) -> LowWatermark {
+        let below = RunId { serial: last.serial + 1, ..last };
+        LowWatermark { below, except: self.live.range(..below).map(|(&id, _)| id).collect() }
     }
 }
 

@@ -51,6 +51,8 @@ pub struct Effects {
 struct Intent {
     number: u64,
     point: Point,
+    /// Whether its call waits for anything but this point.
+    is_dependent: bool,
 }
 
 struct Call {
@@ -70,6 +72,10 @@ struct Call {
 }
 
 impl Call {
+    fn is_dependent(&self) -> bool {
+        self.intent.is_some_and(|intent| intent.is_dependent)
+    }
+
     fn reason_to_give_up(&self, env: &Environment) -> Option<Failure> {
         let (effect, attempts) = (next_hop(&self.chain).handler, self.unclear_answers);
         let limits = env.application.call_limits(effect);
@@ -94,7 +100,6 @@ fn lateness(chain: &Handoff, env: &Environment) -> Option<Failure> {
 
 impl Effects {
     fn begin(&mut self, chain: Box<Handoff>, intent: Option<Intent>, digest: u64) {
-        self.rooms.enter(next_hop(&chain).handler);
         let call = Call {
             chain,
             intent,
@@ -105,15 +110,16 @@ impl Effects {
             attempted: 0,
             longest_attempt: 0,
         };
+        self.rooms.enter(next_hop(&call.chain).handler, call.is_dependent());
         // After a rollback, the step's earlier call may not have left the barrier yet.
         if let Some(earlier) = self.open.insert(call.chain.step(), call) {
-            self.rooms.leave(next_hop(&earlier.chain).handler, earlier.called.is_some());
+            self.rooms.leave(next_hop(&earlier.chain).handler, earlier.is_dependent(), earlier.called.is_some());
         }
     }
 
     fn end(&mut self, step: StepId) -> Call {
         let call = self.open.remove(&step).expect("a call ends once");
-        self.rooms.leave(next_hop(&call.chain).handler, call.called.is_some());
+        self.rooms.leave(next_hop(&call.chain).handler, call.is_dependent(), call.called.is_some());
         call
     }
 
@@ -169,13 +175,13 @@ impl Effects {
         context: &mut Context,
     ) -> Intent {
         let (step, Hop { handler, slot, .. }, point) = (chain.step(), next_hop(chain), executor.point());
-        let caller = Caller { node: context.id, point };
+        let (caller, is_dependent) = (Caller { node: context.id, point }, !tag.points().is_empty());
         let dedup = DedupRecord::Intent { handler, kind, input: chain.input.clone(), digest, caller };
         let writes = smallvec![Write::Remember { position: step.position, dedup }];
         let record = Record { tag: tag.clone(), origin: Some(origin(&chain.trail)), writes, slot, ..Record::default() };
         let intent = executor.act(record, || Action::Intent { step, handler, input: chain.input.clone() }, context);
         executor.wait(tag.with(point), chain.trail.announced, Then::Call { step, intent }, context);
-        Intent { number: intent, point }
+        Intent { number: intent, point, is_dependent }
     }
 
     pub fn make_call(
@@ -207,7 +213,7 @@ impl Effects {
         call.attempted = env.now;
         if call.called.is_none() {
             call.called = Some(env.now);
-            self.rooms.called(next_hop(&call.chain).handler, env);
+            self.rooms.called(next_hop(&call.chain).handler, call.is_dependent(), env);
         }
         call
     }

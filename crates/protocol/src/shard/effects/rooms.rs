@@ -30,6 +30,8 @@ struct Room {
     open_calls: usize,
     /// Those of them that have not been made yet.
     intents: usize,
+    /// Those of the intents that were logged before the steps that they rest on were known to be saved.
+    dependent: usize,
     usual_answer: Micros,
     /// Calls made while the window for intents was in use, less those made while it was not.
     busy_calls: usize,
@@ -57,7 +59,9 @@ impl Room {
     fn is_full(&self, env: &Environment) -> bool {
         let slow_by = (self.usual_answer.saturating_sub(SLOW_ANSWER) / MILLISECOND) as usize;
         let earned = (EARNED_BY_A_MILLISECOND * slow_by).min(MOST_EARNED);
-        self.intents >= self.window(env) || self.open_calls >= least_room(env) + earned
+        // A window that shrinks must not leave all its places to intents that wait for a stopped shard.
+        let excess = self.dependent.saturating_sub(self.window(env) * 3 / 4);
+        self.intents - excess >= self.window(env) || self.open_calls - excess >= least_room(env) + earned
     }
 }
 
@@ -71,12 +75,13 @@ impl Rooms {
         self.0.get(&effect).is_some_and(|room| room.intents >= room.window(env) * 3 / 4)
     }
 
-    pub fn enter(&mut self, effect: HandlerId) {
+    pub fn enter(&mut self, effect: HandlerId, is_dependent: bool) {
         let room = self.0.entry(effect).or_default();
         (room.open_calls, room.intents) = (room.open_calls + 1, room.intents + 1);
+        room.dependent += usize::from(is_dependent);
     }
 
-    pub fn called(&mut self, effect: HandlerId, env: &Environment) {
+    pub fn called(&mut self, effect: HandlerId, is_dependent: bool, env: &Environment) {
         let room = self.of(effect);
         let window = room.window(env);
         if 4 * room.intents < window {
@@ -85,6 +90,7 @@ impl Rooms {
             room.busy_calls += 1;
         }
         room.intents -= 1;
+        room.dependent -= usize::from(is_dependent);
     }
 
     /// A call got a clear answer after so long.
@@ -93,9 +99,10 @@ impl Rooms {
         room.usual_answer = (31 * room.usual_answer + took) / 32;
     }
 
-    pub fn leave(&mut self, effect: HandlerId, was_called: bool) {
+    pub fn leave(&mut self, effect: HandlerId, is_dependent: bool, was_called: bool) {
         let room = self.of(effect);
         (room.open_calls, room.intents) = (room.open_calls - 1, room.intents - usize::from(!was_called));
+        room.dependent -= usize::from(is_dependent && !was_called);
     }
 
     fn of(&mut self, effect: HandlerId) -> &mut Room {

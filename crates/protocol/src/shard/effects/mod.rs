@@ -43,7 +43,7 @@ pub struct Effects {
     unclear: Vec<(Micros, StepId)>,
     rooms: Rooms,
     inquiries: Inquiries,
-    /// The longest that an answered call has taken, since a split last began.
+    /// The longest that a call has taken to be answered at its first attempt, since a split last began.
     longest: Micros,
 }
 
@@ -64,6 +64,8 @@ struct Call {
     /// When the outside was first called.
     called: Option<Micros>,
     unclear_answers: u32,
+    /// A clear answer has come, and waits to be recorded.
+    is_answered: bool,
     /// How the application's code failed in the latest attempt. The first is let off, since `resolve` may yet work.
     defect: Option<Failure>,
     /// When the latest attempt began, and the longest that an earlier one took.
@@ -72,6 +74,15 @@ struct Call {
 }
 
 impl Call {
+    fn is_on(&self, slots: Slots) -> bool {
+        slots.contains(next_hop(&self.chain).slot)
+    }
+
+    /// All that is left for it is `resolve` or a repeat, which any leader can do as well.
+    fn is_unclear(&self) -> bool {
+        self.unclear_answers > 0 && !self.is_answered
+    }
+
     fn is_dependent(&self) -> bool {
         self.intent.is_some_and(|intent| intent.is_dependent)
     }
@@ -106,6 +117,7 @@ impl Effects {
             digest,
             called: None,
             unclear_answers: 0,
+            is_answered: false,
             defect: None,
             attempted: 0,
             longest_attempt: 0,
@@ -140,8 +152,18 @@ impl Effects {
         self.longest = 0;
     }
 
+    /// Whether a split must wait for a call.
     pub fn any_on(&self, slots: Slots) -> bool {
-        self.open.values().any(|call| slots.contains(next_hop(&call.chain).slot)) || self.inquiries.any_on(slots)
+        self.open.values().any(|call| call.is_on(slots) && !call.is_unclear()) || self.inquiries.any_on(slots)
+    }
+
+    /// When their steps come again, whichever shard has the slots finds the intents, and goes on asking.
+    pub fn drop_unclear_calls_on(&mut self, slots: Slots) {
+        let dropped = self.open.iter().filter(|(_, call)| call.is_on(slots) && call.is_unclear());
+        let dropped: BTreeSet<StepId> = dropped.map(|(&step, _)| step).collect();
+        self.tickets.retain(|_, step| !dropped.contains(step));
+        self.unclear.retain(|(_, step)| !dropped.contains(step));
+        dropped.into_iter().for_each(|step| drop(self.end(step)));
     }
 
     pub fn intend(&mut self, mut chain: Box<Handoff>, kind: StepKind, executor: &mut Executor, context: &mut Context) {
@@ -242,10 +264,11 @@ impl Effects {
         context: &mut Context,
     ) -> Option<Then> {
         let step = self.tickets.remove(&ticket)?;
+        let call = self.open.get_mut(&step).expect("a call stays open until its answer is logged");
         if let Ok(Some(answer)) = answer {
+            call.is_answered = true;
             return Some(Then::Record { step, answer });
         }
-        let call = self.open.get_mut(&step).expect("a call stays open until its answer is logged");
         call.defect = answer.err().filter(|_| call.unclear_answers > 0);
         let pause = (20 * MILLISECOND) << call.unclear_answers.min(6);
         call.unclear_answers += 1;
@@ -289,7 +312,7 @@ impl Effects {
 
     fn conclude(
         &mut self,
-        Call { mut chain, called, .. }: Call,
+        Call { mut chain, called, unclear_answers, .. }: Call,
         outcome: Outcome,
         made: Footprint,
         executor: &mut Executor,
@@ -298,7 +321,9 @@ impl Effects {
         // The outcome belongs to the settled intent, not to whichever message came asking for it.
         let asker = std::mem::take(&mut chain.trail.tag);
         let outside = called.map_or(0, |called| context.now - called);
-        self.longest = self.longest.max(outside);
+        if unclear_answers == 0 {
+            self.longest = self.longest.max(outside);
+        }
         chain.trail.outside = chain.trail.outside.saturating_add(outside as u32);
         chain.trail.previous = executor.shard();
         chain.trail.listener = listener(&chain.ahead[..chain.ahead.len() - 1], chain.trail.run.home, context);

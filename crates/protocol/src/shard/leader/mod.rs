@@ -103,7 +103,7 @@ impl Leader {
     /// Goes on with whatever the barrier has released or the log has made room for. Says whether there was any.
     pub fn resume(&mut self, context: &mut Context) -> bool {
         self.workflows.begin_turn(context);
-        self.split.resume(&self.effects, &mut self.workflows, &mut self.executor, context);
+        self.split.resume(&mut self.effects, &mut self.workflows, &mut self.executor, context);
         self.split.move_unblocked_to(&mut self.held);
 
         let released = self.executor.take_released();

@@ -41,7 +41,7 @@ pub struct Giving {
 
 enum Stage {
     Copying(Walk),
-    /// Frozen, and waiting for the moving slots' actions to be decided and their outside calls to be answered.
+    /// Frozen, and waiting for the moving slots' actions to be decided and their outside calls to be answered, if only unclearly.
     Quieting,
     /// Frozen and quiet, with this left to send.
     Finishing(VecDeque<Piece>),
@@ -133,7 +133,7 @@ impl Split {
 
     pub(super) fn go_on_giving(
         &mut self,
-        effects: &Effects,
+        effects: &mut Effects,
         workflows: &mut Workflows,
         executor: &mut Executor,
         context: &mut Context,
@@ -145,6 +145,8 @@ impl Split {
         }
         if matches!(giving.stage, Stage::Quieting) && is_quiet(giving.moving, executor.head(), effects, &context.fates)
         {
+            // A late answer would write to a frozen slot.
+            effects.drop_unclear_calls_on(giving.moving);
             workflows.sweep(executor, context);
             giving.stage = Stage::Finishing(last_pieces(giving.moving, workflows, executor, context));
         }

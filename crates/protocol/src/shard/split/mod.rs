@@ -114,7 +114,7 @@ impl Split {
     /// Runs every turn, since a frozen slot's callers are waiting.
     pub fn resume(
         &mut self,
-        effects: &Effects,
+        effects: &mut Effects,
         workflows: &mut Workflows,
         executor: &mut Executor,
         context: &mut Context,

@@ -42,7 +42,6 @@ def an_order_that_fails_leaves_nothing_charged(is_control):
         demand(charged == 0, f"the order is {id}, and {charged} stays charged")
 
 
-@known_issue("journal/bug-call-after-kill.md", "after the kill", by_chance=True)
 @story(seconds=85)
 def a_killed_checkout_is_not_charged_a_minute_later(is_control):
     """Its charge waits for a shard without a quorum, which then comes back. Control: another checkout brings the news."""
@@ -65,7 +64,6 @@ def a_killed_checkout_is_not_charged_a_minute_later(is_control):
     demand(not within(8, lambda: gateway.charges("stuck")), "the card was charged a minute after the kill was answered")
 
 
-@known_issue("journal/bug-stale-price.md", "the last confirmed price", by_chance=True)
 @story(seconds=170)
 def a_price_that_was_sent_twice_does_not_undo_a_later_one(is_control):
     """The first try goes to a frozen machine, which later wakes. Control: every request goes to the others.

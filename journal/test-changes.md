@@ -591,3 +591,12 @@ pings do not see rose to 800 ms, 2,408 were refused with room, where none is now
 `nor_are_they_after_a_minute`, in `long_trips.rs`, was first written (`30031e1`) at 300 a second. `Crowd::come` rounds a rate down to a multiple of 500, so it could not fail. At 500 it failed, and the system was mended.
 A second reader read `660d8ec..7414cd7`, and ran nothing. **Stricter, and no test was eased:** the rest only adds a story and takes `#[ignore]` off three.
 No other story is empty: every rate is a multiple of 500, or 0 for a rest. But `come` still takes a lower one without complaint.
+
+## Order counts in a list
+
+[The bug](bug-different-inputs-join.md) was demanded by one line of a test.
+
+| test | change | verdict |
+|---|---|---|
+| `a_request_that_is_sent_again_joins_under_any_build` | It had a value's sets written in two orders by one type, and demanded that `serde_json::Value` join them. That type keeps order, so this is `[payer, payee]` joining `[payee, payer]`. It is now given the first request again. The typed lines stay, and it also demands the same of replays and keys. | to be read |
+| `a_grid_of_zeros_is_read_only_a_few_times` | At most 4 reads, where it allowed 64. | to be read |

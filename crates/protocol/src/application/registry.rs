@@ -17,7 +17,7 @@ use super::{
 use crate::{
     HandlerId, Layout, Outcome, OutsideCall, OutsideKind,
     door::{self, Guarded},
-    value,
+    value::{self, Bodies, Reader},
 };
 
 type OutsideFuture = Pin<Box<dyn Future<Output = Result<Option<Bytes>, Failure>> + Send>>;
@@ -27,7 +27,6 @@ type CallOutside = Box<dyn Fn(OutsideCall) -> OutsideFuture + Send + Sync>;
 type BeginWorkflow = Box<dyn Fn(Flow, Bytes) -> WorkflowFuture + Send + Sync>;
 type ReadInput = fn(&[u8]) -> Result<(), Failure>;
 type FitsAnswer = fn(&[u8]) -> bool;
-type SameInput = fn(&[u8], &[u8]) -> bool;
 
 /// How a build carries out a step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,13 +41,14 @@ pub enum StepKind {
 enum Code {
     Handler(RunStep),
     Effect(RunStep, CallOutside, FitsAnswer, ReadInput),
-    Workflow(BeginWorkflow, SameInput),
+    Workflow(BeginWorkflow),
 }
 
 struct Registered {
     service: &'static str,
     name: &'static str,
     kind: StepKind,
+    input: Reader,
     code: Guarded<Code>,
 }
 
@@ -58,7 +58,6 @@ pub struct Application {
     registered: FxHashMap<HandlerId, Registered>,
     services: Vec<&'static str>,
     call_limits: FxHashMap<HandlerId, CallLimits>,
-    idempotent_inputs: FxHashMap<HandlerId, value::Reader>,
 }
 
 impl Application {
@@ -71,7 +70,7 @@ impl Application {
     pub fn handler<Input: Value, Output: Value>(self, handler: &Handler<Input, Output>) -> Self {
         let run = handler.run;
         let run: RunStep = Box::new(move |state, input, _| encode_and_drop(run(state, decode(input)?)?));
-        self.register(handler.service, handler.name, StepKind::Handler, Code::Handler(run))
+        self.register::<Input>(handler.service, handler.name, StepKind::Handler, Code::Handler(run))
     }
 
     /// An effect whose call is made at most once.
@@ -100,7 +99,6 @@ impl Application {
         outside: impl Idempotent<Input, Answer>,
     ) -> Self {
         self.call_limits.insert(effect.id, CallLimits::of(&outside));
-        self.idempotent_inputs.insert(effect.id, value::Reader::of::<Input>());
         let outside = Arc::new(outside);
         self.register_effect(effect, StepKind::Idempotent, move |call, input| {
             let outside = outside.clone();
@@ -133,7 +131,7 @@ impl Application {
         });
         let read: ReadInput = |input| decode::<Input>(input).map(drop);
         let fits: FitsAnswer = |answer| decode::<Answer>(answer).and_then(encode_and_drop).is_ok_and(|it| it == answer);
-        self.register(effect.service, effect.name, kind, Code::Effect(run, call, fits, read))
+        self.register::<Input>(effect.service, effect.name, kind, Code::Effect(run, call, fits, read))
     }
 
     /// Gives a workflow its code: an `async fn(Flow, Input) -> Result<Output, Failure>`.
@@ -157,12 +155,11 @@ impl Application {
                 outcome
             })
         });
-        let code = Code::Workflow(begin, value::same_as::<Input>);
-        self.register(workflow.service, workflow.name, StepKind::Workflow, code)
+        self.register::<Input>(workflow.service, workflow.name, StepKind::Workflow, Code::Workflow(begin))
     }
 
-    fn register(mut self, service: &'static str, name: &'static str, kind: StepKind, code: Code) -> Self {
-        let registered = Registered { service, name, kind, code: Guarded::new(code) };
+    fn register<Input: Value>(mut self, service: &'static str, name: &'static str, kind: StepKind, code: Code) -> Self {
+        let registered = Registered { service, name, kind, input: Reader::of::<Input>(), code: Guarded::new(code) };
         if let Some(other) = self.registered.insert(HandlerId::of(service, name), registered) {
             panic!("`{service}/{name}` has the same id as `{}/{}`; rename one", other.service, other.name);
         }
@@ -229,7 +226,8 @@ impl Application {
 
     /// Zero for an effect that has no idempotency key.
     pub(crate) fn digest_for_key(&self, effect: HandlerId, input: &[u8]) -> u64 {
-        self.idempotent_inputs.get(&effect).map_or(0, |reader| reader.digest(input))
+        let idempotent = self.registered.get(&effect).filter(|found| found.kind == StepKind::Idempotent);
+        idempotent.map_or(0, |found| found.input.digest(input))
     }
 
     pub(crate) fn is_workflow(&self, id: HandlerId) -> bool {
@@ -255,16 +253,22 @@ impl Application {
         self.enter(effect, |code| if let Code::Effect(.., read) = code { Some(read(input)) } else { None })?
     }
 
-    /// Whether both inputs may have come from one request. In any doubt they may, since the id is the key.
-    pub(crate) fn is_same_input(&self, workflow: HandlerId, left: &[u8], right: &[u8]) -> bool {
-        self.enter(workflow, |code| if let Code::Workflow(_, same) = code { Some(same(left, right)) } else { None })
-            .unwrap_or(true)
+    /// Whether both inputs may have come from one request.
+    pub(crate) fn is_same_input(&self, workflow: HandlerId, left: &[u8], right: &[u8], bodies: Bodies) -> bool {
+        self.registered.get(&workflow).is_none_or(|found| found.input.may_be_one_request(left, right, bodies))
+    }
+
+    /// For the simulator's checkers: whether two inputs differ at most in the order of their maps and sets.
+    #[doc(hidden)]
+    pub fn is_same_value(&self, handler: HandlerId, left: &[u8], right: &[u8]) -> bool {
+        let differ = |found: &Registered| found.input.tells_apart(left, right);
+        left == right || (value::same(left, right) && !self.registered.get(&handler).is_some_and(differ))
     }
 
     /// None of the workflow's own code runs yet.
     pub(crate) fn begin(&self, workflow: HandlerId, id: &str, input: Bytes, layout: &Arc<Layout>) -> Option<Execution> {
         let execution = self.enter(workflow, |code| match code {
-            Code::Workflow(begin, _) => Some(Execution::new(id, layout.clone(), |flow| begin(flow, input))),
+            Code::Workflow(begin) => Some(Execution::new(id, layout.clone(), |flow| begin(flow, input))),
             _ => None,
         });
         execution.ok()

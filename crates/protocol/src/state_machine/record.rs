@@ -135,7 +135,11 @@ pub enum GivenInput<B = Bytes> {
     /// It is the run's own input.
     AsStarted,
     Whole(B),
-    Digest(u64),
+    /// Of its very bytes, which a replay can check cheaply, and of what it means, if those differ.
+    Digest {
+        bytes: u64,
+        meaning: u64,
+    },
 }
 
 impl Write {

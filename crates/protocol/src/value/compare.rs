@@ -1,57 +1,152 @@
-//! Whether two inputs may be the same. A run's id is its key, so any doubt counts in favour.
+//! Whether two inputs may have come from one request, though two builds may have written them.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed as hash;
 
-use super::{Value, json::Json, read, write};
-use crate::codec;
+use super::{
+    Reader,
+    json::{Json, mix},
+};
 
 /// Names the JSON that a client sent, before any type has read it. So it is the same under every build, whatever that
 /// build's type drops, rounds or fills in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BodyDigest(u64);
+pub struct BodyDigest {
+    in_order: u64,
+    in_any_order: u64,
+}
 
 impl BodyDigest {
     /// `None` if it is not JSON.
     pub fn of(body: &[u8]) -> Option<BodyDigest> {
-        unordered(body).map(|json| BodyDigest(xxh3_64(&codec::encode(&json))))
+        let json = Json::parse(body)?;
+        Some(BodyDigest { in_order: json.digest(&|_| false), in_any_order: json.digest(&|_| true) })
+    }
+
+    /// Whether the two bodies differ at most in the order of their arrays.
+    pub(crate) fn has_parts_of(self, other: BodyDigest) -> bool {
+        self.in_any_order == other.in_any_order
     }
 }
 
-/// The order of an array goes too, since nothing tells a list from a set.
-fn unordered(text: &[u8]) -> Option<Json> {
-    Json::parse(text).map(Json::sorted)
-}
-
-/// Whether two encoded values differ at most in the order of their objects and arrays.
+/// Whether two encoded values differ at most in the order of their objects and arrays. Only their type can tell more.
 pub fn same(left: &[u8], right: &[u8]) -> bool {
-    left == right || unordered(left).is_some_and(|left| Some(left) == unordered(right))
+    left == right || BodyDigest::of(left).zip(BodyDigest::of(right)).is_some_and(|(one, other)| one.has_parts_of(other))
 }
 
-/// Whether both may have come from one request. Either may have been written by a build in which `T` was another type.
-pub(crate) fn same_as<T: Value>(left: &[u8], right: &[u8]) -> bool {
-    let readings = |text| {
-        let again = write(&read::<T>(text).ok()?).ok()?;
-        Some([unordered(text)?, unordered(&again)?])
-    };
-    left == right
-        || readings(left)
-            .zip(readings(right))
-            .is_none_or(|(left, right)| !surely_differ(left.each_ref(), right.each_ref()))
+/// What is known of the requests that two inputs were made from.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Bodies {
+    /// They differ only in the order of arrays.
+    Reordered,
+    Unknown,
 }
 
-/// Each side is a part of an input as it was written, and as this build writes it again. If those two differ then
-/// another build wrote it, and what that one dropped or changed is not known. Its fields may still tell.
-fn surely_differ([left, left_again]: [&Json; 2], [right, right_again]: [&Json; 2]) -> bool {
-    if left == left_again && right == right_again {
-        return left != right;
-    }
-    left.entries().keys().any(|name| {
-        match [left, left_again, right, right_again].map(|part| part.entries().get(name)) {
-            [Some(left), Some(left_again), Some(right), Some(right_again)] => {
-                surely_differ([left, left_again], [right, right_again])
-            }
-            _ => false,
+impl Reader {
+    /// A part counts if this build would write it again as it is, in both inputs. If not, another build wrote it, and
+    /// what that one dropped or changed is not known.
+    pub fn may_be_one_request(self, left: &[u8], right: &[u8], bodies: Bodies) -> bool {
+        if left == right {
+            return true;
         }
-    })
+        let readings = |text| Json::parse(text).zip(self.read(text));
+        let (Some((left_written, left)), Some((right_written, right))) = (readings(left), readings(right)) else {
+            return true;
+        };
+        let mut paths = Paths::default();
+        [&left, &right].into_iter().for_each(|value| paths.note_shapes(value, 0));
+
+        let mut unknown = BTreeSet::new();
+        for (written, value, other) in [(&left_written, &left, &right), (&right_written, &right, &left)] {
+            let (written, read) = (paths.contents(written), paths.contents(value));
+            if written != read {
+                unknown.extend(written.keys().chain(read.keys()).filter(|path| written.get(path) != read.get(path)));
+                // That build may have lacked a field which this one skips while it is empty.
+                unknown.extend(paths.fields.iter().filter(|field| !read.contains_key(field)));
+            }
+            if bodies == Bodies::Reordered {
+                unknown.extend(paths.with_scalars_of_its_own(value, other));
+            }
+        }
+        let [known_left, known_right] = [&left, &right].map(|value| paths.without(value, 0, &unknown));
+        self.only_sets_differ(&left, [&known_left, &known_right])
+    }
+}
+
+/// Names a part by the keys and the places in tuples that lead to it. All the items of a list or a set have one path.
+#[derive(Default)]
+struct Paths {
+    tuples: BTreeSet<u64>,
+    fields: BTreeSet<u64>,
+}
+
+impl Paths {
+    fn parts<'a>(&self, value: &'a Json, path: u64) -> Vec<(u64, &'a Json)> {
+        let is_tuple = self.tuples.contains(&path);
+        match value {
+            Json::Object(entries, _) => entries.iter().map(|(key, it)| (hash(key.as_bytes(), path), it)).collect(),
+            _ => {
+                (0..).zip(value.parts()).map(|(index, it)| (mix(path, if is_tuple { index } else { 0 }), it)).collect()
+            }
+        }
+    }
+
+    fn note_shapes(&mut self, value: &Json, path: u64) {
+        self.tuples.extend(matches!(value, Json::Array(_, None)).then_some(path));
+        for (path, part) in self.parts(value, path) {
+            self.fields.extend(matches!(value, Json::Object(_, Some(_))).then_some(path));
+            self.note_shapes(part, path);
+        }
+    }
+
+    fn each<'a>(&self, value: &'a Json) -> Vec<(u64, &'a Json)> {
+        let mut found = vec![(0, value)];
+        for next in 0.. {
+            let Some(&(path, value)) = found.get(next) else { break };
+            found.extend(self.parts(value, path));
+        }
+        found
+    }
+
+    /// A sum of what each path holds itself, leaving out what that has inside it.
+    fn contents(&self, value: &Json) -> BTreeMap<u64, u64> {
+        let mut sums = BTreeMap::<u64, u64>::new();
+        for (path, part) in self.each(value) {
+            let sum = sums.entry(path).or_default();
+            *sum = sum.wrapping_add(match part {
+                Json::Scalar(_) => part.digest(&|_| false),
+                Json::Array(..) => mix(1, 0),
+                Json::Object(..) => mix(2, 0),
+            });
+        }
+        sums
+    }
+
+    /// The paths that hold something which `other` has nowhere. If both bodies had the same parts, no client sent that:
+    /// it is a default such as the time.
+    fn with_scalars_of_its_own(&self, value: &Json, other: &Json) -> Vec<u64> {
+        let scalars = |value| {
+            let scalars = self.each(value).into_iter().filter(|(_, part)| matches!(part, Json::Scalar(_)));
+            scalars.map(|(path, part)| (path, part.digest(&|_| false)))
+        };
+        let others: BTreeSet<u64> = scalars(other).map(|(_, scalar)| scalar).collect();
+        scalars(value).filter(|(_, scalar)| !others.contains(scalar)).map(|(path, _)| path).collect()
+    }
+
+    fn without(&self, value: &Json, path: u64, unknown: &BTreeSet<u64>) -> Json {
+        let (parts, gap) = (self.parts(value, path).into_iter(), || Json::Scalar(String::new()));
+        let parts = parts.map(|(path, part)| (!unknown.contains(&path)).then(|| self.without(part, path, unknown)));
+        match value {
+            _ if unknown.contains(&path) => gap(),
+            Json::Scalar(_) => value.clone(),
+            // An item that does not count leaves a gap, since the length still does.
+            Json::Array(_, place) => Json::Array(parts.map(|it| it.unwrap_or_else(gap)).collect(), *place),
+            Json::Object(entries, place) => Json::Object(
+                entries.keys().zip(parts).filter_map(|(key, it)| Some((key.clone(), it?))).collect(),
+                *place,
+            ),
+        }
+    }
 }

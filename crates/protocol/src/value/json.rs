@@ -1,70 +1,100 @@
-//! JSON that no type has read, for comparing.
+//! JSON as a tree, for comparing.
 //!
-//! `serde_json::Value` will not do: it rounds an integer of 128 bits, so that two ids can become one.
+//! `serde_json::Value` will not do: it rounds an integer of 128 bits, so that two ids can become one. Nor will a visitor,
+//! since what that is told of a number depends on which of `serde_json`'s features any crate in the build has turned on.
 
 use std::{collections::BTreeMap, fmt};
 
-use serde::{
-    Serialize,
-    de::{DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visitor},
-};
-use serde_json::Value;
+use serde::de::IgnoredAny;
+use xxhash_rust::xxh3::xxh3_64_with_seed as hash;
 
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+/// As deep as `serde_json` reads.
+const DEEPEST: usize = 128;
+
+/// One place in a type. All the parts of a value that have the same place are written and read by the same code.
+pub(super) type Place = u64;
+
+/// Only a tree that was [made from a typed value](super::outline) has places.
+#[derive(Clone)]
 pub(super) enum Json {
-    /// As `serde_json` would write it.
     Scalar(String),
-    Array(Vec<Json>),
-    Object(BTreeMap<String, Json>),
+    /// A list or a set has a place, and a tuple has none.
+    Array(Vec<Json>, Option<Place>),
+    /// A struct has a place, and a map has none.
+    Object(BTreeMap<String, Json>, Option<Place>),
 }
 
 impl Json {
     pub fn parse(text: &[u8]) -> Option<Json> {
-        let text = str::from_utf8(text).ok()?;
-        let mut source = serde_json::Deserializer::from_str(text);
-        let json = Parser { unscanned: text }.deserialize(&mut source).ok()?;
-        source.end().ok().map(|()| json)
+        let mut text = str::from_utf8(text).ok()?;
+        serde_json::from_str::<IgnoredAny>(text).ok()?;
+        take_value(&mut text, DEEPEST)
     }
 
-    /// The same for any order of its arrays.
-    pub fn sorted(mut self) -> Json {
-        self.sort();
-        self
+    /// The same for any order of the arrays that `is_unordered` picks.
+    pub fn digest(&self, is_unordered: &impl Fn(Option<Place>) -> bool) -> u64 {
+        self.digest_each(is_unordered, &mut |_, _| {})
     }
 
-    fn sort(&mut self) {
+    /// Also shows each array and object to `visit`, with the digests of its parts.
+    pub fn digest_each(
+        &self,
+        is_unordered: &impl Fn(Option<Place>) -> bool,
+        visit: &mut impl FnMut(&Json, &[u64]),
+    ) -> u64 {
+        let mut parts: Vec<u64> = self.parts().map(|part| part.digest_each(is_unordered, visit)).collect();
         match self {
-            Json::Scalar(_) => {}
-            Json::Array(items) => {
-                items.iter_mut().for_each(Json::sort);
-                items.sort_unstable();
+            // An integer stays the same when its type becomes a float.
+            Json::Scalar(text) => hash(text.strip_suffix(".0").unwrap_or(text).as_bytes(), 0),
+            Json::Array(_, place) => {
+                visit(self, &parts);
+                if is_unordered(*place) {
+                    parts.sort_unstable();
+                }
+                digest_in_order(&parts)
             }
-            Json::Object(entries) => entries.values_mut().for_each(Json::sort),
+            Json::Object(entries, _) => {
+                visit(self, &parts);
+                entries.keys().zip(parts).fold(2, |digest, (key, value)| mix(hash(key.as_bytes(), digest), value))
+            }
         }
     }
 
-    /// Empty unless it is an array.
-    pub fn items(&self) -> &[Json] {
-        if let Json::Array(items) = self { items } else { &[] }
-    }
-
-    /// Empty unless it is an object.
-    pub fn entries(&self) -> &BTreeMap<String, Json> {
-        static NONE: BTreeMap<String, Json> = BTreeMap::new();
-        if let Json::Object(entries) = self { entries } else { &NONE }
-    }
-
     pub fn parts(&self) -> impl Iterator<Item = &Json> {
-        self.items().iter().chain(self.entries().values())
+        let (items, entries) = match self {
+            Json::Scalar(_) => (None, None),
+            Json::Array(items, _) => (Some(items), None),
+            Json::Object(entries, _) => (None, Some(entries)),
+        };
+        items.into_iter().flatten().chain(entries.into_iter().flat_map(BTreeMap::values))
     }
 
-    pub fn items_mut(&mut self) -> &mut Vec<Json> {
-        if let Json::Array(items) = self { items } else { panic!("it is no array") }
+    /// Shows every part to `visit`, and then the whole.
+    pub fn each<'a>(&'a self, visit: &mut impl FnMut(&'a Json)) {
+        self.parts().for_each(|part| part.each(visit));
+        visit(self);
     }
 
-    pub fn entry_mut(&mut self, key: &str) -> &mut Json {
-        if let Json::Object(entries) = self { entries.get_mut(key) } else { None }.expect("it has this key")
+    /// A copy in which `change` has been at every part, and then at the whole.
+    pub fn changed(&self, change: &impl Fn(&mut Json)) -> Json {
+        let mut copy = match self {
+            Json::Scalar(_) => self.clone(),
+            Json::Array(items, place) => Json::Array(items.iter().map(|it| it.changed(change)).collect(), *place),
+            Json::Object(entries, place) => {
+                Json::Object(entries.iter().map(|(key, it)| (key.clone(), it.changed(change))).collect(), *place)
+            }
+        };
+        change(&mut copy);
+        copy
     }
+}
+
+pub(super) fn mix(digest: u64, more: u64) -> u64 {
+    hash(&more.to_le_bytes(), digest)
+}
+
+pub(super) fn digest_in_order(items: &[u64]) -> u64 {
+    items.iter().copied().fold(1, mix)
 }
 
 impl fmt::Display for Json {
@@ -72,15 +102,15 @@ impl fmt::Display for Json {
         let comma = |index| if index == 0 { "" } else { "," };
         match self {
             Json::Scalar(text) => to.write_str(text),
-            Json::Array(items) => {
+            Json::Array(items, _) => {
                 to.write_str("[")?;
                 items.iter().enumerate().try_for_each(|(index, item)| write!(to, "{}{item}", comma(index)))?;
                 to.write_str("]")
             }
-            Json::Object(entries) => {
+            Json::Object(entries, _) => {
                 to.write_str("{")?;
                 for (index, (key, value)) in entries.iter().enumerate() {
-                    write!(to, "{}{}:{value}", comma(index), Value::from(key.as_str()))?;
+                    write!(to, "{}{}:{value}", comma(index), quoted(key))?;
                 }
                 to.write_str("}")
             }
@@ -88,81 +118,43 @@ impl fmt::Display for Json {
     }
 }
 
-/// A visitor is told only a number's value, so this one finds its digits in the text.
-struct Parser<'a> {
-    unscanned: &'a str,
+fn quoted(text: &str) -> String {
+    serde_json::to_string(text).expect("any string can be written")
 }
 
-impl<'a> Parser<'a> {
-    fn next_number(&mut self) -> &'a str {
-        let (mut is_quoted, mut is_escaped) = (false, false);
-        let from_number = self.unscanned.trim_start_matches(|letter| {
-            is_quoted ^= letter == '"' && !is_escaped;
-            is_escaped = letter == '\\' && !is_escaped;
-            is_quoted || !matches!(letter, '-' | '0'..='9')
-        });
-        self.unscanned = from_number.trim_start_matches(|it| matches!(it, '-' | '+' | '.' | 'e' | 'E' | '0'..='9'));
-        &from_number[..from_number.len() - self.unscanned.len()]
-    }
+/// The text is known to be JSON, so its commas and colons tell nothing more.
+fn skip_to_a_token(text: &mut &str) -> Option<u8> {
+    *text = text.trim_start_matches([' ', '\t', '\r', '\n', ',', ':']);
+    text.bytes().next()
 }
 
-fn scalar<E>(value: impl Into<Value>) -> Result<Json, E> {
-    Ok(Json::Scalar(value.into().to_string()))
-}
-
-impl<'de> DeserializeSeed<'de> for &mut Parser<'_> {
-    type Value = Json;
-
-    fn deserialize<D: Deserializer<'de>>(self, source: D) -> Result<Json, D::Error> {
-        source.deserialize_any(self)
+fn take_value(text: &mut &str, levels: usize) -> Option<Json> {
+    let first = skip_to_a_token(text)?;
+    if first == b'"' {
+        return Some(Json::Scalar(quoted(&take_string(text)?)));
+    } else if !matches!(first, b'[' | b'{') {
+        let word;
+        (word, *text) = text.split_at(text.find([' ', '\t', '\r', '\n', ',', ']', '}']).unwrap_or(text.len()));
+        let is_float = !first.is_ascii_lowercase() && word.contains(['.', 'e', 'E']);
+        let float = is_float.then(|| word.parse::<f64>().ok().filter(|number| number.is_finite())).flatten();
+        return Some(Json::Scalar(float.map_or_else(|| word.into(), |number| format!("{number:?}"))));
     }
-}
-
-impl<'de> Visitor<'de> for &mut Parser<'_> {
-    type Value = Json;
-
-    fn expecting(&self, to: &mut fmt::Formatter) -> fmt::Result {
-        to.write_str("JSON")
-    }
-
-    fn visit_unit<E>(self) -> Result<Json, E> {
-        scalar(())
-    }
-
-    fn visit_bool<E>(self, truth: bool) -> Result<Json, E> {
-        scalar(truth)
-    }
-
-    fn visit_str<E>(self, text: &str) -> Result<Json, E> {
-        scalar(text)
-    }
-
-    fn visit_u64<E>(self, _: u64) -> Result<Json, E> {
-        Ok(Json::Scalar(self.next_number().into()))
-    }
-
-    fn visit_i64<E>(self, _: i64) -> Result<Json, E> {
-        Ok(Json::Scalar(self.next_number().into()))
-    }
-
-    fn visit_f64<E>(self, number: f64) -> Result<Json, E> {
-        let digits = self.next_number();
-        if digits.contains(['.', 'e', 'E']) { scalar(number) } else { Ok(Json::Scalar(digits.into())) }
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut array: A) -> Result<Json, A::Error> {
-        let mut items = vec![];
-        while let Some(item) = array.next_element_seed(&mut *self)? {
-            items.push(item);
+    let (levels, mut items, mut entries) = (levels.checked_sub(1)?, vec![], BTreeMap::new());
+    *text = &text[1..];
+    while !matches!(skip_to_a_token(text)?, b']' | b'}') {
+        if first == b'[' {
+            items.push(take_value(text, levels)?);
+        } else {
+            entries.insert(take_string(text)?, take_value(text, levels)?);
         }
-        Ok(Json::Array(items))
     }
+    *text = &text[1..];
+    Some(if first == b'[' { Json::Array(items, None) } else { Json::Object(entries, None) })
+}
 
-    fn visit_map<A: MapAccess<'de>>(self, mut object: A) -> Result<Json, A::Error> {
-        let mut entries = BTreeMap::new();
-        while let Some(key) = object.next_key::<String>()? {
-            entries.insert(key, object.next_value_seed(&mut *self)?);
-        }
-        Ok(Json::Object(entries))
-    }
+fn take_string(text: &mut &str) -> Option<String> {
+    let mut strings = serde_json::Deserializer::from_str(text).into_iter();
+    let string = strings.next()?.ok()?;
+    *text = &text[strings.byte_offset()..];
+    Some(string)
 }

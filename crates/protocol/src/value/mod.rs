@@ -6,6 +6,7 @@
 mod compare;
 mod json;
 mod meaning;
+mod outline;
 mod survey;
 #[cfg(test)]
 mod tests;
@@ -13,7 +14,7 @@ mod tests;
 use std::{any::type_name, cell::Cell};
 
 use bytes::Bytes;
-pub(crate) use compare::same_as;
+pub(crate) use compare::Bodies;
 pub use compare::{BodyDigest, same};
 pub(crate) use meaning::Reader;
 use serde::ser::Error as _;

@@ -4,8 +4,8 @@ use std::fmt;
 
 use rustc_hash::FxHashMap;
 use tidewater_protocol::{
-    Action, Event, HandlerId, Incarnation, Layout, Micros, NodeId, Point, Request, Response, RunId, ShardId, Trace,
-    Transcript,
+    Action, Application, Event, HandlerId, Incarnation, Layout, Micros, NodeId, Point, Request, Response, RunId,
+    ShardId, Trace, Transcript,
 };
 
 use super::{
@@ -71,12 +71,17 @@ pub(super) struct Exchange<'a> {
 }
 
 impl<'a> Evidence<'a> {
-    pub fn gather(history: &'a History, layout: &'a Layout, has_mixed_builds: bool) -> Evidence<'a> {
+    pub fn gather(
+        history: &'a History,
+        layout: &'a Layout,
+        application: &Application,
+        has_mixed_builds: bool,
+    ) -> Evidence<'a> {
         let logs = Logs::gather(history);
         let mut acts = gather_acts(history, layout, &logs);
-        trace_lineages(&mut acts, &logs);
+        trace_lineages(&mut acts, &logs, application);
         let exchanges = gather_exchanges(history);
-        let exposures = find_exposures(history, &acts, &exchanges);
+        let exposures = find_exposures(history, &acts, &exchanges, application);
         Evidence { history, layout, has_mixed_builds, logs, acts, exchanges, exposures }
     }
 

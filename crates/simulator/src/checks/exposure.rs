@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashMap;
 use tidewater_protocol::{
-    Action, Cause, Occurrence, Outcome, OutsideKind, Request, Response, RunOrder, ShardRequest, value,
+    Action, Application, Cause, Occurrence, Outcome, OutsideKind, Request, Response, RunOrder, ShardRequest,
 };
 
 use super::{
@@ -17,7 +17,12 @@ pub(super) struct Exposure {
     pub source: Source,
 }
 
-pub(super) fn find_exposures(history: &History, acts: &[Act], exchanges: &[Exchange]) -> Vec<Exposure> {
+pub(super) fn find_exposures(
+    history: &History,
+    acts: &[Act],
+    exchanges: &[Exchange],
+    application: &Application,
+) -> Vec<Exposure> {
     let (mut by_workflow, mut queries, mut intents) = (FxHashMap::<&str, Vec<ActId>>::default(), vec![], vec![]);
     for (id, act) in acts.iter().enumerate() {
         match act.work {
@@ -41,7 +46,7 @@ pub(super) fn find_exposures(history: &History, acts: &[Act], exchanges: &[Excha
             (_, Response::Unavailable(_) | Response::NotFound) => {}
             (ShardRequest::Start { id, .. } | ShardRequest::Look { id, .. }, _) => {
                 let advances = by_workflow.get(id.as_str()).map_or(&[][..], Vec::as_slice);
-                expose(moment, advances, &|act| is_the_start_shown(act, request, response));
+                expose(moment, advances, &|act| is_the_start_shown(act, request, response, application));
                 if let Response::Ended { outcome, .. } = response {
                     expose(moment, advances, &|act| ends_with(act, outcome));
                 }
@@ -80,12 +85,13 @@ pub(super) fn find_exposures(history: &History, acts: &[Act], exchanges: &[Excha
 }
 
 /// A conflict shows that the workflow was started with another input; any other reply to a start, with the same.
-fn is_the_start_shown(act: &Act, request: &ShardRequest, response: &Response) -> bool {
+fn is_the_start_shown(act: &Act, request: &ShardRequest, response: &Response, application: &Application) -> bool {
     let Some(Action::Advance { cause, .. }) = act.action() else { return false };
     let Some(started) = cause.first_input() else { return false };
     match request {
-        ShardRequest::Start { input, .. } => {
-            input.value.as_ref().is_some_and(|value| value::same(value, started)) != (*response == Response::Conflict)
+        ShardRequest::Start { workflow, input, .. } => {
+            let is_same = input.value.as_ref().is_some_and(|it| application.is_same_value(*workflow, it, started));
+            is_same != (*response == Response::Conflict)
         }
         _ => true,
     }

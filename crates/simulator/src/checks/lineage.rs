@@ -5,7 +5,9 @@
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use tidewater_protocol::{Action, Cause, ChildStep, Occurrence, Outcome, Purpose, RunId, ShardId, StepId, Use, value};
+use tidewater_protocol::{
+    Action, Application, Cause, ChildStep, HandlerId, Occurrence, Outcome, Purpose, RunId, ShardId, StepId, Use,
+};
 
 use super::{
     evidence::{Act, ActId, Verdict},
@@ -46,11 +48,11 @@ pub(super) fn saved_at(source: &Source, acts: &[Act]) -> Option<Moment> {
     source.iter().filter_map(|&act| acts[act].lineage.saved_at).min()
 }
 
-pub(super) fn trace_lineages(acts: &mut [Act], logs: &Logs) {
+pub(super) fn trace_lineages(acts: &mut [Act], logs: &Logs, application: &Application) {
     let mut past = Past::default();
     for id in 0..acts.len() {
         let (act, mut lineage) = (&acts[id], Lineage::default());
-        past.trace_message(act, acts, &mut lineage);
+        past.trace_message(act, acts, application, &mut lineage);
         past.trace_keys(act, acts, &mut lineage);
         lineage.is_doomed = act.is_lost || act.was(Verdict::Discarded) || lineage.doomed_source(acts).is_some();
         lineage.is_suspect = !act.is_durable || (!act.was(Verdict::Settled) && lineage.has_suspect_source(acts));
@@ -70,7 +72,7 @@ struct Past<'a> {
     intents: FxHashMap<StepId, Vec<(ActId, &'a Bytes)>>,
     journals: FxHashMap<RunId, Vec<ActId>>,
     /// What each step that is a workflow asked of it, and every workflow's acts by its id.
-    children: FxHashMap<StepId, Vec<&'a ChildStep>>,
+    children: FxHashMap<StepId, Vec<(HandlerId, &'a ChildStep)>>,
     workflows: FxHashMap<&'a str, Vec<ActId>>,
     writes: FxHashMap<(ShardId, &'a Bytes), Vec<(ActId, &'a Use)>>,
 }
@@ -112,8 +114,11 @@ impl<'a> Past<'a> {
         match act.action() {
             Some(Action::Advance { run, id: workflow, sent, children, .. }) => {
                 self.workflows.entry(workflow).or_default().push(id);
-                for (position, _, child) in children {
-                    self.children.entry(StepId { run: *run, position: *position }).or_default().push(child);
+                for (position, hop, child) in children {
+                    self.children
+                        .entry(StepId { run: *run, position: *position })
+                        .or_default()
+                        .push((hop.handler, child));
                 }
                 self.journals.entry(*run).or_default().push(id);
                 for (position, input) in sent {
@@ -135,57 +140,70 @@ impl<'a> Past<'a> {
     }
 
     /// A replay encodes its inputs afresh, so their maps and sets may come in another order.
-    fn trace_message(&self, act: &Act, acts: &[Act], lineage: &mut Lineage) {
+    fn trace_message(&self, act: &Act, acts: &[Act], application: &Application, lineage: &mut Lineage) {
+        let same = |handler, left: &[u8], right: &[u8]| application.is_same_value(handler, left, right);
         match act.action() {
             Some(Action::Advance { cause: Cause::Start { .. }, .. } | Action::Note) | None => {}
             Some(Action::Advance { id, cause: Cause::Adoption { by, input }, .. }) => {
-                lineage
-                    .sources
-                    .push(self.askers(*by, acts, |child| child.id == *id && value::same(&child.input, input)));
+                let starts = |workflow, child: &ChildStep| child.id == *id && same(workflow, &child.input, input);
+                lineage.sources.push(self.askers(*by, acts, starts));
             }
             Some(Action::Advance { run, id, cause, .. }) => {
                 let mut journal = self.journals.get(run).into_iter().flatten().copied();
                 lineage.sources.push(journal.rfind(|&line| held(&acts[line], act) != Held::Not).into_iter().collect());
                 match cause {
                     Cause::Result { position, outcome } => {
-                        self.trace_result(StepId { run: *run, position: *position }, outcome, acts, lineage);
+                        self.trace_result(
+                            StepId { run: *run, position: *position },
+                            outcome,
+                            acts,
+                            application,
+                            lineage,
+                        );
                     }
                     Cause::Occurrence(Occurrence::Cancelled { by: Some(by) }) => {
-                        let cancels = |child: &ChildStep| child.id == *id && child.purpose == Purpose::Cancel;
+                        let cancels = |_, child: &ChildStep| child.id == *id && child.purpose == Purpose::Cancel;
                         lineage.sources.push(self.askers(*by, acts, cancels));
                     }
                     _ => {}
                 }
             }
-            Some(Action::Intent { step, input, .. }) => {
-                lineage.sources.push(makers(self.inputs.get(step), |made| value::same(made, input)))
+            Some(Action::Intent { step, handler, input }) => {
+                lineage.sources.push(makers(self.inputs.get(step), |made| same(*handler, made, input)))
             }
-            Some(Action::Step { step, transcript, .. }) => {
+            Some(Action::Step { step, handler, transcript, .. }) => {
                 let made = if transcript.answer.is_empty() { &self.inputs } else { &self.intents };
-                lineage.sources.push(makers(made.get(step), |made| value::same(made, &transcript.input)));
+                lineage.sources.push(makers(made.get(step), |made| same(*handler, made, &transcript.input)));
             }
         }
     }
 
     /// The acts of a parent that asked this of a child, at this step.
-    fn askers(&self, step: StepId, acts: &[Act], wanted: impl Fn(&ChildStep) -> bool) -> Source {
+    fn askers(&self, step: StepId, acts: &[Act], wanted: impl Fn(HandlerId, &ChildStep) -> bool) -> Source {
         let asks = |&act: &ActId| {
             matches!(acts[act].action(), Some(Action::Advance { children, .. })
-                if children.iter().any(|(position, _, child)| *position == step.position && wanted(child)))
+                if children.iter().any(|(position, hop, child)| *position == step.position && wanted(hop.handler, child)))
         };
         self.journals.get(&step.run).into_iter().flatten().copied().filter(asks).collect()
     }
 
     /// A result comes from a handler, or from a child's end. A child's receipt rests on its start, and may rest on
     /// all that it has done since.
-    fn trace_result(&self, step: StepId, outcome: &Outcome, acts: &[Act], lineage: &mut Lineage) {
+    fn trace_result(
+        &self,
+        step: StepId,
+        outcome: &Outcome,
+        acts: &[Act],
+        application: &Application,
+        lineage: &mut Lineage,
+    ) {
         let mut source = makers(self.outcomes.get(&step), |made| made == outcome);
-        for child in self.children.get(&step).into_iter().flatten() {
+        for &(workflow, child) in self.children.get(&step).into_iter().flatten() {
             for &line in self.workflows.get(child.id.as_str()).into_iter().flatten() {
                 let Some(Action::Advance { cause, ending, .. }) = acts[line].action() else { continue };
                 let started_with = cause.first_input();
-                let is_conflict =
-                    outcome.is_err() && started_with.is_some_and(|input| !value::same(input, &child.input));
+                let is_conflict = outcome.is_err()
+                    && started_with.is_some_and(|input| !application.is_same_value(workflow, input, &child.input));
                 let is_receipt = is_conflict || child.purpose != Purpose::AwaitEnd;
                 let gave_it = if is_receipt { started_with.is_some() } else { ending.as_ref() == Some(outcome) };
                 source.extend(gave_it.then_some(line));

@@ -91,7 +91,7 @@ pub fn check(cluster: &mut Cluster) -> Vec<Violation> {
 
 /// Only with mixed builds has a workflow any excuse to pause.
 pub(crate) fn check_history(cluster: &mut Cluster, has_mixed_builds: bool) -> Vec<Violation> {
-    let evidence = Evidence::gather(cluster.history(), cluster.layout(), has_mixed_builds);
+    let evidence = Evidence::gather(cluster.history(), cluster.layout(), cluster.application(), has_mixed_builds);
     let violations = CHECKERS.iter().filter_map(|(promise, check)| Some(promise.broken(check(&evidence).err()?)));
     let (violations, covered) = (violations.collect(), tally::tally(&evidence));
     cluster.coverage.merge(&covered);

@@ -148,6 +148,11 @@ impl Cluster {
         self.now
     }
 
+    /// The build that was deployed last.
+    pub(crate) fn application(&self) -> &Application {
+        &self.application
+    }
+
     /// With all growth so far.
     pub fn layout(&self) -> &Arc<Layout> {
         &self.layout

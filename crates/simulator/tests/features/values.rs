@@ -58,12 +58,14 @@ fn a_retry_joins_its_run_whatever_the_order_of_its_maps_and_sets_and_another_inp
         assert_eq!(buy.start(&mut cluster, &cart([1, 2])), Response::Running);
     }
     assert_eq!(buy.start(&mut cluster, &cart([1, 3])), Response::Conflict);
+    assert_eq!(buy.start(&mut cluster, &cart([2, 1])), Response::Conflict);
 
     go(&mut cluster, &buy);
     buy.result(&mut cluster).unwrap();
     stage::cut_power(&mut cluster);
     assert!(matches!(buy.start(&mut cluster, &cart([1, 2])), Response::Ended { .. }));
     assert_eq!(buy.start(&mut cluster, &cart([1, 3])), Response::Conflict);
+    assert_eq!(buy.start(&mut cluster, &cart([2, 1])), Response::Conflict);
 }
 
 #[derive(Serialize, Deserialize)]
@@ -130,6 +132,16 @@ fn an_unchanged_body_joins_under_a_build_that_rounds_it_otherwise_or_cannot_read
     stage::cut_power(&mut cluster);
     assert!(matches!(put::<bool>(&mut cluster, " 1.23456789e-1"), Response::Ended { .. }));
     assert_eq!(put::<bool>(&mut cluster, "0.2"), Response::Conflict);
+}
+
+#[test]
+fn a_body_joins_with_its_set_in_another_order_and_not_with_its_list_in_another() {
+    type Tip = (HashSet<u8>, Vec<u8>);
+    let application = Application::new().workflow(&Workflow::<Tip, ()>::new("shop", "tip"), wait);
+    let mut cluster = stage::start(application, Settings::default());
+    assert_eq!(put::<Tip>(&mut cluster, "[[1,2],[3,4]]"), Response::Running);
+    assert_eq!(put::<Tip>(&mut cluster, "[[2,1],[3,4]]"), Response::Running);
+    assert_eq!(put::<Tip>(&mut cluster, "[[1,2],[4,3]]"), Response::Conflict);
 }
 
 #[test]
@@ -284,4 +296,33 @@ impl Workload for Shoppers {
 #[test]
 fn workflows_that_pass_maps_and_sets_keep_every_promise() {
     sweep::<Shoppers>(0..30);
+}
+
+/// Every third cart has its stops the other way round. The checkers demand a conflict for just those that differ from the
+/// cart that started the run.
+struct Muddlers(Shoppers);
+
+impl Workload for Muddlers {
+    fn new(dice: &mut Dice) -> Muddlers {
+        Muddlers(Shoppers::new(dice))
+    }
+
+    fn application(&self) -> Application {
+        self.0.application()
+    }
+
+    fn next_request(&mut self, _: &mut Dice, layout: &Layout) -> Request {
+        self.0.0 += 1;
+        let stops = if self.0.0 % 3 == 2 { [2, 1] } else { [1, 2] };
+        BUY.start(layout, &(self.0.0 / 3).to_string(), &cart(stops), Until::Ended)
+    }
+
+    fn audit(&self, cluster: &mut Cluster, endings: &Endings) -> Result<(), Violation> {
+        self.0.audit(cluster, endings)
+    }
+}
+
+#[test]
+fn the_checkers_tell_a_list_in_another_order_from_a_set_in_another_order() {
+    sweep::<Muddlers>(0..10);
 }

@@ -16,6 +16,7 @@ use crate::{
     shard::{chain::next_hop, executor::Executor},
     speculation::Tag,
     state_machine::{Head, Start},
+    value::Bodies,
 };
 
 /// Parents that are told of one child's end. Any others find it when they ask again.
@@ -37,8 +38,9 @@ impl Workflows {
         let asker = Some(StepId { position: awaited_at.unwrap_or(chain.step().position), ..chain.step() });
         // Like any step, the one that started a child gets the same outcome whatever input a replay gives it.
         let application = context.application.clone();
-        let is_meant =
-            |parent, started_with: &[u8]| parent == asker || application.is_same_input(workflow, &input, started_with);
+        let is_meant = |parent, started_with: &[u8]| {
+            parent == asker || application.is_same_input(workflow, &input, started_with, Bodies::Unknown)
+        };
         if let Some(&run) = self.by_key.get(&key) {
             self.catch_up(run, executor, context);
             let start = &self.run(run).start;

@@ -12,7 +12,7 @@ use crate::{
     },
     speculation::Tag,
     state_machine::{EndedRun, Ending, Start},
-    value::BodyDigest,
+    value::{Bodies, BodyDigest},
 };
 
 impl Workflows {
@@ -121,6 +121,10 @@ impl Workflows {
 
 /// Whether `sent` may be the request that started a run with this input, from this body.
 fn is_retry(workflow: HandlerId, sent: &StartInput, input: &[u8], body: Option<BodyDigest>, context: &Context) -> bool {
-    (body.is_some() && sent.body == body)
-        || sent.value.as_ref().is_some_and(|value| context.application.is_same_input(workflow, value, input))
+    let bodies = match sent.body.zip(body) {
+        Some((sent, first)) if sent == first => return true,
+        Some((sent, first)) if sent.has_parts_of(first) => Bodies::Reordered,
+        _ => Bodies::Unknown,
+    };
+    sent.value.as_ref().is_some_and(|value| context.application.is_same_input(workflow, value, input, bodies))
 }

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     application::Command,
@@ -37,7 +38,7 @@ impl Inputs {
             self.whole_bytes += value.len();
             GivenInput::Whole(value)
         } else {
-            GivenInput::Digest(reader.digest(&value))
+            GivenInput::Digest { bytes: xxh3_64(&value), meaning: reader.digest(&value) }
         };
         Write::Chain { steps: command.hops.iter().map(|hop| hop.handler).collect(), input }
     }
@@ -59,7 +60,7 @@ impl Inputs {
         let agrees = match expected {
             GivenInput::AsStarted => reader.agrees(&self.started_with, &value),
             GivenInput::Whole(earlier) => reader.agrees(&earlier, &value),
-            GivenInput::Digest(digest) => reader.digest(&value) == digest,
+            GivenInput::Digest { bytes, meaning } => xxh3_64(&value) == bytes || reader.digest(&value) == meaning,
         };
         if agrees { Ok(()) } else { Err("its journal has another input there") }
     }

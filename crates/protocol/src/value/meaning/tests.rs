@@ -1,11 +1,12 @@
 use std::{
     cell::Cell,
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
 };
 
 use serde::{Deserialize, Serialize};
 
-use super::{MOST_PROBES, Reader, Value, encode};
+use super::{Reader, Value};
+use crate::value::{Bodies, encode, tests::same_as};
 
 /// Whether a replay would let it through, and whether its idempotency key would stay.
 fn compare<T: Value>(earlier: &str, now: &str) -> (bool, bool) {
@@ -101,7 +102,7 @@ fn integers_of_128_bits_differ_in_their_last_digit_and_hide_no_order() {
     let [first, next, reversed] = [(id, [1, 2]), (id + 1, [1, 2]), (id, [2, 1])].map(|value| encode(&value).unwrap());
     assert!(!reader.agrees(&first, &next) && reader.digest(&first) != reader.digest(&next));
     assert!(!reader.agrees(&first, &reversed) && reader.digest(&first) != reader.digest(&reversed));
-    assert!(!crate::value::same_as::<(u128, Vec<u8>)>(&first, &next));
+    assert!(!same_as::<(u128, Vec<u8>)>(&first, &next));
 }
 
 #[test]
@@ -161,8 +162,115 @@ fn a_grid_of_zeros_is_read_only_a_few_times() {
         }
     }
     Reader::of::<Grid>().digest(&encode(&vec![[0, 0]; 2_000]).unwrap());
-    assert!(READS.get() <= 2 * MOST_PROBES, "it was read {} times", READS.get());
+    assert!(READS.get() <= 4, "it was read {} times", READS.get());
 
     assert_eq!(compare::<Grid>("[[0],[0,0]]", "[[0,0],[0]]"), OTHER);
     assert_eq!(compare::<(u8, Vec<Option<u8>>)>("[1,[0,null]]", "[1,[null,0]]"), OTHER);
+}
+
+/// Whether a start, a replay and a key all take the two for the same. It is asked often, as hash sets are left to chance.
+#[track_caller]
+fn is_same<T: Value>(earlier: &str, now: &str) -> bool {
+    let verdict = || (same_as::<T>(earlier.as_bytes(), now.as_bytes()), compare::<T>(earlier, now));
+    let is_same = verdict().0;
+    (0..100).for_each(|_| assert_eq!(verdict(), (is_same, (is_same, is_same))));
+    is_same
+}
+
+#[test]
+fn an_order_counts_wherever_the_type_keeps_it_whatever_it_does_with_repeats() {
+    /// It drops a repeat, or refuses it.
+    #[derive(Serialize, Deserialize)]
+    #[serde(try_from = "Vec<u8>")]
+    struct Route<const IS_STRICT: bool>(Vec<u8>);
+    impl<const IS_STRICT: bool> TryFrom<Vec<u8>> for Route<IS_STRICT> {
+        type Error = &'static str;
+        fn try_from(mut stops: Vec<u8>) -> Result<Self, &'static str> {
+            let length = stops.len();
+            stops.dedup();
+            if IS_STRICT && stops.len() < length { Err("a repeat") } else { Ok(Route(stops)) }
+        }
+    }
+    assert!(!is_same::<Route<false>>("[1,2]", "[2,1]") && !is_same::<Route<true>>("[1,2]", "[2,1]"));
+    assert!(is_same::<(Route<true>, HashSet<u8>)>("[[1,2],[3,4]]", "[[1,2],[4,3]]"));
+    assert!(!is_same::<(Route<true>, Vec<u8>)>("[[1,2],[3,4]]", "[[1,2],[4,3]]"));
+    assert!(!is_same::<serde_json::Value>(r#"{"a":[[1,2],3]}"#, r#"{"a":[[2,1],3]}"#));
+    assert!(is_same::<BTreeSet<u8>>("[1,2]", "[2,1]"));
+    assert!(is_same::<HashSet<Vec<u8>>>("[[1,2],[2,1]]", "[[2,1],[1,2]]"));
+    assert!(!is_same::<HashSet<Vec<u8>>>("[[1,2],[3,4]]", "[[1,2],[4,3]]"));
+    assert!(is_same::<Vec<HashSet<u8>>>("[[1,2],[2,1],[3]]", "[[2,1],[1,2],[3]]"));
+    assert!(!is_same::<Vec<HashSet<u8>>>("[[1,2],[3,4]]", "[[3,4],[1,2]]"));
+}
+
+#[test]
+fn a_set_is_known_by_what_it_does_and_not_by_how_it_is_written() {
+    #[derive(Clone, Serialize, Deserialize)]
+    #[serde(from = "Vec<(u8, u8)>", into = "Vec<(u8, u8)>")]
+    struct Pairs(HashMap<u8, u8>);
+    impl From<Vec<(u8, u8)>> for Pairs {
+        fn from(pairs: Vec<(u8, u8)>) -> Pairs {
+            Pairs(pairs.into_iter().collect())
+        }
+    }
+    impl From<Pairs> for Vec<(u8, u8)> {
+        fn from(pairs: Pairs) -> Self {
+            pairs.0.into_iter().collect()
+        }
+    }
+    assert!(is_same::<Pairs>("[[1,2],[3,4]]", "[[3,4],[1,2]]"));
+    assert!(!is_same::<Pairs>("[[1,2],[3,4]]", "[[2,1],[3,4]]"));
+
+    #[derive(Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Either {
+        Names(HashSet<String>),
+        Numbers(Vec<u8>),
+    }
+    #[derive(Serialize, Deserialize)]
+    enum Variant {
+        Of { set: HashSet<u8>, list: Vec<u8>, either: Vec<Either> },
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Buffered {
+        #[serde(flatten)]
+        variant: Variant,
+    }
+    let of = |set, list| format!(r#"{{"Of":{{"set":{set},"list":{list},"either":[]}}}}"#);
+    assert!(is_same::<Buffered>(&of("[1,2]", "[1,2]"), &of("[2,1]", "[1,2]")));
+    assert!(!is_same::<Buffered>(&of("[1,2]", "[1,2]"), &of("[1,2]", "[2,1]")));
+    assert!(is_same::<Vec<Either>>(r#"[["a","b"],[1,2]]"#, r#"[["b","a"],[1,2]]"#));
+    assert!(!is_same::<Vec<Either>>(r#"[["a","b"],[1,2]]"#, r#"[["a","b"],[2,1]]"#));
+}
+
+#[test]
+fn one_reversed_list_among_thousands_of_sets_changes_the_key() {
+    let batch = |reversed| {
+        let list = |at| if at == reversed { vec![at + 1, at] } else { vec![at, at + 1] };
+        encode(&HashMap::<_, _>::from_iter((0..3_000).map(|at| (at, (HashSet::from([1, 2]), list(at)))))).unwrap()
+    };
+    let reader = Reader::of::<HashMap<u32, (HashSet<u8>, Vec<u32>)>>();
+    assert_eq!(reader.digest(&batch(2_000)), reader.digest(&batch(2_000)));
+    assert_ne!(reader.digest(&batch(2_000)), reader.digest(&batch(2_001)));
+}
+
+#[test]
+fn a_field_that_items_have_gained_hides_nothing_else_in_them() {
+    let (old, new) = (r#"{"cents":5.0}"#, |cents| format!(r#"{{"cents":{cents}.0,"note":"May","tip":0}}"#));
+    let joins = |left: String, right: String| same_as::<Vec<Payment>>(left.as_bytes(), right.as_bytes());
+    assert!(joins(format!("[{old}]"), format!("[{}]", new(5))));
+    assert!(!joins(format!("[{old}]"), format!("[{}]", new(6))));
+    assert!(!joins(format!("[{old}]"), format!("[{0},{0}]", new(5))));
+
+    let joins = |left: String, right: String| same_as::<HashMap<u8, Payment>>(left.as_bytes(), right.as_bytes());
+    assert!(joins(format!(r#"{{"1":{old}}}"#), format!(r#"{{"1":{}}}"#, new(5))));
+    assert!(!joins(format!(r#"{{"1":{old}}}"#), format!(r#"{{"2":{}}}"#, new(5))));
+}
+
+#[test]
+fn a_body_with_its_sets_in_another_order_joins_though_a_default_has_changed() {
+    type Stamped = (HashSet<u8>, (u8, u8), u32);
+    let joins =
+        |now: &str| Reader::of::<Stamped>().may_be_one_request(b"[[1,2],[3,4],100]", now.as_ref(), Bodies::Reordered);
+    assert!(joins("[[2,1],[3,4],101]"));
+    assert!(!joins("[[2,1],[4,3],101]"));
 }

@@ -22,6 +22,10 @@ fn is_refused<T: Value>(value: T, words: &str) {
     assert!(refusal.contains(words), "{refusal}");
 }
 
+pub(super) fn same_as<T: Value>(left: &[u8], right: &[u8]) -> bool {
+    Reader::of::<T>().may_be_one_request(left, right, Bodies::Unknown)
+}
+
 fn are_same<T: Value>(left: &T, right: &T) -> bool {
     same(&encode(left).unwrap(), &encode(right).unwrap())
 }

@@ -11,7 +11,8 @@ use proptest::{
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::value::{decode, encode, same_as};
+use super::same_as;
+use crate::value::{Reader, decode, encode};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Any {
@@ -98,7 +99,11 @@ proptest! {
         let Ok(first) = encode(&value) else { return Ok(()) };
         let again = encode(&decode::<Any>(&first).unwrap()).unwrap();
         prop_assert!(same_as::<Any>(&first, &again));
-        prop_assert!(same_as::<serde_json::Value>(&first, &again));
+        prop_assert!(Reader::of::<Any>().agrees(&first, &again));
+        prop_assert_eq!(Reader::of::<Any>().digest(&first), Reader::of::<Any>().digest(&again));
+        // To this type every array is a list. So it is given the request again, and not another type's writing of it.
+        let untyped = encode(&decode::<serde_json::Value>(&first).unwrap()).unwrap();
+        prop_assert!(same_as::<serde_json::Value>(&first, &untyped));
         prop_assert!(same_as::<u8>(&first, &again));
         prop_assert!(!same_as::<(Any, u8)>(&encode(&(value.clone(), 1)).unwrap(), &encode(&(value, 2)).unwrap()));
     }

@@ -64,7 +64,6 @@ def signals_that_were_acknowledged_fit_in_memory_after_a_restart(is_control):
     demand(deaths() == before, f"with no client left, nodes ran out of memory {deaths() - before} more times after a restart")
 
 
-@known_issue("journal/bug-deep-undo.md", "does not end")
 @story(seconds=25)
 def the_deepest_input_that_is_acknowledged_ends(is_control):
     """JSON of 100 levels, which the workflow wraps once more for an undo. Control: 99 levels. It may be refused."""

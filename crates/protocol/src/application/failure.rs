@@ -130,6 +130,10 @@ pub(crate) fn encode<T: Value>(value: &T) -> Result<Bytes, Failure> {
     value::encode(value).map_err(|error| Failure::defect(error.to_string()))
 }
 
+pub(crate) fn encode_from_client<T: Value>(value: &T) -> Result<Bytes, Failure> {
+    value::encode_from_client(value).map_err(|error| Failure::defect(error.to_string()))
+}
+
 /// For what the application's code returns, which may panic both in being encoded and in being dropped.
 pub(crate) fn encode_and_drop<T: Value>(value: T) -> Result<Bytes, Failure> {
     Guarded::new(value).with(encode)?

@@ -2,7 +2,7 @@
 
 use std::marker::PhantomData;
 
-use super::{Failure, Signal, Value, failure::encode, handler::address};
+use super::{Failure, Signal, Value, failure::encode_from_client, handler::address};
 use crate::{HandlerId, Layout, Request, RunOrder, ShardRequest, StartInput, Until};
 
 /// Names a workflow, and the service whose shards run it. [`Application::workflow`](super::Application::workflow)
@@ -30,7 +30,7 @@ impl<Input: Value, Output: Value> Workflow<Input, Output> {
 
     /// The request that starts this workflow under `id`, or joins the one that has that id and an equal input.
     pub fn try_start(&self, layout: &Layout, id: &str, input: &Input, until: Until) -> Result<Request, Failure> {
-        Ok(self.start_encoded(layout, id, StartInput { value: Some(encode(input)?), body: None }, until))
+        Ok(self.start_encoded(layout, id, StartInput { value: Some(encode_from_client(input)?), body: None }, until))
     }
 
     #[doc(hidden)]
@@ -57,7 +57,7 @@ impl<Input: Value, Output: Value> Workflow<Input, Output> {
         signal_id: &str,
         value: &V,
     ) -> Result<Request, Failure> {
-        let (name, value) = (signal.name().into(), encode(value)?);
+        let (name, value) = (signal.name().into(), encode_from_client(value)?);
         Ok(self.order(layout, id, RunOrder::Signal { name, id: signal_id.into(), value }))
     }
 

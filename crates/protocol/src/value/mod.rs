@@ -39,16 +39,29 @@ thread_local! {
     static SPARE: Cell<Vec<u8>> = const { Cell::new(vec![]) };
 }
 
+/// A workflow must be able to put what it was sent inside values of its own, such as the input of an undo.
+const DEEPEST_FROM_A_CLIENT: usize = 64;
+
 pub fn encode<T: Value>(value: &T) -> Result<Bytes, Error> {
-    write(value).map_err(|why| Error(format!("a value of type {} cannot be encoded: {why}", type_name::<T>()).into()))
+    encode_within(value, survey::DEEPEST)
+}
+
+/// For a workflow's input or a signal.
+pub fn encode_from_client<T: Value>(value: &T) -> Result<Bytes, Error> {
+    encode_within(value, DEEPEST_FROM_A_CLIENT)
+}
+
+fn encode_within<T: Value>(value: &T, deepest: usize) -> Result<Bytes, Error> {
+    write(value, deepest)
+        .map_err(|why| Error(format!("a value of type {} cannot be encoded: {why}", type_name::<T>()).into()))
 }
 
 pub fn decode<T: Value>(bytes: &[u8]) -> Result<T, Error> {
     read(bytes).map_err(|why| Error(format!("not a value of type {}: {why}", type_name::<T>()).into()))
 }
 
-fn write<T: Value>(value: &T) -> serde_json::Result<Bytes> {
-    let doubts = survey::doubts_about(value)?;
+fn write<T: Value>(value: &T, deepest: usize) -> serde_json::Result<Bytes> {
+    let doubts = survey::doubts_about(value, deepest)?;
     let mut buffer = SPARE.take();
     serde_json::to_writer(&mut buffer, value)?;
     // One allocation of the exact size is the cheapest kind of `Bytes` to keep.
@@ -59,7 +72,7 @@ fn write<T: Value>(value: &T) -> serde_json::Result<Bytes> {
     if !doubts.is_empty() {
         let again = read::<T>(&text)
             .map_err(|why| serde_json::Error::custom(format_args!("its JSON could not be read again: {why}")))?;
-        doubts.demand_same(&survey::doubts_about(&again)?)?;
+        doubts.demand_same(&survey::doubts_about(&again, deepest)?)?;
     }
     Ok(text)
 }

@@ -61,8 +61,8 @@ impl Doubts {
 }
 
 /// Fails if the value holds something that JSON loses whatever the type.
-pub(super) fn doubts_about(value: &impl Serialize) -> Result<Doubts> {
-    let mut survey = Survey::default();
+pub(super) fn doubts_about(value: &impl Serialize, deepest: usize) -> Result<Doubts> {
+    let mut survey = Survey { deepest, ..Survey::default() };
     value.serialize(&mut survey).map(|_| survey.doubts)
 }
 
@@ -75,6 +75,7 @@ fn refuse<T>(why: impl Display) -> Result<T> {
 struct Survey {
     doubts: Doubts,
     depth: usize,
+    deepest: usize,
     wrappers: usize,
     /// Those of every object that is open, outermost first.
     keys: SmallVec<[Cow<'static, str>; 16]>,
@@ -107,8 +108,8 @@ impl Survey {
     #[inline]
     fn open(&mut self, levels: usize) -> Result<Collection<'_>> {
         self.depth += levels;
-        if self.depth > DEEPEST {
-            return refuse(format_args!("it is nested more than {DEEPEST} levels deep"));
+        if self.depth > self.deepest {
+            return refuse(format_args!("it is nested more than {} levels deep", self.deepest));
         }
         Ok(Collection { first_key: self.keys.len(), levels, survey: self })
     }

@@ -326,3 +326,24 @@ impl Workload for Muddlers {
 fn the_checkers_tell_a_list_in_another_order_from_a_set_in_another_order() {
     sweep::<Muddlers>(0..10);
 }
+
+#[test]
+fn a_workflow_can_wrap_the_deepest_input_that_a_client_can_send() {
+    #[derive(Serialize, Deserialize)]
+    struct Nest(Vec<Nest>);
+    static BOOK: Workflow<Nest, ()> = Workflow::new("shop", "book");
+    static RELEASE: Handler<(String, Nest), ()> = Handler::new("shop", "release", |_, _| Ok(()));
+    static MORE: Signal<Nest> = Signal::new("more");
+    let application = Application::new().handler(&RELEASE).workflow(&BOOK, |flow, nest| async move {
+        flow.undo_with(&RELEASE, "", &(flow.id().into(), nest));
+        Ok(())
+    });
+    let (mut cluster, run) = (stage::start(application, Settings::default()), Role(BOOK, "deep"));
+    let nest = |depth| (1..depth).fold(Nest(vec![]), |inner, _| Nest(vec![inner]));
+    let is_taken = |depth: &usize| BOOK.try_start(cluster.layout(), "", &nest(*depth), Until::Ended).is_ok();
+    let deepest = (1..200).take_while(is_taken).last().unwrap();
+    assert!(BOOK.try_signal(cluster.layout(), "", &MORE, "1", &nest(deepest + 1)).is_err());
+
+    run.start(&mut cluster, &nest(deepest));
+    assert_eq!(run.result(&mut cluster), Ok(()));
+}

@@ -139,7 +139,7 @@ impl Sent {
     fn read<T: Json>(body: Body) -> Result<Sent, Problem> {
         let body = body.map_err(|refusal| Problem::new(refusal.status(), refusal.body_text()))?;
         let body: &[u8] = if body.is_empty() { b"null" } else { &body };
-        let value = value::decode::<T>(body).and_then(|value| value::encode(&value));
+        let value = value::decode::<T>(body).and_then(|value| value::encode_from_client(&value));
         match (value.map_err(|why| Problem::bad_request(format!("the body is malformed: {why}"))), BodyDigest::of(body))
         {
             (Err(malformed), None) => Err(malformed),

@@ -29,6 +29,7 @@ probe asks the later machines, and waits for them. [The guide](../docs/growing.m
 ## Test
 
 `processes/membership.rs`: `founders_that_are_installed_afresh_with_their_old_file_join_the_cluster_that_has_left_them`.
+What is left is shown by `checks/stories/run afresh_and_cut_off`, which is expected to fail.
 
 ## Cost
 

@@ -31,9 +31,7 @@ def a_machine_whose_file_tells_of_another_growth_answers_nothing_wrongly(is_cont
     demand(not unknown and not again, f"m3 answers 404 for {unknown} of 40 confirmed checkouts, and retries there charged {again} again")
 
 
-@story(seconds=85)
-def founders_that_are_installed_afresh_found_no_second_cluster(is_control):
-    """All three are drained, wiped, and started with the file that they always had. Control: with the newest file."""
+def install_the_founders_afresh(with_newest_file, is_cut_off):
     gateway, shop = Gateway(), Machines(3)
     first_file = shutil.copy(shop.file, "first.toml")
     shop.start(0, 1, 2, file=first_file).ready()
@@ -47,13 +45,28 @@ def founders_that_are_installed_afresh_found_no_second_cluster(is_control):
     shop.kill(0, 1, 2)
     for it in (0, 1, 2):
         shutil.rmtree(shop.folder(it))
-    shop.start(0, 1, 2, file=None if is_control else first_file)
+    if is_cut_off:
+        cut(shop.hosts[:3], shop.hosts[3:6])
+    shop.start(0, 1, 2, file=None if with_newest_file else first_file)
     time.sleep(8)
 
     demand(shop.insist("GET", "/v1/checkouts/ada")[0] != 404, "m0 answers 404 for a confirmed checkout")
     shop.insist("PUT", "/v1/flights/f", {"capacity": 1, "price": 100})
     shop.insist("PUT", "/v1/checkouts/ada", order("ada"))
     demand(len(gateway.charges("ada")) == 1, "a retry at m0 was charged again")
+
+
+@story(seconds=25)
+def founders_that_are_installed_afresh_found_no_second_cluster(is_control):
+    """All three are drained, wiped, and started with the file that they always had. Control: with the newest file."""
+    install_the_founders_afresh(with_newest_file=is_control, is_cut_off=False)
+
+
+@known_issue("journal/bug-second-founding.md", "m0 answers 404")
+@story(seconds=30, needs=["nft"])
+def founders_that_are_installed_afresh_and_cut_off_found_no_second_cluster(is_control):
+    """The same, while no later machine can reach them. Control: with the newest file."""
+    install_the_founders_afresh(with_newest_file=is_control, is_cut_off=True)
 
 
 @story(seconds=50, needs=["nft"])

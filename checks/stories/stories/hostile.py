@@ -84,7 +84,7 @@ ON_THE_PATH = f"""table ip path {{
     chain block {{ type filter hook input priority 0; ip saddr {HOSTS[2]} ip daddr {HOSTS[0]} tcp dport {PORT} drop; }}
 }}"""
 # These follow crates/node/src/links.
-GREETING_BYTES, PROOF_BYTES, ASK_COUNTERS, COUNTERS = 92, 32, b"\x01", 2
+PROOF_BYTES, ASK_COUNTERS, COUNTERS = 32, b"\x01", 2
 
 
 def take(link, count):
@@ -97,20 +97,27 @@ def take(link, count):
 
 
 def is_obeyed(listener, certificate, makes_up_the_proof):
-    """Answers a dial of node-0 with what the real node-2 says to the same greeting, and then gives an order."""
+    """Answers a dial of node-0 with what the real node-2 says to the same greeting, and then gives an order.
+
+    None if it does not get as far as giving a proof.
+    """
     server, client = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), ssl._create_unverified_context()
     for context in (server, client):
         context.load_cert_chain(f"{certificate}.pem", f"{certificate}.key")
     dialled, _ = listener.accept()
     dialled.settimeout(10)
+    obeyed = None
     with contextlib.suppress(ConnectionError, ssl.SSLError), server.wrap_socket(dialled, server_side=True) as node_0:
         with client.wrap_socket(socket.create_connection((HOSTS[2], PORT), 10, (STRANGER, 0))) as node_2:
-            node_2.sendall(take(node_0, GREETING_BYTES))
-            greeting, proof = take(node_2, GREETING_BYTES), take(node_2, PROOF_BYTES)
+            # It comes as one TLS record, and nothing follows until it is answered.
+            node_2.sendall(asked := node_0.recv(4096))
+            greeting, proof = take(node_2, len(asked)), take(node_2, PROOF_BYTES)
         node_0.sendall(greeting + (os.urandom(PROOF_BYTES) if makes_up_the_proof else proof))
         take(node_0, PROOF_BYTES)
+        obeyed = False
         node_0.sendall(struct.pack("<I", 1) + ASK_COUNTERS)
-        return any(take(node_0, *struct.unpack("<I", take(node_0, 4)))[0] == COUNTERS for _ in range(1000))
+        obeyed = any(take(node_0, *struct.unpack("<I", take(node_0, 4)))[0] == COUNTERS for _ in range(1000))
+    return obeyed
 
 
 @story(seconds=15, needs=["nft"])
@@ -125,6 +132,7 @@ def a_certificate_without_the_secret_takes_no_link(is_control):
             spawn(machine, program("hello"), "up", "--dir", machine, "--config", "cluster.toml", "--machine", machine)
             time.sleep(1)
         listener.settimeout(20)
-        for _ in range(3):
-            has_link = is_obeyed(listener, "cluster.certificates/machine-m2", makes_up_the_proof=is_control)
-            demand(not has_link, "a stranger with a certificate and without the secret has node-2's link to node-0")
+        tries = []
+        attempt = lambda: tries.append(is_obeyed(listener, "cluster.certificates/machine-m2", makes_up_the_proof=is_control))
+        need("three proofs to be passed on", lambda: attempt() or True in tries or tries.count(False) == 3)
+        demand(True not in tries, "a stranger with a certificate and without the secret has node-2's link to node-0")

@@ -600,3 +600,13 @@ No other story is empty: every rate is a multiple of 500, or 0 for a rest. But `
 |---|---|---|
 | `a_request_that_is_sent_again_joins_under_any_build` | It had a value's sets written in two orders by one type, and demanded that `serde_json::Value` join them. That type keeps order, so this is `[payer, payee]` joining `[payee, payer]`. It is now given the first request again. The typed lines stay, and it also demands the same of replays and keys. | to be read |
 | `a_grid_of_zeros_is_read_only_a_few_times` | At most 4 reads, where it allowed 64. | to be read |
+
+## Storage: frames with stamps, and folders that are set aside
+
+- `crates/storage/tests/recovery.rs`: `SEGMENT_BYTES` goes from 90 to 122, since each frame is 16 bytes longer. A segment still holds two ten-byte flushes and no third.
+- `a_folder_that_cannot_be_trusted_starts_empty_and_keeps_files_that_are_not_ours` demanded that one flipped byte of `identity` empties the folder, which was
+  [the bug](bug-unreadable-identity.md). Its successor demands the same empty start of a missing or unrecognisable file, and also that the data is kept. Another demands that a flipped byte costs nothing.
+- `a_node_whose_disk_fails_steps_down_and_comes_back_in_the_same_process` moved a node's folder away, and expected the node to make a new one, which is
+  [how an empty cluster was founded](bug-folder-away.md). Now it demands that none is made, puts the folder back, and expects the same recovery.
+
+Verdict: to be read.

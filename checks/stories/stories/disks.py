@@ -27,7 +27,6 @@ def await_checkpoint():
     time.sleep(6)
 
 
-@known_issue("journal/bug-folder-away.md", "acknowledged visits", by_chance=True)
 @story(seconds=60)
 def a_folder_that_is_moved_away_and_back_loses_nothing(is_control):
     """The whole cluster's folder has another name for 8 s. Control: it stays."""
@@ -50,7 +49,6 @@ def a_folder_that_is_moved_away_and_back_loses_nothing(is_control):
     demand(next_visit and next_visit > acknowledged, f"after {acknowledged} acknowledged visits the next is {next_visit}")
 
 
-@known_issue("journal/bug-shard-folder-lost.md", "is not rebuilt")
 @story(seconds=45)
 def a_replica_whose_folder_vanishes_is_rebuilt(is_control):
     """One shard's folder goes, on one running node. Control: its files go, and the folder stays."""
@@ -67,7 +65,6 @@ def a_replica_whose_folder_vanishes_is_rebuilt(is_control):
     demand(within(10, hello.is_well), f"after 30 s the replica is not rebuilt, and has logged {hello.log(2).count('ERROR')} errors")
 
 
-@known_issue("journal/bug-bad-sector.md", "has restarted all of a node's replicas", by_chance=True)
 @story(seconds=135, needs=["cc"])
 def an_unreadable_sector_costs_only_its_own_replica(is_control):
     """The first sector of one table gives an error. Control: it reads as zeros."""
@@ -94,7 +91,6 @@ def an_unreadable_sector_costs_only_its_own_replica(is_control):
         demand(restarts <= 2, f"one unreadable sector has restarted all of a node's replicas {restarts} times")
 
 
-@known_issue("journal/bug-damaged-log-cut-silently.md", "visit 21 was confirmed")
 @story(seconds=30)
 def two_damaged_logs_give_no_wrong_answer(is_control):
     """One bit flips in the middle of two logs, while the third replica is behind. Control: in one log."""

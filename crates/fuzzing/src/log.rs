@@ -34,7 +34,7 @@ pub fn decode(input: &[u8]) -> bool {
             files.damage(0, |content| *content = bytes.into());
             Log::recover(&files, 0, SEGMENT_BYTES).expect("memory never fails").1
         }
-        RECORDS => Recovered { flushes: vec![(0, bytes)], next_flush: 1, heads: vec![] },
+        RECORDS => Recovered { flushes: vec![(0, bytes)], next_flush: 1, ..Recovered::default() },
         _ => Recovered { heads: vec![(ShardId(1), bytes)], ..Recovered::default() },
     };
     let is_empty = recovered.flushes.is_empty() && recovered.heads.is_empty();

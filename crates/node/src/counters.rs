@@ -12,6 +12,7 @@ use nix::sys::{
 };
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::Unavailable;
+use tidewater_storage::SetAside;
 
 use crate::{Answers, Refused, handle::Shared, mailbox::Progress};
 
@@ -45,6 +46,8 @@ pub struct Counters {
     pub actions_discarded: u64,
     /// Times that the node started afresh inside its process, after a disk error or a panic.
     pub reboots: u64,
+    /// What its replicas have taken out of use, and an operator has not removed.
+    pub set_aside: Option<SetAside>,
     /// For all of the process's threads.
     pub cpu_micros: u64,
     pub context_switches: u64,

@@ -66,6 +66,7 @@ pub struct Host {
     listener: Option<TcpListener>,
     ingress: Option<TcpListener>,
     disk: Option<(Disk, Recovered)>,
+    has_had_disk: bool,
 }
 
 impl Host {
@@ -89,6 +90,7 @@ impl Host {
             poller: Poller::new()?,
             counters: Counters { started_micros: clock::wall_time(), ..Counters::default() },
             disk: None,
+            has_had_disk: false,
         };
         host.disk = match host.open_disk() {
             Err(StartError::Folder(error)) if error.is_retryable() => None,
@@ -188,7 +190,7 @@ impl Host {
         Arc::new(move || notifier.notify())
     }
 
-    fn open_disk(&self) -> Result<(Disk, Recovered), StartError> {
+    fn open_disk(&mut self) -> Result<(Disk, Recovered), StartError> {
         let NodeConfig { id, key, data, settings, .. } = &self.config;
         let config = DiskConfig {
             folder: data.clone(),
@@ -196,8 +198,11 @@ impl Host {
             node: self.handle.shape().layout.node(*id).name.clone(),
             flush_delay: Duration::from_micros(settings.flush),
         };
-        let open = || Disk::open(config.clone(), self.waker());
-        Ok(outwait_predecessor(open, |error| matches!(error, OpenError::Locked { .. }))?)
+        let open = if self.has_had_disk { Disk::reopen } else { Disk::open };
+        let is_held = |error: &OpenError| matches!(error, OpenError::Locked { .. });
+        let opened = outwait_predecessor(|| open(config.clone(), self.waker()), is_held)?;
+        self.has_had_disk = true;
+        Ok(opened)
     }
 }
 

@@ -134,6 +134,8 @@ pub enum StoreChange {
     InstallRows(Vec<Row>),
     /// Replaces the shard's rows with the staged ones, and its head with this.
     FinishInstall { head: Bytes },
+    /// Keeps the rows and the head as they are now, with the log that follows them, where no read or restart finds them.
+    SetAside { why: String, log: Bytes },
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -174,4 +176,8 @@ pub struct Recovered {
     /// The number that the log expects next.
     pub next_flush: u64,
     pub heads: Vec<(ShardId, Bytes)>,
+    /// Flushes that had ended were lost to damage, at this start or an earlier one, and the log went on from this number.
+    pub damaged_at: Option<u64>,
+    /// The logs of shards that were [set aside](StoreChange::SetAside), and that an operator has put back.
+    pub put_back: Vec<(ShardId, Bytes)>,
 }

@@ -1,11 +1,11 @@
 //! The one handle that a host needs: it takes the protocol's disk outputs, and gives back its disk inputs.
 
-use std::{path::PathBuf, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use tidewater_protocol::{Input, Recovered, ShardId, Store, StoreChange};
 
 use crate::{
-    Wake,
+    SetAside, Wake,
     error::{DiskError, OpenError},
     flush::Flusher,
     folder::DataFolder,
@@ -30,18 +30,34 @@ pub struct Disk {
     store: SettledStore,
     failure: Option<DiskError>,
     /// Last, so that the lock outlives the threads.
-    _folder: DataFolder,
+    folder: Arc<DataFolder>,
 }
 
 impl Disk {
-    /// Locks the folder and recovers what it holds. What is missing or damaged opens as empty.
+    /// Locks the folder and recovers what it holds. What is missing or damaged opens as empty, and is set aside.
     pub fn open(config: DiskConfig, wake: Wake) -> Result<(Disk, Recovered), OpenError> {
+        Disk::claim(config, wake, true)
+    }
+
+    /// For a process that has had the folder open. It never makes a new one, since three such would be a new cluster.
+    pub fn reopen(config: DiskConfig, wake: Wake) -> Result<(Disk, Recovered), OpenError> {
+        Disk::claim(config, wake, false)
+    }
+
+    fn claim(config: DiskConfig, wake: Wake, may_be_new: bool) -> Result<(Disk, Recovered), OpenError> {
         let failed = |error| OpenError::from_io(config.folder.clone(), error);
-        let folder = DataFolder::claim(&config.folder, &config.cluster, &config.node)?;
-        let store = SettledStore::open(&folder.store(), wake.clone()).map_err(failed)?;
-        let (flusher, log) = Flusher::open(&folder.log(), &config, wake).map_err(failed)?;
-        let recovered = Recovered { heads: store.heads(), ..log };
-        Ok((Disk { flusher, store, failure: None, _folder: folder }, recovered))
+        let folder = Arc::new(DataFolder::claim(&config.folder, &config.cluster, &config.node, may_be_new)?);
+        let (flusher, log) = Flusher::open(folder.clone(), &config, wake.clone()).map_err(failed)?;
+        let (store, put_back) = SettledStore::open(folder.clone(), wake).map_err(failed)?;
+        // Whatever was missed because the folder was away would pass for never saved.
+        folder.check_in_place().map_err(failed)?;
+        let recovered = Recovered { heads: store.heads(), put_back, ..log };
+        Ok((Disk { flusher, store, failure: None, folder }, recovered))
+    }
+
+    /// As it was a few seconds ago.
+    pub fn set_aside(&self) -> Option<SetAside> {
+        self.folder.set_aside.summary()
     }
 
     /// Reads run on the caller's thread, and never wait for a checkpoint or a merge.

@@ -2,6 +2,8 @@
 
 use std::{io, path::PathBuf, sync::Arc};
 
+use rustix::io::Errno;
+
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
     #[error("another running node holds {folder}: stop it, or give this node a folder of its own")]
@@ -15,6 +17,16 @@ pub enum OpenError {
          Or, if the other nodes already run this build, give this one an empty folder and let it catch up"
     )]
     OtherFormat { folder: PathBuf, found: u32, expected: u32 },
+    #[error(
+        "{folder}/identity has been edited, so it is not known whose data this is: undo the edit, or give this node an \
+         empty folder and let it catch up"
+    )]
+    EditedIdentity { folder: PathBuf },
+    #[error(
+        "the data that this node ran on is no longer in {folder}: put it back, and the node goes on. If it is lost for \
+         good, start the node's process anew, and it will catch up"
+    )]
+    Gone { folder: PathBuf },
     #[error("{folder} cannot be a data folder ({source}): check the path and its permissions")]
     Unusable { folder: PathBuf, source: io::Error },
     #[error("the disk under {folder} is failing ({source}): free some space or repair it, and the node can go on")]
@@ -24,7 +36,7 @@ pub enum OpenError {
 impl OpenError {
     /// Whether the same call may succeed later. If not, an operator must change the node's settings.
     pub fn is_retryable(&self) -> bool {
-        matches!(self, OpenError::Disk { .. })
+        matches!(self, OpenError::Disk { .. } | OpenError::Gone { .. })
     }
 
     pub(crate) fn from_io(folder: PathBuf, source: io::Error) -> OpenError {
@@ -62,10 +74,27 @@ pub enum Fault {
     Damage(String),
 }
 
+impl Fault {
+    /// For an error in reading a saved file. Disks and file systems report rot by refusing to read it.
+    pub fn of_read(error: impl Into<Fault>) -> Fault {
+        match error.into() {
+            Fault::Disk(error) if matches!(Errno::from_io_error(&error), Some(Errno::IO | Errno::BADMSG)) => {
+                Fault::Damage(format!("a file cannot be read: {error}"))
+            }
+            other => other,
+        }
+    }
+
+    /// That alone says nothing of the saved bytes: their whole folder may be away.
+    pub fn is_not_found(&self) -> bool {
+        matches!(self, Fault::Disk(error) if error.kind() == io::ErrorKind::NotFound)
+    }
+}
+
 impl From<io::Error> for Fault {
     fn from(error: io::Error) -> Fault {
         // Errors that the system did not raise come from parsing, such as reading past a file's end.
-        if error.raw_os_error().is_none() || error.kind() == io::ErrorKind::NotFound {
+        if error.raw_os_error().is_none() && error.kind() != io::ErrorKind::NotFound {
             Fault::Damage(error.to_string())
         } else {
             Fault::Disk(error)

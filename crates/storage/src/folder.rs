@@ -1,45 +1,69 @@
-//! The data folder as a whole: who holds it, whose it is, and starting it afresh.
+//! The data folder as a whole: who holds it, whose it is, and whether it is still there.
 
 use std::{
     fs::{self, File, TryLockError},
     io,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
 use crate::{
-    error::{Fault, OpenError},
-    sealed_file,
-    system::{create_folder, sync_folder, unless_missing},
+    error::OpenError,
+    flush::mark,
+    sealed_file::{self, SEAL_BYTES, seal},
+    set_aside::SetAsideFolder,
+    system::{create_folder, create_subfolder, numbered_entries, sync_folder},
 };
 
 /// Covers every file in the folder, and the protocol's records inside them.
 const FORMAT: u32 = 11;
 
 const IDENTITY: &str = "identity";
-// Wiping removes these two, so they have names that no folder given by mistake would hold.
+// These two may be moved, so they have names that no folder given by mistake would hold.
 const LOG: &str = "flush-log";
 const STORE: &str = "settled-store";
+const SET_ASIDE: &str = "set-aside";
 
 /// A locked folder, known to be this node's.
 pub struct DataFolder {
     path: PathBuf,
     identity: String,
     lock: File,
+    pub set_aside: SetAsideFolder,
 }
 
 impl DataFolder {
-    pub fn claim(path: &Path, cluster: &str, node: &str) -> Result<DataFolder, OpenError> {
+    /// Unless it `may_be_new`, a folder that is missing or empty is taken to be away, and is left so.
+    pub fn claim(path: &Path, cluster: &str, node: &str, may_be_new: bool) -> Result<DataFolder, OpenError> {
         let failed = |error| OpenError::from_io(path.to_owned(), error);
         let path = std::path::absolute(path).map_err(failed)?;
+        if may_be_new {
+            create_folder(&path).map_err(failed)?;
+        } else if ![IDENTITY, LOG].iter().any(|name| path.join(name).exists()) {
+            return Err(OpenError::Gone { folder: path });
+        }
         let (cluster, node) = (cluster.escape_debug().to_string(), node.escape_debug().to_string());
         let identity = format!("format {FORMAT}\ncluster {cluster}\nnode {node}\n");
-        let folder = DataFolder { lock: lock(&path)?, path, identity };
-        match sealed_file::read(&folder.path, IDENTITY) {
-            Ok(Some(found)) => folder.check_identity(&String::from_utf8_lossy(&found), cluster, node)?,
-            Ok(None) => folder.wipe("it has no identity file").map_err(failed)?,
-            Err(Fault::Damage(reason)) => folder.wipe(&reason).map_err(failed)?,
-            Err(Fault::Disk(error)) => return Err(failed(error)),
+        let set_aside = SetAsideFolder::at(path.join(SET_ASIDE));
+        let folder = DataFolder { lock: lock(&path)?, path, identity, set_aside };
+        let found = match fs::read(folder.path.join(IDENTITY)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            other => other.map_err(failed)?,
+        };
+        let (text, found_seal) = found.split_at(found.len().saturating_sub(SEAL_BYTES));
+        if found_seal == seal(text).as_bytes() {
+            folder.check_identity(&String::from_utf8_lossy(text), cluster, node)?;
+            // A killed process may have renamed the file and not synced the folder.
+            sync_folder(&folder.path).map_err(failed)?;
+        } else if folder.is_known_by(&found) {
+            tracing::warn!(folder = %folder.path.display(), "the identity file fails its checksum, and is written anew");
+            folder.write_identity().map_err(failed)?;
+        } else if is_well_formed(&found) {
+            return Err(OpenError::EditedIdentity { folder: folder.path.clone() });
+        } else {
+            folder.begin(!found.is_empty()).map_err(failed)?;
         }
+        folder.set_aside.measure();
         Ok(folder)
     }
 
@@ -51,17 +75,44 @@ impl DataFolder {
         self.path.join(STORE)
     }
 
-    /// The log and the store go together, since neither is whole without the other. The identity goes first and
-    /// comes back last, so an interrupted wipe is finished by the next start.
-    fn wipe(&self, reason: &str) -> io::Result<()> {
-        if self.log().exists() || self.store().exists() {
-            tracing::warn!(folder = %self.path.display(), reason, "emptying the data folder; the node will catch up");
+    /// Files are reached by their paths. So before one is changed, or taken for lost, the path must still lead here.
+    pub fn check_in_place(&self) -> io::Result<()> {
+        let held = self.lock.metadata()?;
+        match fs::metadata(&self.path) {
+            Ok(found) if (found.dev(), found.ino()) == (held.dev(), held.ino()) => Ok(()),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => Err(io::Error::other(format!("{} has been moved, unmounted or removed", self.path.display()))),
         }
-        unless_missing(fs::remove_file(self.path.join(IDENTITY)))?;
-        sync_folder(&self.path)?;
-        unless_missing(fs::remove_dir_all(self.log()))?;
-        unless_missing(fs::remove_dir_all(self.store()))?;
-        sync_folder(&self.path)?;
+    }
+
+    /// Half of the checksum is proof enough of whose a damaged identity was, and of its format.
+    fn is_known_by(&self, found: &[u8]) -> bool {
+        let seal = seal(self.identity.as_bytes());
+        seal.as_bytes().chunks_exact(SEAL_BYTES / 2).any(|half| found.windows(half.len()).any(|it| it == half))
+    }
+
+    /// Data with no identity may be anyone's, so it is set aside. It may also have been ours, so the new log is marked.
+    ///
+    /// The identity comes last, so that the next start finishes whatever is interrupted.
+    fn begin(&self, had_identity: bool) -> io::Result<()> {
+        self.check_in_place()?;
+        for name in [LOG, STORE] {
+            let part = self.path.join(name);
+            if part.exists() && !numbered_entries(&part)?.is_empty() {
+                self.set_aside.take(
+                    &part,
+                    name,
+                    "the identity file is missing or damaged, so this may be another's data",
+                )?;
+            }
+        }
+        self.set_aside.measure();
+        create_subfolder(&self.log())?;
+        mark::write(&self.log(), (had_identity || self.set_aside.summary().is_some()).then_some(0))?;
+        self.write_identity()
+    }
+
+    fn write_identity(&self) -> io::Result<()> {
         sealed_file::replace(&self.path, IDENTITY, self.identity.as_bytes())
     }
 
@@ -88,10 +139,16 @@ impl Drop for DataFolder {
     }
 }
 
+/// Rot does not leave a file looking like this.
+fn is_well_formed(identity: &[u8]) -> bool {
+    let lines: Vec<&str> = str::from_utf8(identity).unwrap_or_default().lines().collect();
+    let is_seal = |line: &str| line.len() == SEAL_BYTES - 1 && line.bytes().all(|it| it.is_ascii_hexdigit());
+    matches!(lines[..], [format, _, _, seal] if format.starts_with("format ") && is_seal(seal))
+}
+
 /// Locks the folder itself: a lock file could be deleted or copied from under its holder.
 fn lock(path: &Path) -> Result<File, OpenError> {
     let failed = |error| OpenError::from_io(path.to_owned(), error);
-    create_folder(path).map_err(failed)?;
     let folder = File::open(path).map_err(failed)?;
     match folder.try_lock() {
         Ok(()) => Ok(folder),

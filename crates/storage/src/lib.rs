@@ -4,6 +4,7 @@
 //! identity                 format version, cluster and node            folder.rs
 //! flush-log/<segment>      checksummed frames, one for each flush      log/ (format), flush/ (timing)
 //! settled-store/<shard>/   sorted tables, and a manifest with the head store/
+//! set-aside/<item>/        what a verdict has taken out of use         set_aside.rs
 //! ```
 //!
 //! The [`log`] module has no thread or clock, so a simulator can run it over [`log::MemoryFiles`].
@@ -14,12 +15,14 @@ mod flush;
 mod folder;
 pub mod log;
 mod sealed_file;
+mod set_aside;
 mod slow_syncs;
 mod store;
 mod system;
 
 pub use disk::{Disk, DiskConfig};
 pub use error::{DiskError, OpenError};
+pub use set_aside::SetAside;
 pub use slow_syncs::slow_syncs_by;
 
 /// Tells the host, from any thread, that [`Disk::take_done`] has something for it.

@@ -10,10 +10,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{error::Fault, system::sync_folder};
 
-const SEAL_BYTES: usize = 17;
+pub const SEAL_BYTES: usize = 17;
 
 /// In text, so that a file of text stays readable.
-fn seal(content: &[u8]) -> String {
+pub fn seal(content: &[u8]) -> String {
     format!("{:016x}\n", xxh3_64(content))
 }
 
@@ -33,7 +33,7 @@ pub fn read(folder: &Path, name: &str) -> Result<Option<Vec<u8>>, Fault> {
     let path = folder.join(name);
     let mut content = match fs::read(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        other => other?,
+        other => other.map_err(Fault::of_read)?,
     };
     let found = content.split_off(content.len().saturating_sub(SEAL_BYTES));
     if found != seal(&content).as_bytes() {

@@ -21,6 +21,21 @@ pub fn create_folder(folder: &Path) -> io::Result<()> {
     missing.iter().filter_map(|path| path.parent()).try_for_each(sync_folder)
 }
 
+/// Never creates the parent: if that has gone, a new one would pass for it.
+pub fn create_subfolder(folder: &Path) -> io::Result<()> {
+    match fs::DirBuilder::new().mode(0o700).create(folder) {
+        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
+        _ => folder.parent().map_or(Ok(()), sync_folder),
+    }
+}
+
+/// Under the same name. The folder is left for the caller to sync.
+pub fn copy_durably(file: &Path, folder: &Path) -> io::Result<()> {
+    let copy = folder.join(file.file_name().unwrap_or_default());
+    fs::copy(file, &copy)?;
+    File::open(copy)?.sync_all()
+}
+
 /// Opens a file whose writes go around the page cache, if its file system allows that. They must be of whole blocks.
 pub fn open_for_direct_writes(path: &Path) -> io::Result<File> {
     let file = File::options().write(true).open(path)?;

@@ -4,7 +4,7 @@ use proptest::{collection::vec, prelude::*};
 use tidewater_storage::log::{Log, LogFiles, LogWrite, MemoryFiles, write_and_sync};
 
 /// Holds two ten-byte flushes and no third.
-const SEGMENT_BYTES: u64 = 90;
+const SEGMENT_BYTES: u64 = 122;
 
 /// A node's log through many lives.
 struct Node {
@@ -35,6 +35,7 @@ impl Node {
     fn save(&mut self, bytes: &[u8]) {
         let write = self.begin(bytes);
         self.land(write);
+        self.log.note_ended(self.next - 1);
     }
 
     fn land(&self, write: LogWrite) {
@@ -73,6 +74,28 @@ fn a_corrupt_flush_takes_all_later_ones_with_it() {
     node.files.damage(1, |content| *content.last_mut().unwrap() ^= 1);
     assert_eq!(node.restart(), [0, 1, 2]);
     assert_eq!(node.files.list().unwrap(), [0, 1]);
+}
+
+#[test]
+fn a_flipped_bit_in_any_flush_but_the_last_is_known_for_damage_unless_it_costs_nothing() {
+    for (segment, byte) in (0..3).flat_map(|segment| (0..108).map(move |byte| (segment, byte))) {
+        let mut node = Node::with_saved(7);
+        node.files.damage(segment, |content| content[byte] ^= 1);
+        let has_lost_some = node.restart().len() < 7;
+        assert_eq!(node.files.times_set_aside(), usize::from(has_lost_some), "byte {byte} of segment {segment}");
+    }
+}
+
+#[test]
+fn damage_is_remembered_through_restarts_until_the_log_is_trimmed_past_it() {
+    let mut node = Node::with_saved(6);
+    let damaged_at = |node: &Node| Log::recover(&node.files.clone(), 9, SEGMENT_BYTES).unwrap().1.damaged_at;
+    node.files.remove(1).unwrap();
+    node.restart();
+    (0..4).for_each(|_| node.save(&[9; 10]));
+    assert_eq!((damaged_at(&node), node.files.times_set_aside()), (Some(2), 1));
+    node.trim(5);
+    assert_eq!(damaged_at(&node), None);
 }
 
 #[test]
@@ -170,7 +193,9 @@ proptest! {
                 rot(&node.files, &mut random);
             }
 
+            let times_set_aside = node.files.times_set_aside();
             let found = node.recover();
+            prop_assert!(life.rots || node.files.times_set_aside() == times_set_aside, "a crash is no damage");
             let first = node.next - found.len() as u64;
             prop_assert!(life.rots || node.next >= saved_count);
             prop_assert!(node.next <= written.len() as u64);

@@ -274,7 +274,8 @@ impl<'host> Driver<'host> {
     }
 
     fn counters(&self) -> Counters {
-        Counters { detours: self.detours.count() as u64, ..self.host.counters.snapshot(&self.host.handle.0) }
+        let (detours, set_aside) = (self.detours.count() as u64, self.disk.set_aside());
+        Counters { detours, set_aside, ..self.host.counters.snapshot(&self.host.handle.0) }
     }
 
     fn join_census(&mut self, now: Micros, reply: reply::Sender<Tally>) {

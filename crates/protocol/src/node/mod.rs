@@ -59,7 +59,7 @@ pub struct Node {
 impl Node {
     /// Divides what the disk holds among the threads. Fails if it cannot be understood.
     pub fn recover(boot: Boot, recovered: Recovered) -> Result<(Node, Vec<ThreadBoot>), StoreError> {
-        let Recovered { flushes, next_flush, heads } = recovered;
+        let Recovered { flushes, next_flush, heads, damaged_at, put_back } = recovered;
         let mut found = BTreeMap::<ShardId, (Option<_>, RecoveredLog)>::new();
         for shard in boot.layout.shard_ids().filter(|&it| boot.layout.shard(it).founders.contains(&boot.id)) {
             found.entry(shard).or_default();
@@ -75,6 +75,13 @@ impl Node {
                 }
                 found.entry(record.shard).or_default().1.replay(number, record);
             }
+        }
+        found.values_mut().for_each(|(_, log)| log.note_damage_at(damaged_at));
+        for (shard, bytes) in put_back {
+            let record =
+                codec::decode(&bytes).ok().filter(|it: &DiskRecord| it.shard == shard && it.fits(&boot.layout));
+            let misplaced = || StoreError::Failed(format!("what was put back as shard {} is not that shard", shard.0));
+            found.entry(shard).or_default().1.put_back = Some(record.ok_or_else(misplaced)?);
         }
         let router = boot.router.clone();
         let flushes = Arc::new(Mutex::new(FlushQueue::new(next_flush, router.threads().len(), &boot.settings)));

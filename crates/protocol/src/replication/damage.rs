@@ -2,8 +2,11 @@
 //!
 //! A failed read passes as "absent", so nothing that follows from it may be seen. From that read until the replica has
 //! been dropped, its thread logs nothing and sends nothing. The thread's other replicas only lose a few messages.
+//!
+//! A replica that has lost rows, or flushes of its node's log, may have acknowledged what it no longer holds. It says so
+//! in its reports and its records, until it has caught up. One such disk is safe. Two may have had a commit to themselves.
 
-use super::Replica;
+use super::{DiskRecord, Replica, message::Report};
 use crate::{Event, context::Context};
 
 impl Replica {
@@ -12,7 +15,25 @@ impl Replica {
         // Some of them are about to be withdrawn, and would be under way for ever.
         self.past_calls = Default::default();
         self.checkpoints.disregard_unanswered(context.withdraw_outputs_of(self.shard));
+        self.set_aside(&reason, context);
         context.report(Event::Damaged { shard: self.shard, reason });
-        self.start_over(context);
+        self.consensus.set_damaged(true);
+        self.start_afresh(context);
     }
+
+    /// At a start, with the log that has lost its rows.
+    pub(super) fn note_lost_rows(&mut self, log: DiskRecord, context: &mut Context) {
+        let reason = "the rows that its log follows are missing";
+        if !log.entries.is_empty() {
+            self.set_aside_with(log, reason, context);
+        }
+        context.report(Event::Damaged { shard: self.shard, reason: reason.into() });
+        self.consensus.set_damaged(true);
+    }
+}
+
+/// An empty disk is a bad one too, once some log shows that the shard has been founded.
+pub(super) fn has_too_many_bad_disks<'a>(voters: impl Iterator<Item = &'a Report> + Clone, quorum: usize) -> bool {
+    let is_founded = voters.clone().any(|it| it.last.index > 0) && voters.clone().any(|it| it.is_damaged);
+    voters.filter(|it| it.is_damaged || (is_founded && it.term == 0)).count() >= quorum
 }

@@ -16,6 +16,8 @@ pub struct DiskRecord {
     pub shard: ShardId,
     pub term: Incarnation,
     pub commit: u64,
+    /// The replica has lost something to [damage](super::damage), and has not caught up since.
+    pub is_damaged: bool,
     /// The entry before `entries`. If the log so far lacks it, the log starts afresh from here.
     pub previous: EntryId,
     pub entries: SmallVec<[Entry; 2]>,
@@ -71,16 +73,55 @@ pub struct RecoveredLog {
     pub(super) commit: u64,
     pub(super) log: Log,
     pub(super) whereabouts: Whereabouts,
+    pub(super) is_damaged: bool,
+    pub put_back: Option<DiskRecord>,
+    /// The first entry that is in none of the node's flushes.
+    pub(super) unwritten: Option<u64>,
 }
 
 impl RecoveredLog {
     pub fn replay(&mut self, flush: u64, record: DiskRecord) {
         self.whereabouts.note(flush, &record);
-        (self.term, self.commit) = (self.term.max(record.term), record.commit);
+        self.add(record);
+    }
+
+    fn add(&mut self, record: DiskRecord) {
+        (self.term, self.commit, self.is_damaged) = (self.term.max(record.term), record.commit, record.is_damaged);
         if !self.log.holds(record.previous) || record.previous.index == 0 {
             self.log = Log::after(record.previous);
         }
         record.entries.into_iter().for_each(|entry| self.log.append(entry));
+    }
+
+    /// A record that was written after the damage says for itself whether the replica has got over it.
+    pub fn note_damage_at(&mut self, flush: Option<u64>) {
+        self.is_damaged |= self.whereabouts.flushes.back().map(|&(last, _)| last) < flush;
+    }
+
+    /// Takes the log that came with rows that were put back, unless the node's own has been carried on from it.
+    pub(super) fn take_back(&mut self, checkpoint: EntryId) {
+        let Some(record) = self.put_back.take() else { return };
+        let mut other = RecoveredLog { term: self.term, ..RecoveredLog::default() };
+        other.add(record);
+        if other.log.holds(checkpoint) && (!self.log.holds(checkpoint) || self.log.last() < other.log.last()) {
+            let (whereabouts, unwritten) = (std::mem::take(&mut self.whereabouts), Some(other.log.base().index + 1));
+            *self = RecoveredLog { whereabouts, unwritten, ..other };
+        }
+    }
+
+    /// A log is trimmed only as far as the store has come. So one that begins later shows that rows have been lost.
+    pub(super) fn stranded_beyond(&self, checkpoint: EntryId, shard: ShardId) -> Option<DiskRecord> {
+        let RecoveredLog { term, commit, is_damaged, .. } = *self;
+        let previous = self.log.base();
+        let entries = || self.log.entries_after(previous.index).cloned().collect();
+        (previous.index > checkpoint.index).then(|| DiskRecord {
+            shard,
+            term,
+            commit,
+            is_damaged,
+            previous,
+            entries: entries(),
+        })
     }
 
     /// The store and the log are written apart, so either may be ahead. A log that does not meet the store is dropped.

@@ -106,6 +106,8 @@ impl RaftMessage {
 pub struct Report {
     pub boot: u64,
     pub is_trusted: bool,
+    /// Its disk is known to have lost something, and it has not caught up since.
+    pub is_damaged: bool,
     pub has_leader: bool,
     pub term: Incarnation,
     pub last: EntryId,

@@ -9,7 +9,7 @@
 //!   restarts a group that has too few trusted replicas left. [`overriding`] lets an operator waive its unanimity.
 //! - [`checkpoint`] saves the state machine, and [`snapshot`] copies it, in [`chunks`], to a replica that is far
 //!   behind. One that finds [`damage`] in what it saved starts over, and one that finds a [`divergence`] from the
-//!   others stops.
+//!   others stops. Before any replica drops what its shard may lack, [`setting_aside`] keeps it.
 //! - As a [`witness`], it tells a new leader which outside calls an earlier one made.
 //! - [`failover`] takes the lead away from a node that is unwell.
 //! - [`moves`] changes who the replicas are, and who leads. [`register`] has the coordinator remember it,
@@ -34,6 +34,7 @@ mod overriding;
 mod recovery_election;
 mod register;
 mod rejoin;
+mod setting_aside;
 mod snapshot;
 mod status;
 mod transfers;
@@ -67,7 +68,7 @@ use crate::{
     context::Context,
     log::{EntryId, Members, Payload},
     shard::{Leader, PastCalls},
-    state_machine::{Head, Rows, StateMachine},
+    state_machine::{Head, Presence, Rows, StateMachine},
 };
 
 pub struct Replica {
@@ -99,7 +100,7 @@ impl Replica {
     pub fn new(
         shard: ShardId,
         saved: Option<Bytes>,
-        recovered: RecoveredLog,
+        mut recovered: RecoveredLog,
         context: &mut Context,
     ) -> Result<Replica, StoreError> {
         let saved = saved.unwrap_or_else(|| codec::encode(&Head::empty(Members::founding(&context.layout, shard))));
@@ -107,7 +108,11 @@ impl Replica {
         if !head.fits(&context.layout) {
             return Err(StoreError::Failed(format!("the head of shard {} makes no sense", shard.0)));
         }
-        Ok(Replica {
+        recovered.take_back(head.last);
+        // A replica that has been retired has dropped its rows, and its old records may not be trimmed yet.
+        let has_dropped_rows = head.last.index == 0 && head.presence != Presence::Member;
+        let stranded = recovered.stranded_beyond(head.last, shard).filter(|_| !has_dropped_rows);
+        let mut replica = Replica {
             shard,
             boot: context.random.u64(..),
             consensus: Consensus::new(shard, &head, recovered, context),
@@ -125,7 +130,9 @@ impl Replica {
             register: Register::default(),
             commit_probe: CommitProbe::default(),
             snapshots: Snapshots::default(),
-        })
+        };
+        stranded.into_iter().for_each(|log| replica.note_lost_rows(log, context));
+        Ok(replica)
     }
 
     /// One that is handing over has sealed its last entry, and is given nothing more to do.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     EntryId, Members, Payload, Replica, ReplicaMessage, checkpoint::Asked, commit_probe::share_a_machine,
-    rejoin::Rejoin,
+    rejoin::Rejoin, setting_aside::OVERRIDDEN,
 };
 use crate::{
     Ailment, Event, Layout, Micros, NodeId, REPLICAS, ShardId, StoreChange, codec,
@@ -251,6 +251,7 @@ impl Replica {
         if self.holds_commits_lost_to(&members, context) {
             self.stop_diverged(leader, context);
         } else {
+            self.set_aside_unless_held_by(&members, context);
             context.report(Event::Retired { shard: self.shard });
             self.start_empty(Presence::Retired(members.version), context);
         }
@@ -265,8 +266,13 @@ impl Replica {
         }
     }
 
-    /// Drops the replica's data. It is still a member, and rejoins like one with an empty disk.
+    /// Sets the replica's data aside, after an override. It is still a member, and rejoins like one with an empty disk.
     pub(super) fn start_over(&mut self, context: &mut Context) {
+        self.set_aside(OVERRIDDEN, context);
+        self.start_afresh(context);
+    }
+
+    pub(super) fn start_afresh(&mut self, context: &mut Context) {
         self.start_empty(self.moves.presence, context);
     }
 

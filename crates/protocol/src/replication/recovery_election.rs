@@ -12,6 +12,7 @@ use std::{collections::BTreeMap, ops::Range};
 use super::{
     Members, Replica, ReplicaMessage,
     consensus::AfterFlush,
+    damage::has_too_many_bad_disks,
     message::{Grant, RecoveryElection, Report},
     overriding::OVERRIDE_TERMS,
 };
@@ -187,6 +188,12 @@ impl Replica {
         let has_moved_on =
             own.last.index > 0 && own.members.version < context.fates.descriptor(self.shard).members.version;
         if has_moved_on && context.now >= self.recovery_elections.overridden_until {
+            return None;
+        }
+        let voters = reports.iter().map(|(_, report)| *report).chain([own]);
+        if has_too_many_bad_disks(voters, own.members.quorum())
+            && context.now >= self.recovery_elections.overridden_until
+        {
             return None;
         }
         let highest = reports.iter().map(|(_, report)| report.term).fold(own.term.max(known), Incarnation::max);

@@ -78,6 +78,7 @@ impl Replica {
         Report {
             boot: self.boot,
             is_trusted: self.rejoin.is_trusted,
+            is_damaged: self.consensus.is_damaged(),
             has_leader: self.has_leader(context),
             term: self.consensus.term(),
             last: self.consensus.last(),
@@ -183,11 +184,13 @@ impl Replica {
             }
             return;
         }
+        self.set_aside_if_overwritten(&catch_up.append, context);
         let before = (self.consensus.last(), self.consensus.commit());
         let Some(agreed) = self.consensus.append_silently(from, catch_up.append, context.now) else { return };
         self.heard_leader = context.now;
         self.rejoin.note_help(context.now);
         if catch_up.trusted_at.is_some_and(|index| index <= agreed) {
+            self.consensus.set_damaged(false);
             self.consensus.once_flushed(AfterFlush::Trust { term: self.consensus.term() });
         } else if before != (self.consensus.last(), self.consensus.commit()) {
             self.consensus.once_flushed(AfterFlush::Report);
@@ -200,6 +203,7 @@ impl Replica {
     pub(super) fn become_trusted(&mut self, term: Incarnation, context: &mut Context) {
         if term == self.consensus.term() && !self.rejoin.is_trusted && !self.is_dormant() {
             self.rejoin.is_trusted = true;
+            self.consensus.set_damaged(false);
             self.rejoin.acknowledged.vouch_from(term, self.consensus.last().index);
             self.consensus.forgo_vote();
             self.recovery_elections.forget_reports();

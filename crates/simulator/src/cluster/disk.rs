@@ -70,10 +70,13 @@ impl Cluster {
     pub(super) fn recover_disk(&mut self, node: NodeId) -> Recovered {
         let boot_id = self.dice.seed();
         let disk = &mut self.host_mut(node).disk;
+        let times_set_aside = disk.files.times_set_aside();
         let (log, mut recovered) = Log::recover(&disk.files, boot_id, disk.segment_bytes).expect(SOUND);
+        let is_taken_for_damaged = disk.files.times_set_aside() > times_set_aside;
+        assert!(!is_taken_for_damaged || disk.promised == 0, "what a crash left is taken for damage");
         assert!(recovered.next_flush >= disk.promised, "a sound disk has lost flush {}", recovered.next_flush);
         (disk.log, disk.promised) = (Some(log), recovered.next_flush);
-        recovered.heads = disk.store.heads();
+        (recovered.heads, recovered.put_back) = (disk.store.heads(), disk.store.logs_put_back());
         // Some may have landed during the crash, with nobody told.
         self.observe_on_disk(node, recovered.flushes.iter().flat_map(|(_, bytes)| points_in_flush(bytes)).collect());
         recovered
@@ -116,6 +119,7 @@ impl Cluster {
         }
         if let Some(number) = last {
             disk.promised = number + 1;
+            disk.log.iter_mut().for_each(|log| log.note_ended(number));
             self.observe_on_disk(node, points);
             self.give(node, Input::Flushed { number });
         }

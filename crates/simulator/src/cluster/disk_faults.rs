@@ -69,6 +69,34 @@ impl Cluster {
         }
     }
 
+    /// Removes all that a node that is down has saved of one shard, but for its log.
+    pub fn lose_tables(&mut self, node: NodeId, shard: ShardId) {
+        assert!(!self.is_up(node), "tables are lost only while their node is down");
+        self.host(node).disk.store.lose(shard);
+    }
+
+    /// How often the node has set its replica of this shard aside.
+    pub fn times_set_aside(&self, node: NodeId, shard: ShardId) -> usize {
+        self.host(node).disk.store.times_set_aside(shard)
+    }
+
+    /// Puts back what a node that is down first set aside of this shard, as an operator would.
+    pub fn put_back(&mut self, node: NodeId, shard: ShardId) {
+        assert!(!self.is_up(node), "a replica is put back only while its node is down");
+        self.host(node).disk.store.put_back(shard);
+    }
+
+    /// Flips a bit where these bytes first appear in the log of a node that is down.
+    pub fn corrupt_log_at(&mut self, node: NodeId, wanted: &[u8]) {
+        assert!(!self.is_up(node), "a log is corrupted only while its node is down");
+        let disk = &mut self.host_mut(node).disk;
+        let place_in = |segment| disk.files.read(segment).ok()?.windows(wanted.len()).position(|it| it == wanted);
+        let found = disk.files.list().into_iter().flatten().find_map(|segment| Some((segment, place_in(segment)?)));
+        let (segment, offset) = found.expect("the log holds those bytes");
+        disk.files.damage(segment, |bytes| bytes[offset] ^= 1);
+        disk.promised = 0;
+    }
+
     /// The node's disk as it is now, to be put back later.
     pub fn copy_disk(&self, node: NodeId) -> DiskCopy {
         self.note(|cluster| format!("{}'s disk is copied", cluster.names(&[node])));

@@ -19,6 +19,8 @@ struct Contents {
     head: Option<Bytes>,
     rows: Rc<Rows>,
     is_damaged: bool,
+    /// The log that came back with them, if they were once set aside.
+    log: Option<Bytes>,
 }
 
 #[derive(Clone, Default)]
@@ -33,6 +35,7 @@ struct ShardStore {
 #[derive(Clone, Default)]
 pub(crate) struct MemoryStore {
     shards: Rc<RefCell<BTreeMap<ShardId, ShardStore>>>,
+    set_aside: Rc<RefCell<Vec<(ShardId, Contents)>>>,
     pub fails_reads: Rc<Cell<bool>>,
     /// Since the last crash. A follower hears of it only when it next needs its state machine.
     pub has_failed_a_read: Rc<Cell<bool>>,
@@ -56,7 +59,10 @@ impl MemoryStore {
                         None => rows.remove(key),
                     };
                 }
-                store.visible.head = Some(head);
+                (store.visible.head, store.visible.log) = (Some(head), None);
+            }
+            StoreChange::SetAside { log, .. } => {
+                self.set_aside.borrow_mut().push((shard, Contents { log: Some(log), ..store.visible.clone() }));
             }
             StoreChange::BeginInstall => store.staged.clear(),
             StoreChange::InstallRows(rows) => {
@@ -66,8 +72,8 @@ impl MemoryStore {
                 }
             }
             StoreChange::FinishInstall { head } => {
-                store.visible =
-                    Contents { head: Some(head), rows: Rc::new(std::mem::take(&mut store.staged)), is_damaged: false };
+                let rows = Rc::new(std::mem::take(&mut store.staged));
+                store.visible = Contents { head: Some(head), rows, ..Contents::default() };
             }
         }
     }
@@ -97,6 +103,26 @@ impl MemoryStore {
 
     pub fn heads(&self) -> Vec<(ShardId, Bytes)> {
         self.shards.borrow().iter().filter_map(|(shard, store)| Some((*shard, store.saved.head.clone()?))).collect()
+    }
+
+    pub fn logs_put_back(&self) -> Vec<(ShardId, Bytes)> {
+        self.shards.borrow().iter().filter_map(|(shard, store)| Some((*shard, store.saved.log.clone()?))).collect()
+    }
+
+    pub fn times_set_aside(&self, shard: ShardId) -> usize {
+        self.set_aside.borrow().iter().filter(|(of, _)| *of == shard).count()
+    }
+
+    /// Puts back what was first set aside of this shard. Any damage to it has passed.
+    pub fn put_back(&self, shard: ShardId) {
+        let set_aside = self.set_aside.borrow();
+        let (_, kept) = set_aside.iter().find(|(of, _)| *of == shard).expect("something was set aside");
+        let saved = Contents { is_damaged: false, ..kept.clone() };
+        self.shards.borrow_mut().insert(shard, ShardStore { visible: saved.clone(), saved, ..ShardStore::default() });
+    }
+
+    pub fn lose(&self, shard: ShardId) {
+        self.shards.borrow_mut().remove(&shard);
     }
 
     /// Says whether there was anything to damage.

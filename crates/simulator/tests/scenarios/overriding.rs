@@ -64,6 +64,13 @@ fn a_replica_that_was_only_cut_off_during_an_override_gives_up_its_history_too()
 }
 
 #[test]
+fn the_history_that_an_override_gave_up_is_set_aside() {
+    let (mut stage, a) = override_without_the_best_log();
+    rely_on(&mut stage, a);
+    assert_eq!(stage.times_set_aside(a, ALPHA), 1);
+}
+
+#[test]
 fn an_override_does_nothing_to_a_shard_that_has_a_leader() {
     let mut stage = Stage::new();
     let (leader, before) = (stage.leader_of(ALPHA), stage.history().len());

@@ -1,6 +1,7 @@
 //! The node's one flush queue: each flush is the configured delay, then a real write and sync.
 
 mod appender;
+pub mod mark;
 mod queue;
 mod segments;
 mod writer;
@@ -8,7 +9,6 @@ mod writer;
 use std::{
     hash::{BuildHasher, RandomState},
     io,
-    path::Path,
     sync::{
         Arc, Mutex, MutexGuard,
         mpsc::{self, Receiver, Sender},
@@ -21,7 +21,7 @@ use segments::{SEGMENT_BYTES, SegmentFolder};
 use tidewater_protocol::{Input, Recovered};
 use writer::Writer;
 
-use crate::{DiskConfig, DiskError, Wake, log::Log, system::is_in_memory};
+use crate::{DiskConfig, DiskError, Wake, folder::DataFolder, log::Log, system::is_in_memory};
 
 pub struct Flusher {
     log: Log,
@@ -43,12 +43,13 @@ enum Chore {
 }
 
 impl Flusher {
-    pub fn open(folder: &Path, config: &DiskConfig, wake: Wake) -> io::Result<(Flusher, Recovered)> {
+    pub fn open(folder: Arc<DataFolder>, config: &DiskConfig, wake: Wake) -> io::Result<(Flusher, Recovered)> {
+        let is_in_memory = is_in_memory(&folder.log());
         let files = SegmentFolder::open(folder)?;
         let life = RandomState::new().hash_one(std::process::id());
         let (log, recovered) = Log::recover(&files, life, SEGMENT_BYTES)?;
         let prepared = files.first_unnamed();
-        if !is_in_memory(folder) {
+        if !is_in_memory {
             files.prepare(prepared)?;
         }
         let (chores, chore_queue) = mpsc::channel();
@@ -82,6 +83,7 @@ impl Flusher {
         let flushed = self.writer.flushed()?;
         if flushed != self.reported {
             self.reported = flushed;
+            flushed.into_iter().for_each(|number| self.log.note_ended(number));
             inputs.extend(flushed.map(|number| Input::Flushed { number }));
         }
         Ok(())

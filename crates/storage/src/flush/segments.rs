@@ -6,19 +6,22 @@
 use std::{
     fs::{self, File},
     io::{self, Read},
-    path::{Path, PathBuf},
+    path::PathBuf,
     sync::{
-        Mutex,
+        Arc, Mutex,
         atomic::{AtomicU64, Ordering},
     },
 };
 
 use bytes::Bytes;
 
-use super::{appender::Appender, locked};
+use super::{appender::Appender, locked, mark};
 use crate::{
-    log::LogFiles,
-    system::{create_folder, forget_cached_pages, numbered_entries, open_for_direct_writes, sync_folder},
+    folder::DataFolder,
+    log::{LogFiles, Mark},
+    system::{
+        copy_durably, create_subfolder, forget_cached_pages, numbered_entries, open_for_direct_writes, sync_folder,
+    },
 };
 
 pub const SEGMENT_BYTES: u64 = 4 << 20;
@@ -26,6 +29,7 @@ pub const SEGMENT_BYTES: u64 = 4 << 20;
 const MOST_SPARES: u64 = 16;
 
 pub struct SegmentFolder {
+    folder: Arc<DataFolder>,
     path: PathBuf,
     /// Segments from this number up do not exist yet.
     unnamed: AtomicU64,
@@ -38,13 +42,14 @@ pub struct SegmentFolder {
 }
 
 impl SegmentFolder {
-    pub fn open(path: &Path) -> io::Result<SegmentFolder> {
-        create_folder(path)?;
+    pub fn open(folder: Arc<DataFolder>) -> io::Result<SegmentFolder> {
+        let path = &folder.log();
+        create_subfolder(path)?;
         // A killed process may have changed names and not synced them.
         sync_folder(path)?;
         let unnamed = numbered_entries(path)?.last().map_or(0, |last| last + 1);
         let (naming, current, appender) = Default::default();
-        Ok(SegmentFolder { path: path.into(), unnamed: unnamed.into(), naming, current, appender })
+        Ok(SegmentFolder { folder, path: path.into(), unnamed: unnamed.into(), naming, current, appender })
     }
 
     /// The segment after the last that exists.
@@ -57,6 +62,7 @@ impl SegmentFolder {
         if segment < self.first_unnamed() {
             return Ok(());
         }
+        self.folder.check_in_place()?;
         let draft = self.path.join("draft");
         File::create(&draft)?;
         let mut file = Appender::new(open_for_direct_writes(&draft)?);
@@ -69,6 +75,7 @@ impl SegmentFolder {
 
     /// Takes a trimmed segment out of the log, and keeps its file for a later one if it is of use.
     pub fn retire(&self, segment: u64) -> io::Result<()> {
+        self.folder.check_in_place()?;
         let is_wanted = self.first_unnamed() <= self.current.load(Ordering::Relaxed) + MOST_SPARES;
         let length = fs::metadata(self.path_of(segment))?.len();
         if is_wanted && length.abs_diff(SEGMENT_BYTES) < SEGMENT_BYTES / 16 {
@@ -96,6 +103,7 @@ impl SegmentFolder {
     }
 
     fn begin(&self, segment: u64) -> io::Result<Appender> {
+        self.folder.check_in_place()?;
         while segment >= self.first_unnamed() {
             self.name_next(|path| File::create(path).map(drop))?;
         }
@@ -144,5 +152,19 @@ impl LogFiles for SegmentFolder {
         fs::remove_file(self.path_of(segment))?;
         self.unnamed.store(self.list()?.last().map_or(0, |last| last + 1), Ordering::Release);
         sync_folder(&self.path)
+    }
+
+    fn set_aside(&self, damaged_at: u64) -> io::Result<()> {
+        let why =
+            format!("the log is damaged: flush {damaged_at} and later ones may have been saved, and cannot be read");
+        self.folder.check_in_place()?;
+        self.folder.set_aside.keep("log", &why, |place| {
+            self.list()?.into_iter().try_for_each(|segment| copy_durably(&self.path_of(segment), place))
+        })?;
+        mark::write(&self.path, Some(damaged_at))
+    }
+
+    fn mark(&self) -> io::Result<Mark> {
+        mark::read(&self.path)
     }
 }

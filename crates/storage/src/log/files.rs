@@ -4,6 +4,16 @@ use std::io;
 
 use bytes::Bytes;
 
+/// What is kept beside the segments, so that cutting damage off does not hide it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Mark {
+    #[default]
+    Sound,
+    DamagedAt(u64),
+    /// The mark itself is gone, and perhaps segments with it.
+    Lost,
+}
+
 /// A folder of numbered segments. Creating and removing a segment are durable at once; its bytes, only once synced.
 pub trait LogFiles {
     /// In ascending order.
@@ -20,4 +30,9 @@ pub trait LogFiles {
     fn sync(&self, segment: u64) -> io::Result<()>;
 
     fn remove(&self, segment: u64) -> io::Result<()>;
+
+    /// Keeps a copy of every segment elsewhere, and then marks the log as having gone on from this flush. Both durably.
+    fn set_aside(&self, damaged_at: u64) -> io::Result<()>;
+
+    fn mark(&self) -> io::Result<Mark>;
 }

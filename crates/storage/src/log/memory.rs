@@ -1,15 +1,21 @@
 //! Log files in memory, which can lose power, for tests and simulation.
 
-use std::{cell::RefCell, collections::BTreeMap, io};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    io,
+};
 
 use bytes::Bytes;
 
-use super::LogFiles;
+use super::{LogFiles, Mark};
 
 /// Cloning it takes a copy of the disk, to restore later as an old one.
 #[derive(Clone, Debug, Default)]
 pub struct MemoryFiles {
     segments: RefCell<BTreeMap<u64, Segment>>,
+    mark: Cell<Mark>,
+    times_set_aside: Cell<usize>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -56,6 +62,10 @@ impl MemoryFiles {
         change(&mut self.segments.borrow_mut().entry(segment).or_default().durable);
     }
 
+    pub fn times_set_aside(&self) -> usize {
+        self.times_set_aside.get()
+    }
+
     fn record(&self, segment: u64, change: Change) -> io::Result<()> {
         let mut segments = self.segments.borrow_mut();
         let first_missing = segments.last_key_value().map_or(0, |(last, _)| last + 1);
@@ -96,5 +106,15 @@ impl LogFiles for MemoryFiles {
     fn remove(&self, segment: u64) -> io::Result<()> {
         self.segments.borrow_mut().remove(&segment);
         Ok(())
+    }
+
+    fn set_aside(&self, damaged_at: u64) -> io::Result<()> {
+        self.times_set_aside.set(self.times_set_aside() + 1);
+        self.mark.set(Mark::DamagedAt(damaged_at));
+        Ok(())
+    }
+
+    fn mark(&self) -> io::Result<Mark> {
+        Ok(self.mark.get())
     }
 }

@@ -1,7 +1,8 @@
 //! The log's format and recovery, with no thread, clock or real file.
 //!
 //! [`Log::recover`] reads the files; [`Log::append`] decides where a flush goes; [`write_and_sync`] puts it there.
-//! Writes may land in any order, or in part. Recovery keeps the longest prefix whose checksums chain.
+//! Writes may land in any order, or in part. Recovery keeps the longest prefix whose checksums chain. If a flush
+//! beyond it is known to have ended, that is no torn write but damage, and the files are set aside first.
 
 mod files;
 mod frame;
@@ -10,8 +11,8 @@ mod recovery;
 
 use std::{collections::VecDeque, io};
 
-pub use files::LogFiles;
-use frame::{FRAME_HEADER_BYTES, Header, SegmentHeader};
+pub use files::{LogFiles, Mark};
+use frame::{FRAME_HEADER_BYTES, Header, SegmentHeader, Stamp};
 pub use memory::MemoryFiles;
 
 /// The end of the log: where the next flush goes, and the checksum that it must follow.
@@ -25,6 +26,7 @@ pub struct Log {
     offset: u64,
     chain: u64,
     next_flush: u64,
+    ended_below: u64,
 }
 
 /// One flush, framed and given its place.
@@ -51,11 +53,17 @@ impl Log {
             self.chain = opening.encode(self.segment, &mut header);
             self.begun.push_back((self.segment, number));
         }
-        self.chain = frame::encode(self.chain, &bytes, &mut header);
+        let stamp = Stamp { ended_below: self.ended_below, segment: self.segment, life: self.life };
+        self.chain = frame::encode(self.chain, stamp, &bytes, &mut header);
         let write = LogWrite { number, segment: self.segment, offset: self.offset, header, bytes };
         self.offset += write.size();
         self.next_flush += 1;
         write
+    }
+
+    /// This flush and all before it are on disk.
+    pub fn note_ended(&mut self, number: u64) {
+        self.ended_below = number + 1;
     }
 
     /// The segments that hold only flushes below `before`. Remove them in this order: recovery stops at a gap.

@@ -1,13 +1,13 @@
 //! Finding the valid prefix of the log, and making it the whole log.
 
-use std::{collections::VecDeque, io};
+use std::io;
 
 use bytes::Bytes;
 use tidewater_protocol::Recovered;
 
 use super::{
-    Log, LogFiles,
-    frame::{self, SegmentHeader},
+    Log, LogFiles, Mark,
+    frame::{self, SegmentHeader, Stamp},
 };
 
 impl Log {
@@ -15,19 +15,59 @@ impl Log {
     ///
     /// `life` must differ at each start. A segment takes flushes while they fit in `segment_bytes`, and always one.
     pub fn recover(files: &impl LogFiles, life: u64, segment_bytes: u64) -> io::Result<(Log, Recovered)> {
-        let mut log =
-            Log { segment_bytes, life, begun: VecDeque::new(), segment: 0, offset: 0, chain: 0, next_flush: 0 };
-        let mut flushes = Vec::new();
+        let (begun, [segment, offset, chain, next_flush, ended_below]) = Default::default();
+        let mut log = Log { segment_bytes, life, begun, segment, offset, chain, next_flush, ended_below };
+        let (mut flushes, mut valid_lengths, mut last) = (Vec::new(), Vec::new(), None);
         let segments = files.list()?;
         for &segment in &segments {
-            let Some(valid_length) = log.follow(segment, files.read(segment)?, &mut flushes) else { break };
+            let content = files.read(segment)?;
+            let Some(valid_length) = log.follow(segment, content.clone(), &mut flushes) else { break };
+            valid_lengths.push(valid_length);
+            last = Some((segment, content));
+        }
+        log.ended_below = log.next_flush;
+        let beyond = &segments[valid_lengths.len()..];
+        let damaged_at = match files.mark()? {
+            Mark::Sound if !log.has_lost_flushes(files, last.clone(), beyond)? => None,
+            Mark::DamagedAt(flush) if flush <= log.next_flush && !log.has_lost_flushes(files, last, beyond)? => {
+                // Once the log has been trimmed past it, every replica has written down how it stands.
+                Some(flush).filter(|&flush| log.begun.front().is_none_or(|&(_, first)| first <= flush))
+            }
+            _ => files.set_aside(log.next_flush).map(|()| Some(log.next_flush))?,
+        };
+        for (&segment, valid_length) in segments.iter().zip(valid_lengths) {
             // A killed process leaves bytes that can be read and yet are not on the disk.
             files.truncate(segment, valid_length)?;
             files.sync(segment)?;
         }
-        segments[log.begun.len()..].iter().rev().try_for_each(|&segment| files.remove(segment))?;
-        let recovered = Recovered { flushes, next_flush: log.next_flush, heads: Vec::new() };
+        beyond.iter().rev().try_for_each(|&segment| files.remove(segment))?;
+        let recovered = Recovered { flushes, next_flush: log.next_flush, damaged_at, ..Recovered::default() };
         Ok((log, recovered))
+    }
+
+    /// Whether the first flush after the valid prefix had ended. If it had not, a crash explains all that follows it.
+    fn has_lost_flushes(&self, files: &impl LogFiles, last: Option<(u64, Bytes)>, beyond: &[u64]) -> io::Result<bool> {
+        // Trimming stops at a segment whose first flush has ended.
+        if last.is_none() && beyond.first().is_some_and(|&oldest| oldest > 0) {
+            return Ok(true);
+        }
+        let (mut lives, mut unbegun) = (Vec::new(), 0);
+        for found in last.map(Ok).into_iter().chain(beyond.iter().map(|&it| files.read(it).map(|bytes| (it, bytes)))) {
+            let (segment, content) = found?;
+            // If this segment's header is the damage, the one before may well be of the same life.
+            lives.drain(..lives.len().saturating_sub(1));
+            lives.extend(SegmentHeader::unchecked_life(&content));
+            lives.dedup();
+            if lives.iter().any(|&life| Stamp::vouches_for(self.next_flush, segment, life, &content)) {
+                return Ok(true);
+            }
+            // The rest are files that were kept for reuse, and reading them all would slow every start.
+            unbegun = if SegmentHeader::decode(segment, &mut content.clone()).is_some() { 0 } else { unbegun + 1 };
+            if unbegun == 2 {
+                break;
+            }
+        }
+        Ok(false)
     }
 
     /// Extends the log with a segment's valid frames, and returns their extent. `None` if it does not follow on.

@@ -16,7 +16,6 @@ mod worker;
 
 use std::{
     io,
-    path::Path,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -31,7 +30,7 @@ use reader::Reader;
 use tidewater_protocol::{Input, ShardId, StoreChange};
 use worker::{Job, Outcome, Worker};
 
-use crate::{Wake, error::DiskError};
+use crate::{Wake, error::DiskError, folder::DataFolder};
 
 pub struct SettledStore {
     reader: Reader,
@@ -41,11 +40,12 @@ pub struct SettledStore {
 }
 
 impl SettledStore {
-    pub fn open(folder: &Path, wake: Wake) -> io::Result<SettledStore> {
+    /// Also gives the logs that were put back with their shards.
+    pub fn open(folder: Arc<DataFolder>, wake: Wake) -> io::Result<(SettledStore, Vec<(ShardId, Bytes)>)> {
         let (jobs, job_queue) = mpsc::channel();
         let (answers, outcomes) = mpsc::channel();
         let worker = Worker::open(folder, jobs)?;
-        let reader = worker.reader();
+        let (reader, put_back) = (worker.reader(), worker.put_back());
         let is_stopping = Arc::new(AtomicBool::new(false));
         let stopping = is_stopping.clone();
         let answer = move |outcome| {
@@ -54,7 +54,7 @@ impl SettledStore {
         };
         let thread =
             thread::Builder::new().name("store".into()).spawn(move || worker.run(job_queue, &stopping, answer))?;
-        Ok(SettledStore { reader, outcomes, is_stopping, thread: Some(thread) })
+        Ok((SettledStore { reader, outcomes, is_stopping, thread: Some(thread) }, put_back))
     }
 
     pub fn heads(&self) -> Vec<(ShardId, Bytes)> {

@@ -26,7 +26,7 @@ impl<Source: Iterator<Item = lsm_tree::Result<Entry>>> Overlay<Source> {
         let mut sources: Vec<Source> = oldest_first.collect();
         let mut fronts = BinaryHeap::with_capacity(sources.len());
         for (source, entries) in sources.iter_mut().enumerate() {
-            fronts.extend(entries.next().transpose()?.map(|entry| Front { entry, source }));
+            fronts.extend(entries.next().transpose().map_err(Fault::of_read)?.map(|entry| Front { entry, source }));
         }
         Ok(Overlay { sources, fronts })
     }
@@ -53,7 +53,7 @@ impl<Source: Iterator<Item = lsm_tree::Result<Entry>>> Iterator for Overlay<Sour
 
     fn next(&mut self) -> Option<Self::Item> {
         // Going on without a source would bring back the older rows that it hides.
-        self.take_newest().inspect_err(|_| self.fronts.clear()).map_err(Fault::from).transpose()
+        self.take_newest().inspect_err(|_| self.fronts.clear()).map_err(Fault::of_read).transpose()
     }
 }
 

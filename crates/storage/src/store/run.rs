@@ -1,6 +1,6 @@
 //! A run: entries with distinct keys, in order, spread over one table or several.
 
-use std::{fs, io, sync::Arc};
+use std::{fs, io, path::Path, sync::Arc};
 
 use itertools::Itertools;
 use lsm_tree::Slice;
@@ -9,7 +9,7 @@ use super::{
     memory::Resident,
     table::{Entry, Probe, Table, TableFolder, TableName, TableWriter},
 };
-use crate::error::Fault;
+use crate::{error::Fault, system::unless_missing};
 
 /// Keeps a table's filter within the processor's cache while it is being built.
 const MOST_TABLE_ENTRIES: usize = 500_000;
@@ -57,7 +57,11 @@ impl Run {
 
     /// Readers that still hold the run can go on, since its files stay open.
     pub fn remove_files(&self) -> io::Result<()> {
-        self.tables.iter().try_for_each(|table| fs::remove_file(table.path()))
+        self.tables.iter().try_for_each(|table| unless_missing(fs::remove_file(table.path())))
+    }
+
+    pub fn paths(&self) -> impl Iterator<Item = &Path> {
+        self.tables.iter().map(Table::path)
     }
 
     fn first_table_reaching(&self, key: &[u8]) -> usize {

@@ -1,6 +1,6 @@
 //! Changing one shard's saved state. Only the store's thread does this.
 
-use std::{fs, path::Path, sync::Arc};
+use std::{fs, io, path::Path, sync::Arc};
 
 use bytes::Bytes;
 use tidewater_protocol::{ChangedRows, ShardId};
@@ -9,20 +9,26 @@ use super::{
     memory::{Resident, TableMemory},
     merge::{self, Merge},
     run::{Run, RunWriter},
-    snapshot::Snapshot,
+    snapshot::{MANIFEST, Snapshot},
     table::{Entry, TableFolder, entry},
 };
 use crate::{
     error::Fault,
-    system::{create_folder, numbered_entries, sync_folder},
+    sealed_file,
+    system::{copy_durably, create_subfolder, numbered_entries, sync_folder, unless_missing},
 };
 
 /// With this many runs, checkpoints wait for the merge, so that reads stay quick.
 const MOST_RUNS: usize = 96;
 
+/// In a folder that was set aside: the entries that follow its head.
+const LOG: &str = "log";
+
 pub struct ShardStore {
     pub snapshot: Arc<Snapshot>,
     pub folder: Arc<TableFolder>,
+    /// The log that an operator has put back with these rows. By the next checkpoint the node's own has it.
+    pub put_back: Option<Bytes>,
     merge: Option<Merge>,
     /// Replaced runs that a reader still holds. Closing their files takes milliseconds, so we must let go last.
     replaced: Vec<Arc<Run>>,
@@ -32,7 +38,7 @@ impl ShardStore {
     /// The shard's folder appears together with its manifest, so that a folder without one is known to be damaged.
     pub fn create(store: &Path, shard: ShardId, memory: Arc<TableMemory>) -> Result<ShardStore, Fault> {
         let draft = store.join("draft");
-        create_folder(&draft)?;
+        create_subfolder(&draft)?;
         Snapshot::default().save(&draft)?;
         fs::rename(draft, store.join(shard.0.to_string()))?;
         sync_folder(store)?;
@@ -44,7 +50,28 @@ impl ShardStore {
         let next_id = numbered_entries(&path)?.last().map_or(0, |last| last + 1);
         let folder = Arc::new(TableFolder::new(path, shard, next_id, memory));
         let snapshot = Arc::new(Snapshot::load(&folder)?);
-        Ok(ShardStore { snapshot, folder, merge: None, replaced: Vec::new() })
+        let put_back = sealed_file::read(&folder.path, LOG)?.map(Bytes::from);
+        Ok(ShardStore { snapshot, folder, put_back, merge: None, replaced: Vec::new() })
+    }
+
+    pub fn lacks_a_file(&self) -> bool {
+        let manifest = self.folder.path.join(MANIFEST);
+        let mut paths = self.snapshot.runs.iter().flat_map(|run| run.paths()).chain([&*manifest]);
+        paths.any(|path| matches!(path.try_exists(), Ok(false)))
+    }
+
+    /// Makes `place` a shard's folder like this one, as far as its files are there. Tables never change, so links do.
+    pub fn copy_to(&self, place: &Path, log: &[u8]) -> io::Result<()> {
+        for table in self.snapshot.runs.iter().flat_map(|run| run.paths()) {
+            let link = fs::hard_link(table, place.join(table.file_name().unwrap_or_default()));
+            unless_missing(link.or_else(|_| copy_durably(table, place)))?;
+        }
+        self.snapshot.save(place).map_err(io::Error::other)?;
+        sealed_file::replace(place, LOG, log)
+    }
+
+    fn forget_put_back(&mut self) -> Result<(), Fault> {
+        Ok(self.put_back.take().map_or(Ok(()), |_| unless_missing(fs::remove_file(self.folder.path.join(LOG))))?)
     }
 
     /// Takes in a merge that has ended, and starts the next if one is due.
@@ -71,12 +98,15 @@ impl ShardStore {
         let mut writer = RunWriter::new(self.folder.clone(), Resident::FilterAndIndex, runs.clone());
         sorted(rows).try_for_each(|entry| writer.add(entry))?;
         runs.push(Arc::new(writer.finish()?));
-        self.commit(Some(head), runs, Vec::new())
+        self.commit(Some(head), runs, Vec::new())?;
+        self.forget_put_back()
     }
 
     pub fn install(&mut self, rows: Run, head: Bytes) -> Result<(), Fault> {
-        self.merge.take().map_or(Ok(()), Merge::cancel)?;
-        self.commit(Some(head), vec![Arc::new(rows)], self.snapshot.runs.clone())
+        // Whatever it met is about to be replaced, and the next start removes what it leaves.
+        let _ = self.merge.take().map(Merge::cancel);
+        self.commit(Some(head), vec![Arc::new(rows)], self.snapshot.runs.clone())?;
+        self.forget_put_back()
     }
 
     fn finish_merge(&mut self) -> Result<(), Fault> {

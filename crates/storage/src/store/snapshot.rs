@@ -1,6 +1,6 @@
 //! A shard's whole saved state at one moment, and the manifest that names it on disk.
 
-use std::{fs, sync::Arc};
+use std::{fs, io, sync::Arc};
 
 use bytes::Bytes;
 use itertools::Itertools;
@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{error::Fault, sealed_file, system::numbered_entries};
 
-const MANIFEST: &str = "manifest";
+pub const MANIFEST: &str = "manifest";
 
 #[derive(Clone, Default)]
 pub struct Snapshot {
@@ -35,7 +35,7 @@ impl Snapshot {
     pub fn load(folder: &TableFolder) -> Result<Snapshot, Fault> {
         let manifest: Manifest = match sealed_file::read(&folder.path, MANIFEST)? {
             Some(content) => postcard::from_bytes(&content)?,
-            None => return Err(Fault::Damage(format!("{} has no manifest", folder.path.display()))),
+            None => return Err(Fault::Disk(io::Error::new(io::ErrorKind::NotFound, "it has no manifest"))),
         };
         let runs = manifest.runs.iter().map(|names| Run::open(folder, names).map(Arc::new)).try_collect()?;
         for id in numbered_entries(&folder.path)? {

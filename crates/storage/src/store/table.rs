@@ -85,12 +85,13 @@ pub struct Table {
 impl Table {
     pub fn open(folder: &TableFolder, name: TableName) -> Result<Table, Fault> {
         let path = folder.path_of(name.id);
-        if fingerprint(&path)? != name.fingerprint {
+        if fingerprint(&path).map_err(Fault::of_read)? != name.fingerprint {
             return Err(Fault::Damage(format!("{} is not the table that was written", path.display())));
         }
         let memory = folder.memory.clone();
         let (unused_checksum, tree) = (Checksum::from_raw(0), folder.shard.0.into());
-        let file = lsm_tree::Table::recover(path, unused_checksum, 0, tree, memory.cache.clone(), None, true, true)?;
+        let file = lsm_tree::Table::recover(path, unused_checksum, 0, tree, memory.cache.clone(), None, true, true)
+            .map_err(Fault::of_read)?;
         let table = Table { name, file, memory };
         table.memory.resident_bytes.fetch_add(table.resident_bytes(), Ordering::Relaxed);
         Ok(table)
@@ -113,7 +114,7 @@ impl Table {
     }
 
     pub fn get(&self, probe: Probe) -> Result<Option<Entry>, Fault> {
-        Ok(self.file.get(probe.key, SeqNo::MAX, probe.hash)?)
+        self.file.get(probe.key, SeqNo::MAX, probe.hash).map_err(Fault::of_read)
     }
 
     pub fn entries_from(&self, first: Slice) -> impl Iterator<Item = lsm_tree::Result<Entry>> + use<> {

@@ -2,16 +2,17 @@
 
 use std::{
     collections::hash_map::Entry,
-    fs, io,
+    io,
     panic::{AssertUnwindSafe, catch_unwind},
-    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
         mpsc::{Receiver, Sender},
     },
+    time::{Duration, Instant},
 };
 
+use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tidewater_protocol::{Input, ShardId, StoreChange};
 
@@ -22,12 +23,15 @@ use super::{
     staging::Staging,
 };
 use crate::{
+    SetAside,
     error::{DiskError, Fault},
-    system::{create_folder, lower_thread_priority, numbered_entries, sync_folder, unless_missing},
+    folder::DataFolder,
+    system::{create_subfolder, lower_thread_priority, numbered_entries, sync_folder},
 };
 
-/// A damaged shard's folder gets this name first, so that a crash cannot leave half of it in place.
-const DISCARDED: &str = "discarded";
+/// While something is set aside: how soon its removal is noticed, and how often the log speaks of it.
+const MEASURE_EVERY: Duration = Duration::from_secs(2);
+const REMIND_EVERY: Duration = Duration::from_secs(600);
 const PRIORITY_STEPS: i32 = 5;
 
 pub enum Job {
@@ -45,37 +49,49 @@ pub type Outcome = Result<Input, DiskError>;
 type Staged = FxHashMap<ShardId, Staging>;
 
 pub struct Worker {
-    folder: PathBuf,
+    folder: Arc<DataFolder>,
     memory: Arc<TableMemory>,
     shards: FxHashMap<ShardId, ShardStore>,
     /// Their checkpoints are answered but not saved, until an install has replaced their rows.
     damaged: FxHashSet<ShardId>,
     published: Arc<Published>,
     jobs: Sender<Job>,
+    next_measure: Instant,
+    next_reminder: Instant,
 }
 
 impl Worker {
-    /// A shard that is found damaged is left out, like one that was never saved.
-    pub fn open(folder: &Path, jobs: Sender<Job>) -> io::Result<Worker> {
-        create_folder(folder)?;
-        sync_folder(folder)?;
+    /// A shard that is found damaged is set aside, and opens like one that was never saved.
+    pub fn open(folder: Arc<DataFolder>, jobs: Sender<Job>) -> io::Result<Worker> {
+        let path = &folder.store();
+        create_subfolder(path)?;
+        sync_folder(path)?;
         let memory = Arc::new(TableMemory::new());
         let mut shards = FxHashMap::default();
-        for shard in numbered_entries(folder)?.into_iter().flat_map(u16::try_from).map(ShardId) {
-            match ShardStore::open(folder, shard, memory.clone()) {
+        for shard in numbered_entries(path)?.into_iter().flat_map(u16::try_from).map(ShardId) {
+            match ShardStore::open(path, shard, memory.clone()) {
                 Ok(store) => _ = shards.insert(shard, store),
-                Err(Fault::Damage(reason)) => discard(folder, shard, &reason)?,
-                Err(Fault::Disk(error)) => return Err(error),
+                Err(Fault::Disk(error)) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                Err(fault) => {
+                    folder.check_in_place()?;
+                    let why = format!("a shard's saved state is damaged, and its replica starts empty: {fault}");
+                    folder.set_aside.take(&path.join(shard.0.to_string()), &item_name(shard), &why)?;
+                }
             }
         }
         let (damaged, published) = Default::default();
-        let mut worker = Worker { folder: folder.into(), memory, shards, damaged, published, jobs };
+        let [next_measure, next_reminder] = [Instant::now(); 2];
+        let mut worker = Worker { folder, memory, shards, damaged, published, jobs, next_measure, next_reminder };
         worker.publish();
         Ok(worker)
     }
 
     pub fn reader(&self) -> Reader {
         Reader { published: self.published.clone(), jobs: self.jobs.clone() }
+    }
+
+    pub fn put_back(&self) -> Vec<(ShardId, Bytes)> {
+        self.shards.iter().filter_map(|(shard, store)| Some((*shard, store.put_back.clone()?))).collect()
     }
 
     pub fn run(mut self, jobs: Receiver<Job>, is_stopping: &AtomicBool, answer: impl Fn(Outcome)) {
@@ -89,7 +105,7 @@ impl Worker {
 
     fn serve(&mut self, jobs: &Receiver<Job>, is_stopping: &AtomicBool, answer: &impl Fn(Outcome)) -> io::Result<()> {
         let mut staged = Staged::default();
-        for job in jobs {
+        while let Some(job) = self.next_job(jobs) {
             match job {
                 Job::Stop => break,
                 Job::Fail(error) => return Err(error),
@@ -106,6 +122,24 @@ impl Worker {
         Ok(())
     }
 
+    fn next_job(&mut self, jobs: &Receiver<Job>) -> Option<Job> {
+        while let Some(SetAside { folder, items, bytes }) = self.folder.set_aside.summary() {
+            let now = Instant::now();
+            if now >= self.next_reminder {
+                self.next_reminder = now + REMIND_EVERY;
+                tracing::warn!(folder, items, bytes, "data is set aside, and takes room until an operator removes it");
+            }
+            if now >= self.next_measure {
+                self.folder.set_aside.measure();
+                self.next_measure = Instant::now() + MEASURE_EVERY;
+            }
+            if let Ok(job) = jobs.recv_timeout(MEASURE_EVERY) {
+                return Some(job);
+            }
+        }
+        jobs.recv().ok()
+    }
+
     /// Damage is the one shard's trouble. Only a disk that refuses ends the thread.
     fn attempt(
         &mut self,
@@ -113,7 +147,8 @@ impl Worker {
         answer: impl Fn(Outcome),
         work: impl FnOnce(&mut Worker) -> Result<(), Fault>,
     ) -> io::Result<()> {
-        match work(self) {
+        self.folder.check_in_place()?;
+        match work(self).map_err(|fault| self.judge(shard, fault)) {
             Ok(()) => self.publish(),
             Err(Fault::Disk(error)) => return Err(error),
             Err(Fault::Damage(reason)) => {
@@ -124,15 +159,37 @@ impl Worker {
         Ok(())
     }
 
+    /// A file is lost only if it is missing while the folders above its shard's are where they were.
+    fn judge(&self, shard: ShardId, fault: Fault) -> Fault {
+        let is_in_place = || self.folder.store().exists() && self.folder.check_in_place().is_ok();
+        match self.shards.get(&shard) {
+            Some(store) if fault.is_not_found() && is_in_place() && store.lacks_a_file() && is_in_place() => {
+                Fault::Damage(format!("files of {} are missing", store.folder.path.display()))
+            }
+            _ => fault,
+        }
+    }
+
     fn apply(&mut self, shard: ShardId, change: StoreChange, staged: &mut Staged) -> Result<(), Fault> {
         const BEGUN: &str = "an install starts with BeginInstall";
-        let is_damaged = self.damaged.contains(&shard);
+        let (is_damaged, folder) = (self.damaged.contains(&shard), self.folder.clone());
         let store = self.shard(shard)?;
         match change {
             StoreChange::Checkpoint { .. } if is_damaged => {}
             StoreChange::Checkpoint { rows, head } => store.checkpoint(&rows, head)?,
+            StoreChange::SetAside { why, log } => {
+                // Never damage, to which the answer would be to try this again.
+                folder
+                    .set_aside
+                    .keep(&item_name(shard), &why, |place| store.copy_to(place, &log))
+                    .map_err(Fault::Disk)?;
+            }
             StoreChange::BeginInstall => {
-                staged.remove(&shard).map_or(Ok(()), Staging::abandon)?;
+                // It may have lost its files, and the next start removes what it leaves.
+                let _ = staged.remove(&shard).map(Staging::abandon);
+                if is_damaged {
+                    create_subfolder(&store.folder.path)?;
+                }
                 staged.insert(shard, Staging::new(store.folder.clone()));
             }
             // The rest of an install that has met damage.
@@ -161,7 +218,7 @@ impl Worker {
     fn shard(&mut self, shard: ShardId) -> Result<&mut ShardStore, Fault> {
         Ok(match self.shards.entry(shard) {
             Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(new) => new.insert(ShardStore::create(&self.folder, shard, self.memory.clone())?),
+            Entry::Vacant(new) => new.insert(ShardStore::create(&self.folder.store(), shard, self.memory.clone())?),
         })
     }
 
@@ -172,10 +229,6 @@ impl Worker {
     }
 }
 
-fn discard(store: &Path, shard: ShardId, reason: &str) -> io::Result<()> {
-    tracing::error!(shard = shard.0, reason, "a shard's saved state is damaged; its replica starts empty");
-    unless_missing(fs::remove_dir_all(store.join(DISCARDED)))?;
-    fs::rename(store.join(shard.0.to_string()), store.join(DISCARDED))?;
-    sync_folder(store)?;
-    fs::remove_dir_all(store.join(DISCARDED))
+fn item_name(shard: ShardId) -> String {
+    format!("shard-{}", shard.0)
 }

@@ -1,10 +1,10 @@
 //! Opening a data folder that is new, in use, another's or damaged.
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, sync::Arc};
 
 use tempfile::{TempDir, tempdir};
 use tidewater_protocol::ShardId;
-use tidewater_storage::{DiskConfig, OpenError};
+use tidewater_storage::{Disk, DiskConfig, OpenError};
 
 use crate::host::{Host, checkpoint, config, describe, flip_byte, numbered_files};
 
@@ -73,16 +73,78 @@ fn a_file_in_place_of_the_folder_is_the_operators_to_fix() {
 }
 
 #[test]
-fn a_folder_that_cannot_be_trusted_starts_empty_and_keeps_files_that_are_not_ours() {
-    let damages: [fn(&Path); 2] = [|identity| flip_byte(identity, 20), |identity| fs::remove_file(identity).unwrap()];
+fn a_folder_that_cannot_be_trusted_is_set_aside_and_keeps_files_that_are_not_ours() {
+    let damages: [fn(&Path); 3] = [
+        |identity| fs::write(identity, "format 1").unwrap(),
+        |identity| fs::write(identity, "").unwrap(),
+        |identity| fs::remove_file(identity).unwrap(),
+    ];
     for damage in damages {
         let folder = used_folder();
         fs::write(folder.path().join("notes.txt"), "the operator's").unwrap();
         damage(&folder.path().join("identity"));
 
-        assert!(Host::start(folder.path()).found_nothing());
+        let host = Host::start(folder.path());
+        assert!(host.found_nothing() && host.recovered.damaged_at.is_some());
         assert!(folder.path().join("notes.txt").exists());
+        drop(host);
+        for (item, part) in [("001-flush-log", "flush-log"), ("002-settled-store", "settled-store")] {
+            fs::remove_dir_all(folder.path().join(part)).unwrap();
+            fs::rename(folder.path().join("set-aside").join(item), folder.path().join(part)).unwrap();
+        }
+        assert_untouched(folder.path());
     }
+}
+
+#[test]
+fn an_identity_that_has_lost_any_one_byte_is_mended_and_costs_nothing() {
+    let folder = used_folder();
+    let path = folder.path().join("identity");
+    let original = fs::read(&path).unwrap();
+    for offset in (0..original.len()).rev().step_by(4) {
+        flip_byte(&path, offset);
+        assert_untouched(folder.path());
+    }
+    fs::write(&path, original.trim_ascii_end()).unwrap();
+    assert_untouched(folder.path());
+    assert_eq!(fs::read(&path).unwrap(), original);
+}
+
+#[test]
+fn an_identity_that_was_edited_to_fit_another_node_stops_the_start() {
+    let folder = used_folder();
+    let path = folder.path().join("identity");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("node-1", "node-2")).unwrap();
+    let error = refusal(DiskConfig { node: "node-2".into(), ..config(folder.path()) });
+    assert!(matches!(error, OpenError::EditedIdentity { .. }));
+    assert_untouched(folder.path());
+}
+
+#[test]
+fn a_folder_that_has_gone_is_not_made_anew_nor_is_an_empty_one_taken_for_it() {
+    let (parent, used) = (tempdir().unwrap(), used_folder());
+    let path = parent.path().join("data");
+    let reopen = || Disk::reopen(config(&path), Arc::new(|| ())).map(|(_, recovered)| recovered.flushes.len());
+    assert!(reopen().is_err_and(|error| error.is_retryable()) && !path.exists());
+    fs::create_dir(&path).unwrap();
+    assert!(reopen().is_err_and(|error| error.is_retryable()));
+    fs::rename(used.path(), &path).unwrap();
+    assert_eq!(reopen().unwrap(), 1);
+}
+
+#[test]
+fn a_log_with_a_flipped_bit_is_kept_whole_and_a_log_that_was_removed_is_missed() {
+    let folder = used_folder();
+    Host::start(folder.path()).flush(1, b"later");
+    let first = &numbered_files(&folder.path().join("flush-log"))[0];
+    flip_byte(first, 62);
+    let damaged = fs::read(first).unwrap();
+    assert_eq!(Host::start(folder.path()).recovered.damaged_at, Some(0));
+    assert_eq!(fs::read(&numbered_files(&folder.path().join("set-aside/001-log"))[0]).unwrap(), damaged);
+
+    let folder = used_folder();
+    fs::remove_dir_all(folder.path().join("flush-log")).unwrap();
+    assert_eq!(Host::start(folder.path()).recovered.damaged_at, Some(0));
 }
 
 #[test]
@@ -100,6 +162,7 @@ fn a_shard_that_cannot_be_trusted_starts_empty_and_the_others_and_the_log_are_ke
 
         let mut host = Host::start(folder.path());
         assert_eq!(describe(host.disk.reader().view(unlucky, b"").unwrap()), "none:");
+        assert!(folder.path().join("set-aside/001-shard-8").exists());
         host.change(unlucky, checkpoint("again", &[]));
         drop(host);
         assert_untouched(folder.path());

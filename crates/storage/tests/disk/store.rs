@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    fs,
     path::{Path, PathBuf},
 };
 
@@ -164,6 +165,69 @@ fn a_shard_whose_checkpoint_met_damage_saves_no_later_one_until_an_install() {
     host.checkpoint("fifth", &[("seat", Some("held"))]);
     drop(host);
     assert_eq!(describe(Host::start(folder.path()).view("")), "fifth: seat=held");
+}
+
+fn start_over(host: &mut Host) {
+    host.change(SHARD, StoreChange::SetAside { why: "a verdict".into(), log: bytes("entries") });
+    host.change(SHARD, StoreChange::BeginInstall);
+    host.change(SHARD, StoreChange::FinishInstall { head: bytes("empty") });
+}
+
+fn checkpoint_until_damaged(host: &mut Host) {
+    (0..20).for_each(|_| host.disk.change(SHARD, checkpoint("later", &[("room", Some("held"))])));
+    let (mut answers, mut is_damaged) = (0, false);
+    let hear = |input: &Input| {
+        answers += usize::from(matches!(input, Input::Stored { .. }));
+        is_damaged |= matches!(input, Input::Damaged { shard: SHARD, .. });
+        is_damaged && answers == 20
+    };
+    host.wait_for(hear).expect("the node's other shards go on");
+}
+
+#[test]
+fn what_is_set_aside_is_never_read_until_it_is_put_back_with_its_log() {
+    let folder = tempdir().unwrap();
+    let mut host = Host::start(folder.path());
+    host.checkpoint("first", &[("seat", Some("sold"))]);
+    start_over(&mut host);
+    drop(host);
+    let host = Host::start(folder.path());
+    assert_eq!((describe(host.view("")), host.disk.set_aside().unwrap().items), ("empty:".into(), 1));
+    drop(host);
+
+    fs::remove_dir_all(folder.path().join("settled-store/7")).unwrap();
+    fs::rename(folder.path().join("set-aside/001-shard-7"), folder.path().join("settled-store/7")).unwrap();
+    let host = Host::start(folder.path());
+    assert_eq!((describe(host.view("")), host.disk.set_aside()), ("first: seat=sold".into(), None));
+    assert_eq!(host.recovered.put_back, [(SHARD, bytes("entries"))]);
+}
+
+#[test]
+fn a_shard_whose_folder_is_lost_is_damaged_once_and_can_then_be_saved_again() {
+    let folder = tempdir().unwrap();
+    let mut host = Host::start(folder.path());
+    host.checkpoint("first", &[("seat", Some("sold"))]);
+    fs::remove_dir_all(folder.path().join("settled-store/7")).unwrap();
+    checkpoint_until_damaged(&mut host);
+    start_over(&mut host);
+    host.checkpoint("again", &[("seat", Some("sold"))]);
+    assert_eq!(describe(host.view("")), "again: seat=sold");
+
+    fs::remove_dir_all(folder.path().join("set-aside")).unwrap();
+    eventually("the removal is noticed", || host.disk.set_aside().is_none());
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_table_that_the_disk_refuses_to_read_is_damage_of_its_own_shard() {
+    let folder = tempdir().unwrap();
+    let mut host = Host::start(folder.path());
+    host.checkpoint("first", &[("seat", Some("sold"))]);
+    // A merge opens its tables anew, and reading the start of this file gives the error of a bad sector.
+    let table = tables(folder.path()).remove(0);
+    fs::remove_file(&table).unwrap();
+    std::os::unix::fs::symlink("/proc/self/mem", table).unwrap();
+    checkpoint_until_damaged(&mut host);
 }
 
 #[test]

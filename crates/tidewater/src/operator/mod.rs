@@ -130,6 +130,7 @@ impl Target {
             && let Ok(counters) = self.remote()?.get::<CountersReport>("/v1/counters")
         {
             tables::refusals(&counters).iter().for_each(|line| eprintln!("{line}"));
+            tables::set_aside(&counters).for_each(|line| eprintln!("{line}"));
         }
         report.iter().filter_map(|report| restored::advice(&plan, report)).for_each(|advice| eprintln!("{advice}"));
         expiry::all_warnings(&plan, &folder).iter().for_each(|warning| eprintln!("{warning}"));

@@ -54,6 +54,17 @@ pub fn refusals(report: &CountersReport) -> Vec<String> {
     sums.into_iter().map(line).collect()
 }
 
+/// A line for each node that has set something aside.
+pub fn set_aside(report: &CountersReport) -> impl Iterator<Item = String> {
+    report.nodes.iter().filter_map(|(node, counters)| {
+        let kept = counters.as_ref()?.set_aside.as_ref()?;
+        let (mebibytes, folder) = (kept.bytes.div_ceil(1 << 20), kept.folder.escape_debug());
+        Some(format!(
+            "{node} has set aside {mebibytes} MiB in {folder}: see \"What is set aside\" in docs/operating.md."
+        ))
+    })
+}
+
 pub fn recoveries(report: &RecoveriesReport) -> String {
     if report.recoveries.is_empty() {
         return "No recovery has been reported. A report takes a second or so.".into();

@@ -115,6 +115,11 @@ pub fn a_node_whose_disk_fails_steps_down_and_comes_back_in_the_same_process() {
     site.wait_for_status(3);
 
     fs::remove_file(&victim.data).unwrap();
+    let tries = || site.log(&victim.name).matches("is no longer in").count();
+    let so_far = tries();
+    eventually("it looks for its folder again", || (tries() > so_far + 1).then_some(()));
+    assert!(!victim.data.exists(), "three new folders would be a new cluster");
+    fs::rename(site.beside("away"), &victim.data).unwrap();
     site.wait_for_status(0);
     assert_eq!(ask(&info, "PUT", "/orders/second"), "sent");
 }

@@ -50,6 +50,7 @@ pub struct Consensus {
     /// The term that the disk has been given, if it has been given any in this boot.
     written_term: Option<Incarnation>,
     whereabouts: Whereabouts,
+    is_damaged: bool,
     /// The first entries of the log that have not been given to the disk, and that a leader has not sent.
     unwritten: Option<u64>,
     unsent: Option<u64>,
@@ -96,7 +97,8 @@ impl Consensus {
             applicable: checkpoint.last.index,
             written_term: None,
             whereabouts: recovered.whereabouts,
-            unwritten: None,
+            is_damaged: recovered.is_damaged,
+            unwritten: recovered.unwritten,
             unsent: None,
             is_write_urgent: false,
             unflushed: VecDeque::new(),
@@ -112,6 +114,7 @@ impl Consensus {
         let recovered = RecoveredLog {
             term: self.term(),
             whereabouts: std::mem::take(&mut self.whereabouts),
+            is_damaged: self.is_damaged,
             ..RecoveredLog::default()
         };
         let before = std::mem::replace(self, Consensus::new(self.shard, snapshot, recovered, context));
@@ -122,6 +125,17 @@ impl Consensus {
 
     pub fn term(&self) -> Incarnation {
         self.raw.raft.term
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged
+    }
+
+    /// A change goes to the disk as a new term would.
+    pub fn set_damaged(&mut self, is_damaged: bool) {
+        if std::mem::replace(&mut self.is_damaged, is_damaged) != is_damaged {
+            self.written_term = None;
+        }
     }
 
     pub fn is_leader(&self) -> bool {

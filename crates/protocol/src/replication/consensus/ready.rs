@@ -130,7 +130,15 @@ impl Consensus {
     fn record_after(&self, previous: u64) -> DiskRecord {
         let entries = self.log().entries_after(previous).cloned().collect();
         let previous = self.log().id_at(previous).expect("nothing unsaved is trimmed");
-        DiskRecord { shard: self.shard, term: self.term(), commit: self.commit(), previous, entries }
+        let (shard, is_damaged) = (self.shard, self.is_damaged);
+        DiskRecord { shard, term: self.term(), commit: self.commit(), is_damaged, previous, entries }
+    }
+
+    /// All that the disk has been given beyond a checkpoint. Later entries may follow from a failed read.
+    pub fn written_after(&self, saved: u64) -> DiskRecord {
+        let mut record = self.record_after(saved.clamp(self.log().base().index, self.log().last().index));
+        record.entries.retain(|entry| self.unwritten.is_none_or(|first| entry.id.index < first));
+        record
     }
 
     fn write(&mut self, flushes: &mut LogWriter) {

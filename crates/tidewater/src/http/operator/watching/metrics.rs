@@ -36,11 +36,14 @@ const NODE_COUNTERS: [Metric<Counters>; 13] = [
     ("reboots", "Fresh starts after a disk error or a panic", |it| it.reboots as f64),
 ];
 
-const NODE_GAUGES: [Metric<Counters>; 4] = [
+const NODE_GAUGES: [Metric<Counters>; 5] = [
     ("start_time_seconds", "When the process started", |it| seconds(it.started_micros)),
     ("peak_memory_bytes", "The most memory that the process has held", |it| it.peak_memory_bytes as f64),
     ("open_links", "Connections with other nodes", |it| it.open_links as f64),
     ("detours", "Nodes reached through a relay, since the direct link is bad", |it| it.detours as f64),
+    ("set_aside_bytes", "Data kept for an operator to remove", |it| {
+        it.set_aside.as_ref().map_or(0, |it| it.bytes) as f64
+    }),
 ];
 
 const SHARD_GAUGES: [Metric<ShardStatus>; 6] = [

@@ -1,0 +1,106 @@
+//! Damage that the cluster can see: one such disk heals, two make the shard wait, and no verdict deletes the only copy.
+
+use tidewater_protocol::{NodeId, Request, SECOND, Settings};
+use tidewater_simulator::{DiskCopy, generated::Operation::*};
+
+use crate::stage::*;
+
+fn save(stage: &mut Stage, id: &str, key: u8) {
+    let saved = stage.start(id, [step(ALPHA, [Put(key)])]);
+    assert!(stage.await_end(saved).0.is_ok());
+}
+
+fn never_replacing() -> Stage {
+    Stage::with(Settings { replace_after: 3600 * SECOND, ..Settings::default() })
+}
+
+fn rows(stage: &mut Stage) -> Option<usize> {
+    stage.run_for(5 * SECOND);
+    stage.scan(ALPHA, "values").ok().map(|rows| rows.len())
+}
+
+/// Three rows are saved, and one overwritten, while one follower is down. Then the power goes, and this many of the other disks are harmed.
+fn harm_the_disks_that_hold_the_rows(count: usize, overwrites: usize, harm: impl Fn(&mut Stage, NodeId)) -> Stage {
+    let mut stage = never_replacing();
+    let (leader, followers) = (stage.leader_of(ALPHA), stage.followers(ALPHA));
+    stage.kill(followers[1]);
+    (0..).zip(["first-row", "second-row", "third-row"]).for_each(|(key, id)| save(&mut stage, id, key));
+    for number in 0..overwrites {
+        save(&mut stage, &format!("again-{number}"), 0);
+        stage.run_for(SECOND / 20);
+    }
+    [leader, followers[0]].into_iter().for_each(|node| stage.kill(node));
+    [leader, followers[0]].into_iter().take(count).for_each(|node| harm(&mut stage, node));
+    stage.members(ALPHA).into_iter().for_each(|node| stage.restart(node));
+    stage
+}
+
+fn flip_a_bit(stage: &mut Stage, node: NodeId) {
+    stage.corrupt_log_at(node, b"second-row");
+}
+
+#[test]
+fn a_shard_with_one_damaged_log_heals_and_is_then_ready_for_another() {
+    let mut stage = harm_the_disks_that_hold_the_rows(1, 0, flip_a_bit);
+    assert_eq!(rows(&mut stage), Some(3));
+    for node in stage.members(ALPHA).into_iter().rev() {
+        stage.members(ALPHA).into_iter().for_each(|node| stage.kill(node));
+        stage.replace_disk(node, DiskCopy::default());
+        stage.members(ALPHA).into_iter().for_each(|node| stage.restart(node));
+        assert_eq!(rows(&mut stage), Some(3));
+    }
+}
+
+#[test]
+fn a_shard_with_two_damaged_logs_waits_through_any_restart_until_it_is_overridden() {
+    let mut stage = harm_the_disks_that_hold_the_rows(2, 0, flip_a_bit);
+    assert_eq!(rows(&mut stage), None);
+    stage.cut_power(ALPHA);
+    assert_eq!(rows(&mut stage), None);
+
+    let ingress = stage.ingress;
+    stage.submit(ingress, Request::Override(ALPHA));
+    assert!(rows(&mut stage).is_some());
+}
+
+#[test]
+fn a_shard_waits_if_two_replicas_have_lost_the_rows_that_their_logs_follow() {
+    let lose = |stage: &mut Stage, node| stage.lose_tables(node, ALPHA);
+    assert_eq!(rows(&mut harm_the_disks_that_hold_the_rows(1, 600, lose)), Some(3));
+    assert_eq!(rows(&mut harm_the_disks_that_hold_the_rows(2, 600, lose)), None);
+}
+
+#[test]
+fn when_all_three_replicas_are_wrongly_found_damaged_what_they_set_aside_brings_everything_back() {
+    let mut stage = never_replacing();
+    save(&mut stage, "in-a-table", 0);
+    stage.run_for(6 * SECOND);
+    save(&mut stage, "only-in-the-log", 1);
+    let members = stage.members(ALPHA);
+    for &node in &members {
+        stage.damage_table(node, ALPHA);
+        stage.merge_tables(node, ALPHA);
+    }
+    assert_eq!(rows(&mut stage), None);
+
+    for &node in &members {
+        stage.kill(node);
+        stage.put_back(node, ALPHA);
+    }
+    members.iter().for_each(|&node| stage.restart(node));
+    stage.run_for(SECOND);
+    stage.cut_power(ALPHA);
+    assert_eq!(rows(&mut stage), Some(2));
+}
+
+#[test]
+fn a_replica_that_was_replaced_keeps_nothing_that_its_shard_holds() {
+    let mut stage = Stage::quick_to_replace();
+    save(&mut stage, "saved", 0);
+    for gone in [stage.followers(ALPHA)[0], stage.leader_of(ALPHA)] {
+        stage.lose_for_good(ALPHA, gone);
+        stage.restart(gone);
+        stage.run_for(5 * SECOND);
+        assert_eq!(stage.times_set_aside(gone, ALPHA), 0);
+    }
+}

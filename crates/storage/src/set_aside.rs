@@ -1,0 +1,86 @@
+//! What a verdict has taken out of use, and that may be the only copy. Nothing reads it, and only an operator removes it.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use arc_swap::ArcSwapOption;
+use serde::{Deserialize, Serialize};
+
+use crate::system::{create_subfolder, sync_folder, unless_missing};
+
+const DRAFT: &str = "draft";
+
+/// How much a node has set aside, and where.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetAside {
+    pub folder: String,
+    pub items: u64,
+    pub bytes: u64,
+}
+
+/// One thread uses it at a time: the one that opens the disk, and then the store's.
+pub struct SetAsideFolder {
+    path: PathBuf,
+    measured: ArcSwapOption<SetAside>,
+}
+
+impl SetAsideFolder {
+    pub fn at(path: PathBuf) -> SetAsideFolder {
+        SetAsideFolder { path, measured: Default::default() }
+    }
+
+    /// For copies and links. An item appears whole, so one that failed for lack of room is not left to take more.
+    pub fn keep(&self, what: &str, why: &str, fill: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
+        let draft = self.path.join(DRAFT);
+        create_subfolder(&self.path)?;
+        unless_missing(fs::remove_dir_all(&draft))?;
+        create_subfolder(&draft)?;
+        fill(&draft).inspect_err(|_| _ = fs::remove_dir_all(&draft))?;
+        sync_folder(&draft)?;
+        self.take(&draft, what, why)
+    }
+
+    /// Moves a folder here.
+    pub fn take(&self, folder: &Path, what: &str, why: &str) -> io::Result<()> {
+        create_subfolder(&self.path)?;
+        let number = self.items()?.into_iter().map(|(number, _)| number).max().map_or(1, |last| last + 1);
+        let place = self.path.join(format!("{number:03}-{what}"));
+        fs::rename(folder, &place)?;
+        sync_folder(&self.path)?;
+        folder.parent().map_or(Ok(()), sync_folder)?;
+        tracing::error!(place = %place.display(), "{why}. Its files are kept: see \"What is set aside\" in docs/operating.md");
+        // The log has said it too.
+        let _ = fs::write(place.join("why"), format!("{why}\n"));
+        self.measure();
+        Ok(())
+    }
+
+    /// As last measured. It touches no file.
+    pub fn summary(&self) -> Option<SetAside> {
+        self.measured.load_full().map(Arc::unwrap_or_clone)
+    }
+
+    pub fn measure(&self) {
+        let items = self.items().unwrap_or_default();
+        let bytes = items.iter().map(|(_, path)| size_of(path)).sum();
+        let summary = SetAside { folder: self.path.display().to_string(), items: items.len() as u64, bytes };
+        self.measured.store((summary.items > 0).then(|| Arc::new(summary)));
+    }
+
+    fn items(&self) -> io::Result<Vec<(u64, PathBuf)>> {
+        let number = |entry: &fs::DirEntry| entry.file_name().to_str()?.split_once('-')?.0.parse().ok();
+        Ok(fs::read_dir(&self.path)?.flatten().filter_map(|entry| Some((number(&entry)?, entry.path()))).collect())
+    }
+}
+
+fn size_of(path: &Path) -> u64 {
+    match fs::symlink_metadata(path) {
+        Ok(found) if found.is_dir() => {
+            fs::read_dir(path).into_iter().flatten().flatten().map(|it| size_of(&it.path())).sum()
+        }
+        found => found.map_or(0, |found| found.len()),
+    }
+}

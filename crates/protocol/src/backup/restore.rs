@@ -19,7 +19,7 @@ const TERM_RANGE: Incarnation = 1 << 24;
 
 #[derive(Debug, thiserror::Error)]
 pub enum RestoreError {
-    #[error("the backup has no workflow named `{name}`; choose from {}", known.join(", "))]
+    #[error("the backup has no workflow named `{name}`; choose from {}, or give --new-workflows if it was deployed since", known.join(", "))]
     NoSuchWorkflow { name: String, known: Vec<String> },
     #[error("this build cannot read the backup ({0}); restore it with the build that made it")]
     Unreadable(#[from] codec::DecodeError),
@@ -46,11 +46,20 @@ impl Restoration {
     }
 
     /// If a workflow is ever started under one of these ids, it is in doubt. Ids that had ended keep their endings.
+    ///
+    /// The workflow need not be [in the backup](Self::check_workflow), since it may have been deployed afterwards.
     pub fn doubt<'a>(&mut self, workflow: &str, ids: impl Iterator<Item = &'a str>) -> Result<(), RestoreError> {
-        let (service, handler) = self.find_workflow(workflow)?;
+        let is_captured =
+            |service| self.layout.service(service).is_some_and(|it| self.captures.contains_key(&it.shards[0]));
+        let named = workflow.split_once('/').filter(|(service, _)| is_captured(service));
+        let (service, name) = named.ok_or_else(|| self.no_such_workflow(workflow))?;
+        let handler = HandlerId::of(service, name);
         for id in ids {
-            let (mut shard, slot) = self.layout.address_of(&service, id).expect("a shard of it was captured");
+            let (mut shard, slot) = self.layout.address_of(service, id).expect("its service was captured");
             while let Some(heir) = self.layout.heir(shard, self.captures[&shard].depth, slot) {
+                // An id that was running at a split stays behind for good, under the slot that never moves.
+                let anchor = self.layout.slots(shard, 0).anchor();
+                self.in_doubt.entry(shard).or_default().insert(Start::key(handler, id), anchor);
                 shard = heir;
             }
             self.in_doubt.entry(shard).or_default().insert(Start::key(handler, id), slot);
@@ -58,15 +67,17 @@ impl Restoration {
         Ok(())
     }
 
-    fn find_workflow(&self, name: &str) -> Result<(String, HandlerId), RestoreError> {
-        let all = self.captures.values().flat_map(|capture| &capture.workflows);
-        let mut known: Vec<String> = all.cloned().collect();
+    /// Fails unless the build that made the backup had this workflow.
+    pub fn check_workflow(&self, name: &str) -> Result<(), RestoreError> {
+        let is_known = self.captures.values().any(|capture| capture.workflows.iter().any(|known| known == name));
+        if is_known { Ok(()) } else { Err(self.no_such_workflow(name)) }
+    }
+
+    fn no_such_workflow(&self, name: &str) -> RestoreError {
+        let mut known: Vec<String> = self.captures.values().flat_map(|capture| &capture.workflows).cloned().collect();
         known.sort_unstable();
         known.dedup();
-        match name.split_once('/').filter(|_| known.iter().any(|known| known == name)) {
-            Some((service, workflow)) => Ok((service.into(), HandlerId::of(service, workflow))),
-            None => Err(RestoreError::NoSuchWorkflow { name: name.into(), known }),
-        }
+        RestoreError::NoSuchWorkflow { name: name.into(), known }
     }
 
     /// For one of the shard's founders, whose store must be given [`StoreChange::BeginInstall`] first.

@@ -53,8 +53,11 @@ pub fn a_damaged_backup_an_unknown_workflow_and_a_used_folder_are_refused() {
     fs::write(&ids, "").unwrap();
     new.run(&format!("restore --from {backup}")).ends_with(2, "--in-doubt");
     new.run(&format!("restore --from {backup} --in-doubt orders/odrer={ids}")).ends_with(1, "choose from orders/order");
+    let for_new = |workflow| format!("restore --from {backup} --new-workflows --in-doubt {workflow}={ids}");
+    new.run(&for_new("odrers/refund")).ends_with(1, "choose from orders/order");
     assert!(!new.dir().exists());
     old.run(&restore).ends_with(1, "it holds a cluster");
+    new.run(&for_new("orders/refund")).ends_with(0, "Restored");
 }
 
 /// Changes the manifest, and gives it the checksum that it then needs.

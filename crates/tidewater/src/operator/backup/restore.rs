@@ -11,7 +11,10 @@ use std::{
 use tidewater_protocol::{Application, NodeId, Restoration, ServicePlan, ShardId, StoreChange, codec};
 use tidewater_storage::{Disk, DiskConfig};
 
-use super::files::{Manifest, SavedShard};
+use super::{
+    files::{Manifest, SavedShard},
+    lists,
+};
 use crate::{
     Error,
     cluster::{ClusterFile, Folder, PidFile, Plan, Ports, Secret, private_file, random_hex, restored},
@@ -34,6 +37,9 @@ pub struct RestoreArgs {
     /// the backup. If they are sent again, their calls are resolved and not repeated. Give it once for each workflow
     #[arg(long, value_name = "WORKFLOW=FILE", value_parser = workflow_and_file)]
     in_doubt: Vec<(String, PathBuf)>,
+    /// Accept lists for workflows that the backup does not know, because they were deployed after it
+    #[arg(long, requires = "in_doubt")]
+    new_workflows: bool,
     /// Accept that a workflow started after the backup calls outside a second time if its id is sent again
     #[arg(long)]
     nothing_in_doubt: bool,
@@ -86,7 +92,10 @@ impl RestoreArgs {
         let captures = manifest.shards.iter().map(|shard| shard.capture.clone());
         let mut restoration = Restoration::new(&plan.layout, captures, &plan.cluster);
         for (workflow, ids) in &lists {
-            restoration.doubt(workflow, ids.lines().filter(|id| !id.is_empty()))?;
+            if !self.new_workflows {
+                restoration.check_workflow(workflow)?;
+            }
+            restoration.doubt(workflow, lists::ids_in(ids).iter().map(String::as_str))?;
         }
         manifest.shards.iter().try_for_each(|saved| self.each_change(saved, &restoration, |_| Ok(())))?;
         Ok((manifest, plan, restoration))

@@ -93,7 +93,6 @@ def no_booking_code_is_given_out_again_after_a_restore(is_control):
     demand(not shared, f"{len(shared)} of 20 booking codes were given to two paid checkouts")
 
 
-@known_issue("journal/bug-restore-other-charge.md", "the gateway has charged")
 @story(seconds=15)
 def a_checkout_in_doubt_is_not_confirmed_on_another_orders_charge(is_control):
     """Ada buys a cheap seat after the backup, and sends its id with nine dear ones after the restore. Control: the same order."""

@@ -101,6 +101,8 @@ pub struct OutsideCall {
     pub input: Bytes,
     /// Of what the input means, if the effect is idempotent.
     pub(crate) digest: u64,
+    /// Its run is in doubt since a restore, so whatever was called before may have had another input.
+    pub(crate) is_restored: bool,
     /// After so long, the host drops the call and answers that it is unclear.
     pub time_limit: Duration,
 }

@@ -113,3 +113,34 @@ async fn a_restore_keeps_what_was_acknowledged_and_charges_nobody_again() {
     let old_codes: BTreeSet<String> = outcomes.borrow().values().map(|it| it["booking"].to_string()).collect();
     assert!(!old_codes.contains(&api.outcome("newcomer").await["booking"].to_string()));
 }
+
+#[tokio::test]
+async fn a_checkout_in_doubt_is_confirmed_only_on_a_charge_with_its_own_terms() {
+    let mut cluster = Cluster::start(&[]).await;
+    let (api, dir) = (&cluster.api, cluster.dir().display().to_string());
+    let seats = |seats: u8, card: &str| json!({"traveler": "t", "card": card, "flight": "f", "seats": seats});
+    api.stock("flights/f", 100, 100).await;
+    eventually("a backup is made", async || {
+        succeeds(format!("backup --dir {dir} --out {dir}/backup")).await.then_some(())
+    })
+    .await;
+    let ids = ["same", "more-seats", "other-card", "repriced"];
+    for id in ids {
+        assert_eq!(api.checkout(id, &seats(1, "c")).await["status"], "confirmed");
+    }
+    cluster.stop();
+
+    std::fs::write(cluster.dir().join("charged"), ids.join("\n")).unwrap();
+    let restore =
+        format!("restore --from {dir}/backup --dir {dir}/restored --in-doubt checkout/checkout={dir}/charged");
+    assert!(succeeds(restore).await);
+    std::fs::copy(cluster.dir().join("gateway.jsonl"), cluster.dir().join("restored/gateway.jsonl")).unwrap();
+    let api = &cluster.start_instead(&cluster.dir().join("restored")).await;
+
+    assert_eq!(api.checkout("same", &seats(1, "c")).await["status"], "confirmed");
+    assert_eq!(api.checkout("more-seats", &seats(9, "c")).await["reason"], "payment_unresolved");
+    assert_eq!(api.checkout("other-card", &seats(1, "d")).await["reason"], "payment_unresolved");
+    api.stock("flights/f", 100, 200).await;
+    assert_eq!(api.checkout("repriced", &seats(1, "c")).await["reason"], "payment_unresolved");
+    assert_eq!(api.held("flights/f").await, 1);
+}

@@ -48,6 +48,15 @@ pub trait Outside<Input, Answer>: Send + Sync + 'static {
     /// make the outside refuse it from now on, because a paused node may still send it.
     fn resolve(&self, input: Input) -> impl Future<Output = Result<Answer, Unclear>> + Send;
 
+    /// Runs in place of `resolve` if the cluster was restored from a backup, and the run may have got further in the one
+    /// that was lost. Any call that arrived may then have had **another input**: from another request with the same id,
+    /// or at another price. If that matters, give the outside's answer only if it is known to be to this input.
+    ///
+    /// An `Outside` that wraps another must pass this on too.
+    fn resolve_after_restore(&self, input: Input) -> impl Future<Output = Result<Answer, Unclear>> + Send {
+        self.resolve(input)
+    }
+
     /// A `call` or a `resolve` that takes longer is dropped, and is unclear. By default the limit is a minute, and
     /// doubles each time that it is reached, so that any outside that answers is heard in the end.
     fn time_limit(&self) -> Option<Duration> {

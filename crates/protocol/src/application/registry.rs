@@ -86,6 +86,7 @@ impl Application {
             async move {
                 match call.kind {
                     OutsideKind::Call => outside.call(input).await,
+                    OutsideKind::Resolve if call.is_restored => outside.resolve_after_restore(input).await,
                     OutsideKind::Resolve => outside.resolve(input).await,
                 }
             }

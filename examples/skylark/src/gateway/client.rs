@@ -46,8 +46,15 @@ impl Outside<Charge, ChargeStatus> for GatewayClient {
     }
 
     async fn resolve(&self, charge: Charge) -> Result<ChargeStatus, Unclear> {
-        let target = self.url.target(&format!("/charges/{}/resolve", charge.checkout));
-        status_in(self.post(target, Bytes::new(), RESOLVE_TIME).await?)
+        status_in(self.post(self.resolving(&charge), Bytes::new(), RESOLVE_TIME).await?)
+    }
+
+    /// Unless the gateway says that it took this very charge, the checkout fails as if none had arrived.
+    async fn resolve_after_restore(&self, charge: Charge) -> Result<ChargeStatus, Unclear> {
+        let body = serde_json::to_vec(&charge).expect("a charge is valid JSON");
+        let ChargeReply { status, same } =
+            reply_in(self.post(self.resolving(&charge), body.into(), RESOLVE_TIME).await?)?;
+        Ok(if same { status } else { ChargeStatus::Closed })
     }
 }
 
@@ -61,6 +68,10 @@ impl GatewayClient {
             connections: Connections::new(url.clone(), source),
             url,
         }
+    }
+
+    fn resolving(&self, charge: &Charge) -> Uri {
+        self.url.target(&format!("/charges/{}/resolve", charge.checkout))
     }
 
     /// Keeps trying only while not a byte of the request has been written, so a gateway that restarts fails no checkout
@@ -108,9 +119,10 @@ async fn read(response: Response<Incoming>) -> Result<(StatusCode, Bytes), Uncle
     Ok((status, body.to_bytes()))
 }
 
-fn status_in((status, body): (StatusCode, Bytes)) -> Result<ChargeStatus, Unclear> {
-    match serde_json::from_slice(&body) {
-        Ok(ChargeReply { status: decided }) if status.is_success() => Ok(decided),
-        _ => Err(Unclear),
-    }
+fn status_in(answer: (StatusCode, Bytes)) -> Result<ChargeStatus, Unclear> {
+    reply_in(answer).map(|reply| reply.status)
+}
+
+fn reply_in((status, body): (StatusCode, Bytes)) -> Result<ChargeReply, Unclear> {
+    serde_json::from_slice(&body).ok().filter(|_| status.is_success()).ok_or(Unclear)
 }

@@ -28,4 +28,8 @@ impl Outside<Charge, ChargeStatus> for Gateways {
     async fn resolve(&self, charge: Charge) -> Result<ChargeStatus, Unclear> {
         self.of(&charge).resolve(charge).await
     }
+
+    async fn resolve_after_restore(&self, charge: Charge) -> Result<ChargeStatus, Unclear> {
+        self.of(&charge).resolve_after_restore(charge).await
+    }
 }

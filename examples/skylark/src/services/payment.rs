@@ -38,6 +38,10 @@ impl<Gateway: Outside<Charge, ChargeStatus>> Outside<Charge, Answer> for Asking<
         self.0.resolve(charge).await.map(Answer::ToResolve)
     }
 
+    async fn resolve_after_restore(&self, charge: Charge) -> Result<Answer, Unclear> {
+        self.0.resolve_after_restore(charge).await.map(Answer::ToResolve)
+    }
+
     fn time_limit(&self) -> Option<std::time::Duration> {
         self.0.time_limit()
     }

@@ -247,9 +247,10 @@ impl Effects {
         }
         let Call { chain, digest, longest_attempt, .. } = self.note_attempt(step, context);
         let ticket = context.new_ticket(executor.shard());
-        let effect = next_hop(chain).handler;
+        let (effect, is_restored) = (next_hop(chain).handler, chain.trail.is_in_doubt);
         let time_limit = context.application.call_limits(effect).time_limit(*longest_attempt);
-        let call = OutsideCall { effect, step, kind, input: chain.input.clone(), digest: *digest, time_limit };
+        let call =
+            OutsideCall { effect, step, kind, input: chain.input.clone(), digest: *digest, is_restored, time_limit };
         self.tickets.insert(ticket, step);
         context.emit(Output::CallOutside { ticket, call });
     }

@@ -4,15 +4,15 @@ use rustc_hash::FxHashMap;
 
 use crate::gateway::{Charge, ChargeStatus};
 
-/// The first thing that happened to each checkout. Ids are kept as 128-bit digests, so an entry is 17 bytes.
+/// The first thing that happened to each checkout. Ids and terms are kept as digests, so an entry is 25 bytes.
 #[derive(Clone, Debug, Default)]
-pub struct Book(FxHashMap<[u8; 16], ChargeStatus>);
+pub struct Book(FxHashMap<[u8; 16], (ChargeStatus, [u8; 8])>);
 
 impl Book {
     /// Takes a charge, even a repeated one, unless its checkout is closed.
     pub fn charge(&mut self, charge: &Charge) -> ChargeStatus {
         let status = if charge.card.starts_with("decline-") { ChargeStatus::Declined } else { ChargeStatus::Approved };
-        match self.enter(&charge.checkout, status) {
+        match self.enter(&charge.checkout, status, Some(charge)) {
             ChargeStatus::Closed => ChargeStatus::Closed,
             _ => status,
         }
@@ -20,16 +20,26 @@ impl Book {
 
     /// Says what became of a checkout's charge, closing the checkout if none has arrived.
     pub fn resolve(&mut self, checkout: &str) -> ChargeStatus {
-        self.enter(checkout, ChargeStatus::Closed)
+        self.enter(checkout, ChargeStatus::Closed, None)
     }
 
     pub fn status(&self, checkout: &str) -> Option<ChargeStatus> {
-        self.0.get(&digest(checkout)).copied()
+        self.0.get(&digest(checkout)).map(|&(status, _)| status)
     }
 
-    pub(super) fn enter(&mut self, checkout: &str, status: ChargeStatus) -> ChargeStatus {
-        *self.0.entry(digest(checkout)).or_insert(status)
+    /// Whether the checkout's first charge had these terms. Its seats may have been others.
+    pub fn has_taken(&self, charge: &Charge) -> bool {
+        self.0.get(&digest(&charge.checkout)).is_some_and(|&(_, first)| first == terms(charge))
     }
+
+    pub(super) fn enter(&mut self, checkout: &str, status: ChargeStatus, charge: Option<&Charge>) -> ChargeStatus {
+        self.0.entry(digest(checkout)).or_insert((status, charge.map(terms).unwrap_or_default())).0
+    }
+}
+
+fn terms(Charge { card, amount, flight, .. }: &Charge) -> [u8; 8] {
+    let seed = xxhash_rust::xxh3::xxh3_64_with_seed(card.as_bytes(), *amount);
+    xxhash_rust::xxh3::xxh3_64_with_seed(flight.as_bytes(), seed).to_le_bytes()
 }
 
 fn digest(checkout: &str) -> [u8; 16] {

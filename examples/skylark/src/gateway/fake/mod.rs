@@ -42,7 +42,7 @@ impl FakeGateway {
         let gateway = FakeGateway::in_memory();
         let log = Log::open(path, |call| {
             if let Some(status) = call.answer {
-                gateway.book(&call.checkout).lock().enter(&call.checkout, status);
+                gateway.book(&call.checkout).lock().enter(&call.checkout, status, call.body.as_ref());
             }
         })?;
         Ok(FakeGateway { log: Some(log), ..gateway })

@@ -58,10 +58,17 @@ impl FakeGateway {
         let resolved = path.strip_prefix("/charges/").and_then(|rest| rest.strip_suffix("/resolve"));
         match (head.method, path, resolved) {
             (Method::POST, "/charges", _) => match serde_json::from_slice::<Charge>(&body) {
-                Ok(charge) => answer(self.receive(CallKind::Charge, charge.checkout.clone(), Some(charge))?).await,
-                Err(_) => answer(self.receive(CallKind::Malformed, Id::default(), None)?).await,
+                Ok(charge) => {
+                    answer(self.receive(CallKind::Charge, charge.checkout.clone(), Some(charge))?, false).await
+                }
+                Err(_) => answer(self.receive(CallKind::Malformed, Id::default(), None)?, false).await,
             },
-            (Method::POST, _, Some(checkout)) => answer(self.receive(CallKind::Resolve, checkout.into(), None)?).await,
+            (Method::POST, _, Some(checkout)) => {
+                let call = self.receive(CallKind::Resolve, checkout.into(), None)?;
+                let is_same =
+                    serde_json::from_slice(&body).is_ok_and(|meant| self.book(checkout).lock().has_taken(&meant));
+                answer(call, is_same).await
+            }
             (Method::PUT, "/faults", _) => match serde_json::from_slice(&body) {
                 Ok(rules) => {
                     self.set_faults(rules);
@@ -74,7 +81,7 @@ impl FakeGateway {
     }
 }
 
-async fn answer(call: Call) -> Reply {
+async fn answer(call: Call, is_same: bool) -> Reply {
     match call.fault {
         None => {}
         Some(Fault::SlowMs(delay)) => tokio::time::sleep(Duration::from_millis(delay)).await,
@@ -85,6 +92,8 @@ async fn answer(call: Call) -> Reply {
         Some(Fault::Silent) => std::future::pending().await,
     }
     match (call.answer, call.kind) {
+        (Some(ChargeStatus::Approved), _) if is_same => reply(StatusCode::OK, r#"{"status":"approved","same":true}"#),
+        (Some(ChargeStatus::Declined), _) if is_same => reply(StatusCode::OK, r#"{"status":"declined","same":true}"#),
         (Some(ChargeStatus::Approved), _) => reply(StatusCode::OK, r#"{"status":"approved"}"#),
         (Some(ChargeStatus::Declined), _) => reply(StatusCode::OK, r#"{"status":"declined"}"#),
         (Some(ChargeStatus::Closed), CallKind::Resolve) => reply(StatusCode::OK, r#"{"status":"closed"}"#),

@@ -92,7 +92,8 @@ impl Remote {
         let request = request.header(http::header::AUTHORIZATION, format!("Bearer {}", self.token));
         let mut response =
             self.agent.run(request.header(http::header::CONTENT_TYPE, "application/json").body(body)?)?;
-        Ok((response.status(), response.body_mut().read_to_vec()?))
+        // A part of a backup is at least a row, however large.
+        Ok((response.status(), response.body_mut().with_config().limit(u64::MAX).read_to_vec()?))
     }
 }
 
@@ -103,4 +104,28 @@ fn trusting(authority: &str) -> TlsConfig {
     });
     let provider = tidewater_node::cryptography();
     TlsConfig::builder().root_certs(roots.into()).unversioned_rustls_crypto_provider(provider).build()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        io::{BufRead, BufReader, Write},
+        net::TcpListener,
+    };
+
+    use super::*;
+
+    #[test]
+    fn an_answer_of_many_megabytes_is_read_whole() {
+        const BYTES: usize = 11 << 20;
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let ingresses = vec![format!("http://{}", listener.local_addr().unwrap())];
+        std::thread::spawn(move || {
+            let (mut stream, _) = listener.accept().unwrap();
+            BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());
+            write!(stream, "HTTP/1.1 200 OK\r\ncontent-length: {BYTES}\r\n\r\n{}", "x".repeat(BYTES)).ok();
+        });
+        let remote = Remote { agent: Agent::config_builder().proxy(None).build().into(), ingresses, token: "".into() };
+        assert_eq!(remote.get_bytes("/part").unwrap().len(), BYTES);
+    }
 }

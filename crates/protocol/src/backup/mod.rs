@@ -10,7 +10,7 @@ use bytes::Bytes;
 pub use restore::{Restoration, RestoreError, ShardRestoration};
 use serde::{Deserialize, Serialize};
 
-use crate::{Depth, Incarnation, Row, ShardId};
+use crate::{Depth, Incarnation, Micros, Row, ShardId};
 
 /// A request to one shard's leader. Each gets an `Answer`, which is a failure if the backup must start over.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -34,6 +34,8 @@ pub struct Capture {
     /// Of the layout, as the leader knew it.
     #[serde(rename = "edition")]
     pub layout_version: u32,
+    /// For how long the leader kept ended workflows.
+    pub retention: Micros,
     /// The names of those that this shard's service runs, such as `orders/place`.
     pub workflows: Vec<String>,
 }

@@ -108,6 +108,7 @@ impl StateCopy {
             incarnation: executor.incarnation(),
             depth: executor.head().share.depth,
             layout_version: context.layout.version,
+            retention: context.settings.retention,
             workflows: context.application.workflows_of(&context.layout.service_of(shard).name),
         };
         let unsaved = executor.state_machine().rows.copy_unsaved().into_iter().peekable();

@@ -34,7 +34,7 @@ pub struct UpArgs {
     /// How long a node stays dead before its replicas are rebuilt elsewhere [default: 30]
     #[arg(long, value_parser = value_parser!(u64).range(Tuning::REPLACE_AFTER_S))]
     pub replace_after_s: Option<u64>,
-    /// How long an ended workflow is kept, at least. After that its id can run again [default: 168]
+    /// How long an ended workflow is kept, at least. After that its id can run again [default: as it was, or 168]
     #[arg(long, value_parser = value_parser!(u64).range(Tuning::RETENTION_HOURS))]
     pub retention_hours: Option<u64>,
     /// Threads that run a node's shards [default: what suits its share of the host's cores]

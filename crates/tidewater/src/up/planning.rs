@@ -5,7 +5,7 @@ use tidewater_protocol::{Application, Layout, REPLICAS, ServicePlan};
 use super::UpArgs;
 use crate::{
     Error,
-    cluster::{ClusterFile, Folder, Plan, Ports, Secret, digest, is_ingress, random_hex, resize},
+    cluster::{ClusterFile, Folder, Plan, Ports, Secret, Tuning, digest, is_ingress, random_hex, resize},
 };
 
 /// What the operator asks for. Making one checks the flags and the cluster file, and changes nothing.
@@ -63,7 +63,8 @@ impl Requested {
         }
     }
 
-    /// Fails if one of the plan's ports is in use.
+    /// Fails if one of the plan's ports is in use. Of the saved settings only the retention stays, because what a
+    /// shorter one lets expire is gone for good.
     pub fn into_plan(
         self,
         saved: Option<Plan>,
@@ -76,11 +77,13 @@ impl Requested {
                 return Ok((place_locally(layout, application, ports)?, Secret::generate()));
             }
             (Requested::Local(_), Some(mut saved)) => {
-                saved.tuning = Default::default();
+                saved.tuning = Tuning { retention_hours: saved.tuning.retention_hours, ..Tuning::default() };
                 (saved, folder.secret()?)
             }
             (Requested::Machine(mut plan, secret), saved) => {
                 plan.is_unconfirmed = saved.as_ref().is_none_or(|saved| saved.is_unconfirmed);
+                let retention_hours = saved.as_ref().and_then(|saved| saved.tuning.retention_hours);
+                plan.tuning.retention_hours = plan.tuning.retention_hours.or(retention_hours);
                 plan.companions = saved.map(|saved| saved.companions).unwrap_or_default();
                 (*plan, secret)
             }

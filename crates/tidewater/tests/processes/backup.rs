@@ -247,3 +247,17 @@ pub fn a_restored_cluster_without_its_data_founds_no_shard_and_says_what_to_do()
     });
     new.run("status").ends_with(3, "`restore` has missed");
 }
+
+pub fn a_retention_outlasts_a_start_without_its_flag_and_a_restore() {
+    let (old, new) = (Site::new(), Site::new());
+    let backup = old.beside("backup");
+    old.up("--retention-hours 8760").0.stop(Signal::SIGTERM);
+    let (up, _) = old.up("");
+    back_up(&old, &backup);
+    up.stop(Signal::SIGTERM);
+
+    new.run(&format!("restore --from {backup} --nothing-in-doubt")).ends_with(0, "Restored");
+    let _up = new.up("");
+    let plan: Value = serde_json::from_slice(&fs::read(new.dir().join("plan.json")).unwrap()).unwrap();
+    assert_eq!(plan["tuning"]["retention_hours"], 8760);
+}

@@ -37,6 +37,7 @@ fn main() -> ExitCode {
         backup::three_machines_are_restored_under_a_new_id_and_resolve_the_ids_in_doubt,
         backup::up_refuses_a_folder_whose_restore_was_cut_short_and_the_restore_can_be_run_again,
         backup::a_restored_cluster_without_its_data_founds_no_shard_and_says_what_to_do,
+        backup::a_retention_outlasts_a_start_without_its_flag_and_a_restore,
         encryption::a_local_cluster_uses_tls_from_when_it_is_asked_until_it_is_told_not_to,
         encryption::machines_get_their_own_key_alone_and_no_secret_is_ever_logged,
         encryption::off_loopback_up_demands_certificates_for_the_machines_address,

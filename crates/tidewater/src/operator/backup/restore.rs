@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use tidewater_protocol::{Application, NodeId, Restoration, ServicePlan, ShardId, StoreChange, codec};
+use tidewater_protocol::{Application, NodeId, Restoration, SECOND, ServicePlan, ShardId, StoreChange, codec};
 use tidewater_storage::{Disk, DiskConfig};
 
 use super::{
@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     Error,
-    cluster::{ClusterFile, Folder, PidFile, Plan, Ports, Secret, private_file, random_hex, restored},
+    cluster::{ClusterFile, Folder, PidFile, Plan, Ports, Secret, Tuning, private_file, random_hex, restored},
     operator::print,
 };
 
@@ -72,9 +72,9 @@ impl RestoreArgs {
             entry.and_then(|entry| fs::remove_dir_all(entry.path())).map_err(Error::file(&draft))?;
         }
         plan.local_nodes().try_for_each(|(node, _)| self.fill_node(&draft, node, &plan, &manifest, &restoration))?;
-        if plan.machine.is_none() {
-            folder.save(&plan, &Secret::generate())?;
-        }
+        let secret =
+            self.config.as_ref().map_or_else(|| Ok(Secret::generate()), |it| ClusterFile::read(it)?.secret())?;
+        folder.save(&plan, &secret)?;
         // The data takes its place in one step, which is also the one that lets `up` in.
         let place = || fs::rename(&draft, folder.data("")).and_then(|()| File::open(folder.path())?.sync_all());
         place().map_err(Error::file(&draft))?;
@@ -85,10 +85,14 @@ impl RestoreArgs {
     /// It covers other machines' shards too, so that a bad backup is refused everywhere and changes nothing.
     fn rehearse(&self, services: &[ServicePlan]) -> Result<(Manifest, Plan, Restoration), Error> {
         let (manifest, lists) = (Manifest::read(&self.from)?, self.read_lists()?);
-        let plan = match self.config.as_ref().zip(self.machine.as_ref()) {
+        let mut plan = match self.config.as_ref().zip(self.machine.as_ref()) {
             Some((config, machine)) => plan_machine(config, machine, services, &manifest, &lists)?,
             None => plan_locally(&manifest)?,
         };
+        let retention = manifest.shards.iter().map(|shard| shard.capture.retention).max().unwrap_or_default();
+        let hours =
+            (retention / (3_600 * SECOND)).clamp(*Tuning::RETENTION_HOURS.start(), *Tuning::RETENTION_HOURS.end());
+        plan.tuning.retention_hours.get_or_insert(hours);
         let captures = manifest.shards.iter().map(|shard| shard.capture.clone());
         let mut restoration = Restoration::new(&plan.layout, captures, &plan.cluster);
         for (workflow, ids) in &lists {

@@ -32,7 +32,6 @@ def start_load(shop, rate, seconds):
     return load
 
 
-@known_issue("journal/bug-restart-skips-node.md", "still run", by_chance=True)
 @story(seconds=40, needs=["nft"])
 def a_rolling_restart_that_succeeds_has_restarted_every_node(is_control):
     """The link from the command's machine to m4 is cut, and the two share no shard. Control: it is sound."""
@@ -47,7 +46,6 @@ def a_rolling_restart_that_succeeds_has_restarted_every_node(is_control):
         demand(not skipped, f"the command succeeded, and {skipped} still run their old process")
 
 
-@known_issue("journal/bug-restart-keeps-old-build.md", "run the old build")
 @story(seconds=15)
 def a_rolling_restart_runs_the_build_that_a_link_now_points_to(is_control):
     """The program's path goes through `current`, which is turned from v1 to v2. Control: the file itself is replaced."""

@@ -17,6 +17,7 @@ mod error;
 pub mod http;
 mod node;
 mod operator;
+mod own_path;
 mod printable;
 mod program;
 mod remote;

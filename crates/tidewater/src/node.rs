@@ -20,6 +20,7 @@ use crate::{
     Application, Client, Error, NodeId,
     cluster::{Folder, PidFile, Place, Plan, membership},
     http::{Ingress, Problem, Request, Routes, StatusCode, Token, operator},
+    own_path::own_path,
     telemetry::{self, Tracer},
 };
 
@@ -72,7 +73,7 @@ pub fn run_node<R: Routes>(
     let (stop, shape) = (Arc::new(AtomicBool::new(false)), plan.shape());
     signal_hook::flag::register(SIGTERM, stop.clone()).map_err(Error::System)?;
     // Asked now, because the answer is another once a new build has taken the path.
-    let program = std::env::current_exe().map_err(Error::System)?;
+    let program = own_path()?;
     let config = NodeConfig {
         id,
         settings: plan.settings(),

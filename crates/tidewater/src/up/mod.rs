@@ -28,6 +28,7 @@ use supervisor::Supervisor;
 use crate::{
     Application, ClusterInfo, Error, ServicePlan,
     cluster::{Folder, PidFile, Plan, Ports, Secret},
+    own_path::own_path,
     remote::Remote,
 };
 
@@ -74,7 +75,7 @@ impl Up {
             folder,
             plan,
             secret,
-            program: std::env::current_exe().map_err(Error::System)?.display().to_string(),
+            program: own_path()?.display().to_string(),
             restarts: !args.no_restart,
             node_arguments: vec![],
             companions: vec![],

@@ -74,6 +74,8 @@ fn main() -> ExitCode {
         reshaping::a_machine_is_added_and_another_drained_under_load,
         reshaping::three_more_machines_become_a_second_copyset_with_half_of_the_leaders,
         reshaping::a_rolling_restart_under_load_brings_every_node_onto_the_new_build,
+        reshaping::a_restart_follows_a_link_that_has_been_turned_to_a_new_build,
+        reshaping::a_restart_does_not_succeed_without_a_node_that_it_cannot_reach,
         reshaping::a_machine_that_slept_through_the_growth_catches_up_with_its_old_cluster_file,
         retries::an_unchanged_request_joins_though_its_default_is_the_time_or_the_next_build_cannot_read_it,
         strangers::floods_on_both_ports_move_no_leader_take_little_memory_and_keep_no_restarted_node_out,

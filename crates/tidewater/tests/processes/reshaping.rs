@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeSet,
     fs,
+    os::unix::fs::symlink,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
@@ -17,7 +18,7 @@ use tidewater::{
     http::reports::{ClusterReport, CountersReport, RecoveriesReport},
 };
 
-use crate::harness::{Process, Site, ask, eventually, free_ports, http, shop};
+use crate::harness::{Process, Site, ask, eventually, free_ports, http, shop, signal};
 
 /// Customers who order without pause, and an auditor who lists the stock that was taken meanwhile.
 struct Crowd {
@@ -206,4 +207,36 @@ pub fn a_machine_that_slept_through_the_growth_catches_up_with_its_old_cluster_f
     let mut third = start(2, &old);
     assert_eq!(sites[2].ready(&mut third).ingress, sites[3].info().ingress, "it resumes in the grown shape");
     crowd.disperse();
+}
+
+pub fn a_restart_follows_a_link_that_has_been_turned_to_a_new_build() {
+    let site = Site::new();
+    let [old, new, current] = ["old", "new", "current"].map(|name| site.beside(name));
+    let this = std::env::current_exe().unwrap().display().to_string();
+    Process::start(&["cp".into(), this.clone(), new.clone()]).ends_with(0, "");
+    symlink(this, &old).unwrap();
+    symlink(old, &current).unwrap();
+    let mut up = Process::start(&[&current, "up", "--dir", site.dir().to_str().unwrap()].map(String::from));
+    let info = site.ready(&mut up);
+
+    fs::remove_file(&current).unwrap();
+    symlink(&new, &current).unwrap();
+    site.run("restart --machine m1").ends_with(0, "restarting m1: 1 of 1");
+    if cfg!(target_os = "linux") {
+        assert_eq!(fs::read_link(format!("/proc/{}/exe", info.nodes[1].pid)).unwrap(), fs::canonicalize(new).unwrap());
+    }
+}
+
+pub fn a_restart_does_not_succeed_without_a_node_that_it_cannot_reach() {
+    let site = Site::new();
+    let (_up, info) = site.up("--machines 4 --no-restart");
+    site.run("drain m3").ends_with(0, "");
+    signal(info.nodes[3].pid, Signal::SIGKILL);
+    let mut restart = site.run("restart --machine m3");
+    eventually("it waits for the node", || {
+        assert!(!restart.has_ended(), "{}", restart.output());
+        restart.output().contains("node-3 does not answer").then_some(())
+    });
+    drop(restart);
+    site.run("restart --rolling").ends_with(0, "node-3 is drained and does not answer, so it is not restarted");
 }

@@ -15,10 +15,11 @@ impl Session {
     /// If a machine does not come back, as with a broken build, this goes no further.
     pub(super) fn restart(&self, only: Option<&str>) -> Result<(), Error> {
         let machines = only.map_or_else(|| self.machines().into_iter().map(String::as_str).collect(), |it| vec![it]);
+        let may_be_off = if only.is_none() { self.drained()? } else { vec![] };
         for machine in machines {
             let nodes = self.nodes_on(machine)?;
             self.wait_until_healthy(&format!("catching up before {machine}"))?;
-            self.restart_nodes(machine, &nodes)?;
+            self.restart_nodes(machine, &nodes, &may_be_off)?;
             self.wait_until_recovered(machine, &nodes)?;
         }
         self.rebalance()
@@ -35,12 +36,21 @@ impl Session {
         })
     }
 
-    /// A node that is down already, as on a drained machine that is switched off, is left alone.
-    fn restart_nodes(&self, machine: &str, nodes: &[NodeId]) -> Result<(), Error> {
+    /// One that does not answer may still be running, behind a bad link, so it is waited for.
+    fn restart_nodes(&self, machine: &str, nodes: &[NodeId], may_be_off: &[NodeId]) -> Result<(), Error> {
         let name = |node| &self.shape.layout.node(node).name;
         let started = |report: &CountersReport, node| Some(report.nodes.get(name(node))?.as_ref()?.started_micros);
-        let before: CountersReport = self.remote.get("/v1/counters")?;
-        let order: RestartOrder = nodes.iter().filter_map(|&node| Some((node, started(&before, node)?))).collect();
+        let mut order = RestartOrder::new();
+        self.wait_until(&format!("reaching {machine}"), || {
+            let before: CountersReport = self.remote.get("/v1/counters")?;
+            order = nodes.iter().filter_map(|&node| Some((node, started(&before, node)?))).collect();
+            let is_missed = |node| started(&before, node).is_none() && !may_be_off.contains(&node);
+            let silence = || "does not answer (drain its machine, if that is to stay off)".into();
+            Ok(nodes.iter().map(|&node| (name(node), is_missed(node).then(silence))).collect())
+        })?;
+        for &node in nodes.iter().filter(|&node| order.iter().all(|(answered, _)| answered != node)) {
+            eprintln!("{} is drained and does not answer, so it is not restarted", name(node));
+        }
         self.wait_until(&format!("restarting {machine}"), || {
             self.remote.post_json::<()>(RESTART, &order)?;
             let now: CountersReport = self.remote.get("/v1/counters")?;

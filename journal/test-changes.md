@@ -610,3 +610,9 @@ No other story is empty: every rate is a multiple of 500, or 0 for a rest. But `
   [how an empty cluster was founded](bug-folder-away.md). Now it demands that none is made, puts the folder back, and expects the same recovery.
 
 Verdict: to be read.
+
+## A growth beside a dead machine
+
+| change | verdict |
+|---|---|
+| The story in `checks/stories` demanded that the first `grow` succeed, though it names a dead machine as a home for shards, and so cannot be done as asked. It may now refuse, if it says that nothing was changed and the shards are as they were. The story then mends that section, as the refusal says to. Every later command must still succeed, and now the three shards must exist at the end too. | to be read |

@@ -96,7 +96,6 @@ def a_machines_old_host_does_not_vote_beside_its_new_one(is_control):
     demand(any(it.get("status") != "confirmed" for it in replies), "the flight's one seat is confirmed and charged to two travelers")
 
 
-@known_issue("journal/bug-dead-founder.md", "never start")
 @story(seconds=50)
 def a_growth_beside_a_dead_machine_leaves_no_shard_that_never_starts(is_control):
     """m3 has died and been replaced when `grow` adds shards. Control: it is drained and left out first."""
@@ -106,16 +105,23 @@ def a_growth_beside_a_dead_machine_leaves_no_shard_that_never_starts(is_control)
     shop.await_replacement(3)
     if is_control:
         shop.command("drain", "m3")
+    shards = len(shop.shards())
     shop.add_growth(more="shards = { checkout = 2, cart = 2, payment = 2 }\n" + 'without = ["m3"]' * is_control)
     ended = {"grow": shop.grow(*patience, must=False)}
+    if is_refused := "nothing was changed" in ended["grow"].stderr and not is_control:
+        demand(len(shop.shards()) == shards, "it says that nothing was changed, and there are new shards")
+        del ended["grow"]
     ended["decommission"] = shop.command("decommission", "m3", *patience, must=False)
     ended["restart"] = shop.command("restart", "--rolling", *patience, must=False)
-    if any(it.returncode for it in ended.values()):
+    if is_refused:
+        shop.edit("payment = 2 }\n", 'payment = 2 }\nwithout = ["m3"]\n')
+    elif any(it.returncode for it in ended.values()):
         shop.add_growth(more='without = ["m3"]')
     ended["grow again"] = shop.grow(*patience, must=False)
     ended["backup"] = shop.command("backup", "--out", "backup", must=False)
     failed = [name for name, it in ended.items() if it.returncode]
     demand(not failed, f"{shop.leaderless()} never start, and these fail: {failed}")
+    demand(len(shop.shards()) == shards + 3, "the shards were never added")
 
 
 @story(seconds=50)

@@ -53,6 +53,11 @@ impl Shape {
         if self.places.len() == self.layout.nodes.len() { self.layout.check() } else { Err(LayoutError::Unsound) }
     }
 
+    /// The name of each node's machine. Unlike its host, that never changes.
+    pub fn machines(&self) -> impl Iterator<Item = &String> {
+        self.places.iter().map(|place| &place.machine)
+    }
+
     pub fn nodes_on(&self, machine: &str) -> Vec<NodeId> {
         let all = self.layout.node_ids().zip(&self.places);
         all.filter(|(_, place)| place.machine == machine).map(|(node, _)| node).collect()

@@ -38,6 +38,12 @@ impl Remote {
         })
     }
 
+    /// Leaves this machine's own ingresses for last.
+    pub fn asking_elsewhere_first(mut self, plan: &Plan) -> Remote {
+        self.ingresses.rotate_left(plan.local_nodes().filter(|(_, place)| place.ingress.is_some()).count());
+        self
+    }
+
     pub fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
         self.call(http::Method::GET, path, "")
     }

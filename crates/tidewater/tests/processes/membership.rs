@@ -5,7 +5,7 @@ use std::fs;
 use nix::sys::signal::Signal;
 use tidewater::{ClusterInfo, http::reports::ClusterReport};
 
-use crate::harness::{Process, Site, ask, eventually, free_ports, shop};
+use crate::harness::{Process, Site, ask, eventually, free_ports, shop, signal};
 
 /// The machines of a cluster file, each with a folder. They share this host's address.
 pub struct Machines {
@@ -136,4 +136,46 @@ pub fn a_plan_from_before_a_growth_is_brought_up_to_the_data() {
     fs::write(plan, before).unwrap();
     let (_up, info) = site.up("");
     assert_eq!((info.nodes.len(), ask(&info, "GET", "/taken")), (4, r#"["first"]"#.into()));
+}
+
+pub fn grow_refuses_a_stale_file_and_works_from_the_new_machine() {
+    let (machines, _ups, info) = Machines::found(4);
+    let (split, shards) = ((&[][..], "shards.stock = 3"), shard_count(&info));
+    machines.sites[0].run(&format!("grow --config {}", machines.file("split.toml", &[split]))).ends_with(0, "");
+    let stale = machines.file("stale.toml", &[(&[], "shards.orders = 3")]);
+    machines.sites[0].run(&format!("grow --config {stale}")).ends_with(1, "it has not grown as this file says");
+    assert_eq!(shard_count(&info), shards + 1);
+
+    let grown = machines.file("grown.toml", &[split, (&[3], "")]);
+    let mut up = machines.start(3, &grown);
+    machines.wait_for_log(3, "a growth that the cluster has not made");
+    machines.sites[3].run(&format!("grow --config {grown}")).ends_with(0, "");
+    machines.sites[3].ready(&mut up);
+}
+
+pub fn grow_gives_no_new_shard_to_a_machine_that_has_died_and_been_replaced() {
+    let site = Site::new();
+    let (_up, info) = site.up("--machines 4 --no-restart --replace-after-s 1");
+    signal(info.nodes[3].pid, Signal::SIGKILL);
+    eventually("its replicas are rebuilt", || (!ask(&info, "GET", "/v1/cluster").contains("node-3")).then_some(()));
+    site.run("grow --shards 4").ends_with(1, "a new shard would wait for m3");
+
+    site.run("drain m3").ends_with(0, "");
+    site.run("grow --shards 4").ends_with(0, "");
+}
+
+pub fn a_new_shard_whose_founder_has_only_just_died_is_started_as_the_command_advises() {
+    let site = Site::new();
+    let (_up, info) = site.up("--machines 4 --no-restart");
+    ask(&info, "PUT", "/orders/first");
+    signal(info.nodes[3].pid, Signal::SIGKILL);
+    site.run("grow --shards stock=4 --patience-s 3").ends_with(3, "`override` starts it on the other two");
+
+    let ClusterReport { shards, .. } = serde_json::from_str(&ask(&info, "GET", "/v1/cluster")).unwrap();
+    for shard in shards.iter().filter(|shard| shard.incarnation == 0 && shard.replicas.contains(&"node-3".into())) {
+        site.run(&format!("override {} --accept-data-loss", shard.name)).ends_with(0, "");
+    }
+    site.run("decommission m3").ends_with(0, "");
+    site.run(&format!("backup --out {}", site.beside("backup"))).ends_with(0, "Saved");
+    assert_eq!(ask(&info, "GET", "/taken"), r#"["first"]"#);
 }

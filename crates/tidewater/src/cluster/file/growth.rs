@@ -3,7 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 
 use serde::Deserialize;
-use tidewater_protocol::Growth;
+use tidewater_protocol::{Application, Growth, ServiceLayout, ServicePlan};
 use toml::Spanned;
 
 use super::{ClusterFile, Machine, PerService};
@@ -33,6 +33,20 @@ impl ClusterFile {
         let added =
             self.contents.growth[..layout_version as usize].iter().flat_map(|section| &section.get_ref().machines);
         self.machines().iter().chain(added).collect()
+    }
+
+    /// Whether this is that cluster's file, and its first sections are the growths that gave the cluster this shape.
+    pub fn leads_to(&self, cluster: &str, shape: &Shape) -> Result<bool, Error> {
+        let services = &shape.layout.services;
+        let service = |it: &ServiceLayout| {
+            let beside = it.beside.map(|earlier| services[earlier].name.clone());
+            ServicePlan { name: it.name.clone(), shards: 1, nodes: 0, beside }
+        };
+        let services: Vec<_> = services[1..].iter().map(service).collect();
+        let Some(any) = self.machines().first() else { return Ok(false) };
+        let plan = self.plan(any.name.get_ref(), &Application::new(), &services)?;
+        let has_its_machines = plan.shape().machines().take(shape.places.len()).eq(shape.machines());
+        Ok(plan.cluster == cluster && plan.layout.agrees_with(&shape.layout) && has_its_machines)
     }
 
     /// The step that follows this shape, if the file has one.

@@ -3,13 +3,13 @@
 use std::path::{Path, PathBuf};
 
 use clap::value_parser;
-use tidewater_protocol::Growth;
+use tidewater_protocol::{Growth, NodeId};
 
 use super::Session;
 use crate::{
     Counts, Error,
     cluster::{ClusterFile, Ports, Proposal, Shape},
-    http::operator::reshaping::SHAPE,
+    http::{operator::reshaping::SHAPE, reports::CountersReport},
 };
 
 #[derive(Clone, Debug, clap::Args)]
@@ -72,6 +72,9 @@ impl Session {
         if file.versions() < self.shape.layout.version {
             return Err(Error::CannotGrow("it has grown more often than this file says; use its newest file"));
         }
+        if !file.leads_to(&self.cluster, &self.shape)? {
+            return Err(Error::CannotGrow("it has not grown as this file says; append the section to its newest file"));
+        }
         while let Some(proposal) = file.proposal(&self.shape)? {
             if self.drained()?.iter().any(|node| !proposal.growth.without.contains(node)) {
                 return Err(Error::CannotGrow("a machine is drained; undrain it, or name it in `without = [...]`"));
@@ -83,11 +86,33 @@ impl Session {
 
     fn propose(&mut self, proposal: &Proposal) -> Result<(), Error> {
         let wanted = proposal.apply_to(&self.shape)?;
+        self.check_founders(&wanted)?;
         let in_force: Shape = self.remote.post_json(SHAPE, proposal)?;
-        if in_force.layout != wanted.layout {
+        if in_force.layout != wanted.layout || !in_force.machines().eq(wanted.machines()) {
             return Err(Error::CannotGrow("another growth came first; look at `status`, and try again"));
         }
         self.shape = in_force;
         Ok(())
+    }
+
+    /// A new shard waits for all three of its founders. A dead machine whose replicas have been rebuilt elsewhere is
+    /// easily forgotten, since nothing else waits for it.
+    fn check_founders(&self, wanted: &Shape) -> Result<(), Error> {
+        let (layout, shards) = (&self.shape.layout, self.shards()?);
+        let founders = wanted.layout.shards[layout.shards.len()..].iter().flat_map(|shard| &shard.founders);
+        let is_idle = |node: &NodeId| shards.iter().all(|shard| !shard.replicas.contains(&layout.node(*node).name));
+        let idle: Vec<_> = founders.copied().filter(|&node| layout.has_node(node)).filter(is_idle).collect();
+        if idle.is_empty() {
+            return Ok(());
+        }
+        let CountersReport { nodes } = self.remote.get("/v1/counters")?;
+        let is_silent = |node: &NodeId| nodes.get(&layout.node(*node).name).is_none_or(Option::is_none);
+        idle.into_iter().find(is_silent).map_or(Ok(()), |node| {
+            let machine = &self.shape.places[usize::from(node.0)].machine;
+            Err(Error::Refused(format!(
+                "nothing was changed: a new shard would wait for {machine}, which does not answer; bring it back, or \
+                 drain it and, with a cluster file, name it in the new section's `without = [...]`"
+            )))
+        })
     }
 }

@@ -15,7 +15,7 @@ use self::{grow::GrowArgs, progress::Survey};
 use super::{Remote, Target};
 use crate::{
     Error,
-    cluster::{Folder, Shape},
+    cluster::{Folder, Shape, restored},
     http::{
         operator::reshaping::{DRAINED, REBALANCE, SHAPE},
         reports::{ClusterReport, ShardReport},
@@ -79,6 +79,7 @@ struct Session {
     remote: Remote,
     /// Whether every node runs on this host, without a cluster file.
     is_local: bool,
+    cluster: String,
     shape: Shape,
     json: bool,
     timeout: Duration,
@@ -102,8 +103,17 @@ impl Session {
         let folder = Folder::at(&target.dir)?;
         let plan = folder.plan()?;
         let remote = Remote::new(&plan, &folder)?;
+        // A machine that has yet to be let in knows only what its file says, and would take a growth for done.
+        let remote = if plan.is_unconfirmed { remote.asking_elsewhere_first(&plan) } else { remote };
         let (shape, timeout) = (remote.get(SHAPE)?, Duration::from_secs(patience_s));
-        Ok(Session { remote, is_local: plan.machine.is_none(), shape, json: target.json, timeout })
+        Ok(Session {
+            remote,
+            is_local: plan.machine.is_none(),
+            cluster: plan.cluster,
+            shape,
+            json: target.json,
+            timeout,
+        })
     }
 
     /// The coordinator moves replicas by itself. It moves a leader only off a crowded node, so this asks for the rest.
@@ -139,12 +149,27 @@ impl Session {
         }
     }
 
+    /// The way out, if a shard that was added has never started.
+    fn advice(&self) -> Option<String> {
+        let is_unfounded = |it: &ShardReport| it.split_from.is_some() && it.leader.is_none() && it.incarnation == 0;
+        let names: Vec<_> = self
+            .shards()
+            .ok()?
+            .into_iter()
+            .skip(1 + restored::shards_in(&self.cluster))
+            .filter(is_unfounded)
+            .map(|shard| shard.name)
+            .collect();
+        let way_out = "if one of a new shard's three nodes is gone for good, `override` starts it on the other two";
+        (!names.is_empty()).then(|| format!("never started: {}; {way_out}", names.join(", ")))
+    }
+
     fn drained(&self) -> Result<Vec<NodeId>, Error> {
         self.remote.get(DRAINED)
     }
 
     fn machines(&self) -> Vec<&String> {
-        let mut machines: Vec<_> = self.shape.places.iter().map(|place| &place.machine).collect();
+        let mut machines: Vec<_> = self.shape.machines().collect();
         machines.sort_unstable();
         machines.dedup();
         machines

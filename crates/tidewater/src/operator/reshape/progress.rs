@@ -69,7 +69,10 @@ impl Session {
                 Err(error) => error,
             };
             if changed.elapsed() > self.timeout {
-                return Err(state);
+                return Err(match (state, self.advice()) {
+                    (Error::Stalled(state), Some(advice)) => Error::Stalled(format!("{state}; {advice}")),
+                    (state, _) => state,
+                });
             }
             thread::sleep(LOOK_EVERY);
         }

@@ -40,7 +40,7 @@ pub fn take_up(folder: &Folder, plan: &Plan, node: NodeId, listen: SocketAddr) -
     if plan.machine.is_some() && tenancies.claim(node, listen) {
         private_file::create_folder(path.parent().expect("it is in a folder"))?;
         save_tenancies(&tenancies)?;
-        fs::File::open(folder.path()).and_then(|folder| folder.sync_all()).map_err(Error::file(folder.path()))?;
+        private_file::sync_path(folder.path()).map_err(Error::file(folder.path()))?;
     }
     let (folder, cluster) = (folder.clone(), plan.cluster.clone());
     let save_shape = move |shape: &Shape| {

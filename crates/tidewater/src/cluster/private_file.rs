@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File, Permissions},
-    io::Write,
+    io::{self, Write},
     os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt},
     path::Path,
 };
@@ -45,4 +45,15 @@ pub fn replace(folder: &Path, name: &str, contents: &[u8]) -> Result<(), Error> 
         File::open(folder)?.sync_all()
     };
     write().map_err(Error::file(&path))
+}
+
+/// Makes a folder durable, with its entries and with each folder above it, which may be just as new.
+pub fn sync_path(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()?;
+    // One that cannot be opened or synced is not one that this process has made.
+    std::path::absolute(folder)?
+        .ancestors()
+        .skip(1)
+        .for_each(|above| _ = File::open(above).and_then(|it| it.sync_all()));
+    Ok(())
 }

@@ -162,7 +162,12 @@ impl Target {
     }
 }
 
-/// A reader that has seen enough, such as `head`, is no error.
+/// A reader that has seen enough, such as `head`, is no error. A report that a full disk has cut short is one.
 fn print(text: &str) {
-    writeln!(std::io::stdout(), "{}", printable(text)).ok();
+    if let Err(error) = writeln!(std::io::stdout(), "{}", printable(text))
+        && error.kind() != std::io::ErrorKind::BrokenPipe
+    {
+        writeln!(std::io::stderr(), "error: cannot write the output: {error}").ok();
+        std::process::exit(1);
+    }
 }

@@ -157,3 +157,12 @@ pub fn a_plan_that_names_a_path_is_refused_and_open_folders_are_closed() {
     site.run("up").ends_with(1, "cannot be a name");
     assert!(!std::path::Path::new(&site.beside("victim")).exists());
 }
+
+pub fn a_command_whose_output_cannot_be_written_does_not_succeed() {
+    let (site, program) = (Site::new(), std::env::current_exe().unwrap());
+    let line =
+        format!("{} init-cluster 127.0.0.1,127.0.0.1,127.0.0.1 --out {}", program.display(), site.beside("file"));
+    if cfg!(target_os = "linux") {
+        Process::start(&["sh".into(), "-c".into(), line + " > /dev/full"]).ends_with(1, "cannot write the output");
+    }
+}

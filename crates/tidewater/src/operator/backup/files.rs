@@ -14,7 +14,10 @@ use std::{
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 use tidewater_protocol::{Capture, Part, ShardId, codec};
 
-use crate::{Error, cluster::Shape};
+use crate::{
+    Error,
+    cluster::{Shape, private_file},
+};
 
 const FORMAT: u32 = 10;
 const MANIFEST: &str = "manifest.json";
@@ -54,7 +57,7 @@ impl Manifest {
             let sealed = Sealed { format: FORMAT, checksum: self.checksum(), backup: self };
             file.write_all(&serde_json::to_vec_pretty(&sealed)?)?;
             file.sync_all()?;
-            File::open(folder)?.sync_all()
+            private_file::sync_path(folder)
         };
         write().map_err(Error::file(&path))
     }

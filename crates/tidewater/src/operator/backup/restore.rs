@@ -1,8 +1,7 @@
 //! The `restore` command: fills the data folders of a new cluster, or of one machine's share of it.
 
 use std::{
-    fs::{self, File},
-    io,
+    fs, io,
     path::{Path, PathBuf},
     sync::{Arc, mpsc},
     time::Duration,
@@ -76,7 +75,7 @@ impl RestoreArgs {
             self.config.as_ref().map_or_else(|| Ok(Secret::generate()), |it| ClusterFile::read(it)?.secret())?;
         folder.save(&plan, &secret)?;
         // The data takes its place in one step, which is also the one that lets `up` in.
-        let place = || fs::rename(&draft, folder.data("")).and_then(|()| File::open(folder.path())?.sync_all());
+        let place = || fs::rename(&draft, folder.data("")).and_then(|()| private_file::sync_path(folder.path()));
         place().map_err(Error::file(&draft))?;
         print(&format!("Restored. Once the old cluster has stopped for good, run `up` on {}.", self.dir.display()));
         Ok(())

@@ -95,6 +95,5 @@ acknowledging, or all three replicas die. For a run of `T` seconds on `S` shards
 run of 13,000 to 16,000 calls. After a change of members or a split, the followers are not asked about earlier intents.
 
 A live process forgets its calls if it finds its table damaged, or reboots for a disk error, and those are closed. An answer that was
-not saved when its leader was deposed is not passed on: `resolve` has to find it again. What a process volunteered before it stopped is lost if
-its successor is deposed before the step comes. A split lost it too, which closed 5 calls of 20 in one story, so a parent now passes all that it has been told to its child
-as it releases the slots. That is sent once, and what the parent is told later is not passed on.
+not saved when its leader was deposed is not passed on: `resolve` has to find it again. Word that a call was never made
+is [now logged](bug-planned-stop-closes-calls.md), and moves with a split. What a parent is told after it has released the slots is not passed on.

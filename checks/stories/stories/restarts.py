@@ -65,7 +65,6 @@ def a_rolling_restart_runs_the_build_that_a_link_now_points_to(is_control):
     demand(not old, f"the command succeeded, and {old} of 3 nodes run the old build")
 
 
-@known_issue("journal/bug-planned-stop-closes-calls.md", "payment_unresolved", by_chance=True)
 @story(seconds=20)
 def a_stop_while_the_gateway_is_away_closes_no_payment(is_control):
     """The gateway refuses connections for 8 s, and the leader of `payment` gets a SIGTERM. Control: it gets none."""
@@ -83,7 +82,6 @@ def a_stop_while_the_gateway_is_away_closes_no_payment(is_control):
     demand_that_none_is_closed(gateway, "one SIGTERM")
 
 
-@known_issue("journal/bug-planned-stop-closes-calls.md", "payment_unresolved", by_chance=True)
 @story(seconds=30)
 def a_restart_under_load_while_the_gateway_is_away_closes_no_payment(is_control):
     """200 checkouts a second, a gateway that is away for 10 s, and `restart --machine` after 2 s. Control: no restart."""
@@ -100,7 +98,6 @@ def a_restart_under_load_while_the_gateway_is_away_closes_no_payment(is_control)
     demand_that_none_is_closed(gateway, "one planned restart")
 
 
-@known_issue("journal/bug-planned-stop-closes-calls.md", "payment_unresolved", by_chance=True)
 @story(seconds=70)
 def a_stop_at_a_flush_of_a_second_closes_no_payment(is_control):
     """Nothing fails, and the leader of `payment` gets a SIGTERM at 50 checkouts a second. Control: it gets none."""
@@ -119,7 +116,6 @@ def a_stop_at_a_flush_of_a_second_closes_no_payment(is_control):
     demand_that_none_is_closed(gateway, "one SIGTERM")
 
 
-@known_issue("journal/bug-stop-all-closes-calls.md", "payment_unresolved", by_chance=True)
 @story(seconds=45, cores=4)
 def a_planned_stop_of_every_machine_closes_no_payment(is_control):
     """Every `up` gets a SIGTERM and is started again, three times, at 1,000 checkouts a second. Control: rolling restarts."""
@@ -140,7 +136,6 @@ def a_planned_stop_of_every_machine_closes_no_payment(is_control):
     demand_that_none_is_closed(gateway, "three planned restarts")
 
 
-@known_issue("journal/bug-ctrl-c.md", "handed over 0 times", by_chance=True)
 @story(seconds=50, cores=5)
 def ctrl_c_makes_a_node_hand_over(is_control):
     """The process group of the `up` that leads `payment` gets a SIGINT, three times, under load. Control: `up` alone gets it."""

@@ -3,6 +3,7 @@
 //! Node `n` leads term `n`. Any leader may be voted out without knowing it, and any node may restart and forget what it
 //! did, with one bad disk at a time. A message, once sent, may arrive at any later time, or never. The log is taken to be sound, which is what
 //! [`rejoin`](crate::rejoin) checks. `resolve` is left out, since it never makes a call.
+//! Testimony that is logged, or passed from leader to leader, is only a message that arrives late.
 
 use std::collections::BTreeSet;
 
@@ -30,7 +31,7 @@ pub enum Flaw {
     NoIntentOfItsOwn,
     /// Testimony names the step, and not one intent of it.
     NamesOnlyTheStep,
-    /// A leader says that it has not called, and goes on leading.
+    /// A leader says that it has not called, and goes on leading without withdrawing its intent.
     SpeaksWhileLeading,
     /// A leader lists the calls that it remembers making, and any other is taken never to have been made.
     ListsCallsMade,
@@ -97,6 +98,8 @@ struct Node {
 struct Memory {
     has_intended: bool,
     has_called: bool,
+    /// It still leads, and has given up the right to call.
+    has_withdrawn: bool,
     acknowledged: BTreeSet<Term>,
     /// The first term of which it knows all that it acknowledged.
     since: Term,
@@ -159,12 +162,12 @@ impl Calls {
             Event::Intend => is_leading && !memory.has_intended && inherited.is_none_or(is_cleared),
             Event::Append(intent) => term == intent && shard.nodes[intent].memory.has_intended,
             Event::Acknowledge(intent) => term == intent && log.contains(&intent),
+            Event::Call if memory.has_withdrawn && !self.has(Flaw::SpeaksWhileLeading) => false,
             Event::Call if self.has(Flaw::NoIntentOfItsOwn) && inherited.is_some_and(is_cleared) => is_leading,
             Event::Call => is_leading && shard.acknowledged.iter().filter(|(intent, _)| *intent == at).count() > 1,
             Event::SayNeverCalled => {
-                let has_stopped = !is_leading || self.has(Flaw::SpeaksWhileLeading);
                 let remembers = memory.has_intended || (self.has(Flaw::ListsCallsMade) && log.contains(&at));
-                has_stopped && remembers && !memory.has_called
+                remembers && !memory.has_called
             }
             Event::SayNeverAcknowledged(intent) => {
                 let remembers = memory.since <= intent || self.has(Flaw::SpeaksForEarlierBoots);
@@ -227,7 +230,10 @@ impl Shard {
                 self.nodes[at].memory.has_called = true;
                 self.calls.insert(at);
             }
-            Event::SayNeverCalled => _ = self.never_called.insert(at),
+            Event::SayNeverCalled => {
+                self.nodes[at].memory.has_withdrawn = true;
+                self.never_called.insert(at);
+            }
             Event::SayNeverAcknowledged(intent) => _ = self.never_acknowledged.insert((intent, at)),
         }
     }
@@ -263,6 +269,7 @@ impl Model for Calls {
             shard.never_called.insert(before.newest_term);
         }
         shard.apply(at, event);
+        shard.nodes.iter_mut().for_each(|node| node.memory.has_withdrawn &= node.is_leading);
         (shard != *before).then_some(shard)
     }
 
@@ -271,6 +278,9 @@ impl Model for Calls {
             Property::always(AT_MOST_ONCE, |_, shard: &Shard| shard.calls.len() <= 1),
             Property::sometimes("a successor calls on the old leader's word", |_, shard: &Shard| {
                 shard.is_called_after_all_by(1) && shard.never_acknowledged.is_empty()
+            }),
+            Property::sometimes("a successor calls on the word of one that still leads", |_, shard: &Shard| {
+                shard.is_called_after_all_by(1) && shard.nodes[0].memory.has_withdrawn
             }),
             Property::sometimes("a successor calls on the followers' word", |_, shard: &Shard| {
                 shard.is_called_after_all_by(1) && shard.never_called.is_empty()

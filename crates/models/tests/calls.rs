@@ -27,7 +27,7 @@ fn testimony_about_one_intent_must_not_clear_a_later_one() {
 }
 
 #[test]
-fn a_leader_must_have_stopped_before_it_says_that_it_never_called() {
+fn a_leader_must_have_stopped_or_withdrawn_before_it_says_that_it_never_called() {
     NO_RESTART.refute(Flaw::SpeaksWhileLeading);
 }
 

@@ -148,6 +148,12 @@ impl Host {
         if self.config.stop.load(Relaxed) { Departure::Stop } else { Departure::Restart }
     }
 
+    /// Counts the main thread's turns, from any thread.
+    pub fn turns(&self) -> impl Fn() -> u64 + Send + use<> {
+        let mailboxes = self.mailboxes().clone();
+        move || mailboxes.of(ThreadId::MAIN).progress.turns.load(Relaxed)
+    }
+
     fn live(&mut self) -> Result<(), Fault> {
         // Between boots the port is closed, which tells peers at once that this node is not to be waited for.
         let listener = self.listener.take();

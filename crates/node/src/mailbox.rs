@@ -87,6 +87,8 @@ pub struct Progress {
     pub requests: AtomicU64,
     pub outside_calls: AtomicU64,
     pub has_handed_over: AtomicBool,
+    /// While the node is leaving: when the thread last had outside calls under way.
+    pub last_calling: AtomicU64,
 }
 
 #[derive(Default)]

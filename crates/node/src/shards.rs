@@ -196,6 +196,9 @@ impl Shards {
         progress.turns.fetch_add(1, Relaxed);
         if self.is_leaving {
             progress.has_handed_over.store(self.protocol.has_handed_over(), Relaxed);
+            if self.protocol.has_calls_under_way() {
+                progress.last_calling.store(self.wiring.clock.now(), Relaxed);
+            }
         }
         for output in self.outputs.drain(..) {
             match output {

@@ -12,7 +12,6 @@ use std::{
 
 use axum::response::IntoResponse;
 use hyper::service::{Service, service_fn};
-use signal_hook::consts::SIGTERM;
 use tidewater_node::{ClusterKey, Departure, Host, NodeConfig};
 use tidewater_protocol::door::Guarded;
 
@@ -21,6 +20,7 @@ use crate::{
     cluster::{Folder, PidFile, Place, Plan, membership},
     http::{Ingress, Problem, Request, Routes, StatusCode, Token, operator},
     own_path::own_path,
+    stopping,
     telemetry::{self, Tracer},
 };
 
@@ -54,7 +54,8 @@ impl NodeArgs {
 /// Runs one node until the process is ended; it returns only if the node cannot start. Call it outside any async
 /// runtime. `routes` is called if the node is an ingress, inside the runtime that serves HTTP and makes outside calls.
 ///
-/// On SIGTERM the node first hands over what it leads, and answers the requests that it has taken in.
+/// On SIGTERM or SIGINT the node first hands over what it leads, finishes its outside calls, and answers the requests
+/// that it has taken in.
 ///
 /// It logs to standard error. `docs/operating.md` lists the environment variables that shape its logs and traces.
 pub fn run_node<R: Routes>(
@@ -71,7 +72,6 @@ pub fn run_node<R: Routes>(
     telemetry::start_logging();
 
     let (stop, shape) = (Arc::new(AtomicBool::new(false)), plan.shape());
-    signal_hook::flag::register(SIGTERM, stop.clone()).map_err(Error::System)?;
     // Asked now, because the answer is another once a new build has taken the path.
     let program = own_path()?;
     let config = NodeConfig {
@@ -82,16 +82,17 @@ pub fn run_node<R: Routes>(
         data: folder.data(&args.name),
         threads: plan.tuning.threads.map(|count| count as usize),
         application: Arc::new(application),
-        stop,
+        stop: stop.clone(),
     };
     let mut host = Host::start(config, shape)?;
+    stopping::on_signal(stop, host.turns()).map_err(Error::System)?;
     let token = Token::new(&secret.operator_token(), &secret.client_token());
     let checker = token.clone();
     host.serve_http(move |headers| checker.caller(headers).is_ok(), |handle| answerer(handle, token, routes))?;
     Err(Error::System(match host.run() {
         // The process keeps its id, so whatever looks after it need not know.
         Departure::Restart => Command::new(program).args(std::env::args_os().skip(1)).exec(),
-        Departure::Stop => signal_hook::low_level::emulate_default_handler(SIGTERM).expect_err("SIGTERM ends it"),
+        Departure::Stop => stopping::end(),
     }))
 }
 

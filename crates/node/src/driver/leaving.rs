@@ -6,8 +6,10 @@ use tidewater_protocol::{Input, MILLISECOND, Micros, NodeId, SECOND};
 
 use super::{Driver, Frame};
 
-/// After this the node stops anyway, which is no worse than a crash.
+/// So long after its last outside call has ended, and some flushes more, the node stops anyway. That is no worse than a
+/// crash. Each call has a time limit of its own.
 const TIMEOUT: Micros = 4 * SECOND;
+const TIMEOUT_FLUSHES: u64 = 12;
 /// Until word of the new leaders has spread, this node passes on what is sent to the old ones.
 const LINGER: Micros = 100 * MILLISECOND;
 
@@ -55,7 +57,9 @@ impl Driver<'_> {
         if !self.host.mailboxes().iter().all(|it| it.progress.has_handed_over.load(Relaxed)) {
             leaving.led = now;
         }
-        if now - leaving.since >= TIMEOUT {
+        let calling = self.host.mailboxes().iter().map(|it| it.progress.last_calling.load(Relaxed));
+        if now >= calling.fold(leaving.since, Micros::max) + TIMEOUT + TIMEOUT_FLUSHES * self.host.config.settings.flush
+        {
             tracing::warn!(still_leads = leaving.led == now, "stopping, though the handover is not complete");
             return true;
         }

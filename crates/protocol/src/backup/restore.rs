@@ -137,6 +137,8 @@ impl ShardRestoration {
 }
 
 fn doubt_live_runs(head: &mut Head) {
+    // The cluster went on after its backup, and may have made those calls under later intents.
+    head.never_called.clear();
     head.runs.values_mut().for_each(|run| run.start.is_in_doubt = true);
     for action in head.undecided.values_mut() {
         let mut record = action.record();

@@ -42,4 +42,9 @@ impl ShardThread {
     pub fn has_handed_over(&self) -> bool {
         self.replicas.iter().all(|(_, replica)| replica.has_handed_over(&self.context))
     }
+
+    /// Whether it waits for the first answer to an outside call, which a stop could therefore close.
+    pub fn has_calls_under_way(&self) -> bool {
+        self.replicas.iter().any(|(_, replica)| replica.has_calls_under_way())
+    }
 }

@@ -11,6 +11,7 @@ impl Replica {
         if !self.rejoin.is_trusted || self.is_dormant() {
             return;
         }
+        self.mind_stops(context);
         self.abandon_leader_if_unreachable(context);
         // Its answers to this node's pings stand in for the heartbeats that a quiet leader leaves out.
         if let Some(leader) = self.consensus.unexpired_leader().filter(|&it| context.health.is_reachable(it)) {

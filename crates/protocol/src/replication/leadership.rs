@@ -42,6 +42,7 @@ impl Replica {
         self.tally_recovery(&state_machine.head, context);
         self.proclaim(state_machine.head.cuts.clone(), context);
         self.leading = Some(Box::new(Leader::new(state_machine, context)));
+        self.mind_stops(context);
     }
 
     pub fn outside_answered(&mut self, ticket: u64, answer: Result<Option<Bytes>, Failure>, context: &mut Context) {

@@ -10,7 +10,8 @@
 //! - [`checkpoint`] saves the state machine, and [`snapshot`] copies it, in [`chunks`], to a replica that is far
 //!   behind. One that finds [`damage`] in what it saved starts over, and one that finds a [`divergence`] from the
 //!   others stops. Before any replica drops what its shard may lack, [`setting_aside`] keeps it.
-//! - As a [`witness`], it tells a new leader which outside calls an earlier one made.
+//! - As a [`witness`], it tells a new leader which outside calls an earlier one made. Before [`stopping`], it logs
+//!   which it has not.
 //! - [`failover`] takes the lead away from a node that is unwell.
 //! - [`moves`] changes who the replicas are, and who leads. [`register`] has the coordinator remember it,
 //!   and a [`commit_probe`] of all nodes stands in for that in the coordinator's own shard.
@@ -37,6 +38,7 @@ mod rejoin;
 mod setting_aside;
 mod snapshot;
 mod status;
+mod stopping;
 mod transfers;
 mod witness;
 
@@ -82,6 +84,8 @@ pub struct Replica {
     /// The last incarnation that this replica led. None is led twice.
     led: Incarnation,
     past_calls: PastCalls,
+    /// The index of the last entry in which it withdrew calls.
+    withdrawn_at: u64,
     /// When a leader was last heard from, or else when this replica started.
     heard_leader: Micros,
     rejoin: Rejoin,
@@ -122,6 +126,7 @@ impl Replica {
             leading: None,
             led: 0,
             past_calls: PastCalls::default(),
+            withdrawn_at: 0,
             commit_history: CommitHistory::default(),
             last_service: LastService::default(),
             heard_leader: context.now,

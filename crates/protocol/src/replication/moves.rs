@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     EntryId, Members, Payload, Replica, ReplicaMessage, checkpoint::Asked, commit_probe::share_a_machine,
-    rejoin::Rejoin, setting_aside::OVERRIDDEN,
+    rejoin::Rejoin, setting_aside::OVERRIDDEN, stopping::is_stopping,
 };
 use crate::{
     Ailment, Event, Layout, Micros, NodeId, REPLICAS, ShardId, StoreChange, codec,
@@ -150,19 +150,11 @@ impl Replica {
 
     pub fn hand_over_if_leaving(&mut self, context: &Context) {
         if context.is_leaving && self.is_leading() {
+            self.withdraw_calls(context);
             let mut successors = self.successors(context.id, context);
-            successors.retain(|&it| Some(it) != self.consensus.members().leaving);
+            successors.retain(|&it| Some(it) != self.consensus.members().leaving && !is_stopping(it, context));
             successors.sort_by_key(|&it| context.health.ailment(it).is_some_and(|it| it != Ailment::Recovering));
             successors.into_iter().for_each(|successor| self.begin_handover(successor, context));
-        }
-    }
-
-    pub fn has_handed_over(&self, context: &Context) -> bool {
-        let lately = context.now.saturating_sub(context.settings.election_span());
-        let mut voters = self.consensus.members().voters.iter();
-        match self.consensus.is_leader() {
-            true => !voters.any(|&voter| self.consensus.has_answered_since(voter, lately)),
-            false => self.past_calls.are_handed_over(),
         }
     }
 
@@ -227,9 +219,10 @@ impl Replica {
             && self.keeps_up(to, context)
             && let Some(leader) = &mut self.leading
         {
+            leader.withdraw_calls(&mut self.past_calls, context);
             leader.leave_calls_to(&mut self.past_calls);
             self.seal();
-            self.moves.handover = Some(to);
+            (self.moves.handover, self.withdrawn_at) = (Some(to), self.consensus.last().index);
         }
     }
 

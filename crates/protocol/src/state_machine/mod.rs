@@ -34,6 +34,7 @@ use crate::{
     Incarnation, Layout, Micros, Point, RunId, ShardId, StepId, codec,
     context::StoreReader,
     log::{Entry, EntryId, Members, Payload},
+    message::IntentId,
 };
 
 pub struct StateMachine {
@@ -62,6 +63,8 @@ pub struct Head {
     pub next_number: u64,
     pub undecided: Numbered<Undecided>,
     pub dedup_records: BTreeMap<StepId, DedupRecord>,
+    /// Testimony that outlasts every process. Like a dedup record, it is kept until its run is over.
+    pub never_called: BTreeSet<IntentId>,
     pub watermarks: BTreeMap<ShardId, LowWatermark>,
     /// For each run, one bit for each attempt of which work was discarded here.
     pub discarded: BTreeMap<RunId, u64>,
@@ -112,6 +115,7 @@ impl Head {
             next_number: 0,
             undecided: Numbered::default(),
             dedup_records: BTreeMap::new(),
+            never_called: BTreeSet::new(),
             watermarks: BTreeMap::new(),
             discarded: BTreeMap::new(),
             runs: BTreeMap::new(),
@@ -123,6 +127,12 @@ impl Head {
 
     pub fn peek(encoded: &[u8]) -> Result<(EntryId, Members), codec::DecodeError> {
         codec::decode(encoded)
+    }
+
+    pub fn note_never_called(&mut self, intent: IntentId) {
+        if !self.is_over(intent.step.run) {
+            self.never_called.insert(intent);
+        }
     }
 
     pub fn is_over(&self, run: RunId) -> bool {
@@ -174,6 +184,7 @@ impl StateMachine {
                     self.rows.set(&key, None, slot);
                 }
             }
+            Item::NeverCalled(intents) => intents.into_iter().for_each(|intent| self.head.note_never_called(intent)),
             Item::Killed(run) => _ = self.head.killed.insert(run),
             Item::KillsHeard(runs) => runs.iter().for_each(|run| _ = self.head.killed.remove(run)),
             Item::Share(change) => self.change_share(*change, context),
@@ -240,6 +251,9 @@ impl StateMachine {
         watermark.raise(raised);
         let steps = StepId { run: first, position: 0 }..StepId { run: watermark.below, position: 0 };
         self.head.dedup_records.extract_if(steps, |step, _| watermark.passes(step.run)).for_each(drop);
+        self.head
+            .never_called
+            .retain(|intent| intent.step.run.home != first.home || !watermark.passes(intent.step.run));
         self.head.discarded.extract_if(first..watermark.below, |&run, _| watermark.passes(run)).for_each(drop);
     }
 }

@@ -7,7 +7,11 @@ use smallvec::SmallVec;
 use super::{LowWatermark, ShareChange, StepDigest};
 use crate::{
     Failure, HandlerId, Micros, NodeId, Occurrence, Outcome, Point, RunId, SECOND, ShardId, Slot, StepId,
-    application::StepKind, codec, message::ChainResult, speculation::Tag, value::BodyDigest,
+    application::StepKind,
+    codec,
+    message::{ChainResult, IntentId},
+    speculation::Tag,
+    value::BodyDigest,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,6 +28,8 @@ pub enum Item<'a> {
         expired: Vec<Bytes>,
     },
     Share(Box<ShareChange>),
+    /// The calls of these intents have not been made, and never will be.
+    NeverCalled(Vec<IntentId>),
     /// Every shard must be told when this run is over.
     Killed(RunId),
     KillsHeard(Vec<RunId>),

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{ApplyContext, DedupRecord, LowWatermark, StateMachine};
-use crate::{Depth, Incarnation, Layout, Micros, RunId, ShardId, Slot, Slots, StepId};
+use crate::{Depth, Incarnation, Layout, Micros, RunId, ShardId, Slot, Slots, StepId, message::IntentId};
 
 /// One try at filling a new shard: its parent's incarnation, and a count. A later one starts the new shard over.
 pub type Attempt = (Incarnation, u64);
@@ -30,6 +30,7 @@ pub enum Piece {
     /// With its label.
     Row(Bytes, Option<Bytes>),
     DedupRecord(StepId, DedupRecord),
+    NeverCalled(IntentId),
     LowWatermark(LowWatermark),
     Discarded(RunId, u64),
     Delegated(Bytes, ShardId),
@@ -66,6 +67,7 @@ impl Piece {
             | Piece::Delegated(bytes, _) => bytes.len(),
             Piece::LowWatermark(watermark) => watermark.except.len() * size_of::<RunId>(),
             Piece::DedupRecord(_, DedupRecord::Done { outcome: Err(failure), .. }) => failure.reason().len(),
+            Piece::NeverCalled(_) => size_of::<IntentId>(),
             Piece::Discarded(..) | Piece::Age(_) => 0,
         }
     }
@@ -128,6 +130,7 @@ impl StateMachine {
             Piece::DedupRecord(StepId { run, .. }, _) | Piece::Discarded(run, _) if head.is_over(run) => {}
             Piece::DedupRecord(step, dedup) => drop(head.dedup_records.insert(step, dedup)),
             Piece::Discarded(run, attempts) => *head.discarded.entry(run).or_default() |= attempts,
+            Piece::NeverCalled(intent) => head.note_never_called(intent),
             Piece::Age(age) => head.aging.age = age,
             Piece::LowWatermark(watermark) => self.raise_watermark(watermark),
             Piece::Delegated(key, shard) => drop(head.share.delegated.insert(key, shard)),

@@ -29,7 +29,7 @@ impl Cluster {
         self.host_mut(node).process.iter_mut().for_each(|process| process.is_leaving = true);
     }
 
-    /// A real process that was told to leave ends within seconds, whatever happens.
+    /// A real process that was told to leave ends before long, whatever happens.
     pub(super) fn finish_leaving(&mut self, node: NodeId) {
         if self.host(node).process.as_ref().is_some_and(|process| process.is_leaving) {
             self.kill(node);

@@ -3,13 +3,13 @@
 use std::{
     fs::{self, File},
     os::unix::fs::OpenOptionsExt,
-    os::unix::process::ExitStatusExt,
+    os::unix::process::{CommandExt, ExitStatusExt},
     process::{self, Command, ExitStatus, Stdio},
     time::{Duration, Instant},
 };
 
 use nix::{
-    sys::signal::{Signal, kill},
+    sys::signal::{SigHandler, Signal, kill, signal},
     unistd::Pid,
 };
 
@@ -54,6 +54,15 @@ impl Child {
 
         let mut command = Command::new(&self.command[0]);
         command.args(&self.command[1..]).stdin(stdin).stdout(log()?).stderr(log()?);
+        if self.is_companion {
+            // Ctrl-C reaches the whole group, and the nodes may be calling it until they have stopped.
+            let ignore = || {
+                // SAFETY: it installs no handler.
+                unsafe { signal(Signal::SIGINT, SigHandler::SigIgn) }.map(drop).map_err(Into::into)
+            };
+            // SAFETY: `signal` may be called between a fork and an exec.
+            unsafe { command.pre_exec(ignore) };
+        }
         let process = command.spawn().map_err(Error::file(self.command[0].as_ref()))?;
         pid_file.inspect(|file| file.sign(process.id()));
         (self.pid, self.process) = (process.id(), Some(process));

@@ -144,8 +144,7 @@ impl Up {
             info.nodes.len(),
             self.folder.path().display()
         ));
-        let (restarts, others_go_on) = (self.restarts, self.plan.machine.is_some());
-        let supervisor = Supervisor { folder: self.folder, roster, children, info, restarts, others_go_on };
+        let supervisor = Supervisor { folder: self.folder, roster, children, info, restarts: self.restarts };
         #[cfg(target_os = "linux")]
         disk_core::guard();
         supervisor.run(move || readiness::wait(&self.plan, &remote, awaited))

@@ -22,8 +22,10 @@ use crate::{
     cluster::{Folder, Plan},
 };
 
-/// How long a process has to end by itself, before it is killed. A node gives up on handing over sooner.
+/// How long a process has to end by itself, before it is killed.
 const GRACE: Duration = Duration::from_secs(5);
+/// A node waits for its outside calls, which may take a minute each. Otherwise it ends within seconds, even if stuck.
+const GRACE_OF_NODES: Duration = Duration::from_secs(150);
 
 enum Event {
     Ready,
@@ -40,8 +42,6 @@ pub struct Supervisor {
     pub children: Vec<Child>,
     pub info: ClusterInfo,
     pub restarts: bool,
-    /// Whether the cluster has other machines, to which the nodes should hand their work over when they stop.
-    pub others_go_on: bool,
 }
 
 impl Supervisor {
@@ -148,23 +148,33 @@ impl Supervisor {
         for signal in [signal, Signal::SIGCONT] {
             children.iter().for_each(|child| child.signal(signal));
         }
+        self.await_ends(count, GRACE, || false)
+    }
+
+    fn await_ends(&mut self, count: usize, patience: Duration, mut is_hurried: impl FnMut() -> bool) -> bool {
         let began = Instant::now();
-        while children.iter_mut().any(|child| child.reap().is_none() && child.is_running()) {
-            if began.elapsed() > GRACE {
+        while self.children[..count].iter_mut().any(|child| child.reap().is_none() && child.is_running()) {
+            if began.elapsed() > patience || is_hurried() {
                 return false;
             }
             thread::sleep(Duration::from_millis(5));
         }
         true
     }
+
+    fn await_slow_nodes(&mut self) -> bool {
+        let Ok(mut signals) = Signals::new([SIGINT, SIGTERM]) else { return false };
+        say(format_args!("the nodes are finishing their work; a second Ctrl-C kills them, and may fail outside calls"));
+        self.await_ends(self.info.nodes.len(), GRACE_OF_NODES, || signals.pending().next().is_some())
+    }
 }
 
 impl Drop for Supervisor {
     fn drop(&mut self) {
         self.folder.unpublish().unwrap_or_else(|error| say(format_args!("{error}")));
-        // When the whole cluster stops there is nobody to hand over to. Companions go last, since nodes may be calling them.
+        // Companions go last, since nodes may be calling them.
         let (nodes, all) = (self.info.nodes.len(), self.children.len());
-        if !(self.others_go_on && self.end_children(nodes, Signal::SIGTERM)) {
+        if !self.end_children(nodes, Signal::SIGTERM) && !self.await_slow_nodes() {
             self.end_children(nodes, Signal::SIGKILL);
         }
         if !self.end_children(all, Signal::SIGTERM) && !self.end_children(all, Signal::SIGKILL) {

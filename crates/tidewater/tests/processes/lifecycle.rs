@@ -58,6 +58,17 @@ pub fn stopping_ends_every_node_even_a_paused_one() {
     assert!(!site.dir().join("cluster.json").exists());
 }
 
+pub fn ctrl_c_reaches_a_node_as_an_order_to_hand_over() {
+    let site = Site::new();
+    let (_up, info) = site.up("--no-restart");
+    let node = leader(&info, "stock/0");
+    signal(node.pid, SIGINT);
+
+    eventually("it has stopped", || (!listens(node)).then_some(()));
+    let log = std::fs::read_to_string(site.dir().join(format!("logs/{}.log", node.name))).unwrap();
+    assert!(log.contains("handing over"), "{log}");
+}
+
 pub fn a_killed_node_is_restarted_and_its_pid_rewritten() {
     let site = Site::new();
     let (_up, info) = site.up("");

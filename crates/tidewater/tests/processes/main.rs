@@ -47,6 +47,7 @@ fn main() -> ExitCode {
         lifecycle::each_machine_has_its_own_address_and_secrets_stay_private,
         lifecycle::a_service_with_nodes_of_its_own_keeps_off_the_shared_ones,
         lifecycle::stopping_ends_every_node_even_a_paused_one,
+        lifecycle::ctrl_c_reaches_a_node_as_an_order_to_hand_over,
         lifecycle::a_killed_node_is_restarted_and_its_pid_rewritten,
         lifecycle::with_no_restart_a_node_stays_dead_until_its_command_is_run,
         lifecycle::nodes_outlive_a_killed_up_and_the_next_up_replaces_them,

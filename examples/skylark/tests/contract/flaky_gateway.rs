@@ -1,9 +1,11 @@
 //! Checkouts against a gateway that misbehaves.
 
+use std::{sync::Arc, time::Duration};
+
 use futures_util::future::join_all;
 use reqwest::Method;
 use serde_json::{Value, json};
-use skylark::gateway::ChargeStatus;
+use skylark::gateway::{ChargeStatus, fake::FakeGateway};
 
 use crate::{
     harness::{Cluster, Reply, eventually},
@@ -79,4 +81,27 @@ async fn a_checkout_that_is_killed_after_its_charge_is_in_doubt_and_not_refused(
     assert_eq!(outcome["status"], "in_doubt");
     assert!(outcome["detail"].as_str().unwrap().contains("payment/charge"), "{outcome}");
     assert_eq!(api.checkout("k", &order(json!({}))).await, outcome);
+}
+
+#[tokio::test]
+async fn a_stop_waits_for_a_charge_that_is_under_way() {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let flags = ["--gateway", &format!("http://{}", socket.local_addr().unwrap())];
+    let mut cluster = open_shop(&flags).await;
+    cluster.api.begin_checkout("k", &order(json!({}))).await.json(202);
+    eventually("the charge waits for the gateway", async || {
+        let counters = cluster.api.get("/v1/counters").await.json(200);
+        counters["nodes"].as_object()?.values().any(|node| node["outside_calls"] == 1).then_some(())
+    })
+    .await;
+
+    // On a thread of its own, since stopping blocks this one. It comes later than a node with nothing to do would stop.
+    std::thread::spawn(move || {
+        std::thread::sleep(Duration::from_secs(6));
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        runtime.block_on(async { Arc::new(FakeGateway::in_memory()).serve(socket.listen(16).unwrap()).await });
+    });
+    cluster.resume(&flags).await;
+    assert_eq!(cluster.api.outcome("k").await["status"], "confirmed");
 }

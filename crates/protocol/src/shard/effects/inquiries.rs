@@ -11,16 +11,15 @@ use super::{IntentId, Testimony, past::KEPT_FOR};
 use crate::{
     Message, Micros, NodeId, ShardId, Slots, StepId,
     context::Context,
-    log::Members,
     message::{Handoff, ReplicaMessage},
     shard::chain::next_hop,
-    state_machine::Caller,
+    state_machine::{Caller, Head},
 };
 
 #[derive(Default)]
 pub struct Inquiries {
     open: BTreeMap<StepId, Inquiry>,
-    /// What callers have said of steps that have not come here yet, and when.
+    /// The answers that callers have passed on for steps that have not come here yet, and when.
     volunteered: BTreeMap<IntentId, (Testimony, Micros)>,
 }
 
@@ -90,15 +89,16 @@ impl Inquiries {
         self.open.values().any(|inquiry| slots.contains(next_hop(&inquiry.chain).slot))
     }
 
-    /// `members` are those of `shard`, which asks. Gives the inquiry back if there is nothing to wait for.
+    /// `head` is that of `shard`, which asks. Gives the inquiry back if there is nothing to wait for.
     pub fn begin(
         &mut self,
         chain: Box<Handoff>,
         digest: u64,
         Caller { node, point }: Caller,
-        (shard, members): (ShardId, &Members),
+        (shard, head): (ShardId, &Head),
         context: &mut Context,
     ) -> Option<(Inquiry, Finding)> {
+        let members = &head.members;
         // Otherwise the caller may have had other followers than these.
         let are_the_same = point.shard == shard && members.version.term < point.incarnation;
         let followers = members.voters.iter().copied().filter(|&voter| voter != node).collect::<Vec<_>>();
@@ -115,6 +115,7 @@ impl Inquiries {
         };
         let finding = match self.volunteered.remove(&intent) {
             Some((testimony, _)) => inquiry.hear(node, testimony, context),
+            None if head.never_called.contains(&intent) => Some(Finding::NeverCalled),
             None => inquiry.finding(context),
         };
         if let Some(finding) = finding {
@@ -132,18 +133,13 @@ impl Inquiries {
         context: &Context,
     ) -> Option<(Inquiry, Finding)> {
         let Some(inquiry) = self.open.get_mut(&intent.step).filter(|inquiry| inquiry.intent == intent) else {
-            if matches!(testimony, Testimony::NeverCalled | Testimony::Answered(_)) {
-                self.keep(intent, testimony, context.now);
+            if matches!(testimony, Testimony::Answered(_)) {
+                self.volunteered.insert(intent, (testimony, context.now));
             }
             return None;
         };
         let finding = inquiry.hear(from, testimony, context)?;
         self.open.remove(&intent.step).zip(Some(finding))
-    }
-
-    /// For when the step comes.
-    pub fn keep(&mut self, intent: IntentId, testimony: Testimony, now: Micros) {
-        self.volunteered.insert(intent, (testimony, now));
     }
 
     pub fn volunteered(&self) -> impl Iterator<Item = (IntentId, Testimony)> {

@@ -2,7 +2,8 @@
 //!
 //! Only the incarnation that logged an intent may make its call, and it does so from the barrier alone. When it ends,
 //! its calls become [`past`] ones. In a [`takeover`], the next leader holds [`inquiries`], and logs an intent of its own
-//! if [`testimony`] shows that the call was never made. Every other path leads to `resolve`, and so does any run that a
+//! if [`testimony`] shows that the call was never made. A leader that sees its end coming logs that testimony beforehand.
+//! Every other path leads to `resolve`, and so does any run that a
 //! restore has put in doubt.
 
 mod inquiries;
@@ -45,6 +46,10 @@ pub struct Effects {
     inquiries: Inquiries,
     /// The longest that a call has taken to be answered at its first attempt, since a split last began.
     longest: Micros,
+    /// The leader or its quorum is about to stop, so a step that needs an intent is dropped. It will be sent again.
+    is_withdrawn: bool,
+    /// It has given up an intent, and an incarnation logs no second one for a step.
+    is_withdrawn_for_good: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -168,7 +173,9 @@ impl Effects {
 
     pub fn intend(&mut self, mut chain: Box<Handoff>, kind: StepKind, executor: &mut Executor, context: &mut Context) {
         let (handler, trail) = (next_hop(&chain).handler, &chain.trail);
-        if let Some(failure) = lateness(&chain, context) {
+        if self.is_withdrawn {
+            return;
+        } else if let Some(failure) = lateness(&chain, context) {
             return executor.refuse_step(chain, failure, context);
         } else if self.rooms.is_full(handler, context) {
             return self.rooms.queue(chain);

@@ -63,8 +63,11 @@ impl PastCalls {
         self.calls.retain(|_, (testimony, told)| *testimony == Testimony::UnderWay || !told.is_some_and(is_old));
     }
 
-    /// Whether the process could stop, and leave no call in doubt.
-    pub fn are_handed_over(&self) -> bool {
-        self.under_way.is_empty() && self.untold.is_empty()
+    pub fn are_under_way(&self) -> bool {
+        !self.under_way.is_empty()
+    }
+
+    pub fn are_told(&self) -> bool {
+        self.untold.is_empty()
     }
 }

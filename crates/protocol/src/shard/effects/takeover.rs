@@ -3,13 +3,13 @@
 use bytes::Bytes;
 
 use super::{
-    Effects, IntentId, PastCalls, Testimony,
+    Call, Effects, IntentId, PastCalls, Testimony,
     inquiries::{Finding, Inquiry},
 };
 use crate::{
     NodeId, OutsideKind, ShardId,
     application::StepKind,
-    context::Context,
+    context::{Context, Environment},
     message::{Handoff, LeaderMessage},
     shard::{
         chain::next_hop,
@@ -21,6 +21,36 @@ use crate::{
 };
 
 impl Effects {
+    /// Gives up the calls that have not been made, logs that, and logs no more intents.
+    pub fn withdraw(&mut self, past: &mut PastCalls, executor: &mut Executor, env: &Environment) {
+        let uncalled = self.open.iter().filter(|(_, call)| call.called.is_none());
+        let intents: Vec<_> =
+            uncalled.filter_map(|(&step, call)| Some(IntentId { step, point: call.intent?.point })).collect();
+        for &intent in &intents {
+            self.end(intent.step);
+            past.add(intent, None);
+        }
+        self.is_withdrawn = true;
+        self.is_withdrawn_for_good |= !intents.is_empty();
+        executor.log_never_called(intents, env);
+    }
+
+    pub fn is_withdrawn(&self) -> bool {
+        self.is_withdrawn
+    }
+
+    /// Says whether it logs intents again.
+    pub fn try_to_go_on(&mut self) -> bool {
+        self.is_withdrawn = self.is_withdrawn_for_good;
+        !self.is_withdrawn
+    }
+
+    /// Whether a call may still be queued in this process, so that `resolve` would close it.
+    pub fn has_calls_under_way(&self) -> bool {
+        let is_first = |call: &Call| call.intent.is_some() && call.unclear_answers == 0;
+        self.tickets.values().any(|step| is_first(&self.open[step]))
+    }
+
     /// After this, no barrier can release a call of this incarnation's.
     pub fn leave_calls_to(&mut self, past: &mut PastCalls) {
         let Effects { open, tickets, .. } = std::mem::take(self);
@@ -51,26 +81,30 @@ impl Effects {
         chain.input = intended;
         chain.trail.announced = false;
         // An idempotent call can simply be repeated, and nobody here knows what was called before a restore. If the
-        // intent is this incarnation's, it has called, and the record of the answer was rolled back.
+        // intent is this incarnation's and was not withdrawn, it has called, and the record of the answer was rolled back.
+        let is_uncalled = executor.head().never_called.contains(&IntentId { step, point: caller.point });
         let is_own = (caller.point.shard, caller.point.incarnation) == (executor.shard(), executor.incarnation());
-        if kind == StepKind::Idempotent || chain.trail.is_in_doubt || is_own {
+        if kind == StepKind::Idempotent || chain.trail.is_in_doubt || (is_own && !is_uncalled) {
             chain.arrived = context.now;
             self.begin(chain, None, digest);
             return self.call_outside(step, OutsideKind::Resolve, executor, context);
         }
-        let group = (executor.shard(), &executor.head().members);
-        if let Some((inquiry, finding)) = self.inquiries.begin(chain, digest, caller, group, context) {
+        let shard = (executor.shard(), executor.head());
+        if let Some((inquiry, finding)) = self.inquiries.begin(chain, digest, caller, shard, context) {
             self.act_on(inquiry, finding, executor, context);
         }
     }
 
     pub fn hear(&mut self, from: NodeId, said: (IntentId, Testimony), executor: &mut Executor, context: &mut Context) {
+        if let (intent, Testimony::NeverCalled) = said {
+            executor.log_never_called(vec![intent], context);
+        }
         if let Some((inquiry, finding)) = self.inquiries.hear(from, said, context) {
             self.act_on(inquiry, finding, executor, context);
         }
     }
 
-    /// Its witnesses may have stopped. An intent does not know its slot, so the child of a split is told of all.
+    /// Those who had these answers may have stopped. An intent does not know its slot, so the child of a split is told of all.
     pub fn pass_testimony_to(&self, child: ShardId, context: &mut Context) {
         for said in self.inquiries.volunteered() {
             context.send_to_leader(child, LeaderMessage::Testimony(Box::new(said)));
@@ -88,9 +122,10 @@ impl Effects {
         let step = chain.step();
         chain.trail.outside = chain.trail.outside.saturating_add((context.now - since) as u32);
         match finding {
+            Finding::NeverCalled if self.is_withdrawn => executor.log_never_called(vec![intent], context),
             // A new intent may be large, so the step comes again when there is room. Its witness may be gone by then.
             Finding::NeverCalled if executor.is_entry_full() => {
-                self.inquiries.keep(intent, Testimony::NeverCalled, context.now);
+                executor.log_never_called(vec![intent], context);
                 executor.wait(Tag::default(), true, Then::Step(chain), context);
             }
             // With an intent of its own, or the next leader would be told the same and call again. That rests on

@@ -31,7 +31,7 @@ use crate::{
     Action, Incarnation, Micros, NodeId, Point, ShardId, Slots, Trace, codec,
     context::{Context, Environment},
     log::EntryId,
-    message::ActionCount,
+    message::{ActionCount, IntentId},
     speculation::Barrier,
     state_machine::{Head, Item, Record, StateMachine, Write},
 };
@@ -129,6 +129,16 @@ impl Executor {
     pub fn log(&mut self, item: Item, context: &mut Context) {
         self.open.append(&item, context.now);
         self.state_machine.apply(item, self.point(), &mut context.for_applying());
+    }
+
+    /// It is no action: it stays true whatever is rolled back, and needs no verdict.
+    pub fn log_never_called(&mut self, mut intents: Vec<IntentId>, env: &Environment) {
+        intents.retain(|intent| !self.head().never_called.contains(intent));
+        if !intents.is_empty() {
+            intents.iter().for_each(|&intent| self.state_machine.head.note_never_called(intent));
+            self.open.append(&Item::NeverCalled(intents), env.now);
+            self.open.hurry(env.now);
+        }
     }
 
     /// Logs an action, and gives its number.

@@ -69,6 +69,24 @@ impl Leader {
         self.executor.wants_sweep()
     }
 
+    /// It logs which calls it has not made, and no more intents.
+    pub fn withdraw_calls(&mut self, past: &mut PastCalls, env: &Environment) {
+        self.effects.withdraw(past, &mut self.executor, env);
+    }
+
+    pub fn has_withdrawn_calls(&self) -> bool {
+        self.effects.is_withdrawn()
+    }
+
+    /// If it says no, only a successor can make the shard's calls.
+    pub fn try_to_go_on_calling(&mut self) -> bool {
+        self.effects.try_to_go_on()
+    }
+
+    pub fn has_calls_under_way(&self) -> bool {
+        self.effects.has_calls_under_way()
+    }
+
     /// It must be given no more work after this.
     pub fn leave_calls_to(&mut self, past: &mut PastCalls) {
         self.effects.leave_calls_to(past);

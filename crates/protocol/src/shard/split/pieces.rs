@@ -45,6 +45,7 @@ pub fn last_pieces(
     pieces.push_back(Piece::Age(workflows.age(context)));
     pieces.extend(head.watermarks.values().cloned().map(Piece::LowWatermark));
     pieces.extend(head.dedup_records.iter().map(|(&step, dedup)| Piece::DedupRecord(step, dedup.clone())));
+    pieces.extend(head.never_called.iter().copied().map(Piece::NeverCalled));
     pieces.extend(head.discarded.iter().map(|(&run, &attempts)| Piece::Discarded(run, attempts)));
 
     // A run's identity names its home, so it stays, however long it lasts. One whose end has settled is a row already.

@@ -1,0 +1,39 @@
+//! The signals that stop a node.
+
+use std::{
+    io,
+    sync::{Arc, atomic::AtomicBool},
+    thread,
+    time::Duration,
+};
+
+use signal_hook::{
+    consts::{SIGINT, SIGTERM},
+    iterator::Signals,
+};
+
+/// A stop may rightly take minutes, so whoever waits for it cannot tell that the node is stuck. The node can.
+const LONGEST_TURN: Duration = Duration::from_secs(5);
+
+/// Ctrl-C reaches a node as well as its `up`, so SIGINT counts too. `turns` are those of the thread that reads `stop`.
+pub fn on_signal(stop: Arc<AtomicBool>, turns: impl Fn() -> u64 + Send + 'static) -> io::Result<()> {
+    let mut signals = Signals::new([SIGINT, SIGTERM])?;
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register(signal, stop.clone())?;
+    }
+    let watch = move || {
+        signals.forever().next();
+        let mut seen = None;
+        while seen.replace(turns()) != seen {
+            thread::sleep(LONGEST_TURN);
+        }
+        tracing::warn!("stopping without a handover, since the main thread is stuck");
+        end()
+    };
+    thread::Builder::new().name("stopping".into()).spawn(watch).map(drop)
+}
+
+/// Returns only if the process could not be ended.
+pub fn end() -> io::Error {
+    signal_hook::low_level::emulate_default_handler(SIGTERM).expect_err("SIGTERM ends it")
+}

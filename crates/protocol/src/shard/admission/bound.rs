@@ -74,7 +74,7 @@ impl Bound {
 
     /// Of those that may queue. The rest is kept for runs that do not need that shard.
     pub fn share_of_one_shard(&self) -> usize {
-        self.fitting as usize * 3 / 4
+        (self.fitting as usize * 3 / 4).max(1)
     }
 
     /// Gives the part of a place that the trip has earned. The commit of a run's end is counted with its first trip.
@@ -95,7 +95,9 @@ impl Bound {
         let queue = (took as f32 - unqueued).max(0.0);
         // Over one trip's time, this scales the number by how much too long or too short the queue is.
         let change = (LONGEST_QUEUE - queue) / LONGEST_QUEUE.max(queue);
-        self.fitting = (self.fitting + change).clamp(FITTING_AT_LEAST * self.queued as f32, self.queued as f32);
+        // Only a trip that ends can raise it, so one must always fit.
+        let least = (FITTING_AT_LEAST * self.queued as f32).max(1.0);
+        self.fitting = (self.fitting + change).clamp(least, self.queued as f32);
         // A chain may have turned back before its call.
         if let Some(call) = outside.checked_div(trip.calls).filter(|&call| call > 0) {
             self.usual_call += (call.min(LONGEST_CALL) as f32 - self.usual_call) / SAMPLES;

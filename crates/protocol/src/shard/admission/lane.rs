@@ -106,7 +106,8 @@ impl Lane {
 
     /// Says whether the lane is without a window.
     pub fn open_if_unused(&mut self, now: Micros) -> bool {
-        self.window.take_if(|window| window.is_harmful() || now - self.last_full >= RECOVERS_IN);
+        self.window
+            .take_if(|window| window.is_harmful() || window.is_stale(now) || now - self.last_full >= RECOVERS_IN);
         self.window.is_none()
     }
 
@@ -151,7 +152,7 @@ impl Lane {
         } else if self.rise > queue && self.under_way * THIN >= home.under_way {
             let base = self.least.saturating_sub(self.rise) as f32;
             let round = Round { mean: round.mean.max(round.least + self.spread), ..round };
-            (self.window, self.last_full) = (Window::new(base, self.rate, &round), now);
+            (self.window, self.last_full) = (Window::new(base, self.rate, &round, now), now);
         }
         self.window.is_some()
     }

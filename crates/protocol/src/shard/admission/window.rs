@@ -5,7 +5,7 @@
 //! often empty: only more runs keep them all busy, and fill their batches. So uneven waits are left to be long.
 
 use super::lane::Round;
-use crate::MILLISECOND;
+use crate::{MILLISECOND, Micros, SECOND};
 
 /// The target for the least wait, against what it is with no queue, and against how much longer the mean is.
 const TIMES_BASE: f32 = 1.5;
@@ -22,6 +22,9 @@ const NEAR: f32 = 0.15;
 const LEAST_SHARE: f32 = 2.0 / 3.0;
 const LEEWAY: f32 = (100 * MILLISECOND) as f32;
 const LEEWAY_IN_RUNS: f32 = 16.0;
+/// It is judged by what was measured before it opened, which may no longer be true, and which it keeps anyone from
+/// measuring again. If the queue is real, it comes back and opens another.
+const LONGEST_LIFE: Micros = 20 * SECOND;
 
 pub struct Window {
     size: f32,
@@ -30,6 +33,7 @@ pub struct Window {
     /// Runs done in a microsecond without it, and how many it has fallen behind its share of that.
     full_rate: f32,
     shortfall: f32,
+    opened: Micros,
 }
 
 fn target(base: f32, round: &Round) -> f32 {
@@ -38,10 +42,10 @@ fn target(base: f32, round: &Round) -> f32 {
 
 impl Window {
     /// For a lane that has a queue, and so is doing all that it can. `None` unless it would take two thirds off the wait.
-    pub fn new(base: f32, rate: f32, round: &Round) -> Option<Window> {
+    pub fn new(base: f32, rate: f32, round: &Round, now: Micros) -> Option<Window> {
         let target = target(base, round);
         let size = (rate * target * round.mean / round.least).max(1.0);
-        (round.least > 3.0 * target).then_some(Window { size, base, full_rate: rate, shortfall: 0.0 })
+        (round.least > 3.0 * target).then_some(Window { size, base, full_rate: rate, shortfall: 0.0, opened: now })
     }
 
     pub fn is_filled_by(&self, under_way: usize) -> bool {
@@ -51,6 +55,10 @@ impl Window {
     /// Whether it gets less done than no window did. Then what it took for a queue was something else.
     pub fn is_harmful(&self) -> bool {
         self.shortfall > self.full_rate * LEEWAY + LEEWAY_IN_RUNS
+    }
+
+    pub fn is_stale(&self, now: Micros) -> bool {
+        now - self.opened >= LONGEST_LIFE
     }
 
     pub fn adjust(&mut self, round: &Round, under_way: usize, homes: usize) {

@@ -1,0 +1,28 @@
+# After a slow spell of the outside, a home let in one workflow at a time
+
+**Mended.** Hang.
+
+## How it showed
+
+At a few checkouts a second, the gateway slowed gradually and recovered. When the load then rose to 100 a second, 14 were let in,
+for as long as clients kept coming, and `status` was content.
+
+## Cause
+
+The ramp opened a window. Its target came from one quick run and was out of reach, so it shrank to one. It had two ways out, and
+neither applied: it was always full, and it got as much done as the quiet time in which it had opened.
+
+## Fix
+
+A window lasts 20 s at most. It is judged by measurements that it keeps anyone from repeating, so it must expire whatever they say.
+If the queue is real, it grows again and opens a new one.
+
+Deleting windows would be plainer, but six stories of overload then fail on their waits: see [admission](admission.md).
+
+## Test
+
+`a_window_that_has_seen_one_quick_run_goes_when_its_cause_has_gone`, in `crates/simulator/tests/features/stuck_homes.rs`.
+
+## Cost
+
+In a lasting overload behind one queue, those admitted wait longer for a moment every 20 s. A wrong window can still refuse work for up to 20 s.

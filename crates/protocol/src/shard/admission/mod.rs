@@ -32,6 +32,8 @@ use crate::{
 const LONGEST_RUN: Micros = 5 * SECOND;
 /// A window learns only from runs that leave it, so those that loop would fill it for good. The bound knows their chains.
 const LONGEST_IN_LANES: Micros = SECOND;
+/// Less than the waitlist's patience, so that nobody is refused for runs that only wait to end.
+const LONGEST_END: Micros = SECOND;
 
 /// A shard's mean time against the least of others, which is about twice in an overload that they all share.
 const LAGS_BY: f32 = 4.0;
@@ -72,6 +74,7 @@ pub struct Admission {
     stranded: usize,
     waitlist: Waitlist,
     turned_away: TurnedAway,
+    next_sweep: Micros,
 }
 
 /// By shard.
@@ -102,7 +105,19 @@ impl Admission {
         let (lanes, limited, waitlist, turned_away) = Default::default();
         let bound = Bound::new(home, context);
         let homes = context.layout.services[context.layout.shard(home).service].shards.len();
-        Admission { home, homes, is_busy: false, lanes, limited, bound, places: 0, stranded: 0, waitlist, turned_away }
+        Admission {
+            home,
+            homes,
+            is_busy: false,
+            lanes,
+            limited,
+            bound,
+            places: 0,
+            stranded: 0,
+            waitlist,
+            turned_away,
+            next_sweep: 0,
+        }
     }
 
     /// Whether a workflow may start beside `live` others. Its `route` is dear to find, and seldom asked for.
@@ -231,6 +246,20 @@ impl Admission {
         for shard in self.vacate(place).unwrap_or_default() {
             let lane = self.lanes.of(shard);
             lane.silent_since = lane.silent_since.or((lane.heard <= since).then_some(now));
+        }
+    }
+
+    /// Whether it is time to look for runs that hold a place while their ends wait.
+    pub fn is_sweep_due(&mut self, env: &Environment) -> bool {
+        let is_due = self.places >= self.bound.size() && env.now >= self.next_sweep;
+        self.next_sweep = if is_due { env.now + LONGEST_END / 4 } else { self.next_sweep };
+        is_due
+    }
+
+    /// The run has ended. If its end has long been waiting, it is for a shard that stopped after it had passed the chain on.
+    pub fn strand_end_if_overdue(&mut self, place: &mut Place, env: &Environment) {
+        if env.now - place.since >= LONGEST_END.max(env.settings.resend_after()) {
+            self.strand(place, place.since, env.now);
         }
     }
 

@@ -162,6 +162,7 @@ impl Workflows {
 
     pub fn tick(&mut self, executor: &mut Executor, context: &mut Context) {
         self.send_overdue_chains(executor, context);
+        self.strand_waiting_ends(context);
         self.admission.tick(context);
         self.alarms_rung = 0;
         self.child_room.warn_if_due(self.shard, context);

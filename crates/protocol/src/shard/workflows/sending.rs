@@ -136,6 +136,16 @@ impl Workflows {
         }
     }
 
+    /// A chain that came back on speculation is never overdue, though one of its shards has stopped since.
+    pub(super) fn strand_waiting_ends(&mut self, env: &Environment) {
+        if self.admission.is_sweep_due(env) {
+            let ended = self.live.values_mut().filter(|run| run.progress.ending.is_some());
+            for place in ended.filter_map(|run| run.place.as_mut()) {
+                self.admission.strand_end_if_overdue(place, env);
+            }
+        }
+    }
+
     fn note_stalled_runs(&mut self, context: &Context) {
         let Workflows { incarnation, live, stalled_through, agenda, resending, .. } = self;
         let overdue_after = context.settings.resend_after() + resending.delay(context);

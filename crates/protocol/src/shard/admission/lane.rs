@@ -4,8 +4,8 @@
 //! then stay level or fall. Only a queue keeps rising. As in CoDel, the quickest run of each round is what counts, so a
 //! shard is not blamed for runs that go on to wait somewhere else.
 
-use super::window::Window;
-use crate::{HandlerId, MILLISECOND, Micros, SECOND, context::Environment};
+use super::{silence::Silence, window::Window};
+use crate::{MILLISECOND, Micros, SECOND};
 
 const LEAST_ROUND: Micros = 50 * MILLISECOND;
 const LEAST_SAMPLES: u32 = 4;
@@ -32,10 +32,7 @@ pub struct Lane {
     pub under_way: usize,
     /// The part of the home's bound that its runs' trips have earned.
     pub travelling: f32,
-    /// When a chain last came back through it, and when a later one became overdue.
-    pub heard: Micros,
-    pub silent_since: Option<Micros>,
-    probes: Vec<Probe>,
+    pub silence: Silence,
     /// It has lately had its whole share of the bound, and is slower than the other shards of its service.
     pub is_crowded: bool,
     /// Of the last round.
@@ -51,13 +48,6 @@ pub struct Lane {
     window: Option<Window>,
     last_full: Micros,
     pub last_refusal: Option<Micros>,
-}
-
-/// The last run of one workflow that went to find out if a silent shard was back.
-struct Probe {
-    workflow: HandlerId,
-    sent: Micros,
-    silent_on_its_route: usize,
 }
 
 /// What a lane is measured against.
@@ -109,15 +99,6 @@ impl Lane {
         self.window
             .take_if(|window| window.is_harmful() || window.is_stale(now) || now - self.last_full >= RECOVERS_IN);
         self.window.is_none()
-    }
-
-    /// Whether one more run should find out if a silent shard is back. A run may never tell, if it needs other `silent`
-    /// shards or a dead outside. So it does not use up the turn of one that needs fewer, or is of another workflow.
-    pub fn take_probe(&mut self, workflow: HandlerId, silent: usize, env: &Environment) -> bool {
-        self.probes.retain(|probe| env.now - probe.sent < env.settings.resend_after());
-        let is_due = !self.probes.iter().any(|it| it.workflow == workflow && it.silent_on_its_route <= silent);
-        self.probes.extend(is_due.then_some(Probe { workflow, sent: env.now, silent_on_its_route: silent }));
-        is_due
     }
 
     /// `None` unless it has refused someone lately.

@@ -8,17 +8,19 @@
 
 mod bound;
 mod lane;
+mod silence;
 mod turned_away;
 mod waitlist;
 mod window;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use smallvec::SmallVec;
 
 use self::{
     bound::Bound,
     lane::{Home, Lane, Sample},
+    silence::Silence,
     turned_away::TurnedAway,
     waitlist::Waitlist,
 };
@@ -26,6 +28,7 @@ pub use self::{bound::Trip, waitlist::Waiter};
 use crate::{
     HandlerId, Micros, Response, SECOND, ShardId, Unavailable,
     context::{Context, Environment},
+    message::Hop,
 };
 
 /// A run that is busy for longer has many steps, and would outweigh all the others.
@@ -41,6 +44,12 @@ const IN_USE_FOR: Micros = 2 * SECOND;
 
 /// The shards that a run's chains pass, in order and each once.
 pub type Route = SmallVec<[ShardId; 10]>;
+
+pub fn route_of(hops: impl Iterator<Item = Hop>) -> Route {
+    let mut route = Route::new();
+    hops.for_each(|hop| route.extend((!route.contains(&hop.shard)).then_some(hop.shard)));
+    route
+}
 
 /// A run's claim on the bound, from when it starts or wakes until it ends or waits for something else.
 pub struct Place {
@@ -67,6 +76,8 @@ pub struct Admission {
     /// Its node, as of the last tick.
     is_busy: bool,
     lanes: Lanes,
+    /// By shard and effect. Other steps may pass a shard while one of its outsides is dead.
+    outsides: BTreeMap<(ShardId, HandlerId), Silence>,
     /// Those of other shards that have a window, or are crowded. Nearly always empty.
     limited: BTreeSet<ShardId>,
     bound: Bound,
@@ -93,7 +104,7 @@ impl Lanes {
     fn lags_its_siblings(&self, shard: ShardId, env: &Environment) -> bool {
         let lane = |shard: &ShardId| self.0.get(usize::from(shard.0));
         let siblings = env.layout.services[env.layout.shard(shard).service].shards.iter().filter(|&&it| it != shard);
-        let in_use = siblings.filter_map(lane).filter(|it| it.heard > env.now.saturating_sub(IN_USE_FOR));
+        let in_use = siblings.filter_map(lane).filter(|it| it.silence.heard > env.now.saturating_sub(IN_USE_FOR));
         let (rate, runs) =
             in_use.fold((0.0, 0.0), |(rate, runs), it| (rate + it.rate, runs + it.rate * it.least as f32));
         lane(&shard).is_some_and(|own| own.under_way as f32 * rate > LAGS_BY * runs * own.rate)
@@ -102,7 +113,7 @@ impl Lanes {
 
 impl Admission {
     pub fn new(home: ShardId, context: &Context) -> Admission {
-        let (lanes, limited, waitlist, turned_away) = Default::default();
+        let (lanes, outsides, limited, waitlist, turned_away) = Default::default();
         let bound = Bound::new(home, context);
         let homes = context.layout.services[context.layout.shard(home).service].shards.len();
         Admission {
@@ -110,6 +121,7 @@ impl Admission {
             homes,
             is_busy: false,
             lanes,
+            outsides,
             limited,
             bound,
             places: 0,
@@ -120,12 +132,12 @@ impl Admission {
         }
     }
 
-    /// Whether a workflow may start beside `live` others. Its `route` is dear to find, and seldom asked for.
+    /// Whether a workflow may start beside `live` others. Its first `hops` are dear to find, and seldom asked for.
     pub fn decide(
         &mut self,
         workflow: HandlerId,
         live: usize,
-        route: impl FnOnce() -> Route,
+        hops: impl FnOnce() -> Vec<Hop>,
         context: &Context,
     ) -> Decision {
         let now = context.now;
@@ -134,16 +146,22 @@ impl Admission {
         } else if self.is_full(self.home, now) {
             return Decision::Wait(self.home, Route::new());
         }
-        let route = if self.has_enough_stranded() || !self.limited.is_empty() { route() } else { Route::new() };
+        let hops = if self.has_enough_stranded() || !self.limited.is_empty() { hops() } else { vec![] };
+        let route = route_of(hops.iter().copied());
+        let dead = self.dead_outsides(&hops, now);
+        let silent = route.iter().filter(|&&shard| self.is_shut(shard)).count() + dead.len();
+        if let Some(outside) = dead.last().and_then(|last| self.outsides.get_mut(last)) {
+            let is_probe = outside.take_probe(workflow, silent, &context.settings, now);
+            return if is_probe { Decision::Start } else { Decision::Refuse(Unavailable::SilentShard) };
+        }
         // Of several silent shards the last is to blame, since the others may only be on the way to it.
         let Some(&shard) = route.iter().rfind(|&&shard| self.is_shut(shard)) else {
             return self.first_full(&route, now).map_or(Decision::Start, |shard| Decision::Wait(shard, route));
         };
-        let silent = route.iter().filter(|&&shard| self.is_shut(shard)).count();
-        let lane = self.lanes.of(shard);
-        if lane.take_probe(workflow, silent, context) {
+        let silence = &mut self.lanes.of(shard).silence;
+        if silence.take_probe(workflow, silent, &context.settings, now) {
             Decision::Start
-        } else if lane.silent_since.is_some_and(|since| now - since < waitlist::PATIENCE) {
+        } else if silence.length(now) < waitlist::PATIENCE {
             Decision::Wait(shard, route)
         } else {
             Decision::Refuse(Unavailable::SilentShard)
@@ -185,7 +203,7 @@ impl Admission {
     pub fn enter(&mut self, mut route: Route, trip: Trip, env: &Environment) -> Place {
         let now = env.now;
         route.retain(|shard| *shard != self.home);
-        if route.iter().any(|&shard| self.lanes.of(shard).silent_since.is_some()) {
+        if route.iter().any(|&shard| self.lanes.of(shard).silence.since.is_some()) {
             self.stranded += 1;
             return Place { since: now, is_stranded: true, route: None, has_turned_back: false };
         }
@@ -244,8 +262,14 @@ impl Admission {
             (self.places, self.stranded) = (self.places - 1, self.stranded + 1);
         }
         for shard in self.vacate(place).unwrap_or_default() {
-            let lane = self.lanes.of(shard);
-            lane.silent_since = lane.silent_since.or((lane.heard <= since).then_some(now));
+            self.lanes.of(shard).silence.miss(since, now);
+        }
+    }
+
+    /// The chain along these hops is that overdue one.
+    pub fn miss_outsides(&mut self, hops: impl Iterator<Item = Hop>, since: Micros, env: &Environment) {
+        for hop in hops.filter(|hop| env.application.is_effect(hop.handler)) {
+            self.outsides.entry((hop.shard, hop.handler)).or_default().miss(since, env.now);
         }
     }
 
@@ -268,10 +292,10 @@ impl Admission {
         self.bound.end(trip, took, outside, env);
     }
 
-    pub fn chain_returned(&mut self, through: impl Iterator<Item = ShardId>, now: Micros) {
-        for shard in through {
-            let lane = self.lanes.of(shard);
-            (lane.heard, lane.silent_since) = (now, None);
+    pub fn chain_returned(&mut self, through: impl Iterator<Item = Hop>, now: Micros) {
+        for hop in through {
+            self.lanes.of(hop.shard).silence.hear(now);
+            self.outsides.entry((hop.shard, hop.handler)).and_modify(|outside| outside.hear(now));
         }
     }
 
@@ -306,7 +330,16 @@ impl Admission {
 
     /// In a bad enough overload every shard seems silent. If that let runs in freely, it would never end.
     fn is_shut(&mut self, shard: ShardId) -> bool {
-        self.lanes.of(shard).silent_since.is_some() && self.has_enough_stranded()
+        self.lanes.of(shard).silence.since.is_some() && self.has_enough_stranded()
+    }
+
+    /// Those on these hops that are shut, and have been silent for longer than it is worth waiting.
+    fn dead_outsides(&self, hops: &[Hop], now: Micros) -> Vec<(ShardId, HandlerId)> {
+        let is_dead = |key: &_| self.outsides.get(key).is_some_and(|it| it.length(now) >= waitlist::PATIENCE);
+        hops.iter()
+            .map(|hop| (hop.shard, hop.handler))
+            .filter(|key| self.has_enough_stranded() && is_dead(key))
+            .collect()
     }
 
     fn has_enough_stranded(&self) -> bool {
@@ -320,7 +353,7 @@ impl Admission {
     fn refuse(&mut self, shard: ShardId, waiter: Waiter, context: &mut Context) {
         self.lanes.of(shard).last_refusal = Some(context.now);
         let why = match shard == self.home {
-            false if self.lanes.of(shard).silent_since.is_some() => Unavailable::SilentShard,
+            false if self.lanes.of(shard).silence.since.is_some() => Unavailable::SilentShard,
             false if self.limited.contains(&shard) => Unavailable::SlowShard,
             _ => Unavailable::Saturated,
         };

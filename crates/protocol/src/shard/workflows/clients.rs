@@ -62,8 +62,8 @@ impl Workflows {
         executor: &mut Executor,
         context: &mut Context,
     ) {
-        let route = || Progress::try_out(&start, context).route(context);
-        match self.admission.decide(start.workflow(), self.live.len() + self.extra_places, route, context) {
+        let hops = || Progress::try_out(&start, context).hops(context).collect();
+        match self.admission.decide(start.workflow(), self.live.len() + self.extra_places, hops, context) {
             Decision::Start => {
                 let run = self.start_run(start, None, executor, context);
                 self.join(client, run, until, executor, context);

@@ -10,7 +10,8 @@ use crate::{
     application::{Command, Execution, Occurrence},
     context::{Context, Environment},
     message::ChainResult,
-    shard::admission::{Route, Trip},
+    message::Hop,
+    shard::admission::Trip,
     speculation::Tag,
     state_machine::{Ending, Start, StepDigest, Write, Writes},
 };
@@ -77,13 +78,9 @@ impl Progress {
     }
 
     /// Where its chains are bound. Children are left out: one may take days, and be in nobody's way.
-    pub fn route(&self, context: &Context) -> Route {
-        let mut route = Route::new();
-        for &hop in self.sent.iter().filter(|sent| !sent.is_child(context)).flat_map(|sent| &sent.command.hops) {
-            let shard = context.routed(hop).shard;
-            route.extend((!route.contains(&shard)).then_some(shard));
-        }
-        route
+    pub fn hops(&self, context: &Context) -> impl Iterator<Item = Hop> {
+        let chains = self.sent.iter().filter(|sent| !sent.is_child(context));
+        chains.flat_map(|sent| &sent.command.hops).map(|&hop| context.routed(hop))
     }
 
     /// Chains go side by side, so only one of those that are `wanted` counts.

@@ -11,7 +11,7 @@ use crate::{
     context::Context,
     message::{Handoff, Return},
     shard::{
-        admission::Trip,
+        admission::{Trip, route_of},
         chain::origin,
         executor::{Executor, Then},
     },
@@ -51,7 +51,7 @@ impl Workflows {
         let run = self.live.get_mut(&id).expect("the run is live");
         if run.place.is_none() && run.is_busy(context) {
             let trip = run.progress.longest_trip(|_| true, context).unwrap_or_default();
-            run.place = Some(self.admission.enter(run.progress.route(context), trip, context));
+            run.place = Some(self.admission.enter(route_of(run.progress.hops(context)), trip, context));
         }
     }
 
@@ -90,7 +90,7 @@ impl Workflows {
             let hops = &sent.command.hops;
             let visited = &hops[..hops.len().min(result.succeeded as usize + 1)];
             run.place.iter_mut().for_each(|place| place.has_turned_back |= result.outcome.is_err());
-            let through = visited.iter().map(|&hop| context.routed(hop).shard);
+            let through = visited.iter().map(|&hop| context.routed(hop));
             self.admission.chain_returned(through, context.now);
             if !run.progress.sent.iter().any(|other| other.first_sent == sent.first_sent && !other.is_child(context)) {
                 let took = (context.now as u32).wrapping_sub(trail.sent_at);

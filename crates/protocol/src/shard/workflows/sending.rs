@@ -126,6 +126,8 @@ impl Workflows {
             let overdue = run.progress.sent.iter().find(|sent| sent.due <= now && !sent.is_child(context));
             if let Some((chain, place)) = overdue.zip(run.place.as_mut()) {
                 self.admission.strand(place, chain.first_sent, now);
+                let hops = chain.command.hops.iter().map(|&hop| context.routed(hop));
+                self.admission.miss_outsides(hops, chain.first_sent, context);
             }
             if overdue.is_none_or(|chain| self.resending.budget.spend(chain.first_sent, chain.due, now)) {
                 self.send_chains(id, count_resend, executor, context);

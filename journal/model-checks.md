@@ -67,7 +67,9 @@ that is not heard, and an answer that outlives a voter. In the coordinator's own
 before a voter leaves, and the variant without that must fail. The register itself is
 taken never to forget. The two ignored rows with no witness were searched before a learner could call a ballot.
 
-Left out: founding, the override, snapshots, handovers, pre-votes, a second replacement, torn writes, and the Raft
+The override was [added later](bug-override-former-members.md).
+
+Left out: founding, snapshots, handovers, pre-votes, a second replacement, torn writes, and the Raft
 library itself. There are no timers, so the model shows that a ballot can restart a group, not that one will be called.
 
 ## Rollback

@@ -616,3 +616,10 @@ Verdict: to be read.
 | change | verdict |
 |---|---|
 | The story in `checks/stories` demanded that the first `grow` succeed, though it names a dead machine as a home for shards, and so cannot be done as asked. It may now refuse, if it says that nothing was changed and the shards are as they were. The story then mends that section, as the refusal says to. Every later command must still succeed, and now the three shards must exist at the end too. | to be read |
+
+## A shard with a diverged replica no longer serves
+
+Four stories of `scenarios/divergence.rs` demanded that the shard go on saving work beside a diverged replica, which is
+[the bug](bug-serves-after-divergence.md). They now demand that it does not answer, and says why. They also compared the commit index that two boots
+logged, to show the disk untouched. The second boot now meets no leader, so they restart the shard from that disk and count its rows
+instead, for which each step writes a row of its own. That an emptied disk brings the replica back is still demanded. Verdict: to be read.

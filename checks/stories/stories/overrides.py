@@ -16,7 +16,6 @@ def count_records(shop, service):
     return len(lines) - 1 if lines[-1:] == [{"end": True}] else None
 
 
-@known_issue("journal/bug-override-former-members.md", "are gone", by_chance=True)
 @story(seconds=70)
 def an_override_of_two_sound_members_loses_nothing(is_control):
     """Two replaced machines come up again after a loss of power, one with an empty disk. Control: that one stays off.
@@ -56,7 +55,6 @@ def an_override_of_two_sound_members_loses_nothing(is_control):
     demand(not unwell, f"these shards have diverged, or have no leader: {unwell}")
 
 
-@known_issue("journal/bug-override-former-members.md", "were on a sound member", by_chance=True)
 @story(seconds=140)
 def an_override_keeps_what_its_one_sound_member_holds(is_control):
     """A former member and the sound one race for a blank one's vote, so it is told seven times. Control: the former stays off."""

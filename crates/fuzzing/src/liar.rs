@@ -31,7 +31,14 @@ fn payload(version: EntryId, dice: &mut Rng) -> Payload {
     dice.shuffle(&mut voters);
     let joining = voters.pop().filter(|_| dice.bool());
     voters.truncate(dice.usize(1..5));
-    Payload::Members(Box::new(Members { version, voters, joining, leaving: None, decommissioned: vec![] }))
+    Payload::Members(Box::new(Members {
+        version,
+        voters,
+        joining,
+        leaving: None,
+        decommissioned: vec![],
+        overridden: 0,
+    }))
 }
 
 fn lie(truth: EntryId, dice: &mut Rng) -> RaftMessage {

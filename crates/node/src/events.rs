@@ -22,6 +22,9 @@ pub fn record(event: Event, layout: &Layout, counters: &mut Counters) {
                 "no leader until these nodes answer; if they never will, see `override --help`"
             );
         }
+        Event::Halted { shard, loss } => {
+            error!(shard = name(shard), "no leader, because {loss}. See \"A halted shard\" in docs/operating.md")
+        }
         Event::Damaged { shard, reason } => {
             error!(shard = name(shard), reason, "its saved state is damaged; it will catch up. Check the disk");
         }

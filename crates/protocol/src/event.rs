@@ -1,6 +1,6 @@
 //! What a node tells its host about itself: for logs, metrics and the simulator's checks.
 
-use crate::{Ailment, Incarnation, NodeId, RunId, ShardId, Trace};
+use crate::{Ailment, Incarnation, Loss, NodeId, RunId, ShardId, Trace};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
@@ -21,6 +21,11 @@ pub enum Event {
     Waiting {
         shard: ShardId,
         nodes: Vec<NodeId>,
+    },
+    /// A replica could restart its shard, but has reason to think that work would be lost. It repeats.
+    Halted {
+        shard: ShardId,
+        loss: Loss,
     },
     /// A replica has dropped its state, and rejoins like one with an empty disk.
     Damaged {

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ailment, BackupStep, Beat, Failure, HandlerId, Incarnation, Layout, Micros, NodeId, RunId, ShardId, Slot,
-    TimelineOf, WallTime,
+    Ailment, BackupStep, Beat, Failure, HandlerId, Incarnation, Layout, Loss, Micros, NodeId, NotOverridden, RunId,
+    ShardId, Slot, TimelineOf, WallTime,
     application::{KEY_BYTES, check_size},
     codec,
     value::BodyDigest,
@@ -20,9 +20,9 @@ pub enum Request {
     Shard(ShardId, ShardRequest),
     /// Asks every node about its replicas, and answers [`Response::Cluster`]. It needs no coordinator.
     Inspect,
-    /// Lets a stalled shard restart from the best log among the replicas that answer, of which there must be two.
-    /// Whatever only the missing replica and a bad disk held is lost, acknowledged or not. Answers [`Response::Done`]
-    /// once the order is sent.
+    /// Lets a stalled shard restart from the best log of all replicas that answer, with a quorum of its members.
+    /// Whatever only a missing replica and a bad disk held is lost, acknowledged or not. Answers [`Response::Done`]
+    /// once the order is sent, or else [`Response::NotOverridden`].
     Override(ShardId),
     /// Asks every shard to hand over to its preferred leader. Answers [`Response::Done`] once the orders are sent.
     Rebalance,
@@ -222,6 +222,7 @@ pub enum Response {
     TakeAim(Aim),
     /// Only for the ingress: a conflict with a run that has ended, so that the id may be free at any moment.
     PassingConflict,
+    NotOverridden(NotOverridden),
 }
 
 /// Why a request got no answer. It may be sent again.
@@ -259,8 +260,10 @@ pub struct ShardStatus {
     pub caught_up: bool,
     /// The nodes that keep it from being caught up or, if it has no leader, from restarting.
     pub waiting_for: Vec<NodeId>,
-    /// The replicas that have stopped, because they hold commits that the others lack.
+    /// The replicas that hold commits which the others lack.
     pub diverged: Vec<NodeId>,
+    /// Why it waits for an operator, although its replicas answer.
+    pub halted: Option<Loss>,
     /// The replicas that the others find unwell, and why.
     pub unwell: Vec<(NodeId, Ailment)>,
     /// For how long its leader has had something to commit and has committed nothing, if that is over a second or so.

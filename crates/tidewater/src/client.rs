@@ -6,8 +6,8 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tidewater_node::{Counters, Handle};
 use tidewater_protocol::{
-    Failure, Handler, Itinerary, Layout, Outcome, Recovery, Request, Response, ShardId, ShardRequest, ShardStatus,
-    Signal, Table, Unavailable, Until, Value, Workflow, value,
+    Failure, Handler, Itinerary, Layout, NotOverridden, Outcome, Recovery, Request, Response, ShardId, ShardRequest,
+    ShardStatus, Signal, Table, Unavailable, Until, Value, Workflow, value,
 };
 
 use crate::telemetry::Tracer;
@@ -182,9 +182,12 @@ impl Client {
         Ok(self.node.counters().await?)
     }
 
-    pub(crate) async fn override_shard(&self, shard: ShardId) -> Result<(), ClientError> {
-        let Response::Done = self.ask(Request::Override(shard)).await? else { return Err(ClientError::Mismatch) };
-        Ok(())
+    pub(crate) async fn override_shard(&self, shard: ShardId) -> Result<Result<(), NotOverridden>, ClientError> {
+        match self.ask(Request::Override(shard)).await? {
+            Response::Done => Ok(Ok(())),
+            Response::NotOverridden(why) => Ok(Err(why)),
+            _ => Err(ClientError::Mismatch),
+        }
     }
 
     pub(crate) async fn deliver(&self, order: Request) -> Result<Delivery, ClientError> {

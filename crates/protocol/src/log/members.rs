@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::EntryId;
-use crate::{Layout, NodeId, REPLICAS, ShardId};
+use crate::{Incarnation, Layout, NodeId, REPLICAS, ShardId};
 
 /// A replica is replaced in three changes: the new one joins as a learner, becomes a fourth voter, and the old one
 /// leaves. So there are three or four voters, and a quorum that leaves one of them out is all of the others.
@@ -17,12 +17,21 @@ pub struct Members {
     /// In the coordinator's shard: nodes that will never be members again, so that a commit probe need not hear from
     /// them. The list only grows, so it is true however old the disk that it is read from.
     pub decommissioned: Vec<NodeId>,
+    /// The term that an operator's last override began, or zero. What this log lacks of earlier terms was given up.
+    pub overridden: Incarnation,
 }
 
 impl Members {
     pub(crate) fn founding(layout: &Layout, shard: ShardId) -> Members {
         let voters = layout.shard(shard).founders.clone();
-        Members { version: EntryId::default(), voters, joining: None, leaving: None, decommissioned: vec![] }
+        Members {
+            version: EntryId::default(),
+            voters,
+            joining: None,
+            leaving: None,
+            decommissioned: vec![],
+            overridden: 0,
+        }
     }
 
     pub(crate) fn all(&self) -> impl Iterator<Item = NodeId> {

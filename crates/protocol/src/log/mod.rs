@@ -1,12 +1,14 @@
 //! A shard's log: its entries, the [`Members`] that some of them name, and the part of it that is in memory.
 
 mod entry;
+mod lineage;
 mod members;
 
 use std::collections::VecDeque;
 
 use bytes::BytesMut;
 pub use entry::{Entry, EntryId, Payload};
+pub use lineage::Lineage;
 pub use members::Members;
 
 /// Small entries are packed in blocks of this size. They stay for seconds, and would otherwise scatter the heap.
@@ -57,6 +59,12 @@ impl Log {
 
     pub fn entries_after(&self, index: u64) -> impl DoubleEndedIterator<Item = &Entry> {
         self.entries.range(((index - self.base.index) as usize).min(self.entries.len())..)
+    }
+
+    /// The last entry of each term from the base's on.
+    pub fn ends_of_terms(&self) -> impl Iterator<Item = EntryId> {
+        let end_of = |term| self.id_at(self.base.index + self.entries.partition_point(|it| it.id.term <= term) as u64);
+        std::iter::successors(end_of(self.base.term), move |end| end_of(self.id_at(end.index + 1)?.term))
     }
 
     /// Replaces any entry at its index, and all after that.

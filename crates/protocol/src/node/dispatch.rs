@@ -32,6 +32,9 @@ impl ShardThread {
             Message::Locate(shard) => context.tell_descriptor(from, shard),
             Message::Response { client, response } => self.clients.answer(client, response, context),
             Message::Inspect { round } => {
+                // A new leader of the coordinator's shard reads its register now, if it has not yet.
+                self.with_coordinator(|_, _, _| {});
+                let context = &mut self.context;
                 let replicas = self.replicas.iter().filter_map(|(_, replica)| replica.status(context)).collect();
                 let (thread, threads) = (context.thread, context.router.threads().len() as u8);
                 context.send(from, Message::Inspected { round, thread, threads, replicas });
@@ -121,10 +124,7 @@ impl ShardThread {
                 self.rebalance();
             }
             Request::Override(shard) => {
-                // This node's idea of the members may be old, and a node with no such replica ignores the order.
-                let order = Message::ForReplica { shard, message: ReplicaMessage::Override };
-                context.layout.node_ids().for_each(|node| context.send(node, order.clone()));
-                context.emit(Output::Respond { ticket, response: Response::Done });
+                self.inspection.get_or_insert_with(|| Inspection::begin(context)).overrides.push((ticket, shard));
             }
         }
     }

@@ -2,9 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::overrides::{Survey, dissenters};
 use crate::{
-    Ailment, MILLISECOND, Message, Micros, NodeId, Output, Response, ShardId, ShardStatus, ThreadId, context::Context,
-    replication::ReplicaStatus,
+    Ailment, Loss, MILLISECOND, Message, Micros, NodeId, NotOverridden, Output, Response, ShardId, ShardStatus,
+    ThreadId,
+    context::Context,
+    replication::{ReplicaMessage, ReplicaStatus},
 };
 
 /// A node that takes longer to answer counts as down.
@@ -15,6 +18,10 @@ pub struct Inspection {
     round: u64,
     ends: Micros,
     pub tickets: Vec<u64>,
+    /// The tickets of operators who want these shards restarted, if the answers allow it.
+    pub overrides: Vec<(u64, ShardId)>,
+    /// The nodes that are not waited for any more, since their links have broken.
+    lost: BTreeSet<NodeId>,
     /// The nodes that have not answered in full, each with a bit for each of its threads that has.
     silent: BTreeMap<NodeId, u64>,
     replicas: Vec<Vec<(NodeId, ReplicaStatus)>>,
@@ -26,7 +33,15 @@ impl Inspection {
         context.layout.node_ids().for_each(|node| context.send(node, Message::Inspect { round }));
         let (silent, replicas) =
             (context.layout.node_ids().map(|node| (node, 0)).collect(), vec![vec![]; context.layout.shards.len()]);
-        Inspection { round, ends: context.now + TIMEOUT, tickets: vec![], silent, replicas }
+        Inspection {
+            round,
+            ends: context.now + TIMEOUT,
+            tickets: vec![],
+            overrides: vec![],
+            lost: BTreeSet::new(),
+            silent,
+            replicas,
+        }
     }
 
     pub fn hear(&mut self, from: NodeId, round: u64, (thread, threads): (ThreadId, u8), replicas: Vec<ReplicaStatus>) {
@@ -40,17 +55,52 @@ impl Inspection {
     }
 
     pub fn give_up_on(&mut self, node: NodeId) {
-        self.silent.remove(&node);
+        self.lost.insert(node);
     }
 
     pub fn is_over(&self, now: Micros) -> bool {
-        self.silent.is_empty() || now >= self.ends
+        self.silent.keys().all(|node| self.lost.contains(node)) || now >= self.ends
     }
 
     pub fn answer(self, context: &mut Context) {
         let shards: Vec<ShardStatus> = context.layout.shard_ids().map(|shard| self.judge(shard, context)).collect();
+        for &(ticket, shard) in &self.overrides {
+            let has_leader = shards[usize::from(shard.0)].leader.is_some();
+            let ordered = if has_leader { Err(NotOverridden::HasLeader) } else { self.order_override(shard, context) };
+            let response = ordered.map_or_else(Response::NotOverridden, |()| Response::Done);
+            context.emit(Output::Respond { ticket, response });
+        }
         let respond = |ticket| Output::Respond { ticket, response: Response::Cluster(shards.clone()) };
         self.tickets.into_iter().map(respond).for_each(|output| context.emit(output));
+    }
+
+    fn order_override(&self, shard: ShardId, context: &mut Context) -> Result<(), NotOverridden> {
+        let silent: BTreeSet<NodeId> = self.silent.keys().copied().collect();
+        let heard_of = self.replicas.iter().flatten().flat_map(|(_, it)| &it.holdings).flat_map(|it| &it.hears);
+        let half_heard = self.silent.iter().filter(|(_, threads)| **threads != 0).map(|(node, _)| node);
+        let elusive = heard_of.chain(half_heard).copied().filter(|node| silent.contains(node)).collect();
+
+        let coordinators = self.replicas[usize::from(ShardId::COORDINATOR.0)].iter().map(|(_, it)| it);
+        let registered = coordinators.clone().flat_map(|it| &it.register).filter(|(of, ..)| *of == shard);
+        let descriptor = context.fates.descriptor(shard);
+        let known = registered.map(|(_, incarnation, members)| (*incarnation, members));
+        let known = known.fold((descriptor.incarnation, &descriptor.members), |one, other| {
+            std::cmp::max_by_key(one, other, |(incarnation, members)| (*incarnation, members.version))
+        });
+        let decommissioned: Vec<NodeId> =
+            coordinators.clone().flat_map(|it| it.members.decommissioned.clone()).collect();
+        let survey = Survey {
+            shard,
+            replicas: &self.replicas[usize::from(shard.0)],
+            silent: &silent,
+            elusive: &elusive,
+            known,
+            is_register_read: coordinators.clone().any(|it| it.is_serving),
+            decommissioned: &decommissioned,
+        };
+        let (caller, order) = survey.order(&context.layout)?;
+        context.send(caller, Message::ForReplica { shard, message: ReplicaMessage::Override(order) });
+        Ok(())
     }
 
     fn judge(&self, shard: ShardId, context: &Context) -> ShardStatus {
@@ -70,7 +120,16 @@ impl Inspection {
             None => Vec::from_iter(replicas.iter().flat_map(|(_, it)| it.waiting_for.clone()).collect::<BTreeSet<_>>()),
         };
         // A first leader is no news, so only the replicas may know that there has been one.
-        let last_known = descriptor.incarnation.max(replicas.iter().any(|(_, it)| it.term > 0).into());
+        let last_known = replicas.iter().map(|(_, it)| it.committed_in).fold(descriptor.incarnation, u64::max);
+        let stopped = replicas.iter().filter(|(_, it)| it.has_diverged).map(|(node, _)| *node);
+        let mut diverged: Vec<NodeId> = stopped.collect();
+        if diverged.is_empty() {
+            diverged = dissenters(replicas);
+        }
+        // Former members may object too, which means nothing while the present ones have better logs.
+        let best =
+            replicas.iter().map(|(_, it)| it).max_by_key(|it| (it.holdings.as_ref().map(|it| it.last), it.halted));
+        let halted = if diverged.is_empty() { best.and_then(|it| it.halted) } else { Some(Loss::HeldElsewhere) };
         ShardStatus {
             shard,
             leader: leader.map(|(node, _)| *node),
@@ -79,7 +138,8 @@ impl Inspection {
             caught_up: waiting_for.is_empty()
                 && leader.is_some_and(|(_, it)| it.filling.is_none() && members.leaving.is_none()),
             waiting_for,
-            diverged: replicas.iter().filter(|(_, it)| it.has_diverged).map(|(node, _)| *node).collect(),
+            diverged,
+            halted: halted.filter(|_| leader.is_none()),
             unwell: members.voters.iter().filter_map(|&voter| Some((voter, ailment_of(voter, replicas)?))).collect(),
             stalled_for: leader.and_then(|(_, it)| it.stalled_for),
             unsaved_entries: leader.map_or(0, |(_, it)| it.unsaved_entries),

@@ -5,6 +5,7 @@ mod clients;
 mod dispatch;
 mod distance;
 mod inspection;
+mod overrides;
 mod pinging;
 mod replicas;
 mod reshaping;

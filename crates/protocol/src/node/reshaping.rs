@@ -18,8 +18,8 @@ impl ShardThread {
         let new_shards = layout.shard_ids().skip(context.layout.shards.len());
         context.grow(layout.clone());
         if let Some(inspection) = &mut self.inspection {
-            let waiting = std::mem::replace(inspection, Inspection::begin(context)).tickets;
-            inspection.tickets = waiting;
+            let earlier = std::mem::replace(inspection, Inspection::begin(context));
+            (inspection.tickets, inspection.overrides) = (earlier.tickets, earlier.overrides);
         }
         for shard in new_shards {
             if layout.shard(shard).founders.iter().any(|&node| context.is_here(node, shard)) {

@@ -67,6 +67,10 @@ impl CommitProbe {
         self.silent(layout).filter(|_| self.boot_ids.is_some() && !self.has_heard_enough(layout)).collect()
     }
 
+    pub(super) fn knows_more_than(&self, last: EntryId) -> bool {
+        self.committed > last
+    }
+
     /// Says whether the replica with this log may call a recovery election of these boots, and asks around if not.
     pub(super) fn allows(&mut self, boot_ids: u64, log: &Consensus, context: &mut Context) -> bool {
         self.decommissioned.clone_from(&log.members().decommissioned);

@@ -6,7 +6,7 @@
 //! A replica that has lost rows, or flushes of its node's log, may have acknowledged what it no longer holds. It says so
 //! in its reports and its records, until it has caught up. One such disk is safe. Two may have had a commit to themselves.
 
-use super::{DiskRecord, Replica, message::Report};
+use super::{DiskRecord, Replica};
 use crate::{Event, context::Context};
 
 impl Replica {
@@ -30,10 +30,4 @@ impl Replica {
         context.report(Event::Damaged { shard: self.shard, reason: reason.into() });
         self.consensus.set_damaged(true);
     }
-}
-
-/// An empty disk is a bad one too, once some log shows that the shard has been founded.
-pub(super) fn has_too_many_bad_disks<'a>(voters: impl Iterator<Item = &'a Report> + Clone, quorum: usize) -> bool {
-    let is_founded = voters.clone().any(|it| it.last.index > 0) && voters.clone().any(|it| it.is_damaged);
-    voters.filter(|it| it.is_damaged || (is_founded && it.term == 0)).count() >= quorum
 }

@@ -4,10 +4,13 @@
 //! indexes without holding them. After an [override](super::overriding) the operator has given those commits up, so the
 //! replica starts over. Otherwise more has gone wrong than the shard can survive, such as two bad disks at once, and
 //! this disk may have the only copy of acknowledged work. So the replica stops, and leaves it as it is.
+//!
+//! It goes on reporting, since the shard's answers are wrong without that work. The others then give up their trust,
+//! and [call no recovery election](super::recovery_election) until the disk is gone or an operator overrides.
 
 use super::{
     Members, Replica, ReplicaMessage,
-    message::{RaftKind, RaftMessage},
+    message::{RaftKind, RaftMessage, Report},
 };
 use crate::{Event, NodeId, Point, context::Context, speculation::Fate, state_machine::Head};
 
@@ -15,7 +18,7 @@ impl Replica {
     /// A replica with reason to doubt its commits rejoins, as if it had restarted, so that they are looked at.
     pub(super) fn distrust_if_in_doubt(&mut self, leader: NodeId, message: &ReplicaMessage, context: &mut Context) {
         let Some(term) = message.leaders_term().filter(|_| self.rejoin.is_trusted) else { return };
-        if self.has_missed_override(term)
+        if self.may_have_missed_override(term)
             || matches!(message, ReplicaMessage::Raft(append) if self.is_contradicted_by(append))
         {
             let heartbeat = RaftMessage::new(RaftKind::Heartbeat, term, Default::default());
@@ -43,14 +46,28 @@ impl Replica {
     pub(super) fn holds_commits_lost_to(&self, members: &Members, context: &Context) -> bool {
         let own = self.consensus.last_committed();
         let fate = context.fates.of_point(Point { shard: self.shard, incarnation: own.term, index: own.index });
-        let term = context.fates.descriptor(self.shard).incarnation.max(members.version.term);
         let is_lost = own.index > 0 && (matches!(fate, Fate::Lost(_)) || self.consensus.rules_out(members.version));
-        is_lost && !self.has_missed_override(term)
+        is_lost && !self.has_missed_override()
+    }
+
+    /// Whether the reporter holds commits that this replica lacks, and that no override has given up.
+    pub(super) fn lacks_commits_of(&self, report: &Report) -> bool {
+        report.last.term >= self.last_override() && !self.consensus.lineage().holds(report.commit)
+    }
+
+    pub(super) fn stop_serving_if_disputed(&mut self, report: &Report) {
+        if report.has_diverged && self.rejoin.is_trusted && self.lacks_commits_of(report) {
+            self.consensus.step_down();
+            self.rejoin.lose_trust();
+        }
     }
 
     /// It takes no further part in this boot. The node's other replicas go on.
     pub(super) fn stop_diverged(&mut self, leader: NodeId, context: &mut Context) {
-        (self.rejoin.is_trusted, self.rejoin.has_diverged) = (false, true);
+        self.rejoin.lose_trust();
+        self.rejoin.has_diverged = true;
+        self.rejoin.note_leader(leader);
+        self.report(context);
         context.report(Event::Diverged { shard: self.shard, leader, commit: self.consensus.commit() });
     }
 }

@@ -42,6 +42,10 @@ impl Replica {
         self.tally_recovery(&state_machine.head, context);
         self.proclaim(state_machine.head.cuts.clone(), context);
         self.leading = Some(Box::new(Leader::new(state_machine, context)));
+        // Before any work, so that no answer is given by a shard that could yet forget its override.
+        if self.has_override_to_record() {
+            self.tend_moves(context);
+        }
         self.mind_stops(context);
     }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Registration, chunks::Contents};
+use super::{OverrideOrder, Registration, chunks::Contents};
 use crate::{
     Incarnation, Layout, NodeId, ShardId,
     log::{Entry, EntryId, Members},
@@ -21,12 +21,14 @@ pub enum ReplicaMessage {
     CatchUp(CatchUp),
     RecoveryElection(RecoveryElection),
     Granted(Grant),
-    /// An operator lets a recovery election pass without the replicas that do not answer.
-    Override,
+    /// To the one replica that is to call a recovery election without those that do not answer.
+    Override(OverrideOrder),
     /// The leader's log starts after `base`, and the receiver seems to need more than that.
     Offer {
         term: Incarnation,
         base: u64,
+        /// As in [`CatchUp`].
+        overridden: Incarnation,
     },
     Pull {
         transfer: u64,
@@ -109,11 +111,22 @@ pub struct Report {
     /// Its disk is known to have lost something, and it has not caught up since.
     pub is_damaged: bool,
     pub has_leader: bool,
+    /// Its disk was empty when this boot began, and it has neither been trusted nor founded the shard since.
+    pub is_blank: bool,
+    /// It has stopped, because a leader lacked its commits.
+    pub has_diverged: bool,
     pub term: Incarnation,
     pub last: EntryId,
-    pub commit: u64,
+    pub commit: EntryId,
     /// The newest in its log.
     pub members: Members,
+}
+
+impl Report {
+    /// Whether the replica knows that its disk may lack what it has acknowledged.
+    pub(super) fn has_bad_disk(&self) -> bool {
+        self.is_blank || self.is_damaged
+    }
 }
 
 /// From a leader to one boot of an untrusted replica.
@@ -123,6 +136,8 @@ pub struct CatchUp {
     pub append: RaftMessage,
     /// Once its disk holds the leader's log this far, it is trusted.
     pub trusted_at: Option<u64>,
+    /// The term of the shard's last override, or zero.
+    pub overridden: Incarnation,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -165,6 +180,7 @@ impl ReplicaMessage {
             }
             ReplicaMessage::Offer { term, .. } => (1..EntryId::LIMIT).contains(term),
             ReplicaMessage::Granted(grant) => grant.last.is_plausible(),
+            ReplicaMessage::Override(order) => order.highest_term < EntryId::LIMIT,
             ReplicaMessage::Retire(members, descriptor) => members.fits(layout) && descriptor.fits(layout),
             ReplicaMessage::Registered(registration) => registration.descriptor.fits(layout),
             _ => true,
@@ -177,6 +193,16 @@ impl ReplicaMessage {
             ReplicaMessage::Raft(message) if message.is_from_leader() => Some(message.term),
             ReplicaMessage::Offer { term, .. } => Some(*term),
             _ => None,
+        }
+    }
+
+    /// The term of the last override that the sender, a leader, tells of, or zero.
+    pub(super) fn tells_of_override(&self) -> Incarnation {
+        match self {
+            ReplicaMessage::CatchUp(CatchUp { overridden, .. })
+            | ReplicaMessage::Offer { overridden, .. }
+            | ReplicaMessage::Retire(Members { overridden, .. }, _) => *overridden,
+            _ => 0,
         }
     }
 

@@ -49,8 +49,9 @@ pub use flush_queue::{FlushQueue, LogWriter};
 pub use follower::{Applier, Batch};
 pub use message::{RaftKind, RaftMessage, ReplicaMessage};
 pub use moves::Order;
+pub use overriding::OverrideOrder;
 pub use register::Registration;
-pub use status::ReplicaStatus;
+pub use status::{Holdings, ReplicaStatus};
 pub use transfers::Transfers;
 
 use self::{
@@ -60,6 +61,7 @@ use self::{
     follower::Follower,
     last_service::LastService,
     moves::Moves,
+    overriding::Overriding,
     recovery_election::RecoveryElections,
     register::Register,
     rejoin::Rejoin,
@@ -90,6 +92,7 @@ pub struct Replica {
     heard_leader: Micros,
     rejoin: Rejoin,
     recovery_elections: RecoveryElections,
+    overriding: Overriding,
     register: Register,
     commit_probe: CommitProbe,
     checkpoints: Checkpoints,
@@ -116,6 +119,7 @@ impl Replica {
         // A replica that has been retired has dropped its rows, and its old records may not be trimmed yet.
         let has_dropped_rows = head.last.index == 0 && head.presence != Presence::Member;
         let stranded = recovered.stranded_beyond(head.last, shard).filter(|_| !has_dropped_rows);
+        let is_blank = recovered.term == 0 && head.last.index == 0;
         let mut replica = Replica {
             shard,
             boot: context.random.u64(..),
@@ -130,8 +134,9 @@ impl Replica {
             commit_history: CommitHistory::default(),
             last_service: LastService::default(),
             heard_leader: context.now,
-            rejoin: Rejoin::default(),
+            rejoin: Rejoin::new(is_blank),
             recovery_elections: RecoveryElections::default(),
+            overriding: Overriding::default(),
             register: Register::default(),
             commit_probe: CommitProbe::default(),
             snapshots: Snapshots::default(),
@@ -177,10 +182,12 @@ impl Replica {
         if self.is_dormant() && !matches!(message, ReplicaMessage::Inquire { .. }) {
             return self.revive_if_wanted(&message, context);
         }
+        self.overriding.heard_of = self.overriding.heard_of.max(message.tells_of_override());
         self.distrust_if_in_doubt(from, &message, context);
         match &message {
             // A leader sends no reports, and one that was quiet would not be missed for a while.
-            ReplicaMessage::Report(_) => {
+            ReplicaMessage::Report(report) => {
+                self.stop_serving_if_disputed(report);
                 self.abandon_leader(from, context);
                 self.consensus.wake();
             }
@@ -211,8 +218,8 @@ impl Replica {
             }
             ReplicaMessage::Granted(grant) => self.count_grant(from, grant, context),
             ReplicaMessage::Registered(registration) => self.take_registration(*registration, context),
-            ReplicaMessage::Override => self.allow_override(context),
-            ReplicaMessage::Offer { term, base } => self.consider_offer(from, term, base, context),
+            ReplicaMessage::Override(order) => self.take_override(order, context),
+            ReplicaMessage::Offer { term, base, .. } => self.consider_offer(from, term, base, context),
             ReplicaMessage::Pull { transfer, number } => self.serve_pull(from, transfer, number, context),
             ReplicaMessage::Chunk(chunk) => self.take_chunk(from, chunk, context),
             ReplicaMessage::Inquire { intent, asker } => self.testify(from, intent, asker, context),
@@ -226,6 +233,9 @@ impl Replica {
 
     pub fn tick(&mut self, context: &mut Context) {
         self.past_calls.forget_old(context.now);
+        if self.rejoin.has_diverged {
+            self.report(context);
+        }
         if self.is_dormant() {
             return;
         }

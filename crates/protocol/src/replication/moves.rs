@@ -110,6 +110,7 @@ impl Replica {
         }
         self.seal();
         members.version = EntryId { term: self.consensus.term(), index: self.consensus.last().index + 1 };
+        members.overridden = self.last_override();
         let entry = self.consensus.propose(Payload::Members(Box::new(members.clone())));
         let state_machine = self.leading.as_mut().expect("only a leader proposes").state_machine_mut();
         state_machine.head.members = members;
@@ -134,6 +135,7 @@ impl Replica {
                 members.voters.push(joining);
                 self.change_members(members);
             }
+            (joining, _) if self.has_override_to_record() => self.change_members(Members { joining, ..members }),
             (None, Some(leaving)) if leaving == context.id => {
                 let successor = members.voters.iter().rfind(|&&voter| self.keeps_up(voter, context));
                 successor.into_iter().for_each(|&successor| self.begin_handover(successor, context));
@@ -272,6 +274,7 @@ impl Replica {
     fn start_empty(&mut self, presence: Presence, context: &mut Context) {
         (self.boot, self.rejoin, self.recovery_elections) =
             (context.random.u64(..), Rejoin::default(), Default::default());
+        self.overriding = Default::default();
         let head = Head { presence, ..Head::empty(Members::founding(&context.layout, self.shard)) };
         self.ask_store(Asked::Staging, StoreChange::BeginInstall, context);
         self.install(codec::encode(&head), context);

@@ -6,17 +6,18 @@
 //!
 //! That holds of one moment, and grants are given at different ones. So a recovery election asks only boots that had
 //! reported before it was called: otherwise two disks that were never bad together could both be bad when they answer.
+//!
+//! With two bad disks nothing holds. Wherever that shows, as a [`Loss`], the shard waits for an operator.
 
 use std::{collections::BTreeMap, ops::Range};
 
 use super::{
     Members, Replica, ReplicaMessage,
     consensus::AfterFlush,
-    damage::has_too_many_bad_disks,
     message::{Grant, RecoveryElection, Report},
     overriding::OVERRIDE_TERMS,
 };
-use crate::{Event, Incarnation, Micros, NodeId, SECOND, ShardId, context::Context};
+use crate::{Event, Incarnation, Loss, Micros, NodeId, SECOND, ShardId, context::Context};
 
 const WARNING_INTERVAL: Micros = 5 * SECOND;
 /// How far a recovery election's term lies above all known ones. If too many disks are old, they may all have forgotten
@@ -30,7 +31,8 @@ pub struct RecoveryElections {
     open: Option<OpenElection>,
     /// The coordinator has never heard of a leader of this shard.
     may_found: bool,
-    pub overridden_until: Micros,
+    /// Why this replica, which has the best log, last did not stand, and when.
+    objection: Option<(Loss, Micros)>,
     /// When the log was last told whom this replica waits for.
     warned: Micros,
 }
@@ -39,6 +41,7 @@ struct OpenElection {
     term: Incarnation,
     span: Micros,
     closes: Micros,
+    is_override: bool,
     /// Each voter, with its grant.
     voters: BTreeMap<NodeId, Option<Grant>>,
 }
@@ -47,6 +50,11 @@ impl RecoveryElections {
     /// They tell of a time before the present leader, and would turn its first handover into another recovery election.
     pub fn forget_reports(&mut self) {
         self.reports.clear();
+    }
+
+    /// The commits that a report tells of hold the shard up even after its sender has gone, until an override.
+    pub fn forget_old_reports(&mut self, context: &Context) {
+        self.reports.retain(|_, (_, at)| context.now - *at < context.settings.election_span());
     }
 
     /// A new recovery election voids the grants that are on their way, so each of a series stays open longer than the
@@ -90,12 +98,24 @@ impl Replica {
         if !self.may_stand(&own, context) {
             return;
         }
-        let Some((term, voters)) = self.recovery_election_to_call(&own, context) else { return };
-        let boots: Vec<u64> = voters.iter().map(|voter| self.recovery_elections.reports[voter].0.boot).collect();
-        if context.now >= self.recovery_elections.overridden_until && !self.are_still_members(&voters, context) {
+        let Some(voters) = self.voters_to_ask(&own, context) else { return };
+        let order = self.override_in_force(context);
+        if let Some(loss) = self.loss_in_sight(&own, &voters, order.is_some(), context) {
+            self.recovery_elections.objection = Some((loss, context.now));
+            return;
+        } else if order.is_none() && !self.are_still_members(&voters, context) {
             return;
         }
-        let term = if own.last.index == 0 { term } else { term + context.random.u64(TERMS_SKIPPED) };
+        let reports = voters.iter().map(|voter| &self.recovery_elections.reports[voter].0);
+        let boots: Vec<u64> = reports.clone().map(|report| report.boot).collect();
+        let known = own.term.max(context.fates.descriptor(self.shard).incarnation);
+        let highest = reports.map(|report| report.term).fold(known, Incarnation::max);
+        let term = match order {
+            Some(order) => highest.max(order.highest_term) + context.random.u64(OVERRIDE_TERMS),
+            None if own.last.index == 0 => highest + 1,
+            None => highest + 1 + context.random.u64(TERMS_SKIPPED),
+        };
+        self.rejoin.is_blank &= own.last.index > 0;
         self.consensus.vote_in(term, context.id);
         for (&voter, voter_boot) in voters.iter().zip(boots) {
             let recovery_election =
@@ -107,7 +127,7 @@ impl Replica {
         let span = self.recovery_elections.next_span(context);
         let closes = context.now + context.random.u64(span..span * 3 / 2);
         let voters = voters.into_iter().map(|it| (it, None)).collect();
-        self.recovery_elections.open = Some(OpenElection { term, span, closes, voters });
+        self.recovery_elections.open = Some(OpenElection { term, span, closes, is_override: order.is_some(), voters });
     }
 
     /// Says whether someone other than this replica and these `others` has vouched for them, and asks if not.
@@ -132,25 +152,37 @@ impl Replica {
         if missing.is_empty() { self.commit_probe.awaited(&context.layout) } else { missing }
     }
 
+    /// Why this replica does not restart its shard, whoever answers.
+    pub(super) fn halted(&self, context: &Context) -> Option<Loss> {
+        let RecoveryElections { reports, objection, .. } = &self.recovery_elections;
+        let is_disputed = reports.values().any(|(report, _)| report.has_diverged && self.lacks_commits_of(report));
+        let objection = objection.filter(|(_, at)| context.now - at < context.settings.election_span());
+        objection.map(|(loss, _)| loss).or(is_disputed.then_some(Loss::HeldElsewhere))
+    }
+
     pub(super) fn warn_if_waiting(&mut self, context: &mut Context) {
-        if context.now >= self.heard_leader.max(self.recovery_elections.warned) + WARNING_INTERVAL
-            && let nodes = self.awaited(context)
-            && !nodes.is_empty()
-        {
-            self.recovery_elections.warned = context.now;
-            context.report(Event::Waiting { shard: self.shard, nodes });
+        if context.now < self.heard_leader.max(self.recovery_elections.warned) + WARNING_INTERVAL {
+            return;
         }
+        let event = match (self.halted(context), self.awaited(context)) {
+            (Some(loss), _) => Event::Halted { shard: self.shard, loss },
+            (None, nodes) if !nodes.is_empty() => Event::Waiting { shard: self.shard, nodes },
+            _ => return,
+        };
+        self.recovery_elections.warned = context.now;
+        context.report(event);
     }
 
     /// Anyone whom some log makes a voter may hold the best log, and then all the others wait for it.
     fn may_stand(&self, own: &Report, context: &Context) -> bool {
         let (in_force, is_voter) = (self.consensus.members(), |members: &Members| members.voters.contains(&context.id));
         let is_awaited = self.recovery_elections.reports.values().any(|(report, _)| is_voter(&report.members));
-        is_voter(&own.members) || is_voter(in_force) || (in_force.joining == Some(context.id) && is_awaited)
+        let is_wanted = is_awaited || self.override_in_force(context).is_some();
+        is_voter(&own.members) || is_voter(in_force) || (in_force.joining == Some(context.id) && is_wanted)
     }
 
-    /// The least term and the other voters, if a recovery election is needed and this replica would win it.
-    fn recovery_election_to_call(&self, own: &Report, context: &Context) -> Option<(Incarnation, Vec<NodeId>)> {
+    /// The other voters, if a recovery election is needed and this replica would win it.
+    fn voters_to_ask(&self, own: &Report, context: &Context) -> Option<Vec<NodeId>> {
         let span = context.settings.election_span();
         let heard = |node: &NodeId| {
             let (report, at) = self.recovery_elections.reports.get(node)?;
@@ -161,9 +193,9 @@ impl Replica {
         let others = own.members.voters.iter().filter(|&&voter| voter != context.id);
         let reports: Vec<(NodeId, &Report)> = others.clone().filter_map(heard).collect();
         let is_complete = reports.len() == others.count();
-        if !is_complete
-            && (context.now >= self.recovery_elections.overridden_until || reports.len() + 1 < own.members.quorum())
-        {
+        let is_overridden = self.override_in_force(context).is_some();
+        let present = reports.len() + usize::from(own.members.voters.contains(&context.id));
+        if !is_complete && (!is_overridden || present < own.members.quorum()) {
             return None;
         }
 
@@ -171,36 +203,49 @@ impl Replica {
         let election_has_failed = trusted <= reports.len() && context.now - self.heard_leader > 4 * span;
         // Among equal logs the first member stands, so that a new shard gets the leader that its layout names.
         let turn = |node| std::cmp::Reverse(own.members.voters.iter().take_while(|&&voter| voter != node).count());
-        let is_best = reports.iter().all(|(node, report)| (report.last, turn(*node)) < (own.last, turn(context.id)));
+        let is_best = reports.iter().all(|(node, report)| {
+            (report.last, turn(*node)) < (own.last, turn(context.id)) || (is_overridden && report.last == own.last)
+        });
+        let is_needed = trusted < own.members.quorum() || election_has_failed;
+        (is_needed && is_best && self.may_start(context) && !self.is_outdated(&own.members))
+            .then(|| reports.into_iter().map(|(node, _)| node).collect())
+    }
+
+    /// Whether it has a log to go on from, or may found the shard.
+    pub(super) fn may_start(&self, context: &Context) -> bool {
         let known = context.fates.descriptor(self.shard).incarnation;
         // For the coordinator's own shard, the commit probe vouches instead.
-        let may_start = own.last.index > 0
+        self.consensus.last().index > 0
             || (self.recovery_elections.may_found && known == 0)
-            || self.shard == ShardId::COORDINATOR;
-        if !(trusted < own.members.quorum() || election_has_failed)
-            || !is_best
-            || !may_start
-            || self.is_outdated(&own.members)
-        {
+            || self.shard == ShardId::COORDINATOR
+    }
+
+    /// A sign that this log, the best of these voters', lacks acknowledged work. One bad disk gives none of them.
+    fn loss_in_sight(&self, own: &Report, voters: &[NodeId], is_overridden: bool, context: &Context) -> Option<Loss> {
+        let reports = &self.recovery_elections.reports;
+        if reports.values().any(|(report, _)| self.lacks_commits_of(report)) {
+            return Some(Loss::HeldElsewhere);
+        } else if is_overridden {
             return None;
         }
-        // Old members with two bad disks among them cannot tell that the shard has moved on. The register can.
-        let has_moved_on =
-            own.last.index > 0 && own.members.version < context.fates.descriptor(self.shard).members.version;
-        if has_moved_on && context.now >= self.recovery_elections.overridden_until {
-            return None;
+        // An incarnation or a change of members is made known only once it has committed. Old members with two bad
+        // disks among them cannot tell that the shard has moved on, but the register can.
+        let known = context.fates.descriptor(self.shard);
+        let has_moved_on = own.members.version < known.members.version;
+        let is_behind =
+            has_moved_on || own.last.term < known.incarnation || self.commit_probe.knows_more_than(own.last);
+        if own.last.index > 0 && is_behind {
+            return Some(Loss::LogsEndEarly);
         }
-        let voters = reports.iter().map(|(_, report)| *report).chain([own]);
-        if has_too_many_bad_disks(voters, own.members.quorum())
-            && context.now >= self.recovery_elections.overridden_until
-        {
-            return None;
-        }
-        let highest = reports.iter().map(|(_, report)| report.term).fold(own.term.max(known), Incarnation::max);
-        Some((
-            highest + if is_complete { 1 } else { OVERRIDE_TERMS },
-            reports.into_iter().map(|(node, _)| node).collect(),
-        ))
+        // Empty disks are no sign at a founding, nor in a restored shard that has had no leader yet.
+        let has_served = own.last.index > 0 && (known.incarnation > 0 || self.shard == ShardId::COORDINATOR);
+        let present = voters.iter().map(|&voter| (voter, &reports[&voter].0)).chain([(context.id, own)]);
+        let is_founded = has_served || (own.last.index > 0 && present.clone().any(|(_, it)| it.is_damaged));
+        let bad = present.filter(|(_, it)| it.is_damaged || (is_founded && it.is_blank));
+        let is_quorum_bad = |members: &Members| {
+            bad.clone().filter(|(node, _)| members.voters.contains(node)).count() >= members.quorum()
+        };
+        (is_quorum_bad(&own.members) || is_quorum_bad(self.consensus.members())).then_some(Loss::BadDisks)
     }
 
     pub(super) fn consider_recovery_election(&mut self, from: NodeId, recovery_election: RecoveryElection) {
@@ -213,6 +258,7 @@ impl Replica {
             // The winner admits its voters without waiting for a commit. That is sound only if none of them votes again
             // before it holds the winner's first entry, and so refuses every candidate of an earlier boot.
             self.rejoin.is_trusted = false;
+            self.rejoin.is_blank &= recovery_election.last.index > 0;
             let RecoveryElection { boot: candidate_boot, term, .. } = recovery_election;
             let grant = Grant { candidate_boot, voter_boot: self.boot, term, last: self.consensus.last() };
             self.consensus.once_flushed(AfterFlush::Send(from, ReplicaMessage::Granted(grant)));
@@ -228,11 +274,14 @@ impl Replica {
         if open.voters.values().any(Option::is_none) || !self.consensus.is_flushed() {
             return;
         }
-        let voters = self.recovery_elections.open.take().expect("it was just counted").voters;
+        let OpenElection { voters, is_override, .. } =
+            self.recovery_elections.open.take().expect("it was just counted");
         self.note_voters_logs(voters.values().flatten().map(|grant| grant.last).collect());
         self.consensus.take_lead();
         self.become_trusted(grant.term, context);
-        self.recovery_elections.overridden_until = 0;
+        if is_override {
+            (self.overriding.won, self.overriding.order) = (grant.term, None);
+        }
         for (voter, boot) in voters.into_iter().filter_map(|(voter, grant)| Some((voter, grant?.voter_boot))) {
             self.rejoin.admit_voter(voter, boot, self.consensus.last(), context.now);
             self.send(voter, ReplicaMessage::AskReport, context);

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 use super::{
-    EntryId, Payload, Replica, ReplicaMessage,
+    EntryId, Members, Payload, Replica, ReplicaMessage,
     consensus::AfterFlush,
     message::{CatchUp, RaftKind, RaftMessage, Report},
     witness::Acknowledged,
@@ -22,6 +22,8 @@ use crate::{Event, Incarnation, Micros, NodeId, context::Context};
 pub struct Rejoin {
     pub is_trusted: bool,
     pub has_diverged: bool,
+    /// See [`Report::is_blank`].
+    pub is_blank: bool,
     pub acknowledged: Acknowledged,
     /// A leader that this replica's own log may not name.
     overheard: Option<NodeId>,
@@ -44,6 +46,18 @@ struct Admitted {
 }
 
 impl Rejoin {
+    pub fn new(is_blank: bool) -> Rejoin {
+        Rejoin { is_blank, ..Rejoin::default() }
+    }
+
+    pub fn lose_trust(&mut self) {
+        (self.is_trusted, self.helped) = (false, None);
+    }
+
+    pub fn note_leader(&mut self, leader: NodeId) {
+        self.overheard = Some(leader);
+    }
+
     pub fn overhear(&mut self, from: NodeId, message: &RaftMessage) {
         if message.is_from_leader() {
             self.overheard = Some(from);
@@ -80,9 +94,11 @@ impl Replica {
             is_trusted: self.rejoin.is_trusted,
             is_damaged: self.consensus.is_damaged(),
             has_leader: self.has_leader(context),
+            is_blank: self.rejoin.is_blank,
+            has_diverged: self.rejoin.has_diverged,
             term: self.consensus.term(),
             last: self.consensus.last(),
-            commit: self.consensus.commit(),
+            commit: self.consensus.last_committed(),
             members: self.consensus.newest_members(),
         }
     }
@@ -93,6 +109,9 @@ impl Replica {
         // An old disk names old members. The present ones make themselves known by their own reports.
         let askers = self.recovery_elections.recent_reporters(context);
         let mut peers: Vec<NodeId> = report.members.voters.iter().copied().chain(leaders).chain(askers).collect();
+        if report.has_diverged {
+            peers.extend(&context.fates.descriptor(self.shard).members.voters);
+        }
         peers.sort_unstable();
         peers.dedup();
         peers.retain(|&peer| peer != context.id);
@@ -102,9 +121,12 @@ impl Replica {
     /// The leader's answer to a report.
     pub(super) fn help_rejoin(&mut self, from: NodeId, report: Report, context: &mut Context) {
         let term = self.consensus.term();
-        if !self.consensus.members().includes(from) {
+        if report.has_diverged {
+            return;
+        } else if !self.consensus.members().includes(from) {
             let descriptor = Box::new(context.fates.descriptor(self.shard).clone());
-            return self.send(from, ReplicaMessage::Retire(self.consensus.members().clone(), descriptor), context);
+            let members = Members { overridden: self.last_override(), ..self.consensus.members().clone() };
+            return self.send(from, ReplicaMessage::Retire(members, descriptor), context);
         } else if report.term > term && !report.is_trusted {
             // It will follow no leader of this term. An election lifts the group above it.
             return self.consensus.vote_in(report.term, context.id);
@@ -127,8 +149,9 @@ impl Replica {
                 boot: report.boot,
                 append,
                 trusted_at: is_proved.then_some(entry.index),
+                overridden: self.last_override(),
             }),
-            None => ReplicaMessage::Offer { term, base: self.consensus.log().base().index },
+            None => self.offer(),
         };
         self.send(from, message, context);
     }
@@ -156,7 +179,8 @@ impl Replica {
     /// `None` if the log no longer reaches back that far.
     fn entries_for(&self, report: &Report, context: &Context) -> Option<RaftMessage> {
         let (log, commit) = (self.consensus.log(), self.consensus.commit());
-        let agreed = if log.holds(report.last) { report.last } else { log.id_at(report.commit.min(log.last().index))? };
+        let agreed =
+            if log.holds(report.last) { report.last } else { log.id_at(report.commit.index.min(log.last().index))? };
         let mut append = RaftMessage::new(RaftKind::Append, self.consensus.term(), agreed);
         // Only a moving commit index takes a replica past entries that agree to those that do not, so the limit
         // applies to committed entries alone.
@@ -176,7 +200,7 @@ impl Replica {
         if self.rejoin.is_trusted || catch_up.boot != self.boot || catch_up.append.kind != RaftKind::Append {
             return;
         } else if self.is_contradicted_by(&catch_up.append) {
-            if self.has_missed_override(catch_up.append.term) {
+            if self.has_missed_override() {
                 self.start_over(context);
             } else if catch_up.trusted_at.is_some() {
                 // Until then, this could be a deposed leader whose successor the disk has forgotten.
@@ -202,7 +226,8 @@ impl Replica {
 
     pub(super) fn become_trusted(&mut self, term: Incarnation, context: &mut Context) {
         if term == self.consensus.term() && !self.rejoin.is_trusted && !self.is_dormant() {
-            self.rejoin.is_trusted = true;
+            (self.rejoin.is_trusted, self.rejoin.is_blank) = (true, false);
+            self.overriding.order = None;
             self.consensus.set_damaged(false);
             self.rejoin.acknowledged.vouch_from(term, self.consensus.last().index);
             self.consensus.forgo_vote();

@@ -57,6 +57,10 @@ impl Replica {
 
     /// A replica hears of commits late. An election keeps them all the same, but an override need not.
     fn last_that_may_be_confirmed(&self, leaders_term: u64) -> EntryId {
-        if self.has_missed_override(leaders_term) { self.consensus.last() } else { self.consensus.last_committed() }
+        if self.may_have_missed_override(leaders_term) {
+            self.consensus.last()
+        } else {
+            self.consensus.last_committed()
+        }
     }
 }

@@ -3,7 +3,11 @@
 use serde::{Deserialize, Serialize};
 
 use super::Replica;
-use crate::{Ailment, Incarnation, Layout, Micros, NodeId, SECOND, ShardId, context::Context, log::Members};
+use crate::{
+    Ailment, Incarnation, Layout, Loss, Micros, NodeId, SECOND, ShardId,
+    context::Context,
+    log::{EntryId, Lineage, Members},
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReplicaStatus {
@@ -22,6 +26,33 @@ pub struct ReplicaStatus {
     pub stalled_for: Option<Micros>,
     /// What its node finds wrong with the other members.
     pub unwell: Vec<(NodeId, Ailment)>,
+    /// The term of the last commit that it knows of.
+    pub committed_in: Incarnation,
+    /// From a replica with the best log and no leader: why it does not restart the shard.
+    pub halted: Option<Loss>,
+    /// Unless it has a leader, or is swapping its store.
+    pub holdings: Option<Box<Holdings>>,
+    /// From the coordinator's leader: what it knows of the shards that have had a leader.
+    pub register: Vec<(ShardId, Incarnation, Members)>,
+}
+
+/// What a replica could bring to a restart of its shard.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Holdings {
+    pub boot: u64,
+    /// By its own clock.
+    pub at: Micros,
+    pub last: EntryId,
+    pub commit: EntryId,
+    pub lineage: Lineage,
+    pub newest_members: Members,
+    pub last_override: Incarnation,
+    pub has_bad_disk: bool,
+    pub may_start: bool,
+    /// The version of the members that last left it out. It votes under no earlier ones.
+    pub removal: Option<EntryId>,
+    /// The other replicas whose reports reach it.
+    pub hears: Vec<NodeId>,
 }
 
 impl ReplicaStatus {
@@ -29,6 +60,11 @@ impl ReplicaStatus {
         layout.has_shard(self.shard)
             && self.members.fits(layout)
             && self.waiting_for.iter().all(|&node| layout.has_node(node))
+            && self.register.iter().all(|(_, _, members)| members.fits(layout))
+            && self
+                .holdings
+                .iter()
+                .all(|it| it.newest_members.fits(layout) && it.hears.iter().all(|&node| layout.has_node(node)))
     }
 }
 
@@ -47,9 +83,9 @@ impl Replica {
         let due = self.commit_history.a_second_ago(context.now).unwrap_or(commit);
         let is_behind = |&voter: &NodeId| self.consensus.matched(voter) < due;
         let stuck_for = self.commit_history.stuck_for(context.now, commit);
-        (!self.is_dormant() || self.rejoin.has_diverged).then(|| ReplicaStatus {
+        (!self.moves.is_retired()).then(|| ReplicaStatus {
             shard: self.shard,
-            is_trusted: self.rejoin.is_trusted,
+            is_trusted: self.rejoin.is_trusted && !self.is_dormant(),
             has_diverged: self.rejoin.has_diverged,
             is_serving: self.leading.is_some(),
             term: self.consensus.term(),
@@ -59,11 +95,36 @@ impl Replica {
             filling: filling.map(|leader| leader.state_machine().head.share.rows),
             waiting_for: match self.is_leading() {
                 true => self.consensus.members().voters.iter().copied().filter(is_behind).collect(),
-                false if self.rejoin.has_diverged => vec![],
+                false if self.is_dormant() => vec![],
                 false => self.awaited(context),
             },
             unwell: self.consensus.members().all().filter_map(|it| Some((it, context.health.ailment(it)?))).collect(),
             stalled_for: (self.is_leading() && stuck_for > SECOND + 4 * context.settings.flush).then_some(stuck_for),
+            committed_in: self.consensus.last_committed().term,
+            halted: self.halted(context),
+            holdings: (!self.has_leader(context) && !self.snapshots.is_installing()).then(|| self.holdings(context)),
+            register: if self.is_leading() && self.shard == ShardId::COORDINATOR { register(context) } else { vec![] },
         })
     }
+
+    fn holdings(&self, context: &Context) -> Box<Holdings> {
+        let report = self.own_report(context);
+        Box::new(Holdings {
+            boot: self.boot,
+            at: context.now,
+            last: report.last,
+            commit: report.commit,
+            lineage: self.consensus.lineage(),
+            last_override: self.last_override(),
+            has_bad_disk: report.has_bad_disk(),
+            newest_members: report.members,
+            may_start: self.may_start(context),
+            removal: self.moves.removal(),
+            hears: self.recovery_elections.recent_reporters(context).collect(),
+        })
+    }
+}
+
+fn register(context: &Context) -> Vec<(ShardId, Incarnation, Members)> {
+    context.fates.changes_since(0).map(|it| (it.shard, it.incarnation, it.members.clone())).collect()
 }

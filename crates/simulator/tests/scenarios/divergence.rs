@@ -1,14 +1,14 @@
 //! Two bad disks at once lose acknowledged work, so these stories skip the promises' checkers. The disk that still has
-//! the work must survive its return.
+//! the work must survive its return, and the shard must not go on answering without it.
 
-use tidewater_protocol::{Event, Message, NodeId, SECOND, Settings};
+use tidewater_protocol::{Event, Loss, Message, NodeId, NotOverridden, Request, SECOND, Settings};
 use tidewater_simulator::generated::Operation::*;
 
 use crate::stage::*;
 
 fn save(stage: &mut Stage, name: &str, steps: usize) {
     for number in 0..steps {
-        let saved = stage.start(&format!("{name}-{number}"), [step(ALPHA, [Put(1)])]);
+        let saved = stage.start(&format!("{name}-{number}"), [step(ALPHA, [Put(number as u8)])]);
         assert!(stage.await_end(saved).0.is_ok());
     }
 }
@@ -46,46 +46,88 @@ fn bring_back_the_only_good_disk(settings: Settings, steps: usize) -> (Stage, No
     (stage, witness)
 }
 
-/// Each boot finds the same commits, so none of them has touched the disk.
-fn it_stops_at_every_boot(mut stage: Stage, witness: NodeId) {
-    let seen = stage.history().len();
-    for boot in 0..2 {
-        stage.restart(witness);
-        stage.run_for(5 * SECOND);
-        let status = stage.status(ALPHA);
-        assert_eq!((status.diverged, status.caught_up), (vec![witness], false));
-        save(&mut stage, &format!("without-it-{boot}"), 1);
-        assert!(stage.is_up(witness));
-        stage.kill(witness);
-    }
-    let commits = stage.history().events(seen).filter_map(|(_, event)| match event {
-        Event::Diverged { shard: ALPHA, commit, .. } => Some(*commit),
-        _ => None,
-    });
-    assert!(matches!(commits.collect::<Vec<_>>()[..], [first, second] if first == second && first > 10));
+#[track_caller]
+fn assert_halted_by(stage: &mut Stage, witness: NodeId) {
+    let status = stage.status(ALPHA);
+    assert_eq!((status.diverged, status.leader, status.halted), (vec![witness], None, Some(Loss::HeldElsewhere)));
+    assert!(stage.scan(ALPHA, "values").is_err(), "it answers without the work");
+    assert!(stage.is_up(witness));
+}
 
+/// The first boot meets a leader, and the second only replicas that have halted.
+fn boot_twice(stage: &mut Stage, witness: NodeId) {
+    stage.restart(witness);
+    stage.await_event(|event| {
+        assert_ne!(*event, Event::Retired { shard: ALPHA }, "it has dropped the only copy");
+        matches!(event, Event::Diverged { shard: ALPHA, commit, .. } if *commit > 10)
+    });
+    stage.await_event(|event| *event == Event::Halted { shard: ALPHA, loss: Loss::HeldElsewhere });
+    assert_halted_by(stage, witness);
+    stage.kill(witness);
+    stage.restart(witness);
+    stage.run_for(5 * SECOND);
+    assert_halted_by(stage, witness);
+}
+
+/// The shard restarts from the witness's disk alone, which shows that none of its boots has touched the work.
+fn salvage(stage: &mut Stage, witness: NodeId) {
+    let founders = stage.layout().shard(ALPHA).founders.clone();
+    for node in [stage.members(ALPHA), founders].concat().into_iter().filter(|&node| node != witness) {
+        stage.kill(node);
+        stage.replace_disk(node, Default::default());
+    }
+    stage.nodes().into_iter().for_each(|node| stage.restart(node));
+    stage.run_for(SECOND);
+    stage.ask(Request::Override(ALPHA));
+    stage.await_new_leader(ALPHA);
+    stage.run_for(SECOND);
+    assert_eq!(stage.scan(ALPHA, "values").unwrap().len(), 10, "one row for each step that was lost");
+}
+
+fn it_stops_at_every_boot(settings: Settings, steps: usize) {
+    let (mut stage, witness) = bring_back_the_only_good_disk(settings.clone(), steps);
+    boot_twice(&mut stage, witness);
+    salvage(&mut stage, witness);
+
+    let (mut stage, witness) = bring_back_the_only_good_disk(settings, steps);
+    boot_twice(&mut stage, witness);
+    stage.kill(witness);
     stage.replace_disk(witness, Default::default());
     stage.restart(witness);
     stage.run_for(5 * SECOND);
     assert!(stage.status(ALPHA).caught_up, "an operator who has emptied the disk has the replica back");
+    save(&mut stage, "without-it", 1);
 }
 
 #[test]
 fn a_replica_with_commits_beyond_the_end_of_its_leaders_log_stops_and_keeps_them() {
-    let (stage, witness) = bring_back_the_only_good_disk(never_replacing(), 0);
-    it_stops_at_every_boot(stage, witness);
+    it_stops_at_every_boot(never_replacing(), 0);
 }
 
 #[test]
 fn so_does_one_whose_leader_has_other_entries_in_their_place() {
-    let (stage, witness) = bring_back_the_only_good_disk(never_replacing(), 30);
-    it_stops_at_every_boot(stage, witness);
+    it_stops_at_every_boot(never_replacing(), 30);
 }
 
 #[test]
 fn so_does_one_that_is_offered_a_snapshot_without_them() {
-    let (stage, witness) = bring_back_the_only_good_disk(Settings { retained_log_bytes: 0, ..never_replacing() }, 300);
-    it_stops_at_every_boot(stage, witness);
+    it_stops_at_every_boot(Settings { retained_log_bytes: 0, ..never_replacing() }, 300);
+}
+
+#[test]
+fn an_override_gives_the_work_up_only_once_the_replica_that_holds_it_is_down() {
+    let (mut stage, witness) = bring_back_the_only_good_disk(never_replacing(), 30);
+    boot_twice(&mut stage, witness);
+    assert!(matches!(stage.try_override(ALPHA), Err(NotOverridden::Conflict { .. })));
+
+    stage.kill(witness);
+    stage.run_for(5 * SECOND);
+    assert_eq!(stage.status(ALPHA).leader, None, "the shard has not forgotten what it saw");
+    assert_eq!(stage.try_override(ALPHA), Ok(()));
+    stage.await_new_leader(ALPHA);
+    stage.restart(witness);
+    stage.run_for(5 * SECOND);
+    assert!(stage.status(ALPHA).caught_up);
 }
 
 /// The leader then sends it no entries, only word that it may drop its data.
@@ -95,16 +137,8 @@ fn so_does_one_that_was_replaced_while_it_was_away() {
         let (mut stage, witness) = bring_back_the_only_good_disk(Settings::default(), steps);
         stage.run_for(Settings::default().replace_after);
         assert!(!stage.members(ALPHA).contains(&witness));
-        for _ in 0..2 {
-            stage.restart(witness);
-            stage.await_event(|event| {
-                assert_ne!(*event, Event::Retired { shard: ALPHA }, "it has dropped the only copy");
-                matches!(event, Event::Diverged { shard: ALPHA, .. })
-            });
-            stage.run_for(SECOND);
-            assert_eq!(stage.status(ALPHA).diverged, [witness]);
-            stage.kill(witness);
-        }
+        boot_twice(&mut stage, witness);
+        salvage(&mut stage, witness);
     }
 }
 

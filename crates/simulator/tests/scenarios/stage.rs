@@ -6,8 +6,8 @@ use std::{
 };
 
 use tidewater_protocol::{
-    Action, Event, Layout, MILLISECOND, Micros, NodeId, Outcome, Point, Request, SECOND, ServicePlan, Settings,
-    ShardId, ShardRequest, ShardStatus, Trace, Until,
+    Action, Event, Layout, MILLISECOND, Micros, NodeId, NotOverridden, Outcome, Point, Request, SECOND, ServicePlan,
+    Settings, ShardId, ShardRequest, ShardStatus, Trace, Until,
 };
 use tidewater_simulator::{
     Blueprint, Cluster, Conditions, Link, Response, Ticket, check,
@@ -100,6 +100,18 @@ impl Stage {
         self.until(|cluster| cluster.response(ticket).is_some());
         let Some(Response::Cluster(shards)) = self.response(ticket) else { panic!("the cluster was not inspected") };
         shards[usize::from(shard.0)].clone()
+    }
+
+    /// Gives the operator's order, and says whether it was passed on.
+    #[track_caller]
+    pub fn try_override(&mut self, shard: ShardId) -> Result<(), NotOverridden> {
+        let ticket = self.ask(Request::Override(shard));
+        self.until(|cluster| cluster.response(ticket).is_some());
+        match self.response(ticket) {
+            Some(Response::Done) => Ok(()),
+            Some(Response::NotOverridden(why)) => Err(why.clone()),
+            other => panic!("the order was not answered: {other:?}"),
+        }
     }
 
     /// Waits for the workflow's outcome, and its count of rollbacks.

@@ -55,9 +55,12 @@ pub struct ShardReport {
     /// The nodes that keep it from being caught up or, if it has no leader, from restarting.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub waiting_for: Vec<String>,
-    /// The nodes whose replicas have stopped, because they hold committed work that the others lack.
+    /// The nodes whose replicas hold committed work that the others lack.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub diverged: Vec<String>,
+    /// Why it waits for an operator, although its replicas answer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub halted: Option<String>,
     /// For how long its leader has had something to commit and has committed nothing, if that is over a second or so.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stalled_ms: Option<u64>,
@@ -137,6 +140,7 @@ impl ShardReport {
             caught_up: status.caught_up,
             waiting_for: status.waiting_for.iter().map(name).collect(),
             diverged: status.diverged.iter().map(name).collect(),
+            halted: status.halted.map(|loss| loss.to_string()),
             stalled_ms: status.stalled_for.map(|micros| micros / 1_000),
             unsaved_entries: status.unsaved_entries,
             undecided_actions: status.undecided_actions,

@@ -2,6 +2,7 @@
 
 mod backup;
 mod init;
+mod overriding;
 mod reshape;
 mod tables;
 mod watching;
@@ -11,6 +12,7 @@ use std::{io::Write, path::PathBuf};
 
 use backup::{BackupArgs, RestoreArgs};
 use init::InitArgs;
+use overriding::OverrideArgs;
 use reshape::ReshapeCommand;
 use serde::{Serialize, de::DeserializeOwned};
 use watching::WatchCommand;
@@ -23,18 +25,6 @@ use crate::{
     printable::printable,
     remote::Remote,
 };
-
-const OVERRIDE_RISK: &str = "\
-A shard waits when too few of its replicas can be trusted, because a restarted replica cannot tell whether its disk is
-an old one. An override restarts the shard from the better log of the two replicas that answer.
-
-Whatever only the missing replica and a bad disk held is then lost for good, even if it was acknowledged: workflows may
-vanish, other shards may keep the effects of lost steps, and an outside call may be made a second time. If the missing
-replica can be brought back, do that instead: it loses nothing.
-
-The coordinator's shard also waits while more than one machine is silent, since it may have moved to them. An override
-then loses nothing, provided that the replicas that answer are the ones that it last had. Afterwards, `decommission`
-the machines that are gone for good.";
 
 /// Flatten this into the application's subcommands.
 #[derive(Clone, Debug, clap::Subcommand)]
@@ -52,17 +42,8 @@ pub enum OperatorCommand {
     #[command(subcommand)]
     Workflows(WorkflowCommand),
     /// Restart a stalled shard without its missing replica, at the risk of losing acknowledged work
-    #[command(after_long_help = OVERRIDE_RISK)]
-    Override {
-        /// Such as `orders/4`
-        shard: String,
-        /// Go ahead, knowing what may be lost
-        #[arg(long)]
-        accept_data_loss: bool,
-        /// The cluster
-        #[command(flatten)]
-        target: Target,
-    },
+    #[command(after_long_help = overriding::RISK)]
+    Override(OverrideArgs),
     /// The commands that grow, drain or restart a cluster
     #[command(flatten)]
     Reshape(ReshapeCommand),
@@ -99,7 +80,7 @@ impl OperatorCommand {
             Self::Counters(target) => target.show::<CountersReport>("/v1/counters", tables::counters).map(drop),
             Self::Watch(command) => command.run(),
             Self::Workflows(command) => command.run(),
-            Self::Override { shard, accept_data_loss, target } => target.override_shard(&shard, accept_data_loss),
+            Self::Override(args) => args.run(),
             Self::Reshape(command) => command.run(),
             Self::Backup(args) => args.run(),
             Self::Restore(args) => args.run(services),
@@ -138,22 +119,6 @@ impl Target {
             0 => Ok(()),
             count => Err(Error::Unhealthy(count)),
         }
-    }
-
-    fn override_shard(&self, shard: &str, confirmed: bool) -> Result<(), Error> {
-        let folder = Folder::at(&self.dir)?;
-        let plan = folder.plan()?;
-        let names = plan.layout.shards.iter().map(|shard| &shard.name);
-        if !names.clone().any(|name| name == shard) {
-            return Err(Error::unknown("shard", shard, names));
-        }
-        eprintln!("{OVERRIDE_RISK}\n");
-        if !confirmed {
-            return Err(Error::Unconfirmed);
-        }
-        let answer: serde_json::Value = Remote::new(&plan, &folder)?.post(&format!("/v1/shards/{shard}/override"))?;
-        self.print(&answer, |_| format!("The order for {shard} is sent. `status` shows when it has a leader."));
-        Ok(())
     }
 
     fn print<T: Serialize>(&self, report: &T, as_text: impl FnOnce(&T) -> String) {

@@ -13,6 +13,7 @@ pub fn status(report: &ClusterReport) -> String {
     let rows = report.shards.iter().map(|shard| {
         let state = match (&shard.leader, shard.caught_up) {
             _ if !shard.diverged.is_empty() => "DIVERGED",
+            (None, _) if shard.halted.is_some() => "HALTED",
             (None, _) => "NO LEADER",
             (Some(_), _) if shard.stalled_ms.is_some() => "COMMITS NOTHING",
             (Some(_), _) if shard.filling_rows.is_some() => "FILLING",
@@ -34,11 +35,13 @@ pub fn status(report: &ClusterReport) -> String {
     let waiting = waiting.map(|shard| format!("\n{} waits for {}.", shard.name, shard.waiting_for.join(", ")));
     let diverged = report.shards.iter().flat_map(|shard| shard.diverged.iter().map(|node| (&shard.name, node)));
     let diverged = diverged.map(|(shard, node)| {
-        format!("\n{shard} has lost committed work that {node} still holds. That replica has stopped: copy its data.")
+        format!("\n{node} holds committed work that the other replicas of {shard} lack. Copy its data folder.")
     });
+    let halted = report.shards.iter().filter_map(|shard| Some((&shard.name, shard.halted.as_ref()?)));
+    let halted = halted.map(|(shard, why)| format!("\n{shard} has halted: {why}. See `override --help`."));
     let unwell =
         report.unwell.iter().map(|it| format!("\n{} on machine {} is unwell: {}.", it.node, it.machine, it.why));
-    [shards].into_iter().chain(waiting).chain(diverged).chain(unwell).collect()
+    [shards].into_iter().chain(waiting).chain(halted).chain(diverged).chain(unwell).collect()
 }
 
 /// A line for each reason for which any request has been refused.

@@ -28,7 +28,7 @@ use super::{
 use crate::{
     Incarnation, Micros, NodeId, Settings, ShardId, codec,
     context::Context,
-    log::{EntryId, Log, Members, Payload},
+    log::{EntryId, Lineage, Log, Members, Payload},
     state_machine::Head,
 };
 
@@ -38,6 +38,8 @@ pub struct Consensus {
     raw: RawNode<Storage>,
     /// The members in force: those of the last committed change.
     members: Members,
+    /// The last entry of each term that has been trimmed from the log, at least.
+    trimmed: Lineage,
     timers: Timers,
     quiescence: Quiescence,
     pacing: Pacing,
@@ -89,6 +91,7 @@ impl Consensus {
             boot: context.boot,
             raw: RawNode::new(&config, storage, &silent).expect("the configuration is fixed and valid"),
             members: checkpoint.members.clone(),
+            trimmed: Lineage(checkpoint.cuts.iter().map(|&(term, index)| EntryId { term, index }).collect()),
             timers: Timers::default(),
             quiescence: Quiescence::default(),
             pacing: Pacing::default(),
@@ -186,6 +189,12 @@ impl Consensus {
         }
     }
 
+    /// Of the [`log`](Self::log) and all that was trimmed from it.
+    pub fn lineage(&self) -> Lineage {
+        let trimmed = self.trimmed.0.iter().copied().filter(|end| end.term < self.log().base().term);
+        Lineage(trimmed.chain(self.log().ends_of_terms()).filter(|end| end.index > 0).collect())
+    }
+
     /// It may lack what has been appended since the last [`take_ready`](Self::take_ready).
     pub fn log(&self) -> &Log {
         &self.raw.store().log
@@ -194,6 +203,9 @@ impl Consensus {
     pub fn trim_log(&mut self, index: u64, context: &mut Context) {
         let index = index.min(self.applicable);
         if index > self.log().base().index {
+            if self.log().entry(index).id.term > self.log().base().term {
+                self.trimmed = self.lineage();
+            }
             context.dispose(self.raw.mut_store().log.trim(index));
         }
     }

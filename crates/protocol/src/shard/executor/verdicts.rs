@@ -85,6 +85,9 @@ impl Executor {
             }
         }
         self.settle(settled, context);
+        // An override can give up a point that was known durable. What was built on it since has then settled, and has
+        // taken the orphan with it.
+        orphans.retain(|&(number, _)| self.state_machine.head.undecided.contains(number));
         if !orphans.is_empty() {
             self.discard(orphans, on_discard, context);
         }

@@ -74,6 +74,14 @@ async fn override_shard(
     let layout = client.layout();
     let shard = path.ok().and_then(|Path((service, number))| layout.service(&service)?.shards.get(number).copied());
     let shard = shard.ok_or_else(|| Problem::not_found("there is no such shard; `GET /v1/cluster` lists them"))?;
-    client.override_shard(shard).await?;
-    Ok((StatusCode::ACCEPTED, Json(serde_json::json!({"shard": layout.shard(shard).name, "status": "ordered"}))))
+    let name = &layout.shard(shard).name;
+    let (code, status) = match client.override_shard(shard).await? {
+        Ok(()) => (StatusCode::ACCEPTED, "ordered"),
+        Err(tidewater_protocol::NotOverridden::HasLeader) => (StatusCode::OK, "has_leader"),
+        Err(why) => {
+            let detail = format!("{name} was not overridden: {}", why.describe(client.layout()));
+            return Err(Problem::new(StatusCode::CONFLICT, detail));
+        }
+    };
+    Ok((code, Json(serde_json::json!({"shard": name, "status": status}))))
 }

@@ -1,0 +1,114 @@
+//! Deciding, from what every replica that is up has answered, who is to restart a shard under an operator's override.
+//!
+//! Only the best log of all may, and only with a quorum of the members that it names. With sound disks that is an
+//! ordinary election, and loses nothing. With bad ones it still keeps all that any replica that is up has committed,
+//! because that is looked at. Where the answers do not settle it, nothing is done.
+
+use std::collections::BTreeSet;
+
+use crate::{
+    Incarnation, Layout, NodeId, NotOverridden, ShardId,
+    log::Members,
+    replication::{Holdings, OverrideOrder, ReplicaStatus},
+};
+
+/// What one inspection found of one shard.
+pub struct Survey<'a> {
+    pub shard: ShardId,
+    pub replicas: &'a [(NodeId, ReplicaStatus)],
+    /// The nodes that did not answer in full.
+    pub silent: &'a BTreeSet<NodeId>,
+    /// Those of them that are known to be up.
+    pub elusive: &'a BTreeSet<NodeId>,
+    /// The newest incarnation and members that this node, or the register, knows of.
+    pub known: (Incarnation, &'a Members),
+    pub is_register_read: bool,
+    pub decommissioned: &'a [NodeId],
+}
+
+impl Survey<'_> {
+    pub fn order(&self, layout: &Layout) -> Result<(NodeId, OverrideOrder), NotOverridden> {
+        let changing = self.replicas.iter().filter(|(_, it)| it.holdings.is_none()).map(|(node, _)| *node);
+        refuse_if_any(changing, NotOverridden::Changing)?;
+        let has_answered = |node: &NodeId| self.replicas.iter().any(|(it, _)| it == node);
+        refuse_if_any(self.elusive.iter().copied().filter(|it| !has_answered(it)), NotOverridden::Unheard)?;
+
+        let rank = |(node, it): &(NodeId, &Holdings)| {
+            let turn = it.newest_members.voters.iter().position(|voter| voter == node);
+            (it.last, turn.is_some(), it.commit, it.may_start, std::cmp::Reverse(turn))
+        };
+        let (caller, best) = holdings(self.replicas).max_by_key(rank).ok_or(NotOverridden::NothingLeft)?;
+        let disputing = holdings(self.replicas).filter(|(_, other)| lacks_commits(best, other)).map(|(node, _)| node);
+        refuse_if_any(disputing, |nodes| NotOverridden::Conflict { best: caller, nodes })?;
+        if !best.may_start {
+            return Err(NotOverridden::NothingLeft);
+        }
+
+        let status = &self.replicas.iter().find(|(node, _)| *node == caller).expect("it has answered").1;
+        let (newest, in_force) = (&best.newest_members, &status.members);
+        if status.has_diverged || !(newest.includes(caller) || in_force.includes(caller)) {
+            return Err(NotOverridden::CannotLead(caller));
+        }
+        let may_vote = |node: NodeId| {
+            let is_stopped = self.replicas.iter().any(|(it, status)| *it == node && status.has_diverged);
+            let is_free = holdings(self.replicas).any(|(it, held)| it == node && held.removal <= Some(newest.version));
+            is_free && !is_stopped && (node == caller || newest.voters.contains(&node))
+        };
+        // It wins by the newest members in its log, and commits by those in force.
+        demand_quorum(newest, may_vote)?;
+        demand_quorum(in_force, may_vote)?;
+        if self.known.1.version > newest.version {
+            demand_quorum(self.known.1, |node| !self.silent.contains(&node))?;
+        }
+        self.rule_out_a_move(newest, layout)?;
+
+        let highest_term = self.replicas.iter().map(|(_, it)| it.term).fold(self.known.0, Incarnation::max);
+        Ok((caller, OverrideOrder { boot: best.boot, last: best.last, seen_at: best.at, highest_term }))
+    }
+
+    /// With three machines silent, the shard may be on those, and these replicas be former members with bad disks.
+    /// The register would say so. The coordinator has none, so there at least the disks that are known bad must not count.
+    fn rule_out_a_move(&self, members: &Members, layout: &Layout) -> Result<(), NotOverridden> {
+        let silent: Vec<NodeId> = self.silent.iter().copied().filter(|it| !self.decommissioned.contains(it)).collect();
+        let machines: BTreeSet<usize> = silent.iter().map(|&node| layout.node(node).machine).collect();
+        let is_sound = |node| holdings(self.replicas).any(|(it, held)| it == node && !held.has_bad_disk);
+        if machines.len() < crate::REPLICAS || self.is_register_read {
+            Ok(())
+        } else if self.shard != ShardId::COORDINATOR {
+            Err(NotOverridden::NoRegister)
+        } else {
+            demand_quorum(members, is_sound).map_err(|_| NotOverridden::MayHaveMoved(silent))
+        }
+    }
+}
+
+/// The replicas whose commits part ways with the history that the most of them share. It takes no leader to see that.
+pub fn dissenters(replicas: &[(NodeId, ReplicaStatus)]) -> Vec<NodeId> {
+    let against = |log: &Holdings| -> Vec<NodeId> {
+        holdings(replicas).filter(|(_, other)| lacks_commits(log, other)).map(|(node, _)| node).collect()
+    };
+    let logs = holdings(replicas).map(|(_, log)| (against(log), std::cmp::Reverse(log.last)));
+    logs.min_by_key(|(nodes, last)| (nodes.len(), *last)).map_or(vec![], |(nodes, _)| nodes)
+}
+
+/// Commits that an earlier override has given up do not count.
+fn lacks_commits(log: &Holdings, other: &Holdings) -> bool {
+    other.last.term >= log.last_override && !log.lineage.holds(other.commit)
+}
+
+fn holdings(replicas: &[(NodeId, ReplicaStatus)]) -> impl Iterator<Item = (NodeId, &Holdings)> {
+    replicas.iter().filter_map(|(node, it)| Some((*node, it.holdings.as_deref()?)))
+}
+
+fn demand_quorum(members: &Members, is_present: impl Fn(NodeId) -> bool) -> Result<(), NotOverridden> {
+    let missing: Vec<NodeId> = members.voters.iter().copied().filter(|&voter| !is_present(voter)).collect();
+    if members.voters.len() - missing.len() < members.quorum() { Err(NotOverridden::TooFew(missing)) } else { Ok(()) }
+}
+
+fn refuse_if_any(
+    nodes: impl Iterator<Item = NodeId>,
+    refusal: impl FnOnce(Vec<NodeId>) -> NotOverridden,
+) -> Result<(), NotOverridden> {
+    let nodes: Vec<NodeId> = nodes.collect();
+    if nodes.is_empty() { Ok(()) } else { Err(refusal(nodes)) }
+}

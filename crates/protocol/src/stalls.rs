@@ -1,0 +1,80 @@
+//! Why a shard does not restart by itself, and why an operator's override may not restart it either.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Layout, NodeId};
+
+/// A sign that a shard's replicas lack work that was acknowledged. The shard then waits for an operator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error)]
+pub enum Loss {
+    #[error("a replica holds committed work that the best log lacks")]
+    HeldElsewhere,
+    #[error("the shard is known to have got further than any of its replicas' logs")]
+    LogsEndEarly,
+    #[error("two of its disks are empty or damaged, and some work may have been on those alone")]
+    BadDisks,
+}
+
+/// Why an override did nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NotOverridden {
+    HasLeader,
+    /// These replicas follow a leader that does not serve, or are swapping their stores.
+    Changing(Vec<NodeId>),
+    /// These nodes are up, and have not said what they hold.
+    Unheard(Vec<NodeId>),
+    /// There is no quorum without some of these voters.
+    TooFew(Vec<NodeId>),
+    /// These replicas have commits that the best log lacks.
+    Conflict {
+        best: NodeId,
+        nodes: Vec<NodeId>,
+    },
+    /// This replica has the best log, and has stopped or is no member.
+    CannotLead(NodeId),
+    NothingLeft,
+    /// So many machines are silent that only the coordinator can say who the members are.
+    NoRegister,
+    /// The coordinator may be on these silent nodes.
+    MayHaveMoved(Vec<NodeId>),
+}
+
+impl NotOverridden {
+    /// The reason, and what the operator can do about it.
+    pub fn describe(&self, layout: &Layout) -> String {
+        let names =
+            |nodes: &[NodeId]| nodes.iter().map(|&it| layout.node(it).name.as_str()).collect::<Vec<_>>().join(", ");
+        match self {
+            Self::HasLeader => "it has a leader".into(),
+            Self::Changing(nodes) => {
+                format!("its replicas on {} follow a leader or are being rebuilt; try again shortly", names(nodes))
+            }
+            Self::Unheard(nodes) => format!(
+                "{} did not answer, though up, and may hold more than the others; mend the network, or stop what hangs",
+                names(nodes)
+            ),
+            Self::TooFew(nodes) => format!(
+                "too few of its newest members can vote; bring back {}, on an empty folder if the disk is lost",
+                names(nodes)
+            ),
+            Self::Conflict { best, nodes } => format!(
+                "the newest log, on {}, lacks committed work that is on {}; stop the nodes whose work is to be given up",
+                names(&[*best]),
+                names(nodes)
+            ),
+            Self::CannotLead(node) => format!(
+                "the newest log is on {}, which cannot lead; restart that node or, to give its work up, stop it",
+                names(&[*node])
+            ),
+            Self::NothingLeft => "no replica that answers holds any of it; bring one back, or restore a backup".into(),
+            Self::NoRegister => {
+                "it may have moved to the silent machines, and only the coordinator can tell; restart that first".into()
+            }
+            Self::MayHaveMoved(nodes) => format!(
+                "a disk is empty or damaged, and the shard may have moved to {}; bring machines back until at most two \
+                 are silent, on empty folders if their disks are lost",
+                names(nodes)
+            ),
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! `override`: restarting stalled shards without their missing replicas, and seeing it through.
+
+use std::{
+    collections::BTreeMap,
+    thread,
+    time::{Duration, Instant},
+};
+
+use super::Target;
+use crate::{Error, ShardId, cluster::Folder, http::reports::ClusterReport, remote::Remote};
+
+pub const RISK: &str = "\
+A shard waits when too few of its replicas can be trusted, because a restarted replica cannot tell whether its disk is
+an old one. It halts when it sees that acknowledged work may be missing. An override restarts it from the best log of
+all the replicas that are up, and keeps all that any of them has committed. If it cannot, it does nothing, and says why.
+
+Whatever only a missing replica and a bad disk held is then lost for good, even if it was acknowledged: workflows may
+vanish, other shards may keep the effects of lost steps, and an outside call may be made a second time. If the missing
+replica or the right disk can be brought back, do that instead: it loses nothing.
+
+The coordinator's shard also waits while more than one machine is silent, since it may have moved to them. An override
+then loses nothing, provided that the replicas that answer are the ones that it last had. Afterwards, `decommission`
+the machines that are gone for good.";
+
+/// For how long it goes on while no further shard gets a leader. Replicas may be starting, or their disks be slow.
+const PATIENCE: Duration = Duration::from_secs(8);
+/// Orders that arrive together share one inspection of the cluster.
+const AT_ONCE: usize = 64;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct OverrideArgs {
+    /// Such as `orders/4`
+    #[arg(required_unless_present = "all")]
+    shard: Option<String>,
+    /// Every shard that has no leader, the coordinator's first
+    #[arg(long, conflicts_with = "shard")]
+    all: bool,
+    /// Go ahead, knowing what may be lost
+    #[arg(long)]
+    accept_data_loss: bool,
+    /// The cluster
+    #[command(flatten)]
+    target: Target,
+}
+
+impl OverrideArgs {
+    pub fn run(self) -> Result<(), Error> {
+        let folder = Folder::at(&self.target.dir)?;
+        let plan = folder.plan()?;
+        let names = plan.layout.shards.iter().map(|shard| &shard.name);
+        if let Some(shard) = self.shard.as_ref().filter(|&shard| !names.clone().any(|name| name == shard)) {
+            return Err(Error::unknown("shard", shard, names));
+        }
+        eprintln!("{RISK}\n");
+        if !self.accept_data_loss {
+            return Err(Error::Unconfirmed);
+        }
+        let remote = Remote::new(&plan, &folder)?;
+        let patience = PATIENCE + Duration::from_micros(20 * plan.tuning.settings().flush);
+        let mut overrides = Overrides { remote, patience, ordered: vec![] };
+        let Some(shard) = self.shard else {
+            // The others may be waiting for nothing else, and it knows who their members are.
+            let coordinator = &plan.layout.shard(ShardId::COORDINATOR).name;
+            let first = overrides.see_through(|name| name == coordinator);
+            let rest = overrides.see_through(|name| name != coordinator);
+            let report = serde_json::json!({"overridden": overrides.ordered});
+            self.target.print(&report, |_| format!("Overridden: {} shards.", overrides.ordered.len()));
+            return refuse_if_any([first?, rest?].concat());
+        };
+        refuse_if_any(overrides.see_through(|name| name == shard)?)?;
+        let (status, words) = match overrides.ordered.is_empty() {
+            true => ("has_leader", "has a leader, and was left as it is"),
+            false => ("ordered", "is overridden, and has a leader"),
+        };
+        self.target.print(&serde_json::json!({"shard": shard, "status": status}), |_| format!("{shard} {words}."));
+        Ok(())
+    }
+}
+
+struct Overrides {
+    remote: Remote,
+    patience: Duration,
+    ordered: Vec<String>,
+}
+
+impl Overrides {
+    /// Orders these shards to restart until they have. Gives the reason for each that has not.
+    fn see_through(&mut self, is_meant: impl Fn(&str) -> bool) -> Result<Vec<String>, Error> {
+        let (mut fewest, mut deadline) = (usize::MAX, Instant::now());
+        let mut reasons = BTreeMap::new();
+        loop {
+            let shards = self.remote.get::<ClusterReport>("/v1/cluster")?.shards.into_iter();
+            let stalled: Vec<String> =
+                shards.filter(|it| it.leader.is_none() && is_meant(&it.name)).map(|it| it.name).collect();
+            if stalled.len() < fewest {
+                (fewest, deadline) = (stalled.len(), Instant::now() + self.patience);
+            } else if Instant::now() > deadline {
+                return Ok(stalled.iter().map(|it| reasons.remove(it).unwrap_or_else(|| unheeded(it))).collect());
+            }
+            if stalled.is_empty() {
+                return Ok(vec![]);
+            }
+            for (shard, answer) in stalled.iter().zip(stalled.chunks(AT_ONCE).flat_map(|it| order(&self.remote, it))) {
+                match answer {
+                    Ok(answer) => {
+                        reasons.remove(shard);
+                        if answer["status"] == "ordered" && !self.ordered.contains(shard) {
+                            self.ordered.push(shard.clone());
+                        }
+                    }
+                    Err(Error::Refused(why)) => drop(reasons.insert(shard.clone(), why)),
+                    Err(error) => return Err(error),
+                }
+            }
+            thread::sleep(Duration::from_millis(100));
+        }
+    }
+}
+
+fn order(remote: &Remote, shards: &[String]) -> Vec<Result<serde_json::Value, Error>> {
+    thread::scope(|scope| {
+        let post = |shard| scope.spawn(move || remote.post(&format!("/v1/shards/{shard}/override")));
+        let posts: Vec<_> = shards.iter().map(post).collect();
+        posts.into_iter().map(|post| post.join().expect("a request does not panic")).collect()
+    })
+}
+
+fn unheeded(shard: &str) -> String {
+    format!(
+        "{shard} was ordered to restart, and has no leader yet; see that its replicas reach one another and their disks"
+    )
+}
+
+fn refuse_if_any(reasons: Vec<String>) -> Result<(), Error> {
+    if reasons.is_empty() { Ok(()) } else { Err(Error::Refused(reasons.join("\n"))) }
+}

@@ -1,0 +1,47 @@
+# An override let former members restart a shard, and its sound replicas then wiped themselves
+
+**Mended.** Lost data.
+
+## How it showed
+
+Two machines had been replaced. After a power cut that left a third dead, they came up with the rest, one with its stale disk and one
+with none. The operator overrode the stalled shards. 17 of 60 confirmed checkouts were gone, and retries charged them again.
+
+## Cause
+
+The order went to every node, and waived the register. Each replica compared its log only with those of the voters that it knew,
+so former members elected a leader of their own. The higher random term prevailed.
+
+## Fix
+
+The node that is asked inspects every node first (`node/overrides.rs`). The order goes to one replica: the one with the best log of
+all that are up. It is bound to that boot and that log, and lapses after five seconds. Nothing is ordered unless:
+
+- that log holds every commit of every replica that answered, member or not;
+- a majority of its newest members can vote, and of those in force, by which it will commit;
+- no node that others hear has failed to answer, and no replica follows a leader or is swapping its store;
+- if later members are known of, a majority of those has answered too;
+- with three machines silent, which could hide a whole group, the register was read. The coordinator has none, so there the majority
+  must be of disks that are not known to be bad.
+
+The command waits for the leader, and otherwise says why not and fails. `--all` does every stalled shard.
+
+**The argument.** With sound disks this is a Raft election, by a majority of the newest members in the winner's log. A former member
+can stand only if no better log is up, and a sound stale log names at least one member with a better one in every majority. With
+bad disks, the first condition is the promise itself, and is checked. The caller's log cannot change before it stands, and it checks
+the reports that reach it once more. Its term lies over a million above any that anyone told of.
+
+**What is left.** If the coordinator's present members are all down, and former ones are up with *old* disks that name each other,
+no node can tell. And an entry that a replica holds without knowing it committed can lose to a log of a later term, if a disk is bad.
+
+Sending the order to the newest members that anyone names was tried first. It cannot say why nothing happens, and does not look at commits.
+
+## Test
+
+`scenarios/former_members.rs`, and `checks/stories/stories/overrides.py`. In `crates/models`, an operator overrides with any replicas up
+of which one holds all that is committed: no commit is lost, also with a former and a present member's disks both bad (7.8 million
+states, ignored by default). Comparing only the caller's own voters is refuted.
+
+## Cost
+
+An override takes one inspection longer, up to 0.4 s, and some that went ahead are now refused. The wire protocol changed.

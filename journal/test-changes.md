@@ -623,3 +623,9 @@ Four stories of `scenarios/divergence.rs` demanded that the shard go on saving w
 [the bug](bug-serves-after-divergence.md). They now demand that it does not answer, and says why. They also compared the commit index that two boots
 logged, to show the disk untouched. The second boot now meets no leader, so they restart the shard from that disk and count its rows
 instead, for which each step writes a row of its own. That an emptied disk brings the replica back is still demanded. Verdict: to be read.
+
+## A rare path that sixty seeds reached by luck
+
+`mixed_builds_keep_every_promise` demanded that some seed pause a run in the build before a patch. Only a fifth of its seeds have that pair of
+builds, and a change to the protocol left none that did, with no promise broken, while 600 seeds paused 283 runs so. Its seeds and
+checks are unchanged. That one demand has moved to a new sweep of eighty seeds with that pair alone. Verdict: to be read.

@@ -39,15 +39,17 @@ fn generated_applications_keep_every_promise() {
 #[test]
 fn mixed_builds_keep_every_promise() {
     let Some(coverage) = sweep::<releases::Releases>(0..60) else { return };
-    let rare_paths = [
-        "paused by the build before a patch",
-        "paused for a missing handler",
-        "paused for want of a patch",
-        "upgrade taken back",
-    ];
+    let rare_paths = ["paused for a missing handler", "paused for want of a patch", "upgrade taken back"];
     for rare in rare_paths {
         assert!(coverage.count(rare) > 0, "no seed reached `{rare}`");
     }
+}
+
+/// A run that goes back from the patched build to the old one is too rare for the seeds above to be sure of.
+#[test]
+fn a_patched_build_beside_the_old_one_keeps_every_promise() {
+    let Some(coverage) = sweep::<releases::Releases<true>>(60..140) else { return };
+    assert!(coverage.count("paused by the build before a patch") > 0);
 }
 
 #[test]

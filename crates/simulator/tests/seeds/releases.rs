@@ -118,14 +118,14 @@ async fn ship(flow: Flow, name: String) -> Result<(), Failure> {
     flow.call(&PAY, flow.id(), &name).await
 }
 
-pub struct Releases {
+pub struct Releases<const ONLY_THE_PATCH: bool = false> {
     builds: (u8, u8),
     bank: Bank,
     started: usize,
     approved: BTreeSet<String>,
 }
 
-impl Releases {
+impl<const ONLY_THE_PATCH: bool> Releases<ONLY_THE_PATCH> {
     fn build(&self, build: u8) -> Application {
         let application = Application::new().workflow(&VISIT, visit).workflow(&SHIP, ship);
         let application = application.handler(&HOLD).handler(&RELEASE).effect(&PAY, self.bank.clone());
@@ -175,10 +175,11 @@ impl Releases {
     }
 }
 
-impl Workload for Releases {
+impl<const ONLY_THE_PATCH: bool> Workload for Releases<ONLY_THE_PATCH> {
     /// Any two neighbours in the recipe, or else the change made with no patch at all.
-    fn new(dice: &mut Dice) -> Releases {
+    fn new(dice: &mut Dice) -> Self {
         let builds = dice.pick(&[(OLD, PATCHED), (PATCHED, RETIRED), (RETIRED, NEW), (OLD, NEW), (OLD, NEW)]);
+        let builds = if ONLY_THE_PATCH { (OLD, PATCHED) } else { builds };
         Releases { builds, bank: Bank::default(), started: 0, approved: BTreeSet::new() }
     }
 

@@ -27,7 +27,6 @@ def a_signal_that_is_answered_404_changes_nothing(is_control):
     demand(not wrong, f"{wrong} of 5 transfers were approved by a signal that was answered 404")
 
 
-@known_issue("journal/bug-undo-overtakes-step.md", "stays charged")
 @story(seconds=10)
 def an_order_that_fails_leaves_nothing_charged(is_control):
     """It names its refund and then charges, and times out or is cancelled meanwhile. Control: the charge comes back first."""

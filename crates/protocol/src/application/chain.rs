@@ -4,7 +4,7 @@ use std::{marker::PhantomData, pin::Pin};
 
 use super::{
     Effect, Failure, Flow, Handler, Value,
-    compensation::Undos,
+    debts::Undos,
     failure::decode,
     route::{InputType, Route, Target},
 };

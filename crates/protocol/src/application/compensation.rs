@@ -1,58 +1,23 @@
 //! Undoing what a workflow has done, when it fails or is cancelled.
+//!
+//! An undo never overtakes its step. A chain's own are owed only once the chain is back. One that is named apart may be
+//! for any step, so it waits for all that are under way.
 
-use bytes::Bytes;
+use std::{future::poll_fn, task::Poll};
 
 use super::{
-    Failure, Flow, Step,
-    route::{InputType, Target},
+    Failure, Flow, Retry, Step,
+    debts::Undos,
+    flow::{Exchange, KeptWaker},
+    route::InputType,
 };
 use crate::{
-    HandlerId,
     message::ChainResult,
     value::{self, Reader},
 };
 
-#[derive(Default)]
-pub(crate) struct Debts {
-    owed: Vec<(Target, Bytes)>,
-    /// Of chains whose results the code has not taken. What they owe is known only from those.
-    pending: Vec<Undos>,
-    /// The positions of those among them that nobody waits for any more.
-    abandoned: Vec<u32>,
-    /// The positions at which undos have been sent.
-    sent: Vec<u32>,
-}
-
-impl Debts {
-    pub fn owed(&self) -> impl Iterator<Item = HandlerId> {
-        self.owed.iter().map(|(undo, _)| undo.hop.handler)
-    }
-
-    /// Each undo that is owed if its step has succeeded, with its chain's position and the step's number there.
-    pub fn pending(&self) -> impl Iterator<Item = (u32, u32, HandlerId)> {
-        self.pending.iter().flat_map(|Undos { position, undos, .. }| {
-            undos.iter().map(|(step, undo)| (*position, *step as u32, undo.hop.handler))
-        })
-    }
-
-    pub fn sent(&self) -> &[u32] {
-        &self.sent
-    }
-
-    fn settle(&mut self, position: u32, succeeded: u32) {
-        let Some(found) = self.pending.iter().rposition(|undos| undos.position == position) else { return };
-        let Undos { input, undos, .. } = self.pending.remove(found);
-        let owed = undos.into_iter().filter(|(step, _)| *step < succeeded as usize);
-        self.owed.extend(owed.map(|(_, undo)| (undo, input.clone())));
-    }
-}
-
-/// The undos of the chain at one position, each with the number of the step that it undoes.
-pub(super) struct Undos {
-    pub position: u32,
-    pub input: Bytes,
-    pub undos: Vec<(usize, Target)>,
-}
+/// Each is a line in a journal that may be full already.
+const MOST_RETRIED_UNDOS: usize = 10_000;
 
 /// Abandons the chain at this position, if it is dropped with one.
 struct UnderWay<'a>(&'a Flow, Option<u32>);
@@ -66,25 +31,69 @@ impl Drop for UnderWay<'_> {
 }
 
 impl Flow {
-    /// Runs the undos of all steps that have succeeded, and returns the first failure among them. They are sent at
-    /// once, newest first, and must not rely on one another. A workflow that returns an error does this by itself.
+    /// Runs the undos that are owed, once their steps are over. They are sent at once, newest first, and must not rely
+    /// on one another. A workflow that returns an error does this by itself.
+    ///
+    /// It succeeds only if every undo so far has. One whose failure is retryable stays owed, so that the next call
+    /// tries it again. Any other failure is final, and every later call gives it too.
     pub async fn compensate(&self) -> Result<(), Failure> {
         self.begin_wait().await;
-        self.run_undos().await
+        self.run_undos().await;
+        let exchange = self.exchange();
+        let failures = exchange.debts.failures().map(|(.., failure)| failure);
+        failures.min_by_key(|failure| !failure.is_in_doubt()).map_or(Ok(()), |failure| Err(failure.clone()))
     }
 
-    pub(super) async fn run_undos(&self) -> Result<(), Failure> {
-        while let Some(position) = self.pop_abandoned() {
-            self.settle_debts(position).await;
+    /// For a run whose code has failed. No limit and no cancellation stops this.
+    pub(super) async fn wind_up(&self) {
+        self.cancel_children();
+        self.exchange().debts.abandon_all();
+        self.run_undos().await;
+        let (retry, mut retried) = (Retry::default(), 0);
+        let mut pause = retry.first_pause;
+        for _ in 1..retry.attempts {
+            let owed = self.exchange().debts.owed();
+            retried += owed;
+            if owed == 0 || retried > MOST_RETRIED_UNDOS {
+                break;
+            }
+            self.pause_regardless(pause).await;
+            pause = (pause * 2).min(retry.longest_pause);
+            self.run_undos().await;
         }
-        let owed = std::mem::take(&mut self.exchange().debts.owed);
-        let sent: Vec<u32> = owed.into_iter().rev().map(|(undo, input)| self.send(undo, input)).collect();
-        self.exchange().debts.sent.extend(&sent);
-        let mut all = Ok(());
-        for position in sent {
-            all = all.and(self.result(position).await.outcome.map(drop));
+        // What comes back last may be in doubt, and the run's failure must say so.
+        self.wait_for_each(|exchange| exchange.last_under_way(0, u32::MAX)).await;
+    }
+
+    async fn run_undos(&self) {
+        let (named, first_naming, horizon) = {
+            let exchange = self.exchange();
+            (exchange.debts.named, exchange.debts.first_naming(), exchange.next_position)
+        };
+        if let Some(first) = first_naming {
+            self.wait_for_each(|exchange| exchange.last_under_way(first, horizon)).await;
         }
-        all
+        self.wait_for_each(Exchange::settle_abandoned).await;
+        let due = self.exchange().debts.take_due(named);
+        for debt in due.into_iter().rev() {
+            let position = self.send(debt.undo, debt.input.clone());
+            self.exchange().debts.note_sent(position, debt);
+        }
+        self.wait_for_each(|exchange| exchange.debts.last_sent()).await;
+    }
+
+    /// Waits until `next` gives no further position that is under way. It takes no result: others may wait for those.
+    async fn wait_for_each(&self, next: impl Fn(&mut Exchange) -> Option<u32>) {
+        poll_fn(|context| {
+            let exchange = &mut *self.exchange();
+            let Some(position) = next(exchange) else { return Poll::Ready(()) };
+            let watchers = exchange.watchers.entry(position).or_default();
+            if !watchers.last().is_some_and(|last| last.will_wake(context)) {
+                watchers.push(KeptWaker::of(context));
+            }
+            Poll::Pending
+        })
+        .await
     }
 
     /// Adds any step, even an effect, to what [`compensate`](Self::compensate) will run. An input that cannot be
@@ -92,11 +101,9 @@ impl Flow {
     pub fn undo_with<S: Step>(&self, step: &S, key: &str, input: &S::Input) {
         let (service, handler) = step.address();
         let input = value::encode(input).unwrap_or_else(|error| panic!("{error}"));
-        let undo = (self.target(service, handler, key, InputType::Step(Reader::of::<S::Input>())), input);
-        let mut exchange = self.exchange();
-        if exchange.usage.add_undo(undo.1.len()) {
-            exchange.debts.owed.push(undo);
-        }
+        let undo = self.target(service, handler, key, InputType::Step(Reader::of::<S::Input>()));
+        let Exchange { usage, debts, next_position, .. } = &mut *self.exchange();
+        if usage.add_undo(input.len()) { debts.name(undo, input, *next_position) } else { debts.cannot_keep(handler) }
     }
 
     /// Fails if the workflow has been cancelled. Every step, child, sleep and wait for a signal begins with this.
@@ -109,25 +116,37 @@ impl Flow {
         Flow { is_shielded: true, ..self.clone() }
     }
 
-    fn pop_abandoned(&self) -> Option<u32> {
-        self.exchange().debts.abandoned.pop()
-    }
-
     /// Waits for a chain, and owes the undos of those of its steps that succeeded.
     pub(super) async fn result_owing(&self, undos: Undos) -> ChainResult {
         let position = undos.position;
         if undos.undos.is_empty() {
             return self.result(position).await;
         }
-        self.exchange().debts.pending.push(undos);
-        self.settle_debts(position).await
-    }
-
-    async fn settle_debts(&self, position: u32) -> ChainResult {
+        self.exchange().debts.expect(undos);
         let mut under_way = UnderWay(self, Some(position));
         let result = self.result(position).await;
         under_way.1 = None;
         self.exchange().debts.settle(position, result.succeeded);
         result
+    }
+}
+
+impl Exchange {
+    /// The last chain or child before the `horizon` that is not back. A child that is still awaited counts only from
+    /// `first` on: an older one is not what an undo named there is for, and may be meant to outlast it.
+    fn last_under_way(&self, first: u32, horizon: u32) -> Option<u32> {
+        let child = self.children.range(..horizon).rfind(|(position, cancel)| cancel.is_none() || **position >= first);
+        let chains = self.usage.under_way().filter(|&position| position < horizon);
+        chains.chain(child.map(|(position, _)| *position)).max()
+    }
+
+    /// Owes the undos of the abandoned chains that are back, until it meets one that is not.
+    fn settle_abandoned(&mut self) -> Option<u32> {
+        while let Some(&position) = self.debts.abandoned.last() {
+            let Some((_, result)) = self.results.iter().find(|(at, _)| *at == position) else { return Some(position) };
+            self.debts.settle(position, result.succeeded);
+            self.debts.abandoned.pop();
+        }
+        None
     }
 }

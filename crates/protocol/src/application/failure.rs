@@ -72,7 +72,8 @@ impl Failure {
         matches!(self.kind, Kind::OverLimit | Kind::OverLimitAfterCall)
     }
 
-    /// Whether an effect's outside may have acted all the same: the effect gave up, or its answer could not be recorded.
+    /// Whether something may have been done all the same: an effect gave up, its answer could not be recorded, or a
+    /// workflow could not undo its steps.
     pub fn is_in_doubt(&self) -> bool {
         matches!(self.kind, Kind::InDoubt | Kind::DefectAfterCall | Kind::OverLimitAfterCall)
     }
@@ -112,6 +113,21 @@ impl Failure {
         };
         let reason = format!("the outside has answered, and may have acted, but that cannot be recorded: {self}");
         Failure { kind, ..Failure::new(reason) }
+    }
+
+    /// Adds the lists of what a run has left behind, if there are any. It then must not pass for a clean refusal or
+    /// cancellation, after which a parent or a client would do the work again.
+    pub(crate) fn leaving(self, lists: &str, has_defect: bool) -> Failure {
+        let kind = match self.kind {
+            _ if lists.is_empty() => return self,
+            Kind::Defect | Kind::DefectAfterCall => Kind::DefectAfterCall,
+            Kind::OverLimit | Kind::OverLimitAfterCall => Kind::OverLimitAfterCall,
+            Kind::Killed => Kind::Killed,
+            _ if has_defect => Kind::DefectAfterCall,
+            Kind::Terminal | Kind::Retryable | Kind::Cancelled | Kind::InDoubt => Kind::InDoubt,
+        };
+        let own = shorten(self.reason, REASON_BYTES);
+        Failure { reason: format!("{}.{lists}", own.trim_end_matches('.')), keeps_writes: false, kind }
     }
 
     pub(crate) fn keeps_writes(&self) -> bool {

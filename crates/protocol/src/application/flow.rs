@@ -14,12 +14,13 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::{
-    Chain, ChildStep, Failure, Occurrence, Step, Value,
+    Application, Chain, ChildStep, Failure, Occurrence, Step, Value,
     child::Children,
-    compensation::Debts,
+    debts::Debts,
     failure::encode,
     handler::address,
     inbox::Inbox,
+    leftovers::Leftovers,
     limits::Usage,
     patch::Patches,
     route::{InputType, Route, Target},
@@ -49,14 +50,17 @@ pub(super) struct Shared {
 
 #[derive(Default)]
 pub(super) struct Exchange {
-    next_position: u32,
+    pub next_position: u32,
     /// Most workflows await one thing at a time.
     commands: SmallVec<[(u32, Command); 1]>,
-    results: SmallVec<[(u32, ChainResult); 1]>,
+    pub results: SmallVec<[(u32, ChainResult); 1]>,
     wakers: BTreeMap<u32, KeptWaker>,
+    /// Of those who wait for a position to be over, and leave its result to others.
+    pub watchers: BTreeMap<u32, Vec<KeptWaker>>,
     pub children: Children,
     pub debts: Debts,
     pub inbox: Inbox,
+    pub leftovers: Leftovers,
     pub patches: Patches,
     pub usage: Usage,
 }
@@ -186,10 +190,13 @@ impl Execution {
         let next_in_turn = exchange.usage.chain_returned(position, &result);
         let result = if exchange.usage.drops_values() { result.without_value() } else { result };
         exchange.children.remove(&position);
-        exchange.results.push((position, result));
-        let waker = exchange.wakers.remove(&position);
+        if !exchange.debts.take_result(position, &result) {
+            exchange.leftovers.note(position, &result);
+            exchange.results.push((position, result));
+        }
+        let (waker, watchers) = (exchange.wakers.remove(&position), exchange.watchers.remove(&position));
         drop(exchange);
-        self.wake(waker.into_iter().chain(next_in_turn));
+        self.wake(waker.into_iter().chain(watchers.into_iter().flatten()).chain(next_in_turn));
     }
 
     /// Says whether the code could have been waiting for it.
@@ -230,13 +237,13 @@ impl Execution {
     }
 
     /// Runs the code as far as it can go, and gives its outcome if it returned just now. An error is a panic.
-    pub fn advance(&mut self) -> Result<Option<Outcome>, Failure> {
+    pub fn advance(&mut self, application: &Application) -> Result<Option<Outcome>, Failure> {
         let Some(future) = &mut self.future else { return Ok(None) };
         let mut context = Context::from_waker(Waker::noop());
         let polled = self.panic.take().map_or_else(|| Pin::new(future).poll(&mut context), |it| Poll::Ready(Err(it)));
         let Poll::Ready(ending) = polled else { return Ok(None) };
         self.future = None;
-        ending.map(Some)
+        Ok(Some(ending?.map_err(|failure| self.flow.exchange().with_leftovers(failure, application))))
     }
 
     pub fn take_commands(&mut self) -> SmallVec<[(u32, Command); 1]> {

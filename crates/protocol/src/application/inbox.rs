@@ -164,6 +164,15 @@ impl Flow {
         take: impl Fn(&mut Inbox, Option<u64>) -> Option<T>,
     ) -> Result<T, Failure> {
         self.begin_wait().await;
+        self.wait_in_inbox(awaitable, take).await
+    }
+
+    /// The same, whatever limit the run has gone past.
+    pub(super) async fn wait_in_inbox<T>(
+        &self,
+        awaitable: Awaitable,
+        take: impl Fn(&mut Inbox, Option<u64>) -> Option<T>,
+    ) -> Result<T, Failure> {
         let guard = {
             let Exchange { inbox, usage, .. } = &mut *self.exchange();
             usage.check_open_waits(inbox.awaitables.len());

@@ -16,7 +16,11 @@ use std::{
 
 use smallvec::SmallVec;
 
-use super::{Failure, Flow, child::Children, flow::KeptWaker};
+use super::{
+    Failure, Flow,
+    child::Children,
+    flow::{Exchange, KeptWaker},
+};
 use crate::{
     door::{self, Guarded},
     message::ChainResult,
@@ -85,6 +89,15 @@ impl Usage {
     /// Whether the values of further results should be left out: there is no room for them, and no code to read them.
     pub fn drops_values(&self) -> bool {
         self.is_code_gone && self.breach.is_some()
+    }
+
+    pub(super) fn is_breached(&self) -> bool {
+        self.breach.is_some()
+    }
+
+    /// The positions of the chains that are not back yet.
+    pub(super) fn under_way(&self) -> impl Iterator<Item = u32> {
+        self.under_way.iter().map(|&(position, _)| position)
     }
 
     /// Says whether the code may go on.
@@ -157,9 +170,10 @@ impl Usage {
     }
 
     /// After a breach the code first sees its chains and children come back, since it may name their undos only then.
-    /// But it cannot be given results without end.
+    /// But it cannot be given results without end, so there is room for all of its chains and only some of its children.
     fn must_stop(&self, children: &Children) -> bool {
-        (self.under_way.is_empty() && children.is_empty()) || self.journal_bytes > 2 * JOURNAL_BYTES
+        let for_chains = if self.under_way.is_empty() { 0 } else { STEPS_UNDER_WAY * VALUE_BYTES };
+        (self.under_way.is_empty() && children.is_empty()) || self.journal_bytes > 2 * JOURNAL_BYTES + for_chains
     }
 }
 
@@ -191,9 +205,14 @@ impl Flow {
             if !std::mem::replace(&mut has_cancelled, true) {
                 self.cancel_children();
             }
-            let exchange = self.exchange();
-            let is_over = polled.is_ready() || exchange.usage.must_stop(&exchange.children);
-            if is_over { Poll::Ready(Err(breach)) } else { Poll::Pending }
+            let Exchange { usage, children, leftovers, .. } = &mut *self.exchange();
+            if polled.is_pending() {
+                if !usage.must_stop(children) {
+                    return Poll::Pending;
+                }
+                leftovers.cut_off = usage.under_way().chain(children.keys().copied()).collect();
+            }
+            Poll::Ready(Err(breach))
         })
         .await;
         self.exchange().usage.is_code_gone = true;

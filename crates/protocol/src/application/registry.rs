@@ -151,7 +151,7 @@ impl Application {
                     check_size("the workflow's output", output.len()).map(|()| output)
                 });
                 if outcome.is_err() {
-                    flow.run_undos().await?;
+                    flow.wind_up().await;
                 }
                 outcome
             })

@@ -33,6 +33,15 @@ impl Flow {
         Ok(())
     }
 
+    /// A sleep of the runtime's own, which neither a cancellation nor a limit ends.
+    pub(super) async fn pause_regardless(&self, span: Duration) {
+        let flow = self.shielded();
+        let now = flow.wait_in_inbox(Awaitable::Time, |_, granted| granted).await.unwrap_or_default();
+        _ = flow
+            .wait_in_inbox(Awaitable::Alarm(now.saturating_add(span.as_micros() as u64)), |_, granted| granted)
+            .await;
+    }
+
     async fn record(&self, awaitable: Awaitable) -> u64 {
         self.shielded().awaitable(awaitable, |_, granted| granted).await.expect("a shielded wait cannot fail")
     }

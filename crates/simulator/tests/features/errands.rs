@@ -40,6 +40,11 @@ pub enum Errand {
     RaceHold {
         millis: u64,
     },
+    /// Names an undo, and then waits only so long for a slow hold. Without a number of refusals, the undo never works.
+    HoldInHaste {
+        millis: u64,
+        refusals: Option<u32>,
+    },
     Child {
         errands: Vec<Errand>,
         patience_millis: u64,
@@ -51,6 +56,7 @@ pub enum Errand {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Entry {
     Held(String),
+    MayHold(String),
     Noted(String, u64),
     Heard(u64),
     Mailed(String),
@@ -61,6 +67,9 @@ type Errands = Workflow<(u64, Vec<Errand>), Vec<Entry>>;
 pub static NEAR: Errands = Workflow::new("near", "errands");
 static FAR: Errands = Workflow::new("far", "errands");
 pub static WORD: Signal<u64> = Signal::new("word");
+
+/// Ends the key of a hold that cannot be undone.
+pub const STUCK: &str = "!";
 
 pub static HOLDS: Table<()> = Table::new("holds");
 pub static NOTES: Table<u64> = Table::new("notes");
@@ -83,6 +92,17 @@ static KNOCK: Handler<(String, u32), u32> = Handler::new("desk", "knock", |state
     state.put(&KNOCKS, &key, &knocks);
     if knocks > refusals { Ok(knocks) } else { Err(Failure::retryable("not yet").keeping_writes()) }
 });
+static LET_GO: Handler<(String, Option<u32>), ()> = Handler::new("desk", "let-go", |state, (key, refusals)| {
+    let knocks = state.get(&KNOCKS, &key).unwrap_or(0) + 1;
+    state.put(&KNOCKS, &key, &knocks);
+    if knocks <= refusals.ok_or_else(|| Failure::new("it is stuck"))? {
+        return Err(Failure::retryable("not yet").keeping_writes());
+    }
+    state.delete(&HOLDS, &key);
+    Ok(())
+});
+/// An effect waits for the disks, so what comes after it is easily overtaken.
+static RELAY: Effect<String, (), String> = Effect::new("desk", "relay", |_, key, ()| Ok(key));
 static HAUL: Handler<(String, usize), String> = Handler::new("desk", "haul", |_, (_, back)| Ok("x".repeat(back)));
 static MAIL: Effect<String, (), ()> = Effect::new("desk", "mail", |_, _, ()| Ok(()));
 
@@ -109,6 +129,8 @@ pub fn application(post: Post) -> Application {
         .handler(&NOTE)
         .handler(&KNOCK)
         .handler(&HAUL)
+        .handler(&LET_GO)
+        .idempotent_effect(&RELAY, post.clone())
         .idempotent_effect(&MAIL, post)
 }
 
@@ -162,6 +184,12 @@ async fn run_errand(flow: &Flow, key: String, errand: Errand) -> Entries {
             let hold = flow.call(&HOLD, &key, &key).undo_with(&RELEASE);
             let (Either::Left(result) | Either::Right(result)) = flow.race(hold, flow.sleep(millis(span))).await;
             return result.map(|()| vec![Entry::Held(key)]);
+        }
+        Errand::HoldInHaste { millis: span, refusals } => {
+            let key = if refusals.is_some() { key } else { key + STUCK };
+            flow.undo_with(&LET_GO, &key, &(key.clone(), refusals));
+            let held = flow.timeout(millis(span), flow.call(&RELAY, &key, &key).then(&HOLD, &key)).await?;
+            return Ok(vec![if held.is_some() { Entry::Held(key) } else { Entry::MayHold(key) }]);
         }
         Errand::Child { errands, patience_millis, is_near } => {
             let (workflow, input) = (if is_near { &NEAR } else { &FAR }, (flow.random().await, errands));

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewater_protocol::{Application, Cursor, Layout, RunOrder, ShardRequest, Until};
 use tidewater_simulator::{Cluster, Dice, Endings, Promise, Request, Violation, Workload, value};
 
-use crate::errands::{self, Entry, Errand, HOLDS, NEAR, NOTES, Post, WORD};
+use crate::errands::{self, Entry, Errand, HOLDS, NEAR, NOTES, Post, STUCK, WORD};
 
 #[derive(Default)]
 pub struct Errands {
@@ -20,6 +20,9 @@ fn draw_errands(dice: &mut Dice, depth: u32) -> Vec<Errand> {
 fn draw_errand(dice: &mut Dice, depth: u32) -> Errand {
     let millis = dice.magnitude(0..=1_500);
     match dice.below(if depth < 2 { 15 } else { 10 }) {
+        1 if dice.chance(0.7) => {
+            Errand::HoldInHaste { millis: millis / 10, refusals: dice.pick(&[Some(0), Some(0), Some(2), None]) }
+        }
         0 | 1 => Errand::Hold,
         2 => Errand::NoteRandom,
         3 => Errand::Sleep { millis },
@@ -87,6 +90,10 @@ impl Workload for Errands {
             for entry in value::decode::<Vec<Entry>>(diary).unwrap() {
                 let is_true = match &entry {
                     Entry::Held(key) => holds.remove(key).is_some(),
+                    Entry::MayHold(key) => {
+                        holds.remove(key);
+                        true
+                    }
                     Entry::Noted(key, number) => notes.get(key) == Some(number),
                     Entry::Heard(word) => heard.insert(*word),
                     Entry::Mailed(letter) => letters.contains_key(letter),
@@ -103,6 +110,10 @@ impl Workload for Errands {
         let was_killed =
             |id: &str| endings[id].as_ref().is_err_and(|it| it.reason().starts_with(&format!("`{id}` was killed")));
         holds.retain(|key, ()| !was_killed(key.rsplit_once(':').unwrap().0));
+        let says_so = |id: &str| {
+            endings[id].as_ref().is_err_and(|it| (it.is_in_doubt() || it.is_killed()) && it.reason().contains("stuck"))
+        };
+        holds.retain(|key, ()| !(key.ends_with(STUCK) && says_so(key.rsplit_once(':').unwrap().0)));
         if holds.is_empty() { Ok(()) } else { broken(format!("never released: {holds:?}")) }
     }
 }

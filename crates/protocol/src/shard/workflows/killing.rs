@@ -9,16 +9,13 @@ use std::collections::BTreeMap;
 use super::{Workflows, backlog::journal_of, progress::Sent};
 use crate::{
     Application, Failure, HandlerId, RunId,
-    application::{ChildStep, Debts, Purpose, shorten},
+    application::{ChildStep, Debts, Purpose, list},
     codec,
     context::Context,
     message::ChainResult,
     shard::executor::Executor,
     state_machine::{Head, Item, LowWatermark, Write},
 };
-
-/// All the lists together must fit in an ending, which may be as large as any output.
-const LIST_BYTES: usize = 200 << 10;
 
 impl Workflows {
     /// What is left goes in the run's ending, so that it is as durable as the kill, and a retry finds it.
@@ -74,7 +71,7 @@ impl<'a> Chains<'a> {
 
     fn left_by_run(&self, under_way: &[Box<Sent>], debts: &Debts) -> String {
         let name = |undo| format!("`{}`", self.application.name_of(undo));
-        let (mut not_run, mut maybe_owed): (Vec<_>, _) = (debts.owed().map(name).collect(), vec![]);
+        let (mut not_run, mut maybe_owed): (Vec<_>, _) = (debts.not_run().map(name).collect(), vec![]);
         for (position, step, undo) in debts.pending() {
             match self.results.get(&position) {
                 Some(result) if step < result.succeeded => not_run.push(name(undo)),
@@ -82,9 +79,7 @@ impl<'a> Chains<'a> {
                 _ => maybe_owed.push(format!("{} of step {}", name(undo), position + step)),
             }
         }
-        let has_failed = |position: &&u32| self.results.get(position).is_some_and(|result| result.outcome.is_err());
-        let failed =
-            debts.sent().iter().filter(has_failed).map(|&position| self.name(position, &self.steps[&position]));
+        let failed = debts.failures().map(|(position, undo, _)| self.name(position, &[undo]));
         [
             list("In doubt", self.in_doubt(|first| !self.application.is_workflow(first))),
             list("Undos not run", not_run),
@@ -129,13 +124,4 @@ impl<'a> Chains<'a> {
 
 fn is_in_doubt(result: &ChainResult) -> bool {
     result.outcome.as_ref().is_err_and(Failure::is_in_doubt)
-}
-
-/// Counts them all, and names as many as fit.
-fn list(heading: &str, items: impl IntoIterator<Item = String>) -> String {
-    let items: Vec<_> = items.into_iter().collect();
-    if items.is_empty() {
-        return String::new();
-    }
-    format!(" {heading} ({}): {}.", items.len(), shorten(items.join(", "), LIST_BYTES))
 }

@@ -92,7 +92,7 @@ impl Progress {
     /// Runs the code as far as it goes. An error says why it cannot go on.
     pub fn advance(&mut self, application: &Application) -> Result<(), String> {
         let Some(execution) = &mut self.execution else { return Ok(()) };
-        let advanced = execution.advance();
+        let advanced = execution.advance(application);
         self.work = execution.usage().events() + execution.usage().bytes() / BYTES_OF_A_UNIT;
         if let Some(outcome) = advanced.map_err(|panic| panic.to_string())? {
             self.returned = Some(outcome);

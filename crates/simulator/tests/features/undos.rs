@@ -1,0 +1,188 @@
+//! An undo waits for its step and stays owed until it is done. What is left undone, the run's failure names.
+
+use std::time::Duration;
+
+use tidewater_protocol::{
+    Application, Effect, Failure, Flow, Handler, Idempotent, RunOrder, SECOND, Settings, Signal, Table, Unclear,
+    Workflow,
+};
+use tidewater_simulator::Cluster;
+
+use crate::stage::{self, Role};
+
+static BOOK: Workflow<(), ()> = Workflow::new("home", "book");
+static SLOW_HOLD: Workflow<(), ()> = Workflow::new("home", "slow-hold");
+static WATCHDOG: Workflow<(), ()> = Workflow::new("home", "watchdog");
+static STUCK: Workflow<(), ()> = Workflow::new("home", "stuck");
+static REPORT: Workflow<(), String> = Workflow::new("home", "report");
+static NEVER: Signal<()> = Signal::new("never");
+
+static ROOMS: Table<u32> = Table::new("rooms");
+static HOLD: Handler<(), ()> = Handler::new("desk", "hold", |state, ()| {
+    state.put(&ROOMS, "held", &1);
+    Ok(())
+});
+/// Says "not now" so many times, and then works.
+static RELEASE: Handler<u32, ()> = Handler::new("desk", "release", |state, refusals| {
+    let tries = state.get(&ROOMS, "tries").unwrap_or(0) + 1;
+    state.put(&ROOMS, "tries", &tries);
+    if tries <= refusals {
+        return Err(Failure::retryable("locked").keeping_writes());
+    }
+    state.delete(&ROOMS, "held");
+    Ok(())
+});
+static REFUSE: Handler<(), ()> = Handler::new("desk", "refuse", |_, ()| Err(Failure::new("no")));
+static NOTHING: Handler<(), ()> = Handler::new("desk", "nothing", |_, ()| Ok(()));
+static FAX: Effect<(), (), ()> = Effect::new("desk", "fax", |_, (), ()| Ok(()));
+
+struct Dead;
+
+impl Idempotent<(), ()> for Dead {
+    async fn call(&self, _: String, (): ()) -> Result<(), Unclear> {
+        Err(Unclear)
+    }
+
+    fn deadline(&self) -> Option<Duration> {
+        Some(Duration::from_secs(2))
+    }
+}
+
+async fn slow_hold(flow: Flow, (): ()) -> Result<(), Failure> {
+    flow.shielded().sleep(Duration::from_secs(3)).await?;
+    flow.shielded().call(&HOLD, "", &()).await
+}
+
+async fn stuck(flow: Flow, (): ()) -> Result<(), Failure> {
+    flow.undo_with(&REFUSE, "", &());
+    flow.signal(&NEVER).await
+}
+
+fn begin<F: Future<Output = Result<(), Failure>> + 'static>(code: fn(Flow, ()) -> F) -> Cluster {
+    let workflows = Application::new().workflow(&BOOK, code).workflow(&SLOW_HOLD, slow_hold).workflow(&STUCK, stuck);
+    let workflows = workflows.workflow(&WATCHDOG, |flow, ()| async move { flow.signal(&NEVER).await });
+    let workflows = workflows.workflow(&REPORT, |_, ()| async { Ok("x".repeat(1_000_000)) });
+    let application = workflows.handler(&HOLD).handler(&RELEASE).handler(&REFUSE).handler(&NOTHING);
+    let mut cluster = stage::start(application.idempotent_effect(&FAX, Dead), Settings::default());
+    Role(BOOK, "one").start(&mut cluster, &());
+    cluster
+}
+
+/// The run's result, and whether it leaves the room held.
+fn end(mut cluster: Cluster) -> (Result<(), Failure>, bool) {
+    let result = Role(BOOK, "one").result(&mut cluster);
+    (result, cluster.table("desk", &ROOMS).unwrap().contains_key("held"))
+}
+
+#[track_caller]
+fn assert_is_left_in_doubt(cluster: Cluster, reason: &str) {
+    let failure = end(cluster).0.unwrap_err();
+    assert_eq!(failure.reason(), reason);
+    assert!(failure.is_in_doubt() && !failure.is_retryable() && !failure.is_cancelled(), "{failure:?}");
+}
+
+#[test]
+fn an_undo_does_not_overtake_a_child_that_timed_out() {
+    let cluster = begin(|flow, ()| async move {
+        flow.undo_with(&RELEASE, "", &0);
+        flow.timeout(Duration::from_secs(1), flow.child(&SLOW_HOLD, "child", &())).await?;
+        Err(Failure::new("too slow"))
+    });
+    assert_eq!(end(cluster), (Err(Failure::new("too slow")), false));
+}
+
+#[test]
+fn nor_what_another_branch_still_waits_for() {
+    let cluster = begin(|flow, ()| async move {
+        flow.undo_with(&RELEASE, "", &0);
+        flow.join(flow.child(&SLOW_HOLD, "child", &()), flow.compensate()).await.1
+    });
+    assert_eq!(end(cluster), (Ok(()), false));
+}
+
+#[test]
+fn but_it_does_not_wait_for_a_child_that_is_older_than_itself() {
+    let cluster = begin(|flow, ()| async move {
+        let work = async {
+            flow.call(&HOLD, "", &()).await?;
+            flow.undo_with(&RELEASE, "", &0);
+            flow.compensate().await
+        };
+        flow.race(flow.child(&WATCHDOG, "child", &()), work).await;
+        Ok(())
+    });
+    assert_eq!(end(cluster), (Ok(()), false));
+}
+
+#[test]
+fn two_branches_that_compensate_at_once_both_hear_of_the_failure() {
+    let cluster = begin(|flow, ()| async move {
+        flow.undo_with(&REFUSE, "", &());
+        let (first, second) = flow.join(flow.compensate(), flow.compensate()).await;
+        assert!(first.is_err() && second.is_err() && flow.compensate().await.is_err());
+        Ok(())
+    });
+    assert_eq!(end(cluster).0, Ok(()));
+}
+
+#[test]
+fn an_undo_stays_owed_when_the_wait_for_it_is_dropped() {
+    let cluster = begin(|flow, ()| async move {
+        flow.call(&HOLD, "", &()).await?;
+        flow.undo_with(&RELEASE, "", &1);
+        flow.race(flow.compensate(), async {}).await;
+        Err(Failure::new("sold out"))
+    });
+    assert_eq!(end(cluster), (Err(Failure::new("sold out")), false));
+}
+
+#[test]
+fn an_undo_is_tried_again_past_a_limit_and_through_a_power_cut() {
+    let mut cluster = begin(|flow, ()| async move {
+        flow.call(&HOLD, "", &()).await?;
+        flow.undo_with(&RELEASE, "", &6);
+        (0..101).fold(flow.chain(&()), |chain, _| chain.then(&NOTHING, "")).await
+    });
+    cluster.run_for(2 * SECOND);
+    stage::cut_power(&mut cluster);
+    let (result, is_held) = end(cluster);
+    assert!(!is_held && result.is_err_and(|failure| failure.is_over_limit() && !failure.is_in_doubt()));
+}
+
+#[test]
+fn an_undo_that_never_passes_is_given_up_and_named() {
+    let cluster = begin(|flow, ()| async move {
+        flow.undo_with(&RELEASE, "", &u32::MAX);
+        Err(Failure::retryable("sold out"))
+    });
+    assert_is_left_in_doubt(cluster, "sold out. Undos that failed (1): step 9 `desk/release` (locked).");
+}
+
+#[test]
+fn a_run_that_cannot_undo_its_steps_does_not_pass_for_cancelled() {
+    let mut cluster = begin(stuck);
+    Role(BOOK, "one").order(&mut cluster, RunOrder::Cancel);
+    assert_is_left_in_doubt(cluster, "cancelled. Undos that failed (1): step 0 `desk/refuse` (no).");
+}
+
+#[test]
+fn a_doubt_that_the_code_did_not_wait_for_is_named() {
+    let cluster = begin(|flow, ()| async move {
+        let both = flow.join(flow.call(&FAX, "", &()), flow.child(&STUCK, "child", &()));
+        flow.race(both, flow.sleep(Duration::from_secs(1))).await;
+        Err(Failure::new("too slow"))
+    });
+    assert_is_left_in_doubt(cluster, "too slow. In doubt (2): step 1 `home/stuck`, step 0 `desk/fax`.");
+}
+
+#[test]
+fn children_whose_results_come_too_late_for_the_code_are_named() {
+    let cluster = begin(|flow, ()| async move {
+        let ids: Vec<_> = (0..36).map(|number| number.to_string()).collect();
+        flow.join_all(ids.iter().map(|id| flow.child(&REPORT, id, &()))).await;
+        Ok(())
+    });
+    let failure = end(cluster).0.unwrap_err();
+    assert!(failure.is_over_limit() && failure.is_in_doubt());
+    assert!(failure.reason().contains("Done too late for the code to name their undos (2): step"), "{failure}");
+}

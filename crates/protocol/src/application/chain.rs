@@ -5,7 +5,7 @@ use std::{marker::PhantomData, pin::Pin};
 use super::{
     Effect, Failure, Flow, Handler, Value,
     debts::Undos,
-    failure::decode,
+    failure::{decode, decode_result},
     route::{InputType, Route, Target},
 };
 use crate::{HandlerId, Outcome, value::Reader};
@@ -98,7 +98,8 @@ impl<First: Value, Last: Value> IntoFuture for Chain<First, Last> {
             flow.check_cancelled()?;
             let position = flow.send(route, input.clone());
             flow.exchange().usage.chain_left(position, steps);
-            decode(&flow.result_owing(Undos { position, input, undos }).await.outcome?)
+            let output = flow.result_owing(Undos { position, input, undos }).await.outcome?;
+            Ok(decode_result(&output, position + steps as u32 - 1))
         })
     }
 }

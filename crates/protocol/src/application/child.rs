@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Failure, Flow, Value, Workflow,
-    failure::{decode, encode},
+    failure::{decode_result, encode},
     route::{InputType, Target},
 };
 use crate::{Outcome, codec, value::Reader};
@@ -72,7 +72,7 @@ impl Flow {
             Poll::Ready(result.outcome)
         })
         .await;
-        decode(&outcome?)
+        Ok(decode_result(&outcome?, position))
     }
 
     /// Like [`child`](Self::child), but waits only until the workflow has started, and never cancels it.

@@ -3,7 +3,11 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Value, door::Guarded, value};
+use crate::{
+    Value,
+    door::{self, Guarded},
+    value,
+};
 
 /// A reason goes into journals, endings and listings, and often quotes a value of any size.
 const REASON_BYTES: usize = 4 << 10;
@@ -153,6 +157,14 @@ pub(crate) fn encode_from_client<T: Value>(value: &T) -> Result<Bytes, Failure> 
 /// For what the application's code returns, which may panic both in being encoded and in being dropped.
 pub(crate) fn encode_and_drop<T: Value>(value: T) -> Result<Bytes, Failure> {
     Guarded::new(value).with(encode)?
+}
+
+/// For the result of a step or child that has succeeded. A failure would tell the code that nothing was done, so one
+/// that cannot be read pauses the run, until a build that can read it takes over.
+pub(crate) fn decode_result<T: Value>(bytes: &[u8], position: u32) -> T {
+    value::decode(bytes).unwrap_or_else(|error| {
+        door::pass_on(Failure::defect(format!("step {position} has succeeded, but its result is {error}")))
+    })
 }
 
 pub(crate) fn decode<T: Value>(bytes: &[u8]) -> Result<T, Failure> {

@@ -118,10 +118,10 @@ pub struct StartInput {
 /// What can be asked of a workflow that has not ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RunOrder {
-    /// A run takes one signal with each id.
+    /// A run takes one signal with each name and id.
     Signal { name: String, id: String, value: Bytes },
-    /// Stands for a signal that the ingress's build cannot read. It is refused, unless the run has had this id.
-    UnreadableSignal { id: String },
+    /// Stands for a signal that the ingress's build cannot read. It is refused, unless the run has had it.
+    UnreadableSignal { name: String, id: String },
     /// Fails the workflow's waits and all its later steps, so that it compensates and ends.
     Cancel,
     /// Replays a paused workflow.

@@ -120,7 +120,7 @@ impl Client {
         }
     }
 
-    /// Sends the workflow with this id a signal, unless it has had one with this `signal_id`.
+    /// Sends the workflow with this id a signal, unless it has had one of this kind with this `signal_id`.
     pub fn signal<Input: Value, Output: Value, V: Value>(
         &self,
         workflow: &Workflow<Input, Output>,

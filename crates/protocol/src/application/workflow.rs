@@ -48,7 +48,7 @@ impl<Input: Value, Output: Value> Workflow<Input, Output> {
         self.about(layout, id, ShardRequest::Look { workflow: self.id, id: id.into(), until })
     }
 
-    /// The request that sends the workflow with this id a signal, unless it has had one with this `signal_id`.
+    /// The request that sends the workflow with this id a signal, unless it has had one of this kind with this `signal_id`.
     pub fn try_signal<V: Value>(
         &self,
         layout: &Layout,

@@ -23,7 +23,7 @@ fn check_steps(evidence: &Evidence) -> Result<(), String> {
         let is_first = match act.action() {
             Some(Action::Advance { id, cause, .. }) if cause.first_input().is_some() => starts.insert(id),
             Some(Action::Advance { run, cause: Cause::Occurrence(occurrence), .. }) => match occurrence {
-                Occurrence::Signal { id, .. } => signals.insert((run, id)),
+                Occurrence::Signal { name, id, .. } => signals.insert((run, name, id)),
                 Occurrence::Granted { number, .. } => awaitables.insert((run, number)),
                 _ => true,
             },

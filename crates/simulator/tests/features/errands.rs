@@ -67,6 +67,8 @@ type Errands = Workflow<(u64, Vec<Errand>), Vec<Entry>>;
 pub static NEAR: Errands = Workflow::new("near", "errands");
 static FAR: Errands = Workflow::new("far", "errands");
 pub static WORD: Signal<u64> = Signal::new("word");
+/// Nobody listens for it, and it has the same ids as words do.
+pub static NOISE: Signal<u64> = Signal::new("noise");
 
 /// Ends the key of a hold that cannot be undone.
 pub const STUCK: &str = "!";

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewater_protocol::{Application, Cursor, Layout, RunOrder, ShardRequest, Until};
 use tidewater_simulator::{Cluster, Dice, Endings, Promise, Request, Violation, Workload, value};
 
-use crate::errands::{self, Entry, Errand, HOLDS, NEAR, NOTES, Post, STUCK, WORD};
+use crate::errands::{self, Entry, Errand, HOLDS, NEAR, NOISE, NOTES, Post, STUCK, WORD};
 
 #[derive(Default)]
 pub struct Errands {
@@ -66,7 +66,7 @@ impl Workload for Errands {
         match dice.below(12) {
             0..=2 => {
                 let word = dice.within(0..=2);
-                NEAR.signal(layout, &recent, &WORD, &word.to_string(), &word)
+                NEAR.signal(layout, &recent, dice.pick(&[&WORD, &WORD, &WORD, &NOISE]), &word.to_string(), &word)
             }
             3 if dice.chance(0.2) => NEAR.order(layout, &recent, RunOrder::Kill),
             3 => NEAR.order(layout, &recent, RunOrder::Cancel),

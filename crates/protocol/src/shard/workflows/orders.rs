@@ -88,7 +88,9 @@ impl Workflows {
 /// The answer to an order that has been carried out already, or cannot be.
 fn needs_no_change(order: &RunOrder, progress: &Progress) -> Option<Response> {
     match order {
-        RunOrder::Signal { id, .. } | RunOrder::UnreadableSignal { id } if progress.signals.contains(id) => {
+        RunOrder::Signal { name, id, .. } | RunOrder::UnreadableSignal { name, id }
+            if progress.signals.contains(&(name.clone(), id.clone())) =>
+        {
             Some(Response::Done)
         }
         RunOrder::Signal { name, id, value } => refuse_signal(name.len() + id.len() + value.len(), progress),

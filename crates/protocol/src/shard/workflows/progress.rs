@@ -41,8 +41,8 @@ pub struct Progress {
     pub work: usize,
     pub counted_work: usize,
     pub is_cancelled: bool,
-    /// The ids of the signals that it has had. They are known even while it is paused.
-    pub signals: BTreeSet<String>,
+    /// The names and ids of the signals that it has had. They are known even while it is paused.
+    pub signals: BTreeSet<(String, String)>,
     /// What the code returned. The run ends once nothing that it sent is still under way.
     pub returned: Option<Outcome>,
     pub ending: Option<Ending>,
@@ -172,8 +172,8 @@ impl Progress {
     pub fn witness(&mut self, occurrence: &Occurrence) -> bool {
         self.lines += 1;
         self.is_cancelled |= matches!(occurrence, Occurrence::Cancelled { .. });
-        if let Occurrence::Signal { id, .. } = occurrence {
-            self.signals.insert(id.clone());
+        if let Occurrence::Signal { name, id, .. } = occurrence {
+            self.signals.insert((name.clone(), id.clone()));
         }
         self.execution.as_mut().is_none_or(|execution| execution.witness(occurrence))
     }

@@ -99,7 +99,7 @@ pub async fn signal<Input: Json, Output: Json, V: Json>(
     let (id, signal_id, sent) = (checked(id)?, checked(signal_id)?, Sent::read::<V>(body)?);
     let order = match sent.value.clone() {
         Ok(value) => RunOrder::Signal { name: signal.name().into(), id: signal_id, value },
-        Err(_) => RunOrder::UnreadableSignal { id: signal_id },
+        Err(_) => RunOrder::UnreadableSignal { name: signal.name().into(), id: signal_id },
     };
     let delivery = sent.explain(client.deliver(workflow.order(client.layout(), &id, order)).await)?;
     Ok(axum::Json(Receipt { delivery }).into_response())

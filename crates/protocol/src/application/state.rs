@@ -146,7 +146,10 @@ enum Kind {
 }
 
 fn row_key(name: &str, kind: Kind, key: &str) -> Bytes {
-    assert!(name.bytes().next().is_some_and(|first| first.is_ascii_graphic()), "`{name}` is not a usable name");
+    // With a kind's byte in its name, a table could write to a counter's row, which no replica could then add to.
+    let is_usable = name.bytes().next().is_some_and(|first| first.is_ascii_graphic())
+        && name.bytes().all(|byte| byte > Kind::Pool as u8);
+    assert!(is_usable, "`{name}` is not a usable name");
     assert!(name.len().max(key.len()) <= KEY_BYTES, "a key of `{name}` is longer than {KEY_BYTES} bytes");
     [name.as_bytes(), &[kind as u8], key.as_bytes()].concat().into()
 }

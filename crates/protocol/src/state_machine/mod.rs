@@ -218,6 +218,9 @@ impl StateMachine {
                         .runs
                         .insert(run(), SavedRun { start: *start, journal: vec![], step_digest: StepDigest::default() });
                 }
+                // A line after the end would be a leader's mistake, but once committed it must not stop every replica.
+                Write::Journal { .. } | Write::Occurred(_) | Write::Chain { .. } | Write::Asked(_) | Write::End(_)
+                    if !self.head.runs.contains_key(&run()) => {}
                 Write::Journal { .. } | Write::Occurred(_) | Write::Chain { .. } => {
                     self.saved_run(run()).journal.extend_from_slice(encoded)
                 }

@@ -16,10 +16,12 @@ use crate::{
 const ALARMS_IN_A_TICK: usize = 1_000;
 
 impl Workflows {
-    /// Files the run under whichever of its awaitables is due first.
+    /// Files the run under whichever of its awaitables is due first. One that has ended may have leaked some, and
+    /// nothing may be journaled after its end.
     pub(super) fn set_alarm(&mut self, id: RunId) {
         let run = self.run(id);
-        let next = run.progress.execution.as_ref().and_then(|it| it.inbox().next_due().map(|(time, ..)| time));
+        let execution = run.progress.execution.as_ref().filter(|_| run.progress.ending.is_none());
+        let next = execution.and_then(|it| it.inbox().next_due().map(|(time, ..)| time));
         let before = std::mem::replace(&mut run.alarm, next);
         if before != next {
             before.into_iter().for_each(|time| _ = self.alarms.remove(&(time, id)));

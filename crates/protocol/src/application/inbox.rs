@@ -134,6 +134,12 @@ impl Inbox {
         self.awaitables.len()
     }
 
+    /// Whether the code waits for a signal of this name, and has none to take.
+    pub fn lacks(&self, sought: &str) -> bool {
+        self.open_awaitables().any(|(_, awaitable)| matches!(awaitable, Awaitable::Signal(name) if name == sought))
+            && self.unread.iter().all(|(name, _)| name != sought)
+    }
+
     pub fn unread(&self) -> usize {
         self.unread.len()
     }

@@ -93,14 +93,14 @@ fn needs_no_change(order: &RunOrder, progress: &Progress) -> Option<Response> {
         {
             Some(Response::Done)
         }
-        RunOrder::Signal { name, id, value } => refuse_signal(name.len() + id.len() + value.len(), progress),
+        RunOrder::Signal { name, id, value } => refuse_signal(name, name.len() + id.len() + value.len(), progress),
         RunOrder::Cancel if !progress.can_be_cancelled() => Some(Response::Done),
         RunOrder::Resume if progress.paused.is_none() => Some(Response::Done),
         _ => None,
     }
 }
 
-fn refuse_signal(bytes: usize, progress: &Progress) -> Option<Response> {
+fn refuse_signal(name: &str, bytes: usize, progress: &Progress) -> Option<Response> {
     let Some(execution) = &progress.execution else {
         return Some(refuse("the workflow is paused, and takes signals again once it is mended"));
     };
@@ -109,7 +109,9 @@ fn refuse_signal(bytes: usize, progress: &Progress) -> Option<Response> {
     } else if !execution.usage().has_room_for_line(bytes) {
         Some(refuse("the workflow's journal is full"))
     } else {
-        (execution.inbox().unread() >= MOST_UNREAD_SIGNALS).then_some(Response::Unavailable(Unavailable::Overloaded))
+        let inbox = execution.inbox();
+        (inbox.unread() >= MOST_UNREAD_SIGNALS && !inbox.lacks(name))
+            .then_some(Response::Unavailable(Unavailable::Overloaded))
     }
 }
 

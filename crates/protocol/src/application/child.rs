@@ -48,7 +48,7 @@ impl Drop for Awaited<'_> {
 
 impl Flow {
     /// Starts a workflow under `id`, or joins the one that has that id and an equal input, and waits for its end.
-    /// Cancelling this workflow cancels the child.
+    /// Cancelling this workflow cancels a child that it started, and only stops waiting for one that it joined.
     pub async fn child<Input: Value, Output: Value>(
         &self,
         workflow: &Workflow<Input, Output>,

@@ -84,6 +84,12 @@ impl Command {
         }
     }
 
+    /// If it cancels a child, the position at which that child is awaited.
+    pub fn cancels(&self) -> Option<u32> {
+        let InputType::Child(_) = self.input_type else { return None };
+        codec::decode::<ChildStep>(&self.input).ok()?.awaited_at
+    }
+
     /// Whether the result names the step that it would have come from.
     pub fn could_give(&self, result: &ChainResult) -> bool {
         let succeeded = result.succeeded as usize;

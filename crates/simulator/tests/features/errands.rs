@@ -51,6 +51,11 @@ pub enum Errand {
         is_near: bool,
     },
     Spawn(Vec<Errand>),
+    /// Starts or joins a child that other runs want too.
+    Share {
+        number: u64,
+        patience_millis: u64,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -204,6 +209,10 @@ async fn run_errand(flow: &Flow, key: String, errand: Errand) -> Entries {
                 assert!(is_foreseen, "{failure}");
                 return Err(failure);
             }
+        }
+        Errand::Share { number, patience_millis } => {
+            let (id, input) = (format!("shared{number}"), (0, vec![Errand::Sleep { millis: 1_000 }, Errand::Hold]));
+            flow.timeout(millis(patience_millis), flow.child(&FAR, &id, &input)).await?;
         }
         Errand::Spawn(errands) => {
             let spawned = flow.spawn(&FAR, &key, &(flow.random().await, errands)).await;

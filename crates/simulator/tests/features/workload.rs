@@ -37,6 +37,9 @@ fn draw_errand(dice: &mut Dice, depth: u32) -> Errand {
         8 if dice.chance(0.5) => Errand::Fail,
         8 | 9 => Errand::RaceHold { millis },
         10 | 11 => Errand::Join(Box::new([(); 2].map(|()| draw_errand(dice, depth + 1)))),
+        13 if dice.chance(0.6) => {
+            Errand::Share { number: dice.within(0..=2), patience_millis: dice.pick(&[millis, 60_000]) }
+        }
         12 => Errand::Spawn(draw_errands(dice, depth + 1)),
         _ => Errand::Child {
             errands: draw_errands(dice, depth + 1),

@@ -44,10 +44,15 @@ impl Workflows {
         if let Some(&run) = self.by_key.get(&key) {
             self.catch_up(run, executor, context);
             let start = &self.run(run).start;
-            let is_meant = is_meant(start.parent, &start.input);
+            let (is_meant, is_joiner) = (is_meant(start.parent, &start.input), is_joiner(&chain, start.parent));
             return match self.doubt_about_start(run, executor.head()) {
                 Some(doubt) => executor.park(chain, doubt, context),
                 None if !is_meant => self.answer_parent(run, chain, conflict(), executor, context),
+                None if purpose == Purpose::Cancel && is_joiner && self.run(run).progress.ending.is_none() => {
+                    // The child is someone else's, and goes on. This answer ends the joiner's wait for it.
+                    self.run(run).parents.retain(|waiting| Some(waiting.step()) != asker);
+                    self.answer_parent(run, chain, Err(Failure::cancelled()), executor, context)
+                }
                 None => self.serve_parent(run, chain, purpose, executor, context),
             };
         }
@@ -121,6 +126,10 @@ impl Workflows {
         chain.trail.announced = false;
         executor.hand_on(chain, outcome, context);
     }
+}
+
+fn is_joiner(chain: &Handoff, started_by: Option<StepId>) -> bool {
+    started_by.is_none_or(|parent| parent.run != chain.trail.run)
 }
 
 /// The step goes in the slot that the delegate never gives away, so that it is not passed back.

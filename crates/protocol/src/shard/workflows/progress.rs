@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use super::{inputs::Inputs, unsupported::Obstacle};
 use crate::{
-    Application, Micros, Outcome,
+    Application, Failure, Micros, Outcome,
     application::{Command, Execution, Occurrence},
     context::{Context, Environment},
     message::ChainResult,
@@ -165,7 +165,16 @@ impl Progress {
         let execution = self.execution.as_mut().filter(|_| self.sent[awaited].command.could_give(result))?;
         self.lines += 1;
         execution.deliver(position, result.clone());
-        Some(self.sent.remove(awaited))
+        let sent = self.sent.remove(awaited);
+        // A child that was only joined is not cancelled, and its wait gets no answer of its own.
+        if result.outcome.as_ref().is_err_and(Failure::is_cancelled)
+            && let Some(joined) = sent.command.cancels()
+            && let Ok(wait) = self.sent.binary_search_by_key(&joined, |sent| sent.position)
+        {
+            execution.deliver(joined, result.clone());
+            self.sent.remove(wait);
+        }
+        Some(sent)
     }
 
     /// Gives the code an occurrence, and says whether it fits the code.

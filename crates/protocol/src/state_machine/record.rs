@@ -185,6 +185,11 @@ pub enum DedupRecord<B = Bytes> {
         handler: HandlerId,
         outcome: Result<B, Failure>,
     },
+    /// The step has joined a workflow that it did not start. The ending with this key is kept as long as this record.
+    Joined {
+        handler: HandlerId,
+        key: B,
+    },
 }
 
 /// Who logged an intent, and where. Nobody else may make its call.
@@ -203,6 +208,7 @@ impl DedupRecord<&[u8]> {
             Self::Done { handler, outcome } => {
                 DedupRecord::Done { handler, outcome: outcome.map(Bytes::copy_from_slice) }
             }
+            Self::Joined { handler, key } => DedupRecord::Joined { handler, key: key.to_vec().into() },
         }
     }
 }

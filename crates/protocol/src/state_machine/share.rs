@@ -62,7 +62,9 @@ impl Piece {
             Piece::Row(key, value) => key.len() + value.as_ref().map_or(0, Bytes::len),
             Piece::DedupRecord(
                 _,
-                DedupRecord::Intent { input: bytes, .. } | DedupRecord::Done { outcome: Ok(bytes), .. },
+                DedupRecord::Joined { key: bytes, .. }
+                | DedupRecord::Intent { input: bytes, .. }
+                | DedupRecord::Done { outcome: Ok(bytes), .. },
             )
             | Piece::Delegated(bytes, _) => bytes.len(),
             Piece::LowWatermark(watermark) => watermark.except.len() * size_of::<RunId>(),

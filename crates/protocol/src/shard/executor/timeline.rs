@@ -157,9 +157,13 @@ fn kind_of(record: &Record) -> BeatKind {
         (_, Some(&Write::Remember { position, dedup: DedupRecord::Intent { handler, .. } })) => {
             BeatKind::Intent { position, handler }
         }
-        (_, Some(&Write::Remember { position, dedup: DedupRecord::Done { handler, .. } })) => {
-            BeatKind::Step { position, handler }
-        }
+        (
+            _,
+            Some(&Write::Remember {
+                position,
+                dedup: DedupRecord::Done { handler, .. } | DedupRecord::Joined { handler, .. },
+            }),
+        ) => BeatKind::Step { position, handler },
         (_, Some(Write::End(_))) => BeatKind::End,
         (Some(Write::Start(_)), _) => BeatKind::Start,
         _ => BeatKind::Advance,

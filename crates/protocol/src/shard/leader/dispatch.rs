@@ -53,7 +53,9 @@ impl Leader {
         if let Some(doubt) = executor.doubt_about_step(step) {
             return executor.park(chain, doubt, context);
         }
-        match (executor.head().dedup_records.get(&step).cloned(), context.application.kind_of(handler)) {
+        // The record of a join answers nothing, and may be an orphan's.
+        let dedup = executor.head().dedup_records.get(&step).filter(|it| !matches!(it, DedupRecord::Joined { .. }));
+        match (dedup.cloned(), context.application.kind_of(handler)) {
             (Some(DedupRecord::Done { handler: remembered, outcome }), _) if remembered == handler => {
                 executor.hand_on(chain, outcome, context);
             }

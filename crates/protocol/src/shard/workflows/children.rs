@@ -5,17 +5,21 @@
 //! starting twice.
 
 use bytes::Bytes;
+use smallvec::smallvec;
 
 use super::Workflows;
 use crate::{
-    Failure, Outcome, RunId, ShardId, StepId,
+    Action, Failure, Outcome, RunId, ShardId, StepId,
     application::{ChildStep, KEY_BYTES, Occurrence, Purpose},
     codec,
     context::Context,
-    message::{Handoff, LeaderMessage},
-    shard::{chain::next_hop, executor::Executor},
+    message::{Handoff, Hop, LeaderMessage},
+    shard::{
+        chain::{next_hop, origin},
+        executor::Executor,
+    },
     speculation::Tag,
-    state_machine::{Head, Start},
+    state_machine::{DedupRecord, Head, Record, Start, Write},
     value::Bodies,
 };
 
@@ -45,6 +49,9 @@ impl Workflows {
             self.catch_up(run, executor, context);
             let start = &self.run(run).start;
             let (is_meant, is_joiner) = (is_meant(start.parent, &start.input), is_joiner(&chain, start.parent));
+            if is_meant && is_joiner {
+                note_join(&chain, &key, executor, context);
+            }
             return match self.doubt_about_start(run, executor.head()) {
                 Some(doubt) => executor.park(chain, doubt, context),
                 None if !is_meant => self.answer_parent(run, chain, conflict(), executor, context),
@@ -58,8 +65,12 @@ impl Workflows {
         }
         let (ended, is_listed) = executor.past_of(&key, &mut context.store);
         if let Some(ended) = ended {
+            let is_meant = is_meant(ended.parent, &ended.input);
+            if is_meant && is_joiner(&chain, ended.parent) {
+                note_join(&chain, &key, executor, context);
+            }
             let outcome = match purpose {
-                _ if !is_meant(ended.parent, &ended.input) => conflict(),
+                _ if !is_meant => conflict(),
                 Purpose::AwaitEnd => ended.ending.outcome,
                 Purpose::Start | Purpose::Cancel => Ok(Bytes::new()),
             };
@@ -130,6 +141,22 @@ impl Workflows {
 
 fn is_joiner(chain: &Handoff, started_by: Option<StepId>) -> bool {
     started_by.is_none_or(|parent| parent.run != chain.trail.run)
+}
+
+fn has_joined(step: StepId, sought: &Bytes, head: &Head) -> bool {
+    matches!(head.dedup_records.get(&step), Some(DedupRecord::Joined { key, .. }) if key == sought)
+}
+
+/// Keeps the child's ending until the joiner is over, since that may send its step again at any time. The record
+/// depends on nothing: if the joiner is rolled back, the ending is only kept for longer.
+fn note_join(chain: &Handoff, key: &Bytes, executor: &mut Executor, context: &mut Context) {
+    let (step, Hop { handler, slot, .. }) = (chain.step(), next_hop(chain));
+    if !has_joined(step, key, executor.head()) {
+        let dedup = DedupRecord::Joined { handler, key: key.clone() };
+        let writes = smallvec![Write::Remember { position: step.position, dedup }];
+        let record = Record { origin: Some(origin(&chain.trail)), writes, slot, ..Record::default() };
+        executor.act(record, || Action::Note, context);
+    }
 }
 
 /// The step goes in the slot that the delegate never gives away, so that it is not passed back.

@@ -13,7 +13,7 @@ use crate::{
     context::{Context, Environment},
     message::LeaderMessage,
     shard::executor::Executor,
-    state_machine::{Aging, EndedRun, Item, Start, StateMachine, key_after},
+    state_machine::{Aging, DedupRecord, EndedRun, Head, Item, Start, StateMachine, Write, key_after},
 };
 
 /// The most age that a change of leader loses.
@@ -114,7 +114,8 @@ fn spare_children_of_live_runs(
     context: &mut Context,
 ) -> Vec<Bytes> {
     let (mut expired, mut homes) = (vec![], BTreeSet::new());
-    for (key, row) in old {
+    let joined = if old.is_empty() { BTreeSet::new() } else { joined_keys(&state_machine.head) };
+    for (key, row) in old.into_iter().filter(|(key, _)| !joined.contains(&key[..])) {
         match codec::decode::<EndedRun>(&row).ok().and_then(|ended| ended.parent) {
             Some(parent) if !state_machine.head.is_over(parent.run) => drop(homes.insert(parent.run.home)),
             _ => expired.push(key),
@@ -124,4 +125,18 @@ fn spare_children_of_live_runs(
     let asker = state_machine.shard;
     homes.into_iter().for_each(|home| context.send_to_leader(home, LeaderMessage::AskWatermark { asker }));
     expired
+}
+
+/// The workflows that live runs have joined.
+fn joined_keys(head: &Head) -> BTreeSet<&[u8]> {
+    let settled = head.dedup_records.values().filter_map(|dedup| match dedup {
+        DedupRecord::Joined { key, .. } => Some(&key[..]),
+        _ => None,
+    });
+    let writes = head.undecided.values().flat_map(|action| action.view().writes());
+    let undecided = writes.filter_map(|(write, _)| match write {
+        Write::Remember { dedup: DedupRecord::Joined { key, .. }, .. } => Some(key),
+        _ => None,
+    });
+    settled.chain(undecided).collect()
 }

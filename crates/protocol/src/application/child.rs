@@ -12,7 +12,7 @@ use super::{
     failure::{decode_result, encode},
     route::{InputType, Target},
 };
-use crate::{Outcome, codec, value::Reader};
+use crate::{Outcome, codec, state_machine::Start, value::Reader};
 
 /// The input of a step that is a workflow. Whatever its purpose, it first starts the child unless that exists, so the
 /// order in which two of these arrive does not matter.
@@ -24,6 +24,8 @@ pub struct ChildStep {
     pub purpose: Purpose,
     /// In a cancellation, the position of the step that waited for the child.
     pub awaited_at: Option<u32>,
+    /// The parent's workflow and id, which a later run may have too.
+    pub parent_key: Bytes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,7 +60,7 @@ impl Flow {
         self.begin_wait().await;
         self.check_cancelled()?;
         let target = self.child_target(workflow, id);
-        let step = ChildStep { id: id.into(), input: encode(input)?, purpose: Purpose::AwaitEnd, awaited_at: None };
+        let step = self.child_step(id, encode(input)?, Purpose::AwaitEnd);
         self.admit_child(id, &step.input).await;
         let position = self.send(target, codec::encode(&step));
         let cancel = ChildStep { purpose: Purpose::Cancel, awaited_at: Some(position), ..step };
@@ -84,11 +86,16 @@ impl Flow {
     ) -> Result<(), Failure> {
         self.begin_wait().await;
         self.check_cancelled()?;
-        let step = ChildStep { id: id.into(), input: encode(input)?, purpose: Purpose::Start, awaited_at: None };
+        let step = self.child_step(id, encode(input)?, Purpose::Start);
         self.admit_child(id, &step.input).await;
         let position = self.send(self.child_target(workflow, id), codec::encode(&step));
         self.exchange().children.insert(position, None);
         self.result(position).await.outcome.map(drop)
+    }
+
+    fn child_step(&self, id: &str, input: Bytes, purpose: Purpose) -> ChildStep {
+        let parent_key = Start::key(self.shared.workflow, self.id());
+        ChildStep { id: id.into(), input, purpose, awaited_at: None, parent_key }
     }
 
     fn cancel_child(&self, position: u32) {

@@ -43,6 +43,7 @@ pub struct Flow {
 }
 
 pub(super) struct Shared {
+    pub workflow: HandlerId,
     id: String,
     layout: Arc<Layout>,
     exchange: RefCell<Exchange>,
@@ -185,8 +186,13 @@ pub(crate) struct Execution {
 }
 
 impl Execution {
-    pub(super) fn new(id: &str, layout: Arc<Layout>, begin: impl FnOnce(Flow) -> WorkflowFuture) -> Execution {
-        let shared = Rc::new(Shared { id: id.into(), layout, exchange: RefCell::default() });
+    pub(super) fn new(
+        workflow: HandlerId,
+        id: &str,
+        layout: Arc<Layout>,
+        begin: impl FnOnce(Flow) -> WorkflowFuture,
+    ) -> Execution {
+        let shared = Rc::new(Shared { workflow, id: id.into(), layout, exchange: RefCell::default() });
         let flow = Flow { shared, is_shielded: false };
         Execution { future: Some(Guarded::new(begin(flow.clone()))), flow, panic: None }
     }

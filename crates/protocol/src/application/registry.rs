@@ -269,7 +269,7 @@ impl Application {
     /// None of the workflow's own code runs yet.
     pub(crate) fn begin(&self, workflow: HandlerId, id: &str, input: Bytes, layout: &Arc<Layout>) -> Option<Execution> {
         let execution = self.enter(workflow, |code| match code {
-            Code::Workflow(begin) => Some(Execution::new(id, layout.clone(), |flow| begin(flow, input))),
+            Code::Workflow(begin) => Some(Execution::new(workflow, id, layout.clone(), |flow| begin(flow, input))),
             _ => None,
         });
         execution.ok()

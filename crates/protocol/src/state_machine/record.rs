@@ -222,6 +222,8 @@ pub struct Start {
     pub body: Option<BodyDigest>,
     /// The step that started it, if it is a child.
     pub parent: Option<StepId>,
+    /// The key of that step's run. Empty for a client's.
+    pub parent_key: Bytes,
     /// Which part of a crowded shard's room it was let into. A client's run has the first, zero.
     pub tier: u8,
     /// The cluster that this one was restored from may have made its outside calls already.
@@ -279,12 +281,13 @@ pub struct EndedRun {
     pub input: Bytes,
     pub body: Option<BodyDigest>,
     pub parent: Option<StepId>,
+    pub parent_key: Bytes,
 }
 
 impl EndedRun {
     /// From the encoded ending, and the start that the log has already, so that no input is logged twice.
     pub fn row(ending: &[u8], start: &Start) -> Vec<u8> {
-        let rest = (&start.input, start.body, start.parent);
+        let rest = (&start.input, start.body, start.parent, &start.parent_key);
         let mut row = Vec::with_capacity(ending.len() + codec::size(&rest));
         row.extend_from_slice(ending);
         codec::append(&rest, &mut row);

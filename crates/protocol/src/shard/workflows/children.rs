@@ -19,7 +19,7 @@ use crate::{
         executor::Executor,
     },
     speculation::Tag,
-    state_machine::{DedupRecord, Head, Record, Start, Write},
+    state_machine::{DedupRecord, EndedRun, Head, Record, Start, Write},
     value::Bodies,
 };
 
@@ -29,7 +29,7 @@ const MOST_PARENTS: usize = 64;
 impl Workflows {
     pub fn run_child(&mut self, chain: Box<Handoff>, executor: &mut Executor, context: &mut Context) {
         let step = codec::decode::<ChildStep>(&chain.input).ok().filter(|step| step.id.len() <= KEY_BYTES);
-        let Some(ChildStep { id, input, purpose, awaited_at }) = step else {
+        let Some(ChildStep { id, input, purpose, awaited_at, parent_key }) = step else {
             let why = format!("a child's id may have {KEY_BYTES} bytes at most");
             return executor.hand_on(chain, Err(Failure::defect(why)), context);
         };
@@ -64,7 +64,13 @@ impl Workflows {
             };
         }
         let (ended, is_listed) = executor.past_of(&key, &mut context.store);
-        if let Some(ended) = ended {
+        // An id that is used again runs again, children and all, though theirs may not have expired yet.
+        let is_of_earlier_life = |ended: &EndedRun| {
+            ended.parent_key == parent_key
+                && ended.parent.is_some_and(|parent| parent.run < chain.trail.run)
+                && !asker.is_some_and(|asker| has_joined(asker, &key, executor.head()))
+        };
+        if let Some(ended) = ended.filter(|ended| !is_of_earlier_life(ended)) {
             let is_meant = is_meant(ended.parent, &ended.input);
             if is_meant && is_joiner(&chain, ended.parent) {
                 note_join(&chain, &key, executor, context);
@@ -77,7 +83,7 @@ impl Workflows {
             executor.hand_on(chain, outcome, context);
         } else if let Some(tier) = self.child_room.admit(chain.trail.tier, purpose, self.live.len(), context) {
             let is_in_doubt = is_listed || chain.trail.is_in_doubt;
-            let start = Start { key, input, body: None, parent: asker, tier, is_in_doubt };
+            let start = Start { key, input, body: None, parent: asker, parent_key, tier, is_in_doubt };
             let run = self.start_run(start, Some(&chain), executor, context);
             self.serve_parent(run, chain, purpose, executor, context);
         }

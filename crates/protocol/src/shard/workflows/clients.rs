@@ -1,5 +1,7 @@
 //! Clients that start a workflow, or ask how it stands. Each answer is a settled fact, or waits at the barrier.
 
+use bytes::Bytes;
+
 use super::{Workflows, progress::Progress};
 use crate::{
     HandlerId, Response, RunId, ShardRequest, StartInput, Until,
@@ -46,7 +48,7 @@ impl Workflows {
                 context.respond(client, Response::Ended { outcome, rollbacks });
             }
             (None, Some(StartInput { value: Some(input), body })) => {
-                return Some(Start { key, input, body, parent: None, tier: 0, is_in_doubt });
+                return Some(Start { key, input, body, parent: None, parent_key: Bytes::new(), tier: 0, is_in_doubt });
             }
             (None, _) => executor.vouch(client, Response::NotFound, context),
         }

@@ -68,7 +68,15 @@ fn list_endings(first: &[u8], state_machine: &StateMachine, context: &mut Contex
         let ending: Ending = context.store.check(codec::decode(&value))?;
         let state = RunState::Ended { failure: ending.outcome.err() };
         Some(report(
-            &Start { key, input: Bytes::new(), body: None, parent: None, tier: 0, is_in_doubt: false },
+            &Start {
+                key,
+                input: Bytes::new(),
+                body: None,
+                parent: None,
+                parent_key: Bytes::new(),
+                tier: 0,
+                is_in_doubt: false,
+            },
             state,
             ending.rollbacks,
             context,

@@ -229,7 +229,9 @@ impl StateMachine {
                     let ended = self.head.runs.remove(&run()).expect("a start settles first");
                     self.head.discarded.remove(&run());
                     let slot = self.label_for(ended.start.id(), context.layout);
-                    let row = EndedRun::row(ending, &ended.start);
+                    // Nobody could see the ending until now, however long ago it was logged.
+                    let ending = Ending::stamped_from(ending, self.head.aging.age + Aging::MOST_UNLOGGED);
+                    let row = EndedRun::row(&ending, &ended.start);
                     self.rows.set(&ended.start.key, Some(&row), slot);
                 }
             }

@@ -45,6 +45,13 @@ pub struct Aging {
     pub next_pass: Micros,
 }
 
+impl Aging {
+    /// A leader logs its age before it settles anything, if the log is further behind than this.
+    pub const MOST_LAG: Micros = SECOND / 2;
+    /// That, and what may have passed since the leader's last tick.
+    pub const MOST_UNLOGGED: Micros = SECOND;
+}
+
 /// One action.
 #[derive(Clone, Debug, Default)]
 pub struct Record {
@@ -261,6 +268,16 @@ pub struct Ending {
 }
 
 impl Ending {
+    /// The encoded ending, with a stamp no earlier than this age.
+    pub fn stamped_from(encoded: &[u8], age: Micros) -> Vec<u8> {
+        let mut rest = encoded;
+        let stamp: u32 = codec::take(&mut rest).unwrap_or_default();
+        let mut stamped = Vec::with_capacity(encoded.len() + 4);
+        codec::append(&stamp.max(age.div_ceil(SECOND) as u32), &mut stamped);
+        stamped.extend_from_slice(rest);
+        stamped
+    }
+
     /// What a restore leaves in an ending's place for an id that is in doubt. It is a stamp alone, so that it moves and
     /// expires as an ending does, and is found by the look that every start takes anyway.
     pub fn doubt(age: Micros) -> Bytes {

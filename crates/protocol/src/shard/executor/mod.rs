@@ -48,6 +48,8 @@ pub struct Executor {
     /// Who is owed a notice when which index commits.
     watchers: BTreeSet<(u64, NodeId, ShardId)>,
     sweeps: Sweeps,
+    /// The shard's age at the last tick. It stays zero on a shard that keeps no endings.
+    pub age: Micros,
     /// Nothing depends on it.
     pub timeline: Timeline,
 }
@@ -67,6 +69,7 @@ impl Executor {
             barrier: Barrier::default(),
             watchers: BTreeSet::new(),
             sweeps: Sweeps::default(),
+            age: 0,
             timeline: Timeline::default(),
         };
         executor.committed(last.index, context);

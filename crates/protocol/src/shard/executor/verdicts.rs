@@ -10,7 +10,7 @@ use crate::{
     Event, MILLISECOND, Micros, Point, RunId, Trace,
     context::{Context, Environment},
     speculation::Fate,
-    state_machine::{Item, Record, Undecided, Write},
+    state_machine::{Aging, Item, Record, Undecided, Write},
 };
 
 /// Nobody waits for these verdicts, so they are gathered: by time when the shard is quiet, by count when it is busy.
@@ -110,6 +110,10 @@ impl Executor {
                 next.extend(action.view().after);
                 due.push((number, action));
             }
+        }
+        if !due.is_empty() && self.age > self.head().aging.age + Aging::MOST_LAG {
+            let aging = Aging { age: self.age, ..self.head().aging.clone() };
+            self.log(Item::Aged { aging, expired: vec![] }, context);
         }
         // An action builds only on earlier ones.
         due.sort_unstable_by_key(|(number, _)| *number);

@@ -34,12 +34,13 @@ pub struct Retention {
     aging: Aging,
     next_log: Micros,
     runs_started: u64,
+    keeps_endings: Option<bool>,
 }
 
 impl Retention {
     pub fn new(aging: &Aging, env: &Environment) -> Retention {
         let (ticked, next_log) = (env.now, env.now + log_interval(env));
-        Retention { counted: aging.age, ticked, aging: aging.clone(), next_log, runs_started: 0 }
+        Retention { counted: aging.age, ticked, aging: aging.clone(), next_log, runs_started: 0, keeps_endings: None }
     }
 
     pub fn age(&self, env: &Environment) -> Micros {
@@ -62,11 +63,13 @@ impl Retention {
         let age = self.tick(context);
         let horizon = age.checked_sub(context.settings.retention).filter(|_| age >= self.aging.next_pass);
         let service = context.layout.service_of(executor.shard());
+        if !*self.keeps_endings.get_or_insert_with(|| context.application.runs_workflows(&service.name)) {
+            return;
+        }
+        executor.age = age;
         let is_log_due = context.now >= self.next_log;
         if !(horizon.is_some() || is_log_due) || !may_log || !executor.state_machine().is_serving(&context.layout) {
             return;
-        } else if !context.application.runs_workflows(&service.name) {
-            return self.next_log = Micros::MAX;
         }
         self.aging.age = age;
         let rows = LEAST_ROWS + ROWS_FOR_A_RUN * new_runs;

@@ -3,11 +3,11 @@
 //! An order that would change the run first fetches an [`Aim`], so that no copy of one that was refused can act.
 //! The answer waits at the barrier. If a rollback takes the order with it, the order is carried out again.
 
-use super::{Workflows, progress::Progress};
+use super::{BYTES_OF_A_PLACE, Workflows, progress::Progress};
 use crate::{
     Aim, Failure, HandlerId, Response, RunId, RunOrder, ShardRequest, Unavailable,
     application::{KEY_BYTES, Occurrence},
-    context::Context,
+    context::{Context, Environment},
     message::ClientId,
     shard::executor::{Executor, Then},
     state_machine::{EndedRun, Ending, Start},
@@ -15,6 +15,7 @@ use crate::{
 
 const MOST_UNREAD_SIGNALS: usize = 1_000;
 const LARGEST_SIGNAL_BYTES: usize = 64 << 10;
+const SMALL_SIGNAL_BYTES: usize = 1 << 10;
 
 impl Workflows {
     pub fn take_order(
@@ -47,12 +48,23 @@ impl Workflows {
         let needs_aim = matches!(order, RunOrder::Signal { .. } | RunOrder::Cancel | RunOrder::Kill);
         let response = match needs_no_change(&order, &self.run(run).progress) {
             Some(response) => response,
+            None if !self.has_room_for(run, &order, context) => Response::Unavailable(Unavailable::Full),
             None if needs_aim && aim != Some(target) => return context.respond(client, Response::TakeAim(target)),
             None => self.carry_out(run, order, executor, context),
         };
         let point = executor.fresh_point(context);
         let tag = self.run(run).progress.tag.clone().with(point);
         executor.wait(tag, false, Then::Respond { client, response, request: Some(request) }, context);
+    }
+
+    /// Signals stay in journals, so they count against the shard's room as starts do. They get more of it, and small
+    /// ones more still, since they are what ends the runs that fill it.
+    fn has_room_for(&self, id: RunId, order: &RunOrder, env: &Environment) -> bool {
+        let RunOrder::Signal { name, id: signal_id, value } = order else { return true };
+        let (run, bytes) = (&self.live[&id], name.len() + signal_id.len() + value.len());
+        let adds_a_place = (run.start.input.len() + run.progress.bytes() + bytes) / BYTES_OF_A_PLACE > run.extra_places;
+        let shares = if bytes <= SMALL_SIGNAL_BYTES { 3 } else { 2 };
+        !adds_a_place || self.extra_places < shares * env.settings.live_runs
     }
 
     /// For an order that [`needs_no_change`] has let through.

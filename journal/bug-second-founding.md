@@ -18,6 +18,12 @@ They [now listen](bug-left-behind.md). Every node of a grown cluster knocks at t
 ever, drained or not. A node whose layout comes only from a file answers no commit probe for its first 1.5 s. So if any node of the
 true cluster can reach any one of the three, they learn of the growth, ask the new nodes too, and join.
 
+Listening alone made what is left worse. A second cluster that had begun unheard took up the growth too, once it could be reached, and
+its descriptors, with their higher incarnations, replaced the true ones. So a cluster is now known by the folders that the coordinator's
+three founders had when it began. Its first coordinator notes them, and they go ahead of any message on a link, like
+[claims](bug-two-hosts.md). A node that has none takes the first that it hears of. Nodes with no such folder in common refuse each other, and
+their logs say what to do. Neither side stops, since a folder from a cluster of long ago would then stop a sound one.
+
 ## What is left, and why no node can tell
 
 The three may start while every later machine is off, or cut off from them. Compare that with the cluster's true first start.
@@ -29,7 +35,7 @@ probe asks the later machines, and waits for them. [The guide](../docs/growing.m
 ## Test
 
 `processes/membership.rs`: `founders_that_are_installed_afresh_with_their_old_file_join_the_cluster_that_has_left_them`.
-What is left is shown by `checks/stories/run afresh_and_cut_off`, which is expected to fail.
+Also `a_second_cluster_that_was_begun_while_the_first_was_off_does_it_no_harm`. What is left is shown by `checks/stories/run afresh_and_cut_off`, which is expected to fail.
 
 ## Cost
 

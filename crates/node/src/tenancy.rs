@@ -13,11 +13,15 @@ use std::{collections::BTreeMap, net::SocketAddr};
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::NodeId;
 
-use crate::clock;
+use crate::{clock, founding::Founding};
 
-/// The latest claim that has been heard of for each node, but for this process's own node, whose claim is its own.
+/// All that a node has heard of claims.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tenancies(BTreeMap<u16, Tenancy>);
+pub struct Tenancies {
+    /// By node. For this process's own node it is its own claim, whatever has been heard.
+    latest: BTreeMap<u16, Tenancy>,
+    founding: Founding,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Tenancy {
@@ -25,42 +29,55 @@ struct Tenancy {
     listen: SocketAddr,
 }
 
-/// A tenancy, as it fits into a greeting.
+/// A node's tenancy and its cluster's founding, as they fit into a greeting.
 #[derive(Clone, Copy, Default)]
 pub struct Claim {
     since_micros: u64,
-    address_digest: [u8; 16],
+    address_digest: u32,
+    pub founding: Founding,
 }
 
 impl Tenancies {
     /// Claims the node, unless that has been done from this address before. Says whether it did.
     pub fn claim(&mut self, node: NodeId, listen: SocketAddr) -> bool {
-        let last = self.0.get(&node.0).copied();
+        let last = self.latest.get(&node.0).copied();
         let is_new = last.is_none_or(|last| last.listen != listen);
         if is_new {
             let since_micros = clock::wall_time().max(last.map_or(0, |last| last.since_micros.saturating_add(1)));
-            self.0.insert(node.0, Tenancy { since_micros, listen });
+            self.latest.insert(node.0, Tenancy { since_micros, listen });
         }
         is_new
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.latest.is_empty()
+    }
+
+    pub(crate) fn founding(&self) -> Founding {
+        self.founding
+    }
+
+    /// The founding of a cluster that these have only just begun. The time of a claim is the mark of its folder.
+    pub(crate) fn founded_by(&self, founders: &[NodeId]) -> Tenancies {
+        let founding = Founding(std::array::from_fn(|at| self.claim_of(founders[at]).since_micros as u32));
+        Tenancies { latest: BTreeMap::new(), founding }
     }
 
     /// `None` if `heard` has no news for node `own`.
     pub(crate) fn merged(&self, heard: &Tenancies, own: NodeId) -> Option<Tenancies> {
-        let mut news = heard.0.iter().filter(|&(node, it)| *node != own.0 && Some(it) > self.0.get(node)).peekable();
-        news.peek()?;
-        Some(Tenancies(self.0.iter().chain(news).map(|(&node, &tenancy)| (node, tenancy)).collect()))
+        let news = heard.latest.iter().filter(|&(node, it)| *node != own.0 && Some(it) > self.latest.get(node));
+        let latest = self.latest.iter().chain(news).map(|(&node, &tenancy)| (node, tenancy)).collect();
+        let founding = if self.founding.is_known() { self.founding } else { heard.founding };
+        Some(Tenancies { latest, founding }).filter(|merged| merged != self)
     }
 
     pub(crate) fn claim_of(&self, node: NodeId) -> Claim {
-        let claim = |Tenancy { since_micros, listen }: &Tenancy| {
+        let brief = |Tenancy { since_micros, listen }: &Tenancy| {
             let digest = blake3::hash(listen.to_string().as_bytes());
-            Claim { since_micros: *since_micros, address_digest: std::array::from_fn(|at| digest.as_bytes()[at]) }
+            (*since_micros, u32::from_le_bytes(std::array::from_fn(|at| digest.as_bytes()[at])))
         };
-        self.0.get(&node.0).map(claim).unwrap_or_default()
+        let (since_micros, address_digest) = self.latest.get(&node.0).map(brief).unwrap_or_default();
+        Claim { since_micros, address_digest, founding: self.founding }
     }
 
     pub(crate) fn has_ousted(&self, node: NodeId, claim: Claim) -> bool {
@@ -73,11 +90,13 @@ impl Claim {
     pub const BYTES: usize = 24;
 
     pub fn to_bytes(self) -> [u8; Claim::BYTES] {
-        [&self.since_micros.to_le_bytes()[..], &self.address_digest].concat().try_into().expect("they add up")
+        let words = [self.address_digest].into_iter().chain(self.founding.0).flat_map(u32::to_le_bytes);
+        Vec::from_iter(self.since_micros.to_le_bytes().into_iter().chain(words)).try_into().expect("they add up")
     }
 
     pub fn from_bytes(bytes: [u8; Claim::BYTES]) -> Claim {
+        let word = |number: usize| u32::from_le_bytes(std::array::from_fn(|at| bytes[8 + 4 * number + at]));
         let since_micros = u64::from_le_bytes(std::array::from_fn(|at| bytes[at]));
-        Claim { since_micros, address_digest: std::array::from_fn(|at| bytes[8 + at]) }
+        Claim { since_micros, address_digest: word(0), founding: Founding([1, 2, 3].map(word)) }
     }
 }

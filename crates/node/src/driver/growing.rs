@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use tidewater_protocol::{Input, Message, Micros};
+use tidewater_protocol::{Input, Message, Micros, ShardId};
 
 use super::{Driver, Fault, Frame};
-use crate::{Shape, Tenancies};
+use crate::{Shape, Tenancies, links::handshake::Refusal};
 
 impl Driver<'_> {
     /// The shape is saved first, because from now on the node's disk may name its new shards and nodes.
@@ -39,14 +39,38 @@ impl Driver<'_> {
 
     /// A node with an unconfirmed shape has no link with one that is behind it. So if the coordinator is heard, or is
     /// here, the cluster has come this far.
-    pub(super) fn confirm_shape_by(&mut self, message: &Message) -> Result<(), Fault> {
+    pub(super) fn confirm_shape_by(&mut self, now: Micros, message: &Message) -> Result<(), Fault> {
+        if !matches!(message, Message::StatusReply(_)) {
+            return Ok(());
+        }
+        let tenancies = &self.host.config.membership.tenancies;
+        if !tenancies.is_empty() && !tenancies.founding().is_known() {
+            // Had the cluster begun earlier, a peer would have said so by now.
+            let founders = &self.host.handle.shape().layout.shard(ShardId::COORDINATOR).founders;
+            self.take_tenancies(now, &tenancies.founded_by(founders))?;
+        }
         let membership = &mut self.host.config.membership;
-        if !membership.is_shape_confirmed && matches!(message, Message::StatusReply(_)) {
+        if !membership.is_shape_confirmed {
             (membership.save_shape)(self.host.handle.shape()).map_err(Fault::Shape)?;
             membership.is_shape_confirmed = true;
             self.tell_links_the_shape();
         }
         Ok(())
+    }
+
+    /// What a handshake would have refused, had the two ends known then what they know now.
+    pub(super) fn objection_to(&self, frame: &Frame) -> Option<Refusal> {
+        match frame {
+            Frame::Shape(shape) if !shape.layout.agrees_with(&self.host.handle.shape().layout) => {
+                Some(Refusal::OtherGrowth)
+            }
+            Frame::Tenancies(heard)
+                if heard.founding().is_other_than(self.host.config.membership.tenancies.founding()) =>
+            {
+                Some(Refusal::OtherFounding)
+            }
+            _ => None,
+        }
     }
 
     pub(super) fn take_tenancies(&mut self, now: Micros, heard: &Tenancies) -> Result<(), Fault> {

@@ -215,12 +215,18 @@ impl<'host> Driver<'host> {
         self.links.read(now, &self.ready, &mut self.host.counters, &mut all_heard);
         let mut estranged = vec![];
         for heard in all_heard.drain(..) {
+            if let Heard::From(sender, frame) = &heard
+                && let Some(why) = self.objection_to(frame)
+            {
+                self.links.part_from(now, *sender, &why);
+                estranged.push(*sender);
+            }
             match heard {
                 Heard::From(sender, _) if estranged.contains(&sender) => {}
                 Heard::From(sender, Frame::Message(message)) => {
                     let Some(input) = self.detours.receive(sender, message, now) else { continue };
                     if let Input::Message { message, .. } = &input {
-                        self.confirm_shape_by(message)?;
+                        self.confirm_shape_by(now, message)?;
                         if self.is_too_early_for(message, now) {
                             continue;
                         }
@@ -229,12 +235,6 @@ impl<'host> Driver<'host> {
                 }
                 Heard::Gone(peer) => self.give(now, Input::Gone(peer)),
                 Heard::Lost(peer) => self.give(now, Input::LinkLost(peer)),
-                Heard::From(sender, Frame::Shape(shape))
-                    if !shape.layout.agrees_with(&self.host.handle.shape().layout) =>
-                {
-                    self.links.part_from(now, sender);
-                    estranged.push(sender);
-                }
                 Heard::From(_, Frame::Shape(shape)) | Heard::Herald(Frame::Shape(shape)) => self.adopt(now, *shape)?,
                 Heard::From(_, Frame::Tenancies(heard)) => self.take_tenancies(now, &heard)?,
                 Heard::From(_, Frame::Hello) | Heard::Herald(_) => {}
@@ -290,7 +290,7 @@ impl<'host> Driver<'host> {
 
     fn carry_out(&mut self, now: Micros, output: Output) -> Result<(), Fault> {
         if let Output::Send { message, .. } = &output {
-            self.confirm_shape_by(message)?;
+            self.confirm_shape_by(now, message)?;
         }
         let Host { handle, counters, .. } = &mut *self.host;
         match output {

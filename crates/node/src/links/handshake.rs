@@ -28,7 +28,7 @@ const GREETING_BYTES: usize = MAGIC.len()
     + Claim::BYTES
     + CHALLENGE_BYTES;
 
-#[derive(Debug, PartialEq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Refusal {
     #[error(
         "it does not speak Tidewater's protocol; check that nothing else uses this port, and that all machines agree on TLS"
@@ -42,6 +42,10 @@ pub enum Refusal {
     OtherGrowth,
     #[error("one of the two has a cluster file with a growth that the cluster has not made; run `grow` with that file")]
     NotGrown,
+    #[error(
+        "it belongs to another cluster that was begun with the same file; stop all machines of the one that is not wanted, and then start them in empty folders, with the newest file"
+    )]
+    OtherFounding,
     #[error("it is the former host of a machine that has got a new one; switch it off")]
     FormerHost,
     #[error(
@@ -105,13 +109,15 @@ impl LayoutVersion {
 
 #[derive(Clone, Copy)]
 enum Objection {
+    OtherFounding,
     OtherGrowth,
     NotGrown,
     FormerHost,
 }
 
 impl Objection {
-    const ALL: [Objection; 3] = [Objection::OtherGrowth, Objection::NotGrown, Objection::FormerHost];
+    const ALL: [Objection; 4] =
+        [Objection::OtherFounding, Objection::OtherGrowth, Objection::NotGrown, Objection::FormerHost];
 
     fn in_place_of(self, proof: blake3::Hash) -> blake3::Hash {
         blake3::keyed_hash(proof.as_bytes(), &[self as u8])
@@ -119,6 +125,7 @@ impl Objection {
 
     fn refusal(self, is_own: bool) -> Refusal {
         match self {
+            Objection::OtherFounding => Refusal::OtherFounding,
             Objection::OtherGrowth => Refusal::OtherGrowth,
             Objection::NotGrown => Refusal::NotGrown,
             Objection::FormerHost if is_own => Refusal::FormerHost,
@@ -221,7 +228,9 @@ impl Handshake {
         let digest = u64::from_le_bytes(field(&mut fields));
         self.peers_claim = Claim::from_bytes(field(&mut fields));
         let is_ousted = identity.tenancies.has_ousted(peer, self.peers_claim);
-        self.objection = (identity.layout_version.objection_to(self.peers_layout_version, digest))
+        let is_other = identity.tenancies.founding().is_other_than(self.peers_claim.founding);
+        self.objection = (is_other.then_some(Objection::OtherFounding))
+            .or(identity.layout_version.objection_to(self.peers_layout_version, digest))
             .or(is_ousted.then_some(Objection::FormerHost));
         // A node that a later growth has added may call, to tell of that growth.
         let may_exist = identity.knows(peer) || self.peers_layout_version > identity.layout_version.number();

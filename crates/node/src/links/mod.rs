@@ -131,9 +131,9 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
         self.refuse(now, |link| tenancies.has_ousted(link.peer, link.claim).then_some(Refusal::FormerHost));
     }
 
-    /// Ends the links with a peer that has grown in another way since they opened.
-    pub fn part_from(&mut self, now: Micros, node: NodeId) {
-        self.refuse(now, |link| (link.peer == node).then_some(Refusal::OtherGrowth));
+    /// Ends the links with a peer that could not open them now.
+    pub fn part_from(&mut self, now: Micros, node: NodeId, why: &Refusal) {
+        self.refuse(now, |link| (link.peer == node).then(|| why.clone()));
     }
 
     fn refuse(&mut self, now: Micros, why: impl Fn(&Link) -> Option<Refusal>) {

@@ -62,6 +62,7 @@ fn main() -> ExitCode {
         membership::a_machine_that_was_away_while_all_its_peers_were_replaced_rejoins,
         membership::a_machines_old_host_is_refused_for_good_once_it_has_had_a_new_one,
         membership::a_plan_from_before_a_growth_is_brought_up_to_the_data,
+        membership::a_second_cluster_that_was_begun_while_the_first_was_off_does_it_no_harm,
         membership::grow_refuses_a_stale_file_and_works_from_the_new_machine,
         membership::grow_gives_no_new_shard_to_a_machine_that_has_died_and_been_replaced,
         membership::a_new_shard_whose_founder_has_only_just_died_is_started_as_the_command_advises,

@@ -179,3 +179,24 @@ pub fn a_new_shard_whose_founder_has_only_just_died_is_started_as_the_command_ad
     site.run(&format!("backup --out {}", site.beside("backup"))).ends_with(0, "Saved");
     assert_eq!(ask(&info, "GET", "/taken"), r#"["first"]"#);
 }
+
+pub fn a_second_cluster_that_was_begun_while_the_first_was_off_does_it_no_harm() {
+    let (machines, founders, info) = Machines::found(6);
+    ask(&info, "PUT", "/orders/first");
+    let grown = machines.file("grown.toml", &[(&[3, 4, 5], r#"without = ["m0", "m1", "m2"]"#)]);
+    let others = [3, 4, 5].map(|number| machines.start(number, &grown));
+    machines.sites[0].run(&format!("grow --config {grown}")).ends_with(0, "");
+    (0..3).for_each(|number| machines.sites[3].run(&format!("decommission m{number}")).ends_with(0, ""));
+    founders.into_iter().chain(others).for_each(|up| up.stop(Signal::SIGTERM));
+
+    (0..3).for_each(|number| fs::remove_dir_all(machines.sites[number].dir()).unwrap());
+    let mut founders = [0, 1, 2].map(|number| machines.start(number, &machines.first_file));
+    ask(&machines.sites[0].ready(&mut founders[0]), "PUT", "/orders/second");
+    let mut others = [3, 4, 5].map(|number| machines.start(number, &grown));
+    for number in [0, 3] {
+        machines.wait_for_log(number, "another cluster that was begun with the same file");
+    }
+    let mut info = machines.sites[3].ready(&mut others[0]);
+    info.ingress.drain(..3);
+    assert_eq!(ask(&info, "GET", "/taken"), r#"["first"]"#);
+}

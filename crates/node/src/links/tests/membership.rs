@@ -65,3 +65,14 @@ fn a_host_that_has_been_ousted_loses_its_link_and_gets_no_other() {
     assert_refused(&mut ends, 1, ANN);
     assert_refused(&mut ends, 0, BOB);
 }
+
+#[test]
+fn clusters_that_were_begun_in_different_folders_refuse_each_other() {
+    let mut ends = pair_with(key("ours", 1));
+    let (founders, mut tenancies) = ([ANN, BOB, NodeId(2)], Tenancies::default());
+    for (port, end) in (7000..).zip(&mut ends) {
+        founders.iter().for_each(|&node| _ = tenancies.claim(node, ([127, 0, 0, 1], port).into()));
+        end.links.settle(0, &tenancies.founded_by(&founders), &"my founding".into());
+    }
+    assert_refused(&mut ends, 0, BOB);
+}

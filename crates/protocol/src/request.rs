@@ -45,6 +45,8 @@ pub enum ShardRequest {
     Query { handler: HandlerId, slot: Slot, input: Bytes },
     /// Answers `Page`, with the table's rows whose keys come after `after`.
     Scan { table: String, after: Option<String> },
+    /// Lets the shard be split, unless it sees rows shared by several keys again. Answers `Done`.
+    ForgetSharedTables,
     /// For the coordinator. Answers `Recoveries`.
     Recoveries,
     /// For the coordinator: moves all replicas off these nodes, or lets them come back.
@@ -74,6 +76,7 @@ impl ShardRequest {
             | ShardRequest::Timeline(TimelineOf::Runs(_) | TimelineOf::Latest { .. })
             | ShardRequest::Query { .. }
             | ShardRequest::Scan { .. }
+            | ShardRequest::ForgetSharedTables
             | ShardRequest::Recoveries
             | ShardRequest::Drain { .. }
             | ShardRequest::Drained
@@ -274,6 +277,10 @@ pub struct ShardStatus {
     pub undecided_actions: u64,
     /// For a new shard that does not serve yet, the rows that it has got from its parent.
     pub filling: Option<u64>,
+    /// The tables in which it has seen a row used for several keys. It is not split while there are any.
+    pub shared_tables: Vec<String>,
+    /// For a new shard that stays empty for that reason, the shard that keeps its keys.
+    pub refused_by: Option<ShardId>,
 }
 
 impl ShardStatus {

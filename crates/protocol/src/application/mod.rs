@@ -40,7 +40,7 @@ pub use parallel::Either;
 pub use registry::{Application, StepKind};
 pub use retry::Retry;
 pub use signal::Signal;
-pub(crate) use state::{Access, KEY_BYTES, table_prefix};
+pub(crate) use state::{Access, KEY_BYTES, name_in, table_prefix};
 pub use state::{Counter, Pool, State, Table, table_and_key};
 pub use transcript::{Transcript, Use};
 pub use workflow::Workflow;

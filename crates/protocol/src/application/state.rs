@@ -159,6 +159,11 @@ pub fn table_and_key(row: &[u8]) -> Option<(&str, &str)> {
     std::str::from_utf8(row).ok()?.split_once(Kind::Table as u8 as char)
 }
 
+/// The name of the table, counter or pool that a row is of.
+pub(crate) fn name_in(row: &[u8]) -> std::borrow::Cow<'_, str> {
+    String::from_utf8_lossy(row.split(|&byte| byte <= Kind::Pool as u8).next().unwrap_or(row))
+}
+
 pub(crate) fn table_prefix(name: &str) -> Vec<u8> {
     [name.as_bytes(), &[Kind::Table as u8]].concat()
 }

@@ -103,6 +103,16 @@ impl Inspection {
         Ok(())
     }
 
+    /// A shard that will not be filled is as well as it can be, and must hold up no restart or move.
+    fn refuser_of(&self, shard: ShardId, context: &Context) -> Option<ShardId> {
+        let (parent, turn) = context.layout.parent(shard)?;
+        let serving = self.replicas[usize::from(parent.0)].iter().filter(|(_, it)| it.is_serving);
+        match serving.max_by_key(|(_, it)| it.term) {
+            Some((_, it)) if it.depth <= turn && !it.shared_tables.is_empty() => Some(parent),
+            _ => self.refuser_of(parent, context),
+        }
+    }
+
     fn judge(&self, shard: ShardId, context: &Context) -> ShardStatus {
         let (replicas, descriptor) = (&self.replicas[usize::from(shard.0)], context.fates.descriptor(shard));
         let serving = replicas.iter().filter(|(_, it)| it.is_serving && it.term >= descriptor.incarnation);
@@ -130,13 +140,15 @@ impl Inspection {
         let best =
             replicas.iter().map(|(_, it)| it).max_by_key(|it| (it.holdings.as_ref().map(|it| it.last), it.halted));
         let halted = if diverged.is_empty() { best.and_then(|it| it.halted) } else { Some(Loss::HeldElsewhere) };
+        let refused_by = self.refuser_of(shard, context);
         ShardStatus {
             shard,
             leader: leader.map(|(node, _)| *node),
             incarnation: leader.map_or(last_known, |(_, it)| it.term),
             replicas: members.voters.clone(),
             caught_up: waiting_for.is_empty()
-                && leader.is_some_and(|(_, it)| it.filling.is_none() && members.leaving.is_none()),
+                && leader
+                    .is_some_and(|(_, it)| (it.filling.is_none() || refused_by.is_some()) && members.leaving.is_none()),
             waiting_for,
             diverged,
             halted: halted.filter(|_| leader.is_none()),
@@ -144,7 +156,9 @@ impl Inspection {
             stalled_for: leader.and_then(|(_, it)| it.stalled_for),
             unsaved_entries: leader.map_or(0, |(_, it)| it.unsaved_entries),
             undecided_actions: leader.map_or(0, |(_, it)| it.undecided_actions),
-            filling: leader.and_then(|(_, it)| it.filling),
+            filling: leader.and_then(|(_, it)| it.filling).filter(|_| refused_by.is_none()),
+            shared_tables: leader.map(|(_, it)| it.shared_tables.clone()).unwrap_or_default(),
+            refused_by,
         }
     }
 }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Replica;
 use crate::{
-    Ailment, Incarnation, Layout, Loss, Micros, NodeId, SECOND, ShardId,
+    Ailment, Depth, Incarnation, Layout, Loss, Micros, NodeId, SECOND, ShardId,
     context::Context,
     log::{EntryId, Lineage, Members},
 };
@@ -20,6 +20,9 @@ pub struct ReplicaStatus {
     pub unsaved_entries: u64,
     pub undecided_actions: u64,
     pub filling: Option<u64>,
+    /// From a leader: how often its shard has been split, and the tables that keep it from being split again.
+    pub depth: Depth,
+    pub shared_tables: Vec<String>,
     /// From a leader: the voters whose disks are not known to hold all that was committed a second ago.
     /// From a replica with no leader: the nodes that it must hear from.
     pub waiting_for: Vec<NodeId>,
@@ -79,6 +82,7 @@ impl Replica {
     pub fn status(&self, context: &Context) -> Option<ReplicaStatus> {
         let filling = self.leading.as_ref().filter(|leader| !leader.state_machine().is_serving(&context.layout));
         let undecided = self.leading.as_ref().map_or(0, |leader| leader.state_machine().head.undecided.len());
+        let share = self.leading.as_ref().map(|leader| &leader.state_machine().head.share);
         let commit = self.consensus.commit();
         let due = self.commit_history.a_second_ago(context.now).unwrap_or(commit);
         let is_behind = |&voter: &NodeId| self.consensus.matched(voter) < due;
@@ -93,6 +97,8 @@ impl Replica {
             unsaved_entries: self.consensus.last().index - self.consensus.commit(),
             undecided_actions: undecided as u64,
             filling: filling.map(|leader| leader.state_machine().head.share.rows),
+            depth: share.map_or(0, |share| share.depth),
+            shared_tables: share.into_iter().flat_map(|share| share.shared_tables.clone()).collect(),
             waiting_for: match self.is_leading() {
                 true => self.consensus.members().voters.iter().copied().filter(is_behind).collect(),
                 false if self.is_dormant() => vec![],

@@ -1,6 +1,6 @@
 //! Which of its service's keys a shard owns, and the log items that change that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,9 @@ pub struct Share {
     pub has_strays: bool,
     /// Workflows that were running when their slot came here, and the shard that goes on answering for their ids.
     pub delegated: BTreeMap<Bytes, ShardId>,
+    /// The tables, counters and pools of which one row has been used for keys that a split could part. While there are
+    /// any, the shard is not split.
+    pub shared_tables: BTreeSet<String>,
 }
 
 /// Something that a new shard takes over from its parent.
@@ -53,6 +56,9 @@ pub enum ShareChange {
         keys: Vec<Bytes>,
         is_last: bool,
     },
+    NoteShared(String),
+    /// On an operator's word.
+    ForgetShared,
 }
 
 impl Piece {
@@ -117,6 +123,8 @@ impl StateMachine {
                 share.has_strays = !is_last;
                 keys.into_iter().for_each(|key| self.rows.set_labelled(key, None));
             }
+            ShareChange::NoteShared(table) => drop(share.shared_tables.insert(table)),
+            ShareChange::ForgetShared => share.shared_tables.clear(),
         }
     }
 

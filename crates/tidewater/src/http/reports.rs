@@ -74,6 +74,12 @@ pub struct ShardReport {
     /// For such a shard that does not serve yet, the rows that it has got so far.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub filling_rows: Option<u64>,
+    /// The tables, counters and pools in which it has seen a row used for several keys. It is not split while there are any.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub shared_tables: Vec<String>,
+    /// For a new shard that stays empty for that reason, the shard that keeps its keys.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub refused_by: Option<String>,
 }
 
 /// `GET /v1/recoveries`
@@ -146,6 +152,8 @@ impl ShardReport {
             undecided_actions: status.undecided_actions,
             split_from: layout.parent(status.shard).map(|(parent, _)| layout.shard(parent).name.clone()),
             filling_rows: status.filling,
+            shared_tables: status.shared_tables.clone(),
+            refused_by: status.refused_by.map(|shard| layout.shard(shard).name.clone()),
         }
     }
 }

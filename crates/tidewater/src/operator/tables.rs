@@ -18,6 +18,7 @@ pub fn status(report: &ClusterReport) -> String {
             (Some(_), _) if shard.stalled_ms.is_some() => "COMMITS NOTHING",
             (Some(_), _) if shard.filling_rows.is_some() => "FILLING",
             (Some(_), false) => "NOT CAUGHT UP",
+            (Some(_), true) if shard.refused_by.is_some() => "SPLIT REFUSED",
             (Some(_), true) => "ok",
         };
         [

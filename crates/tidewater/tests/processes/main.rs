@@ -77,6 +77,7 @@ fn main() -> ExitCode {
         mistakes::operator_routes_need_the_token_and_answer_mistakes_as_problems,
         mistakes::a_stalled_shard_is_overridden_only_with_consent,
         reshaping::shards_split_under_load_and_the_first_flags_still_resume_the_cluster,
+        reshaping::grow_refuses_to_split_a_shard_whose_keys_share_a_row_and_changes_nothing,
         reshaping::a_machine_is_added_and_another_drained_under_load,
         reshaping::three_more_machines_become_a_second_copyset_with_half_of_the_leaders,
         reshaping::a_rolling_restart_under_load_brings_every_node_onto_the_new_build,

@@ -9,8 +9,8 @@ use axum::{
 };
 use clap::Parser;
 use tidewater::{
-    Application, Client, Effect, Failure, Flow, Handler, NodeArgs, OperatorCommand, Outside, Progress, Table, Unclear,
-    Until, Up, UpArgs, Workflow,
+    Application, Client, Counter, Effect, Failure, Flow, Handler, NodeArgs, OperatorCommand, Outside, Progress, Table,
+    Unclear, Until, Up, UpArgs, Workflow,
     http::{Api, Ingress, Problem},
     run_node,
 };
@@ -20,6 +20,9 @@ use crate::retries::{AMEND, WISH, wish};
 static TAKEN: Table<()> = Table::new("taken");
 static TAKE: Handler<String, String> = Handler::new("stock", "take", |state, order| {
     state.put(&TAKEN, &order, &());
+    if order.starts_with("gift-") && !state.take(&Counter::new("ribbons"), "red", 1, 1_000) {
+        return Err(Failure::new("there is no ribbon left"));
+    }
     Ok(order)
 });
 static SEND: Effect<String, String, String> = Effect::new("stock", "send", |_, _, receipt| Ok(receipt));

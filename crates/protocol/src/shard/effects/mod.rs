@@ -25,7 +25,7 @@ pub use self::{
 };
 use super::{
     chain::{listener, next_hop, origin},
-    executor::{Executor, Footprint, Then},
+    executor::{Executor, Footprint, Job, Then},
 };
 use crate::{
     Action, Failure, MILLISECOND, Micros, Outcome, Output, OutsideCall, OutsideKind, Point, RunId, Slots, StepId,
@@ -306,7 +306,7 @@ impl Effects {
     pub fn record_answer(&mut self, step: StepId, answer: Bytes, executor: &mut Executor, context: &mut Context) {
         let chain = &self.open.get(&step).expect("a call stays open until its answer is logged").chain;
         let (handler, input) = (next_hop(chain).handler, chain.input.clone());
-        match executor.execute(handler, Some(step), (&input, &answer), context) {
+        match executor.execute(Job::step(chain), (&input, &answer), context) {
             (_, Footprint { wait_for: Some(tag), .. }) => {
                 executor.wait(tag, false, Then::Record { step, answer }, context);
             }

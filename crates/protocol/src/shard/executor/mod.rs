@@ -13,6 +13,7 @@ mod gossip;
 mod notices;
 mod open_entry;
 mod queries;
+mod sharing;
 mod steps;
 mod timeline;
 mod transaction;
@@ -26,7 +27,7 @@ use bytes::Bytes;
 use smallvec::smallvec;
 
 use self::{open_entry::OpenEntry, timeline::Timeline, verdicts::Sweeps, versions::Versions};
-pub use self::{transaction::Footprint, waiting::Then};
+pub use self::{steps::Job, transaction::Footprint, waiting::Then};
 use crate::{
     Action, Incarnation, Micros, NodeId, Point, ShardId, Slots, Trace, codec,
     context::{Context, Environment},

@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 
-use super::{Executor, Then, versions::written_key};
+use super::{Executor, Job, Then, versions::written_key};
 use crate::{
-    HandlerId, Response, ShardRequest, Trace,
+    HandlerId, Response, ShardRequest, Slot, Trace,
     application::table_prefix,
     codec,
     context::{Context, StoreReader},
@@ -18,12 +18,12 @@ impl Executor {
     pub fn query(
         &mut self,
         client: ClientId,
-        handler: HandlerId,
+        (handler, slot): (HandlerId, Slot),
         input: &[u8],
         request: ShardRequest,
         context: &mut Context,
     ) {
-        let (outcome, read) = self.execute(handler, None, (input, &[]), context);
+        let (outcome, read) = self.execute(Job { handler, slot, step: None }, (input, &[]), context);
         let point = self.fresh_point(context);
         if let Some(transcript) = read.transcript {
             context.trace(|| Trace::Queried { point, handler, transcript });

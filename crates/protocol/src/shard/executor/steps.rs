@@ -5,7 +5,7 @@ use super::{
     transaction::{Footprint, Transaction},
 };
 use crate::{
-    Action, Failure, HandlerId, Outcome, ShardId, State, StepId, Transcript,
+    Action, Failure, HandlerId, Outcome, ShardId, Slot, State, StepId, Transcript,
     application::check_size,
     context::Context,
     message::{ChainResult, Handoff, LeaderMessage, Return},
@@ -17,6 +17,21 @@ use crate::{
     state_machine::{DedupRecord, Record, Write},
 };
 
+/// What a handler is run for.
+pub struct Job {
+    pub handler: HandlerId,
+    pub slot: Slot,
+    /// `None` for a query.
+    pub step: Option<StepId>,
+}
+
+impl Job {
+    pub fn step(chain: &Handoff) -> Job {
+        let hop = next_hop(chain);
+        Job { handler: hop.handler, slot: hop.slot, step: Some(chain.step()) }
+    }
+}
+
 impl Executor {
     /// A step comes twice only after trouble, so an undecided record of it may well be an orphan. Gives what must be
     /// decided to find out.
@@ -26,8 +41,7 @@ impl Executor {
 
     /// For a step that has not run before.
     pub fn run_handler(&mut self, mut chain: Box<Handoff>, context: &mut Context) {
-        let (step, handler) = (chain.step(), next_hop(&chain).handler);
-        match self.execute(handler, Some(step), (&chain.input, &[]), context) {
+        match self.execute(Job::step(&chain), (&chain.input, &[]), context) {
             (_, Footprint { wait_for: Some(tag), .. }) => self.park(chain, tag, context),
             (outcome, footprint) => {
                 self.log_step(&mut chain, &outcome, footprint, context);
@@ -36,26 +50,32 @@ impl Executor {
         }
     }
 
-    /// Runs a handler on its input and, for an effect, the outside's answer. Nothing is logged yet.
+    /// Runs a handler on its input and, for an effect, the outside's answer. Its action is not logged yet.
     pub fn execute(
         &mut self,
-        handler: HandlerId,
-        step: Option<StepId>,
+        Job { handler, slot, step }: Job,
         (input, answer): (&[u8], &[u8]),
         context: &mut Context,
     ) -> (Outcome, Footprint) {
         let (env, fates, store) = context.for_reading();
         let (application, is_traced) = (&env.application, env.settings.trace);
         let (state_machine, versions) = (&mut self.state_machine, &self.versions);
-        let mut transaction =
-            Transaction { state_machine, versions, env, fates, store, footprint: Footprint::default() };
+        let mut transaction = Transaction {
+            state_machine,
+            versions,
+            env,
+            fates,
+            store,
+            footprint: Footprint::default(),
+            touched: Default::default(),
+        };
         let mut outcome = if is_traced {
             let transcript = Transcript::record(application, handler, step, (input, answer), &mut transaction);
             transaction.footprint.transcript.insert(Box::new(transcript)).outcome.clone()
         } else {
             application.run_step(handler, &mut State { access: &mut transaction, step }, input, answer)
         };
-        let mut footprint = transaction.footprint;
+        let Transaction { mut footprint, touched, .. } = transaction;
         let written: usize = footprint.writes.iter().map(Write::size).sum();
         let returned = outcome.as_ref().map_or(0, |output| output.len());
         if let Err(failure) = check_size("what the step writes and returns", written + returned) {
@@ -65,6 +85,7 @@ impl Executor {
         if outcome.as_ref().is_err_and(|failure| !failure.keeps_writes()) {
             footprint.writes.clear();
         }
+        self.note_sharing(&touched, slot, context);
         (outcome, footprint)
     }
 

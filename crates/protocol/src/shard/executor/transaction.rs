@@ -56,9 +56,17 @@ pub struct Transaction<'a> {
     pub fates: &'a Fates,
     pub store: &'a mut StoreReader,
     pub footprint: Footprint,
+    /// Every key that it has read or written, some more than once.
+    pub touched: SmallVec<[Bytes; 4]>,
 }
 
 impl<'a> Transaction<'a> {
+    fn touch(&mut self, key: &Bytes) {
+        if self.touched.last() != Some(key) {
+            self.touched.push(key.clone());
+        }
+    }
+
     pub fn writers(&self, key: &[u8]) -> Option<&'a Writers> {
         self.versions.writers(key)
     }
@@ -121,6 +129,7 @@ fn last_set<'a>(writes: &'a [Write], sought: &[u8]) -> Option<&'a Option<Bytes>>
 
 impl Access for Transaction<'_> {
     fn get(&mut self, key: &Bytes) -> Option<Bytes> {
+        self.touch(key);
         if let Some(own) = last_set(&self.footprint.writes, key) {
             return own.clone();
         }
@@ -131,12 +140,14 @@ impl Access for Transaction<'_> {
     }
 
     fn set(&mut self, key: Bytes, value: Option<Bytes>) {
+        self.touch(&key);
         // A write also reads its key, which keeps each key's versions in one line.
         self.read_version(&key);
         self.footprint.writes.push(Write::Set { key, value });
     }
 
     fn take(&mut self, key: Bytes, amount: i64, limit: i64) -> bool {
+        self.touch(&key);
         let fits = self.fits(&key, amount.into(), limit.into());
         if fits && amount != 0 {
             self.footprint.writes.push(Write::Add { key, amount });
@@ -145,23 +156,27 @@ impl Access for Transaction<'_> {
     }
 
     fn give_back(&mut self, key: Bytes, amount: i64) {
+        self.touch(&key);
         if amount != 0 {
             self.footprint.writes.push(Write::Add { key, amount: -amount });
         }
     }
 
     fn used(&mut self, key: &Bytes) -> i64 {
+        self.touch(key);
         let used = self.state_machine.rows.counter(key, self.store) + self.exact_change(key);
         used.clamp(i64::MIN.into(), i64::MAX.into()) as i64
     }
 
     fn take_any(&mut self, key: Bytes, count: usize, capacity: u32) -> Option<Vec<u32>> {
+        self.touch(&key);
         let items = self.find_free(&key, count, capacity)?;
         self.mark(key, items.iter().copied().collect(), true);
         Some(items)
     }
 
     fn take_these(&mut self, key: Bytes, items: &[u32]) -> bool {
+        self.touch(&key);
         let is_repeated = (1..items.len()).any(|later| items[..later].contains(&items[later]));
         let all_free = !is_repeated && self.are_free(&key, items);
         if all_free {
@@ -171,11 +186,13 @@ impl Access for Transaction<'_> {
     }
 
     fn put_back(&mut self, key: Bytes, items: &[u32]) {
+        self.touch(&key);
         let held = self.held_among(&key, items);
         self.mark(key, held, false);
     }
 
     fn taken(&mut self, key: &Bytes) -> u64 {
+        self.touch(key);
         let settled: u64 =
             self.state_machine.rows.pool(key, self.store).iter().map(|range| range.end - range.start).sum();
         (i128::from(settled) + self.exact_change(key)) as u64

@@ -95,10 +95,11 @@ impl Leader {
             }
             ShardRequest::Timeline(of) => context.respond(client, executor.timeline.answer(of, context)),
             ShardRequest::List(from) => workflows.list_runs(client, from, executor, context),
-            ShardRequest::Query { handler, ref input, .. } => {
-                executor.query(client, handler, &input.clone(), request, context)
+            ShardRequest::Query { handler, slot, ref input } => {
+                executor.query(client, (handler, slot), &input.clone(), request, context)
             }
             ShardRequest::Scan { table, after } => executor.begin_scan(client, table, after, context),
+            ShardRequest::ForgetSharedTables => executor.forget_sharing(client, context),
             ShardRequest::Recoveries
             | ShardRequest::Drain { .. }
             | ShardRequest::Drained

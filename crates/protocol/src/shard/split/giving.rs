@@ -90,7 +90,7 @@ impl Split {
             Some((_, turn)) if turn < depth => {
                 return tell_once_saved(child, SplitMessage::Released, executor, context);
             }
-            Some((_, turn)) if turn == depth => {}
+            Some((_, turn)) if turn == depth && executor.head().share.shared_tables.is_empty() => {}
             _ => return,
         }
         let mut giving = self.giving.take().unwrap_or_else(|| self.begin_giving(child, effects, executor, context));
@@ -138,6 +138,10 @@ impl Split {
         executor: &mut Executor,
         context: &mut Context,
     ) {
+        // It is asked in every turn, so the release is never logged after such a note.
+        if !executor.head().share.shared_tables.is_empty() {
+            return self.stop_giving(executor, context);
+        }
         let is_ready = |giving: &mut Box<Giving>| giving.has_begun && giving.unconfirmed.is_none();
         let Some(mut giving) = self.giving.take_if(is_ready) else { return };
         if matches!(&giving.stage, Stage::Copying(walk) if walk.is_over()) {
@@ -194,11 +198,16 @@ impl Split {
         report(child, SplitStage::Released, context);
     }
 
+    fn stop_giving(&mut self, executor: &mut Executor, env: &Environment) {
+        self.giving = None;
+        executor.watch_rows(None);
+        self.reopen(executor, env);
+    }
+
     pub(super) fn tend_giving(&mut self, effects: &Effects, executor: &mut Executor, context: &mut Context) {
         let Some(mut giving) = self.giving.take() else { return };
         if context.now - giving.heard > LONGEST_SILENCE + context.settings.resend_after() {
-            executor.watch_rows(None);
-            return self.reopen(executor, context);
+            return self.stop_giving(executor, context);
         }
         match giving.stage {
             Stage::Copying(_) => {}

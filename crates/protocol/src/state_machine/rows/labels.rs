@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
 
-use super::{Rows, key_after};
+use super::{DecodedPool, Rows, key_after};
 use crate::{Slot, Slots, codec, context::StoreReader};
 
 pub fn labelled(value: &[u8], slot: Slot) -> Bytes {
@@ -73,6 +73,17 @@ impl Walk {
 }
 
 impl Rows {
+    /// `None` if there is no such row.
+    pub fn label(&mut self, key: &[u8], store: &mut StoreReader) -> Option<Slot> {
+        if let Some(pool) = self.pools.get(key) {
+            return pool.label;
+        }
+        let label = |row: Option<&[u8]>| row?.last().copied();
+        // A key that is only written is unlikely to be read soon, so it takes no place in the cache.
+        let cached = self.cache.read(key, label);
+        cached.unwrap_or_else(|| label(self.unsaved(key).unwrap_or_else(|| store.get(self.shard, key)).as_deref()))
+    }
+
     /// Meets every row that exists now and is not deleted meanwhile.
     pub fn walk(&self) -> Walk {
         let unsaved = self.all_unsaved().map(|(key, _)| Bytes::copy_from_slice(key));
@@ -81,7 +92,9 @@ impl Rows {
 
     fn newer_than_stored(&self, key: &[u8]) -> Option<Option<Bytes>> {
         match self.pools.get(key) {
-            Some((taken, Some(slot))) => Some(Some(labelled(&codec::encode(taken), *slot))),
+            Some(DecodedPool { taken, label: Some(slot), has_changed: true }) => {
+                Some(Some(labelled(&codec::encode(taken), *slot)))
+            }
             _ => self.unsaved(key),
         }
     }

@@ -24,14 +24,21 @@ const ROW_BYTES: usize = 128;
 /// A pool's taken items. Wider than an item, so that a range can end after the last one.
 pub type Taken = RangeSet<u64>;
 
+struct DecodedPool {
+    taken: Taken,
+    /// `None` if it has no row yet.
+    label: Option<Slot>,
+    /// Since the last checkpoint.
+    has_changed: bool,
+}
+
 pub struct Rows {
     shard: ShardId,
     changed: ChangedRows,
     /// Changes of the checkpoint under way.
     frozen: Option<Arc<ChangedRows>>,
     cache: Cache,
-    /// Pools stay decoded, with their labels if they have changed since the last checkpoint.
-    pools: FxHashMap<Bytes, (Taken, Option<Slot>)>,
+    pools: FxHashMap<Bytes, DecodedPool>,
     changed_pools: Vec<Bytes>,
     watch: Option<Watch>,
 }
@@ -88,22 +95,25 @@ impl Rows {
         codec::with_small(&sum, |sum| self.set(key, Some(sum), slot)).expect("a number is small");
     }
 
-    fn pool_entry(&mut self, key: &[u8], store: &mut StoreReader) -> &mut (Taken, Option<Slot>) {
+    fn pool_entry(&mut self, key: &[u8], store: &mut StoreReader) -> &mut DecodedPool {
         if !self.pools.contains_key(key) {
-            let stored = self.get_once(key, store).and_then(|bytes| store.check(codec::decode(&bytes)));
-            self.pools.insert(Bytes::copy_from_slice(key), (stored.unwrap_or_default(), None));
+            let row = self.unsaved(key).unwrap_or_else(|| store.get(self.shard, key));
+            let label = row.as_ref().and_then(|row| row.last().copied());
+            let taken = row.and_then(|row| store.check(codec::decode(&unlabelled(row)))).unwrap_or_default();
+            self.pools.insert(Bytes::copy_from_slice(key), DecodedPool { taken, label, has_changed: false });
         }
         self.pools.get_mut(key).expect("it was just loaded")
     }
 
     pub fn pool(&mut self, key: &[u8], store: &mut StoreReader) -> &Taken {
-        &self.pool_entry(key, store).0
+        &self.pool_entry(key, store).taken
     }
 
     pub fn mark(&mut self, key: &[u8], items: &[u32], taken: bool, slot: Slot, store: &mut StoreReader) {
         self.note_change(key, slot);
-        let (pool, changed) = self.pool_entry(key, store);
-        let is_first_change = changed.replace(slot).is_none();
+        let DecodedPool { taken: pool, label, has_changed } = self.pool_entry(key, store);
+        let is_first_change = !std::mem::replace(has_changed, true);
+        *label = Some(slot);
         for item in items.iter().map(|&item| u64::from(item)) {
             if taken { pool.insert(item..item + 1) } else { pool.remove(item..item + 1) }
         }
@@ -157,12 +167,12 @@ impl Rows {
         assert!(self.frozen.is_none(), "one checkpoint at a time");
         let mut encoded = vec![];
         for key in self.changed_pools.drain(..) {
-            if let Some((taken, changed)) = self.pools.get_mut(&key)
-                && let Some(slot) = changed.take()
+            if let Some(DecodedPool { taken, label: Some(slot), has_changed }) = self.pools.get_mut(&key)
+                && std::mem::take(has_changed)
             {
                 encoded.clear();
                 codec::append(taken, &mut encoded);
-                self.changed.insert_parts(&key, Some([&encoded, &[slot]]));
+                self.changed.insert_parts(&key, Some([&encoded, &[*slot]]));
             }
         }
         if self.pools.len() > DECODED_POOLS {

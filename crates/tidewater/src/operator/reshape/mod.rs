@@ -6,6 +6,7 @@ mod drain;
 mod grow;
 mod progress;
 mod restart;
+mod shared_rows;
 
 use std::time::Duration;
 

@@ -1,0 +1,38 @@
+# A split doubled a stock that several keys shared
+
+**Mended.** Wrong answer.
+
+## How it showed
+
+A lodge kept ten beds in one counter, and its steps were keyed by guest. That is right on one shard. After `grow`, it sold 18.
+
+## Cause
+
+A row moves with the key of the step that last wrote it. The other side finds no row, and starts from zero. Nothing checked for that.
+
+## Fix
+
+After a handler has run, each row that it read or wrote is compared with the slot of that row's last writer, settled or not. If
+they differ, the shard logs the table's name in its head. That covers refused takes, plain reads, blind writes and queries. The
+note is logged before the action, so no action survives without it.
+
+A parent with such a note begins no attempt, and drops one that is under way. It looks in the same turn in which it would log the
+release, so no release follows a note. That is the guarantee. The rest is for the operator:
+
+- `grow` reads the notes first, and fails with the table's name before it proposes anything, since a layout never shrinks.
+- If the note comes later, the new shard stays empty. It counts as caught up and lists no workflows, so `up`, `restart`, `drain` and
+  `workflows list` are not held up. `grow` fails with the same words.
+- A note would otherwise last for ever, though the code had been mended. `grow --forget-shared-rows SERVICE` clears it, and the
+  shard notes it again if it was not.
+
+No shard can see a row that is first shared across two shards, or one that is deleted each time before another key uses it.
+
+## Test
+
+`careless::state` in the simulator's `features`, and `grow_refuses_to_split_a_shard_whose_keys_share_a_row_and_changes_nothing`
+on real processes.
+
+## Cost
+
+A write to a key that was not read now looks for its row: for a new key, one Bloom filter for each of the store's files. The
+head, the log and the wire have new fields. A service that shares rows can no longer be given more shards.

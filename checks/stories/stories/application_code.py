@@ -56,7 +56,6 @@ def a_step_that_panics_twice_stops_no_other_service(is_control):
     demand_that_others_are_served(cluster, "share/one")
 
 
-@known_issue("journal/bug-long-replay.md", "one run has stopped", by_chance=True)
 @story(seconds=70, cores=5)
 def a_long_replay_stops_no_other_service(is_control):
     """A run has made 8,000 calls with a list of 2 KB each, and its leader is killed once. Control: each list is one string."""

@@ -3,8 +3,8 @@
 use std::{cell::Cell, future::poll_fn, pin::pin, time::Duration};
 
 use tidewater_protocol::{
-    Application, Failure, Flow, Handler, MILLISECOND, Micros, Response, SECOND, Settings, ShardId, Signal, Unavailable,
-    Until, Workflow,
+    Application, Failure, Flow, Handler, MILLISECOND, Micros, Response, RunOrder, SECOND, Settings, ShardId, Signal,
+    Unavailable, Until, Workflow,
 };
 use tidewater_simulator::{Cluster, check};
 
@@ -234,4 +234,53 @@ fn a_signal_wakes_only_the_wait_that_takes_it_so_a_ballot_is_quick_to_replay() {
     vote(&mut cluster, VOTERS - 1);
     assert_eq!(run.result(&mut cluster), Ok((0..VOTERS).collect()));
     assert_eq!(WAITS_DONE.get(), 2 * VOTERS);
+}
+
+static IMPORT: Workflow<(), usize> = Workflow::new("home", "import");
+static OVERSEER: Workflow<(), usize> = Workflow::new("home", "overseer");
+const PAGES: usize = 100;
+
+/// Its whole replay is many slices long.
+async fn import<const IS_BROKEN: bool>(flow: Flow, (): ()) -> Result<usize, Failure> {
+    for _ in 0..PAGES {
+        flow.call(&PAGE, "key", &1).await?;
+        for _ in 0..1_500 {
+            flow.join(async {}, async {}).await;
+            WAITS_DONE.set(WAITS_DONE.get() + 1);
+        }
+    }
+    assert!(!IS_BROKEN, "this build has a bug");
+    flow.signal(&GO).await.map(|()| PAGES)
+}
+
+fn importers<const IS_BROKEN: bool>() -> Application {
+    let application = Application::new().workflow(&IMPORT, import::<IS_BROKEN>).handler(&PAGE);
+    application.workflow(&OVERSEER, |flow, ()| async move { flow.child(&IMPORT, "books", &()).await })
+}
+
+#[test]
+fn one_long_journal_is_replayed_a_slice_at_a_time_and_its_clients_and_parents_wait_for_that() {
+    let mut cluster = stage::start(importers::<false>(), Settings::default());
+    Role(OVERSEER, "ada").start(&mut cluster, &());
+    cluster.run_for(3 * SECOND);
+
+    cluster.crash(cluster.leader(HOME).unwrap());
+    let signal = IMPORT.signal(cluster.layout(), "books", &GO, "1", &());
+    cluster.nodes().into_iter().for_each(|node| _ = cluster.submit(node, signal.clone()));
+    assert!(run_in_short_turns(&mut cluster, SECOND) >= PAGES * 1_500);
+    assert_eq!(cluster.insist(&signal).map(drop), Ok(()));
+    assert_eq!(Role(OVERSEER, "ada").result(&mut cluster), Ok(PAGES));
+}
+
+#[test]
+fn resuming_a_run_with_a_long_journal_replays_it_once_and_says_how_that_went() {
+    let (mut cluster, run) = (stage::start(importers::<true>(), Settings::default()), Role(IMPORT, "books"));
+    run.start(&mut cluster, &());
+    cluster.run_for(3 * SECOND);
+
+    let ticket =
+        cluster.submit(cluster.leader(HOME).unwrap(), IMPORT.order(cluster.layout(), "books", RunOrder::Resume));
+    assert_eq!(run_in_short_turns(&mut cluster, SECOND), PAGES * 1_500);
+    let answer = cluster.response(ticket);
+    assert!(matches!(answer, Some(Response::Answer(Err(it))) if it.reason().contains("paused again")), "{answer:?}");
 }

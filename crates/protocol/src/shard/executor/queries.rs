@@ -51,6 +51,12 @@ impl Executor {
         self.wait(point.into(), true, Then::Respond { client, response, request: None }, context);
     }
 
+    /// For a request that must wait for other work of this leader.
+    pub fn ask_again_soon(&mut self, client: ClientId, request: ShardRequest, context: &mut Context) {
+        let point = self.fresh_point(context);
+        self.wait(point.into(), true, Then::Ask { client, request }, context);
+    }
+
     fn undecided_in(&self, table: &str) -> Tag {
         let (prefix, mut tag) = (table_prefix(table), Tag::default());
         for action in self.state_machine.head.undecided.values() {

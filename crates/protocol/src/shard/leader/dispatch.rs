@@ -83,6 +83,9 @@ impl Leader {
 
     fn answer_here(&mut self, client: ClientId, request: ShardRequest, context: &mut Context) {
         let Leader { executor, workflows, .. } = self;
+        if !workflows.catch_up_for(&request, executor, context) {
+            return executor.ask_again_soon(client, request, context);
+        }
         match request {
             ShardRequest::Start { workflow, id, input, until } => {
                 self.answer_about(client, (workflow, &id), Some(input), until, context);

@@ -1,21 +1,29 @@
 //! The runs that must be replayed: all of them in a new leader, and the rewound ones after a rollback.
 //!
 //! That can be seconds of work, so it is done a slice at a time, and the shard serves meanwhile. A run that some
-//! message or client is about goes ahead of the others.
+//! message or client is about goes ahead of the others. One long journal takes many slices, and what is about its run
+//! waits for the last.
 
 use std::collections::BTreeMap;
 
-use super::{Run, Workflows, progress::Progress};
+use super::{Run, Workflows, progress::Progress, replay::Replay};
 use crate::{
-    RunId,
+    RunId, ShardRequest,
+    application::KEY_BYTES,
     context::Context,
     shard::executor::Executor,
     speculation::Tag,
-    state_machine::{Head, Write},
+    state_machine::{Head, Start, Write},
 };
 
 /// One write of a run, with the number and tag of its action if that is undecided.
 pub type Line = (Write, Option<(u64, Tag)>);
+
+pub enum Pending {
+    /// With the numbers of its actions that were undecided.
+    Listed(Vec<u64>),
+    Begun(Box<Replay>),
+}
 
 pub fn journal_of(head: &Head, id: RunId) -> Vec<Line> {
     journal(head, id, &undecided_actions(head, |run| run == id).remove(&id).unwrap_or_default())
@@ -63,9 +71,9 @@ impl Workflows {
         for (id, actions) in runs {
             // An end can settle at any time, and takes the journal with it.
             let has_ended = matches!(undecided_lines(executor.head(), &actions).next_back(), Some((Write::End(_), _)));
-            self.backlog.insert(id, actions);
+            self.backlog.insert(id, Pending::Listed(actions));
             if has_ended || self.has_time(context) {
-                self.catch_up(id, executor, context);
+                _ = self.catch_up(id, executor, context);
             }
         }
     }
@@ -85,16 +93,30 @@ impl Workflows {
         self.set_alarm(id);
     }
 
-    /// Must come before any use of a run's progress.
-    pub(super) fn catch_up(&mut self, id: RunId, executor: &mut Executor, context: &mut Context) {
-        if let Some(actions) = self.backlog.remove(&id) {
-            self.replay(id, journal(executor.head(), id, &actions), executor, context);
-        }
+    /// Must come before any use of a run's progress, and says whether that is ready. The run gets a slice of its own,
+    /// so that a short replay is never put off for what others have spent.
+    #[must_use]
+    pub(super) fn catch_up(&mut self, id: RunId, executor: &mut Executor, context: &mut Context) -> bool {
+        let replay = match self.backlog.remove(&id) {
+            Some(Pending::Listed(actions)) => self.begin_replay(id, journal(executor.head(), id, &actions), context),
+            Some(Pending::Begun(replay)) => replay,
+            None => return true,
+        };
+        let Some(rest) = self.replay(id, replay, executor, context) else { return true };
+        self.backlog.insert(id, Pending::Begun(rest));
+        false
+    }
+
+    /// Says whether the run that a request is about, if there is one, is ready for it.
+    pub fn catch_up_for(&mut self, request: &ShardRequest, executor: &mut Executor, context: &mut Context) -> bool {
+        let subject = request.subject().filter(|(_, id)| !self.backlog.is_empty() && id.len() <= KEY_BYTES);
+        let run = subject.and_then(|(workflow, id)| self.by_key.get(&Start::key(workflow, id)).copied());
+        run.is_none_or(|run| self.catch_up(run, executor, context))
     }
 
     /// Says whether there was one. The newest is the likeliest to have a client waiting.
     pub fn replay_one(&mut self, executor: &mut Executor, context: &mut Context) -> bool {
         let newest = self.backlog.last_key_value().map(|(&id, _)| id);
-        newest.inspect(|&id| self.catch_up(id, executor, context)).is_some()
+        newest.inspect(|&id| _ = self.catch_up(id, executor, context)).is_some()
     }
 }

@@ -46,7 +46,10 @@ impl Workflows {
             parent == asker || application.is_same_input(workflow, &input, started_with, Bodies::Unknown)
         };
         if let Some(&run) = self.by_key.get(&key) {
-            self.catch_up(run, executor, context);
+            if !self.catch_up(run, executor, context) {
+                let soon = executor.fresh_point(context);
+                return executor.park(chain, soon.into(), context);
+            }
             let start = &self.run(run).start;
             let (is_meant, is_joiner) = (is_meant(start.parent, &start.input), is_joiner(&chain, start.parent));
             if is_meant && is_joiner {

@@ -16,12 +16,17 @@ use crate::{
 /// Past this, a run's inputs are kept as digests. One action may ask for far more than a log entry could hold.
 const WHOLE_BYTES: usize = 4 << 20;
 
+/// So many bytes that a type has been asked about count as one unit of a [slice](super::slice).
+const READ_BYTES_OF_A_UNIT: usize = 8;
+
 #[derive(Default)]
 pub struct Inputs {
     started_with: Bytes,
     whole_bytes: usize,
     /// Those in the journal that a replay has yet to reach.
     expected: VecDeque<GivenInput>,
+    /// Of the inputs whose meaning has been looked into since that was last counted.
+    read_bytes: usize,
 }
 
 impl Inputs {
@@ -38,6 +43,7 @@ impl Inputs {
             self.whole_bytes += value.len();
             GivenInput::Whole(value)
         } else {
+            self.read_bytes += value.len();
             GivenInput::Digest { bytes: xxh3_64(&value), meaning: reader.digest(&value) }
         };
         Write::Chain { steps: command.hops.iter().map(|hop| hop.handler).collect(), input }
@@ -57,11 +63,24 @@ impl Inputs {
     pub fn compare(&mut self, command: &Command) -> Result<(), &'static str> {
         let Some(expected) = self.expected.pop_front() else { return Ok(()) };
         let (value, reader) = command.value();
+        let is_unchanged = match &expected {
+            GivenInput::AsStarted => value == self.started_with,
+            GivenInput::Whole(earlier) => value == *earlier,
+            GivenInput::Digest { bytes, .. } => xxh3_64(&value) == *bytes,
+        };
+        if is_unchanged {
+            return Ok(());
+        }
+        self.read_bytes += value.len();
         let agrees = match expected {
             GivenInput::AsStarted => reader.agrees(&self.started_with, &value),
             GivenInput::Whole(earlier) => reader.agrees(&earlier, &value),
-            GivenInput::Digest { bytes, meaning } => xxh3_64(&value) == bytes || reader.digest(&value) == meaning,
+            GivenInput::Digest { meaning, .. } => reader.digest(&value) == meaning,
         };
         if agrees { Ok(()) } else { Err("its journal has another input there") }
+    }
+
+    pub fn take_work(&mut self) -> usize {
+        std::mem::take(&mut self.read_bytes) / READ_BYTES_OF_A_UNIT
     }
 }

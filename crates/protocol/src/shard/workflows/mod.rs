@@ -59,8 +59,8 @@ pub struct Workflows {
     by_key: FxHashMap<Bytes, RunId>,
     /// The sum of the runs' extra places.
     extra_places: usize,
-    /// The runs that wait to be replayed, each with the numbers of its actions that were undecided.
-    backlog: BTreeMap<RunId, Vec<u64>>,
+    /// The runs that wait to be replayed, or for the rest of their replay.
+    backlog: BTreeMap<RunId, backlog::Pending>,
     slice: Slice,
     next_serial: u64,
     /// How many times this leader has begun some run's code, whether to start or to replay it.

@@ -38,7 +38,7 @@ impl Workflows {
                 None => executor.vouch(client, Response::NotFound, context),
             };
         };
-        let request = ShardRequest::Order { workflow, id, order: order.clone(), aim };
+        let request = ShardRequest::Order { workflow, id: id.clone(), order: order.clone(), aim };
         let ending = &self.run(run).progress;
         let ending = ending.ending.is_some().then(|| ending.tag.clone());
         if let Some(doubt) = self.doubt_about_start(run, executor.head()).or(ending) {
@@ -50,6 +50,12 @@ impl Workflows {
             Some(response) => response,
             None if !self.has_room_for(run, &order, context) => Response::Unavailable(Unavailable::Full),
             None if needs_aim && aim != Some(target) => return context.respond(client, Response::TakeAim(target)),
+            None if order == RunOrder::Resume && aim != Some(target) && !self.resume(run, executor, context) => {
+                // Aimed at this replay, it will wait for the end of it, and begin no other.
+                let aim = Some(Aim { execution: self.run(run).execution, ..target });
+                let request = ShardRequest::Order { workflow, id, order, aim };
+                return executor.ask_again_soon(client, request, context);
+            }
             None => self.carry_out(run, order, executor, context),
         };
         let point = executor.fresh_point(context);
@@ -67,6 +73,12 @@ impl Workflows {
         !adds_a_place || self.extra_places < shares * env.settings.live_runs
     }
 
+    /// Says whether the replay is over.
+    fn resume(&mut self, id: RunId, executor: &mut Executor, context: &mut Context) -> bool {
+        self.replay_runs(|run| run == id, executor, context);
+        self.catch_up(id, executor, context)
+    }
+
     /// For an order that [`needs_no_change`] has let through.
     fn carry_out(&mut self, id: RunId, order: RunOrder, executor: &mut Executor, context: &mut Context) -> Response {
         match order {
@@ -76,8 +88,6 @@ impl Workflows {
             RunOrder::UnreadableSignal { .. } => return refuse("the signal cannot be read"),
             RunOrder::Cancel => self.occur(id, Occurrence::Cancelled { by: None }, executor, context),
             RunOrder::Resume => {
-                self.replay_runs(|run| run == id, executor, context);
-                self.catch_up(id, executor, context);
                 if let Some(why) = &self.run(id).progress.paused {
                     return refuse(&format!("it paused again: {why}"));
                 }

@@ -124,7 +124,11 @@ impl Progress {
     /// What has been done since this was last called, with the look at each open wait that follows an action.
     pub fn take_work(&mut self) -> usize {
         let open = self.execution.as_ref().map_or(0, |execution| execution.inbox().waits());
-        1 + self.work - std::mem::replace(&mut self.counted_work, self.work) + open / LOOKS_OF_A_UNIT
+        1 + self.take_fresh_work() + open / LOOKS_OF_A_UNIT
+    }
+
+    pub fn take_fresh_work(&mut self) -> usize {
+        self.work - std::mem::replace(&mut self.counted_work, self.work) + self.inputs.take_work()
     }
 
     pub fn bytes(&self) -> usize {

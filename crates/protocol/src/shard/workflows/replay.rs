@@ -7,12 +7,25 @@ use super::{Workflows, backlog::Line, progress::Progress};
 use crate::{Application, RunId, codec, context::Context, shard::executor::Executor, state_machine::Write};
 
 impl Workflows {
-    pub(super) fn replay(&mut self, id: RunId, journal: Vec<Line>, executor: &mut Executor, context: &mut Context) {
+    pub(super) fn begin_replay(&mut self, id: RunId, journal: Vec<Line>, context: &mut Context) -> Box<Replay> {
         self.begin(id, context);
-        self.slice.spend(journal.len(), context);
-        let has_ended = matches!(journal.last(), Some((Write::End(_), _)));
-        let mut replay = Replay::new(&journal, &mut self.run(id).progress);
-        for (write, undecided) in journal {
+        Box::new(Replay::new(journal, std::mem::take(&mut self.run(id).progress)))
+    }
+
+    /// Goes on for about a slice, and gives the replay back unless that was enough.
+    pub(super) fn replay(
+        &mut self,
+        id: RunId,
+        mut replay: Box<Replay>,
+        executor: &mut Executor,
+        context: &mut Context,
+    ) -> Option<Box<Replay>> {
+        std::mem::swap(&mut self.run(id).progress, &mut replay.progress);
+        let (has_ended, mut units) = (replay.has_ended, 0);
+        // A run that has ended runs no code, and its end can settle at any time.
+        while (has_ended || units < context.settings.slice_units)
+            && let Some((write, undecided)) = replay.lines.next()
+        {
             let progress = &mut self.run(id).progress;
             if let Some((number, tag)) = undecided {
                 (progress.newest, progress.tag, progress.unannounced) = (Some(number), tag, true);
@@ -22,6 +35,12 @@ impl Workflows {
             } else if !has_ended && let Err(why) = replay.feed(write, progress, &context.application) {
                 self.pause(id, why, context);
             }
+            units += 1 + self.run(id).progress.take_fresh_work();
+        }
+        self.slice.spend(units, context);
+        if replay.lines.len() > 0 {
+            std::mem::swap(&mut self.run(id).progress, &mut replay.progress);
+            return Some(replay);
         }
         let progress = &self.run(id).progress;
         if !has_ended && progress.execution.is_some() && progress.journaled_digest.lines_not_run > 0 {
@@ -31,11 +50,16 @@ impl Workflows {
         } else {
             self.carry_on(id, executor, context);
         }
+        None
     }
 }
 
 /// One pass of the code over a journal.
-struct Replay {
+pub struct Replay {
+    lines: std::vec::IntoIter<Line>,
+    has_ended: bool,
+    /// Between two slices it is kept here, so that nothing acts on a run that stands in its own past.
+    progress: Progress,
     /// How many more lines earlier code has got through.
     lines_run: usize,
     /// How many steps the journal has asked for so far.
@@ -44,7 +68,7 @@ struct Replay {
 
 impl Replay {
     /// Takes from the journal what must be known before the code runs.
-    fn new(journal: &[Line], progress: &mut Progress) -> Replay {
+    fn new(journal: Vec<Line>, mut progress: Progress) -> Replay {
         let writes = journal.iter().map(|(write, _)| write);
         let step_digest = writes
             .clone()
@@ -58,7 +82,8 @@ impl Replay {
             let occurrences = writes.filter_map(|it| if let Write::Occurred(it) = it { Some(&**it) } else { None });
             execution.patches().begin_replay(occurrences);
         }
-        Replay { lines_run, steps: 0 }
+        let has_ended = matches!(journal.last(), Some((Write::End(_), _)));
+        Replay { lines: journal.into_iter(), has_ended, progress, lines_run, steps: 0 }
     }
 
     /// An error says why the code does not fit.

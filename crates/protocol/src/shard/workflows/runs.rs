@@ -79,7 +79,10 @@ impl Workflows {
             context.tell_descriptor(context.leader_of(trail.previous), lost.shard);
             return self.refuse_orphan(&trail, lost, context);
         }
-        self.catch_up(trail.run, executor, context);
+        if !self.catch_up(trail.run, executor, context) {
+            // The end of the replay sends the chain again, and gets the same result.
+            return;
+        }
         let Some(run) = self.live.get_mut(&trail.run) else { return };
         let Some(sent) = run.progress.accept(trail.position, &result) else { return };
         run.discarded |= trail.discarded;
@@ -186,7 +189,7 @@ impl Workflows {
         context: &mut Context,
     ) -> Option<RunId> {
         let id = *self.by_key.get(key)?;
-        self.catch_up(id, executor, context);
+        debug_assert!(!self.backlog.contains_key(&id), "a request waits for its run's replay");
         let progress = &self.live[&id].progress;
         match progress.newest.filter(|&end| progress.ending.is_some() && !executor.head().undecided.contains(end)) {
             Some(end) => {

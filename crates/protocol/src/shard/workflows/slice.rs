@@ -1,7 +1,7 @@
 //! How much one shard's workflows may do before the thread's other shards, and its pings, get a turn.
 //!
 //! The protocol cannot time itself, so it counts. A unit is about one wait of a workflow, or one line of its journal.
-//! Whatever finds the slice spent stays in its queue, and one run's action or replay is never cut in two.
+//! Whatever finds the slice spent stays in its queue, and one run's action is never cut in two. A replay may be.
 
 use crate::{Micros, context::Environment};
 

@@ -174,6 +174,9 @@ pub struct Handoff {
     /// When it reached the leader that has it, by that node's clock. An effect's deadline counts from then.
     #[serde(skip)]
     pub arrived: Micros,
+    /// Its step has been run here, and had to wait for stale work.
+    #[serde(skip)]
+    pub has_waited: bool,
 }
 
 impl Handoff {

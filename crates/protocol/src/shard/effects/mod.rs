@@ -304,10 +304,11 @@ impl Effects {
     }
 
     pub fn record_answer(&mut self, step: StepId, answer: Bytes, executor: &mut Executor, context: &mut Context) {
-        let chain = &self.open.get(&step).expect("a call stays open until its answer is logged").chain;
+        let chain = &mut self.open.get_mut(&step).expect("a call stays open until its answer is logged").chain;
         let (handler, input) = (next_hop(chain).handler, chain.input.clone());
         match executor.execute(Job::step(chain), (&input, &answer), context) {
             (_, Footprint { wait_for: Some(tag), .. }) => {
+                chain.has_waited = true;
                 executor.wait(tag, false, Then::Record { step, answer }, context);
             }
             (outcome, footprint) => {

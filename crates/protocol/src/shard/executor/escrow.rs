@@ -32,7 +32,12 @@ impl Transaction<'_> {
     /// What all undecided actions, and this one, add to the settled amount.
     pub(super) fn exact_change(&mut self, key: &Bytes) -> i128 {
         let Some(writers) = self.writers(key) else { return self.own_change(key) };
+        let wait_for = self.footprint.wait_for.clone();
         writers.writes.iter().for_each(|write| self.build_on(write.number));
+        // Takes do not queue behind this step, so during each wait others grow stale, and it would never run.
+        if self.has_waited {
+            self.footprint.wait_for = wait_for;
+        }
         writers.takes - writers.returns + self.own_change(key)
     }
 

@@ -23,7 +23,7 @@ impl Executor {
         request: ShardRequest,
         context: &mut Context,
     ) {
-        let (outcome, read) = self.execute(Job { handler, slot, step: None }, (input, &[]), context);
+        let (outcome, read) = self.execute(Job { handler, slot, step: None, has_waited: false }, (input, &[]), context);
         let point = self.fresh_point(context);
         if let Some(transcript) = read.transcript {
             context.trace(|| Trace::Queried { point, handler, transcript });

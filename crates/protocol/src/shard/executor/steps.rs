@@ -23,12 +23,13 @@ pub struct Job {
     pub slot: Slot,
     /// `None` for a query.
     pub step: Option<StepId>,
+    pub has_waited: bool,
 }
 
 impl Job {
     pub fn step(chain: &Handoff) -> Job {
         let hop = next_hop(chain);
-        Job { handler: hop.handler, slot: hop.slot, step: Some(chain.step()) }
+        Job { handler: hop.handler, slot: hop.slot, step: Some(chain.step()), has_waited: chain.has_waited }
     }
 }
 
@@ -42,7 +43,10 @@ impl Executor {
     /// For a step that has not run before.
     pub fn run_handler(&mut self, mut chain: Box<Handoff>, context: &mut Context) {
         match self.execute(Job::step(&chain), (&chain.input, &[]), context) {
-            (_, Footprint { wait_for: Some(tag), .. }) => self.park(chain, tag, context),
+            (_, Footprint { wait_for: Some(tag), .. }) => {
+                chain.has_waited = true;
+                self.park(chain, tag, context);
+            }
             (outcome, footprint) => {
                 self.log_step(&mut chain, &outcome, footprint, context);
                 self.hand_on(chain, outcome, context);
@@ -53,7 +57,7 @@ impl Executor {
     /// Runs a handler on its input and, for an effect, the outside's answer. Its action is not logged yet.
     pub fn execute(
         &mut self,
-        Job { handler, slot, step }: Job,
+        Job { handler, slot, step, has_waited }: Job,
         (input, answer): (&[u8], &[u8]),
         context: &mut Context,
     ) -> (Outcome, Footprint) {
@@ -68,6 +72,7 @@ impl Executor {
             store,
             footprint: Footprint::default(),
             touched: Default::default(),
+            has_waited,
         };
         let mut outcome = if is_traced {
             let transcript = Transcript::record(application, handler, step, (input, answer), &mut transaction);
@@ -124,6 +129,7 @@ impl Executor {
     pub fn hand_on(&mut self, mut chain: Box<Handoff>, outcome: Outcome, context: &mut Context) {
         let hop = chain.ahead.pop().expect("a chain on its way has a step ahead");
         (chain.trail.previous, chain.trail.action_count) = (self.shard, self.action_count());
+        chain.has_waited = false;
         chain.done += u32::from(outcome.is_ok());
         if context.application.is_effect(hop.handler) {
             chain.trail.listener = listener(&chain.ahead, chain.trail.run.home, context);

@@ -58,6 +58,8 @@ pub struct Transaction<'a> {
     pub footprint: Footprint,
     /// Every key that it has read or written, some more than once.
     pub touched: SmallVec<[Bytes; 4]>,
+    /// Whether an earlier run of this step has waited for all that was stale then.
+    pub has_waited: bool,
 }
 
 impl<'a> Transaction<'a> {

@@ -94,7 +94,17 @@ impl Workflows {
             let (first, input, resends) = (ahead[ahead.len() - 1].shard, sent.command.input.clone(), sent.resends);
             let due = sent.due;
             self.slice.spend(ahead.len() + input.len() / BYTES_OF_A_UNIT, context);
-            let chain = Handoff { trail, ahead, done: 0, bytes_handed_on: 0, input, watermark, resends, arrived: 0 };
+            let chain = Handoff {
+                trail,
+                ahead,
+                done: 0,
+                bytes_handed_on: 0,
+                input,
+                watermark,
+                resends,
+                arrived: 0,
+                has_waited: false,
+            };
             if Some(id) <= self.stalled_through {
                 self.agenda.insert((due, id));
             }

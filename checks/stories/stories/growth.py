@@ -140,7 +140,6 @@ def a_machine_that_was_down_while_its_peers_were_replaced_comes_back(is_control)
     demand(within(25, lambda: shop.holds_replicas(0, via=3)), "m0 never rejoins")
 
 
-@known_issue("journal/bug-split-falls-behind.md", "further from its end", by_chance=True)
 @story(seconds=110, cores=5)
 def a_busy_shard_is_split_while_its_load_lasts(is_control):
     """4,500 checkouts a second, at a flush of 100 ms. Control: a third as many."""

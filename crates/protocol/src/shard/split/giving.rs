@@ -12,7 +12,7 @@ use crate::{
     context::{Context, Environment},
     message::LeaderMessage,
     shard::{batch::take_about, effects::Effects, executor::Executor, workflows::Workflows},
-    state_machine::{Attempt, Piece, ShareChange, Walk},
+    state_machine::{Attempt, Piece, Rows, ShareChange, Walk},
 };
 
 /// The slots freeze once a round of copying leaves few changed rows behind, or else after this many rounds.
@@ -20,6 +20,10 @@ const MOST_ROUNDS: u32 = 8;
 
 /// An attempt is dropped when its child has been silent this long, so that changed keys do not pile up.
 const LONGEST_SILENCE: Micros = 10 * SECOND;
+
+/// For each byte that the shard writes, the copy reads so many more. So each round is that much shorter than the last.
+const PACE: usize = 3;
+const MOST_READS_IN_A_TURN: usize = 8;
 
 pub struct Giving {
     child: ShardId,
@@ -29,6 +33,10 @@ pub struct Giving {
     batches: u64,
     /// The last batch, until the child has saved it.
     unconfirmed: Option<Vec<Piece>>,
+    /// Rows for the next batch, and their size. They were read while the child was saving the last.
+    read_ahead: (Vec<Piece>, usize),
+    /// How much of what the shard has written has been made up for by reading ahead.
+    bytes_matched: usize,
     /// The child has begun this attempt.
     has_begun: bool,
     heard: Micros,
@@ -57,6 +65,24 @@ impl Giving {
     /// keys.
     fn grow_timeout(&mut self, longest_call: Micros, env: &Environment) {
         self.timeout = (2 * self.timeout).min((16 * Self::first_timeout(env)).max(2 * longest_call));
+    }
+
+    /// A batch takes a flush, so small ones would fall behind a busy shard for ever. This fills a larger one over many turns.
+    fn keep_pace(&mut self, rows: &Rows, context: &mut Context) {
+        let Stage::Copying(walk) = &mut self.stage else { return };
+        let (limit, (pieces, size)) = (context.settings.chunk_bytes / 8, &mut self.read_ahead);
+        for _ in 0..MOST_READS_IN_A_TURN {
+            if walk.is_over() {
+                self.bytes_matched = rows.watched_bytes();
+            }
+            if PACE * (rows.watched_bytes() - self.bytes_matched) < limit || *size >= 4 * context.settings.chunk_bytes {
+                break;
+            }
+            let read = next_rows(walk, self.moving, limit, rows, &mut context.store);
+            *size += read.iter().map(Piece::size).sum::<usize>();
+            pieces.extend(read);
+            self.bytes_matched += limit / PACE;
+        }
     }
 
     fn tell(&self, message: SplitMessage, context: &mut Context) {
@@ -123,6 +149,8 @@ impl Split {
             stage: Stage::Copying(executor.state_machine().rows.walk()),
             batches: 0,
             unconfirmed: None,
+            read_ahead: (vec![], 0),
+            bytes_matched: 0,
             has_begun: false,
             heard: env.now,
             rounds: 0,
@@ -143,7 +171,15 @@ impl Split {
             return self.stop_giving(executor, context);
         }
         let is_ready = |giving: &mut Box<Giving>| giving.has_begun && giving.unconfirmed.is_none();
+        self.giving.iter_mut().for_each(|giving| giving.keep_pace(&executor.state_machine().rows, context));
         let Some(mut giving) = self.giving.take_if(is_ready) else { return };
+        // It goes before anything that is read later, so the child gets each row's versions in order.
+        if !giving.read_ahead.0.is_empty() {
+            let (batch, _) = std::mem::take(&mut giving.read_ahead);
+            giving.send(batch, context);
+            self.giving = Some(giving);
+            return;
+        }
         if matches!(&giving.stage, Stage::Copying(walk) if walk.is_over()) {
             self.end_round(&mut giving, executor, context);
         }

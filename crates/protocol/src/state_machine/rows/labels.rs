@@ -25,6 +25,8 @@ pub fn is_in(slots: Slots, labelled: &[u8]) -> bool {
 pub(super) struct Watch {
     slots: Slots,
     changed: FxHashSet<Bytes>,
+    /// About how much any slot has written meanwhile. A walk through the store meets all of that.
+    bytes: usize,
 }
 
 /// A visit to rows, a few at a time, while they keep changing. It may meet a row twice.
@@ -114,13 +116,19 @@ impl Rows {
 
     /// Starts or stops noting which keys these slots change.
     pub fn watch(&mut self, slots: Option<Slots>) {
-        self.watch = slots.map(|slots| Watch { slots, changed: FxHashSet::default() });
+        self.watch = slots.map(|slots| Watch { slots, changed: FxHashSet::default(), bytes: 0 });
     }
 
-    pub(super) fn note_change(&mut self, key: &[u8], slot: Slot) {
-        if let Some(watch) = self.watch.as_mut().filter(|watch| watch.slots.contains(slot)) {
+    pub(super) fn note_change(&mut self, key: &[u8], bytes: usize, slot: Slot) {
+        let Some(watch) = &mut self.watch else { return };
+        watch.bytes += key.len() + bytes;
+        if watch.slots.contains(slot) {
             watch.changed.insert(Bytes::copy_from_slice(key));
         }
+    }
+
+    pub fn watched_bytes(&self) -> usize {
+        self.watch.as_ref().map_or(0, |watch| watch.bytes)
     }
 
     pub fn watched_changes(&self) -> usize {

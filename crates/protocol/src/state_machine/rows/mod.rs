@@ -82,7 +82,7 @@ impl Rows {
     }
 
     pub fn set(&mut self, key: &[u8], value: Option<&[u8]>, slot: Slot) {
-        self.note_change(key, slot);
+        self.note_change(key, value.map_or(0, <[u8]>::len), slot);
         self.change(key, value.map(|value| [value, std::slice::from_ref(&slot)]));
     }
 
@@ -110,7 +110,7 @@ impl Rows {
     }
 
     pub fn mark(&mut self, key: &[u8], items: &[u32], taken: bool, slot: Slot, store: &mut StoreReader) {
-        self.note_change(key, slot);
+        self.note_change(key, size_of_val(items), slot);
         let DecodedPool { taken: pool, label, has_changed } = self.pool_entry(key, store);
         let is_first_change = !std::mem::replace(has_changed, true);
         *label = Some(slot);

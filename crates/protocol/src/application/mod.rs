@@ -35,7 +35,7 @@ pub(crate) use flow::{Command, Execution};
 pub use handler::Handler;
 pub use inbox::{Awaitable, Occurrence};
 pub(crate) use leftovers::list;
-pub(crate) use limits::check_size;
+pub(crate) use limits::{VALUE_BYTES, check_size};
 pub use parallel::Either;
 pub use registry::{Application, StepKind};
 pub use retry::Retry;

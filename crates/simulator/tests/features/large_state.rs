@@ -1,7 +1,7 @@
-//! More waiting workflows than one message could hold.
+//! More waiting workflows than one message could hold, and more items than one step could.
 
 use tidewater_protocol::{
-    Application, Event, Failure, Flow, Response, SECOND, Settings, ShardId, Signal, Until, Workflow,
+    Application, Event, Failure, Flow, Handler, Pool, Response, SECOND, Settings, ShardId, Signal, Until, Workflow,
     message::MAX_MESSAGE_BYTES,
 };
 
@@ -47,4 +47,29 @@ fn a_follower_that_missed_more_waiting_workflows_than_fit_a_message_gets_them_al
     stage::cut_power(&mut cluster);
     cluster.insist(&HOARD.signal(cluster.layout(), first.1, &GO, "go", &())).unwrap();
     assert_eq!(first.result(&mut cluster), Ok(INPUT_BYTES));
+}
+
+/// Each of these would take hours if its cost grew with the square of its items, or with their count before any limit.
+#[test]
+fn a_step_with_very_many_items_ends_at_once() {
+    static SEATS: Pool = Pool::new("seats");
+    static SEAT_ALL: Workflow<u32, bool> = Workflow::new("home", "seat-all");
+    static TAKE: Handler<u32, bool> = Handler::new("stadium", "take", |state, count| {
+        if count == u32::MAX {
+            return Ok(state.take_any(&SEATS, "final", count as usize, u32::MAX).is_some());
+        }
+        let seats = Vec::from_iter(1..=count);
+        let has_taken = state.take_these(&SEATS, "final", &seats);
+        state.put_back(&SEATS, "final", &seats);
+        Ok(has_taken && state.take_any(&SEATS, "final", count as usize, count) == Some(seats))
+    });
+    let application = Application::new().workflow(&SEAT_ALL, |flow, count| flow.call(&TAKE, "", &count).into_future());
+    let mut cluster = stage::start(application.handler(&TAKE), Settings::default());
+    let mut seat = |id, count| {
+        Role(SEAT_ALL, id).start(&mut cluster, &count);
+        Role(SEAT_ALL, id).result(&mut cluster)
+    };
+    assert!(seat("everyone", u32::MAX).unwrap_err().is_over_limit());
+    assert!(seat("too many", 1_000_000).unwrap_err().is_over_limit());
+    assert_eq!(seat("many", 80_000), Ok(true));
 }

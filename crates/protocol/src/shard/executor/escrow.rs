@@ -4,6 +4,8 @@
 //! whichever of them do, and depends on none. At the end, a grant depends on just enough returns to make room for it,
 //! and a refusal on just enough takes to leave none. Neither waits, so neither costs a flush.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use bytes::Bytes;
 
 use super::{
@@ -14,6 +16,9 @@ use crate::state_machine::{Items, Write};
 
 /// An undecided action, and how much of the stock it takes or returns.
 type Share = (u64, i128);
+
+/// The items that this action has marked, and whether it took each the last time.
+type OwnMarks = BTreeMap<u32, bool>;
 
 impl Transaction<'_> {
     pub(super) fn fits(&mut self, key: &Bytes, amount: i128, limit: i128) -> bool {
@@ -44,7 +49,7 @@ impl Transaction<'_> {
     /// The lowest free items. Those that undecided actions have returned are a last resort.
     pub(super) fn find_free(&mut self, key: &Bytes, count: usize, capacity: u32) -> Option<Vec<u32>> {
         let own = self.own_marks(key);
-        let is_own = |item: u32| own.iter().any(|&(marked, _)| marked == item);
+        let is_own = |item: u32| own.contains_key(&item);
         let touched = self.writers(key).and_then(|writers| writers.items.as_deref());
         let settled = self.state_machine.rows.pool(key, self.store);
         let (mut free, mut next) = (Vec::with_capacity(count.min(16)), 1);
@@ -57,11 +62,8 @@ impl Transaction<'_> {
                 }
             }
         }
-        for &(item, _) in own.iter().filter(|(item, _)| (1..=capacity).contains(item)) {
-            if free.len() < count && !free.contains(&item) && !self.is_taken(key, item) {
-                free.push(item);
-            }
-        }
+        let put_back = own.iter().filter(|&(item, taken)| !taken && (1..=capacity).contains(item));
+        free.extend(put_back.map(|(&item, _)| item).take(count - free.len()));
         if free.len() == count {
             return Some(free);
         }
@@ -79,7 +81,8 @@ impl Transaction<'_> {
             return None;
         }
         let chosen = self.build_on_enough(shares_of(&mut returned), missing as i128);
-        let is_chosen = |marker| chosen.iter().any(|&(number, _)| number == marker);
+        let chosen: BTreeSet<u64> = chosen.into_iter().map(|(number, _)| number).collect();
+        let is_chosen = |marker| chosen.contains(&marker);
         free.extend(returned.into_iter().filter(|&(marker, _)| is_chosen(marker)).map(|(_, item)| item).take(missing));
         Some(free)
     }
@@ -88,10 +91,10 @@ impl Transaction<'_> {
         let own = self.own_marks(key);
         let (mut takers, mut returners) = (vec![], vec![]);
         for &item in items {
-            match self.last_marker(key, item).filter(|_| own.iter().all(|&(marked, _)| marked != item)) {
+            match self.last_marker(key, item).filter(|_| !own.contains_key(&item)) {
                 Some((number, true)) => takers.push((number, 1)),
                 Some((number, false)) => returners.push(number),
-                None if self.is_taken(key, item) => return false,
+                None if self.is_taken(key, item, &own) => return false,
                 None => {}
             }
         }
@@ -104,10 +107,10 @@ impl Transaction<'_> {
     }
 
     pub(super) fn held_among(&mut self, key: &Bytes, items: &[u32]) -> Items {
-        let mut held = Items::new();
+        let (own, mut held, mut met) = (self.own_marks(key), Items::new(), BTreeSet::new());
         for &item in items {
             self.last_marker(key, item).into_iter().for_each(|(number, _)| self.build_on(number));
-            if self.is_taken(key, item) && !held.contains(&item) {
+            if self.is_taken(key, item, &own) && met.insert(item) {
                 held.push(item);
             }
         }
@@ -134,9 +137,10 @@ impl Transaction<'_> {
     }
 
     /// As things stand if every undecided action survives.
-    fn is_taken(&mut self, key: &Bytes, item: u32) -> bool {
-        let own = self.own_marks(key).into_iter().rfind(|&(marked, _)| marked == item).map(|(_, taken)| taken);
-        own.or(self.last_marker(key, item).map(|(_, taken)| taken))
+    fn is_taken(&mut self, key: &Bytes, item: u32, own: &OwnMarks) -> bool {
+        own.get(&item)
+            .copied()
+            .or(self.last_marker(key, item).map(|(_, taken)| taken))
             .unwrap_or_else(|| self.state_machine.rows.pool(key, self.store).contains(&u64::from(item)))
     }
 
@@ -149,8 +153,8 @@ impl Transaction<'_> {
         own.map(|write| i128::from(escrow_amount(write))).sum()
     }
 
-    fn own_marks(&self, sought: &Bytes) -> Vec<(u32, bool)> {
-        let mut marks = vec![];
+    fn own_marks(&self, sought: &Bytes) -> OwnMarks {
+        let mut marks = OwnMarks::new();
         for write in &self.footprint.writes {
             if let Write::Mark { key, items, taken } = write
                 && key == sought

@@ -6,14 +6,16 @@ use smallvec::SmallVec;
 use super::versions::{Versions, Writers};
 use crate::{
     Outcome, Transcript,
-    application::Access,
+    application::{Access, VALUE_BYTES},
     context::{Environment, StoreReader},
     speculation::{Fate, Fates, Tag},
-    state_machine::{StateMachine, Write, Writes},
+    state_machine::{Items, StateMachine, Write, Writes},
 };
 
 /// Past this many points, an action is waited for instead of built upon.
 const LARGEST_TAG: usize = 48;
+
+const TOO_MANY_ITEMS: usize = VALUE_BYTES / size_of::<u32>() + 1;
 
 /// How likely an undecided action is to be discarded, from least to most.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -172,6 +174,11 @@ impl Access for Transaction<'_> {
 
     fn take_any(&mut self, key: Bytes, count: usize, capacity: u32) -> Option<Vec<u32>> {
         self.touch(&key);
+        if count > capacity as usize {
+            return None;
+        }
+        // So many are more than a step may write. It fails for that all the same, without the search for billions.
+        let count = count.min(TOO_MANY_ITEMS);
         let items = self.find_free(&key, count, capacity)?;
         self.mark(key, items.iter().copied().collect(), true);
         Some(items)
@@ -179,7 +186,9 @@ impl Access for Transaction<'_> {
 
     fn take_these(&mut self, key: Bytes, items: &[u32]) -> bool {
         self.touch(&key);
-        let is_repeated = (1..items.len()).any(|later| items[..later].contains(&items[later]));
+        let mut sorted = Items::from_slice(items);
+        sorted.sort_unstable();
+        let is_repeated = sorted.windows(2).any(|pair| pair[0] == pair[1]);
         let all_free = !is_repeated && self.are_free(&key, items);
         if all_free {
             self.mark(key, items.into(), true);

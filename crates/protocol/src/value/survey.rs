@@ -1,6 +1,6 @@
 //! A walk through a value that writes nothing, and finds what `serde_json` would lose without a word.
 
-use std::{borrow::Cow, fmt::Display};
+use std::{any::type_name, borrow::Cow, fmt::Display};
 
 use serde::{
     Serialize, Serializer,
@@ -43,18 +43,23 @@ const DOUBTS: [&str; 6] = [
 #[derive(Default)]
 pub(super) struct Doubts {
     counts: [usize; DOUBTS.len()],
-    /// Serde does not say what it skips in a flattened struct, so there is nothing to count.
-    is_flattened: bool,
+    /// Serde does not say what it skips in a flattened struct or a tuple struct, so there is nothing to count.
+    may_have_skipped: bool,
+    /// Of every kind of struct. If more come back than were written, one that was skipped has been given a value.
+    fields: usize,
 }
 
 impl Doubts {
     pub fn is_empty(&self) -> bool {
-        self.counts == [0; DOUBTS.len()] && !self.is_flattened
+        self.counts == [0; DOUBTS.len()] && !self.may_have_skipped
     }
 
     pub fn demand_same(&self, read_again: &Doubts) -> Result<()> {
         match (0..DOUBTS.len()).find(|&kind| self.counts[kind] != read_again.counts[kind]) {
             Some(kind) => refuse(format_args!("JSON would not give back {}; use another type there", DOUBTS[kind])),
+            None if self.may_have_skipped && read_again.fields > self.fields => {
+                refuse("JSON would give back a field that it lacks, as when one is skipped and another takes its place")
+            }
             None => Ok(()),
         }
     }
@@ -92,6 +97,11 @@ impl Survey {
     fn doubt(&mut self, doubt: Doubt) -> Result<Written> {
         self.doubts.counts[doubt as usize] += 1;
         Ok(Written::Other)
+    }
+
+    fn count_unnamed(&mut self, fields: usize) {
+        self.doubts.may_have_skipped = true;
+        self.doubts.fields += fields;
     }
 
     fn unwrap<T: Serialize + ?Sized>(&mut self, inner: &T) -> Result<Written> {
@@ -138,6 +148,8 @@ macro_rules! collections {
 impl<'a> Serializer for &'a mut Survey {
     type Ok = Written;
     type Error = Error;
+    type SerializeTupleStruct = Collection<'a>;
+    type SerializeTupleVariant = Collection<'a>;
     type SerializeMap = Collection<'a>;
     type SerializeStruct = Collection<'a>;
 
@@ -150,13 +162,21 @@ impl<'a> Serializer for &'a mut Survey {
     collections! {
         serialize_seq(Option<usize>) -> SerializeSeq, 1;
         serialize_tuple(usize) -> SerializeTuple, 1;
-        serialize_tuple_struct(&str, usize) -> SerializeTupleStruct, 1;
-        serialize_tuple_variant(&str, u32, &str, usize) -> SerializeTupleVariant, 2;
         serialize_struct_variant(&str, u32, &str, usize) -> SerializeStructVariant, 2;
     }
 
+    fn serialize_tuple_struct(self, _: &str, fields: usize) -> Result<Collection<'a>> {
+        self.count_unnamed(fields);
+        self.open(1)
+    }
+
+    fn serialize_tuple_variant(self, _: &str, _: u32, _: &str, fields: usize) -> Result<Collection<'a>> {
+        self.count_unnamed(fields);
+        self.open(2)
+    }
+
     fn serialize_map(self, length: Option<usize>) -> Result<Collection<'a>> {
-        self.doubts.is_flattened |= length.is_none();
+        self.doubts.may_have_skipped |= length.is_none();
         self.open(1)
     }
 
@@ -272,6 +292,7 @@ macro_rules! fields {
     () => {
         fn serialize_field<T: Serialize + ?Sized>(&mut self, name: &'static str, field: &T) -> Result<()> {
             self.survey.keys.push(name.into());
+            self.survey.doubts.fields += 1;
             self.item(field)
         }
 
@@ -293,6 +314,8 @@ implement! {
 
         fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<()> {
             self.item(key)?;
+            // Under `flatten`, a field's name comes as a bare `str`, and a map's key as the map's own type.
+            self.survey.doubts.fields += usize::from(type_name::<T>() == "str");
             let text = serde_json::to_string(key)?;
             let name = match text.chars().next() {
                 Some('"') => serde_json::from_str(&text)?,

@@ -193,6 +193,36 @@ fn a_skipped_field_that_has_no_default_is_refused() {
 }
 
 #[test]
+fn a_skipped_field_that_would_come_back_with_a_value_is_refused() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Pair(#[serde(default, skip_serializing_if = "Option::is_none")] Option<u8>, #[serde(default)] u8);
+    is_refused(Pair(None, 7), "a field that it lacks");
+    comes_back(Pair(Some(1), 7));
+
+    let rest = [("coupon".into(), 2)].into();
+    #[derive(Serialize, Deserialize)]
+    struct Shadowed {
+        #[serde(skip_serializing_if = "Option::is_none")]
+        coupon: Option<u8>,
+        #[serde(flatten)]
+        rest: BTreeMap<String, u8>,
+    }
+    is_refused(Shadowed { coupon: None, rest }, "a field that it lacks");
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Note {
+        text: Option<String>,
+    }
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Parcel {
+        #[serde(flatten)]
+        note: Option<Note>,
+    }
+    is_refused(Parcel { note: None }, "a field that it lacks");
+    comes_back(Parcel { note: Some(Note { text: None }) });
+}
+
+#[test]
 fn a_field_that_tells_absent_from_null_as_in_json_comes_back() {
     fn present<'de, T: Deserialize<'de>, D: Deserializer<'de>>(field: D) -> Result<Option<T>, D::Error> {
         T::deserialize(field).map(Some)

@@ -20,7 +20,7 @@ not matter whether the code that waited for it has been dropped, or whether two 
   cancellation stops. Trying for ever would turn a wrong answer into a run that never ends.
 - Any other failure is final. One in doubt is never sent again, since that would be a new call.
 - The run keeps its own reason, and adds what is left (`leftovers.rs`). That includes steps and children that ended in doubt
-  after a timeout, which used to be hidden too. Such a failure is in doubt. It is not retryable, or a parent would do the work
+  for the loser of a race or a timeout, which used to be hidden too. Such a failure is in doubt. It is not retryable, or a parent would do the work
   again, and not a cancellation, which HTTP shows without a reason.
 
 ## Test

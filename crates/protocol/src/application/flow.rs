@@ -150,7 +150,9 @@ impl Flow {
     pub(super) fn poll_result(&self, position: u32, context: &mut Context) -> Poll<ChainResult> {
         let mut exchange = self.exchange();
         if let Some(found) = exchange.results.iter().position(|(at, _)| *at == position) {
-            return Poll::Ready(exchange.results.swap_remove(found).1);
+            let (_, result) = exchange.results.swap_remove(found);
+            exchange.leftovers.note_taken(position, &result);
+            return Poll::Ready(result);
         }
         exchange.wakers.insert(position, KeptWaker::of(context));
         Poll::Pending

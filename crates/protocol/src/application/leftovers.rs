@@ -12,16 +12,26 @@ const LIST_BYTES: usize = 200 << 10;
 pub(super) struct Leftovers {
     /// The chains and children that ended in doubt: their positions, and the position and id of the step that did.
     doubts: Vec<(u32, u32, HandlerId)>,
+    /// The positions of those whose results the code has taken, in that order.
+    pub taken: Vec<u32>,
+    /// Those among them that went to the loser of a race, and were dropped with it.
+    pub dropped: BTreeSet<u32>,
     /// Those that were under way when a limit stopped the code, which might have named undos for them.
     pub cut_off: BTreeSet<u32>,
 }
 
 impl Leftovers {
     pub fn note(&mut self, position: u32, result: &ChainResult) {
-        if result.outcome.as_ref().is_err_and(|failure| failure.is_in_doubt() || failure.is_killed()) {
-            self.doubts.push((position, position + result.succeeded, result.last));
-        }
+        self.doubts.extend(is_doubtful(result).then(|| (position, position + result.succeeded, result.last)));
     }
+
+    pub fn note_taken(&mut self, position: u32, result: &ChainResult) {
+        self.taken.extend(is_doubtful(result).then_some(position));
+    }
+}
+
+fn is_doubtful(result: &ChainResult) -> bool {
+    result.outcome.as_ref().is_err_and(|failure| failure.is_in_doubt() || failure.is_killed())
 }
 
 impl Exchange {
@@ -29,7 +39,8 @@ impl Exchange {
     pub(super) fn with_leftovers(&self, failure: Failure, application: &Application) -> Failure {
         let name = |position, step| format!("step {position} `{}`", application.name_of(step));
         // Code that has seen a doubt has dealt with it, unless a limit stopped it first.
-        let unseen: BTreeSet<u32> = self.results.iter().map(|(position, _)| *position).collect();
+        let mut unseen = self.leftovers.dropped.clone();
+        unseen.extend(self.results.iter().map(|(position, _)| *position));
         let doubts = self.leftovers.doubts.iter().filter(|it| self.usage.is_breached() || unseen.contains(&it.0));
         let is_stranded = |(position, result): &&(u32, ChainResult)| {
             result.succeeded > 0 && self.leftovers.cut_off.contains(position)

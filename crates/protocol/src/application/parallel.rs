@@ -2,7 +2,7 @@
 //!
 //! Results reach the code one at a time, in the journal's order, so a replay picks the same winner of every race.
 
-use std::{pin::pin, time::Duration};
+use std::{future::poll_fn, pin::pin, task::Poll, time::Duration};
 
 pub use futures_util::future::Either;
 use futures_util::{FutureExt, StreamExt, future, stream::FuturesOrdered};
@@ -30,12 +30,29 @@ impl Flow {
     /// Runs both at once, until one is done. A losing timer is withdrawn, and a losing child is cancelled. A losing
     /// chain cannot be called back: it runs to its end before the workflow ends, and its undos are owed as usual.
     pub async fn race<A: IntoFuture, B: IntoFuture>(&self, left: A, right: B) -> Either<A::Output, B::Output> {
-        let (left, right) = (pin!(branch(left)), pin!(branch(right)));
+        let (mut left, mut right) = (pin!(branch(left)), pin!(branch(right)));
         self.begin_wait().await;
-        match future::select(left, right).await {
-            Either::Left((winner, _)) => Either::Left(hand_back(winner)),
-            Either::Right((winner, _)) => Either::Right(hand_back(winner)),
-        }
+        let (mut left_doubts, mut right_doubts) = (vec![], vec![]);
+        let winner = poll_fn(|context| {
+            if let Poll::Ready(winner) = self.noting_doubts(&mut left_doubts, || left.as_mut().poll(context)) {
+                return Poll::Ready(Either::Left(winner));
+            }
+            self.noting_doubts(&mut right_doubts, || right.as_mut().poll(context)).map(Either::Right)
+        });
+        let (winner, dropped) = match winner.await {
+            Either::Left(winner) => (Either::Left(hand_back(winner)), right_doubts),
+            Either::Right(winner) => (Either::Right(hand_back(winner)), left_doubts),
+        };
+        self.exchange().leftovers.dropped.extend(dropped);
+        winner
+    }
+
+    /// Adds the positions of the results in doubt that a branch takes. If it loses, nobody else has heard of them.
+    fn noting_doubts<T>(&self, doubts: &mut Vec<u32>, poll: impl FnOnce() -> T) -> T {
+        let before = self.exchange().leftovers.taken.len();
+        let polled = poll();
+        doubts.extend(&self.exchange().leftovers.taken[before..]);
+        polled
     }
 
     /// Races `work` against a timer, and gives `None` if the timer wins.

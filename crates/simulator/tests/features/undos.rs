@@ -176,6 +176,25 @@ fn a_doubt_that_the_code_did_not_wait_for_is_named() {
 }
 
 #[test]
+fn and_so_is_one_that_was_dropped_with_the_loser_of_a_race() {
+    let cluster = begin(|flow, ()| async move {
+        let both = flow.join(flow.call(&FAX, "", &()), flow.signal(&NEVER));
+        flow.race(both, flow.sleep(Duration::from_secs(5))).await;
+        Err(Failure::new("too slow"))
+    });
+    assert_is_left_in_doubt(cluster, "too slow. In doubt (1): step 0 `desk/fax`.");
+}
+
+#[test]
+fn but_a_doubt_that_the_code_was_told_of_is_its_own_to_report() {
+    let cluster = begin(|flow, ()| async move {
+        assert!(flow.timeout(Duration::from_secs(5), flow.call(&FAX, "", &())).await.is_err());
+        Err(Failure::new("sold out"))
+    });
+    assert_eq!(end(cluster).0, Err(Failure::new("sold out")));
+}
+
+#[test]
 fn children_whose_results_come_too_late_for_the_code_are_named() {
     let cluster = begin(|flow, ()| async move {
         let ids: Vec<_> = (0..36).map(|number| number.to_string()).collect();

@@ -183,3 +183,11 @@ pub fn a_clients_control_characters_do_not_reach_the_operators_terminal() {
         assert!(listing.output().contains(r"no such thing as bad\u001b[2J\u009b2J"), "{:?}", listing.output());
     }
 }
+
+pub fn a_run_can_be_asked_for_by_the_empty_id_that_a_child_may_have() {
+    let site = Site::new();
+    let (_up, info) = site.up("");
+    let url = format!("{}/v1/runs/orders/order/", info.ingress[0]);
+    let answer = eventually("the shard answers", || Some(http("GET", &url, &info.token)).filter(|it| it.0 != 503));
+    assert!(answer.1.contains("no such workflow has been started"), "{answer:?}");
+}

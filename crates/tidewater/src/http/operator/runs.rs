@@ -65,6 +65,7 @@ pub(super) fn routes() -> Router<Ingress> {
     Router::new()
         .route("/v1/runs", get(list))
         .route("/v1/runs/{service}/{name}/{id}", get(show))
+        .route("/v1/runs/{service}/{name}/", get(show_unnamed))
         .route("/v1/runs/{service}/{name}/{id}/kill", post(kill))
         .route("/v1/runs/{service}/{name}/{id}/{order}", post(give_order))
 }
@@ -91,6 +92,15 @@ async fn list(
 type RunPath = Result<Path<(String, String, String)>, PathRejection>;
 
 async fn show(Operator(client): Operator, path: RunPath) -> Result<Json<WorkflowReport>, Problem> {
+    report_after(RunOrder::Describe, client, path).await
+}
+
+/// A child's id may be empty, which the last segment of a route may not.
+async fn show_unnamed(
+    Operator(client): Operator,
+    path: Result<Path<(String, String)>, PathRejection>,
+) -> Result<Json<WorkflowReport>, Problem> {
+    let path = path.map(|Path((service, name))| Path((service, name, String::new())));
     report_after(RunOrder::Describe, client, path).await
 }
 

@@ -43,7 +43,7 @@ pub fn choose(sizes: &[u64]) -> Option<Range<usize>> {
     chosen
 }
 
-/// A merge under way, on a thread of its own. Checkpoints only add runs at the end, so its inputs keep their places.
+/// A merge under way, on a thread of its own. Its inputs change places only when an older merge is taken in.
 pub struct Merge {
     pub inputs: Range<usize>,
     flags: Arc<Flags>,

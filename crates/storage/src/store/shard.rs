@@ -18,8 +18,10 @@ use crate::{
     system::{copy_durably, create_subfolder, numbered_entries, sync_folder, unless_missing},
 };
 
-/// With this many runs, checkpoints wait for the merge, so that reads stay quick.
+/// With this many runs beside those of its oldest merge, a shard's checkpoints wait, so that reads stay quick.
 const MOST_RUNS: usize = 96;
+/// A merge can last for minutes, and the runs that are added meanwhile must not pile up.
+const MOST_MERGES: usize = 3;
 
 /// In a folder that was set aside: the entries that follow its head.
 const LOG: &str = "log";
@@ -29,7 +31,8 @@ pub struct ShardStore {
     pub folder: Arc<TableFolder>,
     /// The log that an operator has put back with these rows. By the next checkpoint the node's own has it.
     pub put_back: Option<Bytes>,
-    merge: Option<Merge>,
+    /// In the order of their inputs.
+    merges: Vec<Merge>,
     /// Replaced runs that a reader still holds. Closing their files takes milliseconds, so we must let go last.
     replaced: Vec<Arc<Run>>,
 }
@@ -51,7 +54,7 @@ impl ShardStore {
         let folder = Arc::new(TableFolder::new(path, shard, next_id, memory));
         let snapshot = Arc::new(Snapshot::load(&folder)?);
         let put_back = sealed_file::read(&folder.path, LOG)?.map(Bytes::from);
-        Ok(ShardStore { snapshot, folder, put_back, merge: None, replaced: Vec::new() })
+        Ok(ShardStore { snapshot, folder, put_back, merges: Vec::new(), replaced: Vec::new() })
     }
 
     pub fn lacks_a_file(&self) -> bool {
@@ -74,16 +77,23 @@ impl ShardStore {
         Ok(self.put_back.take().map_or(Ok(()), |_| unless_missing(fs::remove_file(self.folder.path.join(LOG))))?)
     }
 
-    /// Takes in a merge that has ended, and starts the next if one is due.
+    /// Takes in the merges that have ended, and starts the next if one is due.
     pub fn keep_merging(&mut self, on_end: impl FnOnce() + Send + 'static) -> Result<(), Fault> {
-        if self.merge.as_ref().is_some_and(Merge::has_ended) {
-            self.finish_merge()?;
+        while let Some(ended) = self.merges.iter().position(Merge::has_ended) {
+            self.finish_merge(ended)?;
         }
-        let sizes: Vec<u64> = self.snapshot.runs.iter().map(|run| run.bytes()).collect();
-        if let (None, Some(inputs)) = (&self.merge, merge::choose(&sizes)) {
-            self.merge = Some(Merge::start(self.folder.clone(), &self.snapshot.runs, inputs, on_end)?);
+        let first = self.merges.last().map_or(0, |merge| merge.inputs.end);
+        let sizes: Vec<u64> = self.snapshot.runs[first..].iter().map(|run| run.bytes()).collect();
+        if let Some(chosen) = merge::choose(&sizes).filter(|_| self.merges.len() < MOST_MERGES) {
+            let inputs = first + chosen.start..first + chosen.end;
+            self.merges.push(Merge::start(self.folder.clone(), &self.snapshot.runs, inputs, on_end)?);
         }
         Ok(())
+    }
+
+    /// Whether the next checkpoint should wait until a merge has ended.
+    pub fn is_crowded(&self) -> bool {
+        self.merges.first().is_some_and(|oldest| self.snapshot.runs.len() - oldest.inputs.len() >= MOST_RUNS)
     }
 
     pub fn close_replaced_runs(&mut self) {
@@ -91,9 +101,6 @@ impl ShardStore {
     }
 
     pub fn checkpoint(&mut self, rows: &ChangedRows, head: Bytes) -> Result<(), Fault> {
-        if self.snapshot.runs.len() >= MOST_RUNS {
-            self.finish_merge()?;
-        }
         let mut runs = self.snapshot.runs.clone();
         let mut writer = RunWriter::new(self.folder.clone(), Resident::FilterAndIndex, runs.clone());
         sorted(rows).try_for_each(|entry| writer.add(entry))?;
@@ -103,17 +110,24 @@ impl ShardStore {
     }
 
     pub fn install(&mut self, rows: Run, head: Bytes) -> Result<(), Fault> {
-        // Whatever it met is about to be replaced, and the next start removes what it leaves.
-        let _ = self.merge.take().map(Merge::cancel);
+        self.cancel_merges();
         self.commit(Some(head), vec![Arc::new(rows)], self.snapshot.runs.clone())?;
         self.forget_put_back()
     }
 
-    fn finish_merge(&mut self) -> Result<(), Fault> {
-        let Some(merge) = self.merge.take() else { return Ok(()) };
-        let mut runs = self.snapshot.runs.clone();
+    fn finish_merge(&mut self, place: usize) -> Result<(), Fault> {
+        let (merge, mut runs) = (self.merges.remove(place), self.snapshot.runs.clone());
+        let count = runs.len();
         let replaced = runs.splice(merge.inputs.clone(), [Arc::new(merge.finish()?)]).collect();
-        self.commit(self.snapshot.head.clone(), runs, replaced)
+        let committed = self.commit(self.snapshot.head.clone(), runs, replaced);
+        let fewer = count - self.snapshot.runs.len();
+        self.merges[place..].iter_mut().for_each(|it| it.inputs = it.inputs.start - fewer..it.inputs.end - fewer);
+        committed
+    }
+
+    /// Whatever they leave behind is unlisted, and the next start removes it.
+    fn cancel_merges(&mut self) {
+        self.merges.drain(..).for_each(|merge| _ = merge.cancel());
     }
 
     fn commit(&mut self, head: Option<Bytes>, mut runs: Vec<Arc<Run>>, replaced: Vec<Arc<Run>>) -> Result<(), Fault> {
@@ -129,8 +143,7 @@ impl ShardStore {
 
 impl Drop for ShardStore {
     fn drop(&mut self) {
-        // Whatever it leaves behind is unlisted, and the next start removes it.
-        let _ = self.merge.take().map(Merge::cancel);
+        self.cancel_merges();
     }
 }
 
@@ -164,10 +177,28 @@ mod tests {
         let rows = (checkpoint * CHECKPOINT_ROWS..).take(CHECKPOINT_ROWS as usize);
         store.checkpoint(&rows.map(|row| (key(row), Some([7; 60]))).collect(), "head".into()).unwrap();
         store.keep_merging(|| ()).unwrap();
-        store.finish_merge().unwrap();
+        (0..store.merges.len()).for_each(|_| store.finish_merge(0).unwrap());
         store.close_replaced_runs();
         let resident = |memory: &TableMemory| memory.resident_bytes.load(Ordering::Relaxed);
         resident(&store.folder.memory) - resident(&TableMemory::spent())
+    }
+
+    #[test]
+    fn merges_that_overlap_may_end_in_any_order() {
+        for order in [[0, 0, 0], [2, 1, 0], [1, 0, 0]] {
+            let folder = tempfile::tempdir().unwrap();
+            let mut store = ShardStore::create(folder.path(), ShardId(1), Arc::new(TableMemory::new())).unwrap();
+            for row in 0..50 {
+                let rows = [(key(row), Some([7])), (key(row / 2), None), (key(99), Some([row as u8]))];
+                store.checkpoint(&rows.into_iter().collect(), "head".into()).unwrap();
+            }
+            let start = |inputs| Merge::start(store.folder.clone(), &store.snapshot.runs, inputs, || ()).unwrap();
+            store.merges = [0..16, 16..32, 32..48].map(start).into();
+            order.into_iter().for_each(|place| store.finish_merge(place).unwrap());
+
+            assert!((0..50).all(|row| store.snapshot.get(&key(row)).unwrap().is_some() == (row >= 25)));
+            assert_eq!((store.snapshot.get(&key(99)).unwrap().unwrap()[0], store.snapshot.runs.len()), (49, 5));
+        }
     }
 
     #[test]

@@ -1,7 +1,7 @@
-//! The store's thread, which carries out changes in order.
+//! The store's thread, which carries out each shard's changes in order.
 
 use std::{
-    collections::hash_map::Entry,
+    collections::{VecDeque, hash_map::Entry},
     io,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::{
@@ -54,6 +54,8 @@ pub struct Worker {
     shards: FxHashMap<ShardId, ShardStore>,
     /// Their checkpoints are answered but not saved, until an install has replaced their rows.
     damaged: FxHashSet<ShardId>,
+    /// Changes that wait behind a checkpoint for which their shard has no room.
+    waiting: FxHashMap<ShardId, VecDeque<StoreChange>>,
     published: Arc<Published>,
     jobs: Sender<Job>,
     next_measure: Instant,
@@ -79,9 +81,10 @@ impl Worker {
                 }
             }
         }
-        let (damaged, published) = Default::default();
+        let (damaged, waiting, published) = Default::default();
         let [next_measure, next_reminder] = [Instant::now(); 2];
-        let mut worker = Worker { folder, memory, shards, damaged, published, jobs, next_measure, next_reminder };
+        let mut worker =
+            Worker { folder, memory, shards, damaged, waiting, published, jobs, next_measure, next_reminder };
         worker.publish();
         Ok(worker)
     }
@@ -111,15 +114,32 @@ impl Worker {
                 Job::Fail(error) => return Err(error),
                 _ if is_stopping.load(Ordering::Relaxed) => {}
                 Job::Dispose(garbage) => drop(garbage),
-                Job::MergeEnded(shard) => self.attempt(shard, answer, |it| it.keep_merging(shard))?,
-                Job::Change(shard, change) => {
-                    self.attempt(shard, answer, |it| it.apply(shard, change, &mut staged))?;
-                    answer(Ok(Input::Stored { shard }));
+                Job::MergeEnded(shard) => {
                     self.attempt(shard, answer, |it| it.keep_merging(shard))?;
+                    self.make_changes(shard, &mut staged, answer)?;
+                }
+                Job::Change(shard, change) => {
+                    self.waiting.entry(shard).or_default().push_back(change);
+                    self.make_changes(shard, &mut staged, answer)?;
                 }
             }
         }
         Ok(())
+    }
+
+    /// This thread never waits for a merge, since all the node's other shards would wait with it.
+    fn make_changes(&mut self, shard: ShardId, staged: &mut Staged, answer: &impl Fn(Outcome)) -> io::Result<()> {
+        loop {
+            let has_room =
+                self.damaged.contains(&shard) || !self.shards.get(&shard).is_some_and(ShardStore::is_crowded);
+            let is_ready = |change: &mut StoreChange| has_room || !matches!(change, StoreChange::Checkpoint { .. });
+            let Some(change) = self.waiting.get_mut(&shard).and_then(|it| it.pop_front_if(is_ready)) else {
+                return Ok(());
+            };
+            self.attempt(shard, answer, |it| it.apply(shard, change, staged))?;
+            answer(Ok(Input::Stored { shard }));
+            self.attempt(shard, answer, |it| it.keep_merging(shard))?;
+        }
     }
 
     fn next_job(&mut self, jobs: &Receiver<Job>) -> Option<Job> {

@@ -149,7 +149,6 @@ def a_folder_from_an_earlier_life_replaces_no_sound_replica(is_control):
     demand(next_visit in (None, 61), f"Ada's 61st visit was answered as number {next_visit}")
 
 
-@known_issue("journal/bug-store-falls-behind.md", "has grown to", by_chance=True)
 @story(seconds=90, cores=5)
 def a_node_with_a_slow_disk_takes_bounded_memory(is_control):
     """One node's syncs take 500 ms for 80 s, at 5,000 checkouts a second. Control: they do not."""

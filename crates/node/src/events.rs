@@ -35,6 +35,12 @@ pub fn record(event: Event, layout: &Layout, counters: &mut Counters) {
             "this replica has stopped: it holds committed work that its leader lacks, so the shard has lost some. \
              Copy this node's data folder before anything else, and see \"A diverged replica\" in docs/operating.md"
         ),
+        Event::StoreBehind { bytes } => {
+            warn!(
+                bytes,
+                "checkpoints are saved too slowly, so this node's replicas lag and do not lead. Check the disk"
+            );
+        }
         Event::PeerHealth { node, ailment: Some(ailment) } => {
             tracing::warn!(peer = layout.node(node).name, "a peer is unwell: {}", ailment.describe());
         }

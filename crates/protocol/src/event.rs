@@ -38,6 +38,10 @@ pub enum Event {
         leader: NodeId,
         commit: u64,
     },
+    /// This much has been logged while checkpoints wait to be saved, so their replicas are held back. It repeats.
+    StoreBehind {
+        bytes: usize,
+    },
     /// This node has changed its mind about a peer. `None` is well.
     PeerHealth {
         node: NodeId,

@@ -83,6 +83,11 @@ impl Settings {
         self.tick() * Self::ELECTION_TICKS as u64
     }
 
+    /// The bytes that a node's replicas may log while they wait for their checkpoints to be saved.
+    pub(crate) fn most_backlog(&self) -> usize {
+        self.retained_log_bytes.max(self.chunk_bytes) / 2
+    }
+
     /// How often a busy node pings its peers.
     pub(crate) fn ping_interval(&self) -> Micros {
         (self.election_timeout / 15).max(MILLISECOND)

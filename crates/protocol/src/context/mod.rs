@@ -38,6 +38,8 @@ pub struct Context {
     /// The plain low watermarks that chains have brought to any leader on this thread.
     pub watermarks: HeardWatermarks,
     pub transfers: Transfers,
+    /// The node's replicas have logged too much while they wait for their checkpoints.
+    pub is_store_behind: bool,
     pub random: fastrand::Rng,
     pub store: StoreReader,
     outbox: Outbox,

@@ -19,6 +19,7 @@ impl Context {
             tallies: Tallies::default(),
             watermarks: Default::default(),
             transfers,
+            is_store_behind: false,
             random: fastrand::Rng::with_seed(seed.wrapping_add(thread.0.into())),
             store: StoreReader::new(store),
             outbox: Outbox::default(),

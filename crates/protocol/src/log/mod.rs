@@ -21,6 +21,7 @@ pub struct Log {
     base: EntryId,
     entries: VecDeque<Entry>,
     bytes: usize,
+    appended_bytes: usize,
     /// What is left of the last block.
     block: BytesMut,
 }
@@ -40,6 +41,11 @@ impl Log {
 
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// Counting those that have since been trimmed or replaced.
+    pub fn appended_bytes(&self) -> usize {
+        self.appended_bytes
     }
 
     pub fn id_at(&self, index: u64) -> Option<EntryId> {
@@ -83,6 +89,7 @@ impl Log {
             *items = self.block.split().freeze();
         }
         self.bytes += entry.size();
+        self.appended_bytes += entry.size();
         self.entries.push_back(entry);
     }
 

@@ -2,7 +2,7 @@
 
 use super::{ThreadBoot, clients::Clients, inspection::Inspection, pinging::Pinger, replicas::Replicas};
 use crate::{
-    Input, MILLISECOND, Micros, Output, Store, StoreError, ThreadId,
+    Event, Input, MILLISECOND, Micros, Output, SECOND, Store, StoreError, ThreadId,
     context::{Context, shard_of_ticket},
     coordinator::{Coordinator, Reporter},
     health::Pulses,
@@ -11,6 +11,7 @@ use crate::{
 
 /// All housekeeping shares one timer, because waking up is what an idle node's time goes on.
 const TICK: Micros = 50 * MILLISECOND;
+const WARNING_INTERVAL: Micros = 10 * SECOND;
 
 /// It is not `Send`, because it holds workflows' futures.
 pub struct ShardThread {
@@ -27,6 +28,7 @@ pub struct ShardThread {
     /// Nothing has come in since the last poll.
     is_idle: bool,
     next_tick: Micros,
+    next_warning: Micros,
     /// Set once some leader wants a seal, and then kept, so that other threads' flushes cannot put it off for ever.
     next_seal: Option<Micros>,
     trimmed_before: u64,
@@ -53,6 +55,7 @@ impl ShardThread {
             log,
             is_idle: true,
             next_tick: now,
+            next_warning: now,
             next_seal: None,
             trimmed_before: 0,
         })
@@ -160,6 +163,12 @@ impl ShardThread {
         }
         let is_behind = self.replicas.iter().any(|(_, replica)| replica.is_behind());
         self.pulses[context.thread.index()].set_behind(is_behind);
+        let backlog = self.log.share_backlog(self.replicas.iter().map(|(_, replica)| replica.backlog()).sum());
+        context.is_store_behind = backlog > context.settings.most_backlog();
+        if context.is_store_behind && context.thread == ThreadId::MAIN && context.now >= self.next_warning {
+            self.next_warning = context.now + WARNING_INTERVAL;
+            context.report(Event::StoreBehind { bytes: backlog });
+        }
         context.set_flush_takes(self.log.queue().latency(context.now));
         context.forget_watches();
         self.clients.tick(context);

@@ -25,7 +25,11 @@ pub struct Checkpoints {
 }
 
 pub enum Asked {
-    Checkpoint { index: u64 },
+    /// With how many bytes had been logged by then.
+    Checkpoint {
+        index: u64,
+        logged: usize,
+    },
     Staging,
     Install,
 }
@@ -52,6 +56,13 @@ impl Checkpoints {
 
     pub fn saved_index(&self) -> u64 {
         self.saved[1]
+    }
+
+    /// How many bytes had been logged when the checkpoint that is being saved was given to the store.
+    pub fn waiting_since(&self) -> Option<usize> {
+        self.unanswered
+            .iter()
+            .find_map(|it| if let Asked::Checkpoint { logged, .. } = it { Some(*logged) } else { None })
     }
 
     pub fn unanswered(&self) -> usize {
@@ -94,13 +105,14 @@ impl Replica {
         let committed = self.checkpoints.uncommitted.take_if(|(last, ..)| self.consensus.has_committed(*last));
         if let Some((EntryId { index, .. }, rows, head)) = committed {
             (self.checkpoints.given, self.checkpoints.given_index) = (head.clone(), index);
-            self.ask_store(Asked::Checkpoint { index }, StoreChange::Checkpoint { rows, head }, context);
+            let logged = self.consensus.log().appended_bytes();
+            self.ask_store(Asked::Checkpoint { index, logged }, StoreChange::Checkpoint { rows, head }, context);
         }
     }
 
     pub fn stored(&mut self, context: &mut Context) {
         match self.checkpoints.unanswered.pop_front() {
-            Some(Asked::Checkpoint { index }) => {
+            Some(Asked::Checkpoint { index, .. }) => {
                 self.checkpoints.saved = [self.checkpoints.saved[1], index];
                 let saved = self.state_machine(context).rows.thaw();
                 context.dispose(saved);

@@ -73,6 +73,13 @@ impl LogWriter {
         queue.needed[self.thread.index()] = number;
         queue.needed.iter().copied().fold(number, u64::min)
     }
+
+    /// This thread's replicas have this [`backlog`](super::backlog). Gives the whole node's.
+    pub fn share_backlog(&mut self, bytes: usize) -> usize {
+        let mut queue = self.queue();
+        queue.backlogs[self.thread.index()] = bytes;
+        queue.backlogs.iter().sum()
+    }
 }
 
 pub struct FlushQueue {
@@ -86,6 +93,7 @@ pub struct FlushQueue {
     in_flight: VecDeque<(Micros, u64)>,
     /// For each thread, the oldest flush that a restart would need.
     needed: Vec<u64>,
+    backlogs: Vec<usize>,
     last_start: Micros,
     /// How long flushes have taken lately.
     duration: Micros,
@@ -105,6 +113,7 @@ impl FlushQueue {
             is_urgent: false,
             writers: 0,
             needed: vec![0; threads],
+            backlogs: vec![0; threads],
             in_flight: VecDeque::new(),
             last_start: 0,
             duration: settings.flush,

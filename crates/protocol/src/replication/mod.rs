@@ -12,10 +12,12 @@
 //!   others stops. Before any replica drops what its shard may lack, [`setting_aside`] keeps it.
 //! - As a [`witness`], it tells a new leader which outside calls an earlier one made. Before [`stopping`], it logs
 //!   which it has not.
+//! - One with a [`backlog`] at its store is held back.
 //! - [`failover`] takes the lead away from a node that is unwell.
 //! - [`moves`] changes who the replicas are, and who leads. [`register`] has the coordinator remember it,
 //!   and a [`commit_probe`] of all nodes stands in for that in the coordinator's own shard.
 
+mod backlog;
 mod checkpoint;
 mod chunks;
 mod commit_history;
@@ -178,12 +180,13 @@ impl Replica {
         context.send(to, Message::ForReplica { shard: self.shard, message });
     }
 
-    pub fn receive(&mut self, from: NodeId, message: ReplicaMessage, context: &mut Context) {
+    pub fn receive(&mut self, from: NodeId, mut message: ReplicaMessage, context: &mut Context) {
         if self.is_dormant() && !matches!(message, ReplicaMessage::Inquire { .. }) {
             return self.revive_if_wanted(&message, context);
         }
         self.overriding.heard_of = self.overriding.heard_of.max(message.tells_of_override());
         self.distrust_if_in_doubt(from, &message, context);
+        self.refuse_entries_if_held_back(&mut message, context);
         match &message {
             // A leader sends no reports, and one that was quiet would not be missed for a while.
             ReplicaMessage::Report(report) => {
@@ -251,6 +254,7 @@ impl Replica {
         self.warn_if_waiting(context);
         self.tend_snapshots(context);
         self.tend_moves(context);
+        self.hand_over_if_held_back(context);
         self.trim_memory_log(context);
         self.sample_commits(context.now);
     }

@@ -68,6 +68,10 @@ impl Rejoin {
         self.admissions.insert(voter, Admitted { boot, entry, has_voted: true, reported: now });
     }
 
+    pub fn keep_quiet_until(&mut self, time: Micros) {
+        self.quiet_until = time;
+    }
+
     pub fn note_help(&mut self, now: Micros) {
         self.helped = Some(now);
     }

@@ -139,7 +139,7 @@ impl Cluster {
             self.coverage.mark("checkpoint");
         }
         let usual = self.dice.within(2..=self.conditions.store_time);
-        let (now, span) = (self.now, self.with_hiccups(usual) + self.disk_delay(boot_id.node));
+        let (now, span) = (self.now, self.with_hiccups(usual) + self.store_delay(boot_id.node));
         let visible_after = self.dice.within(0..=span);
         let disk = &mut self.host_mut(boot_id.node).disk;
         disk.store.enqueue(shard, change);

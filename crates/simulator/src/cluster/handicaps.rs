@@ -13,6 +13,8 @@ const TIMEOUTS_AMONG_LOSSES: f64 = 0.1;
 pub enum Handicap {
     /// Each flush, and each change to its store, takes this much longer.
     SlowDisk(Micros),
+    /// Only the changes to its store do.
+    SlowStore(Micros),
     /// Its threads run only for the first part of each period.
     Starved {
         /// The length of that part.
@@ -44,6 +46,10 @@ impl Cluster {
 
     pub(super) fn disk_delay(&self, node: NodeId) -> Micros {
         if let Some(Handicap::SlowDisk(extra)) = self.host(node).handicap { extra } else { 0 }
+    }
+
+    pub(super) fn store_delay(&self, node: NodeId) -> Micros {
+        if let Some(Handicap::SlowStore(extra)) = self.host(node).handicap { extra } else { self.disk_delay(node) }
     }
 
     pub(super) fn cost_of_work(&self, node: NodeId) -> Micros {

@@ -113,6 +113,7 @@ impl Cluster {
                 self.members[usize::from(shard.0)] = (*index, voters.clone());
             }
             Event::Detour { via: Some(_), .. } => self.coverage.mark("bad link gone round"),
+            Event::StoreBehind { .. } => self.coverage.mark("store behind"),
             Event::Damaged { .. } => self.coverage.mark("damaged table"),
             _ => {}
         }

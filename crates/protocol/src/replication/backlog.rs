@@ -1,0 +1,43 @@
+//! Holding a node back when its store falls behind.
+//!
+//! Until a checkpoint is saved, all that follows it stays in memory and in the log, and the log can outrun the store for
+//! ever. So a node counts the bytes that its replicas have logged while they wait for one. Past a limit, those replicas
+//! take no entries and give up the lead. They lag like any slow follower, and if a quorum does, its leader takes no work.
+//!
+//! Only a replica that waits for the store is held back, so the store's answer always frees it.
+
+use super::{Replica, ReplicaMessage, message::RaftKind};
+use crate::context::Context;
+
+impl Replica {
+    /// The bytes that it has logged since it gave the store a checkpoint that is not saved yet.
+    pub fn backlog(&self) -> usize {
+        self.checkpoints
+            .waiting_since()
+            .map_or(0, |logged| self.consensus.log().appended_bytes().saturating_sub(logged))
+    }
+
+    fn is_held_back(&self, context: &Context) -> bool {
+        context.is_store_behind && self.checkpoints.waiting_since().is_some()
+    }
+
+    /// What is left still says who leads, and what has committed.
+    pub(super) fn refuse_entries_if_held_back(&mut self, message: &mut ReplicaMessage, context: &Context) {
+        match message {
+            _ if !self.is_held_back(context) => {}
+            ReplicaMessage::Raft(append) if append.kind == RaftKind::Append => append.entries.clear(),
+            ReplicaMessage::CatchUp(catch_up) => {
+                catch_up.append.entries.clear();
+                // Each report brings megabytes.
+                self.rejoin.keep_quiet_until(context.now + context.settings.election_span() / 2);
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn hand_over_if_held_back(&mut self, context: &Context) {
+        if self.is_leading() && self.is_held_back(context) {
+            self.successors(context.id, context).into_iter().for_each(|it| self.begin_handover(it, context));
+        }
+    }
+}

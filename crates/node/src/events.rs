@@ -52,6 +52,11 @@ pub fn record(event: Event, layout: &Layout, counters: &mut Counters) {
         ),
         Event::Detour { to, via: None } => info!(peer = layout.node(to).name, "using the direct link again"),
         Event::SnapshotInstalled { shard, index } => info!(shard = name(shard), index, "installed a snapshot"),
+        Event::SnapshotOutrun { shard, to } => warn!(
+            shard = name(shard),
+            peer = layout.node(to).name,
+            "a replica cannot be rebuilt, as the rows change faster than it takes them. Check its disk and its link"
+        ),
         Event::MembersChanged { shard, voters, .. } => {
             let voters: Vec<_> = voters.iter().map(|&node| &layout.node(node).name).collect();
             info!(shard = name(shard), ?voters, "members changed");

@@ -56,6 +56,11 @@ pub enum Event {
         shard: ShardId,
         index: u64,
     },
+    /// The shard's rows change faster than this replica takes its copy of them, so that begins again.
+    SnapshotOutrun {
+        shard: ShardId,
+        to: NodeId,
+    },
     /// The change in the log entry with this index has committed.
     MembersChanged {
         shard: ShardId,

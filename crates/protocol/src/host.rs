@@ -134,6 +134,8 @@ pub enum StoreChange {
     BeginInstall,
     /// Adds rows to the staging area. Keys ascend within a call and from call to call.
     InstallRows(Vec<Row>),
+    /// Changes staged rows, at keys up to the last that was added.
+    AmendInstall(ChangedRows),
     /// Replaces the shard's rows with the staged ones, and its head with this.
     FinishInstall { head: Bytes },
     /// Keeps the rows and the head as they are now, with the log that follows them, where no read or restart finds them.

@@ -28,6 +28,7 @@ pub enum Asked {
     /// With how many bytes had been logged by then.
     Checkpoint {
         index: u64,
+        rows: Arc<ChangedRows>,
         logged: usize,
     },
     Staging,
@@ -106,13 +107,15 @@ impl Replica {
         if let Some((EntryId { index, .. }, rows, head)) = committed {
             (self.checkpoints.given, self.checkpoints.given_index) = (head.clone(), index);
             let logged = self.consensus.log().appended_bytes();
-            self.ask_store(Asked::Checkpoint { index, logged }, StoreChange::Checkpoint { rows, head }, context);
+            let asked = Asked::Checkpoint { index, rows: rows.clone(), logged };
+            self.ask_store(asked, StoreChange::Checkpoint { rows, head }, context);
         }
     }
 
     pub fn stored(&mut self, context: &mut Context) {
         match self.checkpoints.unanswered.pop_front() {
-            Some(Asked::Checkpoint { index, .. }) => {
+            Some(Asked::Checkpoint { index, rows, .. }) => {
+                self.amend_snapshots(index, &rows, context);
                 self.checkpoints.saved = [self.checkpoints.saved[1], index];
                 let saved = self.state_machine(context).rows.thaw();
                 context.dispose(saved);
@@ -142,6 +145,7 @@ impl Replica {
         let (bytes, budget) = (self.consensus.log().bytes(), context.settings.retained_log_bytes);
         if self.consensus.is_leader() && bytes < budget {
             let followers = self.consensus.members().all().filter(|&member| member != context.id);
+            let followers = followers.filter(|&follower| !self.snapshots.is_sending_to(follower));
             index = followers.map(|follower| self.consensus.matched(follower)).fold(index, u64::min);
         }
         if bytes / 4 < budget {

@@ -2,13 +2,16 @@
 //!
 //! A checkpoint travels as a sequence of fields: each row's key and value, and at last the head. Any of them may be
 //! larger than a message (the head holds every waiting workflow), so a chunk may end in the middle of one.
+//!
+//! A large shard's copy can take longer than its leader can keep the log. So the splitter moves on to each new checkpoint,
+//! and sends *amendments* for those of its changes that lie among the rows already sent. One travels as a row with no key.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Row, StoreError, StoreView};
+use crate::{ChangedRows, Row, StoreError, StoreView, codec, state_machine::key_after};
 
 /// The most that encoding a field's length takes. Counting it bounds a chunk of many tiny rows too.
 const FIELD_OVERHEAD: usize = 4;
@@ -37,18 +40,49 @@ pub struct Splitter {
     /// Its head is taken once the rows have run out.
     view: StoreView,
     unsent: VecDeque<Bytes>,
+    /// Of the last row that was taken from a view.
+    last_key: Bytes,
+    amendments: BTreeMap<Bytes, Option<Bytes>>,
 }
 
 impl Splitter {
     pub fn new(view: StoreView) -> Splitter {
-        Splitter { view, unsent: VecDeque::new() }
+        Splitter { view, unsent: VecDeque::new(), last_key: Bytes::new(), amendments: BTreeMap::new() }
+    }
+
+    /// Once its head is on the way, it is too late to move on.
+    pub fn has_more_rows(&self) -> bool {
+        self.view.head.is_some()
+    }
+
+    pub fn next_key(&self) -> Vec<u8> {
+        key_after(&self.last_key)
+    }
+
+    /// Given the next checkpoint's changes, and a view of it from the [`next_key`](Self::next_key).
+    pub fn move_on(&mut self, changed: &ChangedRows, view: StoreView) {
+        let already_sent = changed.iter().filter(|(key, _)| *key <= &self.last_key[..]);
+        let copy = Bytes::copy_from_slice;
+        self.amendments.extend(already_sent.map(|(key, value)| (copy(key), value.map(copy))));
+        self.view = view;
+    }
+
+    pub fn unsent_amendment_bytes(&self) -> usize {
+        self.amendments.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Bytes::len)).sum()
+    }
+
+    fn next_row(&mut self) -> Result<Option<Row>, StoreError> {
+        if let Some(amendment) = self.amendments.pop_first() {
+            return Ok(Some((Bytes::new(), codec::encode(&amendment))));
+        }
+        Ok(self.view.rows.next().transpose()?.inspect(|(key, _)| self.last_key = key.clone()))
     }
 
     pub fn next(&mut self, mut room: usize) -> Result<Contents, StoreError> {
         let mut fields = vec![];
         let end = loop {
             if self.unsent.is_empty() {
-                match self.view.rows.next().transpose()? {
+                match self.next_row()? {
                     Some((key, value)) => self.unsent.extend([key, value]),
                     None => self.unsent.extend(self.view.head.take()),
                 }
@@ -96,10 +130,51 @@ impl Joiner {
     }
 }
 
+/// Takes the amendments out from among the rows. `None` if one makes no sense.
+pub fn take_amendments(rows: &mut Vec<Row>) -> Option<ChangedRows> {
+    let decode =
+        |(_, bytes): Row| codec::decode(&bytes).ok().filter(|(key, _): &(Bytes, Option<Bytes>)| !key.is_empty());
+    rows.extract_if(.., |(key, _)| key.is_empty()).map(decode).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::codec;
+
+    #[test]
+    fn a_copy_that_moves_on_from_checkpoint_to_checkpoint_adds_up_to_the_last() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for room in 40..200 {
+            let mut rows: BTreeMap<Bytes, Bytes> = (1..200).map(|key| (vec![key].into(), Bytes::new())).collect();
+            let view = |rows: &BTreeMap<Bytes, Bytes>, first: Vec<u8>| {
+                let rest = rows.clone().split_off(&first[..]).into_iter();
+                StoreView { head: Some("head".into()), rows: Box::new(rest.map(Ok)) }
+            };
+            let (mut splitter, mut joiner) = (Splitter::new(view(&rows, vec![])), Joiner::default());
+            let (mut copy, mut amended) = (BTreeMap::new(), vec![]);
+            loop {
+                let (mut arrived, head) = joiner.add(splitter.next(room).unwrap());
+                amended.push(take_amendments(&mut arrived).unwrap());
+                copy.extend(arrived);
+                if head.is_some() {
+                    break;
+                } else if splitter.has_more_rows() {
+                    let changed = ChangedRows::from_iter([([random.u8(..)], random.bool().then(|| [random.u8(..)]))]);
+                    change(&mut rows, &changed);
+                    splitter.move_on(&changed, view(&rows, splitter.next_key()));
+                }
+            }
+            amended.iter().for_each(|changed| change(&mut copy, changed));
+            assert_eq!(copy, rows);
+        }
+    }
+
+    fn change(rows: &mut BTreeMap<Bytes, Bytes>, changed: &ChangedRows) {
+        for (key, value) in changed.iter() {
+            rows.remove(key);
+            rows.extend(value.map(|value| (Bytes::copy_from_slice(key), Bytes::copy_from_slice(value))));
+        }
+    }
 
     #[test]
     fn rows_and_a_head_of_any_size_come_through_chunks_of_any_size() {

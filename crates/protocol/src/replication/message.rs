@@ -162,7 +162,7 @@ pub struct Grant {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Chunk {
     pub transfer: u64,
-    /// Of the checkpoint that it is a part of.
+    /// Of the checkpoint that the transfer began with.
     pub index: u64,
     pub number: u64,
     pub contents: Contents,

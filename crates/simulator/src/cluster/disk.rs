@@ -137,6 +137,8 @@ impl Cluster {
     pub(super) fn begin_store_change(&mut self, boot_id: BootId, shard: ShardId, change: StoreChange) {
         if matches!(change, StoreChange::Checkpoint { .. }) {
             self.coverage.mark("checkpoint");
+        } else if matches!(change, StoreChange::AmendInstall(_)) {
+            self.coverage.mark("snapshot amended");
         }
         let usual = self.dice.within(2..=self.conditions.store_time);
         let (now, span) = (self.now, self.with_hiccups(usual) + self.store_delay(boot_id.node));

@@ -8,7 +8,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use tidewater_protocol::{ShardId, Store, StoreChange, StoreError, StoreView};
+use tidewater_protocol::{ChangedRows, ShardId, Store, StoreChange, StoreError, StoreView};
 
 use crate::Dice;
 
@@ -52,13 +52,7 @@ impl MemoryStore {
         let store = shards.get_mut(&shard).expect("a change was enqueued");
         match store.waiting.pop_front().expect("a change was enqueued") {
             StoreChange::Checkpoint { rows: changed, head } => {
-                let rows = Rc::make_mut(&mut store.visible.rows);
-                for (key, value) in changed.iter() {
-                    match value {
-                        Some(value) => rows.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)),
-                        None => rows.remove(key),
-                    };
-                }
+                change(Rc::make_mut(&mut store.visible.rows), &changed);
                 (store.visible.head, store.visible.log) = (Some(head), None);
             }
             StoreChange::SetAside { log, .. } => {
@@ -71,6 +65,7 @@ impl MemoryStore {
                     store.staged.insert(key, value);
                 }
             }
+            StoreChange::AmendInstall(changed) => change(&mut store.staged, &changed),
             StoreChange::FinishInstall { head } => {
                 let rows = Rc::new(std::mem::take(&mut store.staged));
                 store.visible = Contents { head: Some(head), rows, ..Contents::default() };
@@ -145,6 +140,15 @@ impl MemoryStore {
         } else {
             Ok(())
         }
+    }
+}
+
+fn change(rows: &mut Rows, changed: &ChangedRows) {
+    for (key, value) in changed.iter() {
+        match value {
+            Some(value) => rows.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)),
+            None => rows.remove(key),
+        };
     }
 }
 

@@ -80,7 +80,8 @@ pub fn newest_entry(runs: &[Arc<Run>], key: &[u8]) -> Result<Option<Entry>, Faul
 pub struct RunWriter {
     folder: Arc<TableFolder>,
     resident: Resident,
-    older: Vec<Arc<Run>>,
+    /// `None` if they are not all written yet.
+    older: Option<Vec<Arc<Run>>>,
     tables: Vec<Table>,
     open: Option<OpenTable>,
 }
@@ -93,7 +94,11 @@ struct OpenTable {
 
 impl RunWriter {
     pub fn new(folder: Arc<TableFolder>, resident: Resident, older: Vec<Arc<Run>>) -> RunWriter {
-        RunWriter { folder, resident, older, tables: Vec::new(), open: None }
+        RunWriter { folder, resident, older: Some(older), tables: Vec::new(), open: None }
+    }
+
+    pub fn keeping_deletions(folder: Arc<TableFolder>) -> RunWriter {
+        RunWriter { older: None, ..RunWriter::new(folder, Resident::Nothing, Vec::new()) }
     }
 
     /// Keys must ascend. A deletion with nothing beneath it to hide is left out.
@@ -131,6 +136,7 @@ impl RunWriter {
     }
 
     fn has_row_beneath(&self, key: &[u8]) -> Result<bool, Fault> {
-        Ok(newest_entry(&self.older, key)?.is_some_and(|entry| !entry.key.is_tombstone()))
+        let Some(older) = &self.older else { return Ok(true) };
+        Ok(newest_entry(older, key)?.is_some_and(|entry| !entry.key.is_tombstone()))
     }
 }

@@ -109,9 +109,9 @@ impl ShardStore {
         self.forget_put_back()
     }
 
-    pub fn install(&mut self, rows: Run, head: Bytes) -> Result<(), Fault> {
+    pub fn install(&mut self, runs: Vec<Run>, head: Bytes) -> Result<(), Fault> {
         self.cancel_merges();
-        self.commit(Some(head), vec![Arc::new(rows)], self.snapshot.runs.clone())?;
+        self.commit(Some(head), runs.into_iter().map(Arc::new).collect(), self.snapshot.runs.clone())?;
         self.forget_put_back()
     }
 
@@ -148,7 +148,7 @@ impl Drop for ShardStore {
 }
 
 /// The rows in key order. Each carries its key's first bytes, so that few comparisons follow a pointer.
-fn sorted(rows: &ChangedRows) -> impl Iterator<Item = Entry> {
+pub fn sorted(rows: &ChangedRows) -> impl Iterator<Item = Entry> {
     let prefix = |key: &[u8]| {
         let mut padded = [0; 16];
         let length = key.len().min(padded.len());

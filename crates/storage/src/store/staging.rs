@@ -3,23 +3,32 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_protocol::Row;
+use tidewater_protocol::{ChangedRows, Row};
 
 use super::{
     memory::Resident,
     run::{Run, RunWriter},
+    shard::sorted,
     table::{TableFolder, entry},
 };
 use crate::error::Fault;
 
+/// Amendments are gathered into runs of this size, so that a long copy leaves few.
+const AMENDMENT_BYTES: usize = 32 << 20;
+
 pub struct Staging {
+    folder: Arc<TableFolder>,
     writer: RunWriter,
     last_key: Bytes,
+    /// They lie on top of the writer's run, oldest first.
+    amended: Vec<Run>,
+    amendments: ChangedRows,
 }
 
 impl Staging {
     pub fn new(folder: Arc<TableFolder>) -> Staging {
-        Staging { writer: RunWriter::new(folder, Resident::Nothing, Vec::new()), last_key: Bytes::new() }
+        let writer = RunWriter::new(folder.clone(), Resident::Nothing, Vec::new());
+        Staging { folder, writer, last_key: Bytes::new(), amended: Vec::new(), amendments: ChangedRows::default() }
     }
 
     pub fn add(&mut self, rows: Vec<Row>) -> Result<(), Fault> {
@@ -31,11 +40,27 @@ impl Staging {
         Ok(())
     }
 
-    pub fn finish(self) -> Result<Run, Fault> {
-        self.writer.finish()
+    pub fn amend(&mut self, changed: &ChangedRows) -> Result<(), Fault> {
+        changed.iter().for_each(|(key, value)| self.amendments.insert(key, value));
+        if self.amendments.bytes() < AMENDMENT_BYTES { Ok(()) } else { self.write_amendments() }
     }
 
-    pub fn abandon(self) -> Result<(), Fault> {
-        Ok(self.finish()?.remove_files()?)
+    fn write_amendments(&mut self) -> Result<(), Fault> {
+        let mut writer = RunWriter::keeping_deletions(self.folder.clone());
+        sorted(&std::mem::take(&mut self.amendments)).try_for_each(|entry| writer.add(entry))?;
+        self.amended.push(writer.finish()?);
+        Ok(())
+    }
+
+    /// Oldest first.
+    pub fn finish(mut self) -> Result<Vec<Run>, Fault> {
+        self.write_amendments()?;
+        self.amended.insert(0, self.writer.finish()?);
+        Ok(self.amended)
+    }
+
+    pub fn abandon(mut self) -> Result<(), Fault> {
+        self.amendments = ChangedRows::default();
+        Ok(self.finish()?.iter().try_for_each(Run::remove_files)?)
     }
 }

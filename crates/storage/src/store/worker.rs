@@ -219,6 +219,11 @@ impl Worker {
                 staging.add(rows)?;
                 staged.insert(shard, staging);
             }
+            StoreChange::AmendInstall(changed) => {
+                let mut staging = staged.remove(&shard).expect(BEGUN);
+                staging.amend(&changed)?;
+                staged.insert(shard, staging);
+            }
             StoreChange::FinishInstall { head } => {
                 store.install(staged.remove(&shard).expect(BEGUN).finish()?, head)?;
                 self.damaged.remove(&shard);

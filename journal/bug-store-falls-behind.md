@@ -19,7 +19,7 @@ Only a replica that waits for the store is held back. Counting all unsaved entri
 
 ## Test
 
-The last two tests of `crates/simulator/tests/rebuild_under_load.rs`. Most random seeds have a limit so low that they meet it too.
+The last two tests of `crates/simulator/tests/rebuild_under_load.rs`. The random seeds have low limits, and meet them too.
 
 ## Cost
 

@@ -6,7 +6,10 @@
 //!
 //! Only a replica that waits for the store is held back, so the store's answer always frees it.
 
-use super::{Replica, ReplicaMessage, message::RaftKind};
+use super::{
+    Payload, Replica, ReplicaMessage,
+    message::{RaftKind, RaftMessage},
+};
 use crate::context::Context;
 
 impl Replica {
@@ -25,9 +28,9 @@ impl Replica {
     pub(super) fn refuse_entries_if_held_back(&mut self, message: &mut ReplicaMessage, context: &Context) {
         match message {
             _ if !self.is_held_back(context) => {}
-            ReplicaMessage::Raft(append) if append.kind == RaftKind::Append => append.entries.clear(),
+            ReplicaMessage::Raft(append) if append.kind == RaftKind::Append => keep_empty_entries(append),
             ReplicaMessage::CatchUp(catch_up) => {
-                catch_up.append.entries.clear();
+                keep_empty_entries(&mut catch_up.append);
                 // Each report brings megabytes.
                 self.rejoin.keep_quiet_until(context.now + context.settings.election_span() / 2);
             }
@@ -40,4 +43,10 @@ impl Replica {
             self.successors(context.id, context).into_iter().for_each(|it| self.begin_handover(it, context));
         }
     }
+}
+
+/// They take no room, and a new leader serves only once its first has committed.
+fn keep_empty_entries(append: &mut RaftMessage) {
+    let is_empty = |payload: &Payload| matches!(payload, Payload::Items(items) if items.is_empty());
+    append.entries.truncate(append.entries.iter().take_while(|entry| is_empty(&entry.payload)).count());
 }

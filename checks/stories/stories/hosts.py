@@ -26,7 +26,6 @@ def a_machine_whose_clock_says_1970_rejoins(is_control):
     demand(within(60, all_are_led), "60 s after the power came back, shards have no leader")
 
 
-@known_issue("journal/bug-gateway-uses-up-files.md", "a node is still down", by_chance=True)
 @story(seconds=100, cores=5)
 def a_slow_gateway_costs_only_time_at_a_limit_of_4096_files(is_control):
     """It takes 2 s for 25 s, at 4,096 checkouts a second. Then it is mended and the load ends. Control: it is quick."""

@@ -2,7 +2,7 @@
 //!
 //! Each has a runtime of its own, so a connection's work stays on one thread, and none is woken to look for work.
 
-use std::{cell::Cell, io, mem, sync::Arc, thread, time::Duration};
+use std::{cell::Cell, io, mem, sync::Arc, thread, time::Instant};
 
 use bytes::Bytes;
 use tidewater_protocol::{Application, Failure, Input, OutsideCall, Response, ThreadId};
@@ -13,6 +13,7 @@ use tokio::{
 
 use crate::{
     cores,
+    files::Files,
     mailbox::{Envelope, Mailboxes},
     overload::{crowd, run_queue},
     reply,
@@ -54,12 +55,12 @@ pub struct Jobs {
 }
 
 impl AsyncSide {
-    pub fn start(threads: usize, application: &Arc<Application>) -> io::Result<AsyncSide> {
+    pub fn start(threads: usize, application: &Arc<Application>, files: &Arc<Files>) -> io::Result<AsyncSide> {
         let start = |number| {
             let runtime =
                 runtime::Builder::new_current_thread().enable_all().on_thread_park(crowd::let_a_batch_form).build()?;
             let ((batches, arriving), handle) = (mpsc::unbounded_channel(), runtime.handle().clone());
-            let working = runtime.spawn(work(arriving, application.clone()));
+            let working = runtime.spawn(work(arriving, application.clone(), files.clone()));
             thread::Builder::new().name(format!("async-{number}")).spawn(move || {
                 THIS_THREAD.set(number);
                 crowd::watch_on_this_thread();
@@ -99,7 +100,7 @@ impl Jobs {
     }
 }
 
-async fn work(mut batches: mpsc::UnboundedReceiver<Vec<Job>>, application: Arc<Application>) {
+async fn work(mut batches: mpsc::UnboundedReceiver<Vec<Job>>, application: Arc<Application>, files: Arc<Files>) {
     while let Some(jobs) = batches.recv().await {
         // A thread that keeps up seldom finds two.
         if !batches.is_empty() {
@@ -108,9 +109,7 @@ async fn work(mut batches: mpsc::UnboundedReceiver<Vec<Job>>, application: Arc<A
         for job in jobs {
             match job {
                 Job::Respond(reply, response) => reply.send(response),
-                Job::CallOutside(owed, call) => {
-                    drop(tokio::spawn(owed.await_from(call.time_limit, application.call_outside(call))))
-                }
+                Job::CallOutside(owed, call) => drop(tokio::spawn(owed.call(call, application.clone(), files.clone()))),
             }
         }
     }
@@ -130,8 +129,16 @@ impl OwedAnswer {
         OwedAnswer { mailboxes, thread, boot_id, ticket, answer: Ok(None) }
     }
 
-    async fn await_from(mut self, time_limit: Duration, call: impl Future<Output = Result<Option<Bytes>, Failure>>) {
-        self.answer = tokio::time::timeout(time_limit, call).await.unwrap_or(Ok(None));
+    /// Its time limit counts from its turn, so that a queue alone closes no call.
+    async fn call(mut self, call: OutsideCall, application: Arc<Application>, files: Arc<Files>) {
+        let (queued, time_limit) = (Instant::now(), call.time_limit);
+        let _turn = files.turn_to_call(call.effect).await;
+        let calling = async {
+            files.room_for_call().await;
+            let is_late = call.begin_within.is_some_and(|left| queued.elapsed() > left);
+            if is_late { Ok(None) } else { application.call_outside(call).await }
+        };
+        self.answer = tokio::time::timeout(time_limit, calling).await.unwrap_or(Ok(None));
     }
 }
 

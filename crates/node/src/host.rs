@@ -25,6 +25,7 @@ use crate::{
     clock::{self, Clock},
     cores::Cores,
     driver::{Driver, Fault},
+    files::Files,
     ingress::{Door, Ingress},
     injected_faults,
     mailbox::Mailboxes,
@@ -61,7 +62,7 @@ pub struct Host {
     pub(crate) is_restarting: bool,
     serving: Option<Ingress>,
     async_side: AsyncSide,
-    file_limit: usize,
+    files: Arc<Files>,
     // Claimed by `start`, and held until they are first used.
     listener: Option<TcpListener>,
     ingress: Option<TcpListener>,
@@ -76,12 +77,13 @@ impl Host {
         poller::sharpen_timers();
         injected_faults::watch_if_asked(&shape.layout.node(config.id).name)?;
         let cores = Cores::of(config.id, &shape, config.threads);
+        let files = Files::new(socket::make_room_for_files()?, &config.application);
         let mut host = Host {
-            file_limit: socket::make_room_for_files()?,
             listener: Some(listen(place.listen)?),
             ingress: place.ingress.map(listen).transpose()?,
             handle: Handle::new(config.id, shape, cores.shard_threads),
-            async_side: AsyncSide::start(cores.async_threads, &config.application)?,
+            async_side: AsyncSide::start(cores.async_threads, &config.application, &files)?,
+            files,
             cores,
             is_restarting: false,
             serving: None,
@@ -115,8 +117,7 @@ impl Host {
         B: Body<Data: Send, Error: Into<Box<dyn Error + Send + Sync>>> + Send + 'static,
     {
         let Some(listener) = self.ingress.take() else { return Ok(()) };
-        // Clients must leave files enough for the links, the disk and outside calls.
-        let (most_connections, runtimes) = (self.file_limit / 4 * 3, self.async_side.for_http());
+        let (most_connections, runtimes) = (self.files.most_clients(), self.async_side.for_http());
         let first = runtimes[0].clone();
         let _inside = first.enter();
         let door = Door {
@@ -124,6 +125,7 @@ impl Host {
             credentials: Arc::new(has_credentials),
             runtimes,
             most_connections,
+            files: self.files.clone(),
         };
         self.serving = Some(Ingress::open(listener, door, service(self.handle.clone()))?);
         Ok(())

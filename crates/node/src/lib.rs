@@ -19,6 +19,7 @@ mod counters;
 mod driver;
 mod events;
 mod expiry;
+mod files;
 mod founding;
 #[doc(hidden)]
 pub mod fuzzing;

@@ -105,6 +105,8 @@ pub struct OutsideCall {
     pub(crate) is_restored: bool,
     /// After so long, the host drops the call and answers that it is unclear.
     pub time_limit: Duration,
+    /// What is left of its deadline. A host that cannot begin it so soon does not, and answers likewise.
+    pub begin_within: Option<Duration>,
 }
 
 impl OutsideCall {

@@ -148,3 +148,27 @@ async fn connections_come_from_the_machines_address_and_are_reused_until_the_gat
     }
     assert_eq!(gateway.join().unwrap(), [machine; 2]);
 }
+
+/// Answers one request, and gives its first line once the client has hung up.
+fn answer_and_wait(listener: TcpListener) -> String {
+    let (stream, _) = listener.accept().unwrap();
+    stream.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    let head: Vec<_> =
+        BufReader::new(&stream).lines().map(Result::unwrap).take_while(|line| !line.is_empty()).collect();
+    (&stream).write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 19\r\n\r\n{\"status\":\"closed\"}").unwrap();
+    assert_eq!((&stream).read(&mut [0]).expect("the client kept the connection"), 0);
+    head[0].clone()
+}
+
+async fn request_line_of_resolving(checkout: &str) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let client = client(listener.local_addr().unwrap(), None);
+    let gateway = tokio::task::spawn_blocking(|| answer_and_wait(listener));
+    assert_eq!(client.resolve(charge(checkout, "c")).await, Ok(Closed));
+    gateway.await.unwrap()
+}
+
+#[tokio::test]
+async fn an_idle_connection_is_closed_though_no_other_call_is_made() {
+    assert_eq!(request_line_of_resolving("k.1").await, "POST /charges/k.1/resolve HTTP/1.1");
+}

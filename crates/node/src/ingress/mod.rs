@@ -25,6 +25,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::{
     Tls,
+    files::Files,
     lobby::{self, Lobby, Room},
     socket,
 };
@@ -48,6 +49,7 @@ pub struct Door {
     pub runtimes: Vec<runtime::Handle>,
     /// Any more wait in the kernel's queue.
     pub most_connections: usize,
+    pub files: Arc<Files>,
 }
 
 impl Ingress {
@@ -105,6 +107,7 @@ where
     for home in door.runtimes.iter().cycle() {
         let Ok(file) = files.clone().acquire_owned().await else { return };
         room.wait_for_place().await;
+        let file = (file, door.files.room_for_client().await);
         let (stream, _) = lobby::accept(&listener).await;
         let guest = Guest::new(room.enter(), door.credentials.clone(), home.clone());
         let serving = serve(stream, tls.clone(), service.clone(), guest.clone(), closed.clone());

@@ -108,6 +108,10 @@ impl CallLimits {
         self.time_limit.unwrap_or(Duration::from_micros(FIRST_TIME_LIMIT.max(2 * longest_attempt)))
     }
 
+    pub fn time_left(self, since: Micros, now: Micros) -> Option<Duration> {
+        self.deadline.map(|deadline| deadline.saturating_sub(Duration::from_micros(now - since)))
+    }
+
     pub fn is_late(self, since: Micros, now: Micros) -> bool {
         self.deadline.is_some_and(|deadline| Duration::from_micros(now - since) > deadline)
     }

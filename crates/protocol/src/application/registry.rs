@@ -217,6 +217,12 @@ impl Application {
         self.registered.get(&id).map(|found| found.kind)
     }
 
+    /// In no order.
+    #[doc(hidden)]
+    pub fn effects(&self) -> Vec<HandlerId> {
+        self.registered.keys().copied().filter(|&id| self.is_effect(id)).collect()
+    }
+
     pub(crate) fn is_effect(&self, id: HandlerId) -> bool {
         matches!(self.kind_of(id), Some(StepKind::AtMostOnce | StepKind::Idempotent))
     }

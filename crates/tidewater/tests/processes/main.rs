@@ -2,6 +2,7 @@
 
 mod backup;
 mod encryption;
+mod files;
 mod harness;
 mod lifecycle;
 mod membership;
@@ -44,6 +45,7 @@ fn main() -> ExitCode {
         encryption::up_and_status_tell_of_certificates_that_have_expired_or_soon_will,
         lifecycle::a_folder_that_is_put_back_after_its_node_ran_on_another_has_no_vote,
         lifecycle::a_cluster_resumes_with_its_state_addresses_and_token,
+        files::an_outside_that_leaks_files_leaves_the_disk_its_share,
         lifecycle::each_machine_has_its_own_address_and_secrets_stay_private,
         lifecycle::a_service_with_nodes_of_its_own_keeps_off_the_shared_ones,
         lifecycle::stopping_ends_every_node_even_a_paused_one,

@@ -40,6 +40,9 @@ struct Courier;
 impl Outside<String, String> for Courier {
     async fn call(&self, order: String) -> Result<String, Unclear> {
         assert_ne!(order, "explosive", "the courier's client has a bug");
+        if order.starts_with("leaky") {
+            (0..8).for_each(|_| std::mem::forget(std::fs::File::open("/dev/null")));
+        }
         Ok("sent".into())
     }
 

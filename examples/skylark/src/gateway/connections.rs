@@ -6,6 +6,7 @@ use std::{
     collections::VecDeque,
     io,
     net::{IpAddr, SocketAddr},
+    sync::{Arc, Once, Weak},
     time::{Duration, Instant},
 };
 
@@ -31,17 +32,20 @@ const CONNECT_TIME: Duration = Duration::from_secs(4);
 
 pub(super) type Connection = SendRequest<Full<Bytes>>;
 
+type Idle = Mutex<VecDeque<(Connection, Instant)>>;
+
 pub(super) struct Connections {
     url: GatewayUrl,
     source: Option<IpAddr>,
     /// The most recently used is at the back, and is taken first, so that spare ones grow old and are closed.
-    idle: Mutex<VecDeque<(Connection, Instant)>>,
+    idle: Arc<Idle>,
+    closer: Once,
     dialling: Semaphore,
 }
 
 impl Connections {
     pub fn new(url: GatewayUrl, source: Option<IpAddr>) -> Connections {
-        Connections { url, source, idle: Mutex::default(), dialling: Semaphore::new(MOST_DIALLING) }
+        Connections { url, source, idle: Arc::default(), closer: Once::new(), dialling: Semaphore::new(MOST_DIALLING) }
     }
 
     /// A connection that is open as far as anyone knows. One is made only if none is idle.
@@ -71,6 +75,7 @@ impl Connections {
 
     /// Only for a connection whose last answer was read in full.
     pub fn put_back(&self, connection: Connection) {
+        self.closer.call_once(|| drop(tokio::spawn(close_idle(Arc::downgrade(&self.idle)))));
         self.idle.lock().push_back((connection, Instant::now()));
     }
 
@@ -103,5 +108,12 @@ impl Connections {
             socket.bind((source, 0).into())?;
         }
         socket.connect(address).await
+    }
+}
+
+/// A node that makes no more calls must get its files back too.
+async fn close_idle(idle: Weak<Idle>) {
+    while idle.upgrade().map(|idle| idle.lock().retain(|(_, since)| since.elapsed() <= IDLE_TIME)).is_some() {
+        tokio::time::sleep(IDLE_TIME / 2).await;
     }
 }

@@ -255,9 +255,19 @@ impl Effects {
         let Call { chain, digest, longest_attempt, .. } = self.note_attempt(step, context);
         let ticket = context.new_ticket(executor.shard());
         let (effect, is_restored) = (next_hop(chain).handler, chain.trail.is_in_doubt);
-        let time_limit = context.application.call_limits(effect).time_limit(*longest_attempt);
-        let call =
-            OutsideCall { effect, step, kind, input: chain.input.clone(), digest: *digest, is_restored, time_limit };
+        let limits = context.application.call_limits(effect);
+        let (time_limit, begin_within) =
+            (limits.time_limit(*longest_attempt), limits.time_left(chain.arrived, context.now));
+        let call = OutsideCall {
+            effect,
+            step,
+            kind,
+            input: chain.input.clone(),
+            digest: *digest,
+            is_restored,
+            time_limit,
+            begin_within,
+        };
         self.tickets.insert(ticket, step);
         context.emit(Output::CallOutside { ticket, call });
     }

@@ -1,0 +1,78 @@
+//! Sharing out the process's open files, so that the disk and the links always find some.
+//!
+//! A client's connection and an outside call each count for one, and wait for their turn. That is only a guess about an
+//! outside, which may keep a pool, or leak. So each also waits while the files that are really open near the limit.
+
+use std::{
+    io,
+    os::fd::{AsFd, AsRawFd},
+    sync::{Arc, Once},
+    time::Duration,
+};
+
+use rustc_hash::FxHashMap;
+use tidewater_protocol::{Application, HandlerId};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(20);
+
+pub struct Files {
+    limit: usize,
+    /// For clients and calls together. Neither may take all of it.
+    shared: Arc<Semaphore>,
+    /// Each effect has its own part, so that a dead outside holds up no other.
+    by_effect: FxHashMap<HandlerId, Arc<Semaphore>>,
+    warned: Once,
+}
+
+impl Files {
+    pub fn new(limit: usize, application: &Application) -> Arc<Files> {
+        let places = |count: usize| Arc::new(Semaphore::new(count.max(1)));
+        let effects = application.effects();
+        let by_effect = effects.iter().map(|&effect| (effect, places(limit / 2 / effects.len()))).collect();
+        Arc::new(Files { limit, shared: places(limit / 8 * 7), by_effect, warned: Once::new() })
+    }
+
+    pub fn most_clients(&self) -> usize {
+        self.limit / 4 * 3
+    }
+
+    /// Clients stop sooner than calls, for an idle one may stay for ever.
+    pub async fn room_for_client(&self) -> OwnedSemaphorePermit {
+        let place = take(&self.shared).await;
+        self.wait_until_below(self.limit / 16 * 13).await;
+        place
+    }
+
+    /// It comes in the end, since every call has a time limit.
+    pub async fn turn_to_call(&self, effect: HandlerId) -> impl Sized + use<> {
+        let own = match self.by_effect.get(&effect) {
+            Some(places) => Some(take(places).await),
+            None => None,
+        };
+        (own, take(&self.shared).await)
+    }
+
+    /// It may never come, if an outside leaks files.
+    pub async fn room_for_call(&self) {
+        self.wait_until_below(self.limit / 8 * 7).await;
+    }
+
+    async fn wait_until_below(&self, most: usize) {
+        // A new file gets the lowest number that is free.
+        while !io::stderr().as_fd().try_clone_to_owned().is_ok_and(|next| (next.as_raw_fd() as usize) < most) {
+            self.warned.call_once(|| {
+                tracing::warn!(
+                    limit = self.limit,
+                    "open files are nearly used up, so clients and outside calls must wait; raise the hard limit, or \
+                     find the outside that keeps them"
+                );
+            });
+            tokio::time::sleep(LOOK_AGAIN_AFTER).await;
+        }
+    }
+}
+
+async fn take(places: &Arc<Semaphore>) -> OwnedSemaphorePermit {
+    places.clone().acquire_owned().await.expect("it is never closed")
+}

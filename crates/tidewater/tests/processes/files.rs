@@ -1,0 +1,27 @@
+//! A node's limit on open files.
+
+use std::{fs, thread};
+
+use crate::harness::*;
+
+pub fn an_outside_that_leaks_files_leaves_the_disk_its_share() {
+    let site = Site::new();
+    let (program, dir) = (std::env::current_exe().unwrap().display().to_string(), site.dir().display().to_string());
+    let script = r#"ulimit -n 512 && exec "$0" up --dir "$1" --threads 2"#;
+    let mut up = Process::start(&["sh", "-c", script, &program, &dir].map(String::from));
+    let info = site.ready(&mut up);
+
+    // Enough to use up every node's files twice over. Those that are left waiting get a 503, or no answer.
+    thread::scope(|scope| {
+        for number in 0..400 {
+            let url = format!("{}/orders/leaky-{number}", info.ingress[number % 3]);
+            let token = &info.token;
+            scope.spawn(move || http("PUT", &url, token));
+        }
+    });
+    let mut open_files = info.nodes.iter().map(|node| fs::read_dir(format!("/proc/{}/fd", node.pid)).unwrap().count());
+    assert!(open_files.all(|count| count < 500));
+    let logs: String = info.nodes.iter().map(|node| site.log(&node.name)).collect();
+    assert!(logs.contains("open files are nearly used up") && !logs.contains("stepped down"), "{logs}");
+    info.nodes.iter().for_each(|node| signal(node.pid, nix::sys::signal::Signal::SIGKILL));
+}

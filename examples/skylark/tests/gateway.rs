@@ -172,3 +172,14 @@ async fn request_line_of_resolving(checkout: &str) -> String {
 async fn an_idle_connection_is_closed_though_no_other_call_is_made() {
     assert_eq!(request_line_of_resolving("k.1").await, "POST /charges/k.1/resolve HTTP/1.1");
 }
+
+#[tokio::test]
+async fn an_id_of_dots_is_escaped_in_the_path_and_resolves_its_own_charge() {
+    let log = tempfile::NamedTempFile::new().unwrap();
+    let (_gateway, client) = serve(log.path());
+    for (id, segment) in [(".", "%2E"), ("..", "%2E%2E")] {
+        assert_eq!(request_line_of_resolving(id).await, format!("POST /charges/{segment}/resolve HTTP/1.1"));
+        assert_eq!(client.call(charge(id, "c")).await, Ok(Approved));
+        assert_eq!(client.resolve(charge(id, "c")).await, Ok(Approved));
+    }
+}

@@ -71,7 +71,7 @@ impl GatewayClient {
     }
 
     fn resolving(&self, charge: &Charge) -> Uri {
-        self.url.target(&format!("/charges/{}/resolve", charge.checkout))
+        self.url.target(&format!("/charges/{}/resolve", path_segment(&charge.checkout)))
     }
 
     /// Keeps trying only while not a byte of the request has been written, so a gateway that restarts fails no checkout
@@ -110,6 +110,15 @@ impl GatewayClient {
         // hyper leaves this out when the body is empty, and some servers refuse a POST without it.
         headers.insert(CONTENT_LENGTH, length.into());
         request
+    }
+}
+
+/// An id needs no escaping, unless a server would take it for a step through its folders.
+fn path_segment(id: &str) -> &str {
+    match id {
+        "." => "%2E",
+        ".." => "%2E%2E",
+        _ => id,
     }
 }
 

@@ -12,6 +12,7 @@ use hyper::{
     service::service_fn,
 };
 use hyper_util::rt::TokioIo;
+use percent_encoding::percent_decode_str;
 use tokio::net::{TcpListener, TcpSocket};
 
 use super::{Call, CallKind, FakeGateway, Fault};
@@ -56,7 +57,8 @@ impl FakeGateway {
         let body = Limited::new(body, BODY_BYTES).collect().await.map_err(io::Error::other)?.to_bytes();
         let path = head.uri.path();
         let resolved = path.strip_prefix("/charges/").and_then(|rest| rest.strip_suffix("/resolve"));
-        match (head.method, path, resolved) {
+        let resolved = resolved.map(|id| percent_decode_str(id).decode_utf8_lossy());
+        match (head.method, path, resolved.as_deref()) {
             (Method::POST, "/charges", _) => match serde_json::from_slice::<Charge>(&body) {
                 Ok(charge) => {
                     answer(self.receive(CallKind::Charge, charge.checkout.clone(), Some(charge))?, false).await

@@ -629,3 +629,8 @@ instead, for which each step writes a row of its own. That an emptied disk bring
 `mixed_builds_keep_every_promise` demanded that some seed pause a run in the build before a patch. Only a fifth of its seeds have that pair of
 builds, and a change to the protocol left none that did, with no promise broken, while 600 seeds paused 283 runs so. Its seeds and
 checks are unchanged. That one demand has moved to a new sweep of eighty seeds with that pair alone. Verdict: to be read.
+
+## Skylark's records have the run in their keys
+
+`simulation/audit.rs` took a record's key for its checkout's id. Since [an id may be used again](bug-reused-checkout-id.md), it now takes the id out of the key,
+and also demands that no service has two records of one checkout. Verdict: to be read.

@@ -16,7 +16,7 @@ use hyper::{
     body::{Body, Incoming},
     service::Service,
 };
-use tidewater_protocol::{Recovered, ThreadId};
+use tidewater_protocol::{Layout, NodeId, Recovered, ThreadId};
 use tidewater_storage::{Disk, DiskConfig, OpenError, Wake};
 
 use crate::{
@@ -38,6 +38,9 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(5);
 /// A process that was killed a moment ago may hold its port and its folder for this long.
 const PREDECESSOR_GONE: Duration = Duration::from_secs(2);
+/// Each table stays open, and a merge opens its sixteen again.
+const FILES_FOR_A_REPLICA: usize = 32;
+const OTHER_FILES: usize = 128;
 
 /// Something that an operator must put right before the node can start.
 #[derive(Debug, thiserror::Error)]
@@ -46,6 +49,11 @@ pub enum StartError {
     PortInUse(SocketAddr),
     #[error("cannot listen on {address} ({source}); check that the address is one of this machine's")]
     Listen { address: SocketAddr, source: io::Error },
+    #[error(
+        "this node's {replicas} replicas need {needed} open files, and it may have {limit}; raise the hard limit \
+         (`ulimit -Hn`, or systemd's `LimitNOFILE`), or use fewer shards"
+    )]
+    TooFewFiles { replicas: usize, needed: usize, limit: usize },
     #[error(transparent)]
     Folder(#[from] OpenError),
     #[error("the operating system refused a resource: {0}")]
@@ -76,8 +84,9 @@ impl Host {
         let place = &shape.places[usize::from(config.id.0)];
         poller::sharpen_timers();
         injected_faults::watch_if_asked(&shape.layout.node(config.id).name)?;
+        let file_limit = check_file_limit(socket::make_room_for_files()?, config.id, &shape.layout)?;
         let cores = Cores::of(config.id, &shape, config.threads);
-        let files = Files::new(socket::make_room_for_files()?, &config.application);
+        let files = Files::new(file_limit, &config.application);
         let mut host = Host {
             listener: Some(listen(place.listen)?),
             ingress: place.ingress.map(listen).transpose()?,
@@ -212,6 +221,13 @@ impl Host {
         self.has_had_disk = true;
         Ok(opened)
     }
+}
+
+/// Tables are added over minutes, and a node that ran out then would step down again and again, on every machine at once.
+fn check_file_limit(limit: usize, node: NodeId, layout: &Layout) -> Result<usize, StartError> {
+    let replicas = layout.shards.iter().filter(|shard| shard.founders.contains(&node)).count();
+    let needed = FILES_FOR_A_REPLICA * replicas + 2 * layout.nodes.len() + OTHER_FILES;
+    if limit < needed { Err(StartError::TooFewFiles { replicas, needed, limit }) } else { Ok(limit) }
 }
 
 fn listen(address: SocketAddr) -> Result<TcpListener, StartError> {

@@ -70,6 +70,7 @@ fn main() -> ExitCode {
         membership::a_new_shard_whose_founder_has_only_just_died_is_started_as_the_command_advises,
         mistakes::bad_flags_leave_no_folder_behind,
         mistakes::a_command_whose_output_cannot_be_written_does_not_succeed,
+        mistakes::a_limit_on_open_files_that_is_too_low_for_the_shards_stops_the_start,
         mistakes::a_second_up_or_a_second_copy_of_a_node_is_refused,
         mistakes::resuming_in_another_shape_or_on_a_taken_port_is_refused,
         mistakes::a_plan_that_names_a_path_is_refused_and_open_folders_are_closed,

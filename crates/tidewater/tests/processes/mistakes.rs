@@ -85,6 +85,14 @@ pub fn a_data_folder_in_an_earlier_format_stops_the_start_and_is_left_alone() {
     assert_eq!(ask(&info, "GET", "/taken"), r#"["first"]"#);
 }
 
+pub fn a_limit_on_open_files_that_is_too_low_for_the_shards_stops_the_start() {
+    let site = Site::new();
+    let (up, info) = site.up("--shards 4");
+    up.stop(SIGTERM);
+    let limited = ["sh", "-c", r#"ulimit -n 256 && exec "$@""#, "sh"].map(String::from);
+    Process::start(&[&limited[..], &info.nodes[0].command].concat()).ends_with(1, "raise the hard limit");
+}
+
 pub fn a_cluster_file_is_never_overwritten_and_its_secret_must_be_private() {
     let site = Site::new();
     let (file, secret) = (site.beside("cluster.toml"), site.beside("cluster.secret"));

@@ -1,0 +1,25 @@
+# A limit on open files that was too low for the layout had all nodes step down, again and again
+
+**Mended.** Crash.
+
+## How it showed
+
+With a hard limit of 1,024 and 121 shards, the cluster started well. From 33 s on, all three nodes kept stepping down.
+
+## Cause
+
+Each table holds a file open, and a shard has up to sixteen of each size before they merge. Nothing compared that with the limit.
+
+## Fix
+
+A node refuses to start unless it may open 32 files for each replica that the layout gives it, two for each node and 128 more. The error gives both figures, and says what to change.
+
+That is what a young shard needs. One of many gigabytes needs a file for each 64 MB as well, and a node can be given more replicas while it runs. So `docs/operating.md` asks for much more.
+
+## Test
+
+`a_limit_on_open_files_that_is_too_low_for_the_shards_stops_the_start`, on real processes.
+
+## Cost
+
+At a hard limit of 1,024, a node with more than 27 replicas no longer starts, though it might have run for some minutes.

@@ -43,9 +43,10 @@ pub fn listens(node: &NodeInfo) -> bool {
 
 /// The first of 32. They are below those that `up` picks, and differ between tests and programs that run at once.
 pub fn free_ports() -> u16 {
-    static CALLS: AtomicUsize = AtomicUsize::new(0);
-    let start = std::process::id() as usize + 50 * CALLS.fetch_add(1, Relaxed);
-    let mut firsts = (2_000..10_000).step_by(32).cycle().skip(start % 250).take(250);
+    // None is tried twice, since another test's ports look free for as long as its machines are stopped.
+    static TRIED: AtomicUsize = AtomicUsize::new(0);
+    let next = || 2_000 + 32 * ((std::process::id() as usize * 53 + TRIED.fetch_add(1, Relaxed)) % 250) as u16;
+    let mut firsts = std::iter::repeat_with(next).take(250);
     firsts.find(|&first| (first..first + 32).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok())).unwrap()
 }
 

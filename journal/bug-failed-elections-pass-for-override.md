@@ -20,7 +20,7 @@ A large gap still makes a trusted replica rejoin, which destroys nothing.
 
 ## Test
 
-`scenarios/known_losses.rs`: `an_hour_of_failed_recovery_elections_is_not_taken_for_an_override`. `scenarios/overriding.rs` has the
+`scenarios/known_losses.rs`: `the_failed_elections_of_a_node_that_keeps_restarting_…`, and the hour that first showed it. `scenarios/overriding.rs` has the
 replicas that do give up their history.
 
 ## Cost

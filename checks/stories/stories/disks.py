@@ -111,7 +111,6 @@ def two_damaged_logs_give_no_wrong_answer(is_control):
     demand(next_visit in (None, 22), f"visit 21 was confirmed, and the next is number {next_visit}")
 
 
-@known_issue("journal/bug-earlier-life.md", "61st visit", by_chance=True)
 @story(seconds=55)
 def a_folder_from_an_earlier_life_replaces_no_sound_replica(is_control):
     """A cluster is emptied and begun again, and later one node gets its folder from before. Control: it is never emptied."""

@@ -65,7 +65,6 @@ def a_restore_that_is_cut_short_starts_no_empty_cluster(is_control):
         demand(status == 200, f"`up` is ready, and answers {status} for a checkout that is in the backup")
 
 
-@known_issue("journal/bug-ids-after-restore.md", "booking codes")
 @story(seconds=20)
 def no_booking_code_is_given_out_again_after_a_restore(is_control):
     """`checkout` is split after the backup, and again after the restore. Control: it is split before the backup."""

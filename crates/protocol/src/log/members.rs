@@ -34,6 +34,10 @@ impl Members {
         }
     }
 
+    pub(crate) fn have_changed(&self) -> bool {
+        self.version != EntryId::default()
+    }
+
     pub(crate) fn all(&self) -> impl Iterator<Item = NodeId> {
         self.voters.iter().copied().chain(self.joining)
     }

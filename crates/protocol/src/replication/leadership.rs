@@ -12,12 +12,21 @@ use crate::{
 impl Replica {
     /// Deposes the leader as soon as Raft, or gossip from elsewhere, says that its incarnation is over.
     pub fn follow_consensus(&mut self, context: &mut Context) {
-        if self.consensus.is_leader() && context.fates.descriptor(self.shard).incarnation > self.consensus.term() {
+        if self.consensus.is_leader() && self.is_superseded_by(context.fates.descriptor(self.shard)) {
             self.consensus.step_down();
         }
         if !self.consensus.is_leader() || self.consensus.term() != self.led {
             self.depose(context);
         }
+    }
+
+    /// Terms do not say which of two lives of a shard is the first. But only its founders can have begun the second.
+    fn is_superseded_by(&self, known: &ShardDescriptor) -> bool {
+        let has_missed_move = known.members.have_changed()
+            && !self.consensus.members().have_changed()
+            && !self.consensus.newest_members().have_changed()
+            && self.overriding.won != self.consensus.term();
+        known.incarnation > self.consensus.term() || has_missed_move
     }
 
     pub(super) fn depose(&mut self, context: &mut Context) {

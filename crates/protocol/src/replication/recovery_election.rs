@@ -24,6 +24,9 @@ const WARNING_INTERVAL: Micros = 5 * SECOND;
 /// some terms. Were one used again, nothing would tell its two logs apart, and their [`divergence`](super::divergence)
 /// would go unseen.
 const TERMS_SKIPPED: Range<Incarnation> = 100..1_000;
+/// A shard's first term is drawn from these, and is the identity of its founding. So no two lives of a shard share an
+/// entry's id or a run's, whether the second follows a restore, or folders that were emptied.
+const FIRST_TERMS: Range<Incarnation> = 1 << 28..1 << 35;
 
 #[derive(Default)]
 pub struct RecoveryElections {
@@ -109,10 +112,10 @@ impl Replica {
         let reports = voters.iter().map(|voter| &self.recovery_elections.reports[voter].0);
         let boots: Vec<u64> = reports.clone().map(|report| report.boot).collect();
         let known = own.term.max(context.fates.descriptor(self.shard).incarnation);
-        let highest = reports.map(|report| report.term).fold(known, Incarnation::max);
+        let highest = reports.map(|it| it.term).chain(order.map(|it| it.highest_term)).fold(known, Incarnation::max);
         let term = match order {
-            Some(order) => highest.max(order.highest_term) + context.random.u64(OVERRIDE_TERMS),
-            None if own.last.index == 0 => highest + 1,
+            _ if highest == 0 => context.random.u64(FIRST_TERMS),
+            Some(_) => highest + context.random.u64(OVERRIDE_TERMS),
             None => highest + 1 + context.random.u64(TERMS_SKIPPED),
         };
         self.rejoin.is_blank &= own.last.index > 0;

@@ -137,11 +137,13 @@ impl Fates {
         self.learn_depth(descriptor.shard, descriptor.depth);
         descriptor.depth = self.descriptor(descriptor.shard).depth;
         let known = &mut self.shards[usize::from(descriptor.shard.0)];
-        let age = |descriptor: &ShardDescriptor| (descriptor.incarnation, descriptor.members.version);
+        // Within one life of a shard the first makes no difference. But founders that have lost their disks may begin a
+        // second, with any term, and it must not pass for news of a shard that has left them.
+        let age = |it: &ShardDescriptor| (it.members.have_changed(), it.incarnation, it.members.version);
         if age(&descriptor) <= age(&known.descriptor) {
             return;
         }
-        if descriptor.incarnation > known.descriptor.incarnation {
+        if descriptor.incarnation != known.descriptor.incarnation {
             known.durable.retain(|(incarnation, _)| *incarnation >= descriptor.incarnation);
             self.succeeded.push(descriptor.shard);
         }
@@ -204,5 +206,24 @@ impl Fates {
     /// Everyone has had the chance to hear of the changes up to this version.
     pub fn retire_gossip(&mut self, version: u64) {
         self.gossip = self.gossip.split_off(&(version + 1));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_second_life_on_the_founders_never_replaces_a_shard_that_has_left_them() {
+        let layout = Layout::plan(&["a", "b", "c"].map(String::from), &[]).unwrap();
+        let mut fates = Fates::default();
+        fates.grow(&layout);
+        let founded = |incarnation| ShardDescriptor { incarnation, ..fates.descriptor(ShardId::COORDINATOR).clone() };
+        let (mut first, second) = (founded(100), founded(900));
+        first.members.version = EntryId { term: 100, index: 7 };
+        for news in [&second, &first, &second] {
+            fates.learn_descriptor(news.clone());
+        }
+        assert_eq!(*fates.descriptor(ShardId::COORDINATOR), first);
     }
 }

@@ -83,8 +83,8 @@ async fn run_through(fault: Fault, name: String, bench: &mut Bench<'_>) -> Resul
 
 /// A shard that restarts after losing its quorum skips a hundred incarnations or more, and that counts as one change.
 fn changes_of_leader(before: &ClusterView, after: &ClusterView) -> u64 {
-    let rises =
-        before.shards.iter().zip(&after.shards).map(|(a, b)| b.incarnation.saturating_sub(a.incarnation.max(1)));
+    let known = before.shards.iter().zip(&after.shards).filter(|(a, _)| a.incarnation > 0);
+    let rises = known.map(|(a, b)| b.incarnation.saturating_sub(a.incarnation));
     rises.map(|rise| if rise < 100 { rise } else { 1 }).sum()
 }
 

@@ -1,0 +1,59 @@
+//! A shard may be founded twice under one name: when a cluster is emptied and begun again, or by founders that have lost
+//! their disks. Neither life may pass for the other.
+
+use tidewater_protocol::{Loss, NodeId, SECOND};
+use tidewater_simulator::{DiskCopy, generated::Operation::*};
+
+use crate::stage::*;
+
+fn save(stage: &mut Stage, name: &str, rows: u8) {
+    for row in 0..rows {
+        let saved = stage.start(&format!("{name}-{row}"), [step(ALPHA, [Put(row)])]);
+        assert!(stage.await_end(saved).0.is_ok());
+    }
+    stage.run_for(SECOND);
+}
+
+fn begin_afresh(stage: &mut Stage, nodes: &[NodeId]) {
+    nodes.iter().for_each(|&node| stage.kill(node));
+    nodes.iter().for_each(|&node| stage.replace_disk(node, DiskCopy::default()));
+    nodes.iter().for_each(|&node| stage.restart(node));
+    stage.run_for(5 * SECOND);
+}
+
+/// The first life saves twenty rows, and the second three. Then one replica gets its disk from the first, and it alone
+/// restarts, or all three do. Either life may have drawn the higher term, so the story is told at several times.
+#[test]
+fn a_disk_from_an_earlier_life_replaces_nothing_and_is_not_replaced() {
+    for (seconds, all_restart) in (0..4).flat_map(|seconds| [(seconds, false), (seconds, true)]) {
+        let mut stage = Stage::on_three_machines();
+        let (nodes, stranger) = (stage.nodes(), stage.followers(ALPHA)[0]);
+        save(&mut stage, "first", 20);
+        stage.run_for(seconds * SECOND);
+        let earlier = stage.copy_disk(stranger);
+        begin_afresh(&mut stage, &nodes);
+        save(&mut stage, "second", 3);
+
+        let (present, members) = (stage.copy_disk(stranger), stage.members(ALPHA));
+        members.iter().filter(|&&node| all_restart || node == stranger).for_each(|&node| stage.kill(node));
+        stage.replace_disk(stranger, earlier);
+        members.iter().for_each(|&node| stage.restart(node));
+        stage.run_for(5 * SECOND);
+        let status = stage.status(ALPHA);
+        assert_eq!((status.diverged, status.halted), (vec![stranger], Some(Loss::HeldElsewhere)));
+
+        stage.kill(stranger);
+        stage.replace_disk(stranger, present);
+        stage.restart(stranger);
+        stage.run_for(5 * SECOND);
+        assert_eq!(stage.scan(ALPHA, "values").unwrap().len(), 3);
+    }
+}
+
+#[test]
+fn no_two_lives_give_a_run_the_same_id() {
+    let mut stage = Stage::on_three_machines();
+    let (nodes, first) = (stage.nodes(), stage.status(HOME).incarnation);
+    begin_afresh(&mut stage, &nodes);
+    assert_ne!(stage.status(HOME).incarnation, first);
+}

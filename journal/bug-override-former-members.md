@@ -34,6 +34,10 @@ the reports that reach it once more. Its term lies over a million above any that
 **What is left.** If the coordinator's present members are all down, and former ones are up with *old* disks that name each other,
 no node can tell. And an entry that a replica holds without knowing it committed can lose to a log of a later term, if a disk is bad.
 
+A shard that loses its power in the middle of a move may have four voters, of which two are no quorum. The override then names the
+machine to bring back, empty if need be. The seeds found that an idle shard stayed so for good, since no disk had saved that the move had
+committed. The order now carries what the register and the other replicas know of that.
+
 Sending the order to the newest members that anyone names was tried first. It cannot say why nothing happens, and does not look at commits.
 
 ## Test
@@ -41,6 +45,9 @@ Sending the order to the newest members that anyone names was tried first. It ca
 `scenarios/former_members.rs`, and `checks/stories/stories/overrides.py`. In `crates/models`, an operator overrides with any replicas up
 of which one holds all that is committed: no commit is lost, also with a former and a present member's disks both bad (7.8 million
 states, ignored by default). Comparing only the caller's own voters is refuted.
+
+The seeds had no operator who overrides. `overrides_with_sound_members_keep_every_promise` has one who does so at random in the middle
+of the faults, and again after an outage that brings back former members with stale, old or empty disks.
 
 ## Cost
 

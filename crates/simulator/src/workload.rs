@@ -16,6 +16,8 @@ pub trait Workload {
 
     /// Whether a turn has room for so little that runs queue to be replayed, as otherwise only thousands would.
     const HAS_SHORT_TURNS: bool = false;
+    /// Whether an operator overrides shards at random, and after an outage. No member then gets a bad disk.
+    const IS_OVERRIDDEN: bool = false;
 
     /// Called once for each seed.
     fn new(dice: &mut Dice) -> Self;

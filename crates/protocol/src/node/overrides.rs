@@ -45,7 +45,10 @@ impl Survey<'_> {
         }
 
         let status = &self.replicas.iter().find(|(node, _)| *node == caller).expect("it has answered").1;
-        let (newest, in_force) = (&best.newest_members, &status.members);
+        let told = holdings(self.replicas).map(|(_, it)| it.commit).chain([self.known.1.version]);
+        let committed = told.filter(|&id| best.lineage.holds(id)).max().unwrap_or_default();
+        let newest = &best.newest_members;
+        let in_force = if committed >= newest.version { newest } else { &status.members };
         if status.has_diverged || !(newest.includes(caller) || in_force.includes(caller)) {
             return Err(NotOverridden::CannotLead(caller));
         }
@@ -63,7 +66,7 @@ impl Survey<'_> {
         self.rule_out_a_move(newest, layout)?;
 
         let highest_term = self.replicas.iter().map(|(_, it)| it.term).fold(self.known.0, Incarnation::max);
-        Ok((caller, OverrideOrder { boot: best.boot, last: best.last, seen_at: best.at, highest_term }))
+        Ok((caller, OverrideOrder { boot: best.boot, last: best.last, committed, seen_at: best.at, highest_term }))
     }
 
     /// With three machines silent, the shard may be on those, and these replicas be former members with bad disks.

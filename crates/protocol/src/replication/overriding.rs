@@ -22,6 +22,8 @@ const ORDER_LASTS: Micros = 5 * SECOND;
 pub struct OverrideOrder {
     pub boot: u64,
     pub last: EntryId,
+    /// The furthest entry of its log that anyone knows to be committed.
+    pub committed: EntryId,
     /// By that replica's own clock.
     pub seen_at: Micros,
     /// Of all replicas that answered, members or not.
@@ -41,6 +43,10 @@ impl Replica {
     pub(super) fn take_override(&mut self, order: OverrideOrder, context: &mut Context) {
         if order.boot == self.boot && !self.has_leader(context) {
             self.overriding.order = Some(order);
+            // A disk hears of commits late. It would otherwise need a quorum of members that have since been changed.
+            if self.consensus.holds(order.committed) {
+                self.consensus.commit_to(order.committed.index);
+            }
             self.recovery_elections.forget_old_reports(context);
             self.call_recovery_election_if_due(context);
         }

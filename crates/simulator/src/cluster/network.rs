@@ -107,6 +107,7 @@ impl Cluster {
             return;
         }
         match message {
+            Message::ForReplica { message: ReplicaMessage::Override(_), .. } => self.coverage.mark("override ordered"),
             Message::ForReplica { message: ReplicaMessage::Granted(_), .. } => {
                 self.coverage.mark("vote in a recovery election")
             }

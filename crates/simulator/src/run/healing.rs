@@ -10,14 +10,18 @@ use super::{Plan, Run};
 use crate::{Cluster, Endings, Observation, Promise, Violation, Workload, cluster::TIMEOUT};
 
 impl<W: Workload> Run<W> {
-    pub(super) fn heal(&mut self) -> Result<(), Violation> {
+    pub(super) fn mend(&mut self) -> Result<(), Violation> {
         // Of all that is planned, only the clients' retries go on.
         let plans: Vec<_> = std::iter::from_fn(|| self.plans.take_due(u64::MAX)).collect();
         for (at, plan) in plans.into_iter().filter(|(_, plan)| matches!(plan, Plan::Send(_))) {
             self.plans.add(at, plan);
         }
         self.cluster.mend_everything();
-        self.finish_upgrade()?;
+        self.finish_upgrade()
+    }
+
+    pub(super) fn heal(&mut self) -> Result<(), Violation> {
+        self.mend()?;
         self.follow_plans(self.workload.longest_sleep().as_micros() as u64);
 
         let deadline = self.cluster.now() + TIMEOUT;

@@ -4,6 +4,7 @@ mod bad_disks;
 mod clients;
 mod faults;
 mod healing;
+mod overriding;
 mod reshaping;
 mod shape;
 mod upgrading;
@@ -17,7 +18,7 @@ use std::{
 
 use tidewater_protocol::{Event, MILLISECOND, Micros, NodeId, Request, SECOND, ShardId};
 
-pub use self::variants::{Reshaped, ShortTurns};
+pub use self::variants::{Overridden, Reshaped, ShortTurns};
 use self::{
     bad_disks::BadDisks,
     faults::{Fault, Sequel},
@@ -45,6 +46,9 @@ pub fn simulate<W: Workload>(seed: u64, narration: Narration) -> Report {
     let ending = catch_unwind(AssertUnwindSafe(|| {
         run.prepare()?;
         run.storm();
+        if W::IS_OVERRIDDEN {
+            run.override_after_an_outage()?;
+        }
         run.heal()
     }));
     let mut violations = check_history(&mut run.cluster, run.workload.next_build().is_some());
@@ -100,13 +104,16 @@ impl<W: Workload> Run<W> {
         if W::HAS_SHORT_TURNS {
             blueprint.settings.slice_units = dice.magnitude(1..=100) as usize;
         }
+        if W::IS_OVERRIDDEN {
+            blueprint.settings.replace_after = blueprint.settings.replace_after.min(2 * SECOND);
+        }
         let cluster = Cluster::start(blueprint);
         cluster.note(|cluster| format!("{:?}", cluster.settings()));
         for (id, shard) in cluster.layout().shards.iter().enumerate() {
             cluster.note(|cluster| format!("shard {id} is {}, on {}", shard.name, cluster.names(&shard.founders)));
         }
         Run {
-            bad_disk_chance: dice.pick(&[0.0, 0.2, 0.7]),
+            bad_disk_chance: if W::IS_OVERRIDDEN { 0.0 } else { dice.pick(&[0.0, 0.2, 0.7]) },
             unlucky_shard: cluster.layout().services[1].shards[0],
             is_siege: dice.chance(0.25),
             plans: Agenda::new(),
@@ -133,6 +140,9 @@ impl<W: Workload> Run<W> {
         // Leaving kinds of fault out lets the others reach states that they would otherwise be knocked out of.
         let mut menu: Vec<Fault> = Fault::MENU.into_iter().filter(|_| self.dice.chance(0.6)).collect();
         menu.push(self.dice.pick(&Fault::MENU));
+        if W::IS_OVERRIDDEN {
+            menu.iter_mut().filter(|it| **it == Fault::DamageTable).for_each(|it| *it = Fault::Crash);
+        }
         if self.dice.chance(0.6) {
             self.change_weather();
         }
@@ -152,6 +162,9 @@ impl<W: Workload> Run<W> {
         }
         if W::IS_RESHAPED {
             self.plan_changes(burst + SECOND);
+        }
+        if W::IS_OVERRIDDEN {
+            self.plan_overrides(burst + SECOND);
         }
         self.plan_upgrades(burst + SECOND);
         self.follow_plans(burst + SECOND);

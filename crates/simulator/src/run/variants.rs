@@ -12,10 +12,16 @@ pub type Reshaped<W> = Variant<W, true, false>;
 /// The workload, with so little room in a turn that its runs queue to be replayed.
 pub type ShortTurns<W> = Variant<W, false, true>;
 
-/// Adds to the conditions that `W` asks for.
-pub struct Variant<W, const RESHAPES: bool, const SHORTENS: bool>(W);
+/// The workload, with an operator who overrides shards whether they need it or not.
+pub type Overridden<W> = Variant<W, false, false, true>;
 
-impl<W: Workload, const RESHAPES: bool, const SHORTENS: bool> Workload for Variant<W, RESHAPES, SHORTENS> {
+/// Adds to the conditions that `W` asks for.
+pub struct Variant<W, const RESHAPES: bool, const SHORTENS: bool, const OVERRIDES: bool = false>(W);
+
+impl<W: Workload, const RESHAPES: bool, const SHORTENS: bool, const OVERRIDES: bool> Workload
+    for Variant<W, RESHAPES, SHORTENS, OVERRIDES>
+{
+    const IS_OVERRIDDEN: bool = OVERRIDES || W::IS_OVERRIDDEN;
     const IS_RESHAPED: bool = RESHAPES || W::IS_RESHAPED;
     const HAS_SHORT_TURNS: bool = SHORTENS || W::HAS_SHORT_TURNS;
 

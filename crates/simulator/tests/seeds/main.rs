@@ -2,7 +2,7 @@
 
 mod releases;
 
-use tidewater_simulator::{Narration, ShortTurns, generated::Generated, simulate, sweep};
+use tidewater_simulator::{Narration, Overridden, ShortTurns, generated::Generated, simulate, sweep};
 
 #[test]
 fn generated_applications_keep_every_promise() {
@@ -55,6 +55,14 @@ fn a_patched_build_beside_the_old_one_keeps_every_promise() {
 #[test]
 fn short_turns_keep_every_promise() {
     sweep::<ShortTurns<Generated>>(0..100);
+}
+
+#[test]
+fn overrides_with_sound_members_keep_every_promise() {
+    let Some(coverage) = sweep::<Overridden<Generated>>(0..100) else { return };
+    for rare in ["override ordered", "override with a former member up"] {
+        assert!(coverage.count(rare) > 0, "no seed reached `{rare}`");
+    }
 }
 
 #[test]

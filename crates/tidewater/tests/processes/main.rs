@@ -79,6 +79,7 @@ fn main() -> ExitCode {
         mistakes::a_cluster_file_is_never_overwritten_and_its_secret_must_be_private,
         mistakes::operator_routes_need_the_token_and_answer_mistakes_as_problems,
         mistakes::a_stalled_shard_is_overridden_only_with_consent,
+        mistakes::one_override_restarts_every_stalled_shard_or_says_why_it_cannot,
         reshaping::shards_split_under_load_and_the_first_flags_still_resume_the_cluster,
         reshaping::grow_refuses_to_split_a_shard_whose_keys_share_a_row_and_changes_nothing,
         reshaping::a_machine_is_added_and_another_drained_under_load,

@@ -152,6 +152,28 @@ pub fn a_stalled_shard_is_overridden_only_with_consent() {
     site.run("recoveries").ends_with(4, "check that the cluster is up");
 }
 
+pub fn one_override_restarts_every_stalled_shard_or_says_why_it_cannot() {
+    let site = Site::new();
+    let (up, info) = site.up("--no-restart --shards 8");
+    assert_eq!(ask(&info, "PUT", "/orders/first"), "sent");
+    let [gone, restarted, _] = replicas(&info, "stock/0")[..] else { panic!("a shard has three replicas") };
+    site.run("override stock/0 --accept-data-loss").ends_with(0, "left as it is");
+    signal(gone.pid, SIGKILL);
+    signal(restarted.pid, SIGKILL);
+    let has_no_leader =
+        |json: &serde_json::Value| json["shards"].as_array().unwrap().iter().all(|it| it["leader"].is_null());
+    eventually("it stalls", || serde_json::from_str(&ask(&info, "GET", "/v1/cluster")).ok().filter(has_no_leader));
+    site.run("override stock/0 --accept-data-loss").ends_with(1, "too few of its newest members can vote");
+
+    let by_hand = Process::start(&restarted.command);
+    let has_answered = |json: &serde_json::Value| json["nodes"][&restarted.name].is_object();
+    eventually("it is back", || serde_json::from_str(&ask(&info, "GET", "/v1/counters")).ok().filter(has_answered));
+    site.run("override --all --accept-data-loss").ends_with(0, "Overridden: 17 shards");
+    assert_eq!(ask(&info, "GET", "/taken"), r#"["first"]"#);
+    drop(by_hand);
+    up.stop(SIGTERM);
+}
+
 pub fn a_plan_that_names_a_path_is_refused_and_open_folders_are_closed() {
     let site = Site::new();
     let logs = site.dir().join("logs");

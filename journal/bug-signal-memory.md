@@ -20,7 +20,7 @@ A full shard holds over 3 GB of signals, and needs about four times that.
 
 ## Test
 
-`a_shard_that_is_full_takes_no_large_signals_without_end`. The story on real processes has less memory than a full shard needs, and still fails.
+`a_shard_that_is_full_takes_no_large_signals_without_end`. `checks/stories/run fit_in_memory` has less memory than a full shard needs, and still fails.
 
 ## Cost
 

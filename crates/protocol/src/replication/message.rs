@@ -27,7 +27,7 @@ pub enum ReplicaMessage {
     Offer {
         term: Incarnation,
         base: u64,
-        /// As in [`CatchUp`].
+        /// As in `CatchUp`.
         overridden: Incarnation,
     },
     Pull {

@@ -608,6 +608,7 @@ No other story is empty: every rate is a multiple of 500, or 0 for a rest. But `
   [the bug](bug-unreadable-identity.md). Its successor demands the same empty start of a missing or unrecognisable file, and also that the data is kept. Another demands that a flipped byte costs nothing.
 - `a_node_whose_disk_fails_steps_down_and_comes_back_in_the_same_process` moved a node's folder away, and expected the node to make a new one, which is
   [how an empty cluster was founded](bug-folder-away.md). Now it demands that none is made, puts the folder back, and expects the same recovery.
+- `a_damaged_table_is_rebuilt_while_its_node_goes_on_with_the_other_shards` also demands that the table is kept, and that the log and `status` say so.
 
 Verdict: to be read.
 

@@ -24,9 +24,7 @@ impl Replica {
     /// At a start, with the log that has lost its rows.
     pub(super) fn note_lost_rows(&mut self, log: DiskRecord, context: &mut Context) {
         let reason = "the rows that its log follows are missing";
-        if !log.entries.is_empty() {
-            self.set_aside_with(log, reason, context);
-        }
+        self.set_aside_with(log, reason, context);
         context.report(Event::Damaged { shard: self.shard, reason: reason.into() });
         self.consensus.set_damaged(true);
     }

@@ -166,6 +166,8 @@ pub fn a_damaged_table_is_rebuilt_while_its_node_goes_on_with_the_other_shards()
     site.wait_for_status(0);
     let log = site.log(&victim.name);
     assert!(log.matches("it will catch up").count() == 1 && !log.contains("has stepped down"), "{log}");
+    assert!(log.contains("set-aside/001-shard-2") && victim.data.join("set-aside/001-shard-2/0").exists(), "{log}");
+    site.run("status").ends_with(0, &format!("{} has set aside", victim.name));
 }
 
 pub fn three_machines_form_a_cluster_from_one_file() {

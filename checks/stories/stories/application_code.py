@@ -32,7 +32,6 @@ def demand_that_others_are_served(cluster, run):
     demand(cluster.ask_any("GET", f"/v1/workflows/home/{run}", timeout=2)[0] not in (0, 503), "one run has stopped its own shard")
 
 
-@known_issue("journal/bug-poisonous-run.md", "one run has stopped")
 @story(seconds=45)
 def a_step_that_never_returns_stops_no_other_service(is_control):
     """Control: it takes 20 ms."""
@@ -40,7 +39,6 @@ def a_step_that_never_returns_stops_no_other_service(is_control):
     demand_that_others_are_served(cluster, "work/one")
 
 
-@known_issue("journal/bug-poisonous-run.md", "one run has stopped", by_chance=True)
 @story(seconds=45)
 def a_workflow_that_overflows_its_stack_stops_no_other_service(is_control):
     """It recurses on data that has a cycle. Control: on data that has none."""
@@ -48,7 +46,6 @@ def a_workflow_that_overflows_its_stack_stops_no_other_service(is_control):
     demand_that_others_are_served(cluster, "chain-of-command/one")
 
 
-@known_issue("journal/bug-poisonous-run.md", "one run has stopped", by_chance=True)
 @story(seconds=45)
 def a_step_that_panics_twice_stops_no_other_service(is_control):
     """It panics while it holds a guard that panics too. Control: neither does."""
@@ -67,7 +64,6 @@ def a_long_replay_stops_no_other_service(is_control):
     demand_that_others_are_served(cluster, "import/one")
 
 
-@known_issue("journal/bug-slow-step.md", "deposed", by_chance=True)
 @story(seconds=40)
 def a_hundred_slow_steps_depose_no_leader(is_control):
     """Each takes 50 ms, and all come at once. Control: each takes 1 ms."""

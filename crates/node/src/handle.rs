@@ -1,8 +1,12 @@
 //! The way into a running node, from any thread.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::{Duration, Instant},
+};
 
 use tidewater_protocol::{NodeId, Request, Response, Router, ShardId, ShardRequest, ThreadId, Unavailable};
+use tokio::sync::oneshot;
 
 use crate::{
     Counters, Shape,
@@ -13,6 +17,9 @@ use crate::{
     reply,
     shape::Shapes,
 };
+
+/// About as long as the thread itself would have let a request wait.
+const PATIENCE_WITH_A_STALL: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub struct Handle(pub(crate) Arc<Shared>);
@@ -65,9 +72,28 @@ impl Handle {
 
     async fn pass_on(&self, request: Request) -> Response {
         let ((reply, response), thread) = (Reply::new(), self.0.router.thread_for(&request));
-        match self.0.mailboxes.of(thread).ask(Envelope::Request(request, reply)) {
-            Ok(()) => response.await.unwrap_or(Response::Unavailable(Unavailable::NodeDown)),
-            Err(why) => Response::Unavailable(why),
+        self.exchange(thread, Envelope::Request(request, reply), response).await.unwrap_or_else(Response::Unavailable)
+    }
+
+    /// It uses no timer, since an application's own threads may have none.
+    async fn exchange<T>(
+        &self,
+        thread: ThreadId,
+        envelope: Envelope,
+        mut answer: oneshot::Receiver<T>,
+    ) -> Result<T, Unavailable> {
+        let mailboxes = [thread, ThreadId::MAIN].map(|thread| self.0.mailboxes.of(thread));
+        let mailbox = mailboxes.into_iter().find(|it| !it.progress.is_stalled.load(Relaxed));
+        let (mailbox, asked) = (mailbox.ok_or(Unavailable::NodeDown)?, Instant::now());
+        mailbox.ask(envelope)?;
+        loop {
+            tokio::select! {
+                biased;
+                answer = &mut answer => return answer.map_err(|_| Unavailable::NodeDown),
+                () = mailbox.progress.stall.notified() => if asked.elapsed() >= PATIENCE_WITH_A_STALL {
+                    return Err(Unavailable::TimedOut);
+                },
+            }
         }
     }
 
@@ -93,15 +119,12 @@ impl Handle {
 
     async fn ask<T>(&self, envelope: impl FnOnce(reply::Sender<T>) -> ForMain) -> Result<T, Unavailable> {
         let (reply, answer) = reply::channel();
-        self.0.mailboxes.of(ThreadId::MAIN).ask(Envelope::ForMain(envelope(reply)))?;
-        answer.await.map_err(|_| Unavailable::NodeDown)
+        self.exchange(ThreadId::MAIN, Envelope::ForMain(envelope(reply)), answer).await
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use tidewater_protocol::{Layout, ServicePlan, Until, Workflow};
 
     use super::*;

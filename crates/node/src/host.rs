@@ -32,6 +32,7 @@ use crate::{
     poller::{self, Poller},
     shards::Wiring,
     socket,
+    watchdog::{self, NewPosts, Restart},
 };
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
@@ -68,8 +69,9 @@ pub struct Host {
     pub(crate) cores: Cores,
     pub(crate) counters: Counters,
     pub(crate) is_restarting: bool,
+    pub(crate) restart: Option<Restart>,
     serving: Option<Ingress>,
-    async_side: AsyncSide,
+    pub(crate) async_side: AsyncSide,
     files: Arc<Files>,
     // Claimed by `start`, and held until they are first used.
     listener: Option<TcpListener>,
@@ -95,6 +97,7 @@ impl Host {
             files,
             cores,
             is_restarting: false,
+            restart: None,
             serving: None,
             config,
             clock: Clock::start(),
@@ -138,6 +141,13 @@ impl Host {
         };
         self.serving = Some(Ingress::open(listener, door, service(self.handle.clone()))?);
         Ok(())
+    }
+
+    /// Says how to start the process anew, from any thread, once the application's code has taken one for good. Without
+    /// this, endless code leaves the node stuck, and a stack overflow ends the process with nobody told why.
+    pub fn restart_with(&mut self, restart: impl Fn() + Send + Sync + 'static) {
+        watchdog::catch_aborts();
+        self.restart = Some(Arc::new(restart));
     }
 
     /// Returns only when the node has been told to leave. The process must then end, or start anew, at once.
@@ -196,9 +206,9 @@ impl Host {
         &self.handle.0.mailboxes
     }
 
-    pub(crate) fn wiring(&self, thread: ThreadId) -> Wiring {
+    pub(crate) fn wiring(&self, thread: ThreadId, posts: &NewPosts) -> Wiring {
         let (mailboxes, jobs) = (self.mailboxes().clone(), self.async_side.jobs());
-        Wiring { thread, boot_id: self.boot_id(), mailboxes, jobs, clock: self.clock }
+        Wiring { thread, boot_id: self.boot_id(), mailboxes, jobs, clock: self.clock, posts: posts.clone() }
     }
 
     /// Wakes the main thread.

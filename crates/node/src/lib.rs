@@ -7,10 +7,12 @@
 //!
 //! `host` is the process, `driver` is its main thread, and `shards` is what every shard thread does. `links` reach other
 //! nodes, `ingress` serves HTTP, and each thread has a `mailbox`. Strangers on either port stay in a `lobby`.
+//! The `watchdog` speaks for the node while the application's code keeps its threads.
 
 mod answers;
 mod applying;
 mod async_side;
+mod calls;
 mod census;
 mod clock;
 mod config;
@@ -43,6 +45,7 @@ mod tenancy;
 mod tls;
 mod utilization;
 mod warming;
+mod watchdog;
 
 pub use answers::Answers;
 pub use config::{ClusterKey, Membership, NodeConfig};

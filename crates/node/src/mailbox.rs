@@ -11,6 +11,7 @@ use std::{
 use parking_lot::Mutex;
 use tidewater_protocol::{Class, Input, NodeId, Output, Request, ThreadId, Unavailable};
 use tidewater_storage::Wake;
+use tokio::sync::Notify;
 
 use crate::{Shape, async_side::Reply, census::Tally, driver::Fault, reply};
 
@@ -87,6 +88,10 @@ pub struct Progress {
     pub requests: AtomicU64,
     pub outside_calls: AtomicU64,
     pub has_handed_over: AtomicBool,
+    /// The watchdog has seen no turn end for a while.
+    pub is_stalled: AtomicBool,
+    /// Rung now and then while that lasts, since the thread cannot time its clients out.
+    pub stall: Notify,
     /// While the node is leaving: when the thread last had outside calls under way.
     pub last_calling: AtomicU64,
 }
@@ -119,6 +124,7 @@ impl Mailboxes {
             if contents.boot_id != boot_id {
                 let earlier = std::mem::replace(&mut *contents, Contents { boot_id, ..Contents::default() });
                 mailbox.progress.has_handed_over.store(false, Relaxed);
+                mailbox.progress.is_stalled.store(false, Relaxed);
                 earlier.wake.inspect(|wake| wake());
             }
         }

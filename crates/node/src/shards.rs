@@ -10,17 +10,19 @@ use std::{
 use rustc_hash::FxHashMap;
 use tidewater_protocol::{
     Input, LONGEST_TURN, Micros, Output, Request, Response, ShardThread, Store, StoreError, ThreadBoot, ThreadId,
-    Unavailable,
+    Unavailable, visit::Doorway,
 };
 
 use crate::{
     applying::Applying,
-    async_side::{Jobs, OwedAnswer, Reply},
+    async_side::{Jobs, Reply},
+    calls::OwedAnswer,
     clock::Clock,
     driver::Fault,
     mailbox::{Envelope, ForMain, Mail, Mailbox, Mailboxes},
     resting::Rests,
     utilization::Utilization,
+    watchdog::{NewPosts, Post},
 };
 
 /// Requests that may wait for their answers on one thread. More are refused at once.
@@ -39,6 +41,7 @@ pub struct Wiring {
     pub mailboxes: Mailboxes,
     pub jobs: Jobs,
     pub clock: Clock,
+    pub posts: NewPosts,
 }
 
 /// Of the store: one for the thread, and one for the thread that applies its followers' entries.
@@ -47,6 +50,7 @@ pub type Readers = [Box<dyn Store + Send>; 2];
 pub struct Shards {
     protocol: ShardThread,
     wiring: Wiring,
+    doorway: &'static Doorway,
     applying: Applying,
     replies: FxHashMap<u64, Reply>,
     is_leaving: bool,
@@ -81,9 +85,14 @@ impl Turn {
 
 impl Shards {
     pub fn start(part: ThreadBoot, [store, second]: Readers, wiring: Wiring) -> Result<Shards, Fault> {
+        let protocol = ShardThread::start(wiring.clock.now(), part, store)?;
+        let post = Post::of_this_thread();
+        let doorway = post.doorway;
+        wiring.posts.lock().push((wiring.thread, post));
         Ok(Shards {
+            doorway,
             applying: Applying::start(wiring.thread, second)?,
-            protocol: ShardThread::start(wiring.clock.now(), part, store)?,
+            protocol,
             outgoing: wiring.mailboxes.iter().map(|_| vec![]).collect(),
             utilization: Utilization::of_this_thread(wiring.clock.now()),
             wiring,
@@ -161,6 +170,7 @@ impl Shards {
     /// Begins a turn. Says whether the node's boot goes on.
     pub fn collect_mail(&mut self) -> bool {
         let Wiring { thread, boot_id, ref mailboxes, clock, .. } = self.wiring;
+        self.doorway.set_overdue(None);
         self.turn = Turn { began: clock.now(), ..Turn::default() };
         mailboxes.of(thread).collect(boot_id, self.outgoing[thread.index()].drain(..), &mut self.mail)
     }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 use crate::{
     ChangedRows, Event, Failure, HandlerId, Layout, Message, Micros, NodeId, Request, Response, RunId, ShardId, StepId,
-    ThreadId, WallTime, health::Health,
+    ThreadId, WallTime, health::Health, visit::Errand,
 };
 
 #[derive(Debug)]
@@ -103,6 +103,7 @@ pub struct OutsideCall {
     pub(crate) digest: u64,
     /// Its run is in doubt since a restore, so whatever was called before may have had another input.
     pub(crate) is_restored: bool,
+    pub(crate) errand: Errand,
     /// After so long, the host drops the call and answers that it is unclear.
     pub time_limit: Duration,
     /// What is left of its deadline. A host that cannot begin it so soon does not, and answers likewise.

@@ -16,7 +16,8 @@
 //! All of them share one `context`, and speak in [`message`]s. `host`, `request` and `event` are what else goes in and
 //! out. `codec` encodes all of those, and [`value`] the application's own values inside them.
 //! Between a node and its links, `detour` takes messages round one that is bad.
-//! Every call into the application's code goes through the [`door`].
+//! Every call into the application's code goes through the [`door`]. Its host can see each [`visit`], and puts those that
+//! never come back in `quarantine`.
 //! Beside them, `itinerary` leads a scan through the shards, `backup` copies them all, `tallies` and `timeline` keep
 //! figures for operators, and `trace` tells the simulator what happened.
 //!
@@ -43,6 +44,7 @@ pub mod message;
 mod names;
 mod node;
 mod priority;
+mod quarantine;
 mod replication;
 mod request;
 mod resend_budget;
@@ -56,6 +58,7 @@ mod tallies;
 mod timeline;
 mod trace;
 pub mod value;
+pub mod visit;
 
 pub use application::{
     Application, Awaitable, Chain, ChildStep, Counter, Effect, Either, Failure, Flow, Handler, Idempotent, Occurrence,
@@ -65,7 +68,7 @@ pub use backup::*;
 pub use changed_rows::ChangedRows;
 pub use detour::Detours;
 pub use event::*;
-pub use health::Ailment;
+pub use health::{Ailment, Pulse};
 pub use host::*;
 pub use itinerary::Itinerary;
 pub use layout::*;
@@ -73,6 +76,7 @@ pub use message::Message;
 pub use names::*;
 pub use node::{Boot, Node, ShardThread, ThreadBoot};
 pub use priority::{Class, LONGEST_TURN};
+pub use quarantine::{LONGEST_VISIT, Offence, Quarantine};
 pub use replication::{Applier, Batch};
 pub use request::*;
 pub use router::{Router, ThreadId};

@@ -13,6 +13,7 @@ pub use crate::{
     detour::Parcel,
     health::{Ping, Pong},
     log::{Entry, EntryId, Members, Payload},
+    quarantine::Verdicts,
     replication::{Order, RaftKind, RaftMessage, Registration, ReplicaMessage, ReplicaStatus},
     shard::{IntentId, Round, SplitMessage, Testimony, Unsupported},
     speculation::{ShardDescriptor, Tag},
@@ -69,6 +70,8 @@ pub enum Message {
     StatusReply(StatusReply),
     Ping(Ping),
     Pong(Pong),
+    /// All that the sender has in its [`Quarantine`](crate::Quarantine).
+    Verdicts(Verdicts),
     /// Asks what the node knows of the coordinator's shard, before its voters hold a recovery election.
     CommitProbe {
         round: u64,
@@ -243,6 +246,11 @@ pub struct Trail {
 }
 
 impl Message {
+    /// For a host to send while the application's code keeps this shard's leader.
+    pub fn excuse(shard: ShardId) -> Message {
+        Message::ForReplica { shard, message: ReplicaMessage::Excuse }
+    }
+
     /// Whether a link should keep it for the next write to the same peer. A write costs as much as a dozen messages.
     pub fn may_wait(&self) -> bool {
         match self {
@@ -281,6 +289,7 @@ impl Message {
             | Message::Inspect { .. }
             | Message::Ping(_)
             | Message::Pong(_)
+            | Message::Verdicts(_)
             | Message::CommitProbe { .. }
             | Message::CommitProbed { .. } => true,
         }

@@ -237,7 +237,7 @@ pub enum Unavailable {
     Overloaded,
     #[error("no durable answer came in time; send the same request again")]
     TimedOut,
-    #[error("this node is restarting or its disk has failed; try again, or at another node")]
+    #[error("this node is restarting or stuck, or its disk has failed; try again, or at another node")]
     NodeDown,
     #[error("this node hears from no other machine; send the same request to another node")]
     CutOff,

@@ -91,7 +91,11 @@ impl Router {
             Message::CommitProbe { .. } | Message::CommitProbed { .. } => self.thread_of(ShardId::COORDINATOR),
             Message::Response { client, .. } => named(client.thread),
             Message::StatusReply(reply) => named(reply.thread),
-            Message::Inspected { .. } | Message::Parcel(_) | Message::Ping(_) | Message::Pong(_) => ThreadId::MAIN,
+            Message::Inspected { .. }
+            | Message::Parcel(_)
+            | Message::Ping(_)
+            | Message::Pong(_)
+            | Message::Verdicts(_) => ThreadId::MAIN,
             Message::Gossip(_) | Message::Inspect { .. } => {
                 return self.threads().for_each(|thread| deliver(thread, message.clone()));
             }

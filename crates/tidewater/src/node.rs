@@ -6,7 +6,10 @@ use std::{
     os::unix::process::CommandExt,
     path::PathBuf,
     process::Command,
-    sync::{Arc, atomic::AtomicBool},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -52,7 +55,7 @@ impl NodeArgs {
 }
 
 /// Runs one node until the process is ended; it returns only if the node cannot start. Call it outside any async
-/// runtime. `routes` is called if the node is an ingress, inside the runtime that serves HTTP and makes outside calls.
+/// runtime. `routes` is called if the node is an ingress, inside a runtime that serves HTTP.
 ///
 /// On SIGTERM or SIGINT the node first hands over what it leads, finishes its outside calls, and answers the requests
 /// that it has taken in.
@@ -85,13 +88,19 @@ pub fn run_node<R: Routes>(
         stop: stop.clone(),
     };
     let mut host = Host::start(config, shape)?;
+    // The process keeps its id, so whatever looks after it need not know.
+    let restart = move || Command::new(&program).args(std::env::args_os().skip(1)).exec();
+    let (in_an_emergency, is_stopping) = (restart.clone(), stop.clone());
+    host.restart_with(move || {
+        _ = if is_stopping.load(Relaxed) { stopping::end() } else { in_an_emergency() };
+        std::process::abort()
+    });
     stopping::on_signal(stop, host.turns()).map_err(Error::System)?;
     let token = Token::new(&secret.operator_token(), &secret.client_token());
     let checker = token.clone();
     host.serve_http(move |headers| checker.caller(headers).is_ok(), |handle| answerer(handle, token, routes))?;
     Err(Error::System(match host.run() {
-        // The process keeps its id, so whatever looks after it need not know.
-        Departure::Restart => Command::new(program).args(std::env::args_os().skip(1)).exec(),
+        Departure::Restart => restart(),
         Departure::Stop => stopping::end(),
     }))
 }

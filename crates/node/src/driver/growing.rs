@@ -97,14 +97,14 @@ impl Driver<'_> {
     fn tell_links_the_shape(&mut self) {
         let (shape, is_confirmed) = (self.host.handle.shape(), self.host.config.membership.is_shape_confirmed);
         if shape.layout.version > 0 {
-            self.links.grow(shape, is_confirmed, &Frame::Shape(Box::new(shape.clone())));
+            self.links.lock().grow(shape, is_confirmed, &Frame::Shape(Box::new(shape.clone())));
         }
     }
 
     fn tell_links_the_tenancies(&mut self, now: Micros) {
         let tenancies = &self.host.config.membership.tenancies;
         if !tenancies.is_empty() {
-            self.links.settle(now, tenancies, &Frame::Tenancies(tenancies.clone()));
+            self.links.lock().settle(now, tenancies, &Frame::Tenancies(tenancies.clone()));
         }
     }
 }

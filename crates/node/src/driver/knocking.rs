@@ -40,7 +40,7 @@ impl Driver<'_> {
         let next = (now >= next_turn).then(|| NodeId(((usize::from(last.0) + 1) % layout.nodes.len()) as u16));
         self.knocking.turn = next.map_or(self.knocking.turn, |node| (node, now + TURN));
         for &node in layout.shard(ShardId::COORDINATOR).founders.iter().chain(&next).filter(|&&it| it != config.id) {
-            self.links.knock(node, &Frame::Hello, &mut self.host.counters);
+            self.links.lock().knock(node, &Frame::Hello, &mut self.host.counters);
         }
         self.knocking.due = now + KNOCK_EVERY;
         self.knocking.due

@@ -6,6 +6,7 @@ mod leaving;
 
 use std::{io, sync::Arc};
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
     Boot, Detours, Input, Message, Micros, Node, NodeId, Output, Recovered, StoreError, ThreadId, codec,
@@ -27,6 +28,7 @@ use crate::{
     resting::Rests,
     shards::Shards,
     warming::{Warming, keep_memory_small, keep_memory_warm},
+    watchdog::{NewPosts, Watchdog},
 };
 
 /// How soon the protocol hears that the wall clock has been set.
@@ -68,7 +70,8 @@ pub enum Fault {
 /// Fields are dropped in this order: peers and clients hear of a failure before the disk is waited for.
 pub struct Driver<'host> {
     host: &'host mut Host,
-    links: Links<Frame>,
+    /// The watchdog needs them too, so they are never held while the application's code runs.
+    links: Arc<Mutex<Links<Frame>>>,
     detours: Detours,
     delayed: DelayLine<Message>,
     census: Option<Census>,
@@ -115,15 +118,36 @@ impl<'host> Driver<'host> {
         let links =
             Links::new(config.id, config.key.clone(), addresses, listener, host.poller.registry()?, host.waker())?;
 
+        let (links, posts) = (Arc::new(Mutex::new(links)), NewPosts::default());
+        let watchdog = Watchdog {
+            node: config.id,
+            boot_id: host.boot_id(),
+            clock: host.clock,
+            handle: host.handle.clone(),
+            application: config.application.clone(),
+            quarantine: node.quarantine.clone(),
+            calls: host.async_side.calls.clone(),
+            pulse: node.pulse.clone(),
+            links: Arc::downgrade(&links),
+            new_posts: posts.clone(),
+            restart: host.restart.clone(),
+        };
+        watchdog.spawn()?;
+
         host.mailboxes().open_for(Some(host.boot_id()));
         host.mailboxes().of(ThreadId::MAIN).wake_with(host.boot_id(), host.waker());
         let mut parts = host.handle.0.router.threads().zip(parts);
         let (main, part) = parts.next().expect("a node has a main thread");
         for (thread, part) in parts {
-            Shards::spawn(part, [disk.reader(), disk.reader()], host.wiring(thread), Rests::new(cores.has_spare))?;
+            Shards::spawn(
+                part,
+                [disk.reader(), disk.reader()],
+                host.wiring(thread, &posts),
+                Rests::new(cores.has_spare),
+            )?;
         }
         Ok(Driver {
-            shards: Shards::start(part, [disk.reader(), disk.reader()], host.wiring(main))?,
+            shards: Shards::start(part, [disk.reader(), disk.reader()], host.wiring(main, &posts))?,
             detours: Detours::new(host.config.id, &host.config.settings),
             knocking: Knocking::new(host.config.id, host.clock.now()),
             host,
@@ -187,9 +211,9 @@ impl<'host> Driver<'host> {
         let knock_due = self.knock_if_due(now);
 
         while let Some((to, message)) = self.delayed.take_due(now) {
-            self.links.send_by(0, message.class(), to, &Frame::Message(message), &mut self.host.counters);
+            self.links.lock().send_by(0, message.class(), to, &Frame::Message(message), &mut self.host.counters);
         }
-        let links_due = self.links.write(now, &mut self.host.counters).min(self.delayed.next_due());
+        let links_due = self.links.lock().write(now, &mut self.host.counters).min(self.delayed.next_due());
         if let Some(census) = self.census.take_if(|census| census.deadline <= now) {
             census.finish();
         }
@@ -202,7 +226,7 @@ impl<'host> Driver<'host> {
     }
 
     fn send(&mut self, to: NodeId, frame: &Frame) {
-        self.links.send(to, frame, &mut self.host.counters);
+        self.links.lock().send(to, frame, &mut self.host.counters);
     }
 
     fn send_to_all_others(&mut self, frame: &Frame) {
@@ -212,13 +236,13 @@ impl<'host> Driver<'host> {
 
     fn read_links(&mut self, now: Micros) -> Result<(), Fault> {
         let mut all_heard = std::mem::take(&mut self.heard);
-        self.links.read(now, &self.ready, &mut self.host.counters, &mut all_heard);
+        self.links.lock().read(now, &self.ready, &mut self.host.counters, &mut all_heard);
         let mut estranged = vec![];
         for heard in all_heard.drain(..) {
             if let Heard::From(sender, frame) = &heard
                 && let Some(why) = self.objection_to(frame)
             {
-                self.links.part_from(now, *sender, &why);
+                self.links.lock().part_from(now, *sender, &why);
                 estranged.push(*sender);
             }
             match heard {
@@ -300,7 +324,7 @@ impl<'host> Driver<'host> {
                 let lull = if message.may_wait() { LONGEST_WAIT } else { 0 };
                 match self.delayed.is_in_use() {
                     true => self.delayed.hold(now, to, message),
-                    false => self.links.send_by(lull, message.class(), to, &Frame::Message(message), counters),
+                    false => self.links.lock().send_by(lull, message.class(), to, &Frame::Message(message), counters),
                 }
             }
             Output::Flush { number, bytes } => {

@@ -199,6 +199,19 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
         }
     }
 
+    /// Writes a value to every peer that has an open link, for a thread other than the one that serves them. It dials
+    /// nobody, and leaves the time as that thread last told it.
+    pub fn tell_all_now(&mut self, value: &T) {
+        let uncounted = &mut Counters::default();
+        for place in 0..self.peers.len() {
+            let (node, peer) = (NodeId(place as u16), &self.peers[place]);
+            if let Some(now) = peer.sending_on.map(|_| peer.last_write) {
+                self.send(node, value, uncounted);
+                self.write_peer(now, node, uncounted);
+            }
+        }
+    }
+
     /// Writes what is queued for each peer, as far as its link has room, and says when to read and write again at the latest.
     pub fn write(&mut self, now: Micros, counters: &mut Counters) -> Micros {
         let mut to_write = std::mem::take(&mut self.to_write);

@@ -39,7 +39,7 @@ impl<Input: Value, Answer: Value, Output: Value> Effect<Input, Answer, Output> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Unclear;
 
-/// The outside half of an [`Effect`].
+/// The outside half of an [`Effect`]. It must not block its thread, which all of a node's calls share.
 pub trait Outside<Input, Answer>: Send + Sync + 'static {
     /// Runs at most once for a step. It must not retry by itself.
     fn call(&self, input: Input) -> impl Future<Output = Result<Answer, Unclear>> + Send;

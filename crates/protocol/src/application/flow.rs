@@ -30,6 +30,7 @@ use crate::{
     door::Guarded,
     message::{ChainResult, Hop, Hops},
     value::Reader,
+    visit::Errand,
 };
 
 /// What a workflow does its steps through.
@@ -180,6 +181,7 @@ pub(super) type WorkflowFuture = Pin<Box<dyn Future<Output = Outcome>>>;
 
 /// One attempt at running a workflow's code, from its beginning.
 pub(crate) struct Execution {
+    pub errand: Errand,
     flow: Flow,
     /// `None` once the code has returned.
     future: Option<Guarded<WorkflowFuture>>,
@@ -187,16 +189,23 @@ pub(crate) struct Execution {
     panic: Option<Failure>,
 }
 
+impl Drop for Execution {
+    fn drop(&mut self) {
+        let _visit = self.errand.visit();
+        self.future = None;
+    }
+}
+
 impl Execution {
     pub(super) fn new(
-        workflow: HandlerId,
+        errand: Errand,
         id: &str,
         layout: Arc<Layout>,
         begin: impl FnOnce(Flow) -> WorkflowFuture,
     ) -> Execution {
-        let shared = Rc::new(Shared { workflow, id: id.into(), layout, exchange: RefCell::default() });
+        let shared = Rc::new(Shared { workflow: errand.code, id: id.into(), layout, exchange: RefCell::default() });
         let flow = Flow { shared, is_shielded: false };
-        Execution { future: Some(Guarded::new(begin(flow.clone()))), flow, panic: None }
+        Execution { errand, future: Some(Guarded::new(begin(flow.clone()))), flow, panic: None }
     }
 
     pub fn deliver(&mut self, position: u32, result: ChainResult) {

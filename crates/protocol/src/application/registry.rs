@@ -2,7 +2,12 @@
 //!
 //! Bytes go in, and bytes or a failure come out. All of it is behind the [`door`].
 
-use std::{future::ready, pin::Pin, sync::Arc};
+use std::{
+    future::{poll_fn, ready},
+    pin::{Pin, pin},
+    sync::Arc,
+    task,
+};
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -18,6 +23,7 @@ use crate::{
     HandlerId, Layout, Outcome, OutsideCall, OutsideKind,
     door::{self, Guarded},
     value::{self, Bodies, Reader},
+    visit::Errand,
 };
 
 type OutsideFuture = Pin<Box<dyn Future<Output = Result<Option<Bytes>, Failure>> + Send>>;
@@ -199,11 +205,19 @@ impl Application {
         &self,
         call: OutsideCall,
     ) -> impl Future<Output = Result<Option<Bytes>, Failure>> + Send + use<> {
+        let (errand, _visit) = (call.errand, call.errand.visit());
         let calling = self.enter(call.effect, |code| match code {
             Code::Effect(_, outside, ..) => Some(Guarded::new(outside(call))),
             _ => None,
         });
-        async move { calling?.await? }
+        async move {
+            let mut calling = pin!(calling?);
+            let visit = |context: &mut task::Context| {
+                let _visit = errand.visit();
+                calling.as_mut().poll(context)
+            };
+            poll_fn(visit).await?
+        }
     }
 
     /// The only way to the code. `entry` gives `None` if that is of another kind.
@@ -273,9 +287,9 @@ impl Application {
     }
 
     /// None of the workflow's own code runs yet.
-    pub(crate) fn begin(&self, workflow: HandlerId, id: &str, input: Bytes, layout: &Arc<Layout>) -> Option<Execution> {
-        let execution = self.enter(workflow, |code| match code {
-            Code::Workflow(begin) => Some(Execution::new(workflow, id, layout.clone(), |flow| begin(flow, input))),
+    pub(crate) fn begin(&self, errand: Errand, id: &str, input: Bytes, layout: &Arc<Layout>) -> Option<Execution> {
+        let execution = self.enter(errand.code, |code| match code {
+            Code::Workflow(begin) => Some(Execution::new(errand, id, layout.clone(), |flow| begin(flow, input))),
             _ => None,
         });
         execution.ok()

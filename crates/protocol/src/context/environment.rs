@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use crate::{Application, Boot, Layout, Micros, NodeId, Router, Settings, ShardId, ThreadId, WallTime, health::Health};
+use crate::{
+    Application, Boot, Layout, Micros, NodeId, Quarantine, Router, Settings, ShardId, ThreadId, WallTime,
+    health::Health,
+};
 
 pub struct Environment {
     pub now: Micros,
@@ -15,6 +18,7 @@ pub struct Environment {
     pub boot: u64,
     pub layout: Arc<Layout>,
     pub application: Arc<Application>,
+    pub quarantine: Arc<Quarantine>,
     pub settings: Settings,
     /// The node's share of its host's cores.
     pub cores: f32,
@@ -32,7 +36,7 @@ pub struct Environment {
 }
 
 impl Environment {
-    pub(super) fn new(now: Micros, boot: Boot, thread: ThreadId) -> Environment {
+    pub(super) fn new(now: Micros, boot: Boot, thread: ThreadId, quarantine: Arc<Quarantine>) -> Environment {
         let Boot { id, layout, router, application, settings, cores, seed } = boot;
         let (wall_offset, has_time_to_spare, is_leaving) = Default::default();
         Environment {
@@ -44,6 +48,7 @@ impl Environment {
             boot: seed,
             layout,
             application,
+            quarantine,
             settings,
             cores,
             health: Arc::default(),

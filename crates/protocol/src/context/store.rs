@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::{ShardId, Store, StoreError, StoreView};
+use crate::{ShardId, Store, StoreError, StoreView, visit};
 
 /// Reads the store, and keeps its failures for the thread to find. Until it has, it logs and sends nothing.
 ///
@@ -20,6 +20,7 @@ impl StoreReader {
     }
 
     pub fn get(&mut self, shard: ShardId, key: &[u8]) -> Option<Bytes> {
+        let _reading = visit::read_the_store();
         let read = self.store.get(shard, key);
         self.check(read).flatten()
     }

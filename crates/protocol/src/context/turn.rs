@@ -6,15 +6,21 @@ use rustc_hash::FxHashSet;
 
 use super::{Context, Environment, Outbox, StoreReader};
 use crate::{
-    Boot, Layout, Message, Micros, NodeId, Output, Store, ThreadId, WallTime, health::Health, replication::Transfers,
-    speculation::Fates, tallies::Tallies,
+    Boot, Layout, Message, Micros, NodeId, Output, Quarantine, Store, ThreadId, WallTime, health::Health,
+    replication::Transfers, speculation::Fates, tallies::Tallies,
 };
 
 impl Context {
-    pub fn new(now: Micros, boot: Boot, thread: ThreadId, transfers: Transfers, store: Box<dyn Store>) -> Context {
+    pub fn new(
+        now: Micros,
+        boot: Boot,
+        thread: ThreadId,
+        (transfers, quarantine): (Transfers, Arc<Quarantine>),
+        store: Box<dyn Store>,
+    ) -> Context {
         let (seed, layout) = (boot.seed, boot.layout.clone());
         let mut context = Context {
-            env: Environment::new(now, boot, thread),
+            env: Environment::new(now, boot, thread, quarantine),
             fates: Fates::default(),
             tallies: Tallies::default(),
             watermarks: Default::default(),

@@ -162,6 +162,8 @@ impl Detector {
         stands_out(|peer| peer.answers_lost, self.slowness_limit(node), Ailment::SlowAnswers)
             .or_else(|| stands_out(|peer| peer.disk_lost, DISK_PATIENCE, Ailment::SlowDisk))
             .or(peer.is_stopping.then_some(Ailment::Stopping))
+            .or((peer.has_blocked_call && self.well_peers_besides(node).next().is_some())
+                .then_some(Ailment::BlockedCall))
     }
 
     fn idle_interval(&self) -> Micros {

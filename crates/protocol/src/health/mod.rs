@@ -36,6 +36,8 @@ pub enum Ailment {
     SlowAnswers,
     /// Its flushes take much longer than those of other nodes.
     SlowDisk,
+    /// An outside call has blocked one of its threads.
+    BlockedCall,
     /// It has been told to stop, and must not be handed back what it has just handed over.
     Stopping,
     /// It was unwell a moment ago, and is given no shard to lead until it has stayed well for a while, and caught up.
@@ -50,6 +52,7 @@ impl Ailment {
             Ailment::Unanswering => "unanswering",
             Ailment::SlowAnswers => "slow_answers",
             Ailment::SlowDisk => "slow_disk",
+            Ailment::BlockedCall => "blocked_call",
             Ailment::Stopping => "stopping",
             Ailment::Recovering => "recovering",
         }
@@ -62,6 +65,7 @@ impl Ailment {
             Ailment::Unanswering => "it sends but does not answer: a thread is stuck, or it is cut off one way",
             Ailment::SlowAnswers => "it answers slowly: it is short of CPU, or its network delays or loses packets",
             Ailment::SlowDisk => "its disk syncs slowly",
+            Ailment::BlockedCall => "an outside call has blocked one of its threads: restart it, and mend that code",
             Ailment::Stopping => "it has been told to stop",
             Ailment::Recovering => "it seems well again, and leads nothing until that has lasted and it has caught up",
         }
@@ -82,6 +86,8 @@ pub struct Ping {
     pub complaint: Option<Ailment>,
     /// The receiver is on probation, and all the sender's other peers are well.
     pub singles_out: bool,
+    /// A digest of the sender's [`Quarantine`](crate::Quarantine).
+    pub verdicts: u64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -92,5 +98,6 @@ pub struct Pong {
     pub flush: Micros,
     /// One of its replicas is catching up.
     pub is_behind: bool,
+    pub has_blocked_call: bool,
     pub is_stopping: bool,
 }

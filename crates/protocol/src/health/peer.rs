@@ -42,6 +42,7 @@ pub struct Peer {
     /// As in its last answer.
     pub flush: Micros,
     pub is_stopping: bool,
+    pub has_blocked_call: bool,
     is_behind: bool,
     /// Every other peer has been well since this one was last found unwell.
     is_singled_out: bool,
@@ -63,7 +64,8 @@ impl Peer {
     /// Lost packets stall one link at a time, so a probation counts too. Only if it is this node's alone, though, or on
     /// a bad network leadership would go round and round.
     pub fn complains(&self) -> bool {
-        let is_lasting = |it| matches!(it, Ailment::Unanswering | Ailment::SlowAnswers | Ailment::SlowDisk);
+        let is_lasting =
+            |it| matches!(it, Ailment::Unanswering | Ailment::SlowAnswers | Ailment::SlowDisk | Ailment::BlockedCall);
         self.complaint.is_some_and(is_lasting) || self.singles_us_out
     }
 
@@ -81,7 +83,7 @@ impl Peer {
     pub fn ping(&mut self, boot: u64, now: Micros) -> Ping {
         self.asked.get_or_insert(now);
         let complaint = self.ailment.filter(|_| self.is_on_probation(now));
-        Ping { boot, sent: now, complaint, singles_out: complaint.is_some() && self.is_singled_out }
+        Ping { boot, sent: now, complaint, singles_out: complaint.is_some() && self.is_singled_out, verdicts: 0 }
     }
 
     /// Gives the wait, if this answer ends one. Those that were held up together count once, so that a single pause
@@ -89,7 +91,7 @@ impl Peer {
     pub fn take_pong(&mut self, pong: Pong, interval: Micros, now: Micros) -> Option<Micros> {
         let silence = std::mem::take(&mut self.silence);
         (self.answered, self.flush, self.is_stopping) = (Some(now), pong.flush, pong.is_stopping);
-        self.is_behind = pong.is_behind;
+        (self.is_behind, self.has_blocked_call) = (pong.is_behind, pong.has_blocked_call);
         self.last_round_trip = now.saturating_sub(pong.sent);
         let wait = now - self.asked.take_if(|asked| *asked <= pong.sent)?;
         // A silence that it was blamed for, or a very long one, says nothing about the network's usual ways.

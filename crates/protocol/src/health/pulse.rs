@@ -18,6 +18,7 @@ pub struct Pulse {
     /// A thread has no clock within a turn, so the main one notes the time.
     has_stirred: AtomicBool,
     is_behind: AtomicBool,
+    has_blocked_call: AtomicBool,
 }
 
 impl Pulse {
@@ -41,6 +42,15 @@ impl Pulse {
     /// Whether one of the thread's replicas is catching up.
     pub fn is_behind(&self) -> bool {
         self.is_behind.load(Relaxed)
+    }
+
+    /// Whether an outside call keeps one of the host's threads.
+    pub fn has_blocked_call(&self) -> bool {
+        self.has_blocked_call.load(Relaxed)
+    }
+
+    pub fn set_blocked_call(&self, is_blocked: bool) {
+        self.has_blocked_call.store(is_blocked, Relaxed);
     }
 
     pub fn set_behind(&self, is_behind: bool) {

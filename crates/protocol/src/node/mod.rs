@@ -20,9 +20,10 @@ use bytes::Bytes;
 pub use thread::ShardThread;
 
 use crate::{
-    Application, Input, Layout, Micros, NodeId, Recovered, Router, Settings, ShardId, StoreError, ThreadId, codec,
+    Application, Input, Layout, Micros, NodeId, Quarantine, Recovered, Router, Settings, ShardId, StoreError, ThreadId,
+    codec,
     context::shard_of_ticket,
-    health::Pulses,
+    health::{Pulse, Pulses},
     replication::{DiskRecord, FlushQueue, LogWriter, RecoveredLog, Transfers},
 };
 
@@ -47,6 +48,7 @@ pub struct ThreadBoot {
     log: LogWriter,
     pulses: Pulses,
     transfers: Transfers,
+    quarantine: Arc<Quarantine>,
     /// Each replica's saved head, and its log.
     found: BTreeMap<ShardId, (Option<Bytes>, RecoveredLog)>,
 }
@@ -55,6 +57,9 @@ pub struct ThreadBoot {
 pub struct Node {
     router: Arc<Router>,
     flushes: Arc<Mutex<FlushQueue>>,
+    pub quarantine: Arc<Quarantine>,
+    /// The main thread's.
+    pub pulse: Arc<Pulse>,
 }
 
 impl Node {
@@ -87,17 +92,18 @@ impl Node {
         let router = boot.router.clone();
         let flushes = Arc::new(Mutex::new(FlushQueue::new(next_flush, router.threads().len(), &boot.settings)));
         let pulses: Pulses = router.threads().map(|_| Arc::default()).collect();
-        let transfers = Transfers::default();
+        let (transfers, quarantine) = (Transfers::default(), Arc::<Quarantine>::default());
         let threads = router.threads().map(|thread| ThreadBoot {
             boot: boot.clone(),
             thread,
             log: LogWriter::new(flushes.clone(), thread),
             pulses: pulses.clone(),
             transfers: transfers.clone(),
+            quarantine: quarantine.clone(),
             found: found.extract_if(.., |&shard, _| router.thread_of(shard) == thread).collect(),
         });
         let threads = threads.collect();
-        Ok((Node { router, flushes }, threads))
+        Ok((Node { router, flushes, quarantine, pulse: pulses[0].clone() }, threads))
     }
 
     /// Gives the input to each thread that it concerns.

@@ -51,7 +51,7 @@ impl ShardThread {
         pinger.find_peers(context);
         let own_flush = self.log.queue().latency(context.now);
         for (peer, ping) in pinger.detector.round(own_flush, context.is_busy(), context.now) {
-            context.send(peer, Message::Ping(ping));
+            context.send(peer, Message::Ping(Ping { verdicts: context.quarantine.digest(), ..ping }));
         }
         let health = pinger.detector.health();
         if health != *context.health {
@@ -75,6 +75,9 @@ impl ShardThread {
     pub(super) fn take_ping(&mut self, from: NodeId, ping: Ping) {
         let context = &mut self.context;
         self.pinger.iter_mut().for_each(|pinger| pinger.detector.take_ping(from, ping, context.now));
+        if ![0, ping.verdicts].contains(&context.quarantine.digest()) {
+            context.send(from, Message::Verdicts(context.quarantine.verdicts(context.now)));
+        }
         let mut others = self.pulses.iter().skip(1);
         if others.all(|pulse| pulse.stalled_for(context.now) < context.settings.election_timeout) {
             let flush = self.log.queue().latency(context.now);
@@ -83,6 +86,7 @@ impl ShardThread {
                 sent: ping.sent,
                 flush,
                 is_behind: self.pulses.iter().any(|pulse| pulse.is_behind()),
+                has_blocked_call: self.pulses[0].has_blocked_call(),
                 is_stopping: context.is_leaving,
             };
             context.send(from, Message::Pong(pong));

@@ -2,11 +2,31 @@
 //!
 //! An election loses the leader's unsaved work, and a handover does not. So a leader that can still be reached is only
 //! told of its followers' complaints, and gives way by itself. One that cannot is voted out.
+//!
+//! Neither helps against the shard's own slow code, which the next leader would begin again. For that it is excused.
 
 use super::Replica;
-use crate::{Layout, NodeId, ShardId, context::Context, health::Ailment};
+use crate::{Layout, Micros, NodeId, SECOND, ShardId, context::Context, health::Ailment};
+
+/// The complaints that slow code has earned its node outlast it by about this long.
+const COMPLAINTS_LAST: Micros = 15 * SECOND;
 
 impl Replica {
+    /// It puts an election off as a heartbeat would, and no more, so nothing here bears on safety.
+    pub(super) fn take_excuse(&mut self, from: NodeId, context: &Context) {
+        if from == context.id {
+            self.excused = Some((from, context.now + COMPLAINTS_LAST));
+        } else if self.follows() == Some(from) {
+            self.excused = Some((from, context.now + context.settings.election_span()));
+            self.heard_leader = context.now;
+            self.consensus.restart_election_timer();
+        }
+    }
+
+    fn is_excused(&self, leader: NodeId, now: Micros) -> bool {
+        self.excused.is_some_and(|(node, until)| node == leader && now < until)
+    }
+
     pub fn mind_health(&mut self, context: &Context) {
         if !self.rejoin.is_trusted || self.is_dormant() {
             return;
@@ -46,6 +66,7 @@ impl Replica {
     pub(super) fn abandon_leader_if_unreachable(&mut self, context: &Context) {
         let lately = context.now.saturating_sub(context.settings.least_silence() / 2);
         if let Some(leader) = self.follows().filter(|&leader| context.health.is_unreachable(leader))
+            && !self.is_excused(leader, context.now)
             // If everyone seems silent, the fault is here or everywhere, and an election would not help.
             && self.consensus.members().voters.iter().any(|&voter| context.health.is_reachable(voter))
             && (context.health.ailment(leader) == Some(Ailment::Silent) || !self.consensus.has_committed_since(lately))
@@ -67,7 +88,7 @@ impl Replica {
     pub(super) fn is_unfit_to_lead(&self, context: &Context) -> bool {
         let members = self.consensus.members();
         let complaints = members.voters.iter().filter(|&&voter| context.health.complains(voter));
-        self.is_leading() && complaints.count() >= members.quorum()
+        self.is_leading() && complaints.count() >= members.quorum() && !self.is_excused(context.id, context.now)
     }
 
     /// Who should lead in place of `leader`, best first. The preferred leader saves a second handover later.

@@ -45,6 +45,8 @@ pub enum ReplicaMessage {
         intent: IntentId,
         asker: ShardId,
     },
+    /// From the leader's host: the process is alive, and is busy with this shard's slow code.
+    Excuse,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

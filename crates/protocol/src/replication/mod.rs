@@ -92,6 +92,8 @@ pub struct Replica {
     withdrawn_at: u64,
     /// When a leader was last heard from, or else when this replica started.
     heard_leader: Micros,
+    /// A leader that the shard's own code has made slow, and until when that is not held against it.
+    excused: Option<(NodeId, Micros)>,
     rejoin: Rejoin,
     recovery_elections: RecoveryElections,
     overriding: Overriding,
@@ -136,6 +138,7 @@ impl Replica {
             commit_history: CommitHistory::default(),
             last_service: LastService::default(),
             heard_leader: context.now,
+            excused: None,
             rejoin: Rejoin::new(is_blank),
             recovery_elections: RecoveryElections::default(),
             overriding: Overriding::default(),
@@ -225,6 +228,7 @@ impl Replica {
             ReplicaMessage::Offer { term, base, .. } => self.consider_offer(from, term, base, context),
             ReplicaMessage::Pull { transfer, number } => self.serve_pull(from, transfer, number, context),
             ReplicaMessage::Chunk(chunk) => self.take_chunk(from, chunk, context),
+            ReplicaMessage::Excuse => self.take_excuse(from, context),
             ReplicaMessage::Inquire { intent, asker } => self.testify(from, intent, asker, context),
             ReplicaMessage::Retire(members, descriptor) => {
                 context.fates.learn_descriptor(*descriptor);

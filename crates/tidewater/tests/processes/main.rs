@@ -7,6 +7,7 @@ mod harness;
 mod lifecycle;
 mod membership;
 mod mistakes;
+mod poison;
 mod reshaping;
 mod retries;
 mod shop;
@@ -80,6 +81,12 @@ fn main() -> ExitCode {
         mistakes::operator_routes_need_the_token_and_answer_mistakes_as_problems,
         mistakes::a_stalled_shard_is_overridden_only_with_consent,
         mistakes::one_override_restarts_every_stalled_shard_or_says_why_it_cannot,
+        poison::slow_code_ends_on_a_node_with_one_thread,
+        poison::a_leader_that_is_paused_or_killed_in_slow_code_is_replaced_and_the_code_is_not_blamed,
+        poison::a_step_that_takes_its_node_down_fails_by_name_and_the_rest_goes_on,
+        poison::a_workflow_that_never_returns_is_paused_and_can_be_killed,
+        poison::a_run_that_overflows_its_stack_stays_paused_through_restarts_until_it_is_resumed,
+        poison::an_outside_that_overflows_its_stack_at_every_attempt_pauses_its_run_alone,
         reshaping::shards_split_under_load_and_the_first_flags_still_resume_the_cluster,
         reshaping::grow_refuses_to_split_a_shard_whose_keys_share_a_row_and_changes_nothing,
         reshaping::a_machine_is_added_and_another_drained_under_load,

@@ -15,7 +15,10 @@ use tidewater::{
     run_node,
 };
 
-use crate::retries::{AMEND, WISH, wish};
+use crate::{
+    poison,
+    retries::{AMEND, WISH, wish},
+};
 
 static TAKEN: Table<()> = Table::new("taken");
 static TAKE: Handler<String, String> = Handler::new("stock", "take", |state, order| {
@@ -52,7 +55,7 @@ impl Outside<String, String> for Courier {
 }
 
 fn routes(ingress: Ingress) -> Router {
-    let wishes = Api::default().workflow(&WISH).signal(&WISH, &AMEND).routes(ingress.clone());
+    let wishes = Api::default().workflow(&poison::STUNT).workflow(&WISH).signal(&WISH, &AMEND).routes(ingress.clone());
     Router::new().route("/orders/{id}", put(place)).route("/taken", get(taken)).with_state(ingress.client).merge(wishes)
 }
 
@@ -83,7 +86,7 @@ enum Command {
 
 pub fn main() -> ExitCode {
     let application = Application::new().workflow(&ORDER, order).handler(&TAKE).effect(&SEND, Courier);
-    let application = application.workflow(&WISH, wish);
+    let application = poison::add_to(application.workflow(&WISH, wish));
     let services =
         ["orders", "stock"].map(|name| tidewater::ServicePlan { name: name.into(), shards: 2, nodes: 0, beside: None });
     let done = match Command::parse() {

@@ -108,6 +108,10 @@ impl Consensus {
         }
     }
 
+    pub fn restart_election_timer(&mut self) {
+        self.raw.raft.election_elapsed = 0;
+    }
+
     pub fn step_down(&mut self) {
         self.raw.raft.become_follower(self.raw.raft.term, INVALID_ID);
     }

@@ -28,13 +28,18 @@ use super::{
     executor::{Executor, Footprint, Job, Then},
 };
 use crate::{
-    Action, Failure, MILLISECOND, Micros, Outcome, Output, OutsideCall, OutsideKind, Point, RunId, Slots, StepId,
+    Action, Failure, Input, MILLISECOND, Micros, Outcome, Output, OutsideCall, OutsideKind, Point, RunId, SECOND,
+    Slots, StepId,
     application::StepKind,
     context::{Context, Environment},
     message::{Handoff, Hop},
     speculation::Tag,
     state_machine::{Caller, DedupRecord, Record, Write},
+    visit::Errand,
 };
+
+/// An attempt that has cost a node its process counts as one that panics, until the code may have been mended.
+const QUARANTINED_FOR: Micros = 600 * SECOND;
 
 #[derive(Default)]
 pub struct Effects {
@@ -258,6 +263,7 @@ impl Effects {
         let limits = context.application.call_limits(effect);
         let (time_limit, begin_within) =
             (limits.time_limit(*longest_attempt), limits.time_left(chain.arrived, context.now));
+        let errand = Errand::of_call(executor.shard(), effect, step, kind);
         let call = OutsideCall {
             effect,
             step,
@@ -265,11 +271,18 @@ impl Effects {
             input: chain.input.clone(),
             digest: *digest,
             is_restored,
+            errand,
             time_limit,
             begin_within,
         };
         self.tickets.insert(ticket, step);
-        context.emit(Output::CallOutside { ticket, call });
+        context.emit(match context.quarantine.ruling_on(errand, context.now).filter(|it| it.age < QUARANTINED_FOR) {
+            Some(ruling) => {
+                let answer = Err(Failure::defect(format!("its outside {}, so a node had to restart", ruling.offence)));
+                Output::Local { thread: context.thread, input: Input::OutsideAnswered { ticket, answer } }
+            }
+            None => Output::CallOutside { ticket, call },
+        });
     }
 
     /// Gives a clear answer back, as work that is ready to be recorded. Does nothing if the ticket is not this

@@ -1,21 +1,28 @@
 //! Running a step's handler, logging what it did, and handing its result on.
 
+use bytes::Bytes;
+
 use super::{
     Executor, Then,
     transaction::{Footprint, Transaction},
 };
 use crate::{
-    Action, Failure, HandlerId, Outcome, ShardId, Slot, State, StepId, Transcript,
+    Action, Failure, HandlerId, Micros, Outcome, SECOND, ShardId, Slot, State, StepId, Transcript,
     application::check_size,
-    context::Context,
+    context::{Context, Environment},
     message::{ChainResult, Handoff, LeaderMessage, Return},
+    quarantine::Ruling,
     shard::{
         chain::{listener, next_hop, origin, trail_of},
         queue::MOST_WAITING,
     },
     speculation::Tag,
     state_machine::{DedupRecord, Record, Write},
+    visit::Errand,
 };
+
+/// Long enough for the step to come again and have its failure logged. The fault may lie with rows, which can change.
+const QUARANTINED_FOR: Micros = 60 * SECOND;
 
 /// What a handler is run for.
 pub struct Job {
@@ -61,6 +68,14 @@ impl Executor {
         (input, answer): (&[u8], &[u8]),
         context: &mut Context,
     ) -> (Outcome, Footprint) {
+        let errand = Errand::new(self.shard, handler, &[input, answer]);
+        if let Some(ruling) = context.quarantine.ruling_on(errand, context.now).filter(|it| it.age < QUARANTINED_FOR) {
+            let outcome = Err(refusal(handler, ruling, context));
+            let footprint = Footprint::of_refusal(&Bytes::copy_from_slice(input), &outcome, context);
+            let wait_for = (!ruling.is_final).then(|| self.fresh_point(context).into());
+            return (outcome, Footprint { wait_for, ..footprint });
+        }
+        let _visit = errand.visit();
         let (env, fates, store) = context.for_reading();
         let (application, is_traced) = (&env.application, env.settings.trace);
         let (state_machine, versions) = (&mut self.state_machine, &self.versions);
@@ -166,4 +181,12 @@ impl Executor {
             self.wait(until_decided, false, Then::Step(chain), context);
         }
     }
+}
+
+/// Code that has cost a node its process fails as if it had panicked. Until that is final a step waits, and only a
+/// query is told.
+fn refusal(handler: HandlerId, Ruling { offence, is_final, .. }: Ruling, env: &Environment) -> Failure {
+    let why = format!("`{}` {offence} on this input, so a node had to restart", env.application.name_of(handler));
+    let failure = if is_final { Failure::defect(why) } else { Failure::retryable(why) };
+    if env.application.is_effect(handler) { failure.after_call() } else { failure }
 }

@@ -150,6 +150,9 @@ impl Leader {
         self.effects.tend_inquiries(&mut self.executor, context);
         self.split.tick(self.takes_work(context), &self.effects, &mut self.executor, context);
         self.split.move_unblocked_to(&mut self.held);
+        if self.takes_work(context) {
+            self.workflows.give_second_tries(&mut self.executor, context);
+        }
         // It may use up the slice, which would starve the others.
         self.workflows.tick(&mut self.executor, context);
         self.backup.tick(context.now);

@@ -64,7 +64,7 @@ impl Workflows {
         executor: &mut Executor,
         context: &mut Context,
     ) {
-        let hops = || Progress::try_out(&start, context).hops(context).collect();
+        let hops = || Progress::try_out(self.shard, &start, context).hops(context).collect();
         match self.admission.decide(start.workflow(), self.live.len() + self.extra_places, hops, context) {
             Decision::Start => {
                 let run = self.start_run(start, None, executor, context);

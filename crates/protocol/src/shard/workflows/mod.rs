@@ -19,6 +19,7 @@ mod killing;
 mod listing;
 mod orders;
 mod progress;
+mod quarantined;
 mod replay;
 mod retention;
 mod rollback;
@@ -46,6 +47,7 @@ use crate::{
     context::{Context, Environment},
     message::{ClientId, Handoff, LeaderMessage},
     state_machine::{Aging, LowWatermark, Start},
+    visit,
 };
 
 /// A run takes one more of the shard's places for each so many bytes, so that fewer large ones are let in.
@@ -61,6 +63,8 @@ pub struct Workflows {
     extra_places: usize,
     /// The runs that wait to be replayed, or for the rest of their replay.
     backlog: BTreeMap<RunId, backlog::Pending>,
+    /// Those that are paused until their code's second try.
+    suspects: BTreeSet<RunId>,
     slice: Slice,
     next_serial: u64,
     /// How many times this leader has begun some run's code, whether to start or to replay it.
@@ -141,6 +145,7 @@ impl Workflows {
             by_key: FxHashMap::default(),
             extra_places: 0,
             backlog: BTreeMap::new(),
+            suspects: BTreeSet::new(),
             slice: Slice::default(),
             next_serial: 0,
             executions: 0,
@@ -174,12 +179,12 @@ impl Workflows {
 
     /// Whether this turn has room for more work.
     pub fn has_time(&self, env: &Environment) -> bool {
-        self.slice.left(env) > 0
+        self.slice.left(env) > 0 && !visit::is_overdue(self.shard)
     }
 
     /// Whether the last turn may have left work for the next.
     pub fn ran_out_of_time(&self) -> bool {
-        self.slice.was_used_up()
+        self.slice.was_used_up() || visit::is_overdue(self.shard)
     }
 
     /// Counts what a run's code has done and gathered since it was last counted.

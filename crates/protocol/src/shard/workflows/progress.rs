@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use super::{inputs::Inputs, unsupported::Obstacle};
 use crate::{
-    Application, Failure, Micros, Outcome,
+    Application, Failure, Micros, Outcome, ShardId,
     application::{Command, Execution, Occurrence},
     context::{Context, Environment},
     message::ChainResult,
@@ -69,9 +69,8 @@ impl Sent {
 
 impl Progress {
     /// Runs a workflow's code up to its first wait, without sending or logging anything, to see where it would go.
-    pub fn try_out(start: &Start, context: &Context) -> Progress {
-        let execution = context.application.begin(start.workflow(), start.id(), start.input.clone(), &context.layout);
-        let mut trial = Progress { execution, ..Progress::default() };
+    pub fn try_out(home: ShardId, start: &Start, context: &Context) -> Progress {
+        let mut trial = Progress::begin(home, start, context).unwrap_or_default();
         // Code that fails here will fail again in earnest, and be reported then.
         _ = trial.advance(&context.application);
         trial
@@ -92,6 +91,7 @@ impl Progress {
     /// Runs the code as far as it goes. An error says why it cannot go on.
     pub fn advance(&mut self, application: &Application) -> Result<(), String> {
         let Some(execution) = &mut self.execution else { return Ok(()) };
+        let _visit = execution.errand.visit();
         let advanced = execution.advance(application);
         self.work = execution.usage().events() + execution.usage().bytes() / BYTES_OF_A_UNIT;
         if let Some(outcome) = advanced.map_err(|panic| panic.to_string())? {

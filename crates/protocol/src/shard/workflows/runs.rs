@@ -58,13 +58,13 @@ impl Workflows {
     pub(super) fn begin(&mut self, id: RunId, context: &mut Context) {
         self.executions += 1;
         self.run(id).execution = self.executions;
-        let Run { start, progress, .. } = self.run(id);
-        let execution = context.application.begin(start.workflow(), start.id(), start.input.clone(), &context.layout);
-        *progress = Progress { execution, inputs: Inputs::new(start.input.clone()), ..Progress::default() };
-        let (is_unknown, input_bytes) = (progress.execution.is_none(), start.input.len());
+        let (home, Run { start, progress, .. }) = (self.shard, self.run(id));
+        let (begun, input_bytes) = (Progress::begin(home, start, context), start.input.len());
+        let hindrance = begun.as_ref().err().copied();
+        *progress = Progress { inputs: Inputs::new(start.input.clone()), ..begun.unwrap_or_default() };
         self.slice.spend(input_bytes / BYTES_OF_A_UNIT, context);
-        if is_unknown {
-            self.pause(id, "this build has no such workflow".into(), context);
+        if let Some(hindrance) = hindrance {
+            self.pause_unbegun(id, hindrance, context);
         }
     }
 

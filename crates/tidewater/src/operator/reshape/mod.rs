@@ -138,10 +138,6 @@ impl Session {
         })
     }
 
-    fn wait_until_healthy(&self, stage: &str) -> Result<(), Error> {
-        self.wait_until(stage, || Ok(self.shards()?.iter().map(|shard| (&shard.name, unreadiness(shard))).collect()))
-    }
-
     fn shards(&self) -> Result<Vec<ShardReport>, Error> {
         let ClusterReport { shards, .. } = self.remote.get("/v1/cluster")?;
         match shards.len() < self.shape.layout.shards.len() {

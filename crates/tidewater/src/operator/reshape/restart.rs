@@ -1,13 +1,13 @@
 //! `restart`. No shard has two replicas on one machine, so with one machine away at a time each keeps its quorum.
 
-use tidewater_protocol::NodeId;
+use tidewater_protocol::{NodeId, REPLICAS};
 
-use super::Session;
+use super::{Session, unreadiness};
 use crate::{
     Error,
     http::{
         operator::reshaping::{RESTART, RestartOrder},
-        reports::{Ailment, ClusterReport, CountersReport},
+        reports::{Ailment, ClusterReport, CountersReport, ShardReport},
     },
 };
 
@@ -18,11 +18,18 @@ impl Session {
         let may_be_off = if only.is_none() { self.drained()? } else { vec![] };
         for machine in machines {
             let nodes = self.nodes_on(machine)?;
-            self.wait_until_healthy(&format!("catching up before {machine}"))?;
+            self.wait_until_spared(machine, &nodes)?;
             self.restart_nodes(machine, &nodes, &may_be_off)?;
             self.wait_until_recovered(machine, &nodes)?;
         }
         self.rebalance()
+    }
+
+    fn wait_until_spared(&self, machine: &str, nodes: &[NodeId]) -> Result<(), Error> {
+        let names: Vec<&str> = nodes.iter().map(|&node| &*self.shape.layout.node(node).name).collect();
+        self.wait_until(&format!("catching up before {machine}"), || {
+            Ok(self.shards()?.iter().map(|shard| (&shard.name, need_of(&names, shard))).collect())
+        })
     }
 
     /// Until then it is still catching up, and would be a poor heir to the next machine's leaders.
@@ -60,5 +67,27 @@ impl Session {
             };
             Ok(order.iter().map(|&(node, then)| (name(node), obstacle(node, then))).collect())
         })
+    }
+}
+
+/// Why the shard cannot do without these nodes yet. That they lag themselves is no reason: one may be stuck, and then
+/// only a restart will mend it.
+fn need_of(nodes: &[&str], shard: &ShardReport) -> Option<String> {
+    let lags_only_there = !shard.waiting_for.is_empty() && shard.waiting_for.iter().all(|it| nodes.contains(&&**it));
+    let is_steady = shard.diverged.is_empty() && shard.replicas.len() == REPLICAS;
+    unreadiness(&ShardReport { caught_up: shard.caught_up || (lags_only_there && is_steady), ..shard.clone() })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stuck_node_does_not_stand_in_the_way_of_its_own_restart_but_of_any_other() {
+        let report = r#"{"name": "stock/0", "leader": "b", "incarnation": 2, "replicas": ["a", "b", "c"],
+            "caught_up": false, "waiting_for": ["a"], "unsaved_entries": 0, "undecided_actions": 0}"#;
+        let shard: ShardReport = serde_json::from_str(report).unwrap();
+        assert_eq!(["a", "b", "c"].map(|node| need_of(&[node], &shard).is_some()), [false, true, true]);
+        assert!(need_of(&["a"], &ShardReport { leader: None, ..shard }).is_some());
     }
 }

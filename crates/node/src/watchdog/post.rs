@@ -1,0 +1,61 @@
+//! What the watchdog can see of one thread that runs the application's code.
+
+use std::{fs::File, os::unix::fs::FileExt, sync::Arc};
+
+use parking_lot::Mutex;
+use tidewater_protocol::{
+    MILLISECOND, Micros, Offence, ThreadId,
+    visit::{Doorway, Glimpse},
+};
+
+use super::aborts::{self, Aborted};
+
+/// The unit in which Linux tells the processor time of a thread.
+const JIFFY: Micros = 10 * MILLISECOND;
+
+/// Threads that have come to be watched, and that the watchdog has yet to take.
+pub type NewPosts = Arc<Mutex<Vec<(ThreadId, Post)>>>;
+
+pub struct Post {
+    pub doorway: &'static Doorway,
+    aborted: &'static Aborted,
+    /// It is opened beforehand, since there may be no file to spare later.
+    stat: Option<File>,
+}
+
+/// Whether a thread waits of its own accord, and the processor time that it has had. One that is stopped, starved or
+/// waiting for a disk does neither.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Activity {
+    pub is_asleep: bool,
+    pub has_run: Micros,
+}
+
+impl Post {
+    pub fn of_this_thread() -> Post {
+        let stat = File::open("/proc/thread-self/stat").ok();
+        Post { doorway: Doorway::open_on_this_thread(), aborted: aborts::expect_on_this_thread(), stat }
+    }
+
+    /// Where the system does not tell, every thread seems asleep.
+    pub fn look(&self) -> Option<(Glimpse, Activity)> {
+        let before = self.doorway.glimpse()?;
+        let activity = self.activity().unwrap_or(Activity { is_asleep: true, has_run: 0 });
+        // The activity must be that of this visit.
+        Some((self.doorway.glimpse().filter(|after| after.number == before.number)?, activity))
+    }
+
+    pub fn take_abort(&self) -> Option<Offence> {
+        self.aborted.take()
+    }
+
+    fn activity(&self) -> Option<Activity> {
+        let mut text = [0; 512];
+        let length = self.stat.as_ref()?.read_at(&mut text, 0).ok()?;
+        let text = String::from_utf8_lossy(&text[..length]);
+        let mut fields = text.rsplit_once(") ")?.1.split(' ');
+        let is_asleep = fields.next()? == "S";
+        let jiffies: Option<u64> = fields.skip(10).take(2).map(|field| field.parse::<u64>().ok()).sum();
+        Some(Activity { is_asleep, has_run: jiffies? * JIFFY })
+    }
+}

@@ -1,0 +1,196 @@
+//! The [errands](Errand) that have cost a node its process, and are not run again.
+//!
+//! The node tells its peers before it restarts, so that the next leader is spared. Nothing is saved: a ping carries a
+//! digest of the sender's verdicts, and a peer that has others sends them all. So they last as long as any node does.
+//!
+//! Nothing here bears on safety. A verdict pauses a run or fails a step, just as a panic would.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Micros, SECOND, codec, visit::Errand};
+
+/// For how long the application's code may keep a thread at a stretch. It is half of the time after which a node is
+/// taken for dead.
+pub const LONGEST_VISIT: Micros = 15 * SECOND;
+
+/// Code that may be innocent gets a second try once the node that it cost is back, and has its vote again.
+pub(crate) const SECOND_TRY_AFTER: Micros = 4 * SECOND;
+const SUSPECTED_FOR: Micros = 600 * SECOND;
+
+/// Past this the oldest go. Each has cost a restart.
+const MOST_VERDICTS: usize = 1_024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Offence {
+    Endless,
+    StackOverflow,
+    DoublePanic,
+    /// It sleeps, and what it waits for may be wrong on this machine alone.
+    Hang,
+    /// As for want of memory, which may be another's fault.
+    Abort,
+}
+
+/// Why an errand must not be run now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ruling {
+    pub offence: Offence,
+    pub age: Micros,
+    /// Otherwise it only waits for its second try.
+    pub is_final: bool,
+}
+
+impl std::fmt::Display for Offence {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self {
+            Offence::Endless | Offence::Hang => write!(formatter, "kept its thread for {} s", LONGEST_VISIT / SECOND),
+            Offence::StackOverflow => formatter.write_str("overflowed its stack"),
+            Offence::DoublePanic => formatter.write_str("panicked during a panic"),
+            Offence::Abort => formatter.write_str("aborted the process, or ran out of memory"),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Standing {
+    Released,
+    Suspected(Offence),
+    Guilty(Offence),
+}
+
+/// Of two about one subject the greater holds, on every node alike.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Verdict {
+    version: u64,
+    standing: Standing,
+}
+
+/// Each subject with its verdict, and how long ago that was reached. No two clocks need agree.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Verdicts(Vec<(u64, Verdict, Micros)>);
+
+/// A node's threads share one.
+#[derive(Default)]
+pub struct Quarantine {
+    entries: Mutex<BTreeMap<u64, Entry>>,
+    /// Zero while there are none, and then no lock is taken.
+    digest: AtomicU64,
+}
+
+struct Entry {
+    verdict: Verdict,
+    learnt: Micros,
+    age_then: Micros,
+}
+
+impl Entry {
+    fn age(&self, now: Micros) -> Micros {
+        self.age_then.saturating_add(now.saturating_sub(self.learnt))
+    }
+}
+
+impl Quarantine {
+    pub(crate) fn ruling_on(&self, errand: Errand, now: Micros) -> Option<Ruling> {
+        let entries = (self.digest() != 0).then(|| self.entries())?;
+        let entry = entries.get(&errand.subject)?;
+        match (entry.verdict.standing, entry.age(now)) {
+            (Standing::Guilty(offence), age) => Some(Ruling { offence, age, is_final: true }),
+            (Standing::Suspected(offence), age @ ..SECOND_TRY_AFTER) => Some(Ruling { offence, age, is_final: false }),
+            _ => None,
+        }
+    }
+
+    pub fn convict(&self, errand: Errand, offence: Offence, now: Micros) {
+        let is_repeated = self.entries().get(&errand.subject).is_some_and(|earlier| earlier.age(now) < SUSPECTED_FOR);
+        let is_certain = is_repeated || !matches!(offence, Offence::Hang | Offence::Abort);
+        self.decide(errand, if is_certain { Standing::Guilty(offence) } else { Standing::Suspected(offence) }, now);
+    }
+
+    pub(crate) fn release(&self, errand: Errand, now: Micros) {
+        self.decide(errand, Standing::Released, now);
+    }
+
+    fn decide(&self, errand: Errand, standing: Standing, now: Micros) {
+        let newest = self.entries().values().map(|entry| entry.verdict.version).max().unwrap_or(0);
+        self.learn(Verdicts(vec![(errand.subject, Verdict { version: newest.saturating_add(1), standing }, 0)]), now);
+    }
+
+    pub(crate) fn digest(&self) -> u64 {
+        self.digest.load(Relaxed)
+    }
+
+    pub fn verdicts(&self, now: Micros) -> Verdicts {
+        Verdicts(self.entries().iter().map(|(&subject, entry)| (subject, entry.verdict, entry.age(now))).collect())
+    }
+
+    pub(crate) fn learn(&self, verdicts: Verdicts, now: Micros) {
+        let mut entries = self.entries();
+        for (subject, verdict, age_then) in verdicts.0.into_iter().take(MOST_VERDICTS) {
+            if entries.get(&subject).is_none_or(|known| known.verdict < verdict) {
+                entries.insert(subject, Entry { verdict, learnt: now, age_then });
+            }
+        }
+        let mut all: Vec<_> = entries.iter().map(|(&subject, entry)| (entry.verdict, subject)).collect();
+        all.sort_unstable();
+        all.drain(..all.len().saturating_sub(MOST_VERDICTS)).for_each(|(_, oldest)| _ = entries.remove(&oldest));
+        if !all.is_empty() {
+            self.digest.store(xxhash_rust::xxh3::xxh3_64(&codec::encode(&all)).max(1), Relaxed);
+        }
+    }
+
+    fn entries(&self) -> MutexGuard<'_, BTreeMap<u64, Entry>> {
+        self.entries.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{HandlerId, ShardId};
+
+    fn errand(number: usize) -> Errand {
+        Errand::new(ShardId(1), HandlerId(7), &[&number.to_le_bytes()])
+    }
+
+    #[test]
+    fn a_verdict_keeps_its_age_on_a_node_with_another_clock_and_an_old_copy_does_not_undo_its_release() {
+        let (first, second) = (Quarantine::default(), Quarantine::default());
+        first.convict(errand(0), Offence::Endless, 1_000);
+        second.learn(first.verdicts(1_500), 20);
+        assert_eq!(
+            second.ruling_on(errand(0), 30),
+            Some(Ruling { offence: Offence::Endless, age: 510, is_final: true })
+        );
+        assert_eq!((second.ruling_on(errand(1), 30), second.digest()), (None, first.digest()));
+
+        second.release(errand(0), 40);
+        second.learn(first.verdicts(1_600), 50);
+        first.learn(second.verdicts(50), 1_600);
+        assert_eq!([&first, &second].map(|node| node.ruling_on(errand(0), 2_000)), [None, None]);
+    }
+
+    #[test]
+    fn code_that_was_running_when_memory_ran_out_is_blamed_only_if_that_happens_again() {
+        let quarantine = Quarantine::default();
+        quarantine.convict(errand(0), Offence::Abort, 0);
+        let is_final_at = |now| quarantine.ruling_on(errand(0), now).map(|ruling| ruling.is_final);
+        assert_eq!([0, SECOND_TRY_AFTER].map(is_final_at), [Some(false), None]);
+        quarantine.convict(errand(0), Offence::Abort, SECOND_TRY_AFTER);
+        assert_eq!(is_final_at(SECOND_TRY_AFTER), Some(true));
+    }
+
+    #[test]
+    fn only_the_newest_verdicts_are_kept() {
+        let quarantine = Quarantine::default();
+        (0..=MOST_VERDICTS).for_each(|number| quarantine.convict(errand(number), Offence::StackOverflow, 0));
+        assert_eq!([0, 1].map(|number| quarantine.ruling_on(errand(number), 0).is_some()), [false, true]);
+    }
+}

@@ -1,0 +1,72 @@
+//! Runs whose code has cost a node its process. They are paused without running any of it, until an operator says so, or
+//! until it is time for a second try.
+
+use super::{Workflows, progress::Progress};
+use crate::{
+    Micros, RunId, SECOND, ShardId,
+    context::{Context, Environment},
+    quarantine::Ruling,
+    shard::executor::Executor,
+    state_machine::Start,
+    visit::Errand,
+};
+
+/// An order to resume is sent again to the next leader if the code brings this one down, and must not do so for ever.
+const LEAST_STAY: Micros = 10 * SECOND;
+
+fn errand(home: ShardId, start: &Start) -> Errand {
+    Errand::new(home, start.workflow(), &[&start.key, &start.input])
+}
+
+#[derive(Clone, Copy)]
+pub enum Hindrance {
+    Unknown,
+    Quarantined(Ruling),
+}
+
+impl Progress {
+    /// None of the code has run yet.
+    pub fn begin(home: ShardId, start: &Start, env: &Environment) -> Result<Progress, Hindrance> {
+        let errand = errand(home, start);
+        if let Some(ruling) = env.quarantine.ruling_on(errand, env.now) {
+            return Err(Hindrance::Quarantined(ruling));
+        }
+        let execution = env.application.begin(errand, start.id(), start.input.clone(), &env.layout);
+        Ok(Progress { execution: Some(execution.ok_or(Hindrance::Unknown)?), ..Progress::default() })
+    }
+}
+
+impl Workflows {
+    pub(super) fn pause_unbegun(&mut self, id: RunId, hindrance: Hindrance, context: &mut Context) {
+        let why = match hindrance {
+            Hindrance::Unknown => "this build has no such workflow".into(),
+            Hindrance::Quarantined(Ruling { offence, is_final: true, .. }) => {
+                format!("its code {offence}, so a node had to restart; kill it, or mend the code and resume it")
+            }
+            Hindrance::Quarantined(Ruling { offence, .. }) => {
+                self.suspects.insert(id);
+                format!("its code {offence}, so a node had to restart; it will be tried once more")
+            }
+        };
+        self.pause(id, why, context);
+    }
+
+    pub fn give_second_tries(&mut self, executor: &mut Executor, context: &mut Context) {
+        for id in std::mem::take(&mut self.suspects) {
+            let Some(run) = self.live.get(&id).filter(|run| run.progress.ending.is_none()) else { continue };
+            if context.quarantine.ruling_on(errand(self.shard, &run.start), context.now).is_some_and(|it| !it.is_final)
+            {
+                self.suspects.insert(id);
+            } else if run.progress.execution.is_none() {
+                self.replay_runs(|run| run == id, executor, context);
+            }
+        }
+    }
+
+    pub(super) fn release_from_quarantine(&self, id: RunId, env: &Environment) {
+        let errand = errand(self.shard, &self.live[&id].start);
+        if env.quarantine.ruling_on(errand, env.now).is_some_and(|ruling| ruling.age >= LEAST_STAY) {
+            env.quarantine.release(errand, env.now);
+        }
+    }
+}

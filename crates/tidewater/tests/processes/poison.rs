@@ -1,0 +1,175 @@
+//! Code that is slow, never returns, or ends its process.
+
+use std::{hint::black_box, thread, time::Duration};
+
+use nix::sys::signal::Signal;
+use tidewater::{Application, ClusterInfo, Effect, Failure, Flow, Handler, Idempotent, Unclear, Workflow};
+
+use crate::harness::*;
+
+pub static STUNT: Workflow<String, ()> = Workflow::new("orders", "stunt");
+static PERFORM: Handler<String, ()> = Handler::new("stock", "perform", |_, stunt| {
+    perform(&stunt);
+    Ok(())
+});
+static PHONE: Effect<String, (), ()> = Effect::new("stock", "phone", |_, _, ()| Ok(()));
+
+/// While this file is in the cluster's folder, the code is as if it had been mended.
+const MENDED: &str = "mended";
+
+pub fn add_to(application: Application) -> Application {
+    application.workflow(&STUNT, stunt).handler(&PERFORM).idempotent_effect(&PHONE, Phone)
+}
+
+async fn stunt(flow: Flow, order: String) -> Result<(), Failure> {
+    match order.split_once(' ').expect("it says who does what") {
+        ("handler", stunt) => flow.call(&PERFORM, "key", &stunt.into()).await?,
+        ("outside", stunt) => flow.call(&PHONE, "key", &stunt.into()).await?,
+        (_, stunt) => perform(stunt),
+    }
+    Ok(())
+}
+
+struct Phone;
+
+impl Idempotent<String, ()> for Phone {
+    async fn call(&self, _: String, stunt: String) -> Result<(), Unclear> {
+        perform(&stunt);
+        Ok(())
+    }
+}
+
+struct Grudge;
+
+impl Drop for Grudge {
+    fn drop(&mut self) {
+        panic!("it was dropped");
+    }
+}
+
+fn descend(depth: u64) -> u64 {
+    if black_box(depth) == u64::MAX { 0 } else { black_box(descend(depth + 1)) + 1 }
+}
+
+fn perform(stunt: &str) {
+    let folder = std::env::args().skip_while(|word| word != "--dir").nth(1).expect("a node has a folder");
+    if std::path::Path::new(&folder).join(MENDED).exists() {
+        return;
+    }
+    eprintln!("the stunt begins");
+    match stunt {
+        "dawdles" => thread::sleep(Duration::from_secs(4)),
+        "hangs" => thread::sleep(Duration::MAX),
+        "recurses" => _ = descend(0),
+        "hoards" => _ = black_box(Vec::<u8>::with_capacity(black_box(1 << 62))),
+        _ => {
+            let _grudge = Grudge;
+            panic!("it went wrong");
+        }
+    }
+}
+
+const RUN: &str = "/v1/workflows/orders/stunt/one";
+
+/// Sends it until it is taken, as a client would whose first try was lost with a node.
+fn begin(info: &ClusterInfo, order: &str) {
+    let mut urls = info.ingress.iter().cycle().map(|ingress| format!("{ingress}{RUN}?wait=false"));
+    let mut send = || Some(http_with_body("PUT", &urls.next()?, &info.token, &format!("{order:?}")).0);
+    eventually("the run is taken", || send().filter(|status| [200, 202].contains(status)));
+}
+
+fn ending(info: &ClusterInfo) -> String {
+    let mut urls = info.ingress.iter().cycle().map(|ingress| format!("{ingress}{RUN}"));
+    eventually("the run ends", || Some(http("GET", &urls.next()?, &info.token)).filter(|it| it.0 == 200)).1
+}
+
+fn wait_until_paused(site: &Site, why: &str) {
+    eventually("the run is paused", || {
+        let mut show = site.run("workflows show orders/stunt one");
+        (show.wait().success() && show.output().contains(why)).then_some(())
+    });
+}
+
+fn logged(site: &Site, info: &ClusterInfo, words: &str) -> usize {
+    info.nodes.iter().map(|node| site.log(&node.name).matches(words).count()).sum()
+}
+
+/// Nobody restarts a node that dies, so this also shows that none has.
+fn start() -> (Site, Process, ClusterInfo) {
+    let site = Site::new();
+    let (up, info) = site.up("--threads 1 --no-restart");
+    (site, up, info)
+}
+
+fn the_rest_goes_on(site: &Site, info: &ClusterInfo) {
+    (0..4).for_each(|number| drop(ask(info, "PUT", &format!("/orders/later-{number}"))));
+    site.wait_for_status(0);
+}
+
+pub fn slow_code_ends_on_a_node_with_one_thread() {
+    for order in ["handler dawdles", "workflow dawdles"] {
+        let (site, _up, info) = start();
+        begin(&info, order);
+        assert!(ending(&info).contains("succeeded"));
+        assert!(logged(&site, &info, "has kept its thread for a second") > 0);
+        assert_eq!(logged(&site, &info, "must restart"), 0);
+    }
+}
+
+pub fn a_leader_that_is_paused_or_killed_in_slow_code_is_replaced_and_the_code_is_not_blamed() {
+    for fault in [Signal::SIGSTOP, Signal::SIGKILL, Signal::SIGABRT] {
+        let (site, _up, mut info) = start();
+        begin(&info, "handler dawdles");
+        let is_at_work = |node: &tidewater::NodeInfo| site.log(&node.name).contains("the stunt begins");
+        let victim = eventually("the step runs", || info.nodes.iter().position(is_at_work));
+        signal(info.nodes[victim].pid, fault);
+        info.ingress.retain(|url| Some(url) != info.nodes[victim].ingress.as_ref());
+        assert!(ending(&info).contains("succeeded"));
+        assert_eq!(logged(&site, &info, "must restart"), 0);
+    }
+}
+
+pub fn a_step_that_takes_its_node_down_fails_by_name_and_the_rest_goes_on() {
+    for (stunt, why) in [
+        ("recurses", "overflowed its stack"),
+        ("panics twice", "panicked during a panic"),
+        ("hoards", "aborted the process, or ran out of memory"),
+    ] {
+        let (site, _up, info) = start();
+        begin(&info, &format!("handler {stunt}"));
+        let ending = ending(&info);
+        assert!(ending.contains(&format!("`stock/perform` {why}")), "{ending}");
+        the_rest_goes_on(&site, &info);
+    }
+}
+
+pub fn a_workflow_that_never_returns_is_paused_and_can_be_killed() {
+    let (site, _up, info) = start();
+    begin(&info, "workflow hangs");
+    wait_until_paused(&site, "its code kept its thread for 15 s, so a node had to restart; kill it");
+    the_rest_goes_on(&site, &info);
+    site.run("workflows kill orders/stunt one").ends_with(0, "");
+    assert!(ending(&info).contains("killed by an operator"));
+}
+
+pub fn a_run_that_overflows_its_stack_stays_paused_through_restarts_until_it_is_resumed() {
+    let (site, _up, info) = start();
+    begin(&info, "workflow recurses");
+    wait_until_paused(&site, "its code overflowed its stack");
+    the_rest_goes_on(&site, &info);
+    let restarts = logged(&site, &info, "must restart");
+    site.run("restart --rolling").ends_with(0, "");
+    wait_until_paused(&site, "its code overflowed its stack");
+    assert_eq!(logged(&site, &info, "must restart"), restarts);
+
+    std::fs::write(site.dir().join(MENDED), "").unwrap();
+    eventually("it is resumed", || site.run("workflows resume orders/stunt one").wait().success().then_some(()));
+    assert!(ending(&info).contains("succeeded"));
+}
+
+pub fn an_outside_that_overflows_its_stack_at_every_attempt_pauses_its_run_alone() {
+    let (site, _up, info) = start();
+    begin(&info, "outside recurses");
+    wait_until_paused(&site, "its outside overflowed its stack");
+    the_rest_goes_on(&site, &info);
+}

@@ -18,6 +18,7 @@ at most, in equal parts for each effect. A call that waits for its turn has not 
 
 Counting is not enough, since an outside may keep a pool, use several files, or leak. So no call begins while the lowest free descriptor is in
 the top eighth, and no client is let in from a little below that. The log says why. Skylark also closes idle connections from a timer.
+Once the top eighth is in use, the files are counted as well: otherwise each client that left made a gap, through which one more call leaked eight.
 
 Code that opens files in a task of its own, with no call to wait for, is beyond this: a process has one table of files. Lending the disk a
 reserve at each opening was rejected, since the store's library opens files deep inside operations that cannot be tried again.

@@ -4,12 +4,14 @@
 //! outside, which may keep a pool, or leak. So each also waits while the files that are really open near the limit.
 
 use std::{
-    io,
+    fs, io,
     os::fd::{AsFd, AsRawFd},
     sync::{Arc, Once},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
+use nix::libc::{F_GETFD, fcntl};
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tidewater_protocol::{Application, HandlerId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -22,6 +24,8 @@ pub struct Files {
     shared: Arc<Semaphore>,
     /// Each effect has its own part, so that a dead outside holds up no other.
     by_effect: FxHashMap<HandlerId, Arc<Semaphore>>,
+    /// When the open files were last counted, and how many there were.
+    counted: Mutex<Option<(Instant, usize)>>,
     warned: Once,
 }
 
@@ -30,7 +34,13 @@ impl Files {
         let places = |count: usize| Arc::new(Semaphore::new(count.max(1)));
         let effects = application.effects();
         let by_effect = effects.iter().map(|&effect| (effect, places(limit / 2 / effects.len()))).collect();
-        Arc::new(Files { limit, shared: places(limit / 8 * 7), by_effect, warned: Once::new() })
+        Arc::new(Files {
+            limit,
+            shared: places(limit / 8 * 7),
+            by_effect,
+            counted: Mutex::default(),
+            warned: Once::new(),
+        })
     }
 
     pub fn most_clients(&self) -> usize {
@@ -58,9 +68,28 @@ impl Files {
         self.wait_until_below(self.limit / 8 * 7).await;
     }
 
+    /// A new file gets the lowest number that is free. If higher ones are in use, that may be a lone gap, and only a
+    /// count tells. Counting is dear, so a refusal stands for a while.
+    fn are_below(&self, most: usize) -> bool {
+        if !io::stderr().as_fd().try_clone_to_owned().is_ok_and(|next| (next.as_raw_fd() as usize) < most) {
+            return false;
+        }
+        let high = (self.limit / 8 * 7).try_into().unwrap_or(i32::MAX);
+        // SAFETY: it only asks whether a descriptor is open.
+        if (high..high.saturating_add(4)).all(|number| unsafe { fcntl(number, F_GETFD) } == -1) {
+            return true;
+        }
+        let mut counted = self.counted.lock();
+        if counted.is_some_and(|(at, count)| count >= most && at.elapsed() < LOOK_AGAIN_AFTER) {
+            return false;
+        }
+        let count = fs::read_dir("/dev/fd").map_or(0, Iterator::count);
+        *counted = Some((Instant::now(), count));
+        count < most
+    }
+
     async fn wait_until_below(&self, most: usize) {
-        // A new file gets the lowest number that is free.
-        while !io::stderr().as_fd().try_clone_to_owned().is_ok_and(|next| (next.as_raw_fd() as usize) < most) {
+        while !self.are_below(most) {
             self.warned.call_once(|| {
                 tracing::warn!(
                     limit = self.limit,

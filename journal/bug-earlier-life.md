@@ -34,4 +34,6 @@ The models need no change: they depend only on the order of terms, and start aft
 ## Cost
 
 An incarnation takes five bytes in messages and logs where it took one, in each point and run id. The effect on throughput was not measured.
+On a link of 20 kB/s the longer acknowledgements held up the pings, and a busy machine was taken for a slow one (`restraint.rs`, in Skylark's
+simulation). Acknowledgements now have a short form, of 12 bytes where they had 15 before.
 One such folder stops its shards until an operator takes it away.

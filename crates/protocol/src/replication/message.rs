@@ -63,7 +63,7 @@ pub enum RaftKind {
 }
 
 /// The Raft library's message in our own encoding, so that its parser never sees bytes from the network.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct RaftMessage {
     pub kind: RaftKind,
     pub term: Incarnation,

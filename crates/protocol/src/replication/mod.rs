@@ -4,7 +4,8 @@
 //! - [`follower`] applies the log until the replica leads.
 //! - [`leadership`] begins and ends an incarnation, and [`status`] says how the replica stands, from its
 //!   [`commit_history`]. A recovery is timed from the [`last_service`].
-//! - [`disk_record`] is what a replica adds to its node's [`flush_queue`], and [`message`] what it sends to the others.
+//! - [`disk_record`] is what a replica adds to its node's [`flush_queue`], and [`message`] what it sends to the others,
+//!   in a [`raft_encoding`] of its own.
 //! - [`rejoin`] keeps a restarted replica out of every quorum until it has caught up, and [`recovery_election`]
 //!   restarts a group that has too few trusted replicas left. [`overriding`] lets an operator waive its unanimity.
 //! - [`checkpoint`] saves the state machine, and [`snapshot`] copies it, in [`chunks`], to a replica that is far
@@ -34,6 +35,7 @@ mod leadership;
 mod message;
 mod moves;
 mod overriding;
+mod raft_encoding;
 mod recovery_election;
 mod register;
 mod rejoin;

@@ -19,15 +19,19 @@ Only the outside knows what was charged, so it is asked. `Outside::resolve_after
 charge as the resolve's body, and the fake gateway answers `"same": true` if card, amount and flight are those of the first. Without
 that word the checkout fails as `payment_unresolved`. This also covers a run that was in the backup and meets another price.
 
+A call whose intent had settled in the backup has its input fixed, so it gets a plain `resolve`. The first form of this fix missed
+that, and with a gateway that does not compare it failed checkouts that had been charged before the backup began.
+
 Ending every listed id with a failure would have needed nothing of the gateway, but would refund all who come back with the same
 order, and miss the runs that were in the backup. The runtime cannot compare for other applications, having nothing to compare
 with: theirs is `resolve` until they write one, and [the guide](../docs/backup.md#limits) says when to.
 
 ## Test
 
-Skylark's `backup.rs`: `a_checkout_in_doubt_is_confirmed_only_on_a_charge_with_its_own_terms`.
+Skylark's `backup.rs`: `a_checkout_in_doubt_is_confirmed_only_on_a_charge_with_its_own_terms`. In the simulator's
+`features/restore_doubts.rs`: `a_call_whose_input_is_in_the_backup_is_resolved_with_no_need_to_compare`.
 
 ## Cost
 
-With a gateway that does not compare, every checkout in doubt after a restore fails, and its charge must be refunded. The fake gateway
+With a gateway that does not compare, every checkout that reached its charge only after the backup fails, and its charge must be refunded. The fake gateway
 keeps eight bytes more for each checkout.

@@ -11,7 +11,7 @@ use super::{Capture, Part};
 use crate::{
     ChangedRows, HandlerId, Incarnation, Layout, ShardId, Slot, StoreChange, codec,
     log::{EntryId, Members},
-    state_machine::{Ending, Head, Presence, Start, Write, labelled},
+    state_machine::{DedupRecord, Ending, Head, Presence, Start, Write, labelled},
 };
 
 /// A restored cluster starts in one of this many ranges of terms, each of this many terms.
@@ -142,9 +142,12 @@ fn doubt_live_runs(head: &mut Head) {
     head.runs.values_mut().for_each(|run| run.start.is_in_doubt = true);
     for action in head.undecided.values_mut() {
         let mut record = action.record();
-        if let Some(Write::Start(start)) = record.writes.first_mut() {
-            start.is_in_doubt = true;
-            action.replace_record(&record);
+        match record.writes.first_mut() {
+            Some(Write::Start(start)) => start.is_in_doubt = true,
+            // It may have been rolled back since, and the step done again with another input.
+            Some(Write::Remember { dedup: DedupRecord::Intent { caller, .. }, .. }) => caller.is_restored = true,
+            _ => continue,
         }
+        action.replace_record(&record);
     }
 }

@@ -204,6 +204,8 @@ pub enum DedupRecord<B = Bytes> {
 pub struct Caller {
     pub node: NodeId,
     pub point: Point,
+    /// A cluster that has been lost may have called with another input: it had not settled this intent when it was backed up.
+    pub is_restored: bool,
 }
 
 impl DedupRecord<&[u8]> {

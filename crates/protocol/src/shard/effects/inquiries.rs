@@ -94,7 +94,7 @@ impl Inquiries {
         &mut self,
         chain: Box<Handoff>,
         digest: u64,
-        Caller { node, point }: Caller,
+        Caller { node, point, .. }: Caller,
         (shard, head): (ShardId, &Head),
         context: &mut Context,
     ) -> Option<(Inquiry, Finding)> {

@@ -71,6 +71,8 @@ struct Call {
     intent: Option<Intent>,
     /// Of the input, as the intent has it.
     digest: u64,
+    /// As in [`Caller`].
+    is_restored: bool,
     /// When the outside was first called.
     called: Option<Micros>,
     unclear_answers: u32,
@@ -122,6 +124,7 @@ fn lateness(chain: &Handoff, env: &Environment) -> Option<Failure> {
 impl Effects {
     fn begin(&mut self, chain: Box<Handoff>, intent: Option<Intent>, digest: u64) {
         let call = Call {
+            is_restored: chain.trail.is_in_doubt,
             chain,
             intent,
             digest,
@@ -209,7 +212,8 @@ impl Effects {
         context: &mut Context,
     ) -> Intent {
         let (step, Hop { handler, slot, .. }, point) = (chain.step(), next_hop(chain), executor.point());
-        let (caller, is_dependent) = (Caller { node: context.id, point }, !tag.points().is_empty());
+        let (caller, is_dependent) =
+            (Caller { node: context.id, point, is_restored: chain.trail.is_in_doubt }, !tag.points().is_empty());
         let dedup = DedupRecord::Intent { handler, kind, input: chain.input.clone(), digest, caller };
         let writes = smallvec![Write::Remember { position: step.position, dedup }];
         let record = Record { tag: tag.clone(), origin: Some(origin(&chain.trail)), writes, slot, ..Record::default() };
@@ -257,9 +261,9 @@ impl Effects {
             // It was killed, and nobody wants the answer.
             return drop(self.end(step));
         }
-        let Call { chain, digest, longest_attempt, .. } = self.note_attempt(step, context);
+        let Call { chain, digest, is_restored, longest_attempt, .. } = self.note_attempt(step, context);
         let ticket = context.new_ticket(executor.shard());
-        let (effect, is_restored) = (next_hop(chain).handler, chain.trail.is_in_doubt);
+        let (effect, is_restored) = (next_hop(chain).handler, *is_restored);
         let limits = context.application.call_limits(effect);
         let (time_limit, begin_within) =
             (limits.time_limit(*longest_attempt), limits.time_left(chain.arrived, context.now));

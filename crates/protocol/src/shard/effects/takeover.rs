@@ -87,6 +87,7 @@ impl Effects {
         if kind == StepKind::Idempotent || chain.trail.is_in_doubt || (is_own && !is_uncalled) {
             chain.arrived = context.now;
             self.begin(chain, None, digest);
+            self.open.entry(step).and_modify(|call| call.is_restored = caller.is_restored);
             return self.call_outside(step, OutsideKind::Resolve, executor, context);
         }
         let shard = (executor.shard(), executor.head());

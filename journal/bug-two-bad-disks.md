@@ -18,7 +18,7 @@ The replica with the best log does not stand, and says why in the log and in `st
 1. some replica reports a commit that its log lacks;
 2. its log ends before an incarnation, a change of members or (for the coordinator) a commit that is known elsewhere;
 3. a majority of its voters know their disks to be bad. A replica knows so if it started with nothing, until it is trusted or takes
-   part in the founding.
+   part in the founding. It also knows if it has [found damage](bug-damaged-log-cut-silently.md).
 
 An override waives the last two.
 

@@ -1,27 +1,40 @@
-# Two replicas that never restarted can wait for a third that came back only for a moment
+# Two replicas that never restarted waited for a third that came back only for a moment
 
-**Open.** Hang.
+**Partly mended.** Hang.
 
 ## How it showed
 
-It needs a shard with no leader, and a restarted replica that reports to the other two and dies again within about 300 ms. Those
-two could elect a leader by themselves, but wait until the third is back. Nothing is lost.
-
-## What to do about it
-
-Start the third replica again, even with an empty disk, or override the shard.
+A shard had no leader, and a restarted replica reported to the other two and died again. Those two could have elected a leader by
+themselves, but waited until the third was back.
 
 ## Cause
 
-On hearing from all three, the two give up their trust for a recovery election (`protocol/src/replication/recovery_election.rs`).
-That must be unanimous, so it cannot end, and trust is not taken back.
+After four election spans without a leader, any three reports began a recovery election. Granting one gives up trust, which only a
+leader gives back. The election must be unanimous, so without the third it could not end.
 
 ## Fix
 
-There is none yet. Where a quorum is still trusted, it could be given time for an ordinary election, counted from when its members
-first hear each other. A trial passed only with a changed test, so it proved nothing.
+Two rules, for when the trusted voters are still a quorum:
+
+- A report says whether its sender has working links to a trusted quorum. While anyone says so, ordinary elections get 64 spans, counted
+  from then. That is enough for syncs of some seconds.
+- The caller of a recovery election asks the restarted voters first, and the trusted ones only once it has all other grants. By then it
+  no longer matters whether the restarted ones live.
+
+**The argument.** Both rules only delay a request. The model lets a recovery election be called at any time and granted in any order, so
+its searches cover them. Each request is still made for the boot that had reported before the call.
+
+**What is left.** If the restarted replica has the best log, and the other two cannot elect (their link is cut, or 64 spans have passed), it
+is the caller. Should it die between their grants and their catching up, which is a few flushes, they wait for it or for an override.
+They have promised it not to vote, and cannot know that it did not win.
 
 ## Test
 
-`crates/simulator/tests/scenarios/stalls.rs`: `two_replicas_that_never_restarted_do_without_a_third_that_came_and_went`. Marked as
-expected to fail.
+In `crates/simulator/tests/scenarios/stalls.rs`: `two_replicas_that_never_restarted_do_without_a_third_that_came_and_went` and
+`two_slow_replicas_keep_their_votes_while_their_old_leader_comes_and_goes`. What is left is
+`two_replicas_that_never_restarted_do_without_a_third_that_died_as_they_voted_for_it`, marked as expected to fail.
+
+## Cost
+
+Such a recovery election takes one flush more. A trusted quorum that is connected and yet cannot elect waits 19 s for it, not 1.2 s.
+A report is one byte longer, in wire version 19.

@@ -1,6 +1,6 @@
 # During a move, one machine can hold two of a shard's four voters
 
-**Open.** Hang.
+**Partly mended.** Hang.
 
 ## How it showed
 
@@ -19,9 +19,14 @@ newcomer votes before the other has left. Two of four are no quorum, even for an
 
 ## Fix
 
-There is none yet. The coordinator could prefer another domain. Where there is none, an override would have to accept two of four,
-which needs an argument and a model first.
+The coordinator now takes the newcomer from a fourth domain, if one has a node for that service. That leaves clusters of exactly
+three domains with spare nodes in them.
+
+No order of single changes helps there: between the old three and the new three lie either two voters or these four. The two that stay
+would have to count as a quorum of the four, as in Raft's joint consensus. That changes the arguments for rejoining and for the
+coordinator's commit probe, and needs a model first.
 
 ## Test
 
-`crates/simulator/tests/scenarios/stalls.rs`: `a_shard_outlives_one_machine_while_it_has_four_voters`. Marked as expected to fail.
+In `crates/simulator/tests/scenarios/stalls.rs`: `a_replica_is_rebuilt_on_another_machine_where_there_is_one`. What is left is
+`a_shard_outlives_one_machine_while_it_has_four_voters`, marked as expected to fail.

@@ -144,6 +144,8 @@ impl Health {
                 (
                     !shard.preferred.contains(&node),
                     !layout.is_meant_for(node, descriptor.shard),
+                    // For a moment both would vote, and their machine would then hold half of the votes.
+                    layout.node(node).machine == layout.node(leaving).machine,
                     layout.node(node).service == Some(0),
                     loads.replicas_by_node[usize::from(node.0)],
                 )

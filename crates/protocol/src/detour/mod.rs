@@ -14,7 +14,9 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use self::route::{Probe, Route, Via};
-use crate::{Class, Event, Input, Layout, Message, Micros, NodeId, Output, Settings, codec};
+use crate::{
+    Class, Event, Input, Layout, Message, Micros, NodeId, Output, Settings, codec, replication::ReplicaMessage,
+};
 
 /// What the [`Detours`] of two nodes send each other, directly or through one relay.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -142,6 +144,9 @@ impl Detours {
 
 /// A shard's replicas have a way round already, since either follower makes a quorum. So the bulk of the traffic is never
 /// carried twice, and no relay stands between a failure and the pings and votes that deal with it.
+///
+/// That is true of Raft alone. A recovery election needs every voter, and the coordinator's answer.
 fn may_go_round(message: &Message) -> bool {
-    !matches!(message, Message::ForReplica { .. } | Message::Ping(_) | Message::Pong(_) | Message::Parcel(_))
+    let is_raft = matches!(message, Message::ForReplica { message: ReplicaMessage::Raft(_), .. });
+    !is_raft && !matches!(message, Message::Ping(_) | Message::Pong(_) | Message::Parcel(_))
 }

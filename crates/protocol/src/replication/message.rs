@@ -113,6 +113,8 @@ pub struct Report {
     /// Its disk is known to have lost something, and it has not caught up since.
     pub is_damaged: bool,
     pub has_leader: bool,
+    /// It is trusted, and has working links to enough trusted voters for an ordinary election.
+    pub reaches_quorum: bool,
     /// Its disk was empty when this boot began, and it has neither been trusted nor founded the shard since.
     pub is_blank: bool,
     /// It has stopped, because a leader lacked its commits.

@@ -7,6 +7,9 @@
 //! That holds of one moment, and grants are given at different ones. So a recovery election asks only boots that had
 //! reported before it was called: otherwise two disks that were never bad together could both be bad when they answer.
 //!
+//! A voter that grants one gives up its trust, and gets it back only from a leader. So a quorum that is still trusted is
+//! first given time to elect a leader by itself, and is then asked last.
+//!
 //! With two bad disks nothing holds. Wherever that shows, as a [`Loss`], the shard waits for an operator.
 
 use std::{collections::BTreeMap, ops::Range};
@@ -27,6 +30,10 @@ const TERMS_SKIPPED: Range<Incarnation> = 100..1_000;
 /// A shard's first term is drawn from these, and is the identity of its founding. So no two lives of a shard share an
 /// entry's id or a run's, whether the second follows a restore, or folders that were emptied.
 const FIRST_TERMS: Range<Incarnation> = 1 << 28..1 << 35;
+/// How many election spans a trusted quorum is given to elect a leader, if its members reach each other and if not.
+/// The first is enough for syncs of some seconds.
+const SPANS_FOR_A_QUORUM: u64 = 64;
+const SPANS_FOR_A_SPLIT_QUORUM: u64 = 4;
 
 #[derive(Default)]
 pub struct RecoveryElections {
@@ -38,6 +45,8 @@ pub struct RecoveryElections {
     objection: Option<(Loss, Micros)>,
     /// When the log was last told whom this replica waits for.
     warned: Micros,
+    /// Since when some voter has said that it [reaches a quorum](Report::reaches_quorum).
+    quorum_since: Option<Micros>,
 }
 
 struct OpenElection {
@@ -47,12 +56,15 @@ struct OpenElection {
     is_override: bool,
     /// Each voter, with its grant.
     voters: BTreeMap<NodeId, Option<Grant>>,
+    /// For the voters of a trusted quorum, once all the others have granted.
+    unasked: Vec<(NodeId, RecoveryElection)>,
 }
 
 impl RecoveryElections {
     /// They tell of a time before the present leader, and would turn its first handover into another recovery election.
     pub fn forget_reports(&mut self) {
         self.reports.clear();
+        self.quorum_since = None;
     }
 
     /// The commits that a report tells of hold the shard up even after its sender has gone, until an override.
@@ -98,6 +110,7 @@ impl Replica {
             return;
         }
         let own = self.own_report(context);
+        self.note_quorum(&own, context);
         if !self.may_stand(&own, context) {
             return;
         }
@@ -111,6 +124,7 @@ impl Replica {
         }
         let reports = voters.iter().map(|voter| &self.recovery_elections.reports[voter].0);
         let boots: Vec<u64> = reports.clone().map(|report| report.boot).collect();
+        let trusted = reports.clone().chain([&own]).filter(|report| report.is_trusted).count();
         let known = own.term.max(context.fates.descriptor(self.shard).incarnation);
         let highest = reports.map(|it| it.term).chain(order.map(|it| it.highest_term)).fold(known, Incarnation::max);
         let term = match order {
@@ -120,17 +134,62 @@ impl Replica {
         };
         self.rejoin.is_blank &= own.last.index > 0;
         self.consensus.vote_in(term, context.id);
+        let mut unasked = vec![];
         for (&voter, voter_boot) in voters.iter().zip(boots) {
             let recovery_election =
                 RecoveryElection { boot: self.boot, voter_boot, term, last: own.last, members: own.members.clone() };
-            self.consensus.once_flushed(AfterFlush::Send(voter, ReplicaMessage::RecoveryElection(recovery_election)));
+            match self.recovery_elections.reports[&voter].0.is_trusted && trusted >= own.members.quorum() {
+                true => unasked.push((voter, recovery_election)),
+                false => self.ask_for_grant(voter, recovery_election),
+            }
         }
         // Replicas that disagree on the members may both stand, and must not keep spoiling each other's recovery
         // elections.
         let span = self.recovery_elections.next_span(context);
         let closes = context.now + context.random.u64(span..span * 3 / 2);
         let voters = voters.into_iter().map(|it| (it, None)).collect();
-        self.recovery_elections.open = Some(OpenElection { term, span, closes, is_override: order.is_some(), voters });
+        let is_override = order.is_some();
+        self.recovery_elections.open = Some(OpenElection { term, span, closes, is_override, voters, unasked });
+        self.ask_trusted_voters_if_last();
+    }
+
+    fn ask_for_grant(&mut self, voter: NodeId, recovery_election: RecoveryElection) {
+        self.consensus.once_flushed(AfterFlush::Send(voter, ReplicaMessage::RecoveryElection(recovery_election)));
+    }
+
+    /// Otherwise they could give up their trust to an election that a restarted voter never completes.
+    fn ask_trusted_voters_if_last(&mut self) {
+        let Some(open) = &mut self.recovery_elections.open else { return };
+        if open.voters.values().filter(|grant| grant.is_none()).count() == open.unasked.len() {
+            std::mem::take(&mut open.unasked).into_iter().for_each(|(voter, it)| self.ask_for_grant(voter, it));
+        }
+    }
+
+    /// Reports may have come by a relay, which carries no votes. Pings come straight.
+    pub(super) fn reaches_quorum(&self, context: &Context) -> bool {
+        let (members, elections) = (self.consensus.members(), &self.recovery_elections);
+        let may_vote = |node: &NodeId| {
+            members.voters.contains(node) && elections.reports[node].0.is_trusted && context.health.is_reachable(*node)
+        };
+        self.rejoin.is_trusted
+            && members.voters.contains(&context.id)
+            && elections.recent_reporters(context).filter(may_vote).count() + 1 >= members.quorum()
+    }
+
+    fn note_quorum(&mut self, own: &Report, context: &Context) {
+        let elections = &mut self.recovery_elections;
+        let is_reached =
+            own.reaches_quorum || elections.recent_reporters(context).any(|it| elections.reports[&it].0.reaches_quorum);
+        elections.quorum_since = is_reached.then(|| elections.quorum_since.unwrap_or(context.now));
+    }
+
+    /// Whether the trusted voters have had their time to elect a leader.
+    fn is_election_overdue(&self, context: &Context) -> bool {
+        let (since, spans) = match self.recovery_elections.quorum_since {
+            Some(since) => (since.max(self.heard_leader), SPANS_FOR_A_QUORUM),
+            None => (self.heard_leader, SPANS_FOR_A_SPLIT_QUORUM),
+        };
+        context.now - since > spans * context.settings.election_span()
     }
 
     /// Says whether someone other than this replica and these `others` has vouched for them, and asks if not.
@@ -203,7 +262,7 @@ impl Replica {
         }
 
         let trusted = reports.iter().filter(|(_, report)| report.is_trusted).count() + usize::from(own.is_trusted);
-        let election_has_failed = trusted <= reports.len() && context.now - self.heard_leader > 4 * span;
+        let election_has_failed = trusted <= reports.len() && self.is_election_overdue(context);
         // Among equal logs the first member stands, so that a new shard gets the leader that its layout names.
         let turn = |node| std::cmp::Reverse(own.members.voters.iter().take_while(|&&voter| voter != node).count());
         let is_best = reports.iter().all(|(node, report)| {
@@ -275,7 +334,7 @@ impl Replica {
         };
         open.voters.entry(from).and_modify(|granted| *granted = Some(grant.clone()));
         if open.voters.values().any(Option::is_none) || !self.consensus.is_flushed() {
-            return;
+            return self.ask_trusted_voters_if_last();
         }
         let OpenElection { voters, is_override, .. } =
             self.recovery_elections.open.take().expect("it was just counted");

@@ -98,6 +98,7 @@ impl Replica {
             is_trusted: self.rejoin.is_trusted,
             is_damaged: self.consensus.is_damaged(),
             has_leader: self.has_leader(context),
+            reaches_quorum: self.reaches_quorum(context),
             is_blank: self.rejoin.is_blank,
             has_diverged: self.rejoin.has_diverged,
             term: self.consensus.term(),

@@ -63,7 +63,7 @@ impl Stage {
         Stage::laid_out(machines, 0, Conditions { threads: (threads, threads), ..Conditions::default() }, settings)
     }
 
-    fn laid_out(machines: usize, nodes: usize, conditions: Conditions, settings: Settings) -> Stage {
+    pub fn laid_out(machines: usize, nodes: usize, conditions: Conditions, settings: Settings) -> Stage {
         let machines: Vec<String> = (0..machines).map(|number| format!("m{number}")).collect();
         let services = SERVICES.map(|name| ServicePlan { name: name.into(), shards: 1, nodes, beside: None });
         let (layout, outside) = (Layout::plan(&machines, &services).unwrap(), Witness::default());

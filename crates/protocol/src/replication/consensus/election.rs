@@ -53,6 +53,7 @@ impl Consensus {
         }
         let missed = context.now.saturating_sub(self.timers.next_tick) / tick;
         self.timers.next_tick = self.timers.next_tick.max(context.now.saturating_sub(tick / 2)) + tick;
+        self.step_down_if_disk_hangs(context);
         let stretch = self.timers.back_off.tick(self.term(), self.last_committed().term == self.term());
         let is_put_off = self.raw.raft.leader_id == INVALID_ID && !self.timers.back_off.ticks.is_multiple_of(stretch);
         if self.skips_tick(missed, context) || is_put_off {

@@ -1,6 +1,7 @@
 //! Raft, from a library, behind our own types. It assumes honest disks; `rejoin` is what makes that safe.
 
 mod election;
+mod hung_disk;
 mod library;
 mod pacing;
 mod quiescence;
@@ -14,6 +15,7 @@ pub use ready::{AfterFlush, FollowUps};
 
 use self::{
     election::Timers,
+    hung_disk::DiskWatch,
     library::{Storage, node_id, proposal, raft_id, to_raft_message},
     pacing::Pacing,
     quiescence::Quiescence,
@@ -43,6 +45,7 @@ pub struct Consensus {
     timers: Timers,
     quiescence: Quiescence,
     pacing: Pacing,
+    disk_watch: DiskWatch,
     /// When a message last moved the commit index on.
     last_commit: Option<Micros>,
     /// As of the last append, which may be far beyond this log.
@@ -95,6 +98,7 @@ impl Consensus {
             timers: Timers::default(),
             quiescence: Quiescence::default(),
             pacing: Pacing::default(),
+            disk_watch: DiskWatch::default(),
             last_commit: None,
             leaders_commit: 0,
             applicable: checkpoint.last.index,

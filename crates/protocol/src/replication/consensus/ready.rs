@@ -185,6 +185,10 @@ impl Consensus {
         self.raw.raft.raft_log.persisted
     }
 
+    pub(super) fn oldest_unflushed(&self) -> Option<u64> {
+        self.unflushed.front().map(|unflushed| unflushed.flush)
+    }
+
     pub(super) fn is_term_flushed(&self) -> bool {
         self.written_term == Some(self.term()) && self.unflushed.is_empty()
     }

@@ -635,3 +635,8 @@ checks are unchanged. That one demand has moved to a new sweep of eighty seeds w
 
 `simulation/audit.rs` took a record's key for its checkout's id. Since [an id may be used again](bug-reused-checkout-id.md), it now takes the id out of the key,
 and also demands that no service has two records of one checkout. Verdict: to be read.
+
+## Ports for the nodes of `blocked_threads`
+
+The system picked each port, which was then let go until its node listened, and in one run of six a node could not start. They now come from
+below the system's range, on a loopback address of the process's own. No workload, limit or demand has changed. Verdict: to be read.

@@ -598,8 +598,8 @@ No other story is empty: every rate is a multiple of 500, or 0 for a rest. But `
 
 | test | change | verdict |
 |---|---|---|
-| `a_request_that_is_sent_again_joins_under_any_build` | It had a value's sets written in two orders by one type, and demanded that `serde_json::Value` join them. That type keeps order, so this is `[payer, payee]` joining `[payee, payer]`. It is now given the first request again. The typed lines stay, and it also demands the same of replays and keys. | to be read |
-| `a_grid_of_zeros_is_read_only_a_few_times` | At most 4 reads, where it allowed 64. | to be read |
+| `a_request_that_is_sent_again_joins_under_any_build` | It had a value's sets written in two orders by one type, and demanded that `serde_json::Value` join them. That type keeps order, so this is `[payer, payee]` joining `[payee, payer]`. It is now given the first request again. The typed lines stay, and it also demands the same of replays and keys. | **The old demand was the bug. As strict** on a request that is sent again, and stricter on replays and keys. |
+| `a_grid_of_zeros_is_read_only_a_few_times` | At most 4 reads, where it allowed 64. | **Stricter.** |
 
 ## Storage: frames with stamps, and folders that are set aside
 
@@ -610,33 +610,75 @@ No other story is empty: every rate is a multiple of 500, or 0 for a rest. But `
   [how an empty cluster was founded](bug-folder-away.md). Now it demands that none is made, puts the folder back, and expects the same recovery.
 - `a_damaged_table_is_rebuilt_while_its_node_goes_on_with_the_other_shards` also demands that the table is kept, and that the log and `status` say so.
 
-Verdict: to be read.
+**As strict** for the first, and **stricter** for the rest: both old demands were the bugs, and each successor also demands the data.
+The test of "any one byte" of `identity` flips only every fourth.
 
 ## A growth beside a dead machine
 
 | change | verdict |
 |---|---|
-| The story in `checks/stories` demanded that the first `grow` succeed, though it names a dead machine as a home for shards, and so cannot be done as asked. It may now refuse, if it says that nothing was changed and the shards are as they were. The story then mends that section, as the refusal says to. Every later command must still succeed, and now the three shards must exist at the end too. | to be read |
+| The story in `checks/stories` demanded that the first `grow` succeed, though it names a dead machine as a home for shards, and so cannot be done as asked. It may now refuse, if it says that nothing was changed and the shards are as they were. The story then mends that section, as the refusal says to. Every later command must still succeed, and now the three shards must exist at the end too. | **Fair.** A refusal is the mend that was asked for, it is checked to have changed nothing, and the end is stricter. But the story has only a machine that has been *replaced*. One that is dead and still a member, as it stays in a cluster of three, is let through, and its new shards wait for an override. |
 
 ## A shard with a diverged replica no longer serves
 
 Four stories of `scenarios/divergence.rs` demanded that the shard go on saving work beside a diverged replica, which is
 [the bug](bug-serves-after-divergence.md). They now demand that it does not answer, and says why. They also compared the commit index that two boots
 logged, to show the disk untouched. The second boot now meets no leader, so they restart the shard from that disk and count its rows
-instead, for which each step writes a row of its own. That an emptied disk brings the replica back is still demanded. Verdict: to be read.
+instead, for which each step writes a row of its own. That an emptied disk brings the replica back is still demanded.
+
+**Stricter.** The old demand was the bug. Getting all ten rows back shows more than two equal indexes did, and the shard must still save work once the disk is emptied.
 
 ## A rare path that sixty seeds reached by luck
 
 `mixed_builds_keep_every_promise` demanded that some seed pause a run in the build before a patch. Only a fifth of its seeds have that pair of
 builds, and a change to the protocol left none that did, with no promise broken, while 600 seeds paused 283 runs so. Its seeds and
-checks are unchanged. That one demand has moved to a new sweep of eighty seeds with that pair alone. Verdict: to be read.
+checks are unchanged. That one demand has moved to a new sweep of eighty seeds with that pair alone.
+
+**As strict.** No seed, fault or checker is gone, the path is still demanded, and eighty more seeds are judged.
 
 ## Skylark's records have the run in their keys
 
 `simulation/audit.rs` took a record's key for its checkout's id. Since [an id may be used again](bug-reused-checkout-id.md), it now takes the id out of the key,
-and also demands that no service has two records of one checkout. Verdict: to be read.
+and also demands that no service has two records of one checkout.
+
+**As strict.** One record for each id used to follow from the key, and is now demanded.
 
 ## Ports for the nodes of `blocked_threads`
 
 The system picked each port, which was then let go until its node listened, and in one run of six a node could not start. They now come from
-below the system's range, on a loopback address of the process's own. No workload, limit or demand has changed. Verdict: to be read.
+below the system's range, on a loopback address of the process's own. No workload, limit or demand has changed.
+
+**As strict.** Only the addresses differ.
+
+## Other changes that came with the mended bugs
+
+A second reader read every change to a test, checker, workload or mutation from `a0c8ccc` to `da63459`, and ran nothing.
+The tests of `2e64d1c` keep their demands. Five mutation patches only follow the code that they break.
+
+| change | verdict |
+|---|---|
+| [The test of hundreds of links](bug-unsteady-handshake-test.md) stops the lobby's clock | **Eased,** though the old limit did depend on the host. A handshake had 2 s, and now has the test's 20. So a lobby whose budget held a burst of dials past 2 s would pass, while a real node failed its first dials. Nothing bounds that wait in a burst now. |
+| [The sweep of splits](bug-unsteady-split-sweep.md) has 400 seeds | **Stricter on promises,** with the old 100 among them. The rare paths have four times the chances, which is right for a demand on luck. |
+| `failed_over_since` and `changes_of_leader` pass over a shard whose incarnation is 0 in either look | **Stricter for the chaos checker, eased for `bench`.** A first incarnation is no longer 1, so something had to change. But a shard that is silent in the first look and then fails over used to count against "no elections", and no longer does. Such a look should be taken again. |
+| The errands' audit excuses a hold whose undo never works, if its run's failure says so | **As strict on all the old errands,** since only the new one makes such a hold, or one that may or may not be there. **Loose on the new:** the word "stuck" anywhere in the reason, even a child's, excuses every such hold of the run. |
+| New errands take some draws from holds and children, and some signals race the start or have another name | **Wider.** Every old errand is still drawn, those two about a third less often. |
+| The checkers know a signal by its name and id | **Looser, rightly.** Two names with one id are two signals. Its acknowledgement must now match the name too. |
+| The checkers compare inputs through the application's types | **Stricter,** as they see a permuted list. But they ask the runtime's own code what is a set, so a mistake there fools both. Only the direct tests of `value/meaning` and `values.rs` would see it. |
+| The model of calls lets any leader say that it never called, and `SpeaksWhileLeading` now means calling after that | **Stricter.** The sound model has every old step and more, the flaw has the same runs as before and must still be refuted, and the new path must be reached. |
+| The model of rejoining has overrides, and demands its bad-disk paths only if a disk may go bad | **As strict** for the old searches, which all have one. The new ones assume that no disk goes bad during an override. The search that shows it safe with former members up is among those that are ignored for their size. |
+| `53fd173` puts off checkpoints in the story of an override just after a move | **Stricter.** A checkpoint saved the commit whose absence the story is about. Nothing else differs. |
+| `an_hour_of_failed_recovery_elections…` passes since elections back off | **Unchanged, but it no longer reaches its bug.** `the_failed_elections_of_a_node_that_keeps_restarting…` does: it makes the same demand, and fails unless the terms have leapt as far as an override's. |
+| `free_ports` tries no port twice | **As strict.** |
+| Two tests that were ignored are expected to fail | **Stricter.** They run, and must fail in their own way. |
+
+### The stories, against the scripts that first showed their bugs
+
+| change | verdict |
+|---|---|
+| The two stories of overrides ignore the command's exit code | **Eased in the first,** whose script demanded 0 of every override. The data and the leaders are still demanded, so what it misses is a command that restarts a shard and reports failure. The second's script ignored it too. |
+| `a_restart_under_load_while_the_gateway_is_away…` | **As strict on closed payments, and narrower.** It aims at the leader of `payment`. But its script also audited the books, and demanded that nothing be rolled back. |
+| A planned stop may take longer than 4 s | **A weaker promise, rightly:** a charge may take 10 s, so 4 s and "no call is closed" could not both hold. But the check that a stop takes under 7 s has no successor. No test holds a node to the new limit of its calls, 4 s and twelve flushes. The nearest is 15 s, in the story of Ctrl-C. |
+| `a_certificate_without_the_secret_takes_no_link` | **Stricter.** Three proofs must really be passed on, where any broken connection counted as a refusal. |
+| The two stories of a partial restore accept a cluster that waits or refuses | **As strict.** So did their scripts, and that is the mend. But a cluster that never gets ready gives the story no token, so its 40 questions can get no 404. `features/backup.rs` and `processes/backup.rs` demand the waiting, and the reason. |
+| `the_deepest_input_that_is_acknowledged_ends` accepts a 400 | **As strict,** as its script did too. But 99 levels are now refused like 100, so neither it nor its control starts a run. Only `values.rs` sends the deepest input that is taken. |
+| A known issue that shows `by_chance` | **It cannot fail,** even for another reason than the one expected, or if it is never set up. And stories that need more cores than there are are left out, with `CI=true` too. |

@@ -178,7 +178,8 @@ impl Host {
     fn live(&mut self) -> Result<(), Fault> {
         // Between boots the port is closed, which tells peers at once that this node is not to be waited for.
         let listener = self.listener.take();
-        let (disk, recovered) = self.disk.take().map_or_else(|| self.open_disk(), Ok)?;
+        let (mut disk, recovered) = self.disk.take().map_or_else(|| self.open_disk(), Ok)?;
+        disk.inspect_tables()?;
         let address = self.place().listen;
         let listener = listener.map_or_else(|| listen(address), Ok)?;
         tracing::info!(%address, flushes = recovered.flushes.len(), saved_shards = recovered.heads.len(), "booting");

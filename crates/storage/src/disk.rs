@@ -1,6 +1,6 @@
 //! The one handle that a host needs: it takes the protocol's disk outputs, and gives back its disk inputs.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{io, path::PathBuf, sync::Arc, time::Duration};
 
 use tidewater_protocol::{Input, Recovered, ShardId, Store, StoreChange};
 
@@ -53,6 +53,11 @@ impl Disk {
         folder.check_in_place().map_err(failed)?;
         let recovered = Recovered { heads: store.heads(), put_back, ..log };
         Ok((Disk { flusher, store, failure: None, folder }, recovered))
+    }
+
+    /// Reads all tables through in the background, and answers with `Damaged` for any that has rotted. Call it once.
+    pub fn inspect_tables(&mut self) -> io::Result<()> {
+        self.store.inspect()
     }
 
     /// As it was a few seconds ago.

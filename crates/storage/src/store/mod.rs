@@ -3,6 +3,7 @@
 //! The log already makes changes durable, and the protocol already gathers them in memory. So there is no journal and
 //! no memtable here: a checkpoint is sorted, written as one run, and committed by replacing the shard's manifest.
 
+mod inspection;
 mod memory;
 mod merge;
 mod overlay;
@@ -37,6 +38,7 @@ pub struct SettledStore {
     outcomes: Receiver<Outcome>,
     is_stopping: Arc<AtomicBool>,
     thread: Option<JoinHandle<()>>,
+    inspection: Option<JoinHandle<()>>,
 }
 
 impl SettledStore {
@@ -54,7 +56,13 @@ impl SettledStore {
         };
         let thread =
             thread::Builder::new().name("store".into()).spawn(move || worker.run(job_queue, &stopping, answer))?;
-        Ok((SettledStore { reader, outcomes, is_stopping, thread: Some(thread) }, put_back))
+        Ok((SettledStore { reader, outcomes, is_stopping, thread: Some(thread), inspection: None }, put_back))
+    }
+
+    pub fn inspect(&mut self) -> io::Result<()> {
+        let Reader { published, jobs } = &self.reader;
+        self.inspection = Some(inspection::start(published, jobs.clone(), self.is_stopping.clone())?);
+        Ok(())
     }
 
     pub fn heads(&self) -> Vec<(ShardId, Bytes)> {
@@ -88,6 +96,8 @@ impl Drop for SettledStore {
     fn drop(&mut self) {
         self.is_stopping.store(true, Ordering::Relaxed);
         self.assign(Job::Stop);
+        self.inspection.iter().for_each(|inspection| inspection.thread().unpark());
+        let _ = self.inspection.take().map(JoinHandle::join);
         let _ = self.thread.take().map(JoinHandle::join);
     }
 }

@@ -25,6 +25,10 @@ impl Run {
         Ok(Run { tables: names.iter().map(|name| Table::open(folder, *name)).try_collect()? })
     }
 
+    pub fn tables(&self) -> &[Table] {
+        &self.tables
+    }
+
     pub fn names(&self) -> Vec<TableName> {
         self.tables.iter().map(|table| table.name).collect()
     }

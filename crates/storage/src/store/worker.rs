@@ -19,6 +19,7 @@ use tidewater_protocol::{Input, ShardId, StoreChange};
 use super::{
     memory::TableMemory,
     reader::{Published, Reader},
+    run::Run,
     shard::ShardStore,
     staging::Staging,
 };
@@ -37,6 +38,7 @@ const PRIORITY_STEPS: i32 = 5;
 pub enum Job {
     Change(ShardId, StoreChange),
     MergeEnded(ShardId),
+    Rotten { shard: ShardId, run: Arc<Run>, reason: String },
     Dispose(Box<dyn Send>),
     Fail(io::Error),
     Stop,
@@ -117,6 +119,12 @@ impl Worker {
                 Job::MergeEnded(shard) => {
                     self.attempt(shard, answer, |it| it.keep_merging(shard))?;
                     self.make_changes(shard, &mut staged, answer)?;
+                }
+                Job::Rotten { shard, run, reason } => {
+                    let is_in_use = self.shards[&shard].snapshot.runs.iter().any(|it| Arc::ptr_eq(it, &run));
+                    if is_in_use && !self.damaged.contains(&shard) {
+                        self.attempt(shard, answer, |_| Err(Fault::Damage(reason)))?;
+                    }
                 }
                 Job::Change(shard, change) => {
                     self.waiting.entry(shard).or_default().push_back(change);

@@ -184,6 +184,29 @@ fn a_shard_whose_checkpoint_met_damage_saves_no_later_one_until_an_install() {
     assert_eq!(describe(Host::start(folder.path()).view("")), "fifth: seat=held");
 }
 
+#[test]
+fn an_inspection_finds_a_flipped_byte_in_rows_index_or_filter_though_nobody_reads_them() {
+    let folder = tempdir().unwrap();
+    let mut host = Host::start(folder.path());
+    let rows = (0..30_000).map(|index| (format!("{index:07}").into(), "v".into()));
+    host.change(SHARD, StoreChange::BeginInstall);
+    host.change(SHARD, StoreChange::InstallRows(rows.collect()));
+    host.change(SHARD, StoreChange::FinishInstall { head: bytes("installed") });
+    drop(host);
+    let table = tables(folder.path()).remove(0);
+    let sound = fs::read(&table).unwrap();
+
+    // The last few thousand bytes are checked whenever a table is opened.
+    for offset in (0..sound.len() - 8_192).step_by(3_001) {
+        flip_byte(&table, offset);
+        let mut host = Host::start(folder.path());
+        host.disk.inspect_tables().unwrap();
+        host.wait_for(|input| matches!(input, Input::Damaged { shard: SHARD, .. })).unwrap();
+        drop(host);
+        fs::write(&table, &sound).unwrap();
+    }
+}
+
 fn start_over(host: &mut Host) {
     host.change(SHARD, StoreChange::SetAside { why: "a verdict".into(), log: bytes("entries") });
     host.change(SHARD, StoreChange::BeginInstall);

@@ -145,6 +145,14 @@ pub fn a_restore_changes_nothing_elsewhere_and_nothing_at_all_when_it_refuses() 
         assert_eq!(fs::read_dir(new.dir()).unwrap().count(), 1);
     }
 
+    fs::write(new.dir().join("nodes"), "").unwrap();
+    new.run(&restore).ends_with(1, "");
+    fs::remove_file(new.dir().join("nodes")).unwrap();
+    fs::create_dir(new.dir().join("secret")).unwrap();
+    new.run(&restore).ends_with(1, "");
+    fs::remove_dir(new.dir().join("secret")).unwrap();
+    assert_eq!(fs::read_dir(new.dir()).unwrap().count(), 1);
+
     symlink(&shared_folder, new.dir().join("logs")).unwrap();
     new.run(&restore).ends_with(0, "Restored");
     assert!(backup.join("manifest.json").exists() && !is_private(&shared_folder));

@@ -185,6 +185,10 @@ fn check_empty(folder: &Folder) -> Result<(), Error> {
         "it holds a cluster; restore into a new folder"
     } else if ["nodes", ".nodes.draft", "up.pid"].iter().any(|name| folder.path().join(name).is_symlink()) {
         "its `nodes`, `.nodes.draft` or `up.pid` is a link, and a restore writes nothing elsewhere; restore into a new folder"
+    } else if ["nodes", "run", "logs"].iter().any(|name| folder.path().join(name).is_file())
+        || ["secret", "up.pid"].iter().any(|name| folder.path().join(name).is_dir())
+    {
+        "something else has the name `nodes`, `run`, `logs`, `secret` or `up.pid` in it; restore into a new folder"
     } else {
         return Ok(());
     };

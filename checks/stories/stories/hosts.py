@@ -1,5 +1,6 @@
 """What the host gives a node: its clock, its limit on open files, and its command line."""
 
+import shutil
 import subprocess
 import time
 from pathlib import Path
@@ -24,6 +25,25 @@ def a_machine_whose_clock_says_1970_rejoins(is_control):
         return status.returncode in (0, 3) and "NO LEADER" not in status.stdout
 
     demand(within(60, all_are_led), "60 s after the power came back, shards have no leader")
+
+
+@story(seconds=20, needs=["faketime"])
+def a_machine_whose_first_clock_was_ahead_can_be_given_a_new_host(is_control):
+    """m2 first started a year ahead. Its new host is refused, and the operator follows the guide. Control: its clock was right."""
+    library = str(next(Path("/usr/lib").glob("**/faketime/libfaketimeMT.so.1")))
+    clock = dict(FAKETIME="+0d" if is_control else "+365d", FAKETIME_DONT_FAKE_MONOTONIC="1", FAKETIME_FORCE_MONOTONIC_FIX="0")
+    shop = Machines(3).start(0, 1).start(2, LD_PRELOAD=library, **clock).ready()
+    shop.kill(2)
+    shutil.rmtree(shop.folder(2))
+    shop.edit(f'"{shop.hosts[2]}"', '"127.0.0.99"')
+    shop.start(2)
+    need("the new host's refusal", lambda: is_control or "it knows of a newer host" in shop.log(2))
+
+    shop.kill(2)
+    shutil.rmtree(shop.folder(2), ignore_errors=True)
+    (shop.folder(2) / "hosts").mkdir(parents=True)
+    shutil.copy(shop.folder(0) / "hosts/node-0", shop.folder(2) / "hosts/node-2")
+    demand(shop.start(2).becomes_ready(), "the new host is still refused")
 
 
 @story(seconds=100, cores=5)

@@ -40,7 +40,9 @@ pub enum Refusal {
     OtherCluster,
     #[error("it has grown in another way than this node; give every machine the same cluster file")]
     OtherGrowth,
-    #[error("one of the two has a cluster file with a growth that the cluster has not made; run `grow` with that file")]
+    #[error(
+        "one of the two has a cluster file with a growth that the cluster has not made; run `grow` with that file, or if the cluster cannot serve without that machine, start it in an empty folder with the file as it was before that growth"
+    )]
     NotGrown,
     #[error(
         "it belongs to another cluster that was begun with the same file; stop all machines of the one that is not wanted, and then start them in empty folders, with the newest file"

@@ -3,7 +3,7 @@
 use std::{fs, io, net::SocketAddr, path::Path};
 
 use tidewater_node::{Membership, Tenancies};
-use tidewater_protocol::NodeId;
+use tidewater_protocol::{NodeId, codec};
 
 use super::{Folder, Plan, Shape, private_file};
 use crate::Error;
@@ -32,10 +32,14 @@ pub fn take_up(folder: &Folder, plan: &Plan, node: NodeId, listen: SocketAddr) -
     let (path, data) = (hosts.join(&name), folder.data(&name));
     let mut tenancies = match fs::read(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Tenancies::default(),
-        read => read.and_then(|json| Ok(serde_json::from_slice(&json)?)).map_err(Error::file(&path))?,
+        read => unseal(&read.map_err(Error::file(&path))?).unwrap_or_else(|| {
+            tracing::error!(file = %path.display(), "the list of hosts is damaged, and is learnt anew. Check the disk");
+            Tenancies::default()
+        }),
     };
     let save_tenancies = move |tenancies: &Tenancies| {
-        private_file::replace(&hosts, &name, &serde_json::to_vec_pretty(tenancies).expect("it is plain data"))
+        let json = serde_json::to_vec_pretty(&(checksum(tenancies), tenancies)).expect("it is plain data");
+        private_file::replace(&hosts, &name, &json)
     };
     if plan.machine.is_some() && tenancies.claim(node, listen) {
         private_file::create_folder(path.parent().expect("it is in a folder"))?;
@@ -57,4 +61,14 @@ pub fn take_up(folder: &Folder, plan: &Plan, node: NodeId, listen: SocketAddr) -
         tenancies,
         save_tenancies: Box::new(move |tenancies| save_tenancies(tenancies).map_err(plainly)),
     })
+}
+
+/// Claims spread, and the latest wins. So one that rot had made up would oust a sound machine everywhere.
+fn unseal(json: &[u8]) -> Option<Tenancies> {
+    let (found, tenancies): (String, Tenancies) = serde_json::from_slice(json).ok()?;
+    (found == checksum(&tenancies)).then_some(tenancies)
+}
+
+fn checksum(tenancies: &Tenancies) -> String {
+    blake3::hash(&codec::encode(tenancies)).to_hex().to_string()
 }

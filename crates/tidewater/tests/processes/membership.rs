@@ -200,3 +200,33 @@ pub fn a_second_cluster_that_was_begun_while_the_first_was_off_does_it_no_harm()
     info.ingress.drain(..3);
     assert_eq!(ask(&info, "GET", "/taken"), r#"["first"]"#);
 }
+
+pub fn a_flipped_bit_in_one_machines_list_of_hosts_ousts_no_other() {
+    let (machines, mut ups, info) = Machines::found(3);
+    ask(&info, "PUT", "/orders/first");
+    ups.remove(0).stop(Signal::SIGTERM);
+    let (hosts, address) = (machines.sites[0].dir().join("hosts/node-0"), machines.sites[1].info().nodes[0].listen);
+    let (sound, flipped) = (fs::read_to_string(&hosts).unwrap(), format!("127.0.0.3:{}", address.port()));
+    assert!(sound.contains(&address.to_string()), "{sound}");
+    fs::write(&hosts, sound.replace(&address.to_string(), &flipped)).unwrap();
+
+    let mut up = machines.start(0, &machines.first_file);
+    assert_eq!(ask(&machines.sites[0].ready(&mut up), "GET", "/taken"), r#"["first"]"#);
+    machines.wait_for_log(0, "the list of hosts is damaged");
+}
+
+pub fn a_machine_whose_file_is_ahead_of_a_cluster_that_needs_it_is_told_the_way_in() {
+    let (machines, ups, info) = Machines::found(3);
+    ask(&info, "PUT", "/orders/first");
+    ups.into_iter().for_each(|up| up.stop(Signal::SIGTERM));
+    fs::remove_dir_all(machines.sites[2].dir()).unwrap();
+    let ahead = machines.file("ahead.toml", &[(&[], "shards.stock = 3")]);
+    let [_first, _second, wiped] = [0, 1, 2].map(|number| machines.start(number, &ahead));
+    machines.wait_for_log(2, "start it in an empty folder with the file as it was before that growth");
+
+    wiped.stop(Signal::SIGTERM);
+    fs::remove_dir_all(machines.sites[2].dir()).unwrap();
+    let mut up = machines.start(2, &machines.first_file);
+    assert_eq!(ask(&machines.sites[2].ready(&mut up), "GET", "/taken"), r#"["first"]"#);
+    machines.sites[2].run(&format!("grow --config {ahead}")).ends_with(0, "");
+}

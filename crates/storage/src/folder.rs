@@ -139,6 +139,18 @@ impl Drop for DataFolder {
     }
 }
 
+/// For a folder that is known to have had data. If it has none now, it opens as a damaged one and not as a new one, so
+/// that three such do not found a cluster.
+pub fn take_for_lost_if_empty(folder: &Path) -> io::Result<()> {
+    if folder.join(IDENTITY).exists() {
+        return Ok(());
+    }
+    tracing::error!(folder = %folder.display(), "this node's data is missing, and it counts as a bad disk. Check the mounts");
+    create_folder(folder)?;
+    // Any identity that cannot be recognised has that effect. It need not be durable, since each start asks again.
+    fs::write(folder.join(IDENTITY), "lost\n")
+}
+
 /// Rot does not leave a file looking like this.
 fn is_well_formed(identity: &[u8]) -> bool {
     let lines: Vec<&str> = str::from_utf8(identity).unwrap_or_default().lines().collect();

@@ -74,6 +74,11 @@ pub fn run_node<R: Routes>(
     running.sign(std::process::id());
     telemetry::start_logging();
 
+    if !folder.is_data_in_place() {
+        let data = folder.data(&args.name);
+        tidewater_storage::take_for_lost_if_empty(&data).map_err(Error::file(&data))?;
+    }
+
     let (stop, shape) = (Arc::new(AtomicBool::new(false)), plan.shape());
     // Asked now, because the answer is another once a new build has taken the path.
     let program = own_path()?;

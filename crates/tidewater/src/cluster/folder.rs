@@ -11,6 +11,7 @@
 //! run/NAME.pid    locked by each running node or companion
 //! logs/NAME.log
 //! nodes/NAME/     all that a node saves
+//! nodes/.in-place tells `nodes` from a bare mount point, or from one that was made in its absence
 //! .nodes.draft/   there from the start of a restore until it becomes `nodes`
 //! ```
 
@@ -23,6 +24,8 @@ use serde::Serialize;
 
 use super::{Certificates, ClusterInfo, Plan, Secret, Shape, private_file};
 use crate::Error;
+
+const IN_PLACE: &str = ".in-place";
 
 #[derive(Clone)]
 pub struct Folder(PathBuf);
@@ -44,6 +47,19 @@ impl Folder {
 
     pub fn data(&self, node: &str) -> PathBuf {
         self.0.join("nodes").join(node)
+    }
+
+    /// If not, a node that finds no data may well have some elsewhere, and so may all the others.
+    pub fn is_data_in_place(&self) -> bool {
+        self.data(IN_PLACE).exists()
+    }
+
+    /// Call it before the plan is saved. Once a cluster has begun, only its data shows that `nodes` is the right one.
+    pub fn note_data_in_place(&self, plan: &Plan) -> Result<(), Error> {
+        let has_data = |name: &str| fs::read_dir(self.data(name)).is_ok_and(|mut entries| entries.next().is_some());
+        let is_right =
+            !self.plan_file().exists() || plan.local_nodes().all(|(it, _)| has_data(&plan.layout.node(it).name));
+        if is_right && !self.is_data_in_place() { private_file::replace(&self.data(""), IN_PLACE, b"") } else { Ok(()) }
     }
 
     pub fn restore_draft(&self) -> PathBuf {

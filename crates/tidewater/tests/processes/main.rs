@@ -1,6 +1,7 @@
 //! The library's commands, run as real processes. This program is both the tests and the application that they start.
 
 mod backup;
+mod disks;
 mod encryption;
 mod files;
 mod harness;
@@ -40,6 +41,9 @@ fn main() -> ExitCode {
         backup::up_refuses_a_folder_whose_restore_was_cut_short_and_the_restore_can_be_run_again,
         backup::a_restored_cluster_without_its_data_founds_no_shard_and_says_what_to_do,
         backup::a_retention_outlasts_a_start_without_its_flag_and_a_restore,
+        disks::nodes_that_start_while_the_folder_of_all_their_data_is_away_found_no_cluster,
+        disks::one_machine_that_has_lost_the_folder_of_all_its_data_heals_unaided,
+        disks::rot_in_a_table_that_nobody_reads_is_mended_at_the_start_and_so_meets_no_later_fault,
         encryption::a_local_cluster_uses_tls_from_when_it_is_asked_until_it_is_told_not_to,
         encryption::machines_get_their_own_key_alone_and_no_secret_is_ever_logged,
         encryption::off_loopback_up_demands_certificates_for_the_machines_address,
@@ -64,6 +68,8 @@ fn main() -> ExitCode {
         membership::founders_that_are_installed_afresh_with_their_old_file_join_the_cluster_that_has_left_them,
         membership::a_machine_that_was_away_while_all_its_peers_were_replaced_rejoins,
         membership::a_machines_old_host_is_refused_for_good_once_it_has_had_a_new_one,
+        membership::a_flipped_bit_in_one_machines_list_of_hosts_ousts_no_other,
+        membership::a_machine_whose_file_is_ahead_of_a_cluster_that_needs_it_is_told_the_way_in,
         membership::a_plan_from_before_a_growth_is_brought_up_to_the_data,
         membership::a_second_cluster_that_was_begun_while_the_first_was_off_does_it_no_harm,
         membership::grow_refuses_a_stale_file_and_works_from_the_new_machine,

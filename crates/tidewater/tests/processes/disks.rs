@@ -1,0 +1,59 @@
+//! Data that goes away or rots while its node is down.
+
+use std::{fs, os::unix::fs::FileExt};
+
+use nix::sys::signal::Signal::{SIGKILL, SIGTERM};
+
+use crate::{
+    harness::{Process, Site, ask, eventually, leader, listens, signal},
+    membership::Machines,
+};
+
+pub fn nodes_that_start_while_the_folder_of_all_their_data_is_away_found_no_cluster() {
+    let site = Site::new();
+    let (up, info) = site.up("--shards 1");
+    ask(&info, "PUT", "/orders/first");
+    let (nodes, away) = (site.dir().join("nodes"), site.beside("away"));
+    fs::rename(&nodes, &away).unwrap();
+    info.nodes.iter().for_each(|node| signal(node.pid, SIGKILL));
+    eventually("the cluster halts", || {
+        let mut status = site.run("status");
+        status.wait();
+        status.output().contains("HALTED").then_some(())
+    });
+
+    up.stop(SIGTERM);
+    fs::remove_dir_all(&nodes).unwrap();
+    fs::rename(&away, &nodes).unwrap();
+    let (_up, info) = site.up("");
+    assert_eq!(ask(&info, "GET", "/taken"), r#"["first"]"#);
+}
+
+pub fn one_machine_that_has_lost_the_folder_of_all_its_data_heals_unaided() {
+    let (machines, mut ups, info) = Machines::found(3);
+    ask(&info, "PUT", "/orders/first");
+    ups.drain(..).for_each(|up| up.stop(SIGTERM));
+    fs::remove_dir_all(machines.sites[2].dir().join("nodes")).unwrap();
+    let mut ups = [0, 1, 2].map(|number| machines.start(number, &machines.first_file));
+    assert_eq!(ask(&machines.sites[2].ready(&mut ups[2]), "GET", "/taken"), r#"["first"]"#);
+}
+
+pub fn rot_in_a_table_that_nobody_reads_is_mended_at_the_start_and_so_meets_no_later_fault() {
+    let site = Site::new();
+    let (_up, info) = site.up("--shards 1 --no-restart");
+    let victim = leader(&info, "stock/0");
+    // The end of a table is checked as it is opened, so this one needs some length.
+    (0..80).for_each(|number| _ = ask(&info, "PUT", &format!("/orders/{number:x<200}")));
+    let table = |number: u32| victim.data.join(format!("settled-store/2/{number}"));
+    let is_long = |number: &u32| table(*number).metadata().is_ok_and(|it| it.len() > 5_000);
+    let long = eventually("a long table is saved", || (0..15).find(is_long));
+    ask(&info, "PUT", "/orders/later");
+    eventually("that table is whole", || table(long + 1).exists().then_some(()));
+    signal(victim.pid, SIGKILL);
+    eventually("it is gone", || (!listens(victim)).then_some(()));
+    fs::File::options().write(true).open(table(long)).unwrap().write_all_at(b"rot", 40).unwrap();
+
+    let restarted = Process::start(&victim.command);
+    eventually("the rot is found", || restarted.output().contains("it will catch up").then_some(()));
+    site.wait_for_status(0);
+}

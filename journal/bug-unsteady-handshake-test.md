@@ -15,7 +15,7 @@ and gave each handshake 2 s. The test plays 201 machines on one, and their hands
 ## Fix
 
 The test stops the lobby's clock too. It still dials all 400 at once, still allows each one dial, and still must end within
-20 s. The product keeps its 2 s, which the tests of strangers check.
+20 s. The product keeps its 2 s, and a second test holds a burst of twenty dials to that.
 
 ## Test
 

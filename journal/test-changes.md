@@ -682,3 +682,16 @@ The tests of `2e64d1c` keep their demands. Five mutation patches only follow the
 | The two stories of a partial restore accept a cluster that waits or refuses | **As strict.** So did their scripts, and that is the mend. But a cluster that never gets ready gives the story no token, so its 40 questions can get no 404. `features/backup.rs` and `processes/backup.rs` demand the waiting, and the reason. |
 | `the_deepest_input_that_is_acknowledged_ends` accepts a 400 | **As strict,** as its script did too. But 99 levels are now refused like 100, so neither it nor its control starts a run. Only `values.rs` sends the deepest input that is taken. |
 | A known issue that shows `by_chance` | **It cannot fail,** even for another reason than the one expected, or if it is never set up. And stories that need more cores than there are are left out, with `CI=true` too. |
+
+## Put back after that reading
+
+Each of these only adds a demand.
+
+- A burst of twenty dials is held to the real 2 s of a handshake, beside the test of hundreds.
+- `bench` takes its first look again if a shard is silent in it.
+- The override story of two sound members demands that each `override` succeeds.
+- The restart while the gateway is away demands that nothing is rolled back, and that charges, checkouts and seats agree.
+- The story of the missed restore has the token even if the cluster waits, so it can see a 404.
+- The control of the deepest input is 64 levels deep, and must succeed.
+- The errands' audit needs one mention of a failed undo for each hold that is stuck.
+- From earlier: a silent peer must again be given up after 2 s, within 4 s and not 20. And a peer that stops reading is bounded in its link's buffer and its outbox together.

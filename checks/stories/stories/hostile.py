@@ -66,10 +66,11 @@ def signals_that_were_acknowledged_fit_in_memory_after_a_restart(is_control):
 
 @story(seconds=25)
 def the_deepest_input_that_is_acknowledged_ends(is_control):
-    """JSON of 100 levels, which the workflow wraps once more for an undo. Control: 99 levels. It may be refused."""
-    hooks, path, depth = OneHost("examples/any_json"), "/v1/workflows/hooks/book/deep", 99 if is_control else 100
+    """JSON of 100 levels, which the workflow wraps once more for an undo. It may be refused. Control: 64 levels, which may not."""
+    hooks, path, depth = OneHost("examples/any_json"), "/v1/workflows/hooks/book/deep", 64 if is_control else 100
     status, answer = hooks.insist("PUT", path, json.loads("[" * depth + "]" * depth))
     need(f"an answer other than {status} {answer}", lambda: status in (200, 202, 400), seconds=0)
+    demand(status == 200 or not is_control, f"the deepest input that is allowed got {status}")
     if status == 202:
         hooks.insist("POST", f"{path}/cancel")
         hooks.stop()

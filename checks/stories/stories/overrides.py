@@ -40,10 +40,10 @@ def an_override_of_two_sound_members_loses_nothing(is_control):
     shop.start(1, 3, 4, *[] if is_control else [2])
     time.sleep(4)
     need("m3 to answer", lambda: shop.shards(3))
-    shop.command("override", "coordinator/0", "--accept-data-loss", via=3, must=False)
+    shop.command("override", "coordinator/0", "--accept-data-loss", via=3)
     time.sleep(3)
     for shard in shop.leaderless(3):
-        shop.command("override", shard, "--accept-data-loss", via=3, must=False)
+        shop.command("override", shard, "--accept-data-loss", via=3)
     time.sleep(10)
     unwell = [name for name, it in need("a report", lambda: shop.shards(3)).items() if not it["leader"] or it.get("diverged")]
 

@@ -94,8 +94,14 @@ def a_restart_under_load_while_the_gateway_is_away_closes_no_payment(is_control)
     statuses = steadily(200, 2000, lambda it: shop.insist("PUT", f"/v1/checkouts/k{it}", order(f"k{it}"), via=it % 3, headers=AT_ONCE)[0])
     each(threading.Timer.join, timers)
     need("the restart", lambda: is_control or restarts, seconds=0)
-    await_ends(shop, [f"k{number}" for number, status in enumerate(statuses) if status == 202])
+    ids = [f"k{number}" for number, status in enumerate(statuses) if status in (200, 202)]
+    await_ends(shop, ids)
     demand_that_none_is_closed(gateway, "one planned restart")
+    outcomes = each(lambda id: shop.insist("GET", f"/v1/checkouts/{id}")[1], ids, at_once=16)
+    demand(all(it["status"] == "confirmed" for it in outcomes), "a checkout has failed")
+    demand(not any(it["rollbacks"] for it in outcomes), "a planned restart has rolled work back")
+    charged, held = [it["checkout"] for it in gateway.charges()], shop.insist("GET", "/v1/flights/f")[1]["held"]
+    demand(set(ids) <= set(charged) and len(set(charged)) == len(charged) == held, f"{len(charged)} charges, and {held} seats")
 
 
 @story(seconds=70)

@@ -31,10 +31,15 @@ def machines_that_a_restore_missed_serve_no_empty_shard(is_control):
     old.kill()
 
     new = Machines(6, "new", shards=2)
+    # The same secret gives the same token, which a cluster that waits does not write down.
+    shutil.copy("old.secret", "new.secret")
+    new.token = old.token
     restore(new, gateway, range(4 if is_control else 3))
     demand(new.start(*range(6)).becomes_ready() or not is_control, "the cluster does not start")
     paths = [f"/v1/{kind}/{it}" for kind in ("flights", "checkouts") for it in ids]
-    unknown = each(lambda path: new.insist("GET", path)[0], paths).count(404)
+    statuses = each(lambda path: new.insist("GET", path)[0], paths)
+    need("the token to be taken", lambda: 401 not in statuses, seconds=0)
+    unknown = statuses.count(404)
     demand(not unknown, f"{unknown} of the backup's 40 flights and checkouts are unknown")
 
 

@@ -76,6 +76,11 @@ impl Link {
         self.readable
     }
 
+    #[cfg(test)]
+    pub fn unsent_bytes(&self) -> usize {
+        self.unsent.len()
+    }
+
     /// Whether the socket has refused some of the last write, and will report when it has room.
     pub fn is_full(&self) -> bool {
         !self.unsent.is_empty()

@@ -113,8 +113,13 @@ impl Workload for Errands {
         let was_killed =
             |id: &str| endings[id].as_ref().is_err_and(|it| it.reason().starts_with(&format!("`{id}` was killed")));
         holds.retain(|key, ()| !was_killed(key.rsplit_once(':').unwrap().0));
-        let says_so = |id: &str| {
-            endings[id].as_ref().is_err_and(|it| (it.is_in_doubt() || it.is_killed()) && it.reason().contains("stuck"))
+        // Each hold that is stuck must be named by itself.
+        let mut excused = BTreeMap::<String, usize>::new();
+        let mut says_so = |id: &str| {
+            let failure = endings[id].as_ref().err().filter(|it| it.is_in_doubt() || it.is_killed());
+            let count = excused.entry(id.into()).or_default();
+            *count += 1;
+            failure.is_some_and(|it| it.reason().matches("it is stuck").count() >= *count)
         };
         holds.retain(|key, ()| !(key.ends_with(STUCK) && says_so(key.rsplit_once(':').unwrap().0)));
         if holds.is_empty() { Ok(()) } else { broken(format!("never released: {holds:?}")) }

@@ -176,7 +176,7 @@ impl ClusterView {
 
     /// The shards whose incarnation is not the one that they had in `earlier`.
     pub fn failed_over_since<'a>(&'a self, earlier: &'a ClusterView) -> impl Iterator<Item = &'a str> {
-        // A shard that still has its first leader shows 0 when none of its replicas answers in time.
+        // A shard shows 0 when none of its replicas answers in time.
         let differ = |then: u64, now: u64| then != now && then > 0 && now > 0;
         let changed = move |now: &&ShardView| {
             earlier.shard(&now.name).is_none_or(|then| differ(then.incarnation, now.incarnation))

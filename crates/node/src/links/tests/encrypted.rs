@@ -156,26 +156,36 @@ fn a_long_chain_is_refused_at_either_end_even_if_a_path_through_it_is_good() {
     run_until(&mut ends, |[_, bob]| bob.heard == [from(ANN, "hello")]);
 }
 
+/// Two hundred machines share this one's cores, so none is held to the time that a handshake takes on its own.
 #[test]
 fn hundreds_of_links_open_at_the_first_dial_and_hundreds_of_refusals_are_all_losses() {
-    const PEERS: u16 = 200;
+    dial_all_at_once::<201>(|end| end.links.reception.stop_the_clock());
+}
+
+#[test]
+fn a_burst_of_dials_is_not_held_up_past_the_time_for_a_handshake() {
+    dial_all_at_once::<21>(|_| ());
+}
+
+/// The first end dials all the others, and as many that are dead.
+fn dial_all_at_once<const ENDS: usize>(prepare: impl Fn(&End)) {
+    let peers = ENDS as u16 - 1;
     crate::make_room_for_files().unwrap();
     let key = Authority::new().member();
-    let listeners: Vec<_> = (0..=2 * PEERS).map(|_| socket::listen(([127, 0, 0, 1], 0).into()).unwrap()).collect();
+    let listeners: Vec<_> = (0..=2 * peers).map(|_| socket::listen(([127, 0, 0, 1], 0).into()).unwrap()).collect();
     let mut addresses: Vec<_> = listeners.iter().map(|listener| listener.local_addr().unwrap()).collect();
-    addresses[usize::from(PEERS) + 1..].iter_mut().for_each(|dead| dead.set_ip([127, 0, 0, 77].into()));
+    addresses[usize::from(peers) + 1..].iter_mut().for_each(|dead| dead.set_ip([127, 0, 0, 77].into()));
     let start = |(node, listener)| End::new(NodeId(node), key.clone(), addresses[..].into(), listener);
-    let mut ends: [End; PEERS as usize + 1] =
-        Vec::from_iter((0..=PEERS).zip(listeners).map(start)).try_into().ok().unwrap();
+    let mut ends: [End; ENDS] = Vec::from_iter((0..=peers).zip(listeners).map(start)).try_into().ok().unwrap();
     ends.iter_mut().for_each(End::turn);
 
-    // The clocks stand still, so a dial that failed would never be made again. Two hundred machines share this one's
-    // cores, so none of them is held to the time that a handshake takes on its own.
-    ends.iter().for_each(|end| end.links.reception.stop_the_clock());
-    (1..=2 * PEERS).for_each(|node| ends[0].say(NodeId(node), "hello"));
-    run_until(&mut ends, |[ann, peers @ ..]| {
+    ends.iter().for_each(prepare);
+    // The links' clock stands still, so a dial that failed would never be made again.
+    (1..=2 * peers).for_each(|node| ends[0].say(NodeId(node), "hello"));
+    run_until(&mut ends, |ends| {
+        let (ann, peers) = (&ends[0], &ends[1..]);
         ann.heard.len() == 2 * peers.len() && peers.iter().all(|peer| peer.heard == [from(ANN, "hello")])
     });
-    let mut news = (PEERS + 1..=2 * PEERS).map(NodeId).flat_map(|dead| [Heard::Lost(dead), Heard::Gone(dead)]);
+    let mut news = (peers + 1..=2 * peers).map(NodeId).flat_map(|dead| [Heard::Lost(dead), Heard::Gone(dead)]);
     assert!(news.all(|it| ends[0].heard.contains(&it)));
 }

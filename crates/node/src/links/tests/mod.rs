@@ -145,7 +145,8 @@ fn a_peer_that_stops_reading_costs_bounded_memory() {
         ann.turn();
     }
     assert!(ann.counters.messages_dropped > 0);
-    assert!(ann.links.peers[1].outbox.bytes(Class::Urgent) < BACKLOG_BYTES + (2 << 20));
+    let in_links: usize = ann.links.links.iter().map(|(_, link)| link.unsent_bytes()).sum();
+    assert!(ann.links.peers[1].outbox.bytes(Class::Urgent) + in_links < BACKLOG_BYTES + (2 << 20));
 }
 
 #[test]
@@ -192,11 +193,13 @@ fn a_refused_dial_is_a_loss() {
 
 #[test]
 fn a_silent_peer_is_dialled_anew_but_not_reported_lost() {
-    let [mut ann, mut bob] = pair_with(key("ours", 1));
+    let ([mut ann, mut bob], began) = (pair_with(key("ours", 1)), Instant::now());
     ann.say(BOB, "stale");
     ann.turn();
     let mut alone = [ann];
     run_until(&mut alone, |[ann]| ann.counters.open_links == 0);
+    // Two seconds, and as many again for a busy host to notice.
+    assert!((2..4).contains(&began.elapsed().as_secs()), "it gave up after {:?}", began.elapsed());
 
     let [mut ann] = alone;
     ann.now += SECOND;

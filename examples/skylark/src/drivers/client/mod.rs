@@ -216,6 +216,17 @@ impl Client {
         self.fetch("/v1/cluster").await
     }
 
+    /// For comparing with later ones. A shard shows no incarnation when none of its replicas answers in time.
+    pub async fn first_view(&self) -> Result<ClusterView> {
+        let is_whole = |view: &ClusterView| view.shards.iter().all(|shard| shard.incarnation > 0);
+        for _ in 0..3 {
+            if let Some(view) = self.glance().await.filter(is_whole) {
+                return Ok(view);
+            }
+        }
+        self.view().await
+    }
+
     /// Whether the cluster came to look like this in the time that it is allowed.
     pub async fn await_view(&self, wanted: impl Fn(&ClusterView) -> bool) -> bool {
         self.find_in_view(|view| wanted(view).then_some(())).await.is_some()

@@ -137,7 +137,7 @@ impl<'a> Run<'a> {
         }
         let timetable = Timetable::draw(|time| plan.rate_at(time), plan.measured().end);
         let ledger = Ledger::new(workload, plan.part.index, timetable.checkouts()).allowing_growth();
-        let view_at_start = client.view().await?;
+        let view_at_start = client.first_view().await?;
         routes.iter().for_each(|routes| _ = routes.update(&view_at_start));
         let (send_lag, refusals) = Default::default();
         let (follow_ups, traced) = (FollowUps::new(plan.follow_up_share, timetable.checkouts()), plan.traced);

@@ -59,7 +59,7 @@ async fn run_through(fault: Fault, name: String, bench: &mut Bench<'_>) -> Resul
     let faults = tempfile::tempdir()?;
     let variables = [("TIDEWATER_FAULT_FOLDER", &*faults.path().to_string_lossy())];
     let cluster = LocalCluster::start_with(&bench.results.scratch, &arguments, &variables).await?;
-    let (target, before) = (cluster.target.clone(), cluster.client.view().await?);
+    let (target, before) = (cluster.target.clone(), cluster.client.first_view().await?);
     let machines: BTreeSet<_> = cluster.nodes().iter().map(|node| &node.machine).collect();
     let length = BEFORE + fault.length(machines.len()) + AFTERMATH + AFTERWARDS;
 

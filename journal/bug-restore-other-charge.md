@@ -1,6 +1,6 @@
 # After a restore, a checkout was confirmed on another order's charge
 
-**Mended.** Wrong answer.
+**Partly mended.** Wrong answer.
 
 ## How it showed
 
@@ -16,22 +16,28 @@ An effect could not tell the one kind of resolve from the other.
 ## Fix
 
 Only the outside knows what was charged, so it is asked. `Outside::resolve_after_restore` runs for such a run. Skylark's sends the
-charge as the resolve's body, and the fake gateway answers `"same": true` if card, amount and flight are those of the first. Without
-that word the checkout fails as `payment_unresolved`. This also covers a run that was in the backup and meets another price.
+charge as the resolve's body, and the fake gateway answers `"same": false` unless card, amount and flight are those of the first.
+The checkout then fails as `payment_unresolved`. This also covers a run that was in the backup and meets another price.
+A call whose intent had settled in the backup has its input fixed, so it gets a plain `resolve`.
 
-A call whose intent had settled in the backup has its input fixed, so it gets a plain `resolve`. The first form of this fix missed
-that, and with a gateway that does not compare it failed checkouts that had been charged before the backup began.
+The first form of this fix demanded `"same": true`. That was worse than the bug. A gateway need not compare, and with one that did not,
+the independent check's `backup` had 8,649 of 8,650 travelers who sent the same order again charged and not booked. Ending every
+listed id with a failure would do the same.
 
-Ending every listed id with a failure would have needed nothing of the gateway, but would refund all who come back with the same
-order, and miss the runs that were in the backup. The runtime cannot compare for other applications, having nothing to compare
-with: theirs is `resolve` until they write one, and [the guide](../docs/backup.md#limits) says when to.
+## What is left
+
+With a gateway that does not compare, an order is still confirmed on another's charge. The list has only ids and the gateway says only
+`approved`, so nothing tells it from the same order sent again. Other applications are in the same place until they write a `resolve_after_restore`.
+After a restore, compare the outcomes of the listed ids with the outside's log.
+
+The fix that is left to try is to let the operator's list carry what was charged, and hand that to the effect.
 
 ## Test
 
 Skylark's `backup.rs`: `a_checkout_in_doubt_is_confirmed_only_on_a_charge_with_its_own_terms`. In the simulator's
-`features/restore_doubts.rs`: `a_call_whose_input_is_in_the_backup_is_resolved_with_no_need_to_compare`.
+`features/restore_doubts.rs`: `a_call_whose_input_is_in_the_backup_is_resolved_with_no_need_to_compare`. The last three stories in
+`checks/stories/stories/restores.py`, of which `another_order_is_not_confirmed_…` is expected to fail.
 
 ## Cost
 
-With a gateway that does not compare, every checkout that reached its charge only after the backup fails, and its charge must be refunded. The fake gateway
-keeps eight bytes more for each checkout.
+The fake gateway keeps eight bytes more for each checkout. An intent has one more byte.

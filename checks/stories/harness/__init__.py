@@ -2,5 +2,5 @@
 
 from .clusters import Machines, OneHost
 from .marks import demand, known_issue, story
-from .programs import Gateway, book, greet, order, stock
+from .programs import Gateway, PlainGateway, book, greet, order, stock
 from .world import NotSetUp, ask, cut, each, end, last_words, need, program, spawn, steadily, within

@@ -1,7 +1,9 @@
 """Skylark's gateway, and what clients ask of Skylark and of `hello`."""
 
 import json
+import threading
 import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 from .world import NotSetUp, ask, end, need, program, spawn
@@ -36,6 +38,30 @@ class Gateway:
     def closed(self):
         """The checkouts that failed as `payment_unresolved`."""
         return {it["checkout"] for it in self.calls() if it.get("answer") == "closed"}
+
+
+class PlainGateway:
+    """Approves every charge, and says no more of it than a gateway must."""
+
+    def __init__(self):
+        taken = self.taken = []
+
+        class Route(BaseHTTPRequestHandler):
+            protocol_version = "HTTP/1.1"
+
+            def do_POST(self):
+                body = self.rfile.read(int(self.headers.get("content-length", 0)))
+                if self.path == "/charges":
+                    taken.append({"checkout": json.loads(body)["checkout"], "body": json.loads(body)})
+                is_known = self.path == "/charges" or any(self.path == f"/charges/{it['checkout']}/resolve" for it in taken)
+                answer = json.dumps({"status": "approved" if is_known else "closed"})
+                self.wfile.write(f"HTTP/1.1 200 OK\r\ncontent-length: {len(answer)}\r\n\r\n{answer}".encode())
+
+        host, port = Gateway.URL.removeprefix("http://").split(":")
+        threading.Thread(target=ThreadingHTTPServer((host, int(port)), Route).serve_forever, daemon=True).start()
+
+    def charges(self, checkout=None):
+        return [it for it in self.taken if checkout in (None, it["checkout"])]
 
 
 def order(who, **more):

@@ -97,10 +97,8 @@ def no_booking_code_is_given_out_again_after_a_restore(is_control):
     demand(not shared, f"{len(shared)} of 20 booking codes were given to two paid checkouts")
 
 
-@story(seconds=15)
-def a_checkout_in_doubt_is_not_confirmed_on_another_orders_charge(is_control):
-    """Ada buys a cheap seat after the backup, and sends its id with nine dear ones after the restore. Control: the same order."""
-    gateway = Gateway()
+def send_again_after_a_restore(gateway, is_the_same):
+    """Ada buys a cheap seat after the backup. After the restore she sends its id again, with that order or with nine dear seats."""
     old = Machines(3, "old").start(0, 1, 2).ready()
     stock(old)
     stock(old, "flights/dear", price=500_000)
@@ -111,7 +109,28 @@ def a_checkout_in_doubt_is_not_confirmed_on_another_orders_charge(is_control):
     new = Machines(3, "new")
     restore(new, gateway, (0, 1, 2))
     new.start(0, 1, 2).ready()
-    _, reply = new.insist("PUT", "/v1/checkouts/ada", order("ada") if is_control else order("ada", flight="dear", seats=9))
+    _, reply = new.insist("PUT", "/v1/checkouts/ada", order("ada") if is_the_same else order("ada", flight="dear", seats=9))
     paid = sum(it["body"]["amount"] for it in gateway.charges("ada"))
     if reply.get("status") == "confirmed":
         demand(reply["amount"] == paid, f"it is confirmed for {reply['amount']}, and the gateway has charged {paid}")
+    else:
+        demand(not is_the_same, f"she has paid for this very order, and is told {reply}")
+
+
+@story(seconds=15)
+def a_checkout_in_doubt_is_not_confirmed_on_another_orders_charge(is_control):
+    """Control: the same order."""
+    send_again_after_a_restore(Gateway(), is_control)
+
+
+@story(seconds=15)
+def a_checkout_in_doubt_is_booked_on_its_charge_though_the_gateway_does_not_compare(is_control):
+    """Control: one that does."""
+    send_again_after_a_restore(Gateway() if is_control else PlainGateway(), True)
+
+
+@known_issue("journal/bug-restore-other-charge.md", "the gateway has charged")
+@story(seconds=15)
+def another_order_is_not_confirmed_though_the_gateway_does_not_compare(is_control):
+    """Control: the same order."""
+    send_again_after_a_restore(PlainGateway(), is_control)

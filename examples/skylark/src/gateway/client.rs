@@ -49,12 +49,13 @@ impl Outside<Charge, ChargeStatus> for GatewayClient {
         status_in(self.post(self.resolving(&charge), Bytes::new(), RESOLVE_TIME).await?)
     }
 
-    /// Unless the gateway says that it took this very charge, the checkout fails as if none had arrived.
+    /// If the gateway says that it took another charge, the checkout fails as if none had arrived. One that does not
+    /// compare is believed, or every traveler who sends the same order again would have paid for nothing.
     async fn resolve_after_restore(&self, charge: Charge) -> Result<ChargeStatus, Unclear> {
         let body = serde_json::to_vec(&charge).expect("a charge is valid JSON");
         let ChargeReply { status, same } =
             reply_in(self.post(self.resolving(&charge), body.into(), RESOLVE_TIME).await?)?;
-        Ok(if same { status } else { ChargeStatus::Closed })
+        Ok(if same == Some(false) { ChargeStatus::Closed } else { status })
     }
 }
 

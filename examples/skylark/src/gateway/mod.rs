@@ -36,7 +36,7 @@ pub enum ChargeStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChargeReply {
     pub status: ChargeStatus,
-    /// The resolve had a charge for its body, and the one that had arrived was for the same card, amount and flight.
-    #[serde(default)]
-    pub same: bool,
+    /// If the resolve had a charge for its body, and the gateway compares: whether the one that had arrived was for the
+    /// same card, amount and flight.
+    pub same: Option<bool>,
 }

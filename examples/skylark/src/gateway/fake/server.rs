@@ -61,14 +61,14 @@ impl FakeGateway {
         match (head.method, path, resolved.as_deref()) {
             (Method::POST, "/charges", _) => match serde_json::from_slice::<Charge>(&body) {
                 Ok(charge) => {
-                    answer(self.receive(CallKind::Charge, charge.checkout.clone(), Some(charge))?, false).await
+                    answer(self.receive(CallKind::Charge, charge.checkout.clone(), Some(charge))?, None).await
                 }
-                Err(_) => answer(self.receive(CallKind::Malformed, Id::default(), None)?, false).await,
+                Err(_) => answer(self.receive(CallKind::Malformed, Id::default(), None)?, None).await,
             },
             (Method::POST, _, Some(checkout)) => {
                 let call = self.receive(CallKind::Resolve, checkout.into(), None)?;
                 let is_same =
-                    serde_json::from_slice(&body).is_ok_and(|meant| self.book(checkout).lock().has_taken(&meant));
+                    serde_json::from_slice(&body).ok().map(|meant| self.book(checkout).lock().has_taken(&meant));
                 answer(call, is_same).await
             }
             (Method::PUT, "/faults", _) => match serde_json::from_slice(&body) {
@@ -83,7 +83,7 @@ impl FakeGateway {
     }
 }
 
-async fn answer(call: Call, is_same: bool) -> Reply {
+async fn answer(call: Call, is_same: Option<bool>) -> Reply {
     match call.fault {
         None => {}
         Some(Fault::SlowMs(delay)) => tokio::time::sleep(Duration::from_millis(delay)).await,
@@ -94,8 +94,18 @@ async fn answer(call: Call, is_same: bool) -> Reply {
         Some(Fault::Silent) => std::future::pending().await,
     }
     match (call.answer, call.kind) {
-        (Some(ChargeStatus::Approved), _) if is_same => reply(StatusCode::OK, r#"{"status":"approved","same":true}"#),
-        (Some(ChargeStatus::Declined), _) if is_same => reply(StatusCode::OK, r#"{"status":"declined","same":true}"#),
+        (Some(ChargeStatus::Approved), _) if is_same == Some(true) => {
+            reply(StatusCode::OK, r#"{"status":"approved","same":true}"#)
+        }
+        (Some(ChargeStatus::Approved), _) if is_same == Some(false) => {
+            reply(StatusCode::OK, r#"{"status":"approved","same":false}"#)
+        }
+        (Some(ChargeStatus::Declined), _) if is_same == Some(true) => {
+            reply(StatusCode::OK, r#"{"status":"declined","same":true}"#)
+        }
+        (Some(ChargeStatus::Declined), _) if is_same == Some(false) => {
+            reply(StatusCode::OK, r#"{"status":"declined","same":false}"#)
+        }
         (Some(ChargeStatus::Approved), _) => reply(StatusCode::OK, r#"{"status":"approved"}"#),
         (Some(ChargeStatus::Declined), _) => reply(StatusCode::OK, r#"{"status":"declined"}"#),
         (Some(ChargeStatus::Closed), CallKind::Resolve) => reply(StatusCode::OK, r#"{"status":"closed"}"#),

@@ -6,6 +6,9 @@
 //! every machine but one answers, some answer shows it. With more machines silent the caller waits, however long.
 //! Nodes that an operator has decommissioned can never be among the three, and are not asked.
 //!
+//! A founding waits for every node. All its voters' disks are empty, so that argument is of no use, and any node may be
+//! the last that knows of an earlier cluster.
+//!
 //! One bad disk at a time could still be two among answers given at different times. So a node counts only if it
 //! answers in a boot that began before the present round of questions: all that count were alive at one moment.
 
@@ -26,6 +29,7 @@ pub struct CommitProbe {
     ask_again: Micros,
     /// As far as the caller knew when it last asked.
     decommissioned: Vec<NodeId>,
+    is_founding: bool,
     /// The furthest commit that anyone has told of.
     committed: EntryId,
 }
@@ -59,7 +63,11 @@ impl CommitProbe {
     fn has_heard_enough(&self, layout: &Layout) -> bool {
         let counts =
             |node: &NodeId| self.boots.get(node).is_some_and(|boot| self.earlier_boots.get(node) == Some(boot));
-        share_a_machine(self.asked(layout).filter(|node| !counts(node)), layout)
+        self.can_do_without(self.asked(layout).filter(|node| !counts(node)), layout)
+    }
+
+    fn can_do_without(&self, mut nodes: impl Iterator<Item = NodeId>, layout: &Layout) -> bool {
+        if self.is_founding { nodes.next().is_none() } else { share_a_machine(nodes, layout) }
     }
 
     /// The nodes whose silence holds up a recovery election.
@@ -74,6 +82,7 @@ impl CommitProbe {
     /// Says whether the replica with this log may call a recovery election of these boots, and asks around if not.
     pub(super) fn allows(&mut self, boot_ids: u64, log: &Consensus, context: &mut Context) -> bool {
         self.decommissioned.clone_from(&log.members().decommissioned);
+        self.is_founding = log.last().index == 0;
         let layout = context.layout.clone();
         let is_same_election = self.boot_ids.replace(boot_ids) == Some(boot_ids);
         if self.committed > log.last() {
@@ -81,7 +90,7 @@ impl CommitProbe {
             return false;
         } else if is_same_election && self.has_heard_enough(&layout) {
             return true;
-        } else if !is_same_election || share_a_machine(self.silent(&layout), &layout) {
+        } else if !is_same_election || self.can_do_without(self.silent(&layout), &layout) {
             self.begin_round(context.random.u64(..));
         }
         if context.now >= self.ask_again {

@@ -157,3 +157,21 @@ fn a_voter_of_the_coordinator_leaves_only_once_all_who_stay_know_of_the_move_or_
         stage.heal_and_check_every_promise();
     }
 }
+
+/// The one that is missing may be all that is left of a cluster that is not new.
+#[test]
+fn a_new_cluster_is_founded_only_once_all_of_its_nodes_are_up() {
+    let mut stage = Stage::new();
+    let (nodes, late) = (stage.nodes(), stage.followers(ALPHA)[0]);
+    nodes.iter().for_each(|&node| stage.kill(node));
+    nodes.iter().for_each(|&node| stage.replace_disk(node, DiskCopy::default()));
+    let begun = stage.history().len();
+    nodes.iter().filter(|&&node| node != late).for_each(|&node| stage.restart(node));
+    stage.run_for(20 * SECOND);
+    assert!(!stage.history().events(begun).any(|(_, event)| matches!(event, Event::Leading { .. })));
+    assert_eq!(stage.status(COORDINATOR).waiting_for, [late]);
+
+    stage.restart(late);
+    let saved = stage.start("saved", [step(ALPHA, [Put(1)])]);
+    assert!(stage.await_end(saved).0.is_ok());
+}

@@ -94,9 +94,10 @@ pub fn dissenters(replicas: &[(NodeId, ReplicaStatus)]) -> Vec<NodeId> {
     logs.min_by_key(|(nodes, last)| (nodes.len(), *last)).map_or(vec![], |(nodes, _)| nodes)
 }
 
-/// Commits that an earlier override has given up do not count.
+/// Commits that an earlier override has given up do not count, if it was in the same life of the shard.
 fn lacks_commits(log: &Holdings, other: &Holdings) -> bool {
-    other.last.term >= log.last_override && !log.lineage.holds(other.commit)
+    let is_given_up = other.last.term < log.last_override && other.lineage.founding() == log.lineage.founding();
+    !is_given_up && !log.lineage.holds(other.commit)
 }
 
 fn holdings(replicas: &[(NodeId, ReplicaStatus)]) -> impl Iterator<Item = (NodeId, &Holdings)> {

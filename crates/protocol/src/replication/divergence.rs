@@ -50,9 +50,12 @@ impl Replica {
         is_lost && !self.has_missed_override()
     }
 
-    /// Whether the reporter holds commits that this replica lacks, and that no override has given up.
+    /// Whether the reporter holds commits that this replica lacks, and that no override has given up. An override
+    /// says nothing of another life of the shard, whose terms are lower only by chance.
     pub(super) fn lacks_commits_of(&self, report: &Report) -> bool {
-        report.last.term >= self.last_override() && !self.consensus.lineage().holds(report.commit)
+        let lineage = self.consensus.lineage();
+        let is_given_up = report.last.term < self.last_override() && report.founding == lineage.founding();
+        !is_given_up && !lineage.holds(report.commit)
     }
 
     pub(super) fn stop_serving_if_disputed(&mut self, report: &Report) {

@@ -122,6 +122,8 @@ pub struct Report {
     pub term: Incarnation,
     pub last: EntryId,
     pub commit: EntryId,
+    /// The term of its first entry.
+    pub founding: Incarnation,
     /// The newest in its log.
     pub members: Members,
 }

@@ -104,6 +104,7 @@ impl Replica {
             term: self.consensus.term(),
             last: self.consensus.last(),
             commit: self.consensus.last_committed(),
+            founding: self.consensus.lineage().founding(),
             members: self.consensus.newest_members(),
         }
     }

@@ -1,7 +1,7 @@
 //! A shard may be founded twice under one name: when a cluster is emptied and begun again, or by founders that have lost
 //! their disks. Neither life may pass for the other.
 
-use tidewater_protocol::{Loss, NodeId, SECOND};
+use tidewater_protocol::{Loss, NodeId, NotOverridden, SECOND};
 use tidewater_simulator::{DiskCopy, generated::Operation::*};
 
 use crate::stage::*;
@@ -56,4 +56,36 @@ fn no_two_lives_give_a_run_the_same_id() {
     let (nodes, first) = (stage.nodes(), stage.status(HOME).incarnation);
     begin_afresh(&mut stage, &nodes);
     assert_ne!(stage.status(HOME).incarnation, first);
+}
+
+/// An override gives up the commits of lower terms, but only in its own life.
+#[test]
+fn an_override_in_an_earlier_life_gives_up_nothing_of_the_present_one() {
+    let mut stage = Stage::on_three_machines();
+    let (nodes, stranger, late) = (stage.nodes(), stage.followers(ALPHA)[0], stage.followers(ALPHA)[1]);
+    stage.cut_power(ALPHA);
+    stage.kill(late);
+    stage.ingress = stranger;
+    stage.run_for(2 * SECOND);
+    assert_eq!(stage.try_override(ALPHA), Ok(()));
+    stage.await_new_leader(ALPHA);
+    stage.restart(late);
+    stage.run_for(2 * SECOND);
+    let (earlier, earlier_term) = (stage.copy_disk(stranger), stage.status(ALPHA).incarnation);
+    while stage.status(ALPHA).incarnation >= earlier_term {
+        begin_afresh(&mut stage, &nodes);
+    }
+    save(&mut stage, "second", 3);
+
+    let members = stage.members(ALPHA);
+    members.iter().for_each(|&node| stage.kill(node));
+    stage.replace_disk(stranger, earlier);
+    members.iter().for_each(|&node| stage.restart(node));
+    stage.run_for(5 * SECOND);
+    let status = stage.status(ALPHA);
+    assert_eq!((status.leader, status.diverged, status.halted), (None, vec![stranger], Some(Loss::HeldElsewhere)));
+    assert!(matches!(stage.try_override(ALPHA), Err(NotOverridden::Conflict { .. })));
+
+    begin_afresh(&mut stage, &[stranger]);
+    assert_eq!(stage.scan(ALPHA, "values").unwrap().len(), 3);
 }

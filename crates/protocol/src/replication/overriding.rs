@@ -37,6 +37,8 @@ pub struct Overriding {
     pub won: Incarnation,
     /// The term of the last override that a leader has told of.
     pub heard_of: Incarnation,
+    /// The end of the log that was last set aside, for a leader to overwrite.
+    pub set_aside_up_to: Option<EntryId>,
 }
 
 impl Replica {

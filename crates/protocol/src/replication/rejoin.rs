@@ -213,8 +213,9 @@ impl Replica {
                 self.stop_diverged(from, context);
             }
             return;
+        } else if !self.keep_what_is_overwritten(&catch_up.append, context) {
+            return;
         }
-        self.set_aside_if_overwritten(&catch_up.append, context);
         let before = (self.consensus.last(), self.consensus.commit());
         let Some(agreed) = self.consensus.append_silently(from, catch_up.append, context.now) else { return };
         self.heard_leader = context.now;

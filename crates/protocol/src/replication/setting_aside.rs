@@ -45,14 +45,18 @@ impl Replica {
         }
     }
 
-    /// For a replica that is about to take this append.
-    pub(super) fn set_aside_if_overwritten(&mut self, append: &RaftMessage, context: &mut Context) {
+    /// Says whether the replica may take this append yet. The log and the store are written apart, so it overwrites
+    /// nothing that may be confirmed until the store has answered.
+    pub(super) fn keep_what_is_overwritten(&mut self, append: &RaftMessage, context: &mut Context) -> bool {
         let (commit, own) = (self.consensus.commit(), self.last_that_may_be_confirmed(append.term));
         let replaces = |id: EntryId| commit < id.index && id.index <= own.index && !self.consensus.holds(id);
         let is_taken = append.term >= self.consensus.term() && self.consensus.holds(append.at);
-        if is_taken && append.entries.iter().any(|entry| replaces(entry.id)) {
+        if !is_taken || !append.entries.iter().any(|entry| replaces(entry.id)) {
+            return true;
+        } else if self.overriding.set_aside_up_to.replace(own) != Some(own) {
             self.set_aside(OVERRIDDEN, context);
         }
+        self.checkpoints.unanswered() == 0
     }
 
     /// A replica hears of commits late. An election keeps them all the same, but an override need not.

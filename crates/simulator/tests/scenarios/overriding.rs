@@ -80,3 +80,35 @@ fn an_override_does_nothing_to_a_shard_that_has_a_leader() {
     assert!(!stage.history().events(before).any(|(_, event)| matches!(event, Event::Deposed { .. })));
     stage.heal_and_check_every_promise();
 }
+
+/// B commits a step with A's help, and loses its disk before A hears of that. An override restarts the shard without A.
+#[test]
+fn entries_that_an_override_gave_up_are_set_aside_before_any_crash_can_lose_them() {
+    let mut stage = Stage::with(Settings { replace_after: 3600 * SECOND, ..Settings::default() });
+    let (b, followers) = (stage.leader_of(ALPHA), stage.followers(ALPHA));
+    let (a, c) = (followers[0], followers[1]);
+    stage.crash(c);
+    stage.start("given-up", [step(ALPHA, [Put(1)])]);
+    stage.run_for(A_MOMENT);
+    let point = stage.steps_on(ALPHA)[0];
+    while stage.commits_of(point) == 0 {
+        stage.run_for(100);
+    }
+    [a, b].into_iter().for_each(|node| stage.crash(node));
+    stage.replace_disk(b, DiskCopy::default());
+    [b, c].into_iter().for_each(|node| stage.restart(node));
+    stage.run_for(SECOND);
+    assert_eq!(stage.try_override(ALPHA), Ok(()));
+    stage.await_new_leader(ALPHA);
+    stage.run_for(SECOND);
+
+    let usual = std::mem::replace(&mut stage.conditions.store_time, 1_000 * SECOND);
+    stage.restart(a);
+    stage.run_for(SECOND);
+    stage.crash(a);
+    stage.conditions.store_time = usual;
+    stage.restart(a);
+    stage.run_for(5 * SECOND);
+    assert!(stage.status(ALPHA).caught_up);
+    assert_eq!(stage.times_set_aside(a, ALPHA), 1);
+}

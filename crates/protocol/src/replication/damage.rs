@@ -21,6 +21,14 @@ impl Replica {
         self.start_afresh(context);
     }
 
+    /// For a replica that is about to take the term of a shard that exists. With a term, its disk would no longer look
+    /// empty after a restart.
+    pub(super) fn remember_blank_disk(&mut self) {
+        if std::mem::take(&mut self.rejoin.is_blank) {
+            self.consensus.set_damaged(true);
+        }
+    }
+
     /// At a start, with the log that has lost its rows.
     pub(super) fn note_lost_rows(&mut self, log: DiskRecord, context: &mut Context) {
         let reason = "the rows that its log follows are missing";

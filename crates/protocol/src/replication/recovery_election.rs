@@ -321,6 +321,7 @@ impl Replica {
             // before it holds the winner's first entry, and so refuses every candidate of an earlier boot.
             self.rejoin.is_trusted = false;
             self.rejoin.is_blank &= recovery_election.last.index > 0;
+            self.remember_blank_disk();
             let RecoveryElection { boot: candidate_boot, term, .. } = recovery_election;
             let grant = Grant { candidate_boot, voter_boot: self.boot, term, last: self.consensus.last() };
             self.consensus.once_flushed(AfterFlush::Send(from, ReplicaMessage::Granted(grant)));

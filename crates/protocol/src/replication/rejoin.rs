@@ -216,6 +216,7 @@ impl Replica {
         } else if !self.keep_what_is_overwritten(&catch_up.append, context) {
             return;
         }
+        self.remember_blank_disk();
         let before = (self.consensus.last(), self.consensus.commit());
         let Some(agreed) = self.consensus.append_silently(from, catch_up.append, context.now) else { return };
         self.heard_leader = context.now;

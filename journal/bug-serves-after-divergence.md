@@ -17,7 +17,8 @@ recovery election to go on, and [none is called](bug-two-bad-disks.md) while the
 lasts through restarts if the replica is a member, since the election needs it. The shard goes on if that node reports again from
 another disk, or if an operator stops it and overrides. Giving up trust is what any restart does, so the model covers it.
 
-**What is left.** If the replica is a *former* member, and stays down while all the members restart, they have forgotten it.
+No election needs a *former* member. So a member that hears of such commits from one marks itself [damaged](bug-damaged-log-cut-silently.md),
+which lasts through restarts. Only an override ends that.
 
 ## Test
 

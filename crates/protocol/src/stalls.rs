@@ -11,7 +11,7 @@ pub enum Loss {
     HeldElsewhere,
     #[error("the shard is known to have got further than any of its replicas' logs")]
     LogsEndEarly,
-    #[error("two of its disks are empty or damaged, and some work may have been on those alone")]
+    #[error("two of its disks are empty, damaged or known to be old, and some work may have been on those alone")]
     BadDisks,
 }
 

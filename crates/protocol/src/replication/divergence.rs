@@ -58,8 +58,15 @@ impl Replica {
         !is_given_up && !lineage.holds(report.commit)
     }
 
-    pub(super) fn stop_serving_if_disputed(&mut self, report: &Report) {
-        if report.has_diverged && self.rejoin.is_trusted && self.lacks_commits_of(report) {
+    pub(super) fn stop_serving_if_disputed(&mut self, from: NodeId, report: &Report) {
+        if !report.has_diverged || !self.lacks_commits_of(report) {
+            return;
+        }
+        // After a restart, a recovery election would ask a voter again. Only this disk can remember anyone else.
+        if !self.consensus.newest_members().voters.contains(&from) {
+            self.consensus.set_damaged(true);
+        }
+        if self.rejoin.is_trusted {
             self.consensus.step_down();
             self.rejoin.lose_trust();
         }

@@ -195,7 +195,7 @@ impl Replica {
         match &message {
             // A leader sends no reports, and one that was quiet would not be missed for a while.
             ReplicaMessage::Report(report) => {
-                self.stop_serving_if_disputed(report);
+                self.stop_serving_if_disputed(from, report);
                 self.abandon_leader(from, context);
                 self.consensus.wake();
             }

@@ -151,3 +151,23 @@ fn so_does_one_that_is_told_of_its_replacement_before_any_gossip() {
     stage.run_for(SECOND);
     assert_eq!(stage.status(ALPHA).diverged, [witness]);
 }
+
+#[test]
+fn the_members_remember_through_a_restart_that_a_former_one_had_work_that_they_lack() {
+    let (mut stage, witness) = bring_back_the_only_good_disk(Settings::default(), 30);
+    stage.run_for(Settings::default().replace_after);
+    assert!(!stage.members(ALPHA).contains(&witness));
+    stage.restart(witness);
+    stage.await_event(|event| *event == Event::Halted { shard: ALPHA, loss: Loss::HeldElsewhere });
+
+    stage.kill(witness);
+    stage.cut_power(ALPHA);
+    stage.run_for(5 * SECOND);
+    assert!(stage.scan(ALPHA, "values").is_err(), "it answers without the work");
+    assert_eq!(stage.try_override(ALPHA), Ok(()));
+    stage.await_new_leader(ALPHA);
+    stage.restart(witness);
+    stage.run_for(5 * SECOND);
+    stage.cut_power(ALPHA);
+    save(&mut stage, "without-it", 1);
+}

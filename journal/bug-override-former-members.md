@@ -1,6 +1,6 @@
 # An override let former members restart a shard, and its sound replicas then wiped themselves
 
-**Mended.** Lost data.
+**Partly mended.** Lost data.
 
 ## How it showed
 
@@ -17,12 +17,12 @@ so former members elected a leader of their own. The higher random term prevaile
 The node that is asked inspects every node first (`node/overrides.rs`). The order goes to one replica: the one with the best log of
 all that are up. It is bound to that boot and that log, and lapses after five seconds. Nothing is ordered unless:
 
-- that log holds every commit of every replica that answered, member or not;
+- that log holds every commit of every replica that answered, member or not, and all else of theirs that a later leader's cuts show to be committed;
 - a majority of its newest members can vote, and of those in force, by which it will commit;
 - no node that others hear has failed to answer, and no replica follows a leader or is swapping its store;
 - if later members are known of, a majority of those has answered too;
-- with three machines silent, which could hide a whole group, the register was read. The coordinator has none, so there the majority
-  must be of disks that are not known to be bad.
+- with three machines silent, which could hide a whole group, the register was read. The coordinator has none, so it waits until
+  at most two are silent: its former members may have *old* disks that name each other.
 
 The command waits for the leader, and otherwise says why not and fails. `--all` does every stalled shard.
 
@@ -31,14 +31,22 @@ can stand only if no better log is up, and a sound stale log names at least one 
 bad disks, the first condition is the promise itself, and is checked. The caller's log cannot change before it stands, and it checks
 the reports that reach it once more. Its term lies over a million above any that anyone told of.
 
-**What is left.** If the coordinator's present members are all down, and former ones are up with *old* disks that name each other,
-no node can tell. And an entry that a replica holds without knowing it committed can lose to a log of a later term, if a disk is bad.
-
 A shard that loses its power in the middle of a move may have four voters, of which two are no quorum. The override then names the
 machine to bring back, empty if need be. The seeds found that an idle shard stayed so for good, since no disk had saved that the move had
 committed. The order now carries what the register and the other replicas know of that.
 
 Sending the order to the newest members that anyone names was tried first. It cannot say why nothing happens, and does not look at commits.
+
+## What is left
+
+An override can give up a confirmed entry that a replica which is up still holds. It needs all of these: that replica's disk is old, from
+before the entry committed; the other has the first entry of a later leader, which never served; the third is down; and the power failed before the
+coordinator had saved word of the leader that committed it. The entry is set aside, not deleted. Compare your books after any override, as the guide says.
+
+No node can tell. The same two disks result, both sound, if that later leader did commit its first entry with the third, and told other shards that
+the older entry was lost. Keeping it would then be wrong, and refusing would leave no way out of an ordinary power cut.
+
+`scenarios/overriding.rs`: `an_override_keeps_a_step_that_an_old_disk_holds_if_nobody_knows_it_committed`, marked as expected to fail.
 
 ## Test
 
@@ -51,4 +59,4 @@ of the faults, and again after an outage that brings back former members with st
 
 ## Cost
 
-An override takes one inspection longer, up to 0.4 s, and some that went ahead are now refused. The wire protocol changed.
+An override takes one inspection longer, up to 0.4 s, and some that went ahead are now refused, the coordinator's whenever three machines are silent. The wire protocol changed.

@@ -71,7 +71,7 @@ impl NotOverridden {
                 "it may have moved to the silent machines, and only the coordinator can tell; restart that first".into()
             }
             Self::MayHaveMoved(nodes) => format!(
-                "a disk is empty or damaged, and the shard may have moved to {}; bring machines back until at most two \
+                "the shard may have moved to {}, and these disks be old; bring machines back until at most two \
                  are silent, on empty folders if their disks are lost",
                 names(nodes)
             ),

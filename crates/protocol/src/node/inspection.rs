@@ -95,6 +95,7 @@ impl Inspection {
             silent: &silent,
             elusive: &elusive,
             known,
+            descriptor,
             is_register_read: coordinators.clone().any(|it| it.is_serving),
             decommissioned: &decommissioned,
         };

@@ -8,8 +8,9 @@ use std::collections::BTreeSet;
 
 use crate::{
     Incarnation, Layout, NodeId, NotOverridden, ShardId,
-    log::Members,
+    log::{EntryId, Members},
     replication::{Holdings, OverrideOrder, ReplicaStatus},
+    speculation::ShardDescriptor,
 };
 
 /// What one inspection found of one shard.
@@ -22,6 +23,8 @@ pub struct Survey<'a> {
     pub elusive: &'a BTreeSet<NodeId>,
     /// The newest incarnation and members that this node, or the register, knows of.
     pub known: (Incarnation, &'a Members),
+    /// As this node knows it.
+    pub descriptor: &'a ShardDescriptor,
     pub is_register_read: bool,
     pub decommissioned: &'a [NodeId],
 }
@@ -38,7 +41,8 @@ impl Survey<'_> {
             (it.last, turn.is_some(), it.commit, it.may_start, std::cmp::Reverse(turn))
         };
         let (caller, best) = holdings(self.replicas).max_by_key(rank).ok_or(NotOverridden::NothingLeft)?;
-        let disputing = holdings(self.replicas).filter(|(_, other)| lacks_commits(best, other)).map(|(node, _)| node);
+        let disputes = |other| lacks_commits(best, other) || self.lacks_durable_entries(best, other);
+        let disputing = holdings(self.replicas).filter(|(_, other)| disputes(other)).map(|(node, _)| node);
         refuse_if_any(disputing, |nodes| NotOverridden::Conflict { best: caller, nodes })?;
         if !best.may_start {
             return Err(NotOverridden::NothingLeft);
@@ -63,24 +67,33 @@ impl Survey<'_> {
         if self.known.1.version > newest.version {
             demand_quorum(self.known.1, |node| !self.silent.contains(&node))?;
         }
-        self.rule_out_a_move(newest, layout)?;
+        self.rule_out_a_move(layout)?;
 
         let highest_term = self.replicas.iter().map(|(_, it)| it.term).fold(self.known.0, Incarnation::max);
         Ok((caller, OverrideOrder { boot: best.boot, last: best.last, committed, seen_at: best.at, highest_term }))
     }
 
+    /// An old disk may hold entries that committed later. The cuts of a later leader then say so.
+    fn lacks_durable_entries(&self, log: &Holdings, other: &Holdings) -> bool {
+        let durable_part = |end: &EntryId| {
+            let &(term, cut) = self.descriptor.cuts.iter().rfind(|(term, _)| *term == end.term)?;
+            Some(EntryId { term, index: cut.min(end.index) })
+        };
+        self.descriptor.incarnation >= log.last_override
+            && other.lineage.0.iter().filter_map(durable_part).any(|id| !log.lineage.holds(id))
+    }
+
     /// With three machines silent, the shard may be on those, and these replicas be former members with bad disks.
-    /// The register would say so. The coordinator has none, so there at least the disks that are known bad must not count.
-    fn rule_out_a_move(&self, members: &Members, layout: &Layout) -> Result<(), NotOverridden> {
+    /// The register would say so. The coordinator has none.
+    fn rule_out_a_move(&self, layout: &Layout) -> Result<(), NotOverridden> {
         let silent: Vec<NodeId> = self.silent.iter().copied().filter(|it| !self.decommissioned.contains(it)).collect();
         let machines: BTreeSet<usize> = silent.iter().map(|&node| layout.node(node).machine).collect();
-        let is_sound = |node| holdings(self.replicas).any(|(it, held)| it == node && !held.has_bad_disk);
         if machines.len() < crate::REPLICAS || self.is_register_read {
             Ok(())
         } else if self.shard != ShardId::COORDINATOR {
             Err(NotOverridden::NoRegister)
         } else {
-            demand_quorum(members, is_sound).map_err(|_| NotOverridden::MayHaveMoved(silent))
+            Err(NotOverridden::MayHaveMoved(silent))
         }
     }
 }

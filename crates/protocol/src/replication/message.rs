@@ -128,13 +128,6 @@ pub struct Report {
     pub members: Members,
 }
 
-impl Report {
-    /// Whether the replica knows that its disk may lack what it has acknowledged.
-    pub(super) fn has_bad_disk(&self) -> bool {
-        self.is_blank || self.is_damaged
-    }
-}
-
 /// From a leader to one boot of an untrusted replica.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CatchUp {

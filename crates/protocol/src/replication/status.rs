@@ -50,7 +50,6 @@ pub struct Holdings {
     pub lineage: Lineage,
     pub newest_members: Members,
     pub last_override: Incarnation,
-    pub has_bad_disk: bool,
     pub may_start: bool,
     /// The version of the members that last left it out. It votes under no earlier ones.
     pub removal: Option<EntryId>,
@@ -122,7 +121,6 @@ impl Replica {
             commit: report.commit,
             lineage: self.consensus.lineage(),
             last_override: self.last_override(),
-            has_bad_disk: report.has_bad_disk(),
             newest_members: report.members,
             may_start: self.may_start(context),
             removal: self.moves.removal(),

@@ -1,6 +1,8 @@
 //! The operator's override. It may lose acknowledged work, and the stories in which it does skip the promises' checkers.
 
-use tidewater_protocol::{Event, MILLISECOND, NodeId, Request, SECOND, Settings};
+use tidewater_protocol::{
+    Event, MILLISECOND, Message, NodeId, Request, SECOND, Settings, ShardId, message::ReplicaMessage,
+};
 use tidewater_simulator::{DiskCopy, Link, generated::Operation::*};
 
 use crate::stage::*;
@@ -111,4 +113,57 @@ fn entries_that_an_override_gave_up_are_set_aside_before_any_crash_can_lose_them
     stage.run_for(5 * SECOND);
     assert!(stage.status(ALPHA).caught_up);
     assert_eq!(stage.times_set_aside(a, ALPHA), 1);
+}
+
+/// B logs a step alone. C then wins a term, and logs its first entry alone. B leads again, and commits the step with A.
+/// Then the power fails, A stays dead, and B gets its disk from before that, which has the step but an older term than C's.
+fn override_with_a_step_that_is_not_known_committed(everyone_forgets: bool) {
+    let mut stage = Stage::with(Settings { replace_after: 3600 * SECOND, ..Settings::default() });
+    let (b, followers) = (stage.leader_of(ALPHA), stage.followers(ALPHA));
+    let (a, c) = (followers[0], followers[1]);
+    stage.set_links(&[b], &[a], Link::Cut);
+    let ahead_of_a = stage.start("ahead-of-a", [step(ALPHA, [])]);
+    assert!(stage.await_end(ahead_of_a).0.is_ok());
+    stage.lose_messages(|it| {
+        matches!(it, Message::ForReplica { shard: ALPHA, message: ReplicaMessage::Raft(it) } if !it.entries.is_empty())
+    });
+    let saved = stage.start("saved", [step(ALPHA, [Put(1)])]);
+    stage.run_for(50 * MILLISECOND);
+    let old_disk = stage.copy_disk(b);
+
+    stage.set_links_between(&[b], &[a, c], Link::Cut);
+    stage.run_for(2 * SECOND);
+    stage.crash(c);
+    stage.lose_messages(|_| false);
+    if everyone_forgets {
+        stage.stall_disks(ShardId::COORDINATOR);
+    }
+    stage.set_links_between(&[b], &[a, c], Link::Open);
+    assert!(stage.await_end(saved).0.is_ok());
+    assert_eq!(stage.steps_on(ALPHA).len(), 2, "the step was not done again");
+    stage.run_for(SECOND);
+
+    stage.nodes().into_iter().for_each(|node| stage.crash(node));
+    stage.unstall_disks(ShardId::COORDINATOR);
+    stage.replace_disk(b, old_disk);
+    stage.nodes().into_iter().filter(|&node| node != a).for_each(|node| stage.restart(node));
+    stage.run_for(2 * SECOND);
+    if stage.try_override(ALPHA).is_ok() {
+        stage.await_new_leader(ALPHA);
+        stage.run_for(2 * SECOND);
+        let rows = stage.scan(ALPHA, "values").unwrap().len();
+        assert!(rows == 1 || stage.times_set_aside(b, ALPHA) == 1, "it is not even set aside");
+        assert_eq!(rows, 1, "a replica that was up held the row");
+    }
+}
+
+#[test]
+fn an_override_keeps_a_step_that_an_old_disk_holds_if_the_coordinator_knows_it_committed() {
+    override_with_a_step_that_is_not_known_committed(false);
+}
+
+#[test]
+#[should_panic(expected = "a replica that was up held the row")] // Known issue: journal/bug-override-former-members.md
+fn an_override_keeps_a_step_that_an_old_disk_holds_if_nobody_knows_it_committed() {
+    override_with_a_step_that_is_not_known_committed(true);
 }

@@ -3,7 +3,7 @@
 //! - [`steps`] runs a handler in a [`transaction`] over [`versions`] and [`escrow`], and hands its result on.
 //! - [`queries`] reads for clients.
 //! - [`open_entry`] gathers what is logged, and [`timeline`] times some of it for operators.
-//! - [`waiting`] is this shard's barrier, and [`notices`] opens those of other shards.
+//! - [`waiting`] is this shard's barrier, [`parked`] bounds the steps at it, and [`notices`] opens those of other shards.
 //! - [`verdicts`] settles and discards, going by [`gossip`].
 //!
 //! It knows nothing of running workflows, open calls or splits. Their owners call it, and it never calls them.
@@ -12,6 +12,7 @@ mod escrow;
 mod gossip;
 mod notices;
 mod open_entry;
+mod parked;
 mod queries;
 mod sharing;
 mod steps;
@@ -26,7 +27,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use smallvec::smallvec;
 
-use self::{open_entry::OpenEntry, timeline::Timeline, verdicts::Sweeps, versions::Versions};
+use self::{open_entry::OpenEntry, parked::Parked, timeline::Timeline, verdicts::Sweeps, versions::Versions};
 pub use self::{steps::Job, transaction::Footprint, waiting::Then};
 use crate::{
     Action, Incarnation, Micros, NodeId, Point, ShardId, Slots, Trace, codec,
@@ -46,6 +47,7 @@ pub struct Executor {
     scratch: Vec<u8>,
     versions: Versions,
     barrier: Barrier<Then>,
+    parked: Parked,
     /// Who is owed a notice when which index commits.
     watchers: BTreeSet<(u64, NodeId, ShardId)>,
     sweeps: Sweeps,
@@ -68,6 +70,7 @@ impl Executor {
             scratch: vec![],
             versions,
             barrier: Barrier::default(),
+            parked: Parked::default(),
             watchers: BTreeSet::new(),
             sweeps: Sweeps::default(),
             age: 0,

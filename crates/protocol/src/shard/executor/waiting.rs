@@ -71,6 +71,9 @@ impl Executor {
         if !announced {
             context.watch(&tag, self.shard);
         }
+        if let Then::Step(chain) = &then {
+            self.parked.add(chain);
+        }
         self.barrier.wait(tag, then, context.now, &context.fates);
     }
 
@@ -102,7 +105,13 @@ impl Executor {
 
     /// The waits that are over, each with its tag's fate.
     pub fn take_released(&mut self) -> Vec<(Then, Fate)> {
-        self.barrier.take_released()
+        let released = self.barrier.take_released();
+        for (then, _) in &released {
+            if let Then::Step(chain) = then {
+                self.parked.remove(chain);
+            }
+        }
+        released
     }
 
     pub fn has_waiters(&self) -> bool {

@@ -1,0 +1,35 @@
+//! The steps that wait at the barrier. That can last as long as another shard is stopped, and their homes keep sending
+//! them, so a step is kept once. Dropping one is as safe as losing a message.
+
+use rustc_hash::FxHashSet;
+
+use crate::{
+    StepId,
+    message::Handoff,
+    shard::queue::{MOST_BYTES, MOST_WAITING},
+};
+
+#[derive(Default)]
+pub struct Parked {
+    /// With their attempts, since a copy from an earlier one may be an orphan.
+    steps: FxHashSet<(StepId, u8)>,
+    bytes: usize,
+}
+
+impl Parked {
+    /// Small steps are bounded by their number alone, so that large ones cannot crowd them out.
+    pub fn has_room_for(&self, chain: &Handoff) -> bool {
+        (self.bytes < MOST_BYTES || chain.input.len() <= MOST_BYTES / MOST_WAITING)
+            && !self.steps.contains(&(chain.step(), chain.trail.attempt))
+    }
+
+    pub fn add(&mut self, chain: &Handoff) {
+        self.steps.insert((chain.step(), chain.trail.attempt));
+        self.bytes += chain.input.len();
+    }
+
+    pub fn remove(&mut self, chain: &Handoff) {
+        self.steps.remove(&(chain.step(), chain.trail.attempt));
+        self.bytes -= chain.input.len();
+    }
+}

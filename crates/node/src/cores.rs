@@ -18,9 +18,7 @@ pub struct Cores {
 
 impl Cores {
     pub fn of(node: NodeId, shape: &Shape, shard_threads: Option<usize>) -> Cores {
-        let host = |place: &crate::Place| Some(place.listen.ip()).filter(|address| !address.is_loopback());
-        let own = host(&shape.places[usize::from(node.0)]);
-        let neighbours = shape.places.iter().filter(|place| host(place) == own).count();
+        let neighbours = nodes_on_host_of(node, shape);
         let cores =
             Cores::for_share(std::thread::available_parallelism().map_or(1, usize::from) as f32 / neighbours as f32);
         Cores { shard_threads: shard_threads.unwrap_or(cores.shard_threads), ..cores }
@@ -33,6 +31,12 @@ impl Cores {
         let shard_threads = if cores < 4 { 1 } else { (1 + async_threads).clamp(3, MOST_SHARD_THREADS) };
         Cores { share, shard_threads, async_threads, has_spare: cores >= 8 }
     }
+}
+
+pub fn nodes_on_host_of(node: NodeId, shape: &Shape) -> usize {
+    let host = |place: &crate::Place| Some(place.listen.ip()).filter(|address| !address.is_loopback());
+    let own = host(&shape.places[usize::from(node.0)]);
+    shape.places.iter().filter(|place| host(place) == own).count()
 }
 
 /// For a thread that works in short bursts. Woken onto a busy core, it then runs at once, and not milliseconds later.

@@ -2,6 +2,7 @@
 
 use std::{convert::Infallible, error::Error};
 
+use bytes::Bytes;
 use hyper::{
     Request, Response,
     body::{Body, Incoming},
@@ -13,7 +14,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use crate::{
     ClusterKey, Handle, Shape,
     driver::Frame,
-    ingress::connection,
+    ingress::{budget::Budget, connection},
     links::{
         frame,
         handshake::{Handshake, Identity},
@@ -48,7 +49,7 @@ pub fn node_that_is_down(shape: Shape) -> Handle {
 pub async fn serve<S, B>(stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static, service: S)
 where
     S: Service<Request<Incoming>, Response = Response<B>, Error = Infallible, Future: Send> + Send + 'static,
-    B: Body<Data: Send, Error: Into<Box<dyn Error + Send + Sync>>> + Send + 'static,
+    B: Body<Data = Bytes, Error: Into<Box<dyn Error + Send + Sync>>> + Unpin + Send + 'static,
 {
-    connection::serve(stream, service, None, std::future::pending()).await;
+    connection::serve(stream, service, None, Budget::new(1 << 30), std::future::pending()).await;
 }

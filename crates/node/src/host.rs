@@ -11,6 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use bytes::Bytes;
 use hyper::{
     HeaderMap, Request, Response,
     body::{Body, Incoming},
@@ -23,12 +24,13 @@ use crate::{
     Counters, Departure, Handle, NodeConfig, Place, Shape,
     async_side::AsyncSide,
     clock::{self, Clock},
-    cores::Cores,
+    cores::{self, Cores},
     driver::{Driver, Fault},
     files::Files,
     ingress::{Door, Ingress},
     injected_faults,
     mailbox::Mailboxes,
+    memory,
     poller::{self, Poller},
     shards::Wiring,
     socket,
@@ -67,6 +69,8 @@ pub struct Host {
     pub(crate) poller: Poller,
     pub(crate) handle: Handle,
     pub(crate) cores: Cores,
+    /// In bytes.
+    pub(crate) memory: usize,
     pub(crate) counters: Counters,
     pub(crate) is_restarting: bool,
     pub(crate) restart: Option<Restart>,
@@ -88,6 +92,7 @@ impl Host {
         injected_faults::watch_if_asked(&shape.layout.node(config.id).name)?;
         let file_limit = check_file_limit(socket::make_room_for_files()?, config.id, &shape.layout)?;
         let cores = Cores::of(config.id, &shape, config.threads);
+        let memory = memory::share(cores::nodes_on_host_of(config.id, &shape));
         let files = Files::new(file_limit, &config.application);
         let mut host = Host {
             listener: Some(listen(place.listen)?),
@@ -96,6 +101,7 @@ impl Host {
             async_side: AsyncSide::start(cores.async_threads, &config.application, &files)?,
             files,
             cores,
+            memory,
             is_restarting: false,
             restart: None,
             serving: None,
@@ -126,7 +132,7 @@ impl Host {
     where
         S: Service<Request<Incoming>, Response = Response<B>, Error = Infallible>,
         S: Service<Request<Incoming>, Future: Send> + Clone + Send + 'static,
-        B: Body<Data: Send, Error: Into<Box<dyn Error + Send + Sync>>> + Send + 'static,
+        B: Body<Data = Bytes, Error: Into<Box<dyn Error + Send + Sync>>> + Unpin + Send + 'static,
     {
         let Some(listener) = self.ingress.take() else { return Ok(()) };
         let (most_connections, runtimes) = (self.files.most_clients(), self.async_side.for_http());
@@ -137,6 +143,7 @@ impl Host {
             credentials: Arc::new(has_credentials),
             runtimes,
             most_connections,
+            memory: self.memory,
             files: self.files.clone(),
         };
         self.serving = Some(Ingress::open(listener, door, service(self.handle.clone()))?);

@@ -32,6 +32,7 @@ mod injected_faults;
 mod links;
 mod lobby;
 mod mailbox;
+mod memory;
 mod overload;
 mod poller;
 mod refusals;

@@ -2,7 +2,8 @@
 
 use std::{convert::Infallible, error::Error, future::poll_fn, pin::pin, sync::Arc, task::Poll};
 
-use futures_util::FutureExt;
+use bytes::Bytes;
+use futures_util::{FutureExt, future::Either};
 use hyper::{
     Request, Response,
     body::{Body, Incoming},
@@ -12,7 +13,12 @@ use hyper::{
 use hyper_util::{rt::TokioIo, server::conn::auto::Builder};
 use tokio::io::{AsyncRead, AsyncWrite};
 
-use super::{guest::Guest, watchdog::Watchdog};
+use super::{
+    answer::Answer,
+    budget::{Budget, MOST_BUFFERED, STREAM_WINDOW},
+    guest::Guest,
+    watchdog::Watchdog,
+};
 
 const STREAMS_PER_CONNECTION: u32 = 8_192;
 const HEADER_BYTES: u32 = 32 << 10;
@@ -35,20 +41,30 @@ pub async fn serve<S, B>(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     service: S,
     guest: Option<Arc<Guest>>,
+    budget: Arc<Budget>,
     closing: impl Future<Output = ()>,
 ) where
     S: Service<Request<Incoming>, Response = Response<B>, Error = Infallible, Future: Send> + Send + 'static,
-    B: Body<Data: Send, Error: Into<Box<dyn Error + Send + Sync>>> + Send + 'static,
+    B: Body<Data = Bytes, Error: Into<Box<dyn Error + Send + Sync>>> + Unpin + Send + 'static,
 {
     let (builder, watchdog) = (builder(Streams(guest.clone())), Arc::new(Watchdog::default()));
-    let (stream, counting, examiner) = (TokioIo::new(watchdog.watch(stream)), watchdog.clone(), guest.clone());
-    let service = service_fn(move |mut request| {
+    let account = budget.open_account();
+    let stream = TokioIo::new(watchdog.watch(stream, account.clone()));
+    let (counting, examiner, payer) = (watchdog.clone(), guest.clone(), account.clone());
+    let is_proved = || guest.as_deref().is_none_or(Guest::is_proved);
+    let service = service_fn(move |mut request: Request<Incoming>| {
         let stranger = examiner.as_ref().filter(|guest| guest.examine(&mut request)).cloned();
         let unanswered = counting.begin_request();
-        service.call(request).inspect(move |_| {
+        let has_room = stranger.is_some() || payer.has_room(!request.body().is_end_stream());
+        let charge = payer.charge_for(&request);
+        if !has_room {
+            return Either::Left(Answer::refusal(request.into_body(), charge).map(Ok::<_, Infallible>));
+        }
+        Either::Right(service.call(request).map(move |response| {
             stranger.inspect(|guest| guest.note_answer());
-            drop(unanswered)
-        })
+            drop(unanswered);
+            response.map(|response| Answer::given(response, charge))
+        }))
     });
     let serving = async {
         let mut connection = pin!(builder.serve_connection(stream, service));
@@ -66,25 +82,31 @@ pub async fn serve<S, B>(
         connection.as_mut().graceful_shutdown();
         connection.await
     };
+    let mut serving = pin!(serving);
+    let turns = poll_fn(|context| {
+        account.begin_turn(is_proved());
+        serving.as_mut().poll(context)
+    });
     tokio::select! {
         biased;
-        ended = serving => if let Err(error) = ended {
+        () = account.closed() => {}
+        ended = turns => if let Err(error) = ended {
             tracing::debug!("a client's connection failed: {error}");
         },
-        () = watchdog.time_out() => tracing::debug!("hung up on a client that made no progress"),
+        () = watchdog.time_out(is_proved) => tracing::debug!("hung up on a client that made no progress"),
     }
 }
 
 fn builder(streams: Streams) -> Builder<Streams> {
     let mut builder = Builder::new(streams);
-    builder.http1().max_buf_size(4 * HEADER_BYTES as usize);
+    builder.http1().max_buf_size(MOST_BUFFERED);
     builder
         .http2()
         .max_concurrent_streams(STREAMS_PER_CONNECTION)
         // A client whose requests all time out at once resets them all. That is no reason to hang up on it.
         .max_pending_accept_reset_streams(STREAMS_PER_CONNECTION as usize)
         .max_header_list_size(HEADER_BYTES)
-        .initial_stream_window_size(256 << 10)
+        .initial_stream_window_size(STREAM_WINDOW as u32)
         .initial_connection_window_size(16 << 20);
     builder
 }

@@ -97,6 +97,10 @@ impl Guest {
         }
     }
 
+    pub fn is_proved(&self) -> bool {
+        self.visit.is_proved()
+    }
+
     pub fn should_reconnect(&self) -> bool {
         self.should_reconnect.load(Relaxed)
     }

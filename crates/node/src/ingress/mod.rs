@@ -1,5 +1,7 @@
 //! Serves HTTP/1.1 and HTTP/2 on one port: over TLS if the node has certificates, and otherwise in plain.
 
+mod answer;
+pub mod budget;
 pub mod connection;
 mod guest;
 #[cfg(test)]
@@ -8,6 +10,8 @@ mod watchdog;
 
 use std::{convert::Infallible, error::Error, io, sync::Arc, time::Duration};
 
+use budget::Budget;
+use bytes::Bytes;
 pub use guest::{Credentials, vouch_for};
 use guest::{Guest, Rationed};
 use hyper::{
@@ -50,6 +54,8 @@ pub struct Door {
     /// Any more wait in the kernel's queue.
     pub most_connections: usize,
     pub files: Arc<Files>,
+    /// The node's, in bytes.
+    pub memory: usize,
 }
 
 impl Ingress {
@@ -57,7 +63,7 @@ impl Ingress {
     where
         S: Service<Request<Incoming>, Response = Response<B>, Error = Infallible, Future: Send>,
         S: Clone + Send + 'static,
-        B: Body<Data: Send, Error: Into<Box<dyn Error + Send + Sync>>> + Send + 'static,
+        B: Body<Data = Bytes, Error: Into<Box<dyn Error + Send + Sync>>> + Unpin + Send + 'static,
     {
         let (lobby, (closing, mut closed)) = (Lobby::start("http-lobby")?, watch::channel(()));
         let room = Room::new(MOST_STRANGERS.min(door.most_connections.div_ceil(2)));
@@ -100,17 +106,18 @@ async fn warn_when_spent(room: &Room) {
 async fn accept_all<S, B>(listener: TcpListener, door: Door, room: Arc<Room>, service: S, closed: watch::Receiver<()>)
 where
     S: Service<Request<Incoming>, Response = Response<B>, Error = Infallible, Future: Send> + Clone + Send + 'static,
-    B: Body<Data: Send, Error: Into<Box<dyn Error + Send + Sync>>> + Send + 'static,
+    B: Body<Data = Bytes, Error: Into<Box<dyn Error + Send + Sync>>> + Unpin + Send + 'static,
 {
     let files = Arc::new(Semaphore::new(door.most_connections.min(MOST_CONNECTIONS)));
     let tls = door.tls.map(|tls| TlsAcceptor::from(tls.ingress));
+    let budget = Budget::new(door.memory);
     for home in door.runtimes.iter().cycle() {
         let Ok(file) = files.clone().acquire_owned().await else { return };
         room.wait_for_place().await;
         let file = (file, door.files.room_for_client().await);
         let (stream, _) = lobby::accept(&listener).await;
         let guest = Guest::new(room.enter(), door.credentials.clone(), home.clone());
-        let serving = serve(stream, tls.clone(), service.clone(), guest.clone(), closed.clone());
+        let serving = serve(stream, tls.clone(), service.clone(), guest.clone(), budget.clone(), closed.clone());
         guest.spawn(futures_util::FutureExt::map(serving, |()| drop(file)));
     }
 }
@@ -120,17 +127,18 @@ async fn serve<S, B>(
     tls: Option<TlsAcceptor>,
     service: S,
     guest: Arc<Guest>,
+    budget: Arc<Budget>,
     mut closed: watch::Receiver<()>,
 ) where
     S: Service<Request<Incoming>, Response = Response<B>, Error = Infallible, Future: Send> + Send + 'static,
-    B: Body<Data: Send, Error: Into<Box<dyn Error + Send + Sync>>> + Send + 'static,
+    B: Body<Data = Bytes, Error: Into<Box<dyn Error + Send + Sync>>> + Unpin + Send + 'static,
 {
     // One that was reset while it waited has no peer, though its greeting can still be read, and would be answered.
     let Ok(_) = socket::tune_client((&stream).into()).and_then(|()| stream.peer_addr()) else { return };
     let closing = async { _ = closed.changed().await };
     let Some(tls) = tls else {
         let stream = Rationed::new(stream, |stream| stream, guest.clone());
-        return connection::serve(stream, service, Some(guest), closing).await;
+        return connection::serve(stream, service, Some(guest), budget, closing).await;
     };
     // Boxed, so that a plain connection does not carry the room for it.
     Box::pin(async move {
@@ -138,7 +146,7 @@ async fn serve<S, B>(
             return tracing::debug!("a client did not complete its TLS handshake");
         };
         let stream = Rationed::new(stream, |stream| stream.get_mut().0, guest.clone());
-        connection::serve(stream, service, Some(guest), closing).await
+        connection::serve(stream, service, Some(guest), budget, closing).await
     })
     .await
 }

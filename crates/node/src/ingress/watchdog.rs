@@ -9,11 +9,13 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
-    task::{Context, Poll},
+    task::{Context, Poll, ready},
     time::Duration,
 };
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use super::budget::Account;
 
 /// A connection lasts at least this long without progress, and at most twice as long.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
@@ -23,19 +25,23 @@ pub struct Watchdog {
     unanswered: AtomicUsize,
     /// Only writes count. Whatever a client sends in earnest is answered.
     has_written: AtomicBool,
+    /// For a stranger only this counts, or pings would keep its place for ever.
+    has_answered: AtomicBool,
 }
 
 /// While one lives, the client is waiting for this node, however long that takes.
 pub struct Unanswered(Arc<Watchdog>);
 
+/// It also tells the connection's account what passes.
 pub struct Watched<Stream> {
     stream: Stream,
+    account: Arc<Account>,
     watchdog: Arc<Watchdog>,
 }
 
 impl Watchdog {
-    pub fn watch<Stream>(self: &Arc<Self>, stream: Stream) -> Watched<Stream> {
-        Watched { stream, watchdog: self.clone() }
+    pub fn watch<Stream>(self: &Arc<Self>, stream: Stream, account: Arc<Account>) -> Watched<Stream> {
+        Watched { stream, account, watchdog: self.clone() }
     }
 
     pub fn begin_request(self: &Arc<Self>) -> Unanswered {
@@ -43,18 +49,22 @@ impl Watchdog {
         Unanswered(self.clone())
     }
 
-    pub async fn time_out(&self) {
+    pub async fn time_out(&self, is_proved: impl Fn() -> bool) {
         loop {
             tokio::time::sleep(TIMEOUT).await;
-            if !self.has_written.swap(false, Relaxed) && self.unanswered.load(Relaxed) == 0 {
+            let has_written = self.has_written.swap(false, Relaxed) && is_proved();
+            if !self.has_answered.swap(false, Relaxed) && !has_written && self.unanswered.load(Relaxed) == 0 {
                 return;
             }
         }
     }
+}
 
+impl<Stream> Watched<Stream> {
     fn note(&self, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
+        self.account.note_write(written.is_pending());
         if written.is_ready() {
-            self.has_written.store(true, Relaxed);
+            self.watchdog.has_written.store(true, Relaxed);
         }
         written
     }
@@ -63,21 +73,28 @@ impl Watchdog {
 impl Drop for Unanswered {
     fn drop(&mut self) {
         // The answer may be written only after the next look.
-        self.0.has_written.store(true, Relaxed);
+        self.0.has_answered.store(true, Relaxed);
         self.0.unanswered.fetch_sub(1, Relaxed);
     }
 }
 
 impl<Stream: AsyncRead + Unpin> AsyncRead for Watched<Stream> {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(context, buffer)
+        if !self.account.may_read() {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        let before = buffer.filled().len();
+        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        self.account.note_read(buffer.filled().len() - before);
+        Poll::Ready(Ok(()))
     }
 }
 
 impl<Stream: AsyncWrite + Unpin> AsyncWrite for Watched<Stream> {
     fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         let written = Pin::new(&mut self.stream).poll_write(context, bytes);
-        self.watchdog.note(written)
+        self.note(written)
     }
 
     fn poll_write_vectored(
@@ -86,7 +103,7 @@ impl<Stream: AsyncWrite + Unpin> AsyncWrite for Watched<Stream> {
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
         let written = Pin::new(&mut self.stream).poll_write_vectored(context, slices);
-        self.watchdog.note(written)
+        self.note(written)
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
+use futures_util::TryStreamExt;
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use hyper::{
     body::{Body, Incoming},
@@ -20,13 +20,15 @@ pub async fn read<T: DeserializeOwned>(body: &mut Incoming) -> Result<T, Problem
     parse(&read_bytes(body).await?)
 }
 
-async fn read_bytes(body: &mut Incoming) -> Result<Bytes, Problem> {
+async fn read_bytes(body: &mut Incoming) -> Result<Vec<u8>, Problem> {
     let too_large = || Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "a body is at most 64 KiB");
     if body.size_hint().lower() > MOST_BYTES as u64 {
         return Err(too_large());
     }
-    match timeout(READ_TIME, Limited::new(body, MOST_BYTES).collect()).await {
-        Ok(Ok(whole)) => Ok(whole.to_bytes()),
+    // Copied as they come, since a piece of one byte can keep a whole buffer of the connection.
+    let pieces = Limited::new(body, MOST_BYTES).into_data_stream();
+    match timeout(READ_TIME, pieces.map_ok(|piece| piece.to_vec()).try_concat()).await {
+        Ok(Ok(whole)) => Ok(whole),
         Ok(Err(error)) if error.is::<LengthLimitError>() => Err(too_large()),
         Ok(Err(error)) => Err(Problem::bad_request(format!("the body broke off: {error}"))),
         Err(_) => Err(Problem::new(StatusCode::REQUEST_TIMEOUT, "the body took too long to arrive")),

@@ -1,17 +1,20 @@
 //! Slow clients, on connections in memory and in virtual time.
 
+mod memory;
 mod strangers;
 
-use std::{convert::Infallible, future::pending, time::Duration};
+use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
 
 use hyper::{Request, Response, service::service_fn};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, DuplexStream},
+    runtime::Handle,
     task::JoinHandle,
     time::{sleep, timeout},
 };
 
-use super::{connection, watchdog::TIMEOUT};
+use super::{budget::Budget, connection, guest::Guest, watchdog::TIMEOUT};
+use crate::lobby::Room;
 
 /// `/slow` takes ten times the watchdog's timeout, and `/large` answers with more than the connection holds.
 fn connect() -> (DuplexStream, JoinHandle<()>) {
@@ -22,7 +25,7 @@ fn connect() -> (DuplexStream, JoinHandle<()>) {
         Ok::<_, Infallible>(Response::new("done".repeat(if request.uri() == "/large" { 10_000 } else { 1 })))
     });
     let (client, server) = tokio::io::duplex(1_024);
-    (client, tokio::spawn(connection::serve(server, service, None, pending())))
+    (client, tokio::spawn(connection::serve(server, service, None, Budget::new(1 << 30), pending())))
 }
 
 async fn get(client: &mut DuplexStream, path: &str) -> String {
@@ -52,6 +55,22 @@ async fn a_client_that_dribbles_its_headers_is_dropped() {
         }
     };
     timeout(2 * TIMEOUT, dribble).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn pings_keep_a_clients_connection_open_but_not_a_strangers() {
+    for is_proved in [false, true] {
+        let guest = Guest::new(Room::new(1).enter(), Arc::new(move |_| is_proved), Handle::current());
+        let service = service_fn(async |_| Ok::<_, Infallible>(Response::new(String::new())));
+        let (mut client, server) = tokio::io::duplex(1 << 20);
+        let serving = tokio::spawn(connection::serve(server, service, Some(guest), Budget::new(1 << 30), pending()));
+        client.write_all(&memory::requests("/", 1)).await.unwrap();
+        for _ in 0..13 {
+            _ = client.write_all(&memory::frame(6, 0, 0, &[0; 8])).await;
+            sleep(TIMEOUT / 6).await;
+        }
+        assert_eq!(serving.is_finished(), !is_proved);
+    }
 }
 
 #[tokio::test(start_paused = true)]

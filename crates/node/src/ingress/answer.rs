@@ -1,0 +1,101 @@
+//! An answer on its way out. It counts against the budget until it has been written, since a client may never read it.
+
+use std::{
+    future::poll_fn,
+    pin::Pin,
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+
+use bytes::{Buf, Bytes};
+use hyper::{
+    Response, StatusCode,
+    body::{Body, Frame, Incoming, SizeHint},
+    header::{CONTENT_TYPE, HeaderValue, RETRY_AFTER},
+};
+
+use super::budget::Charge;
+
+const REFUSAL: &[u8] =
+    br#"{"title":"Service Unavailable","status":503,"detail":"this node has no memory for more open requests"}"#;
+const DISCARD_TIME: Duration = Duration::from_secs(1);
+/// What HTTP/2 keeps beside a piece that it cannot send yet.
+const BYTES_OF_A_STREAM: usize = 1 << 10;
+
+pub struct Answer<B> {
+    content: Content<B>,
+    request: Charge,
+    _unsent: Charge,
+}
+
+enum Content<B> {
+    Given(B),
+    Refusal(&'static [u8]),
+}
+
+pub struct Piece {
+    bytes: Bytes,
+    _charge: Charge,
+}
+
+impl<B: Body> Answer<B> {
+    pub fn given(response: Response<B>, request: Charge) -> Response<Answer<B>> {
+        let _unsent = request.another(response.body().size_hint().lower() as usize);
+        response.map(|body| Answer { content: Content::Given(body), request, _unsent })
+    }
+
+    /// The body is read first. Left unread it resets the connection, and the client might never learn why.
+    pub async fn refusal(mut body: Incoming, request: Charge) -> Response<Answer<B>> {
+        let discard = async { while let Some(Ok(_)) = poll_fn(|it| Pin::new(&mut body).poll_frame(it)).await {} };
+        _ = tokio::time::timeout(DISCARD_TIME, discard).await;
+        let _unsent = request.another(0);
+        let mut response = Response::new(Answer { content: Content::Refusal(REFUSAL), request, _unsent });
+        *response.status_mut() = StatusCode::SERVICE_UNAVAILABLE;
+        response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/problem+json"));
+        response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("2"));
+        response
+    }
+}
+
+impl<B: Body<Data = Bytes> + Unpin> Body for Answer<B> {
+    type Data = Piece;
+    type Error = B::Error;
+
+    fn poll_frame(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Result<Frame<Piece>, B::Error>>> {
+        let frame = match &mut self.content {
+            Content::Given(body) => ready!(Pin::new(body).poll_frame(context)),
+            Content::Refusal([]) => None,
+            Content::Refusal(text) => Some(Ok(Frame::data(Bytes::from_static(std::mem::take(text))))),
+        };
+        let piece = |bytes: Bytes| Piece { _charge: self.request.another(bytes.len() + BYTES_OF_A_STREAM), bytes };
+        Poll::Ready(frame.map(|frame| Ok(frame?.map_data(piece))))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        match &self.content {
+            Content::Given(body) => body.is_end_stream(),
+            Content::Refusal(text) => text.is_empty(),
+        }
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        match &self.content {
+            Content::Given(body) => body.size_hint(),
+            Content::Refusal(text) => SizeHint::with_exact(text.len() as u64),
+        }
+    }
+}
+
+impl Buf for Piece {
+    fn remaining(&self) -> usize {
+        self.bytes.remaining()
+    }
+
+    fn chunk(&self) -> &[u8] {
+        self.bytes.chunk()
+    }
+
+    fn advance(&mut self, count: usize) {
+        self.bytes.advance(count);
+    }
+}

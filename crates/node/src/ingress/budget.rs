@@ -1,0 +1,200 @@
+//! What the clients of an ingress may make it hold, all together.
+//!
+//! Each connection has an account of what it holds, by estimate. Past a quarter of the node's memory, requests are
+//! refused. That does not stop a client that reads no refusals, or sends the bodies of requests that are in already. So
+//! past a third, the connections that hold most are closed. Strangers are left out, since their room bounds them.
+
+use std::{
+    cmp::Reverse,
+    collections::BTreeMap,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use parking_lot::Mutex;
+use slab::Slab;
+use tokio::sync::Notify;
+
+const BYTES_OF_A_CONNECTION: usize = 16 << 10;
+/// Its task, its future and its stream.
+const BYTES_OF_A_REQUEST: usize = 8 << 10;
+const BYTES_OF_A_HEADER: usize = 128;
+/// As far as hyper lets the buffer for heads grow.
+pub const MOST_BUFFERED: usize = 128 << 10;
+/// Of a body that nobody reads. Those that are read have a lower limit.
+pub const STREAM_WINDOW: usize = 256 << 10;
+/// HTTP/2 answers some frames by itself, and keeps a stream for each until that is written.
+const GROWTH_WHEN_CLOGGED: usize = 64;
+const MOST_WHEN_CLOGGED: usize = 6 << 20;
+
+pub struct Budget {
+    memory: usize,
+    held: AtomicUsize,
+    accounts: Mutex<Slab<Weak<Account>>>,
+}
+
+pub struct Account {
+    budget: Arc<Budget>,
+    key: usize,
+    books: Mutex<Books>,
+    closed: Notify,
+}
+
+#[derive(Default)]
+struct Books {
+    /// Its part of the budget's sum.
+    held: usize,
+    is_proved: bool,
+    is_closed: bool,
+    charges: usize,
+    /// Bytes from the client: in all, before this turn, before its last request, and before a write that is waiting.
+    read: usize,
+    read_before_turn: usize,
+    read_before_request: usize,
+    read_before_clog: Option<usize>,
+    /// Buffers do not shrink, so the most that came between two requests counts for good.
+    buffered: usize,
+    /// How many requests are open, and how many of those began in the turn after so many bytes.
+    open: usize,
+    open_since: BTreeMap<usize, usize>,
+}
+
+/// Counts for as long as it lives.
+pub struct Charge {
+    account: Arc<Account>,
+    bytes: usize,
+    /// If it is for a request, its key in `open_since`.
+    since: Option<usize>,
+}
+
+impl Budget {
+    pub fn new(memory: usize) -> Arc<Budget> {
+        Arc::new(Budget { memory, held: AtomicUsize::new(0), accounts: Mutex::default() })
+    }
+
+    pub fn open_account(self: Arc<Self>) -> Arc<Account> {
+        Arc::new_cyclic(|account| {
+            let key = self.accounts.lock().insert(account.clone());
+            Account { budget: self, key, books: Mutex::default(), closed: Notify::new() }
+        })
+    }
+
+    fn is_spent(&self) -> bool {
+        self.held.load(Relaxed) > self.memory / 4
+    }
+
+    fn close_the_greediest(&self) {
+        let mut accounts: Vec<_> = self.accounts.lock().iter().filter_map(|(_, it)| it.upgrade()).collect();
+        accounts.sort_by_cached_key(|account| Reverse(account.books.lock().held));
+        let closed = accounts.iter().take_while(|_| self.is_spent()).map(|account| account.close()).count();
+        tracing::warn!(closed, "clients' requests took a third of the memory, so the largest connections were closed");
+    }
+}
+
+impl Books {
+    fn estimate(&self) -> usize {
+        // There is no telling which of the bytes that came since the oldest open request are bodies. Each may be copied.
+        let oldest = self.open_since.first_key_value().map_or(self.read, |(&since, _)| since);
+        let bodies = (self.read - oldest).min(self.open * STREAM_WINDOW);
+        let clogged = self.read_before_clog.map_or(0, |before| (self.read - before) * GROWTH_WHEN_CLOGGED);
+        BYTES_OF_A_CONNECTION + self.charges + 2 * (self.buffered + bodies) + clogged.min(MOST_WHEN_CLOGGED)
+    }
+}
+
+impl Account {
+    fn update<T>(&self, change: impl FnOnce(&mut Books) -> T) -> T {
+        let mut books = self.books.lock();
+        let result = change(&mut books);
+        let now = if books.is_proved && !books.is_closed { books.estimate() } else { 0 };
+        let before = std::mem::replace(&mut books.held, now);
+        if now < before {
+            self.budget.held.fetch_sub(before - now, Relaxed);
+        } else if now > before && self.budget.held.fetch_add(now - before, Relaxed) > self.budget.memory / 3 {
+            drop(books);
+            self.budget.close_the_greediest();
+        }
+        result
+    }
+
+    fn close(&self) {
+        self.update(|books| books.is_closed = true);
+        self.closed.notify_one();
+    }
+
+    pub async fn closed(&self) {
+        self.closed.notified().await;
+    }
+
+    /// A turn of the connection hands on every request whose head it has read.
+    pub fn begin_turn(&self, is_proved: bool) {
+        self.update(|books| (books.read_before_turn, books.is_proved) = (books.read, is_proved));
+    }
+
+    /// Heads count only once they are handed on, and HTTP/2 can make a large one of a few bytes. So turns are short.
+    pub fn may_read(&self) -> bool {
+        let books = self.books.lock();
+        !books.is_closed && books.read - books.read_before_turn < MOST_BUFFERED
+    }
+
+    pub fn note_read(&self, bytes: usize) {
+        self.update(|books| {
+            books.read += bytes;
+            books.buffered = books.buffered.max(books.read - books.read_before_request).min(MOST_BUFFERED);
+        });
+    }
+
+    pub fn note_write(&self, is_clogged: bool) {
+        self.update(|books| books.read_before_clog = is_clogged.then(|| books.read_before_clog.unwrap_or(books.read)));
+    }
+
+    /// A lone request with no body is let in whatever others hold, or a health check and the operator would not be.
+    pub fn has_room(&self, has_body: bool) -> bool {
+        !self.budget.is_spent() || (!has_body && self.books.lock().open == 0)
+    }
+
+    pub fn charge_for<B>(self: &Arc<Self>, request: &hyper::Request<B>) -> Charge {
+        let headers =
+            request.headers().iter().map(|(name, value)| name.as_str().len() + value.len() + BYTES_OF_A_HEADER);
+        let target = request.uri().path_and_query().map_or(0, |it| it.as_str().len());
+        let bytes = BYTES_OF_A_REQUEST + 2 * target + headers.sum::<usize>();
+        let since = self.update(|books| {
+            (books.charges, books.open, books.read_before_request) =
+                (books.charges + bytes, books.open + 1, books.read);
+            *books.open_since.entry(books.read_before_turn).or_default() += 1;
+            books.read_before_turn
+        });
+        Charge { account: self.clone(), bytes, since: Some(since) }
+    }
+}
+
+impl Drop for Account {
+    fn drop(&mut self) {
+        self.budget.held.fetch_sub(self.books.get_mut().held, Relaxed);
+        self.budget.accounts.lock().remove(self.key);
+    }
+}
+
+impl Charge {
+    /// A further charge to the same account.
+    pub fn another(&self, bytes: usize) -> Charge {
+        self.account.update(|books| books.charges += bytes);
+        Charge { account: self.account.clone(), bytes, since: None }
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.account.update(|books| {
+            books.charges -= self.bytes;
+            if let Some(since) = self.since {
+                books.open -= 1;
+                match books.open_since.get_mut(&since) {
+                    Some(count) if *count > 1 => *count -= 1,
+                    _ => _ = books.open_since.remove(&since),
+                }
+            }
+        });
+    }
+}

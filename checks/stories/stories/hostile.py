@@ -21,7 +21,6 @@ def starts_without_bodies(token, count):
     return b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(4, 0, 0, b"") + b"".join(heads)
 
 
-@known_issue("journal/bug-request-memory.md", "out of memory", by_chance=True)
 @story(seconds=35)
 def requests_that_never_end_take_bounded_memory(is_control):
     """Each node may have 2 GiB, and gets 80 connections with 8,000 starts whose bodies never come. Control: a wrong token."""
@@ -36,7 +35,6 @@ def requests_that_never_end_take_bounded_memory(is_control):
         demand(not within(1, lambda: "memory allocation of" in hello.log(node)), f"a client made node-{node} run out of memory")
 
 
-@known_issue("journal/bug-signal-memory.md", "out of memory", by_chance=True)
 @story(seconds=125, cores=5)
 def signals_that_were_acknowledged_fit_in_memory_after_a_restart(is_control):
     """Each node may have 2 GiB, and 100 runs are each sent 240 signals of 60 KB. Control: each run ends after its last."""

@@ -46,8 +46,10 @@ pub fn boot(id: NodeId, recovered: Recovered) -> Result<(Node, ShardThread), Sto
     let (layout, application, store) = (LAYOUT.clone(), APPLICATION.clone(), Box::new(EmptyStore));
     let settings = Settings { checkpoint_interval: SECOND, ..Settings::default() };
     let router = Arc::new(Router::new(&layout, id, 1));
-    let (node, mut parts) =
-        Node::recover(Boot { id, layout, router, application, settings, cores: 1.0, seed: id.0.into() }, recovered)?;
+    let (node, mut parts) = Node::recover(
+        Boot { id, layout, router, application, settings, cores: 1.0, memory: 1 << 30, seed: id.0.into() },
+        recovered,
+    )?;
     Ok((node, ShardThread::start(0, parts.remove(0), store)?))
 }
 

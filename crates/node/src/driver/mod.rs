@@ -105,6 +105,7 @@ impl<'host> Driver<'host> {
             application: config.application.clone(),
             settings: config.settings.clone(),
             cores: cores.share,
+            memory: host.memory,
             seed: getrandom::u64().expect("the system supplies randomness"),
         };
         let (node, parts) = Node::recover(boot, recovered)?;

@@ -22,6 +22,8 @@ pub struct Environment {
     pub settings: Settings,
     /// The node's share of its host's cores.
     pub cores: f32,
+    /// Likewise of its memory, in bytes.
+    pub memory: usize,
     /// What this node and its peers think of each other.
     pub health: Arc<Health>,
     /// To the other nodes, on average. It is measured by messages that wait behind no work, so it is distance alone.
@@ -37,7 +39,7 @@ pub struct Environment {
 
 impl Environment {
     pub(super) fn new(now: Micros, boot: Boot, thread: ThreadId, quarantine: Arc<Quarantine>) -> Environment {
-        let Boot { id, layout, router, application, settings, cores, seed } = boot;
+        let Boot { id, layout, router, application, settings, cores, memory, seed } = boot;
         let (wall_offset, has_time_to_spare, is_leaving) = Default::default();
         Environment {
             now,
@@ -51,6 +53,7 @@ impl Environment {
             quarantine,
             settings,
             cores,
+            memory,
             health: Arc::default(),
             round_trip: 0,
             flush_takes: 0,

@@ -122,6 +122,7 @@ impl Detector {
         let others = self.well_peers_besides(from).map(|other| other.round_trip).min();
         let (usual, limit) = (2 * others.unwrap_or(0), self.slowness_limit(from));
         let Some(peer) = self.peers.get_mut(&from).filter(|_| pong.boot == self.boot) else { return };
+        peer.memory = Some((pong.memory_mebibytes as usize) << 20);
         if let Some(wait) = peer.take_pong(pong, self.interval, now) {
             // Less than an interval is what a few long turns and an uneven network add.
             let lost = if wait > usual + self.interval { (wait - usual).min(limit * 2 / 3) } else { 0 };
@@ -140,8 +141,11 @@ impl Detector {
 
     pub fn health(&self) -> Health {
         let known = self.peers.iter().filter(|(_, peer)| peer.answered.is_some() || peer.ailment.is_some());
-        let health =
-            |peer: &Peer| PeerHealth { ailment: peer.ailment, complains: peer.complains() && !peer.is_unreachable() };
+        let health = |peer: &Peer| PeerHealth {
+            ailment: peer.ailment,
+            memory: peer.memory,
+            complains: peer.complains() && !peer.is_unreachable(),
+        };
         Health(known.map(|(&node, peer)| (node, health(peer))).collect())
     }
 

@@ -100,4 +100,6 @@ pub struct Pong {
     pub is_behind: bool,
     pub has_blocked_call: bool,
     pub is_stopping: bool,
+    /// The answering node's, since it must hold whatever its leaders let in.
+    pub memory_mebibytes: u32,
 }

@@ -42,6 +42,7 @@ pub struct Peer {
     /// As in its last answer.
     pub flush: Micros,
     pub is_stopping: bool,
+    pub memory: Option<usize>,
     pub has_blocked_call: bool,
     is_behind: bool,
     /// Every other peer has been well since this one was last found unwell.

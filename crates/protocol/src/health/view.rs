@@ -13,11 +13,17 @@ pub struct Health(pub(super) BTreeMap<NodeId, PeerHealth>);
 pub struct PeerHealth {
     pub ailment: Option<Ailment>,
     pub complains: bool,
+    pub memory: Option<usize>,
 }
 
 impl Health {
     pub fn ailment(&self, node: NodeId) -> Option<Ailment> {
         self.0.get(&node)?.ailment
+    }
+
+    /// In bytes, as the node last said.
+    pub(crate) fn memory(&self, node: NodeId) -> Option<usize> {
+        self.0.get(&node)?.memory
     }
 
     pub(crate) fn changes_since(&self, earlier: &Health) -> Vec<(NodeId, Option<Ailment>)> {

@@ -37,6 +37,8 @@ pub struct Boot {
     pub settings: Settings,
     /// Its share of its host's cores.
     pub cores: f32,
+    /// Its share of its host's memory, in bytes.
+    pub memory: usize,
     /// Random, and different at every start: it is also the boot id.
     pub seed: u64,
 }

@@ -82,6 +82,7 @@ impl ShardThread {
         if others.all(|pulse| pulse.stalled_for(context.now) < context.settings.election_timeout) {
             let flush = self.log.queue().latency(context.now);
             let pong = Pong {
+                memory_mebibytes: (context.memory >> 20).try_into().unwrap_or(u32::MAX),
                 boot: ping.boot,
                 sent: ping.sent,
                 flush,

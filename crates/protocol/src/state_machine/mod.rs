@@ -98,6 +98,10 @@ impl SavedRun {
     pub fn journal(&self) -> impl Iterator<Item = Write> {
         undecided::decode_writes(&self.journal)
     }
+
+    pub fn journal_bytes(&self) -> usize {
+        self.journal.len()
+    }
 }
 
 impl Head {

@@ -13,6 +13,8 @@ pub struct Conditions {
     pub busy: Micros,
     /// The fewest and the most threads that a node runs, drawn anew at each start.
     pub threads: (u64, u64),
+    /// The bytes of memory that a node is told it has, when it starts.
+    pub memory: usize,
     /// The longest that one change to the settled store takes.
     pub store_time: Micros,
     /// The longest that an outside call, or its answer, is under way.
@@ -36,6 +38,7 @@ impl Default for Conditions {
             jitter: 100,
             busy: 20,
             threads: (1, 1),
+            memory: 64 << 30,
             store_time: 2 * MILLISECOND,
             outside_time: MILLISECOND,
             loss: 0.0,

@@ -100,7 +100,8 @@ impl Cluster {
         let threads = if least < most { self.dice.within(least..=most) } else { least };
         let router = Arc::new(Router::new(&layout, id, threads as usize));
         let cores = 8.0 * router.threads().len().div_ceil(4) as f32;
-        let boot = Boot { id, layout, router: router.clone(), application, settings, cores, seed: self.dice.seed() };
+        let (memory, seed) = (self.conditions.memory, self.dice.seed());
+        let boot = Boot { id, layout, router: router.clone(), application, settings, cores, memory, seed };
         self.observe(id, Observation::Started);
         let start = |part| {
             let shards = ShardThread::start(self.clock(id), part, Box::new(self.host(id).disk.store.clone()))?;

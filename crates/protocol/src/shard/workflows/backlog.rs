@@ -86,7 +86,11 @@ impl Workflows {
             _ => unreachable!("a start settles first"),
         };
         self.by_key.insert(start.key.clone(), id);
-        let run = self.live.entry(id).or_insert_with(|| Run::new(start, context.now));
+        let run = self.live.entry(id).or_insert_with(|| {
+            self.room.enter(start.input.len());
+            Run::new(start, context.now)
+        });
+        self.room.gather(&mut run.gathered, head.runs.get(&id).map_or(0, |saved| saved.journal_bytes()));
         run.discarded |= head.discarded.get(&id).unwrap_or(&0);
         (run.first_action, run.attempt) = (first_action, run.attempt.saturating_add(1));
         run.progress = Progress::default();

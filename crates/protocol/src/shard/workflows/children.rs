@@ -84,12 +84,20 @@ impl Workflows {
                 Purpose::Start | Purpose::Cancel => Ok(Bytes::new()),
             };
             executor.hand_on(chain, outcome, context);
-        } else if let Some(tier) = self.child_room.admit(chain.trail.tier, purpose, self.live.len(), context) {
+        } else if let Some(tier) =
+            self.child_room.admit(chain.trail.tier, purpose, self.places_for(purpose, context), context)
+        {
             let is_in_doubt = is_listed || chain.trail.is_in_doubt;
             let start = Start { key, input, body: None, parent: asker, parent_key, tier, is_in_doubt };
             let run = self.start_run(start, Some(&chain), executor, context);
             self.serve_parent(run, chain, purpose, executor, context);
         }
+    }
+
+    /// A cancellation is how an operator makes room, and its input counts with its parent already.
+    fn places_for(&self, purpose: Purpose, context: &Context) -> usize {
+        let by_memory = if purpose == Purpose::Cancel { 0 } else { self.room.places_taken_by_starts(context) };
+        self.live.len().max(by_memory)
     }
 
     /// What must be decided before it is known whether this run exists, apart from this leader's own log.

@@ -65,7 +65,8 @@ impl Workflows {
         context: &mut Context,
     ) {
         let hops = || Progress::try_out(self.shard, &start, context).hops(context).collect();
-        match self.admission.decide(start.workflow(), self.live.len() + self.extra_places, hops, context) {
+        let taken = (self.live.len() + self.extra_places).max(self.room.places_taken(context));
+        match self.admission.decide(start.workflow(), taken, hops, context) {
             Decision::Start => {
                 let run = self.start_run(start, None, executor, context);
                 self.join(client, run, until, executor, context);

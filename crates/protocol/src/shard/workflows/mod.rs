@@ -6,7 +6,7 @@
 //! - [`rollback`] rewinds the runs whose work was discarded.
 //! - [`alarms`], [`children`] and [`orders`] bring them time, other workflows, and signals. [`killing`] ends them by
 //!   force.
-//! - [`clients`] start and await them, and [`listing`] shows them to operators.
+//! - [`clients`] start and await them, while there is [`room`], and [`listing`] shows them to operators.
 //! - [`unsupported`] steps pause them, [`retention`] forgets them, and [`tracing`] describes them to the simulator.
 
 mod alarms;
@@ -23,6 +23,7 @@ mod quarantined;
 mod replay;
 mod retention;
 mod rollback;
+mod room;
 mod runs;
 mod sending;
 mod slice;
@@ -36,7 +37,14 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 pub use self::unsupported::{Unsupported, refuse_unsupported, report_defect};
-use self::{child_room::ChildRoom, progress::Progress, retention::Retention, sending::Resending, slice::Slice};
+use self::{
+    child_room::ChildRoom,
+    progress::Progress,
+    retention::Retention,
+    room::{BYTES_OF_A_LINE, Room},
+    sending::Resending,
+    slice::Slice,
+};
 use super::{
     admission::{Admission, Place, Waiter},
     executor::Executor,
@@ -61,6 +69,7 @@ pub struct Workflows {
     by_key: FxHashMap<Bytes, RunId>,
     /// The sum of the runs' extra places.
     extra_places: usize,
+    room: Room,
     /// The runs that wait to be replayed, or for the rest of their replay.
     backlog: BTreeMap<RunId, backlog::Pending>,
     /// Those that are paused until their code's second try.
@@ -87,6 +96,9 @@ pub struct Run {
     since: Micros,
     place: Option<Place>,
     extra_places: usize,
+    /// What the room has counted besides its input, and how much that was when a signal first found no room at all.
+    gathered: usize,
+    gathered_when_full: Option<usize>,
     /// Who waits for the end, and since when.
     clients: SmallVec<[(ClientId, Micros); 1]>,
     /// Likewise the steps of other workflows.
@@ -121,6 +133,8 @@ impl Run {
             since,
             place: None,
             extra_places: 0,
+            gathered: 0,
+            gathered_when_full: None,
             clients: SmallVec::new(),
             parents: vec![],
             first_action: None,
@@ -144,6 +158,7 @@ impl Workflows {
             live: BTreeMap::new(),
             by_key: FxHashMap::default(),
             extra_places: 0,
+            room: Room::new(executor.shard(), context),
             backlog: BTreeMap::new(),
             suspects: BTreeSet::new(),
             slice: Slice::default(),
@@ -169,6 +184,7 @@ impl Workflows {
         self.send_overdue_chains(executor, context);
         self.strand_waiting_ends(context);
         self.admission.tick(context);
+        self.room.follow_layout(self.shard, context);
         self.alarms_rung = 0;
         self.child_room.warn_if_due(self.shard, context);
     }
@@ -189,7 +205,8 @@ impl Workflows {
 
     /// Counts what a run's code has done and gathered since it was last counted.
     fn count_usage(&mut self, id: RunId, env: &Environment) {
-        let run = self.run(id);
+        let run = self.live.get_mut(&id).expect("the run is live");
+        self.room.gather(&mut run.gathered, run.progress.bytes() + run.progress.lines as usize * BYTES_OF_A_LINE);
         let (units, bytes) = (run.progress.take_work(), run.start.input.len() + run.progress.bytes());
         let places = bytes / BYTES_OF_A_PLACE;
         let before = std::mem::replace(&mut run.extra_places, places);
@@ -230,6 +247,7 @@ impl Workflows {
         self.by_key.remove(&run.start.key);
         self.backlog.remove(&id);
         self.extra_places -= run.extra_places;
+        self.room.leave(run.start.input.len(), run.gathered);
         run.place.take().into_iter().for_each(|place| self.admission.leave(place, now));
         run.alarm.into_iter().for_each(|time| _ = self.alarms.remove(&(time, id)));
         Some(run)

@@ -65,12 +65,18 @@ impl Workflows {
 
     /// Signals stay in journals, so they count against the shard's room as starts do. They get more of it, and small
     /// ones more still, since they are what ends the runs that fill it.
-    fn has_room_for(&self, id: RunId, order: &RunOrder, env: &Environment) -> bool {
+    fn has_room_for(&mut self, id: RunId, order: &RunOrder, env: &Environment) -> bool {
         let RunOrder::Signal { name, id: signal_id, value } = order else { return true };
-        let (run, bytes) = (&self.live[&id], name.len() + signal_id.len() + value.len());
+        let (run, bytes) =
+            (self.live.get_mut(&id).expect("the run is live"), name.len() + signal_id.len() + value.len());
         let adds_a_place = (run.start.input.len() + run.progress.bytes() + bytes) / BYTES_OF_A_PLACE > run.extra_places;
         let shares = if bytes <= SMALL_SIGNAL_BYTES { 3 } else { 2 };
-        !adds_a_place || self.extra_places < shares * env.settings.live_runs
+        let most = shares * env.settings.live_runs;
+        // However full the memory is, each run has a little left for its last signals.
+        let has_memory = self.room.places_taken(env) < most
+            || (shares == 3
+                && run.gathered + bytes <= *run.gathered_when_full.get_or_insert(run.gathered) + SMALL_SIGNAL_BYTES);
+        has_memory && (!adds_a_place || self.extra_places < most)
     }
 
     /// Says whether the replay is over.

@@ -114,6 +114,15 @@ impl Inspection {
         }
     }
 
+    /// With no log left, no replica would stand, so none objects either. Only the register knows that the shard has served.
+    fn is_emptied(&self, shard: ShardId, voters: &[NodeId]) -> bool {
+        let is_empty = |status: &ReplicaStatus| status.holdings.as_ref().is_some_and(|it| it.last.index == 0);
+        let replicas = &self.replicas[usize::from(shard.0)];
+        let mut register = self.replicas[usize::from(ShardId::COORDINATOR.0)].iter().flat_map(|(_, it)| &it.register);
+        voters.iter().all(|voter| replicas.iter().any(|(node, it)| node == voter && is_empty(it)))
+            && register.any(|(of, incarnation, _)| *of == shard && *incarnation > 0)
+    }
+
     fn judge(&self, shard: ShardId, context: &Context) -> ShardStatus {
         let (replicas, descriptor) = (&self.replicas[usize::from(shard.0)], context.fates.descriptor(shard));
         let serving = replicas.iter().filter(|(_, it)| it.is_serving && it.term >= descriptor.incarnation);
@@ -141,6 +150,7 @@ impl Inspection {
         let best =
             replicas.iter().map(|(_, it)| it).max_by_key(|it| (it.holdings.as_ref().map(|it| it.last), it.halted));
         let halted = if diverged.is_empty() { best.and_then(|it| it.halted) } else { Some(Loss::HeldElsewhere) };
+        let halted = halted.or_else(|| self.is_emptied(shard, &members.voters).then_some(Loss::BadDisks));
         let refused_by = self.refuser_of(shard, context);
         ShardStatus {
             shard,

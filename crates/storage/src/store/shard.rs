@@ -42,7 +42,7 @@ impl ShardStore {
     pub fn create(store: &Path, shard: ShardId, memory: Arc<TableMemory>) -> Result<ShardStore, Fault> {
         let draft = store.join("draft");
         create_subfolder(&draft)?;
-        Snapshot::default().save(&draft)?;
+        Snapshot::default().save(shard, &draft)?;
         fs::rename(draft, store.join(shard.0.to_string()))?;
         sync_folder(store)?;
         ShardStore::open(store, shard, memory)
@@ -69,7 +69,7 @@ impl ShardStore {
             let link = fs::hard_link(table, place.join(table.file_name().unwrap_or_default()));
             unless_missing(link.or_else(|_| copy_durably(table, place)))?;
         }
-        self.snapshot.save(place).map_err(io::Error::other)?;
+        self.snapshot.save(self.folder.shard, place).map_err(io::Error::other)?;
         sealed_file::replace(place, LOG, log)
     }
 
@@ -133,7 +133,7 @@ impl ShardStore {
     fn commit(&mut self, head: Option<Bytes>, mut runs: Vec<Arc<Run>>, replaced: Vec<Arc<Run>>) -> Result<(), Fault> {
         runs.retain(|run| !run.is_empty());
         let snapshot = Snapshot { head, runs };
-        snapshot.save(&self.folder.path)?;
+        snapshot.save(self.folder.shard, &self.folder.path)?;
         self.snapshot = Arc::new(snapshot);
         replaced.iter().try_for_each(|run| run.remove_files())?;
         self.replaced.extend(replaced);

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use lsm_tree::Slice;
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::Row;
+use tidewater_protocol::{Row, ShardId};
 
 use super::{
     overlay::Overlay,
@@ -24,8 +24,10 @@ pub struct Snapshot {
     pub runs: Vec<Arc<Run>>,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Manifest {
+    /// Operators move these folders by hand.
+    shard: ShardId,
     head: Option<Bytes>,
     runs: Vec<Vec<TableName>>,
 }
@@ -37,6 +39,9 @@ impl Snapshot {
             Some(content) => postcard::from_bytes(&content)?,
             None => return Err(Fault::Disk(io::Error::new(io::ErrorKind::NotFound, "it has no manifest"))),
         };
+        if manifest.shard != folder.shard {
+            return Err(Fault::Damage(format!("{} holds shard {}", folder.path.display(), manifest.shard.0)));
+        }
         let runs = manifest.runs.iter().map(|names| Run::open(folder, names).map(Arc::new)).try_collect()?;
         for id in numbered_entries(&folder.path)? {
             if !manifest.runs.iter().flatten().any(|name| name.id == id) {
@@ -47,8 +52,9 @@ impl Snapshot {
     }
 
     /// The one step that changes what a restart finds, so rows and head change together.
-    pub fn save(&self, folder: &std::path::Path) -> Result<(), Fault> {
-        let manifest = Manifest { head: self.head.clone(), runs: self.runs.iter().map(|run| run.names()).collect() };
+    pub fn save(&self, shard: ShardId, folder: &std::path::Path) -> Result<(), Fault> {
+        let manifest =
+            Manifest { shard, head: self.head.clone(), runs: self.runs.iter().map(|run| run.names()).collect() };
         Ok(sealed_file::replace(folder, MANIFEST, &postcard::to_stdvec(&manifest)?)?)
     }
 

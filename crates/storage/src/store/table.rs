@@ -54,7 +54,7 @@ impl Probe<'_> {
 /// Where one shard's tables live.
 pub struct TableFolder {
     pub path: PathBuf,
-    shard: ShardId,
+    pub shard: ShardId,
     next_id: AtomicU64,
     pub memory: Arc<TableMemory>,
 }

@@ -284,3 +284,16 @@ fn garbage_is_freed_on_another_thread() {
     host.disk.dispose(Box::new(Witness(witness)));
     assert_ne!(freed_on.recv().unwrap(), std::thread::current().id());
 }
+
+#[test]
+fn rows_that_are_put_back_under_another_shards_number_are_not_taken_for_its_own() {
+    let folder = tempdir().unwrap();
+    let mut host = Host::start(folder.path());
+    host.checkpoint("first", &[("seat", Some("sold"))]);
+    drop(host);
+    fs::rename(folder.path().join("settled-store/7"), folder.path().join("settled-store/8")).unwrap();
+
+    let host = Host::start(folder.path());
+    assert_eq!(host.recovered.heads, []);
+    assert!(folder.path().join("set-aside/001-shard-8/0").exists());
+}

@@ -46,6 +46,9 @@ impl Health {
     }
 
     pub fn hear(&mut self, node: NodeId, status: &Status, context: &Context) {
+        if status.is_disk_hung {
+            return;
+        }
         self.pulses.resize(context.layout.nodes.len(), Pulse::default());
         let has_lapsed = !self.is_alive(node);
         let pulse = &mut self.pulses[usize::from(node.0)];

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Incarnation, Layout, MILLISECOND, Message, Micros, NodeId, ShardId, ThreadId,
+    Incarnation, Layout, MILLISECOND, Message, Micros, NodeId, SECOND, ShardId, ThreadId,
     context::Context,
     message::LeaderMessage,
     replication::Replica,
@@ -12,6 +12,8 @@ use crate::{
 };
 
 pub(super) const STATUS_INTERVAL: Micros = 500 * MILLISECOND;
+/// A disk is taken to hang while one flush takes longer than this.
+const LONGEST_FLUSH: Micros = 10 * SECOND;
 
 /// How far into one coordinator's changes of descriptor a node has been told.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -26,6 +28,8 @@ pub struct Status {
     pub thread: ThreadId,
     /// How many the node has. Each speaks for itself alone.
     pub threads: u8,
+    /// A node that saves nothing is of no more use to a shard than a dead one.
+    pub is_disk_hung: bool,
     /// Shards of which this node holds an empty replica.
     pub empty: Vec<ShardId>,
     /// Of the shards that it leads.
@@ -73,7 +77,12 @@ pub struct Reporter {
 }
 
 impl Reporter {
-    pub fn tick<'a>(&mut self, replicas: impl Iterator<Item = (ShardId, &'a Replica)> + Clone, context: &mut Context) {
+    pub fn tick<'a>(
+        &mut self,
+        replicas: impl Iterator<Item = (ShardId, &'a Replica)> + Clone,
+        flush_takes: Micros,
+        context: &mut Context,
+    ) {
         if context.now < self.next_status {
             return;
         }
@@ -95,6 +104,7 @@ impl Reporter {
             boot: context.boot,
             thread: context.thread,
             threads: context.router.threads().len() as u8,
+            is_disk_hung: flush_takes > LONGEST_FLUSH,
             empty,
             descriptors,
             served: served.collect(),

@@ -136,6 +136,7 @@ impl Inspection {
                 .iter()
                 .copied()
                 .filter(|voter| !may_vote(voter, it.term) || it.waiting_for.contains(voter))
+                .chain(members.joining)
                 .collect(),
             None => Vec::from_iter(replicas.iter().flat_map(|(_, it)| it.waiting_for.clone()).collect::<BTreeSet<_>>()),
         };

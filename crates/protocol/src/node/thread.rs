@@ -169,10 +169,11 @@ impl ShardThread {
             self.next_warning = context.now + WARNING_INTERVAL;
             context.report(Event::StoreBehind { bytes: backlog });
         }
-        context.set_flush_takes(self.log.queue().latency(context.now));
+        let flush_takes = self.log.queue().latency(context.now);
+        context.set_flush_takes(flush_takes);
         context.forget_watches();
         self.clients.tick(context);
-        self.reporter.tick(self.replicas.iter(), context);
+        self.reporter.tick(self.replicas.iter(), flush_takes, context);
         self.with_coordinator(Coordinator::tick);
 
         let needed = self.replicas.oldest_needed_flush().unwrap_or_else(|| self.log.ended_below());

@@ -7,10 +7,15 @@ use super::{
     rejoin::Rejoin, setting_aside::OVERRIDDEN, stopping::is_stopping,
 };
 use crate::{
-    Ailment, Event, Layout, Micros, NodeId, REPLICAS, ShardId, StoreChange, codec,
+    Ailment, Event, Incarnation, Layout, Micros, NodeId, REPLICAS, SECOND, ShardId, StoreChange, codec,
     context::Context,
     state_machine::{Head, Presence},
 };
+
+/// A handover that fails stops the shard for an election. The leader then serves this long before it tries again, and
+/// twice as long after each further failure.
+const PAUSE_AFTER_FAILED_HANDOVER: Micros = 2 * SECOND;
+const MOST_DOUBLINGS: u32 = 5;
 
 /// From the coordinator, or an operator, to a shard's leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,11 +51,32 @@ pub struct Moves {
     handover: Option<NodeId>,
     /// An entry that this leader appended while there were four voters, and when.
     confirmation: Option<(EntryId, Micros)>,
+    /// The last incarnation that ended in a handover, how many in a row have failed, and when another may begin.
+    handed_over: Option<Incarnation>,
+    failed_handovers: u32,
+    next_handover: Micros,
 }
 
 impl Moves {
     pub fn new(head: &Head) -> Moves {
-        Moves { presence: head.presence, handover: None, confirmation: None }
+        Moves {
+            presence: head.presence,
+            handover: None,
+            confirmation: None,
+            handed_over: None,
+            failed_handovers: 0,
+            next_handover: 0,
+        }
+    }
+
+    /// If nobody else has served since this replica handed over, the handover has failed.
+    pub fn begin_leading(&mut self, head: &Head, now: Micros) {
+        if self.handed_over.take().is_some_and(|ended| head.cuts.last().is_some_and(|&(last, _)| last == ended)) {
+            self.next_handover = now + (PAUSE_AFTER_FAILED_HANDOVER << self.failed_handovers.min(MOST_DOUBLINGS));
+            self.failed_handovers += 1;
+        } else {
+            (self.failed_handovers, self.next_handover) = (0, 0);
+        }
     }
 
     pub fn is_handing_over(&self) -> bool {
@@ -218,6 +244,7 @@ impl Replica {
     /// of leader, and open calls outlive the leadership.
     pub(super) fn begin_handover(&mut self, to: NodeId, context: &Context) {
         if self.moves.handover.is_none()
+            && (context.now >= self.moves.next_handover || context.is_leaving)
             && self.keeps_up(to, context)
             && let Some(leader) = &mut self.leading
         {
@@ -233,6 +260,7 @@ impl Replica {
         if let Some(to) = self.moves.handover.filter(|_| self.consensus.commit() == self.consensus.last().index) {
             self.depose(context);
             self.consensus.hand_over(to);
+            self.moves.handed_over = Some(self.led);
         }
     }
 

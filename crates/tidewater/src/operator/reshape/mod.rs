@@ -183,6 +183,9 @@ fn unreadiness(shard: &ShardReport) -> Option<String> {
         ShardReport { leader: None, .. } => Some("has no leader".into()),
         ShardReport { stalled_ms: Some(_), .. } => Some("commits nothing".into()),
         ShardReport { filling_rows: Some(rows), .. } => Some(format!("has got {rows} rows from its parent")),
+        ShardReport { waiting_for, .. } if !waiting_for.is_empty() => {
+            Some(format!("is catching up, and waits for {}", waiting_for.join(", ")))
+        }
         ShardReport { caught_up: false, .. } => Some("is catching up".into()),
         _ => None,
     }

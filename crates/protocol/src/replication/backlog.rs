@@ -31,7 +31,7 @@ impl Replica {
             ReplicaMessage::Raft(append) if append.kind == RaftKind::Append => keep_empty_entries(append),
             ReplicaMessage::CatchUp(catch_up) => {
                 keep_empty_entries(&mut catch_up.append);
-                // Each report brings megabytes.
+                // Each report may bring entries again.
                 self.rejoin.keep_quiet_until(context.now + context.settings.election_span() / 2);
             }
             _ => {}

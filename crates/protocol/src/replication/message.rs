@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{OverrideOrder, Registration, chunks::Contents};
 use crate::{
-    Incarnation, Layout, NodeId, ShardId,
+    Incarnation, Layout, Micros, NodeId, ShardId,
     log::{Entry, EntryId, Members},
     shard::IntentId,
     speculation::ShardDescriptor,
@@ -33,6 +33,8 @@ pub enum ReplicaMessage {
     Pull {
         transfer: u64,
         number: u64,
+        /// From asking for the chunk before to getting it, which leaves out any wait for the store.
+        last_took: Micros,
     },
     Chunk(Chunk),
     /// These members are committed, and the receiver is not among them. The cuts tell it whether its data may go, which is too

@@ -6,8 +6,9 @@
 //!   [`commit_history`]. A recovery is timed from the [`last_service`].
 //! - [`disk_record`] is what a replica adds to its node's [`flush_queue`], and [`message`] what it sends to the others,
 //!   in a [`raft_encoding`] of its own.
-//! - [`rejoin`] keeps a restarted replica out of every quorum until it has caught up, and [`recovery_election`]
-//!   restarts a group that has too few trusted replicas left. [`overriding`] lets an operator waive its unanimity.
+//! - [`rejoin`] keeps a restarted replica out of every quorum until it has caught up, in [`portions`], and
+//!   [`recovery_election`] restarts a group that has too few trusted replicas left.
+//!   [`overriding`] lets an operator waive its unanimity.
 //! - [`checkpoint`] saves the state machine, and [`snapshot`] copies it, in [`chunks`], to a replica that is far
 //!   behind. One that finds [`damage`] in what it saved starts over, and one that finds a [`divergence`] from the
 //!   others stops. Before any replica drops what its shard may lack, [`setting_aside`] keeps it.
@@ -35,6 +36,7 @@ mod leadership;
 mod message;
 mod moves;
 mod overriding;
+mod portions;
 mod raft_encoding;
 mod recovery_election;
 mod register;
@@ -228,7 +230,9 @@ impl Replica {
             ReplicaMessage::Registered(registration) => self.take_registration(*registration, context),
             ReplicaMessage::Override(order) => self.take_override(order, context),
             ReplicaMessage::Offer { term, base, .. } => self.consider_offer(from, term, base, context),
-            ReplicaMessage::Pull { transfer, number } => self.serve_pull(from, transfer, number, context),
+            ReplicaMessage::Pull { transfer, number, last_took } => {
+                self.serve_pull(from, transfer, number, last_took, context)
+            }
             ReplicaMessage::Chunk(chunk) => self.take_chunk(from, chunk, context),
             ReplicaMessage::Excuse => self.take_excuse(from, context),
             ReplicaMessage::Inquire { intent, asker } => self.testify(from, intent, asker, context),

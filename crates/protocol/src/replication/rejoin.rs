@@ -14,6 +14,7 @@ use super::{
     EntryId, Members, Payload, Replica, ReplicaMessage,
     consensus::AfterFlush,
     message::{CatchUp, RaftKind, RaftMessage, Report},
+    portions::Portions,
     witness::Acknowledged,
 };
 use crate::{Event, Incarnation, Micros, NodeId, context::Context};
@@ -43,6 +44,7 @@ struct Admitted {
     /// would.
     has_voted: bool,
     reported: Micros,
+    portions: Portions,
 }
 
 impl Rejoin {
@@ -65,7 +67,8 @@ impl Rejoin {
     }
 
     pub fn admit_voter(&mut self, voter: NodeId, boot: u64, entry: EntryId, now: Micros) {
-        self.admissions.insert(voter, Admitted { boot, entry, has_voted: true, reported: now });
+        self.admissions
+            .insert(voter, Admitted { boot, entry, has_voted: true, reported: now, portions: Portions::default() });
     }
 
     pub fn keep_quiet_until(&mut self, time: Micros) {
@@ -140,17 +143,19 @@ impl Replica {
             return;
         }
         let known = self.rejoin.admissions.get(&from).filter(|it| it.boot == report.boot && it.entry.term == term);
-        let (entry, has_voted) = match known {
-            Some(admission) => (admission.entry, admission.has_voted),
-            None => (self.append_empty_entry(), false),
+        let (entry, has_voted, mut portions) = match known {
+            Some(admission) => (admission.entry, admission.has_voted, admission.portions),
+            None => (self.append_empty_entry(), false, Portions::default()),
         };
-        self.rejoin.admissions.insert(from, Admitted { boot: report.boot, entry, has_voted, reported: context.now });
+        let append = self.entries_for(&report, &mut portions, context);
+        let admission = Admitted { boot: report.boot, entry, has_voted, reported: context.now, portions };
+        self.rejoin.admissions.insert(from, admission);
         let is_proved = has_voted || entry.index <= self.consensus.commit();
         self.consensus.set_aside(from, is_proved);
         if self.lacks_quorum(context) {
             return self.consensus.step_down();
         }
-        let message = match self.entries_for(&report, context) {
+        let message = match append {
             Some(append) => ReplicaMessage::CatchUp(CatchUp {
                 boot: report.boot,
                 append,
@@ -183,15 +188,15 @@ impl Replica {
     }
 
     /// `None` if the log no longer reaches back that far.
-    fn entries_for(&self, report: &Report, context: &Context) -> Option<RaftMessage> {
+    fn entries_for(&self, report: &Report, portions: &mut Portions, context: &Context) -> Option<RaftMessage> {
         let (log, commit) = (self.consensus.log(), self.consensus.commit());
         let agreed =
             if log.holds(report.last) { report.last } else { log.id_at(report.commit.index.min(log.last().index))? };
         let mut append = RaftMessage::new(RaftKind::Append, self.consensus.term(), agreed);
         // Only a moving commit index takes a replica past entries that agree to those that do not, so the limit
         // applies to committed entries alone.
-        let mut room = 8 * context.settings.chunk_bytes;
-        for entry in log.entries_after(agreed.index) {
+        let mut room = if agreed.index < log.last().index { portions.room(agreed.index, context) } else { 0 };
+        for entry in log.entries_after(agreed.index).take(if room == 0 { 0 } else { usize::MAX }) {
             append.entries.push(entry.clone());
             room = room.saturating_sub(entry.size());
             if room == 0 && (entry.id.index <= commit || agreed == report.last || entry.id.index > report.last.index) {

@@ -248,6 +248,10 @@ impl Consensus {
                 return false;
             }
             if self.is_leader() {
+                let is_alive = message.kind == RaftKind::HeartbeatResponse && message.term == self.term();
+                if is_alive && self.is_probe_under_way(from, now) {
+                    return false;
+                }
                 self.pace(from, now);
             }
             // An error means that the sender is not a member, and then the message is rightly ignored.

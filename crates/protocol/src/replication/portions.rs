@@ -1,0 +1,53 @@
+//! How much of its log a leader sends in answer to a report.
+//!
+//! Reports keep coming while an answer is on its way. Were each given the same entries again, copies would fill a narrow
+//! link faster than they left it.
+
+use super::transfers::Share;
+use crate::{Micros, SECOND, context::Context};
+
+/// Portions shrink until each takes about this long.
+const PORTION_TIME: Micros = SECOND;
+const LONGEST_PATIENCE: Micros = 16 * SECOND;
+/// How many times as large as the last a portion may be.
+const GROWTH: usize = 8;
+
+/// For one boot of one replica.
+#[derive(Clone, Copy, Default)]
+pub struct Portions {
+    last: Option<Portion>,
+}
+
+#[derive(Clone, Copy)]
+struct Portion {
+    /// The index that its entries follow.
+    after: u64,
+    room: usize,
+    sent: Micros,
+    /// When it counts as lost.
+    overdue: Micros,
+}
+
+impl Portions {
+    /// The bytes that may go now, to a replica that agrees with the log up to `after`. Zero while the last are under way.
+    pub fn room(&mut self, after: u64, context: &Context) -> usize {
+        let (now, chunk) = (context.now, context.settings.chunk_bytes);
+        let (least, usual_time) = (Share::least_of(chunk), context.settings.flush + context.settings.tick());
+        let (room, patience) = match &mut self.last {
+            None => (chunk.div_ceil(GROWTH), usual_time),
+            Some(last) if after > last.after => {
+                let took = now - last.sent;
+                let carried = (last.room as u64 * (PORTION_TIME + usual_time) / took.max(1)) as usize;
+                (carried.min(GROWTH * last.room).clamp(least, 8 * chunk), (2 * took).min(2 * PORTION_TIME))
+            }
+            Some(last) if now < last.overdue => return 0,
+            // It may only be slow, so the repeat is small, and the next comes later.
+            Some(last) => {
+                (last.after, last.overdue) = (after, now + (now - last.sent).min(LONGEST_PATIENCE));
+                return least;
+            }
+        };
+        self.last = Some(Portion { after, room, sent: now, overdue: now + patience });
+        room
+    }
+}

@@ -19,6 +19,9 @@ pub trait Workload {
     /// Whether an operator overrides shards at random, and after an outage. No member then gets a bad disk.
     const IS_OVERRIDDEN: bool = false;
 
+    /// Set by [`NeverMended`](crate::NeverMended).
+    const HAS_LASTING_FAULTS: bool = false;
+
     /// Called once for each seed.
     fn new(dice: &mut Dice) -> Self;
 

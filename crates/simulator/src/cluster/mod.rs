@@ -70,6 +70,11 @@ pub struct Cluster {
     pub conditions: Conditions,
     /// The rare things that have happened so far.
     pub coverage: Coverage,
+    /// The last node that was sent a vote, and the last that a shard was told to take in.
+    pub(crate) last_voted_for: Option<NodeId>,
+    pub(crate) last_invited: Option<NodeId>,
+    /// The shard, the caller and the voter of each request for a grant in a recovery election.
+    pub(crate) grants_asked: Vec<(ShardId, NodeId, NodeId)>,
     layout: Arc<Layout>,
     application: Arc<Application>,
     settings: Settings,
@@ -130,6 +135,9 @@ impl Cluster {
             digest: (narration == Narration::Digest).then(|| Digest::new(seed)),
             is_lost: |_| false,
             throttled: Throttled::default(),
+            last_voted_for: None,
+            last_invited: None,
+            grants_asked: vec![],
             now: 0,
             last_late_call: 0,
             last_straggler: 0,

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc};
 use bytes::Bytes;
 use tidewater_protocol::{
     Class, Input, Layout, MILLISECOND, Message, Micros, NodeId, SECOND, codec,
-    message::{BACKLOG_BYTES, LONGEST_WAIT, MAX_MESSAGE_BYTES, RaftKind, ReplicaMessage},
+    message::{BACKLOG_BYTES, LONGEST_WAIT, LeaderMessage, MAX_MESSAGE_BYTES, Order, RaftKind, ReplicaMessage},
 };
 
 use super::{Cluster, Due, Flaw};
@@ -118,6 +118,10 @@ impl Cluster {
                 if raft.kind == RaftKind::VoteResponse && raft.rejection.is_none() =>
             {
                 self.coverage.mark("vote in an election");
+                self.last_voted_for = Some(to);
+            }
+            Message::ForLeader { message: LeaderMessage::Order(Order::Replace { joining, .. }), .. } => {
+                self.last_invited = Some(*joining);
             }
             _ => {}
         }

@@ -100,7 +100,7 @@ impl Cluster {
     }
 
     /// Says whether any child was asked for or started meanwhile.
-    fn add_endings(&mut self, endings: &mut Endings) -> Result<bool, Violation> {
+    pub(super) fn add_endings(&mut self, endings: &mut Endings) -> Result<bool, Violation> {
         let mut looks = BTreeMap::new();
         for sighting in self.history().iter() {
             if let Observation::Asked { request: Request::Shard(shard, request), .. } = &sighting.observation

@@ -4,7 +4,9 @@ mod bad_disks;
 mod clients;
 mod faults;
 mod healing;
+mod lasting;
 mod overriding;
+mod quorums;
 mod reshaping;
 mod shape;
 mod upgrading;
@@ -18,10 +20,11 @@ use std::{
 
 use tidewater_protocol::{Event, MILLISECOND, Micros, NodeId, Request, SECOND, ShardId};
 
-pub use self::variants::{Overridden, Reshaped, ShortTurns};
+pub use self::variants::{NeverMended, Overridden, Reshaped, ShortTurns};
 use self::{
     bad_disks::BadDisks,
     faults::{Fault, Sequel},
+    lasting::Lasting,
     reshaping::Change,
 };
 use crate::{
@@ -48,6 +51,9 @@ pub fn simulate<W: Workload>(seed: u64, narration: Narration) -> Report {
         run.storm();
         if W::IS_OVERRIDDEN {
             run.override_after_an_outage()?;
+        }
+        if W::HAS_LASTING_FAULTS {
+            run.outlast_faults()?;
         }
         run.heal()
     }));
@@ -76,6 +82,7 @@ struct Run<W> {
     seen: Moment,
     unanswered: BTreeMap<Ticket, Request>,
     bad_disks: BadDisks,
+    lasting: Lasting,
     /// The chance that a node comes back with a bad disk, if it may.
     bad_disk_chance: f64,
     unlucky_shard: ShardId,
@@ -119,6 +126,7 @@ impl<W: Workload> Run<W> {
             plans: Agenda::new(),
             unanswered: BTreeMap::new(),
             bad_disks: BadDisks::default(),
+            lasting: Lasting::default(),
             ambushes: 0,
             is_mixing_builds: false,
             seen: 0,
@@ -203,7 +211,9 @@ impl<W: Workload> Run<W> {
     }
 
     fn restart(&mut self, node: NodeId) {
-        if !self.cluster.is_up(node) && self.dice.chance(self.bad_disk_chance) {
+        if self.lasting.is_dead(node) {
+            return;
+        } else if !self.cluster.is_up(node) && self.dice.chance(self.bad_disk_chance) {
             self.bad_disks.spoil(&mut self.cluster, &mut self.dice, node);
         } else if !self.cluster.is_up(node) && self.dice.chance(self.bad_disk_chance) {
             self.bad_disks.leave_behind(&self.cluster, node);
@@ -216,9 +226,11 @@ impl<W: Workload> Run<W> {
     }
 
     fn react(&mut self) {
+        self.excuse_lost_votes();
         while let Some(sighting) = self.cluster.history().get(self.seen) {
             self.seen += 1;
             let node = sighting.node;
+            self.lasting.notice(node, &sighting.observation);
             match &sighting.observation {
                 Observation::Reported(Event::Split { child, .. }) => self.ambush_split(*child),
                 Observation::Reported(event) => self.bad_disks.notice(node, event),

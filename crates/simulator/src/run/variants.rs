@@ -15,13 +15,23 @@ pub type ShortTurns<W> = Variant<W, false, true>;
 /// The workload, with an operator who overrides shards whether they need it or not.
 pub type Overridden<W> = Variant<W, false, false, true>;
 
-/// Adds to the conditions that `W` asks for.
-pub struct Variant<W, const RESHAPES: bool, const SHORTENS: bool, const OVERRIDES: bool = false>(W);
+/// The workload, with faults that are left in place wherever each shard has a quorum.
+pub type NeverMended<W> = Variant<W, false, false, false, true>;
 
-impl<W: Workload, const RESHAPES: bool, const SHORTENS: bool, const OVERRIDES: bool> Workload
-    for Variant<W, RESHAPES, SHORTENS, OVERRIDES>
+/// Adds to the conditions that `W` asks for.
+pub struct Variant<
+    W,
+    const RESHAPES: bool,
+    const SHORTENS: bool,
+    const OVERRIDES: bool = false,
+    const LASTS: bool = false,
+>(W);
+
+impl<W: Workload, const RESHAPES: bool, const SHORTENS: bool, const OVERRIDES: bool, const LASTS: bool> Workload
+    for Variant<W, RESHAPES, SHORTENS, OVERRIDES, LASTS>
 {
     const IS_OVERRIDDEN: bool = OVERRIDES || W::IS_OVERRIDDEN;
+    const HAS_LASTING_FAULTS: bool = LASTS || W::HAS_LASTING_FAULTS;
     const IS_RESHAPED: bool = RESHAPES || W::IS_RESHAPED;
     const HAS_SHORT_TURNS: bool = SHORTENS || W::HAS_SHORT_TURNS;
 

@@ -2,7 +2,7 @@
 
 mod releases;
 
-use tidewater_simulator::{Narration, Overridden, ShortTurns, generated::Generated, simulate, sweep};
+use tidewater_simulator::{Narration, NeverMended, Overridden, ShortTurns, generated::Generated, simulate, sweep};
 
 #[test]
 fn generated_applications_keep_every_promise() {
@@ -63,6 +63,12 @@ fn overrides_with_sound_members_keep_every_promise() {
     for rare in ["override ordered", "override with a former member up"] {
         assert!(coverage.count(rare) > 0, "no seed reached `{rare}`");
     }
+}
+
+#[test]
+fn a_quorum_is_enough_though_the_other_faults_last() {
+    let Some(coverage) = sweep::<NeverMended<Generated>>(0..200) else { return };
+    assert!(coverage.count("faults outlasted") > coverage.count("every lasting fault mended"));
 }
 
 #[test]

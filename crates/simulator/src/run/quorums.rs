@@ -1,0 +1,67 @@
+//! Which [`lasting`](super::lasting) faults the cluster must do with, by what was done to it and not by what it says.
+
+use tidewater_protocol::{NodeId, ShardId};
+
+use super::Run;
+use crate::Workload;
+
+impl<W: Workload> Run<W> {
+    /// Says whether something had to be mended.
+    pub(super) fn mend_one_for_a_quorum(&mut self) -> bool {
+        self.react();
+        let suspects = self.cluster.layout().shard_ids().find_map(|shard| self.obstacles_to(shard));
+        let Some(suspects) = suspects.or_else(|| self.pair_with_no_relay().map(|_| self.cluster.nodes())) else {
+            return false;
+        };
+        let nodes = suspects.iter().filter(|&&node| !self.lasting.can_save(node)).map(|&node| (node, node));
+        let cuts = self.lasting.cuts.iter().filter(|(from, to)| suspects.contains(from) && suspects.contains(to));
+        let faults: Vec<(NodeId, NodeId)> = nodes.chain(cuts.copied()).collect();
+        match self.dice.pick(&faults) {
+            (node, same) if node == same => self.set_harm(node, None),
+            (from, to) => self.set_cut(from, to, false),
+        }
+        true
+    }
+
+    /// A replica that never stopped must keep its vote, but for what is left of `journal/bug-trust-given-up.md`.
+    pub(super) fn excuse_lost_votes(&mut self) {
+        for (shard, caller, voter) in std::mem::take(&mut self.cluster.grants_asked) {
+            let (members, lasting) = (self.cluster.members(shard), &mut self.lasting);
+            let is_split = lasting.cuts.iter().any(|(from, to)| members.contains(from) && members.contains(to));
+            if is_split || !lasting.trusted.contains(&(shard, caller)) {
+                lasting.trusted.remove(&(shard, voter));
+            }
+        }
+    }
+
+    /// The nodes among which something must be mended, if the shard has no quorum.
+    fn obstacles_to(&self, shard: ShardId) -> Option<Vec<NodeId>> {
+        let (lasting, voters) = (&self.lasting, self.cluster.members(shard));
+        let can_elect = |voters_left: &[NodeId]| {
+            let followers = |leader| voters_left.iter().filter(|&&it| lasting.are_linked(leader, it)).count();
+            voters_left.iter().any(|&leader| followers(leader) > voters.len() / 2)
+        };
+        let may_vote = |node: &NodeId| lasting.can_save(*node) && lasting.trusted.contains(&(shard, *node));
+        if can_elect(&voters.iter().copied().filter(may_vote).collect::<Vec<_>>()) {
+            return None;
+        } else if !voters.iter().all(|&voter| lasting.can_save(voter)) || !can_elect(&voters) {
+            return Some(voters);
+        }
+        // The coordinator restarts only once all machines but one have answered.
+        let machine = |node: &NodeId| self.cluster.layout().node(*node).machine;
+        let dead: Vec<NodeId> = self.cluster.nodes().into_iter().filter(|&node| lasting.is_dead(node)).collect();
+        (shard == ShardId::COORDINATOR && dead.iter().any(|it| machine(it) != machine(&dead[0]))).then_some(dead)
+    }
+
+    /// A detour takes one hop, by a third machine.
+    fn pair_with_no_relay(&self) -> Option<(NodeId, NodeId)> {
+        let (lasting, machine) = (&self.lasting, |node| self.cluster.layout().node(node).machine);
+        lasting.cuts.iter().copied().find(|&(from, to)| {
+            let is_relay = |relay| {
+                !lasting.is_dead(relay)
+                    && [from, to].iter().all(|&end| machine(end) != machine(relay) && lasting.are_linked(end, relay))
+            };
+            !lasting.is_dead(from) && !lasting.is_dead(to) && !self.cluster.nodes().into_iter().any(is_relay)
+        })
+    }
+}

@@ -156,10 +156,11 @@ impl<W: Workload> Run<W> {
     }
 
     fn harm(&mut self, node: NodeId) {
-        let harm = match self.dice.below(7) {
+        let harm = match self.dice.below(8) {
             0 | 1 => Harm::Dead,
             2 | 3 => Harm::HungDisk,
             4 | 5 => Harm::Handicap(Handicap::SlowDisk(self.dice.within(100 * MILLISECOND..=SECOND))),
+            6 => Harm::Handicap(Handicap::SlowStore(self.dice.within(100 * MILLISECOND..=3 * SECOND))),
             _ => Harm::Handicap(Handicap::NarrowLinks(self.dice.magnitude(500..=16 * MILLISECOND))),
         };
         self.set_harm(node, Some(harm));

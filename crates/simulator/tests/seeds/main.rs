@@ -2,7 +2,9 @@
 
 mod releases;
 
-use tidewater_simulator::{Narration, NeverMended, Overridden, ShortTurns, generated::Generated, simulate, sweep};
+use tidewater_simulator::{
+    Narration, NeverMended, Overridden, Reshaped, ShortTurns, generated::Generated, simulate, sweep,
+};
 
 #[test]
 fn generated_applications_keep_every_promise() {
@@ -69,6 +71,11 @@ fn overrides_with_sound_members_keep_every_promise() {
 fn a_quorum_is_enough_though_the_other_faults_last() {
     let Some(coverage) = sweep::<NeverMended<Generated>>(0..200) else { return };
     assert!(coverage.count("faults outlasted") > coverage.count("every lasting fault mended"));
+}
+
+#[test]
+fn a_cluster_that_has_grown_does_with_lasting_faults_too() {
+    sweep::<NeverMended<Reshaped<Generated>>>(0..30);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use crate::{
     Micros, NodeId, REPLICAS, SECOND, ShardId, context::Context, replication::Order, speculation::ShardDescriptor,
 };
 
-/// How long a node must have been back before work is moved to it for tidiness alone.
+/// How long a node must have been back, with its store keeping up, before work is moved to it for tidiness alone.
 const SETTLING: Micros = 5 * SECOND;
 
 /// Shards that may be copying a replica at once, so that losing many machines causes no storm.
@@ -54,7 +54,7 @@ impl Health {
         let pulse = &mut self.pulses[usize::from(node.0)];
         if pulse.boot.replace(status.boot) != Some(status.boot) {
             (pulse.silences, pulse.alive_for) = (vec![0; status.threads.into()], 0);
-        } else if has_lapsed {
+        } else if has_lapsed || status.is_store_behind {
             pulse.alive_for = 0;
         }
         pulse.silences.get_mut(status.thread.index()).into_iter().for_each(|silence| *silence = 0);

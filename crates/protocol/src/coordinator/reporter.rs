@@ -30,6 +30,7 @@ pub struct Status {
     pub threads: u8,
     /// A node that saves nothing is of no more use to a shard than a dead one.
     pub is_disk_hung: bool,
+    pub is_store_behind: bool,
     /// Shards of which this node holds an empty replica.
     pub empty: Vec<ShardId>,
     /// Of the shards that it leads.
@@ -105,6 +106,7 @@ impl Reporter {
             thread: context.thread,
             threads: context.router.threads().len() as u8,
             is_disk_hung: flush_takes > LONGEST_FLUSH,
+            is_store_behind: context.is_store_behind,
             empty,
             descriptors,
             served: served.collect(),

@@ -24,15 +24,20 @@ Two rules, for when the trusted voters are still a quorum:
 **The argument.** Both rules only delay a request. The model lets a recovery election be called at any time and granted in any order, so
 its searches cover them. Each request is still made for the boot that had reported before the call.
 
-**What is left.** If the restarted replica has the best log, and the other two cannot elect (their link is cut, or 64 spans have passed), it
-is the caller. Should it die between their grants and their catching up, which is a few flushes, they wait for it or for an override.
-They have promised it not to vote, and cannot know that it did not win.
+## What is left
+
+It needs the link between the two to be cut, or their elections to fail for 19 s, so that they do grant a recovery election. If the third dies between their
+grants and their catching up, which is a few flushes, the shard waits even once the link is mended. They have promised not to vote, and cannot know that the
+third did not win. Nothing is lost. Start the third again, even with an empty disk, or override the shard.
+
+The sweep of lasting faults met it in one seed of 1,500, and now excuses a vote that was given up so. Carrying Raft round a cut link while a
+replica waits to be admitted would make that recovery election needless. The test is
+`two_replicas_that_never_restarted_do_without_a_third_that_died_as_they_voted_for_it`, marked as expected to fail.
 
 ## Test
 
 In `crates/simulator/tests/scenarios/stalls.rs`: `two_replicas_that_never_restarted_do_without_a_third_that_came_and_went` and
-`two_slow_replicas_keep_their_votes_while_their_old_leader_comes_and_goes`. What is left is
-`two_replicas_that_never_restarted_do_without_a_third_that_died_as_they_voted_for_it`, marked as expected to fail.
+`two_slow_replicas_keep_their_votes_while_their_old_leader_comes_and_goes`.
 
 ## Cost
 

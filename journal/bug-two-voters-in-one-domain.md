@@ -8,10 +8,6 @@ It needs a machine with several nodes, or a rack, and a replica that moves from 
 for as long as the coordinator is down, two of four voters are there. If that machine dies just then, the shard stops, and an
 override does not restart it.
 
-## What to do about it
-
-Bring that machine back with its disks. A cluster with one node in each failure domain cannot meet this.
-
 ## Cause
 
 The coordinator may choose the newcomer from the leaving voter's own domain (`protocol/src/coordinator/placement.rs`), and the
@@ -28,5 +24,14 @@ coordinator's commit probe, and needs a model first.
 
 ## Test
 
-In `crates/simulator/tests/scenarios/stalls.rs`: `a_replica_is_rebuilt_on_another_machine_where_there_is_one`. What is left is
-`a_shard_outlives_one_machine_while_it_has_four_voters`, marked as expected to fail.
+In `crates/simulator/tests/scenarios/stalls.rs`: `a_replica_is_rebuilt_on_another_machine_where_there_is_one`.
+
+## What is left
+
+It needs a replica to move between two nodes of one failure domain, for want of a fourth domain or on its way home, and that domain to die in the 200 ms for which both vote.
+The shard then stops, and no override restarts it. Nothing is lost. Bring that machine back with its disks. A cluster with one node in each domain cannot meet this.
+The test is `a_shard_outlives_one_machine_while_it_has_four_voters`, marked as expected to fail.
+
+## Cost
+
+None.

@@ -128,3 +128,22 @@ The first round showed three gaps, since closed:
 
 Two breaks make one turn of a node loop for ever, which virtual time cannot stop, and one of them filled the machine's
 memory. So the script limits memory and time.
+
+## Faults that last
+
+The seeds mended every fault before they asked for progress, so they missed each stall that lasts only as long as some lesser fault. `NeverMended` (`run/lasting.rs`)
+follows the storm with faults that stay: dead nodes, cut and narrow links, slow and hung disks. One is mended only if, by what was done to the cluster, a shard has no quorum
+that may vote. Every workflow must then end, and each shard must be caught up, or name a faulty node as what it waits for. That is what the operator's commands look at.
+
+| fix taken out | failing seeds, of 200 |
+|---|---|
+| [elections back off](bug-slow-syncs-no-leader.md) | 9 |
+| [a dead learner is given up](bug-dead-learner.md) | 10 of the first 115 |
+| [rejoining goes round a cut link](bug-cut-link-and-restart.md) | 10 of the first 65 |
+| [a leader with a hung disk steps down](bug-hung-disk-leader.md) | 2 |
+| [a trusted quorum keeps its votes](bug-trust-given-up.md) | 2 |
+| [a hung disk counts as silence](bug-hung-learner.md) | 8 |
+| [failed handovers back off](bug-failed-handovers.md) | none; it was found by one of 1,500 |
+
+It found the last two. Its shards are too small to fill a narrow link, so those bugs have only their stories. It asks for a majority of whatever voters a shard has, and so does not see
+[two of four in one domain](bug-two-voters-in-one-domain.md).

@@ -8,6 +8,8 @@ use super::{BETWEEN_LOOKS, post::Activity};
 
 /// A thread that has got nowhere for this many looks is stuck in something other than the application's code.
 const PATIENCE: u32 = 5;
+/// A virtual machine that was paused may put all that time down to the thread that was running.
+const MOST_FOR_A_LOOK: Micros = 10 * BETWEEN_LOOKS;
 
 pub struct Stopwatch {
     glimpse: Glimpse,
@@ -29,7 +31,7 @@ impl Stopwatch {
         let has_slept = activity.is_asleep && !glimpse.is_reading() && !is_log_stuck;
         let is_in_one_read = glimpse.is_reading() && glimpse.reads == self.glimpse.reads;
         let has_run = if is_in_one_read { 0 } else { activity.has_run.saturating_sub(self.activity.has_run) };
-        let time = if has_slept { BETWEEN_LOOKS } else { has_run };
+        let time = if has_slept { BETWEEN_LOOKS } else { has_run.min(MOST_FOR_A_LOOK) };
         let is_idle = time == 0 && glimpse.reads == self.glimpse.reads;
         let idle_looks = if is_idle { self.idle_looks.saturating_add(1) } else { 0 };
         Stopwatch { glimpse, activity, counted: self.counted + time, idle_looks }
@@ -66,6 +68,12 @@ mod tests {
         assert_eq!(after_a_hundred(|_| (0, false, 0), false), (0, false));
         assert_eq!(after_a_hundred(|_| (1, true, 0), false), (0, false));
         assert_eq!(after_a_hundred(|_| (0, true, 0), true), (0, false));
+    }
+
+    #[test]
+    fn a_leap_in_its_processor_time_convicts_no_code() {
+        let after_a_pause = |look| (0, false, if look < 100 { 0 } else { 60_000_000 });
+        assert!(after_a_hundred(after_a_pause, false).0 < 1_000_000);
     }
 
     #[test]

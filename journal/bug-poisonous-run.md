@@ -27,6 +27,7 @@ the run is paused with none of its code running, and so can be killed. That is a
 
 A note on disk of what was running was the other idea. But the next leader has died too before the first is back to read it, and `kill -9` leaves
 an innocent note. Here only the code's own act blames it. Verdicts are not saved: pings carry their digest, and a restarted node gets them back from its peers.
+It also [keeps them through its own restart](bug-verdict-dies-with-node.md).
 
 **Not covered:** code that calls `exit`, faults in `unsafe`, or has the system kill the process for its memory, since those look like a
 kill from outside; a route; and a `Deserialize` that the runtime calls only to compare or check an input.
@@ -38,5 +39,5 @@ kill from outside; a route; and a `Deserialize` that the runtime calls only to c
 ## Cost
 
 Code that really needs more than 15 s at a stretch fails or is paused. An endless step stalls its shard for that long, and twice if it sleeps. Each new poisonous input costs a
-restart, and each paused run one more after all nodes have restarted at once. For a minute, a shard refuses the same handler the same input.
+restart, and each paused run one more after all nodes have been stopped at once. For a minute, a shard refuses the same handler the same input.
 A new message, and a field in pings.

@@ -1,6 +1,7 @@
 """One run's code harms no other run."""
 
 import time
+from pathlib import Path
 
 from harness import *
 
@@ -44,6 +45,24 @@ def a_workflow_that_overflows_its_stack_stops_no_other_service(is_control):
     """It recurses on data that has a cycle. Control: on data that has none."""
     begin(cluster := start(), "chain-of-command/one", 6 if is_control else 9)
     demand_that_others_are_served(cluster, "chain-of-command/one")
+
+
+@story(seconds=40)
+def overflows_on_every_node_at_once_end_no_process_and_are_not_forgotten(is_control):
+    """Thirty runs on three homes recurse at one moment, in code that allocates. Control: on data that has no cycle."""
+    cluster, runs = OneHost("examples/awkward", "--shards", "3", "--no-restart"), [f"chain-of-command/r{it}" for it in range(30)]
+    each(lambda run: begin(cluster, run, 6 if is_control else 9), runs)
+    logs = lambda: "".join(cluster.log(it) for it in range(3))
+    is_paused = lambda run: "overflowed" in str(cluster.ask_any("GET", f"/v1/runs/home/{run}", timeout=2)[1])
+    is_over = lambda run: cluster.ask_any("GET", f"/v1/workflows/home/{run}", timeout=2)[0] == 200 or is_paused(run)
+    has_died = lambda: "SIGABRT" in Path("cluster.out").read_text()
+    is_calm = within(90, lambda: has_died() or all(each(is_over, runs)) and cluster.is_well())
+    demand(not has_died(), "a node's process has ended")
+    demand(is_calm, "the runs are not all paused after 90 s")
+    # A run can cost a second node its life while the first is still held up.
+    overflows = logs().count("has overflowed its stack")
+    demand(overflows <= 3 * len(runs), f"{len(runs)} runs have overflowed {overflows} times")
+    demand(is_control or "`home/chain-of-command` overflowed its stack" in logs(), "no log names the code")
 
 
 @story(seconds=45)

@@ -17,7 +17,7 @@ use hyper::{
     body::{Body, Incoming},
     service::Service,
 };
-use tidewater_protocol::{Layout, NodeId, Recovered, ThreadId};
+use tidewater_protocol::{Layout, NodeId, Recovered, ThreadId, codec};
 use tidewater_storage::{Disk, DiskConfig, OpenError, Wake};
 
 use crate::{
@@ -34,7 +34,7 @@ use crate::{
     poller::{self, Poller},
     shards::Wiring,
     socket,
-    watchdog::{self, NewPosts, Restart},
+    watchdog::{self, NewPosts, Note, Restart},
 };
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
@@ -74,6 +74,7 @@ pub struct Host {
     pub(crate) counters: Counters,
     pub(crate) is_restarting: bool,
     pub(crate) restart: Option<Restart>,
+    pub(crate) last_note: Option<Note>,
     serving: Option<Ingress>,
     pub(crate) async_side: AsyncSide,
     files: Arc<Files>,
@@ -104,6 +105,7 @@ impl Host {
             memory,
             is_restarting: false,
             restart: None,
+            last_note: None,
             serving: None,
             config,
             clock: Clock::start(),
@@ -152,9 +154,13 @@ impl Host {
 
     /// Says how to start the process anew, from any thread, once the application's code has taken one for good. Without
     /// this, endless code leaves the node stuck, and a stack overflow ends the process with nobody told why.
-    pub fn restart_with(&mut self, restart: impl Fn() + Send + Sync + 'static) {
-        watchdog::catch_aborts();
-        self.restart = Some(Arc::new(restart));
+    ///
+    /// `restart` may be called from a signal's handler, so it must not allocate. It is given a note, which is the
+    /// `last_note` of the process that it starts.
+    pub fn restart_with(&mut self, last_note: &[u8], restart: impl Fn(&[u8]) + Send + Sync + 'static) {
+        let restart: Restart = Arc::new(restart);
+        watchdog::catch_aborts(restart.clone());
+        (self.restart, self.last_note) = (Some(restart), codec::decode(last_note).ok());
     }
 
     /// Returns only when the node has been told to leave. The process must then end, or start anew, at once.

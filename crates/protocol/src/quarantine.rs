@@ -1,7 +1,8 @@
 //! The [errands](Errand) that have cost a node its process, and are not run again.
 //!
-//! The node tells its peers before it restarts, so that the next leader is spared. Nothing is saved: a ping carries a
-//! digest of the sender's verdicts, and a peer that has others sends them all. So they last as long as any node does.
+//! The node tells its peers before it restarts, so that the next leader is spared, and keeps its own through that restart.
+//! Nothing is saved: a ping carries a digest of the sender's verdicts, and a peer that has others sends them all. So they
+//! last as long as any node does.
 //!
 //! Nothing here bears on safety. A verdict pauses a run or fails a step, just as a panic would.
 
@@ -131,7 +132,7 @@ impl Quarantine {
         Verdicts(self.entries().iter().map(|(&subject, entry)| (subject, entry.verdict, entry.age(now))).collect())
     }
 
-    pub(crate) fn learn(&self, verdicts: Verdicts, now: Micros) {
+    pub fn learn(&self, verdicts: Verdicts, now: Micros) {
         let mut entries = self.entries();
         for (subject, verdict, age_then) in verdicts.0.into_iter().take(MOST_VERDICTS) {
             if entries.get(&subject).is_none_or(|known| known.verdict < verdict) {

@@ -12,6 +12,7 @@ use std::{
     },
 };
 
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{HandlerId, OutsideKind, ShardId, StepId};
@@ -21,7 +22,7 @@ thread_local! {
 }
 
 /// A piece of work for the application's code.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Errand {
     pub shard: ShardId,
     pub code: HandlerId,

@@ -21,6 +21,7 @@ mod own_path;
 mod printable;
 mod program;
 mod remote;
+mod rerun;
 mod stopping;
 mod telemetry;
 mod timelines;

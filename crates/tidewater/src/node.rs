@@ -3,9 +3,7 @@
 use std::{
     convert::Infallible,
     net::IpAddr,
-    os::unix::process::CommandExt,
     path::PathBuf,
-    process::Command,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -23,6 +21,7 @@ use crate::{
     cluster::{Folder, PidFile, Place, Plan, membership},
     http::{Ingress, Problem, Request, Routes, StatusCode, Token, operator},
     own_path::own_path,
+    rerun::{Rerun, note_from_last_life},
     stopping,
     telemetry::{self, Tracer},
 };
@@ -94,10 +93,10 @@ pub fn run_node<R: Routes>(
     };
     let mut host = Host::start(config, shape)?;
     // The process keeps its id, so whatever looks after it need not know.
-    let restart = move || Command::new(&program).args(std::env::args_os().skip(1)).exec();
-    let (in_an_emergency, is_stopping) = (restart.clone(), stop.clone());
-    host.restart_with(move || {
-        _ = if is_stopping.load(Relaxed) { stopping::end() } else { in_an_emergency() };
+    let rerun = Arc::new(Rerun::prepare(program));
+    let (in_an_emergency, is_stopping) = (rerun.clone(), stop.clone());
+    host.restart_with(&note_from_last_life(), move |note| {
+        _ = if is_stopping.load(Relaxed) { stopping::end() } else { in_an_emergency.with_note(note) };
         std::process::abort()
     });
     stopping::on_signal(stop, host.turns()).map_err(Error::System)?;
@@ -105,7 +104,7 @@ pub fn run_node<R: Routes>(
     let checker = token.clone();
     host.serve_http(move |headers| checker.caller(headers).is_ok(), |handle| answerer(handle, token, routes))?;
     Err(Error::System(match host.run() {
-        Departure::Restart => restart(),
+        Departure::Restart => rerun.with_note(&[]),
         Departure::Stop => stopping::end(),
     }))
 }

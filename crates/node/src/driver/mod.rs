@@ -133,7 +133,7 @@ impl<'host> Driver<'host> {
             new_posts: posts.clone(),
             restart: host.restart.clone(),
         };
-        watchdog.spawn()?;
+        watchdog.spawn(host.last_note.take())?;
 
         host.mailboxes().open_for(Some(host.boot_id()));
         host.mailboxes().of(ThreadId::MAIN).wake_with(host.boot_id(), host.waker());

@@ -23,10 +23,13 @@ use nix::{
     libc::{SS_ONSTACK, getpid, sigaltstack, siginfo_t, stack_t},
     sys::signal::{SaFlags, SigAction, SigHandler, SigSet, Signal::SIGABRT, raise, sigaction},
 };
-use tidewater_protocol::{Offence, visit::Doorway};
+use tidewater_protocol::{Offence, codec, visit::Doorway};
 
-/// The thread may hold a lock that the watchdog needs. Then the process ends after all.
-const HELD_FOR: Duration = Duration::from_secs(3);
+use super::{Note, Restart};
+
+/// The thread may hold a lock that the watchdog needs. After an overflow that is often the allocator's. Then the thread
+/// restarts the process by itself, and the peers hear of it from the next.
+const HELD_FOR: Duration = Duration::from_secs(1);
 
 /// After an overflow this signal comes inside the handler of another, and the standard library leaves room for one.
 const SIGNAL_STACK_BYTES: usize = 128 << 10;
@@ -34,6 +37,7 @@ const SIGNAL_STACK_BYTES: usize = 128 << 10;
 const OFFENCES: [Offence; 3] = [Offence::StackOverflow, Offence::DoublePanic, Offence::Abort];
 
 static EARLIER_ACTION: OnceLock<SigAction> = OnceLock::new();
+static RESTART: OnceLock<Restart> = OnceLock::new();
 
 thread_local! {
     static ABORTED: Cell<Option<&'static Aborted>> = const { Cell::new(None) };
@@ -49,9 +53,11 @@ impl Aborted {
     }
 }
 
-pub fn catch() {
+pub fn catch(restart: Restart) {
+    _ = RESTART.set(restart);
     let action = SigAction::new(SigHandler::SigAction(hold_back), SaFlags::SA_SIGINFO, SigSet::empty());
-    // SAFETY: the handler takes no lock, allocates nothing, and reads only thread-locals that need no initialising.
+    // SAFETY: the handler takes no lock that its thread can hold, allocates nothing, and reads only thread-locals
+    // that need no initialising.
     EARLIER_ACTION.get_or_init(|| unsafe { sigaction(SIGABRT, &action) }.expect("this signal can be caught"));
 }
 
@@ -74,12 +80,15 @@ extern "C" fn hold_back(_: c_int, info: *mut siginfo_t, _: *mut c_void) {
         sigaltstack(ptr::null(), &raw mut stack);
         (*info).si_pid() == getpid()
     };
-    let is_visiting = Doorway::of_this_thread().and_then(Doorway::glimpse).is_some();
-    if let Some(aborted) = ABORTED.get().filter(|_| is_own && is_visiting) {
+    let visit = Doorway::of_this_thread().and_then(Doorway::glimpse).filter(|_| is_own);
+    if let Some((aborted, visit)) = ABORTED.get().zip(visit) {
         // This handler has not asked for the spare stack. If it is there, it is inside the one that reports overflows.
         let has_overflowed = stack.ss_flags & SS_ONSTACK != 0;
-        aborted.0.store(if has_overflowed { 1 } else { 3 - u8::from(thread::panicking()) }, Release);
+        let place = if has_overflowed { 0 } else { 2 - u8::from(thread::panicking()) };
+        aborted.0.store(place + 1, Release);
         thread::sleep(HELD_FOR);
+        let note = Note::Aborted(visit.errand, OFFENCES[usize::from(place)]);
+        RESTART.get().and_then(|restart| codec::with_small(&note, |note| restart(note)));
     }
     if let Some(earlier) = EARLIER_ACTION.get() {
         // SAFETY: it is the action that the process had before.

@@ -8,27 +8,30 @@
 //! clients of a thread that has stalled, for whatever reason.
 
 mod aborts;
+mod log;
+mod note;
 mod post;
 mod stopwatch;
 
 use std::{
     io,
     sync::{Arc, Weak, atomic::Ordering::Relaxed},
-    thread::{self, JoinHandle},
+    thread,
     time::Duration,
 };
 
 use parking_lot::Mutex;
 use tidewater_protocol::{
     Application, Input, LONGEST_VISIT, MILLISECOND, Message, Micros, NodeId, Offence, Pulse, Quarantine, SECOND,
-    ShardId, ThreadId, door, visit::Errand,
+    ShardId, ThreadId, codec, door, visit::Errand,
 };
 
-use self::stopwatch::Stopwatch;
 pub use self::{
     aborts::catch as catch_aborts,
+    note::Note,
     post::{NewPosts, Post},
 };
+use self::{log::Log, stopwatch::Stopwatch};
 use crate::{
     Handle,
     calls::{Calls, Findings},
@@ -49,9 +52,10 @@ const EXCUSED_TURNS: u64 = 3;
 const STALLED_LOOKS: u64 = 25;
 /// For a verdict to reach the peers ahead of the news that this process has gone.
 const LOOKS_BEFORE_RESTART: u32 = 5;
+const LOOKS_FOR_THE_LOG: u32 = 25;
 
-/// Runs the program again in this process, and returns only if it cannot.
-pub type Restart = Arc<dyn Fn() + Send + Sync>;
+/// Runs the program again in this process with an encoded [`Note`], and returns only if it cannot.
+pub type Restart = Arc<dyn Fn(&[u8]) + Send + Sync>;
 
 /// It lives as long as the links of one boot.
 pub struct Watchdog {
@@ -79,29 +83,24 @@ struct Watched {
     excused: Vec<(ShardId, u64)>,
 }
 
-/// The log may be on a disk that hangs, or be locked by the very code that is stuck, so other threads write it.
-#[derive(Default)]
-struct Log(Option<JoinHandle<()>>);
-
-impl Log {
-    fn write(&mut self, line: impl FnOnce() + Send + 'static) {
-        if !self.is_stuck() {
-            self.0 = thread::Builder::new().spawn(line).ok();
-        }
-    }
-
-    fn is_stuck(&self) -> bool {
-        self.0.as_ref().is_some_and(|writer| !writer.is_finished())
-    }
-}
-
 impl Watchdog {
-    pub fn spawn(self) -> io::Result<()> {
-        thread::Builder::new().name("watchdog".into()).spawn(move || self.run()).map(drop)
+    /// Call it before any of the application's code can run.
+    pub fn spawn(self, last_note: Option<Note>) -> io::Result<()> {
+        match last_note {
+            Some(Note::Verdicts(verdicts)) => self.quarantine.learn(verdicts, self.clock.now()),
+            Some(Note::Aborted(errand, offence)) => {
+                self.quarantine.convict(errand, offence, self.clock.now());
+                let (shard, code) = self.names(errand);
+                tracing::error!(shard, "`{code}` {offence}, so this node had to restart");
+            }
+            None => {}
+        }
+        let log = Log::start()?;
+        thread::Builder::new().name("watchdog".into()).spawn(move || self.run(log)).map(drop)
     }
 
-    fn run(self) {
-        let (mut threads, mut log, mut looks_since_verdict) = (vec![], Log::default(), None);
+    fn run(self, mut log: Log) {
+        let (mut threads, mut looks_since_verdict) = (vec![], None);
         let mut next_look = self.clock.now();
         while self.links.strong_count() > 0 {
             let new =
@@ -127,8 +126,10 @@ impl Watchdog {
                 self.tell_peers(Message::Verdicts(self.quarantine.verdicts(self.clock.now())));
                 *looks += 1;
             }
-            if looks_since_verdict.take_if(|looks| *looks > LOOKS_BEFORE_RESTART).is_some() {
-                self.restart.iter().for_each(|restart| restart());
+            let wait = if log.is_stuck() { LOOKS_FOR_THE_LOG } else { LOOKS_BEFORE_RESTART };
+            if looks_since_verdict.take_if(|looks| *looks > wait).is_some() {
+                let note = codec::encode(&Note::Verdicts(self.quarantine.verdicts(self.clock.now())));
+                self.restart.iter().for_each(|restart| restart(&note));
             }
             // A look that is a little late does not put off the next, or sleep would be undercounted on a busy host.
             let now = self.clock.now();

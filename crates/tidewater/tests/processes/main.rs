@@ -90,6 +90,7 @@ fn main() -> ExitCode {
         poison::slow_code_ends_on_a_node_with_one_thread,
         poison::a_leader_that_is_paused_or_killed_in_slow_code_is_replaced_and_the_code_is_not_blamed,
         poison::a_step_that_takes_its_node_down_fails_by_name_and_the_rest_goes_on,
+        poison::a_verdict_outlasts_the_restart_that_it_costs_though_no_peer_has_heard_it,
         poison::a_workflow_that_never_returns_is_paused_and_can_be_killed,
         poison::a_run_that_overflows_its_stack_stays_paused_through_restarts_until_it_is_resumed,
         poison::an_outside_that_overflows_its_stack_at_every_attempt_pauses_its_run_alone,

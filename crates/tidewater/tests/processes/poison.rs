@@ -1,6 +1,12 @@
 //! Code that is slow, never returns, or ends its process.
 
-use std::{hint::black_box, thread, time::Duration};
+use std::{
+    alloc::{GlobalAlloc, Layout, System},
+    hint::black_box,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    thread,
+    time::Duration,
+};
 
 use nix::sys::signal::Signal;
 use tidewater::{Application, ClusterInfo, Effect, Failure, Flow, Handler, Idempotent, Unclear, Workflow};
@@ -16,6 +22,30 @@ static PHONE: Effect<String, (), ()> = Effect::new("stock", "phone", |_, _, ()| 
 
 /// While this file is in the cluster's folder, the code is as if it had been mended.
 const MENDED: &str = "mended";
+/// A stunt may wait for this one.
+const CUE: &str = "cue";
+
+/// It stands for an allocator that has been left locked, by a stack that overflowed inside it.
+struct Lockable(AtomicBool);
+
+#[global_allocator]
+static ALLOCATOR: Lockable = Lockable(AtomicBool::new(false));
+
+// SAFETY: the system's does all the work.
+unsafe impl GlobalAlloc for Lockable {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        while self.0.load(Relaxed) {
+            thread::sleep(Duration::MAX);
+        }
+        // SAFETY: the caller's promises are passed on.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, memory: *mut u8, layout: Layout) {
+        // SAFETY: likewise.
+        unsafe { System.dealloc(memory, layout) }
+    }
+}
 
 pub fn add_to(application: Application) -> Application {
     application.workflow(&STUNT, stunt).handler(&PERFORM).idempotent_effect(&PHONE, Phone)
@@ -61,6 +91,14 @@ fn perform(stunt: &str) {
         "dawdles" => thread::sleep(Duration::from_secs(4)),
         "hangs" => thread::sleep(Duration::MAX),
         "recurses" => _ = descend(0),
+        "recurses on cue" => {
+            eventually("the cue", || std::path::Path::new(&folder).join(CUE).exists().then_some(()));
+            descend(0);
+        }
+        "recurses into the allocator" => {
+            ALLOCATOR.0.store(true, Relaxed);
+            descend(0);
+        }
         "hoards" => _ = black_box(Vec::<u8>::with_capacity(black_box(1 << 62))),
         _ => {
             let _grudge = Grudge;
@@ -132,6 +170,7 @@ pub fn a_leader_that_is_paused_or_killed_in_slow_code_is_replaced_and_the_code_i
 pub fn a_step_that_takes_its_node_down_fails_by_name_and_the_rest_goes_on() {
     for (stunt, why) in [
         ("recurses", "overflowed its stack"),
+        ("recurses into the allocator", "overflowed its stack"),
         ("panics twice", "panicked during a panic"),
         ("hoards", "aborted the process, or ran out of memory"),
     ] {
@@ -140,7 +179,26 @@ pub fn a_step_that_takes_its_node_down_fails_by_name_and_the_rest_goes_on() {
         let ending = ending(&info);
         assert!(ending.contains(&format!("`stock/perform` {why}")), "{ending}");
         the_rest_goes_on(&site, &info);
+        assert!(logged(&site, &info, &format!("`stock/perform` {why}, so this node")) > 0);
     }
+}
+
+pub fn a_verdict_outlasts_the_restart_that_it_costs_though_no_peer_has_heard_it() {
+    let site = Site::new();
+    let (_up, info) = site.up("--threads 1");
+    thread::scope(|scope| {
+        // It may not be taken until its step has let go of the node.
+        scope.spawn(|| begin(&info, "handler recurses on cue"));
+        let is_at_work = |node: &&tidewater::NodeInfo| site.log(&node.name).contains("the stunt begins");
+        let victim = eventually("the step runs", || info.nodes.iter().find(is_at_work));
+        let peers = || info.nodes.iter().filter(|node| node.name != victim.name);
+        peers().for_each(|peer| signal(peer.pid, Signal::SIGSTOP));
+        std::fs::write(site.dir().join(CUE), "").unwrap();
+        eventually("the node restarts", || (site.log(&victim.name).matches("booting").count() > 1).then_some(()));
+        peers().for_each(|peer| signal(peer.pid, Signal::SIGKILL));
+    });
+    assert!(ending(&info).contains("overflowed its stack"));
+    assert_eq!(logged(&site, &info, "has overflowed its stack"), 1);
 }
 
 pub fn a_workflow_that_never_returns_is_paused_and_can_be_killed() {

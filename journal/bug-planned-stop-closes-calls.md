@@ -39,6 +39,7 @@ A gateway that stays away for over 20 s closes calls with or without a stop.
 
 `scenarios/planned_restarts.rs`, the last four in `scenarios/late_calls.rs`, and in Skylark's `contract/flaky_gateway.rs`,
 `a_stop_waits_for_a_charge_that_is_under_way`. On real processes, `checks/stories/stories/restarts.py`.
+`scenarios/stormy_stops.rs` mixes stops with crashes and splits, and `processes/lifecycle.rs` holds a stop to its time limit.
 
 ## Cost
 

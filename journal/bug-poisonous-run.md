@@ -1,6 +1,6 @@
 # An endless handler, a stack overflow or a double panic stopped every service
 
-**Mended.** Crash.
+**Partly mended.** Crash.
 
 ## How it showed
 
@@ -29,9 +29,6 @@ A note on disk of what was running was the other idea. But the next leader has d
 an innocent note. Here only the code's own act blames it. Verdicts are not saved: pings carry their digest, and a restarted node gets them back from its peers.
 It also [keeps them through its own restart](bug-verdict-dies-with-node.md).
 
-**Not covered:** code that calls `exit`, faults in `unsafe`, or has the system kill the process for its memory, since those look like a
-kill from outside; a route; and a `Deserialize` that the runtime calls only to compare or check an input.
-
 ## Test
 
 `processes/poison.rs`, `quarantine.rs`, and three stories in `application_code.py`.
@@ -41,3 +38,13 @@ kill from outside; a route; and a `Deserialize` that the runtime calls only to c
 Code that really needs more than 15 s at a stretch fails or is paused. An endless step stalls its shard for that long, and twice if it sleeps. Each new poisonous input costs a
 restart, and each paused run one more after all nodes have been stopped at once. For a minute, a shard refuses the same handler the same input.
 A new message, and a field in pings.
+
+## What is left
+
+Code that calls `exit`, faults in `unsafe`, or has the system kill the process for its memory still takes down each leader in turn, since
+those look like a kill from outside. So does a route that overflows its stack, on each ingress that is asked, and a `Deserialize` that the
+runtime calls only to compare or check an input. It needs such a defect in the application. Mend the code and start the nodes with the new build.
+
+If a machine is down when a verdict restarts another node, their shards have no quorum until it is back.
+
+`a_step_that_calls_exit_is_expected_to_end_a_second_node`, in `processes/poison.rs`, shows the first.

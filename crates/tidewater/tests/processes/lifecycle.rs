@@ -1,6 +1,13 @@
 //! Clusters that start, stop, resume, and lose processes or disks.
 
-use std::{collections::BTreeSet, fs, net::TcpStream, os::unix::fs::FileExt};
+use std::{
+    collections::BTreeSet,
+    fs,
+    io::{Read, Write},
+    net::TcpStream,
+    os::unix::fs::FileExt,
+    time::Instant,
+};
 
 use nix::sys::signal::Signal::{SIGINT, SIGKILL, SIGSTOP, SIGTERM};
 use tidewater::{ClusterInfo, NodeInfo};
@@ -67,6 +74,25 @@ pub fn ctrl_c_reaches_a_node_as_an_order_to_hand_over() {
     eventually("it has stopped", || (!listens(node)).then_some(()));
     let log = std::fs::read_to_string(site.dir().join(format!("logs/{}.log", node.name))).unwrap();
     assert!(log.contains("handing over"), "{log}");
+}
+
+pub fn a_stop_with_no_call_under_way_waits_four_seconds_and_twelve_flushes_at_most() {
+    let site = Site::new();
+    let (_up, info) = site.up("--no-restart --flush-ms 50");
+    let node = leader(&info, "stock/0");
+    // A client that is asked for its body and never sends it would be waited for.
+    let mut client = TcpStream::connect(node.ingress.as_ref().unwrap().trim_start_matches("http://")).unwrap();
+    let headers = format!("authorization: Bearer {}\r\ncontent-length: 9\r\nexpect: 100-continue", info.token);
+    write!(client, "PUT /v1/workflows/orders/stunt/one HTTP/1.1\r\nhost: shop\r\n{headers}\r\n\r\n").unwrap();
+    client.read_exact(&mut [0; 12]).unwrap();
+
+    let began = Instant::now();
+    signal(node.pid, SIGTERM);
+    eventually("it has stopped", || (!listens(node)).then_some(()));
+    // The rest is for a crowded host.
+    let took = began.elapsed();
+    assert!((4_600..4_600 + 2_500).contains(&took.as_millis()), "{took:?}");
+    assert!(site.log(&node.name).contains("stopping, though the handover is not complete"));
 }
 
 pub fn a_killed_node_is_restarted_and_its_pid_rewritten() {

@@ -127,7 +127,8 @@ impl Replica {
         // A replica that has been retired has dropped its rows, and its old records may not be trimmed yet.
         let has_dropped_rows = head.last.index == 0 && head.presence != Presence::Member;
         let stranded = recovered.stranded_beyond(head.last, shard).filter(|_| !has_dropped_rows);
-        let is_blank = recovered.term == 0 && head.last.index == 0;
+        let has_dropped_log = has_dropped_rows && (recovered.log.base().index > 0 || recovered.log.last().index == 0);
+        let is_blank = has_dropped_log || (recovered.term == 0 && head.last.index == 0);
         let mut replica = Replica {
             shard,
             boot: context.random.u64(..),

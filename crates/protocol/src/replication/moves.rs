@@ -301,7 +301,7 @@ impl Replica {
 
     fn start_empty(&mut self, presence: Presence, context: &mut Context) {
         (self.boot, self.rejoin, self.recovery_elections) =
-            (context.random.u64(..), Rejoin::default(), Default::default());
+            (context.random.u64(..), Rejoin::new(true), Default::default());
         self.overriding = Default::default();
         let head = Head { presence, ..Head::empty(Members::founding(&context.layout, self.shard)) };
         self.ask_store(Asked::Staging, StoreChange::BeginInstall, context);

@@ -1,7 +1,7 @@
 //! A shard may be founded twice under one name: when a cluster is emptied and begun again, or by founders that have lost
 //! their disks. Neither life may pass for the other.
 
-use tidewater_protocol::{Loss, NodeId, NotOverridden, SECOND};
+use tidewater_protocol::{Event, Loss, NodeId, NotOverridden, SECOND};
 use tidewater_simulator::{DiskCopy, generated::Operation::*};
 
 use crate::stage::*;
@@ -85,6 +85,39 @@ fn an_override_in_an_earlier_life_gives_up_nothing_of_the_present_one() {
     let status = stage.status(ALPHA);
     assert_eq!((status.leader, status.diverged, status.halted), (None, vec![stranger], Some(Loss::HeldElsewhere)));
     assert!(matches!(stage.try_override(ALPHA), Err(NotOverridden::Conflict { .. })));
+
+    begin_afresh(&mut stage, &[stranger]);
+    assert_eq!(stage.scan(ALPHA, "values").unwrap().len(), 3);
+}
+
+/// In its own life the stranger had moved to two spare nodes. In the present one, the first of those has been a member and
+/// has retired, and the second has never had a replica. So neither holds anything to object with.
+#[test]
+fn a_disk_from_an_earlier_life_finds_no_voters_among_nodes_that_hold_nothing() {
+    let mut stage = Stage::quick_to_replace();
+    let (nodes, stranger, followers) = (stage.nodes(), stage.leader_of(ALPHA), stage.followers(ALPHA));
+    followers.iter().for_each(|&node| stage.lose_for_good(ALPHA, node));
+    let (earlier, earlier_term) = (stage.copy_disk(stranger), stage.status(ALPHA).incarnation);
+    while stage.status(ALPHA).incarnation >= earlier_term {
+        begin_afresh(&mut stage, &nodes);
+    }
+    stage.kill(followers[0]);
+    stage.await_event(|event| matches!(event, Event::Trusted { shard: ALPHA }));
+    stage.run_for(2 * SECOND);
+    stage.restart(followers[0]);
+    stage.run_for(10 * SECOND);
+    save(&mut stage, "second", 3);
+
+    stage.kill(stranger);
+    stage.replace_disk(stranger, earlier);
+    followers.iter().for_each(|&node| stage.kill(node));
+    stage.restart(stranger);
+    stage.run_for(2 * SECOND);
+    followers.iter().for_each(|&node| stage.restart(node));
+    stage.run_for(5 * SECOND);
+    if let Ok(rows) = stage.scan(ALPHA, "values") {
+        assert_eq!(rows.len(), 3, "the earlier life has taken over");
+    }
 
     begin_afresh(&mut stage, &[stranger]);
     assert_eq!(stage.scan(ALPHA, "values").unwrap().len(), 3);

@@ -39,11 +39,11 @@ impl Workflows {
             return delegate_child(chain, delegate, context);
         }
         let conflict = || Err(Failure::new(format!("the id `{id}` belongs to a workflow with another input")));
-        let asker = Some(StepId { position: awaited_at.unwrap_or(chain.step().position), ..chain.step() });
+        let asker = StepId { position: awaited_at.unwrap_or(chain.step().position), ..chain.step() };
         // Like any step, the one that started a child gets the same outcome whatever input a replay gives it.
         let application = context.application.clone();
         let is_meant = |parent, started_with: &[u8]| {
-            parent == asker || application.is_same_input(workflow, &input, started_with, Bodies::Unknown)
+            parent == Some(asker) || application.is_same_input(workflow, &input, started_with, Bodies::Unknown)
         };
         if let Some(&run) = self.by_key.get(&key) {
             if !self.catch_up(run, executor, context) {
@@ -52,15 +52,15 @@ impl Workflows {
             }
             let start = &self.run(run).start;
             let (is_meant, is_joiner) = (is_meant(start.parent, &start.input), is_joiner(&chain, start.parent));
-            if is_meant && is_joiner {
-                note_join(&chain, &key, executor, context);
+            if is_joiner {
+                note_join(&chain, asker, &key, executor, context);
             }
             return match self.doubt_about_start(run, executor.head()) {
                 Some(doubt) => executor.park(chain, doubt, context),
                 None if !is_meant => self.answer_parent(run, chain, conflict(), executor, context),
                 None if purpose == Purpose::Cancel && is_joiner && self.run(run).progress.ending.is_none() => {
                     // The child is someone else's, and goes on. This answer ends the joiner's wait for it.
-                    self.run(run).parents.retain(|waiting| Some(waiting.step()) != asker);
+                    self.run(run).parents.retain(|waiting| waiting.step() != asker);
                     self.answer_parent(run, chain, Err(Failure::cancelled()), executor, context)
                 }
                 None => self.serve_parent(run, chain, purpose, executor, context),
@@ -71,12 +71,12 @@ impl Workflows {
         let is_of_earlier_life = |ended: &EndedRun| {
             ended.parent_key == parent_key
                 && ended.parent.is_some_and(|parent| parent.run < chain.trail.run)
-                && !asker.is_some_and(|asker| has_joined(asker, &key, executor.head()))
+                && !has_joined(asker, &key, executor.head())
         };
         if let Some(ended) = ended.filter(|ended| !is_of_earlier_life(ended)) {
             let is_meant = is_meant(ended.parent, &ended.input);
-            if is_meant && is_joiner(&chain, ended.parent) {
-                note_join(&chain, &key, executor, context);
+            if is_joiner(&chain, ended.parent) {
+                note_join(&chain, asker, &key, executor, context);
             }
             let outcome = match purpose {
                 _ if !is_meant => conflict(),
@@ -88,7 +88,7 @@ impl Workflows {
             self.child_room.admit(chain.trail.tier, purpose, self.places_for(purpose, context), context)
         {
             let is_in_doubt = is_listed || chain.trail.is_in_doubt;
-            let start = Start { key, input, body: None, parent: asker, parent_key, tier, is_in_doubt };
+            let start = Start { key, input, body: None, parent: Some(asker), parent_key, tier, is_in_doubt };
             let run = self.start_run(start, Some(&chain), executor, context);
             self.serve_parent(run, chain, purpose, executor, context);
         }
@@ -164,10 +164,11 @@ fn has_joined(step: StepId, sought: &Bytes, head: &Head) -> bool {
     matches!(head.dedup_records.get(&step), Some(DedupRecord::Joined { key, .. }) if key == sought)
 }
 
-/// Keeps the child's ending until the joiner is over, since that may send its step again at any time. The record
-/// depends on nothing: if the joiner is rolled back, the ending is only kept for longer.
-fn note_join(chain: &Handoff, key: &Bytes, executor: &mut Executor, context: &mut Context) {
-    let (step, Hop { handler, slot, .. }) = (chain.step(), next_hop(chain));
+/// Keeps the child's ending until the joiner is over, since that may send its step again at any time. One that is
+/// told of a conflict counts too, or a copy of its step could find the id free. The record depends on nothing: if the
+/// joiner is rolled back, the ending is only kept for longer.
+fn note_join(chain: &Handoff, step: StepId, key: &Bytes, executor: &mut Executor, context: &mut Context) {
+    let Hop { handler, slot, .. } = next_hop(chain);
     if !has_joined(step, key, executor.head()) {
         let dedup = DedupRecord::Joined { handler, key: key.clone() };
         let writes = smallvec![Write::Remember { position: step.position, dedup }];

@@ -695,3 +695,8 @@ Each of these only adds a demand.
 - The control of the deepest input is 64 levels deep, and must succeed.
 - The errands' audit needs one mention of a failed undo for each hold that is stuck.
 - From earlier: a silent peer must again be given up after 2 s, within 4 s and not 20. And a peer that stops reading is bounded in its link's buffer and its outbox together.
+
+## The checkers compare inputs as their type reads them
+
+They also demanded the same JSON apart from order, and so [failed an honest upgrade](bug-checkers-refuse-new-field.md). Within one build, whatever a type
+writes and reads again is compared as before. Where the type cannot read an input, the JSON still decides. Verdict: to be read.

@@ -279,11 +279,12 @@ impl Application {
         self.registered.get(&workflow).is_none_or(|found| found.input.may_be_one_request(left, right, bodies))
     }
 
-    /// For the simulator's checkers: whether two inputs differ at most in the order of their maps and sets.
+    /// For the simulator's checkers: whether two inputs differ at most in the order of their maps and sets, and in
+    /// fields that one of two builds lacks.
     #[doc(hidden)]
     pub fn is_same_value(&self, handler: HandlerId, left: &[u8], right: &[u8]) -> bool {
-        let differ = |found: &Registered| found.input.tells_apart(left, right);
-        left == right || (value::same(left, right) && !self.registered.get(&handler).is_some_and(differ))
+        let by_type = || self.registered.get(&handler)?.input.reads_alike(left, right);
+        left == right || by_type().unwrap_or_else(|| value::same(left, right))
     }
 
     /// None of the workflow's own code runs yet.

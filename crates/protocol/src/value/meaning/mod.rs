@@ -49,11 +49,10 @@ impl Reader {
         self.only_sets_differ(&earlier, [&kept, &now])
     }
 
-    /// Whether this type reads both, and they are not the same to it.
-    pub fn tells_apart(self, left: &[u8], right: &[u8]) -> bool {
-        self.read(left)
-            .zip(self.read(right))
-            .is_some_and(|(left, right)| !self.only_sets_differ(&left, [&left, &right]))
+    /// Whether they are the same to this type, if it reads both.
+    pub fn reads_alike(self, left: &[u8], right: &[u8]) -> Option<bool> {
+        let (left, right) = (self.read(left)?, self.read(right)?);
+        Some(self.only_sets_differ(&left, [&left, &right]))
     }
 
     /// The first of the `values` is `whole`, or what is left of it without some fields.

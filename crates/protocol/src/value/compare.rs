@@ -22,12 +22,39 @@ impl BodyDigest {
     /// `None` if it is not JSON.
     pub fn of(body: &[u8]) -> Option<BodyDigest> {
         let json = Json::parse(body)?;
-        Some(BodyDigest { in_order: json.digest(&|_| false), in_any_order: json.digest(&|_| true) })
+        Some(BodyDigest { in_order: in_order(&json), in_any_order: json.digest(&|_| true) })
+    }
+
+    /// For a body that a type has read as `value`. If that has turned the items of an array into something else, their
+    /// order may be hidden in it. The body then has parts in common with no other.
+    pub fn of_read(body: &[u8], value: &[u8]) -> Option<BodyDigest> {
+        let (json, mut kept) = (Json::parse(body)?, BTreeSet::new());
+        Json::parse(value)?.each(&mut |part| kept.extend(matches!(part, Json::Scalar(_)).then(|| in_order(part))));
+        let in_any_order = if are_items_among(&kept, &json, false) { json.digest(&|_| true) } else { !in_order(&json) };
+        Some(BodyDigest { in_order: in_order(&json), in_any_order })
+    }
+
+    /// Whether the two bodies are the same JSON.
+    pub(crate) fn is_same_as(self, other: BodyDigest) -> bool {
+        self.in_order == other.in_order
     }
 
     /// Whether the two bodies differ at most in the order of their arrays.
     pub(crate) fn has_parts_of(self, other: BodyDigest) -> bool {
         self.in_any_order == other.in_any_order
+    }
+}
+
+fn in_order(value: &Json) -> u64 {
+    value.digest(&|_| false)
+}
+
+/// Whether each scalar that is inside an array has one of these digests.
+fn are_items_among(digests: &BTreeSet<u64>, value: &Json, is_inside: bool) -> bool {
+    let is_inside = is_inside || matches!(value, Json::Array(..));
+    match value {
+        Json::Scalar(_) => !is_inside || digests.contains(&in_order(value)),
+        _ => value.parts().all(|part| are_items_among(digests, part, is_inside)),
     }
 }
 
@@ -55,8 +82,7 @@ impl Reader {
         let (Some((left_written, left)), Some((right_written, right))) = (readings(left), readings(right)) else {
             return true;
         };
-        let mut paths = Paths::default();
-        [&left, &right].into_iter().for_each(|value| paths.note_shapes(value, 0));
+        let paths = Paths::of([&left, &right]);
 
         let mut unknown = BTreeSet::new();
         for (written, value, other) in [(&left_written, &left, &right), (&right_written, &right, &left)] {
@@ -83,6 +109,26 @@ struct Paths {
 }
 
 impl Paths {
+    /// One variant may have a tuple where another has a set. Places mean nothing there, since a set's change.
+    fn of(values: [&Json; 2]) -> Paths {
+        let (mut paths, mut level) = (Paths::default(), Vec::from(values.map(|value| (0, value))));
+        while !level.is_empty() {
+            let arrays = |are_tuples| -> BTreeSet<u64> {
+                let is_wanted = |value: &Json| matches!(value, Json::Array(_, place) if place.is_none() == are_tuples);
+                level.iter().filter(|(_, value)| is_wanted(value)).map(|(path, _)| *path).collect()
+            };
+            paths.tuples.extend(arrays(true).difference(&arrays(false)));
+            for (path, value) in std::mem::take(&mut level) {
+                let parts = paths.parts(value, path);
+                if matches!(value, Json::Object(_, Some(_))) {
+                    paths.fields.extend(parts.iter().map(|(path, _)| path));
+                }
+                level.extend(parts);
+            }
+        }
+        paths
+    }
+
     fn parts<'a>(&self, value: &'a Json, path: u64) -> Vec<(u64, &'a Json)> {
         let is_tuple = self.tuples.contains(&path);
         match value {
@@ -90,14 +136,6 @@ impl Paths {
             _ => {
                 (0..).zip(value.parts()).map(|(index, it)| (mix(path, if is_tuple { index } else { 0 }), it)).collect()
             }
-        }
-    }
-
-    fn note_shapes(&mut self, value: &Json, path: u64) {
-        self.tuples.extend(matches!(value, Json::Array(_, None)).then_some(path));
-        for (path, part) in self.parts(value, path) {
-            self.fields.extend(matches!(value, Json::Object(_, Some(_))).then_some(path));
-            self.note_shapes(part, path);
         }
     }
 

@@ -125,7 +125,7 @@ impl Workflows {
 /// Whether `sent` may be the request that started a run with this input, from this body.
 fn is_retry(workflow: HandlerId, sent: &StartInput, input: &[u8], body: Option<BodyDigest>, context: &Context) -> bool {
     let bodies = match sent.body.zip(body) {
-        Some((sent, first)) if sent == first => return true,
+        Some((sent, first)) if sent.is_same_as(first) => return true,
         Some((sent, first)) if sent.has_parts_of(first) => Bodies::Reordered,
         _ => Bodies::Unknown,
     };

@@ -1,3 +1,4 @@
+mod near_misses;
 mod properties;
 
 use std::{

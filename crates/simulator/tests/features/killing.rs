@@ -10,6 +10,7 @@ use crate::stage::{self, Role};
 
 static BOOK: Workflow<(), ()> = Workflow::new("home", "book");
 static GUEST: Workflow<(), ()> = Workflow::new("home", "guest");
+static CLERK: Workflow<(), ()> = Workflow::new("home", "clerk");
 static NEVER: Signal<()> = Signal::new("never");
 
 static HOLD: Handler<(), ()> = Handler::new("desk", "hold", |_, ()| Ok(()));
@@ -35,6 +36,7 @@ fn report_on<F: Future<Output = Result<(), Failure>> + 'static>(code: fn(Flow, (
     let application = Application::new()
         .workflow(&BOOK, code)
         .workflow(&GUEST, |flow, ()| async move { flow.signal(&NEVER).await })
+        .workflow(&CLERK, |flow, ()| flow.call(&FAX, "", &()).into_future())
         .idempotent_effect(&MAIL, Dead(None))
         .idempotent_effect(&FAX, Dead(Some(2)));
     let mut cluster = stage::start(application.handler(&HOLD).handler(&RELEASE).handler(&REFUSE), Settings::default());
@@ -98,4 +100,13 @@ fn each_of_many_children_is_named() {
         flow.join_all(ids.iter().map(|id| flow.child(&GUEST, id, &()))).await.into_iter().collect()
     });
     assert_eq!(report.matches("`guest-").count(), 500);
+}
+
+#[test]
+fn a_child_that_ended_in_doubt_after_its_timeout_is_listed() {
+    let report = report_on(|flow, ()| async move {
+        flow.timeout(Duration::from_secs(1), flow.child(&CLERK, "clerk", &())).await?;
+        flow.signal(&NEVER).await
+    });
+    assert_eq!(report, "In doubt (1): step 0 `home/clerk`.");
 }

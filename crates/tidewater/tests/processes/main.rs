@@ -104,6 +104,8 @@ fn main() -> ExitCode {
         reshaping::a_restart_follows_a_link_that_has_been_turned_to_a_new_build,
         reshaping::a_restart_does_not_succeed_without_a_node_that_it_cannot_reach,
         reshaping::a_machine_that_slept_through_the_growth_catches_up_with_its_old_cluster_file,
+        retries::a_failure_that_may_have_left_work_behind_says_so,
+        retries::an_order_that_the_type_turns_into_something_else_is_not_taken_for_a_default,
         retries::an_unchanged_request_joins_though_its_default_is_the_time_or_the_next_build_cannot_read_it,
         strangers::floods_on_both_ports_move_no_leader_take_little_memory_and_keep_no_restarted_node_out,
         watching::one_ingress_gives_the_metrics_of_every_node_but_only_to_the_operator,

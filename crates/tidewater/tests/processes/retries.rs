@@ -1,11 +1,11 @@
 //! Requests that are sent again through the generated routes.
 
-use std::{fs, path::PathBuf, time::SystemTime};
+use std::{collections::BTreeSet, fs, path::PathBuf, time::SystemTime};
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 use serde_json::{Value, json};
-use tidewater::{Failure, Flow, Signal, Workflow};
+use tidewater::{ClusterInfo, Failure, Flow, Signal, Workflow};
 
 use crate::harness::*;
 
@@ -18,6 +18,16 @@ pub struct Wish {
     /// Once this file exists, the type stands for a later build's, which refuses what the first one took.
     #[serde(deserialize_with = "missing")]
     upgrade: PathBuf,
+    #[serde(default)]
+    colours: BTreeSet<String>,
+    #[serde(default, deserialize_with = "as_text")]
+    size: String,
+}
+
+/// Takes `[2, 3]` for `"2x3"`.
+fn as_text<'de, D: Deserializer<'de>>(from: D) -> Result<String, D::Error> {
+    let size = Value::deserialize(from)?;
+    Ok(size.as_str().map_or_else(|| format!("{}x{}", size[0], size[1]), String::from))
 }
 
 fn missing<'de, D: Deserializer<'de>>(from: D) -> Result<PathBuf, D::Error> {
@@ -48,4 +58,31 @@ pub fn an_unchanged_request_joins_though_its_default_is_the_time_or_the_next_bui
     assert_eq!([put("one", wish("kite")), put("one", wish("drum")), put("two", wish("kite"))], [202, 400, 400]);
     assert_eq!(put("one/signals/amend/first", wish("drum")), 200);
     assert_eq!(put("one/signals/amend/second", wish("drum")), 400);
+}
+
+fn put_wish(info: &ClusterInfo, id: &str, body: &Value) -> (u16, Value) {
+    let url = format!("{}/v1/workflows/orders/wish/{id}?wait=false", info.ingress[0]);
+    let send = || http_with_body("PUT", &url, &info.token, &body.to_string());
+    let (status, answer) = eventually("there is an answer", || Some(send()).filter(|it| ![0, 503].contains(&it.0)));
+    (status, serde_json::from_str(&answer).unwrap())
+}
+
+pub fn an_order_that_the_type_turns_into_something_else_is_not_taken_for_a_default() {
+    let site = Site::new();
+    let (_up, info) = site.up("");
+    let put = |id, colours: [&str; 2], size: Value| {
+        put_wish(&info, id, &json!({"item": "rug", "upgrade": "", "colours": colours, "size": size})).0
+    };
+    let (colours, reordered) = (["red", "blue"], ["blue", "red"]);
+    assert_eq!([put("one", colours, json!("2x3")), put("one", reordered, json!("2x3"))], [202, 202]);
+    assert_eq!([[2, 3], [2, 3], [3, 2]].map(|size| put("two", colours, json!(size))), [202, 202, 409]);
+}
+
+pub fn a_failure_that_may_have_left_work_behind_says_so() {
+    let site = Site::new();
+    let ((_up, info), wish) = (site.up(""), json!({"item": "kite", "upgrade": ""}));
+    assert_eq!(put_wish(&info, "one", &wish).0, 202);
+    site.run("workflows kill orders/wish one").ends_with(0, "");
+    let (status, answer) = put_wish(&info, "one", &wish);
+    assert_eq!((status, &answer["status"], &answer["in_doubt"]), (200, &json!("failed"), &json!(true)));
 }

@@ -100,11 +100,11 @@ impl<'a> Chains<'a> {
         format!(" It was paused, so its undos are not known.{lists}")
     }
 
-    /// The chains that are not back, and the effects that gave up. Code that timed out has heard of neither.
+    /// The wanted chains that are not back, and the effects and children that ended in doubt. Code that timed out has
+    /// heard of neither.
     fn in_doubt(&self, is_wanted: impl Fn(HandlerId) -> bool) -> impl Iterator<Item = String> {
-        let wanted = self.steps.iter().filter(move |(_, steps)| is_wanted(steps[0]));
-        wanted.filter_map(|(&position, steps)| match self.results.get(&position) {
-            None => Some(self.name(position, steps)),
+        self.steps.iter().filter_map(move |(&position, steps)| match self.results.get(&position) {
+            None => is_wanted(steps[0]).then(|| self.name(position, steps)),
             Some(result) => is_in_doubt(result).then(|| self.name(position + result.succeeded, &[result.last])),
         })
     }
@@ -123,5 +123,5 @@ impl<'a> Chains<'a> {
 }
 
 fn is_in_doubt(result: &ChainResult) -> bool {
-    result.outcome.as_ref().is_err_and(Failure::is_in_doubt)
+    result.outcome.as_ref().is_err_and(|failure| failure.is_in_doubt() || failure.is_killed())
 }

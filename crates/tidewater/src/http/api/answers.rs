@@ -37,9 +37,20 @@ pub struct WaitOptions {
 #[schemars(inline)]
 pub enum Status<Output> {
     Running,
-    Succeeded { output: Output, rollbacks: u32 },
-    Failed { reason: String, rollbacks: u32 },
-    Cancelled { rollbacks: u32 },
+    Succeeded {
+        output: Output,
+        rollbacks: u32,
+    },
+    Failed {
+        reason: String,
+        /// Some of its work may have been done and not undone, so doing it again under another id may do that twice.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        in_doubt: bool,
+        rollbacks: u32,
+    },
+    Cancelled {
+        rollbacks: u32,
+    },
 }
 
 /// What became of a signal or a cancellation.
@@ -58,10 +69,7 @@ pub async fn start<Input: Json, Output: Json>(
     let (id, sent) = (checked(id?.0)?, Sent::read::<Input>(body)?);
     let input = StartInput { value: sent.value.clone().ok(), body: sent.digest };
     let start = |until| client.send_start(workflow, workflow.start_encoded(client.layout(), &id, input.clone(), until));
-    let mut progress = start(until(options?.wait.unwrap_or(true))).await;
-    if is_timeout(&progress) {
-        progress = start(Until::Accepted).await;
-    }
+    let progress = start_and_report(start, until(options?.wait.unwrap_or(true))).await;
     sent.explain(progress).map(reply)
 }
 
@@ -123,6 +131,22 @@ fn is_timeout<T>(answer: &Result<T, ClientError>) -> bool {
     matches!(answer, Err(ClientError::Unavailable(Unavailable::TimedOut)))
 }
 
+/// After a timeout, asks only whether it has started. A copy of the first request may yet find the id free, so a
+/// conflict is then not known to be final.
+async fn start_and_report<T, Sending: Future<Output = Result<T, ClientError>>>(
+    start: impl Fn(Until) -> Sending,
+    until: Until,
+) -> Result<T, ClientError> {
+    let first = start(until).await;
+    if !is_timeout(&first) {
+        return first;
+    }
+    match start(Until::Accepted).await {
+        Err(ClientError::Conflict) => first,
+        second => second,
+    }
+}
+
 fn checked(id: String) -> Result<String, Problem> {
     let too_long = || Problem::bad_request(format!("an id or a key has at most {LONGEST_ID} characters"));
     if id.chars().count() <= LONGEST_ID { Ok(id) } else { Err(too_long()) }
@@ -140,8 +164,8 @@ impl Sent {
         let body = body.map_err(|refusal| Problem::new(refusal.status(), refusal.body_text()))?;
         let body: &[u8] = if body.is_empty() { b"null" } else { &body };
         let value = value::decode::<T>(body).and_then(|value| value::encode_from_client(&value));
-        match (value.map_err(|why| Problem::bad_request(format!("the body is malformed: {why}"))), BodyDigest::of(body))
-        {
+        let digest = value.as_ref().map_or_else(|_| BodyDigest::of(body), |value| BodyDigest::of_read(body, value));
+        match (value.map_err(|why| Problem::bad_request(format!("the body is malformed: {why}"))), digest) {
             (Err(malformed), None) => Err(malformed),
             (value, digest) => Ok(Sent { value, digest }),
         }
@@ -163,7 +187,27 @@ fn reply<Output: Json>(progress: Progress<Output>) -> Response {
     let status = match result {
         Ok(output) => Status::Succeeded { output, rollbacks },
         Err(failure) if failure.is_cancelled() => Status::Cancelled { rollbacks },
-        Err(failure) => Status::Failed { reason: failure.reason().into(), rollbacks },
+        Err(failure) => {
+            let in_doubt = failure.is_in_doubt() || failure.is_killed();
+            Status::Failed { reason: failure.reason().into(), in_doubt, rollbacks }
+        }
     };
     axum::Json(status).into_response()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::ready;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_start_that_has_timed_out_is_not_then_told_of_a_conflict() {
+        let start = |until| {
+            let timeout = ClientError::Unavailable(Unavailable::TimedOut);
+            ready(Err::<(), _>(if until == Until::Ended { timeout } else { ClientError::Conflict }))
+        };
+        assert!(is_timeout(&start_and_report(start, Until::Ended).await));
+        assert!(matches!(start_and_report(start, Until::Accepted).await, Err(ClientError::Conflict)));
+    }
 }

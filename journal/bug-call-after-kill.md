@@ -1,6 +1,6 @@
 # A killed run's card was charged ten minutes after the kill
 
-**Mended.** Broken promise.
+**Partly mended.** Broken promise.
 
 ## How it showed
 
@@ -18,7 +18,14 @@ shard says that it has saved it. Then it logs that all have. A new leader of the
 Asking about open calls would not do: a chain that is still upstream is not known to the effect's shard. All shards are told, since
 a paused run cannot say where its chains are, and a split may have moved them.
 
-A shard that was itself stopped, or cut off from the home, can still act in the moment before it hears. The kill lists those steps as in doubt.
+## What is left
+
+A shard that has a call's intent, and is itself stopped before it calls, can call as it comes back, in the moment before it hears
+of the kill. The kill may be minutes old by then. It lists that step as in doubt, so wait until `status` shows the shard well
+before you mend that step by hand. The test is `nor_does_a_shard_that_was_itself_stopped_call_as_it_comes_back`.
+
+Asking the home before each call would narrow this, and cannot close it: a process can be stopped between any answer and its
+call. Only an outside that is told to refuse the call could.
 
 ## Test
 

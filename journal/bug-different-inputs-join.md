@@ -39,16 +39,20 @@ the defaults, such as the time, that neither body held. The parser reads the tex
 The checkers compare inputs through the application's types. Skylark sorts a list of seats before it starts a checkout, so
 `[14, 15]` still joins `[15, 14]`.
 
-**What still joins.** Two inputs that differ only in what one of two builds dropped, or an input that the present build cannot
-read, may be one request, and a conflict would have its client pay twice. Only the generated routes have the body to tell by.
+Two inputs that differ only in a field that one of two builds lacks still join: that is what lets a type gain one.
+
+An input that the present build cannot read at all may be one request with another, so a conflict could have its client pay
+twice, and a join could tell it of another's success. At first it joined. Now, unless the body or the bytes are the same, a start
+gets a 503 that says why, and a parent a failure in doubt.
 
 ## Test
 
 `careless::inputs` in the simulator's `features`, also with `--features serde_json/arbitrary_precision`; `value/meaning/tests.rs`;
 and `the_checkers_tell_a_list_in_another_order_from_a_set_in_another_order`, which the earlier checkers fail.
+For unreadable inputs, `an_input_that_the_next_build_cannot_read_is_neither_joined_nor_a_conflict`.
 
 ## Cost
 
 Digests and idempotency keys have other values, and a start keeps 8 more bytes: the wire, the disk and backups have new
 versions. A route that makes a list from a `HashMap` must now sort it, or a retry is a conflict. Equal bytes, the usual case, are
-not read at all.
+not read at all. A build that cannot read an id's input answers other starts of it with 503 for as long as the id is kept.

@@ -1,6 +1,6 @@
 # Some values came back changed, and were not refused
 
-**Mended.** Wrong answer.
+**Partly mended.** Wrong answer.
 
 ## How it showed
 
@@ -17,7 +17,11 @@ skips in a tuple struct or under `flatten`, so there was nothing to count.
 What cannot be counted as skipped can be counted as written. A value with a tuple struct, a tuple variant or a flattened field is read
 again, and refused if it then has more fields than were written.
 
-Two values that a type writes alike in every respect cannot be told apart without `PartialEq`, which values need not have.
+## What is left
+
+A tuple struct or variant that can skip two fields of one type: `Range(None, Some(7))` comes back as `Range(Some(7), None)`. The two
+make the very same calls on a serializer, and values need not have `PartialEq`, so the first could be refused only together with
+the second, which is sound. Give such fields names, or do not skip them. The test is `a_tuple_struct_that_can_skip_either_field_keeps_them_apart`.
 
 ## Test
 

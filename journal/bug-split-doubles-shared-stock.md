@@ -1,6 +1,6 @@
 # A split doubled a stock that several keys shared
 
-**Mended.** Wrong answer.
+**Partly mended.** Wrong answer.
 
 ## How it showed
 
@@ -25,7 +25,15 @@ release, so no release follows a note. That is the guarantee. The rest is for th
 - A note would otherwise last for ever, though the code had been mended. `grow --forget-shared-rows SERVICE` clears it, and the
   shard notes it again if it was not.
 
-No shard can see a row that is first shared across two shards, or one that is deleted each time before another key uses it.
+## What is left
+
+A service that breaks the rule, in a way that its shard has not seen by the time of the split, still gets a stock on each side.
+Either a second key first uses the row after the split, or the row was deleted each time before another key used it. Send every step
+that uses a row to one key.
+
+Two shards each see a row used by one key, just as they would if each key had its own row of that name. To notice, they would have
+to ask each other about every new row, or keep a label for every row that was ever deleted. The tests are
+`nor_one_that_is_first_shared_after_the_split` and `nor_one_whose_row_is_deleted_between_guests`, in `careless/state.rs`.
 
 ## Test
 

@@ -250,6 +250,10 @@ pub enum Unavailable {
     SilentShard,
     #[error("this workflow's shard holds as many unfinished runs as it may; try again once some have ended")]
     Full,
+    #[error(
+        "this id is taken, and this build cannot tell whether by the same input; look at its run, or try again under a build that reads both"
+    )]
+    UnreadableInput,
 }
 
 /// How one shard stands, as its replicas tell it.

@@ -275,8 +275,12 @@ impl Application {
     }
 
     /// Whether both inputs may have come from one request.
-    pub(crate) fn is_same_input(&self, workflow: HandlerId, left: &[u8], right: &[u8], bodies: Bodies) -> bool {
-        self.registered.get(&workflow).is_none_or(|found| found.input.may_be_one_request(left, right, bodies))
+    pub(crate) fn is_same_input(&self, workflow: HandlerId, left: &[u8], right: &[u8], bodies: Bodies) -> Option<bool> {
+        if left == right {
+            Some(true)
+        } else {
+            self.registered.get(&workflow)?.input.is_one_request(left, right, bodies)
+        }
     }
 
     /// For the simulator's checkers: whether two inputs differ at most in the order of their maps and sets, and in

@@ -73,15 +73,13 @@ pub(crate) enum Bodies {
 
 impl Reader {
     /// A part counts if this build would write it again as it is, in both inputs. If not, another build wrote it, and
-    /// what that one dropped or changed is not known.
-    pub fn may_be_one_request(self, left: &[u8], right: &[u8], bodies: Bodies) -> bool {
+    /// what that one dropped or changed is not known. `None` if this build cannot read one of them at all.
+    pub fn is_one_request(self, left: &[u8], right: &[u8], bodies: Bodies) -> Option<bool> {
         if left == right {
-            return true;
+            return Some(true);
         }
         let readings = |text| Json::parse(text).zip(self.read(text));
-        let (Some((left_written, left)), Some((right_written, right))) = (readings(left), readings(right)) else {
-            return true;
-        };
+        let ((left_written, left), (right_written, right)) = (readings(left)?, readings(right)?);
         let paths = Paths::of([&left, &right]);
 
         let mut unknown = BTreeSet::new();
@@ -97,7 +95,7 @@ impl Reader {
             }
         }
         let [known_left, known_right] = [&left, &right].map(|value| paths.without(value, 0, &unknown));
-        self.only_sets_differ(&left, [&known_left, &known_right])
+        Some(self.only_sets_differ(&left, [&known_left, &known_right]))
     }
 }
 

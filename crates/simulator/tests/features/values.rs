@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
     Application, Effect, Either, Failure, Flow, Handler, Layout, Outside, Response, SECOND, Settings, Signal,
-    StartInput, Table, Unclear, Until, Value, Workflow,
+    StartInput, Table, Unavailable, Unclear, Until, Value, Workflow,
     value::{self, BodyDigest},
 };
 use tidewater_simulator::{Cluster, Dice, Endings, Promise, Request, Violation, Workload, sweep};
@@ -132,6 +132,31 @@ fn an_unchanged_body_joins_under_a_build_that_rounds_it_otherwise_or_cannot_read
     stage::cut_power(&mut cluster);
     assert!(matches!(put::<bool>(&mut cluster, " 1.23456789e-1"), Response::Ended { .. }));
     assert_eq!(put::<bool>(&mut cluster, "0.2"), Response::Conflict);
+}
+
+#[test]
+fn an_input_that_the_next_build_cannot_read_is_neither_joined_nor_a_conflict() {
+    static OLD: Workflow<u32, ()> = Workflow::new("shop", "tip");
+    static NEW: Workflow<String, ()> = Workflow::new("shop", "tip");
+    static DINE: Workflow<(), ()> = Workflow::new("shop", "dine");
+    let mut cluster = stage::start(Application::new().workflow(&OLD, wait), Settings::default());
+    for id in ["running", "ended"] {
+        Role(OLD, id).start(&mut cluster, &5);
+    }
+    go(&mut cluster, &Role(OLD, "ended"));
+    Role(OLD, "ended").result(&mut cluster).unwrap();
+
+    let dine = |flow: Flow, ()| async move { flow.child(&NEW, flow.id(), &"500".into()).await };
+    cluster.deploy(Application::new().workflow(&NEW, wait).workflow(&DINE, dine));
+    stage::cut_power(&mut cluster);
+    for id in ["running", "ended"] {
+        Role(DINE, id).start(&mut cluster, &());
+        let ticket =
+            cluster.submit(cluster.nodes()[0], NEW.start(cluster.layout(), id, &"500".into(), Until::Accepted));
+        cluster.run_for(SECOND);
+        assert_eq!(cluster.response(ticket), Some(&Response::Unavailable(Unavailable::UnreadableInput)));
+        assert!(Role(DINE, id).result(&mut cluster).unwrap_err().is_in_doubt());
+    }
 }
 
 #[test]

@@ -38,12 +38,20 @@ impl Workflows {
         if let Some(&delegate) = executor.head().share.delegated.get(&key) {
             return delegate_child(chain, delegate, context);
         }
-        let conflict = || Err(Failure::new(format!("the id `{id}` belongs to a workflow with another input")));
         let asker = StepId { position: awaited_at.unwrap_or(chain.step().position), ..chain.step() };
         // Like any step, the one that started a child gets the same outcome whatever input a replay gives it.
         let application = context.application.clone();
-        let is_meant = |parent, started_with: &[u8]| {
-            parent == Some(asker) || application.is_same_input(workflow, &input, started_with, Bodies::Unknown)
+        let refusal = |parent, started_with: &[u8]| {
+            if parent == Some(asker) {
+                return None;
+            }
+            match application.is_same_input(workflow, &input, started_with, Bodies::Unknown) {
+                Some(true) => None,
+                Some(false) => Some(Failure::new(format!("the id `{id}` belongs to a workflow with another input"))),
+                None => Some(Failure::in_doubt(format!(
+                    "the id `{id}` is taken, and this build cannot tell whether by the same input"
+                ))),
+            }
         };
         if let Some(&run) = self.by_key.get(&key) {
             if !self.catch_up(run, executor, context) {
@@ -51,19 +59,19 @@ impl Workflows {
                 return executor.park(chain, soon.into(), context);
             }
             let start = &self.run(run).start;
-            let (is_meant, is_joiner) = (is_meant(start.parent, &start.input), is_joiner(&chain, start.parent));
+            let (refusal, is_joiner) = (refusal(start.parent, &start.input), is_joiner(&chain, start.parent));
             if is_joiner {
                 note_join(&chain, asker, &key, executor, context);
             }
-            return match self.doubt_about_start(run, executor.head()) {
-                Some(doubt) => executor.park(chain, doubt, context),
-                None if !is_meant => self.answer_parent(run, chain, conflict(), executor, context),
-                None if purpose == Purpose::Cancel && is_joiner && self.run(run).progress.ending.is_none() => {
+            return match (self.doubt_about_start(run, executor.head()), refusal) {
+                (Some(doubt), _) => executor.park(chain, doubt, context),
+                (None, Some(refusal)) => self.answer_parent(run, chain, Err(refusal), executor, context),
+                _ if purpose == Purpose::Cancel && is_joiner && self.run(run).progress.ending.is_none() => {
                     // The child is someone else's, and goes on. This answer ends the joiner's wait for it.
                     self.run(run).parents.retain(|waiting| waiting.step() != asker);
                     self.answer_parent(run, chain, Err(Failure::cancelled()), executor, context)
                 }
-                None => self.serve_parent(run, chain, purpose, executor, context),
+                _ => self.serve_parent(run, chain, purpose, executor, context),
             };
         }
         let (ended, is_listed) = executor.past_of(&key, &mut context.store);
@@ -74,14 +82,13 @@ impl Workflows {
                 && !has_joined(asker, &key, executor.head())
         };
         if let Some(ended) = ended.filter(|ended| !is_of_earlier_life(ended)) {
-            let is_meant = is_meant(ended.parent, &ended.input);
             if is_joiner(&chain, ended.parent) {
                 note_join(&chain, asker, &key, executor, context);
             }
-            let outcome = match purpose {
-                _ if !is_meant => conflict(),
-                Purpose::AwaitEnd => ended.ending.outcome,
-                Purpose::Start | Purpose::Cancel => Ok(Bytes::new()),
+            let outcome = match (refusal(ended.parent, &ended.input), purpose) {
+                (Some(refusal), _) => Err(refusal),
+                (None, Purpose::AwaitEnd) => ended.ending.outcome,
+                (None, Purpose::Start | Purpose::Cancel) => Ok(Bytes::new()),
             };
             executor.hand_on(chain, outcome, context);
         } else if let Some(tier) =

@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use super::{Workflows, progress::Progress};
 use crate::{
-    HandlerId, Response, RunId, ShardRequest, StartInput, Until,
+    HandlerId, Response, RunId, ShardRequest, StartInput, Unavailable, Until,
     application::KEY_BYTES,
     context::Context,
     message::ClientId,
@@ -41,11 +41,13 @@ impl Workflows {
         }
         let (ended, is_in_doubt) = executor.past_of(&key, &mut context.store);
         match (ended, input) {
-            (Some(ended), Some(input)) if !is_retry(workflow, &input, &ended.input, ended.body, context) => {
-                context.respond(client, Response::PassingConflict);
-            }
-            (Some(EndedRun { ending: Ending { outcome, rollbacks, .. }, .. }), _) => {
-                context.respond(client, Response::Ended { outcome, rollbacks });
+            (Some(EndedRun { input: first, body, ending: Ending { outcome, rollbacks, .. }, .. }), input) => {
+                let response = match is_retry(workflow, input, &first, body, context) {
+                    Some(true) => Response::Ended { outcome, rollbacks },
+                    Some(false) => Response::PassingConflict,
+                    None => Response::Unavailable(Unavailable::UnreadableInput),
+                };
+                context.respond(client, response);
             }
             (None, Some(StartInput { value: Some(input), body })) => {
                 return Some(Start { key, input, body, parent: None, parent_key: Bytes::new(), tier: 0, is_in_doubt });
@@ -98,11 +100,12 @@ impl Workflows {
                 Some(input) => ShardRequest::Start { workflow, id: id.into(), input, until },
                 None => ShardRequest::Look { workflow, id: id.into(), until },
             };
-            executor.wait(doubt, false, Then::Ask { client, request }, context);
-        } else if input.is_some_and(|input| !is_retry(workflow, &input, &start.input, start.body, context)) {
-            executor.vouch(client, Response::Conflict, context);
-        } else {
-            self.join(client, run, until, executor, context);
+            return executor.wait(doubt, false, Then::Ask { client, request }, context);
+        }
+        match is_retry(workflow, input, &start.input, start.body, context) {
+            Some(true) => self.join(client, run, until, executor, context),
+            Some(false) => executor.vouch(client, Response::Conflict, context),
+            None => context.respond(client, Response::Unavailable(Unavailable::UnreadableInput)),
         }
     }
 
@@ -122,12 +125,20 @@ impl Workflows {
     }
 }
 
-/// Whether `sent` may be the request that started a run with this input, from this body.
-fn is_retry(workflow: HandlerId, sent: &StartInput, input: &[u8], body: Option<BodyDigest>, context: &Context) -> bool {
+/// Whether `sent` may be the request that started a run with this input, from this body. `None` if this build cannot
+/// tell. A client that only looks sends nothing that could differ.
+fn is_retry(
+    workflow: HandlerId,
+    sent: Option<StartInput>,
+    input: &[u8],
+    body: Option<BodyDigest>,
+    context: &Context,
+) -> Option<bool> {
+    let Some(sent) = sent else { return Some(true) };
     let bodies = match sent.body.zip(body) {
-        Some((sent, first)) if sent.is_same_as(first) => return true,
+        Some((sent, first)) if sent.is_same_as(first) => return Some(true),
         Some((sent, first)) if sent.has_parts_of(first) => Bodies::Reordered,
         _ => Bodies::Unknown,
     };
-    sent.value.as_ref().is_some_and(|value| context.application.is_same_input(workflow, value, input, bodies))
+    sent.value.map_or(Some(false), |value| context.application.is_same_input(workflow, &value, input, bodies))
 }

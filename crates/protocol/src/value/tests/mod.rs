@@ -23,6 +23,13 @@ fn is_refused<T: Value>(value: T, words: &str) {
     assert!(refusal.contains(words), "{refusal}");
 }
 
+impl Reader {
+    /// Whether a start is spared a conflict.
+    pub(super) fn may_be_one_request(self, left: &[u8], right: &[u8], bodies: Bodies) -> bool {
+        self.is_one_request(left, right, bodies) != Some(false)
+    }
+}
+
 pub(super) fn same_as<T: Value>(left: &[u8], right: &[u8]) -> bool {
     Reader::of::<T>().may_be_one_request(left, right, Bodies::Unknown)
 }
@@ -221,6 +228,19 @@ fn a_skipped_field_that_would_come_back_with_a_value_is_refused() {
     }
     is_refused(Parcel { note: None }, "a field that it lacks");
     comes_back(Parcel { note: Some(Note { text: None }) });
+}
+
+#[test]
+#[should_panic(expected = "it came back as")] // Known issue: journal/bug-skipped-field-comes-back.md
+fn a_tuple_struct_that_can_skip_either_field_keeps_them_apart() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Range(
+        #[serde(default, skip_serializing_if = "Option::is_none")] Option<u8>,
+        #[serde(default, skip_serializing_if = "Option::is_none")] Option<u8>,
+    );
+    let Ok(text) = encode(&Range(None, Some(7))) else { return };
+    let back: Range = decode(&text).unwrap();
+    assert!(back == Range(None, Some(7)), "it came back as {back:?}");
 }
 
 #[test]

@@ -81,7 +81,11 @@ impl Workflows {
                 && ended.parent.is_some_and(|parent| parent.run < chain.trail.run)
                 && !has_joined(asker, &key, executor.head())
         };
-        if let Some(ended) = ended.filter(|ended| !is_of_earlier_life(ended)) {
+        let is_replaced = ended.as_ref().is_some_and(is_of_earlier_life);
+        if is_replaced && is_joined_by_another(asker.run, &key, executor.head()) {
+            let why = format!("the id `{id}` is not free yet: a run that joined its earlier workflow has not ended");
+            executor.refuse_step(chain, Failure::retryable(why), context);
+        } else if let Some(ended) = ended.filter(|_| !is_replaced) {
             if is_joiner(&chain, ended.parent) {
                 note_join(&chain, asker, &key, executor, context);
             }
@@ -169,6 +173,12 @@ fn is_joiner(chain: &Handoff, started_by: Option<StepId>) -> bool {
 
 fn has_joined(step: StepId, sought: &Bytes, head: &Head) -> bool {
     matches!(head.dedup_records.get(&step), Some(DedupRecord::Joined { key, .. }) if key == sought)
+}
+
+/// That run may ask for the ending again, so no new one may take its place.
+fn is_joined_by_another(own: RunId, sought: &Bytes, head: &Head) -> bool {
+    let is_join = |dedup: &DedupRecord| matches!(dedup, DedupRecord::Joined { key, .. } if key == sought);
+    head.dedup_records.iter().any(|(step, dedup)| step.run != own && is_join(dedup))
 }
 
 /// Keeps the child's ending until the joiner is over, since that may send its step again at any time. One that is

@@ -42,7 +42,7 @@ The checkers compare inputs through the application's types. Skylark sorts a lis
 Two inputs that differ only in a field that one of two builds lacks still join: that is what lets a type gain one.
 
 An input that the present build cannot read at all may be one request with another, so a conflict could have its client pay
-twice, and a join could tell it of another's success. At first it joined. Now, unless the body or the bytes are the same, a start
+twice, and a join could tell it of another's success. At first it joined. Now, unless the two are the same JSON, a start
 gets a 503 that says why, and a parent a failure in doubt.
 
 ## Test

@@ -700,3 +700,9 @@ Each of these only adds a demand.
 
 They also demanded the same JSON apart from order, and so [failed an honest upgrade](bug-checkers-refuse-new-field.md). Within one build, whatever a type
 writes and reads again is compared as before. Where the type cannot read an input, the JSON still decides. Verdict: to be read.
+
+## Another input no longer joins a run whose own cannot be read
+
+`a_run_whose_input_panics_is_paused_and_any_request_with_its_id_joins_it` demanded that another input join, and be a conflict once the build was
+mended, which is [the bug](bug-different-inputs-join.md). Its successor demands that the same input joins, that the other gets a 503 which says why, and the
+same conflict afterwards. The unit tests' `same_as` now means "is no conflict", which for an unreadable input is that 503. Verdict: to be read.

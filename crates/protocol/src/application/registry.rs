@@ -22,7 +22,7 @@ use super::{
 use crate::{
     HandlerId, Layout, Outcome, OutsideCall, OutsideKind,
     door::{self, Guarded},
-    value::{self, Bodies, Reader},
+    value::{self, Bodies, BodyDigest, Reader},
     visit::Errand,
 };
 
@@ -276,11 +276,8 @@ impl Application {
 
     /// Whether both inputs may have come from one request.
     pub(crate) fn is_same_input(&self, workflow: HandlerId, left: &[u8], right: &[u8], bodies: Bodies) -> Option<bool> {
-        if left == right {
-            Some(true)
-        } else {
-            self.registered.get(&workflow)?.input.is_one_request(left, right, bodies)
-        }
+        let by_type = self.registered.get(&workflow).and_then(|found| found.input.is_one_request(left, right, bodies));
+        by_type.or_else(|| BodyDigest::of(left)?.is_same_as(BodyDigest::of(right)?).then_some(true))
     }
 
     /// For the simulator's checkers: whether two inputs differ at most in the order of their maps and sets, and in

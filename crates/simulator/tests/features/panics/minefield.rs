@@ -78,7 +78,7 @@ impl Workload for Minefield {
             0 => Mended::ORDER.order(layout, run, RunOrder::Kill),
             1 => Mended::ORDER.order(layout, run, RunOrder::Resume),
             2 | 3 => Mended::ORDER.cancel(layout, run),
-            // An input that cannot be read differs from nothing, so only a retry has one right answer in both builds.
+            // An input that cannot be read cannot be compared, so only a retry has one right answer in both builds.
             4 if recent.place == "input: Deserialize" => {
                 respaced(Mended::ORDER.start(layout, run, &mine, Until::Accepted))
             }

@@ -4,7 +4,7 @@ mod mine;
 mod minefield;
 mod shop;
 
-use tidewater_protocol::{Failure, Response, RunOrder, RunState, SECOND, Settings};
+use tidewater_protocol::{Failure, Response, RunOrder, RunState, SECOND, Settings, Unavailable, Until};
 use tidewater_simulator::{Cluster, sweep};
 
 use self::{
@@ -121,10 +121,15 @@ fn a_waker_that_panics_pauses_its_run_until_that_is_mended() {
 }
 
 #[test]
-fn a_run_whose_input_panics_is_paused_and_any_request_with_its_id_joins_it() {
+fn a_run_whose_input_panics_is_paused_and_only_the_same_request_joins_it() {
     let (mut cluster, bank) = order_mined_at("input: Deserialize");
     assert!(matches!(ORDER.describe(&mut cluster).state, RunState::Paused { .. }));
-    assert_eq!(ORDER.start(&mut cluster, &Mine(Fuse::default())), Response::Running);
+    let same = Fuse { run: ORDER.1.into(), role: "input".into(), place: "input: Deserialize".into(), has_echo: false };
+    assert_eq!(ORDER.start(&mut cluster, &Mine(same)), Response::Running);
+    let other = ORDER.0.start(cluster.layout(), ORDER.1, &Mine(Fuse::default()), Until::Accepted);
+    let ticket = cluster.submit(cluster.nodes()[0], other);
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.response(ticket), Some(&Response::Unavailable(Unavailable::UnreadableInput)));
 
     mend(&mut cluster, &bank);
     assert_eq!(failure(&mut cluster), None);

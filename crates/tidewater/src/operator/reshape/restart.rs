@@ -75,7 +75,10 @@ impl Session {
 fn need_of(nodes: &[&str], shard: &ShardReport) -> Option<String> {
     let lags_only_there = !shard.waiting_for.is_empty() && shard.waiting_for.iter().all(|it| nodes.contains(&&**it));
     let is_steady = shard.diverged.is_empty() && shard.replicas.len() == REPLICAS;
-    unreadiness(&ShardReport { caught_up: shard.caught_up || (lags_only_there && is_steady), ..shard.clone() })
+    match lags_only_there && is_steady {
+        true => unreadiness(&ShardReport { caught_up: true, waiting_for: vec![], ..shard.clone() }),
+        false => unreadiness(shard),
+    }
 }
 
 #[cfg(test)]

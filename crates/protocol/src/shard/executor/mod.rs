@@ -108,9 +108,11 @@ impl Executor {
     }
 
     /// A leader whose log or store has fallen behind slows its own callers, rather than taint everyone after it.
+    /// The time that a commit takes to travel is no lag.
     pub fn has_room(&self, env: &Environment) -> bool {
+        let lag = env.settings.speculation_window().max(env.settings.flush + 3 * env.round_trip / 2);
         !self.is_entry_full()
-            && self.open.unsaved_for(env.now) <= env.settings.speculation_window()
+            && self.open.unsaved_for(env.now) <= lag
             && self.state_machine.rows.changes() <= 8 * env.settings.checkpoint_rows
     }
 

@@ -95,13 +95,23 @@ impl Bound {
         let queue = (took as f32 - unqueued).max(0.0);
         // Over one trip's time, this scales the number by how much too long or too short the queue is.
         let change = (LONGEST_QUEUE - queue) / LONGEST_QUEUE.max(queue);
-        // Only a trip that ends can raise it, so one must always fit.
-        let least = (FITTING_AT_LEAST * self.queued as f32).max(1.0);
-        self.fitting = (self.fitting + change).clamp(least, self.queued as f32);
+        self.fit(self.fitting + change);
         // A chain may have turned back before its call.
         if let Some(call) = outside.checked_div(trip.calls).filter(|&call| call > 0) {
             self.usual_call += (call.min(LONGEST_CALL) as f32 - self.usual_call) / SAMPLES;
         }
+    }
+
+    /// A window has gone while a crowd is at the door, which would fill the whole bound at once. From here the bound
+    /// doubles with each trip's time, as in TCP's slow start, for as long as the queue stays short.
+    pub fn start_slowly(&mut self, under_way: usize) {
+        self.fit(self.fitting.min(2.0 * under_way as f32));
+    }
+
+    fn fit(&mut self, runs: f32) {
+        // Only a trip that ends can raise it, so one must always fit.
+        let least = (FITTING_AT_LEAST * self.queued as f32).max(1.0);
+        self.fitting = runs.clamp(least, self.queued as f32);
     }
 
     /// Gives the part that is left of what had been earned.

@@ -94,6 +94,10 @@ impl Lane {
         is_full
     }
 
+    pub fn has_window(&self) -> bool {
+        self.window.is_some()
+    }
+
     /// Says whether the lane is without a window.
     pub fn open_if_unused(&mut self, now: Micros) -> bool {
         self.window
@@ -110,7 +114,10 @@ impl Lane {
     /// are hardly any.
     pub fn longest_line(&self, now: Micros) -> usize {
         let calm = self.since_refusal(now);
-        calm.map_or(usize::MAX, |calm| self.under_way / 4 + (self.rate * calm as f32 / 2.0) as usize)
+        let most = calm.map_or(usize::MAX, |calm| self.under_way / 4 + (self.rate * calm as f32 / 2.0) as usize);
+        // A home whose share of a lasting overload is just what its clients ask for would keep them all waiting, and
+        // refuse none. So its line is one run's time at most.
+        if self.window.as_ref().is_some_and(|window| window.has_lasted(now)) { most.min(self.under_way) } else { most }
     }
 
     /// Counts a run that has left. Says whether that ended a round in which the lane had a window.

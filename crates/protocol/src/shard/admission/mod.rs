@@ -307,7 +307,10 @@ impl Admission {
         for (shard, waiter) in self.waitlist.tick(context.now) {
             self.refuse(shard, waiter, context);
         }
-        self.lanes.of(self.home).open_if_unused(context.now);
+        let own = self.lanes.of(self.home);
+        if own.has_window() && own.open_if_unused(context.now) && own.since_refusal(context.now).is_some() {
+            self.bound.start_slowly(own.under_way);
+        }
         self.limited.retain(|&shard| {
             let lags = self.lanes.lags_its_siblings(shard, context);
             let lane = self.lanes.of(shard);

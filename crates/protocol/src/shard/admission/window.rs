@@ -25,6 +25,7 @@ const LEEWAY_IN_RUNS: f32 = 16.0;
 /// It is judged by what was measured before it opened, which may no longer be true, and which it keeps anyone from
 /// measuring again. If the queue is real, it comes back and opens another.
 const LONGEST_LIFE: Micros = 20 * SECOND;
+const LASTING: Micros = 3 * SECOND;
 
 pub struct Window {
     size: f32,
@@ -55,6 +56,11 @@ impl Window {
     /// Whether it gets less done than no window did. Then what it took for a queue was something else.
     pub fn is_harmful(&self) -> bool {
         self.shortfall > self.full_rate * LEEWAY + LEEWAY_IN_RUNS
+    }
+
+    /// A wrong one is dropped sooner, and a burst is gone.
+    pub fn has_lasted(&self, now: Micros) -> bool {
+        now - self.opened >= LASTING
     }
 
     pub fn is_stale(&self, now: Micros) -> bool {

@@ -706,3 +706,9 @@ writes and reads again is compared as before. Where the type cannot read an inpu
 `a_run_whose_input_panics_is_paused_and_any_request_with_its_id_joins_it` demanded that another input join, and be a conflict once the build was
 mended, which is [the bug](bug-different-inputs-join.md). Its successor demands that the same input joins, that the other gets a 503 which says why, and the
 same conflict afterwards. The unit tests' `same_as` now means "is no conflict", which for an unreadable input is that 503. Verdict: to be read.
+
+## A status that met a handover
+
+The last line of `a_damaged_table_is_rebuilt_while_its_node_goes_on_with_the_other_shards`, which came with setting data aside, ran `status`
+once and demanded exit 0. On a crowded host it once met a shard with no leader, most likely as the lead went back to the rebuilt node. It now
+waits for a `status` that exits 0, as the test does four lines earlier, and demands the same words of it. Verdict: to be read.

@@ -193,7 +193,12 @@ pub fn a_damaged_table_is_rebuilt_while_its_node_goes_on_with_the_other_shards()
     let log = site.log(&victim.name);
     assert!(log.matches("it will catch up").count() == 1 && !log.contains("has stepped down"), "{log}");
     assert!(log.contains("set-aside/001-shard-2") && victim.data.join("set-aside/001-shard-2/0").exists(), "{log}");
-    site.run("status").ends_with(0, &format!("{} has set aside", victim.name));
+    // The shard is about to be handed back, and has no leader for a moment.
+    let report = eventually("all is well", || {
+        let mut status = site.run("status");
+        status.wait().success().then(|| status.output())
+    });
+    assert!(report.contains(&format!("{} has set aside", victim.name)), "{report}");
 }
 
 pub fn three_machines_form_a_cluster_from_one_file() {

@@ -47,4 +47,4 @@ runtime calls only to compare or check an input. It needs such a defect in the a
 
 If a machine is down when a verdict restarts another node, their shards have no quorum until it is back.
 
-`a_step_that_calls_exit_is_expected_to_end_a_second_node`, in `processes/poison.rs`, shows the first.
+`a_step_that_calls_exit_ends_one_node_at_most`, in `processes/poison.rs`, shows the first.

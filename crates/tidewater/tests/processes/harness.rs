@@ -33,6 +33,13 @@ pub fn eventually<T>(what: &str, mut check: impl FnMut() -> Option<T>) -> T {
     }
 }
 
+/// What the attribute of that name does, which these tests cannot have.
+pub fn should_panic(expected: &str, test: fn()) {
+    let panic = std::panic::catch_unwind(test).expect_err("the test has passed, so take its mark off");
+    let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+    assert!(message.is_some_and(|it| it.contains(expected)), "it has failed in another way");
+}
+
 pub fn signal(pid: u32, signal: Signal) {
     kill(Pid::from_raw(pid as i32), signal).unwrap();
 }

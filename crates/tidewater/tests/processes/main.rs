@@ -92,7 +92,7 @@ fn main() -> ExitCode {
         poison::a_leader_that_is_paused_or_killed_in_slow_code_is_replaced_and_the_code_is_not_blamed,
         poison::a_step_that_takes_its_node_down_fails_by_name_and_the_rest_goes_on,
         poison::a_verdict_outlasts_the_restart_that_it_costs_though_no_peer_has_heard_it,
-        poison::a_step_that_calls_exit_is_expected_to_end_a_second_node,
+        poison::a_step_that_calls_exit_ends_one_node_at_most,
         poison::a_workflow_that_never_returns_is_paused_and_can_be_killed,
         poison::a_run_that_overflows_its_stack_stays_paused_through_restarts_until_it_is_resumed,
         poison::an_outside_that_overflows_its_stack_at_every_attempt_pauses_its_run_alone,

@@ -202,15 +202,18 @@ pub fn a_verdict_outlasts_the_restart_that_it_costs_though_no_peer_has_heard_it(
     assert_eq!(logged(&site, &info, "has overflowed its stack"), 1);
 }
 
-// Known issue: journal/bug-poisonous-run.md
-pub fn a_step_that_calls_exit_is_expected_to_end_a_second_node() {
+pub fn a_step_that_calls_exit_ends_one_node_at_most() {
+    should_panic("a second node has ended", call_exit_in_a_step); // Known issue: journal/bug-poisonous-run.md
+}
+
+fn call_exit_in_a_step() {
     let (_site, up, info) = start();
     let mut urls = info.ingress.iter().cycle().map(|ingress| format!("{ingress}{RUN}"));
     let has_spread = eventually("the run ends, or two nodes do", || {
         let has_ended = http_with_body("PUT", &urls.next()?, &info.token, r#""handler exits""#).0 == 200;
         (has_ended || up.output().matches("exit status: 7").count() > 1).then_some(!has_ended)
     });
-    assert!(has_spread, "the step has failed by itself: if that is mended, have this test expect it");
+    assert!(!has_spread, "a second node has ended");
 }
 
 pub fn a_workflow_that_never_returns_is_paused_and_can_be_killed() {

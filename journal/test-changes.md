@@ -699,16 +699,52 @@ Each of these only adds a demand.
 ## The checkers compare inputs as their type reads them
 
 They also demanded the same JSON apart from order, and so [failed an honest upgrade](bug-checkers-refuse-new-field.md). Within one build, whatever a type
-writes and reads again is compared as before. Where the type cannot read an input, the JSON still decides. Verdict: to be read.
+writes and reads again is compared as before. Where the type cannot read an input, the JSON still decides.
+
+**Slightly eased, and rightly.** Two inputs that differ only in what the type drops on reading now pass as one, as `values.md` says. The price is that
+the checkers lean on the runtime's own reader alone, with no second opinion from the JSON. `value/tests/near_misses.rs` holds that reader to `==`.
 
 ## Another input no longer joins a run whose own cannot be read
 
 `a_run_whose_input_panics_is_paused_and_any_request_with_its_id_joins_it` demanded that another input join, and be a conflict once the build was
 mended, which is [the bug](bug-different-inputs-join.md). Its successor demands that the same input joins, that the other gets a 503 which says why, and the
-same conflict afterwards. The unit tests' `same_as` now means "is no conflict", which for an unreadable input is that 503. Verdict: to be read.
+same conflict afterwards. The unit tests' `same_as` now means "is no conflict", which for an unreadable input is that 503.
+
+**Stricter.** The old test demanded the bug, and the new one demands three answers where it had two. `same_as` would pass a 503 where it means a join. Made to
+demand a join, it fails two tests and no others, each first at an input that its type cannot read.
 
 ## A status that met a handover
 
 The last line of `a_damaged_table_is_rebuilt_while_its_node_goes_on_with_the_other_shards`, which came with setting data aside, ran `status`
 once and demanded exit 0. On a crowded host it once met a shard with no leader, most likely as the lead went back to the rebuilt node. It now
-waits for a `status` that exits 0, as the test does four lines earlier, and demands the same words of it. Verdict: to be read.
+waits for a `status` that exits 0, as the test does four lines earlier, and demands the same words of it.
+
+**As strict.** The same exit code and words are demanded of one run. It may take 60 s to come, but the test is not about handovers, and its demands on the log come first.
+
+## The other changes since that reading
+
+Read by someone who made none of them.
+
+| change | verdict |
+|---|---|
+| All of "Put back after that reading" | **Stricter.** No limit, load or seed is loosened. |
+| The sweep of lasting faults has `excuse_lost_votes` | **It eases no older test,** since only that new sweep reads it, and everything must still end once faults are mended. But it is **wider than [its known issue](bug-trust-given-up.md).** It excuses a voter that was merely asked, if any link among the members is cut or the caller has restarted. So the sweep would not see a restarted caller take a sound quorum's votes too soon. Only the stories in `scenarios/stalls.rs` guard that. |
+| The story of another order's charge after a restore | **Stricter** with the fake gateway: the same order must now be booked. With a gateway that does not compare it is a new expected failure, so [that bug](bug-restore-other-charge.md) is mended only in part. |
+| `a_step_that_calls_exit_ends_one_node_at_most` | **As strict.** It now demands the promise, and is marked as failing in those words. |
+| Simulated nodes are told that they have 64 GiB, and the ingress's tests 1 GiB | **As strict.** No older test had a bound on memory. But no random seed meets that bound: only `features/memory.rs` does. |
+| The marks are off two stories of memory, and off `parked_copies.rs` | **Stricter.** Their loads are unchanged. |
+| The mutation of the commit probe | **As strict.** It follows a renamed call. |
+
+### Documents that promise less
+
+| where | what | why |
+|---|---|---|
+| `security.md` | A client with a token that waits for an answer can be cut off, past a third of the memory. | The bound on memory needs it only against a client that reads no 503. An honest connection that is among the largest is closed too. |
+| `guarantees.md`, `workflows.md` | Starts, signals and children are also bounded by memory. | That is the fix. |
+| `values.md` | An input that cannot be read gets 503, and no longer joins. | That is the fix. |
+| `workflows.md` | A parent whose id is used again gets a retryable failure for a child that another run still needs. | That is the fix. |
+| `operating.md` | A new cluster needs every node. | It did before these fixes too. |
+| `backup.md` | Another order is confirmed on a charge unless the gateway compares. | It is a known issue. It still promises more than before these fixes. |
+| `design.md` | A request may be refused without a wait once a window has lasted 3 s. | No reported bug asked for it. It is the cost of [keeping the line short](bug-overload-by-luck.md). |
+| `workflows.md` | An undo does not wait for a child that was spawned, or joined and left. | No reported bug asked for it. It narrows a sentence that came with the fix of undos, to what the code does. |
+| `security.md` | An unknown caller with a certificate and the secret may tell of a growth, from any address. | No reported bug asked for it. It narrows "each end checks" to what the code does. |

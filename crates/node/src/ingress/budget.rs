@@ -28,10 +28,15 @@ pub const STREAM_WINDOW: usize = 256 << 10;
 /// HTTP/2 answers some frames by itself, and keeps a stream for each until that is written.
 const GROWTH_WHEN_CLOGGED: usize = 64;
 const MOST_WHEN_CLOGGED: usize = 6 << 20;
+/// Connections count even while idle, and a client that is refused keeps its own. If they alone could shut every request
+/// out, that would never end. So this many may always be open.
+const FEWEST_REQUESTS: usize = 256;
 
 pub struct Budget {
     memory: usize,
     held: AtomicUsize,
+    /// The requests of all its accounts.
+    open: AtomicUsize,
     accounts: Mutex<Slab<Weak<Account>>>,
 }
 
@@ -71,7 +76,7 @@ pub struct Charge {
 
 impl Budget {
     pub fn new(memory: usize) -> Arc<Budget> {
-        Arc::new(Budget { memory, held: AtomicUsize::new(0), accounts: Mutex::default() })
+        Arc::new(Budget { memory, held: AtomicUsize::new(0), open: AtomicUsize::new(0), accounts: Mutex::default() })
     }
 
     pub fn open_account(self: Arc<Self>) -> Arc<Account> {
@@ -151,7 +156,9 @@ impl Account {
 
     /// A lone request with no body is let in whatever others hold, or a health check and the operator would not be.
     pub fn has_room(&self, has_body: bool) -> bool {
-        !self.budget.is_spent() || (!has_body && self.books.lock().open == 0)
+        !self.budget.is_spent()
+            || self.budget.open.load(Relaxed) < FEWEST_REQUESTS
+            || (!has_body && self.books.lock().open == 0)
     }
 
     pub fn charge_for<B>(self: &Arc<Self>, request: &hyper::Request<B>) -> Charge {
@@ -159,6 +166,7 @@ impl Account {
             request.headers().iter().map(|(name, value)| name.as_str().len() + value.len() + BYTES_OF_A_HEADER);
         let target = request.uri().path_and_query().map_or(0, |it| it.as_str().len());
         let bytes = BYTES_OF_A_REQUEST + 2 * target + headers.sum::<usize>();
+        self.budget.open.fetch_add(1, Relaxed);
         let since = self.update(|books| {
             (books.charges, books.open, books.read_before_request) =
                 (books.charges + bytes, books.open + 1, books.read);
@@ -190,6 +198,7 @@ impl Drop for Charge {
             books.charges -= self.bytes;
             if let Some(since) = self.since {
                 books.open -= 1;
+                self.account.budget.open.fetch_sub(1, Relaxed);
                 match books.open_since.get_mut(&since) {
                     Some(count) if *count > 1 => *count -= 1,
                     _ => _ = books.open_since.remove(&since),

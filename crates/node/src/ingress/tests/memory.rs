@@ -88,6 +88,16 @@ async fn past_a_quarter_of_the_memory_requests_are_refused_until_others_have_gon
 }
 
 #[tokio::test(start_paused = true)]
+async fn connections_that_fill_the_quarter_by_themselves_are_still_served() {
+    let (server, mut clients) = (Server::new(), vec![]);
+    for _ in 0..MEMORY / 4 / (16 << 10) + 100 {
+        clients.push(server.send(b"").await);
+    }
+    assert!(server.put().await.ends_with("done"));
+    assert!(clients.iter().all(|(_, serving)| !serving.is_finished()));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_client_that_reads_no_answers_is_closed_and_a_modest_one_is_not() {
     let server = Server::new();
     let (_modest, serving_modest) = server.send(&requests("/never", 10)).await;

@@ -18,6 +18,7 @@ const LARGE: usize = 30_000;
 static COLLECT: Workflow<String, ()> = Workflow::new("hooks", "collect");
 static LEAVE_BEHIND: Workflow<(), ()> = Workflow::new("front", "leave-behind");
 static GATHER: Workflow<(), ()> = Workflow::new("hooks", "gather");
+static DELEGATE: Workflow<(u8, String), ()> = Workflow::new("front", "delegate");
 static FETCH: Handler<(), String> = Handler::new("front", "fetch", |_, ()| Ok("z".repeat(LARGE)));
 static NOTE: Signal<String> = Signal::new("note");
 
@@ -36,10 +37,15 @@ async fn gather(flow: Flow, (): ()) -> Result<(), Failure> {
     flow.signal(&NOTE).await.map(drop)
 }
 
+/// Hands its input down a line of so many children.
+async fn delegate(flow: Flow, (depth, papers): (u8, String)) -> Result<(), Failure> {
+    if depth == 0 { Ok(()) } else { flow.child(&DELEGATE, &format!("{}-", flow.id()), &(depth - 1, papers)).await }
+}
+
 /// Three nodes, each with a replica of four homes.
 fn start(memory: usize) -> Cluster {
     let application = Application::new().workflow(&COLLECT, collect).workflow(&LEAVE_BEHIND, leave_behind);
-    let application = application.workflow(&GATHER, gather).handler(&FETCH).into();
+    let application = application.workflow(&GATHER, gather).workflow(&DELEGATE, delegate).handler(&FETCH).into();
     let plan = |(name, shards): (&str, _)| ServicePlan { name: name.into(), shards, nodes: 0, beside: None };
     let layout = Layout::plan(&["a", "b", "c"].map(String::from), &[("hooks", 3), ("front", 1)].map(plan)).unwrap();
     let (settings, conditions) = (Settings::default(), Conditions { memory, ..Conditions::default() });
@@ -133,6 +139,24 @@ fn children_that_outlive_their_parents_stop_too() {
     let held = LARGE
         * taken(&mut cluster, 600, |layout, it| LEAVE_BEHIND.start(layout, &it.to_string(), &(), Until::Accepted));
     assert!((ROOM..3 * ROOM).contains(&held), "{held}");
+}
+
+#[test]
+fn parents_that_fill_the_room_can_end_though_a_child_is_larger_than_a_tier() {
+    let (mut cluster, input) = (start(MEMORY), (8, "z".repeat(2 * LARGE)));
+    let begin = |cluster: &mut Cluster, id: usize| {
+        cluster.submit(NodeId(0), DELEGATE.start(cluster.layout(), &id.to_string(), &input, Until::Accepted))
+    };
+    let tickets: Vec<_> = (0..15).map(|id| (id, begin(&mut cluster, id))).collect();
+    cluster.run_for(300 * SECOND);
+    let is_acknowledged = |(_, ticket): &(usize, _)| cluster.response(*ticket) == Some(&Response::Running);
+    let acknowledged: Vec<_> = tickets.into_iter().filter(is_acknowledged).collect();
+    assert!(acknowledged.len() > 1);
+    for (id, _) in acknowledged {
+        let again = begin(&mut cluster, id);
+        cluster.run_for(SECOND);
+        assert!(matches!(cluster.response(again), Some(Response::Ended { .. })), "{id}: {:?}", cluster.response(again));
+    }
 }
 
 #[test]

@@ -87,7 +87,7 @@ impl Workflows {
         };
         self.by_key.insert(start.key.clone(), id);
         let run = self.live.entry(id).or_insert_with(|| {
-            self.room.enter(start.input.len());
+            self.room.enter(start.input.len(), start.tier);
             Run::new(start, context.now)
         });
         self.room.gather(&mut run.gathered, head.runs.get(&id).map_or(0, |saved| saved.journal_bytes()));

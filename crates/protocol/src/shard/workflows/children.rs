@@ -95,9 +95,7 @@ impl Workflows {
                 (None, Purpose::Start | Purpose::Cancel) => Ok(Bytes::new()),
             };
             executor.hand_on(chain, outcome, context);
-        } else if let Some(tier) =
-            self.child_room.admit(chain.trail.tier, purpose, self.places_for(purpose, context), context)
-        {
+        } else if let Some(tier) = self.admit_child(chain.trail.tier, purpose, context) {
             let is_in_doubt = is_listed || chain.trail.is_in_doubt;
             let start = Start { key, input, body: None, parent: Some(asker), parent_key, tier, is_in_doubt };
             let run = self.start_run(start, Some(&chain), executor, context);
@@ -105,10 +103,16 @@ impl Workflows {
         }
     }
 
-    /// A cancellation is how an operator makes room, and its input counts with its parent already.
-    fn places_for(&self, purpose: Purpose, context: &Context) -> usize {
+    /// Gives its tier.
+    fn admit_child(&mut self, parent_tier: u8, purpose: Purpose, context: &Context) -> Option<u8> {
+        // A cancellation is how an operator makes room, and its input counts with its parent already.
         let by_memory = if purpose == Purpose::Cancel { 0 } else { self.room.places_taken_by_starts(context) };
-        self.live.len().max(by_memory)
+        let (live, highest) = (self.live.len(), parent_tier.saturating_add(1));
+        self.child_room.admit(parent_tier, purpose, live.max(by_memory), context).or_else(|| {
+            let is_first =
+                purpose == Purpose::AwaitEnd && live < by_memory && self.room.takes_the_first_of(highest, context);
+            is_first.then_some(highest)
+        })
     }
 
     /// What must be decided before it is known whether this run exists, apart from this leader's own log.

@@ -247,7 +247,7 @@ impl Workflows {
         self.by_key.remove(&run.start.key);
         self.backlog.remove(&id);
         self.extra_places -= run.extra_places;
-        self.room.leave(run.start.input.len(), run.gathered);
+        self.room.leave(run.start.input.len(), run.start.tier, run.gathered);
         run.place.take().into_iter().for_each(|place| self.admission.leave(place, now));
         run.alarm.into_iter().for_each(|time| _ = self.alarms.remove(&(time, id)));
         Some(run)

@@ -4,6 +4,8 @@
 //! whether it leads them or not. How full the room is comes out in places, as if it had
 //! [`live_runs`](crate::Settings::live_runs) of them, so that the rules for starts, signals and children serve for both.
 
+use std::collections::BTreeMap;
+
 use crate::{NodeId, ShardId, context::Environment};
 
 /// Starts stop at this part of the memory, and signals at three times that. What a run holds is there about five times:
@@ -21,6 +23,8 @@ pub struct Room {
     runs: usize,
     inputs: usize,
     gathered: usize,
+    /// How many runs each tier of children has.
+    tiers: BTreeMap<u8, usize>,
 }
 
 impl Room {
@@ -41,7 +45,8 @@ impl Room {
         self.holders = layout.shard(shard).preferred.iter().copied().map(count).collect();
     }
 
-    pub fn enter(&mut self, input: usize) {
+    pub fn enter(&mut self, input: usize, tier: u8) {
+        *self.tiers.entry(tier).or_default() += 1;
         (self.runs, self.inputs) = (self.runs + 1, self.inputs + input);
     }
 
@@ -51,7 +56,8 @@ impl Room {
         *counted = bytes.max(*counted);
     }
 
-    pub fn leave(&mut self, input: usize, gathered: usize) {
+    pub fn leave(&mut self, input: usize, tier: u8, gathered: usize) {
+        self.tiers.entry(tier).and_modify(|runs| *runs -= 1);
         (self.runs, self.inputs, self.gathered) = (self.runs - 1, self.inputs - input, self.gathered - gathered);
     }
 
@@ -62,6 +68,13 @@ impl Room {
     /// For children. What their parents have gathered must not keep them out, or neither could end.
     pub fn places_taken_by_starts(&self, env: &Environment) -> usize {
         self.places_for(self.inputs, env)
+    }
+
+    /// A large child can fill several tiers at once, and its own child would never start. So a tier that has no run, and
+    /// none above it, takes one, up to a fourth room.
+    pub fn takes_the_first_of(&self, tier: u8, env: &Environment) -> bool {
+        self.tiers.range(tier..).all(|(_, runs)| *runs == 0)
+            && self.places_taken_by_starts(env) < 4 * env.settings.live_runs
     }
 
     fn places_for(&self, bytes: usize, env: &Environment) -> usize {

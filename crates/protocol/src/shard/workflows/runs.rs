@@ -31,7 +31,7 @@ impl Workflows {
         let id = self.next_run();
         self.next_serial += 1;
         self.by_key.insert(start.key.clone(), id);
-        self.room.enter(start.input.len());
+        self.room.enter(start.input.len(), start.tier);
         self.live.insert(id, Run::new(start.clone(), context.now));
         self.begin(id, context);
         let (number, run) = (executor.head().next_number, self.run(id));

@@ -105,6 +105,8 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [`grow`, run on the new machine, stood still and grew nothing](bug-grow-on-new-machine.md) |
 | Hang | [A leader whose disk hung did not always give way](bug-hung-disk-leader.md) |
 | Hang | [A move to a node whose disk hung never ended](bug-hung-learner.md) |
+| Hang | [A large pool of connections made an ingress refuse every request, for as long as its clients kept trying](bug-idle-connections-shut-out.md) |
+| Hang | [Runs that filled a shard's memory waited for good for children that had no room](bug-large-child-fills-tiers.md) |
 | Hang | [A machine that was down while all its peers were replaced could never come back](bug-left-behind.md) |
 | Hang | [One shard's long merge stopped the checkpoints of all its node's shards](bug-long-merge.md) |
 | Hang | [One run's replay deposed leader after leader](bug-long-replay.md) |

@@ -4,7 +4,8 @@ Why Tidewater is as it is. Each page gives a problem, the options with their fig
 the build of the time; [docs/performance.md](../docs/performance.md) has the present ones. Older pages use some older
 words, which [ownership](ownership.md#words) translates.
 
-[The bugs](bugs.md) have an index of their own, which shows which are mended.
+[The bugs](bugs.md) have an index of their own, which shows which are mended. [What the fixes cost](cost-of-the-fixes.md) and
+[the check of the promises](promise-check-1.md) go with it.
 
 ## Speculation
 

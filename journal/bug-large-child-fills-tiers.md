@@ -1,6 +1,6 @@
 # Runs that filled a shard's memory waited for good for children that had no room
 
-**Mended.** Hang.
+**Partly mended.** Hang.
 
 ## How it showed
 
@@ -14,7 +14,12 @@ A child may go one tier above its parent, and each tier is narrower than the las
 ## Fix
 
 An awaited child starts if the shard has no run of a higher tier than its parent's, so the deepest line can always go on. That stops at four times
-the room: a single line whose inputs take more than a whole room may still wait, until it is cancelled or the node is given more memory.
+the room.
+
+## What is left
+
+A single line whose inputs take more than a whole room may still wait, until it is cancelled or the node is given more memory. Hand
+children keys, and not large values. `a_line_of_children_that_is_larger_than_the_room_ends` is expected to fail.
 
 ## Test
 

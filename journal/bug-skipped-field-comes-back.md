@@ -23,6 +23,8 @@ A tuple struct or variant that can skip two fields of one type: `Range(None, Som
 make the very same calls on a serializer, and values need not have `PartialEq`, so the first could be refused only together with
 the second, which is sound. Give such fields names, or do not skip them. The test is `a_tuple_struct_that_can_skip_either_field_keeps_them_apart`.
 
+Likewise a flattened `None` of a struct with no fields comes back as `Some`, and both write nothing: `a_flattened_none_of_a_struct_with_no_fields_stays_none`.
+
 ## Test
 
 `a_skipped_field_that_would_come_back_with_a_value_is_refused`, in `value/tests`.

@@ -27,6 +27,8 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [Some values came back changed, and were not refused](bug-skipped-field-comes-back.md) |
 | Wrong answer | [A split doubled a stock that several keys shared](bug-split-doubles-shared-stock.md) |
 | Crash | [An endless handler, a stack overflow or a double panic stopped every service](bug-poisonous-run.md) |
+| Hang | [Runs that filled a shard's memory waited for good for children that had no room](bug-large-child-fills-tiers.md) |
+| Hang | [One step with very many items of a pool stalled every service](bug-many-items.md) |
 | Hang | [Two replicas that never restarted waited for a third that came back only for a moment](bug-trust-given-up.md) |
 | Hang | [During a move, one machine can hold two of a shard's four voters](bug-two-voters-in-one-domain.md) |
 | Broken promise | [A killed run's card was charged ten minutes after the kill](bug-call-after-kill.md) |
@@ -106,11 +108,9 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A leader whose disk hung did not always give way](bug-hung-disk-leader.md) |
 | Hang | [A move to a node whose disk hung never ended](bug-hung-learner.md) |
 | Hang | [A large pool of connections made an ingress refuse every request, for as long as its clients kept trying](bug-idle-connections-shut-out.md) |
-| Hang | [Runs that filled a shard's memory waited for good for children that had no room](bug-large-child-fills-tiers.md) |
 | Hang | [A machine that was down while all its peers were replaced could never come back](bug-left-behind.md) |
 | Hang | [One shard's long merge stopped the checkpoints of all its node's shards](bug-long-merge.md) |
 | Hang | [One run's replay deposed leader after leader](bug-long-replay.md) |
-| Hang | [One step with very many items of a pool stalled every service](bug-many-items.md) |
 | Hang | [Catching up from the log flooded a narrow link](bug-narrow-link-log.md) |
 | Hang | [A snapshot never arrived over a narrow link](bug-narrow-link-snapshot.md) |
 | Hang | [A large, busy shard's replica was never rebuilt](bug-rebuild-under-load.md) |

@@ -170,6 +170,11 @@ run: count it as broken. † marks a scenario of failure 5.
 | 103 | A node with a stuck thread loses its leaders, and can be restarted. | held: stuck shard and call threads |
 | 104 | A client with a token cannot stop the cluster. | held against costly input and poisonous runs. But see [runs-that-grow](bug-runs-that-grow.md), [poisonous-run](bug-poisonous-run.md) |
 
+## Since then
+
+These notes are not the checker's. Promise 56 was mended in the rule, and its sentence put back: [the bug](bug-founded-without-a-machine.md). What it found
+of 87 and 89 is on record under [many items](bug-many-items.md) and [skipped fields](bug-skipped-field-comes-back.md). The `backup` scenario now runs in CI.
+
 ## The check before the fixes
 
 At a0c8ccc another checker took what the list's own check had left out, at up to 60 workflows a second. Clocks, retention, upgrades, idempotent effects, panics,

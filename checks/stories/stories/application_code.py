@@ -93,3 +93,15 @@ def a_hundred_slow_steps_depose_no_leader(is_control):
     have_ended = lambda: all(each(lambda run: cluster.ask_any("GET", f"/v1/workflows/home/{run}")[0] == 200, runs, 50))
     demand(within(30, have_ended), "they have not all ended in 30 s")
     demand(incarnation() == before, "the leader was deposed")
+
+
+@known_issue("journal/bug-many-items.md", "deposed", by_chance=True)
+@story(seconds=30, cores=1)
+def a_pool_of_a_million_scattered_items_deposes_no_leader(is_control):
+    """Twenty steps take 50,000 seats each, on one core. Control: they take 50."""
+    cluster = start()
+    before = need("a report", cluster.shards)
+    begin(cluster, "scatter/one", 50 if is_control else 50_000)
+    has_ended = within(40, lambda: cluster.ask_any("GET", "/v1/workflows/home/scatter/one", timeout=2)[0] == 200)
+    deposed = [name for name, it in need("a report", cluster.shards).items() if it["incarnation"] != before[name]["incarnation"]]
+    demand(has_ended and not deposed, f"it has {'' if has_ended else 'not '}ended, and the leaders of {deposed} were deposed")

@@ -244,6 +244,21 @@ fn a_tuple_struct_that_can_skip_either_field_keeps_them_apart() {
 }
 
 #[test]
+#[should_panic(expected = "it came back as")] // Known issue: journal/bug-skipped-field-comes-back.md
+fn a_flattened_none_of_a_struct_with_no_fields_stays_none() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Fragile {}
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Parcel {
+        #[serde(flatten)]
+        care: Option<Fragile>,
+    }
+    let Ok(text) = encode(&Parcel { care: None }) else { return };
+    let back: Parcel = decode(&text).unwrap();
+    assert!(back == Parcel { care: None }, "it came back as {back:?}");
+}
+
+#[test]
 fn a_field_that_tells_absent_from_null_as_in_json_comes_back() {
     fn present<'de, T: Deserialize<'de>, D: Deserializer<'de>>(field: D) -> Result<Option<T>, D::Error> {
         T::deserialize(field).map(Some)

@@ -108,12 +108,14 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A leader whose disk hung did not always give way](bug-hung-disk-leader.md) |
 | Hang | [A move to a node whose disk hung never ended](bug-hung-learner.md) |
 | Hang | [A large pool of connections made an ingress refuse every request, for as long as its clients kept trying](bug-idle-connections-shut-out.md) |
+| Hang | [In the middle of a move, a leader that could not commit kept the lead from one that could](bug-leader-with-two-of-four.md) |
 | Hang | [A machine that was down while all its peers were replaced could never come back](bug-left-behind.md) |
 | Hang | [One shard's long merge stopped the checkpoints of all its node's shards](bug-long-merge.md) |
 | Hang | [One run's replay deposed leader after leader](bug-long-replay.md) |
 | Hang | [Catching up from the log flooded a narrow link](bug-narrow-link-log.md) |
 | Hang | [A snapshot never arrived over a narrow link](bug-narrow-link-snapshot.md) |
 | Hang | [A large, busy shard's replica was never rebuilt](bug-rebuild-under-load.md) |
+| Hang | [Recovery elections that could not end kept two sound replicas from electing a leader](bug-recovery-elections-starve-ordinary.md) |
 | Hang | [Rot that nobody had read halted a shard at the next fault, though `status` had been well in between](bug-rot-lies-in-wait.md) |
 | Hang | [One flipped bit in a machine's list of hosts shut a sound machine out, and stopped the cluster](bug-rotten-hosts-file.md) |
 | Hang | [One shard's saved state was taken for another's](bug-rows-of-another-shard.md) |

@@ -6,10 +6,13 @@
 //! Neither helps against the shard's own slow code, which the next leader would begin again. For that it is excused.
 
 use super::Replica;
-use crate::{Layout, Micros, NodeId, SECOND, ShardId, context::Context, health::Ailment};
+use crate::{Layout, Micros, NodeId, REPLICAS, SECOND, ShardId, context::Context, health::Ailment};
 
 /// The complaints that slow code has earned its node outlast it by about this long.
 const COMPLAINTS_LAST: Micros = 15 * SECOND;
+
+/// A disk that takes longer counts as hung.
+const LONGEST_COMMIT: Micros = 10 * SECOND;
 
 impl Replica {
     /// It puts an election off as a heartbeat would, and no more, so nothing here bears on safety.
@@ -41,7 +44,9 @@ impl Replica {
             let last_heard = self.consensus.answering_followers().map(|follower| context.last_heard(follower)).max();
             last_heard.into_iter().for_each(|time| self.note_contact(time));
         }
-        if self.is_unfit_to_lead(context) {
+        if self.is_short_of_one_in_four(context) {
+            self.consensus.step_down();
+        } else if self.is_unfit_to_lead(context) {
             let is_well = |node: &NodeId| matches!(context.health.ailment(*node), None | Some(Ailment::Recovering));
             self.successors(context.id, context)
                 .into_iter()
@@ -82,6 +87,18 @@ impl Replica {
             let turn = self.successors(node, context).into_iter().take_while(|&it| it != context.id).count();
             self.consensus.campaign_in_turn(turn, context);
         }
+    }
+
+    /// A voter whose disk hangs still answers heartbeats, so the library sees a quorum. Among four, another may reach
+    /// the voter that this leader cannot, and so have a real one.
+    fn is_short_of_one_in_four(&self, context: &Context) -> bool {
+        let (voters, stuck_for) =
+            (&self.consensus.members().voters, self.commit_history.stuck_for(context.now, self.consensus.commit()));
+        let is_out_of_reach = |&voter: &NodeId| voter != context.id && context.health.is_unreachable(voter);
+        voters.len() > REPLICAS
+            && self.is_leading()
+            && stuck_for > LONGEST_COMMIT + context.settings.election_span()
+            && voters.iter().any(is_out_of_reach)
     }
 
     /// Both followers must say so. If only one link is bad, the shard commits over the other.

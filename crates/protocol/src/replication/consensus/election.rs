@@ -121,6 +121,8 @@ impl Consensus {
     pub fn vote_in(&mut self, term: Incarnation, candidate: NodeId) {
         self.raw.raft.become_follower(term, INVALID_ID);
         self.raw.raft.vote = raft_id(candidate);
+        // This begins a new series. Recovery elections would otherwise put an ordinary one off for ever.
+        self.timers.back_off.fruitless_terms = 0;
     }
 
     /// An earlier boot may have voted in this term, so this boot must not.

@@ -7,8 +7,8 @@ use crate::{Incarnation, MILLISECOND, Micros, NodeId, Settings, context::Context
 
 /// For how many turns a follower that has abandoned its leader keeps asking, before it leaves that to Raft's timeout.
 const HASTY_TURNS: u64 = 8;
-/// Enough for syncs of half a minute.
-const MOST_DOUBLINGS: u32 = 8;
+/// About ten seconds, after which a disk counts as hung. It is also how long a shard may wait once the fault is gone.
+const MOST_DOUBLINGS: u32 = 5;
 
 #[derive(Default)]
 pub struct Timers {
@@ -25,7 +25,6 @@ pub struct Timers {
 struct BackOff {
     term: Incarnation,
     fruitless_terms: u32,
-    ticks: u64,
 }
 
 impl BackOff {
@@ -33,7 +32,6 @@ impl BackOff {
     fn tick(&mut self, term: Incarnation, has_committed: bool) -> u64 {
         let is_new = std::mem::replace(&mut self.term, term) != term;
         self.fruitless_terms = if has_committed { 0 } else { self.fruitless_terms.saturating_add(is_new.into()) };
-        self.ticks += 1;
         1 << self.fruitless_terms.saturating_sub(1).min(MOST_DOUBLINGS)
     }
 }
@@ -55,7 +53,8 @@ impl Consensus {
         self.timers.next_tick = self.timers.next_tick.max(context.now.saturating_sub(tick / 2)) + tick;
         self.step_down_if_disk_hangs(context);
         let stretch = self.timers.back_off.tick(self.term(), self.last_committed().term == self.term());
-        let is_put_off = self.raw.raft.leader_id == INVALID_ID && !self.timers.back_off.ticks.is_multiple_of(stretch);
+        // By lot, or replicas that back off together would keep splitting the vote.
+        let is_put_off = self.raw.raft.leader_id == INVALID_ID && stretch > 1 && context.random.u64(..stretch) > 0;
         if self.skips_tick(missed, context) || is_put_off {
             return;
         }

@@ -13,7 +13,10 @@ restarted its caller's election timer and doubled it, until the next recovery el
 
 ## Fix
 
-A recovery election begins a new series, so an ordinary election follows within the usual timeout. Only a timer changes.
+A recovery election begins a new series, so an ordinary election follows within the usual timeout. Only timers change.
+
+Staging it showed more. A hung disk still grants pre-votes, so behind a cut link the back-off grew to 256 times, and the shard waited for minutes
+after the link was mended. It now stops at 32 times, about ten seconds, and ticks are put off by lot and not in step.
 
 ## Test
 

@@ -14,7 +14,7 @@ that was on its way. Nothing backed off. Recovery elections did, but only to 2.4
 
 ## Fix
 
-Each term of a series that commits nothing gets twice the time of the one before, up to 256 times. Voters count as candidates
+Each term of a series that commits nothing gets twice the time of the one before, up to 32 times, and by lot, so that two do not keep splitting the vote. Voters count as candidates
 do, or they would spoil the candidate's term. Terms are counted one by one as a replica enters them, since their numbers jump.
 A pre-vote begins no term, so a replica that was cut off comes back with no back-off. Recovery elections go on doubling to 64 times.
 

@@ -136,9 +136,11 @@ impl Replica {
         self.consensus.vote_in(term, context.id);
         let mut unasked = vec![];
         for (&voter, voter_boot) in voters.iter().zip(boots) {
+            let (voter_was_trusted, members) =
+                (self.recovery_elections.reports[&voter].0.is_trusted, own.members.clone());
             let recovery_election =
-                RecoveryElection { boot: self.boot, voter_boot, term, last: own.last, members: own.members.clone() };
-            match self.recovery_elections.reports[&voter].0.is_trusted && trusted >= own.members.quorum() {
+                RecoveryElection { boot: self.boot, voter_boot, voter_was_trusted, term, last: own.last, members };
+            match voter_was_trusted && trusted >= own.members.quorum() {
                 true => unasked.push((voter, recovery_election)),
                 false => self.ask_for_grant(voter, recovery_election),
             }
@@ -312,6 +314,7 @@ impl Replica {
 
     pub(super) fn consider_recovery_election(&mut self, from: NodeId, recovery_election: RecoveryElection) {
         if recovery_election.voter_boot == self.boot
+            && (recovery_election.voter_was_trusted || !self.rejoin.is_trusted)
             && recovery_election.term > self.consensus.term()
             && recovery_election.last >= self.consensus.last()
             && !self.is_outdated(&recovery_election.members)

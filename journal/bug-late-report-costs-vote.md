@@ -1,6 +1,6 @@
 # A late report could cost a sound replica its vote, and stop its shard
 
-**Mended.** Hang.
+**Partly mended.** Hang.
 
 ## How it showed
 
@@ -15,6 +15,12 @@ recovery election. Granting one gives up the vote, and without the third it coul
 
 The request says whether its caller took the voter to be trusted. A trusted voter ignores one that did not. To the caller that is a lost message,
 which the model allows anywhere, and its next try goes by a fresh report.
+
+## What is left
+
+Found by reading, and with no test yet. A restarted caller that has a late report from one trusted voter, and a fresh one from the other, counts
+no trusted quorum and asks the second at once. That one gives up its vote. If the caller then dies, the shard waits for it. Asking trusted voters
+last in every case may mend that.
 
 ## Test
 

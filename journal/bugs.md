@@ -28,6 +28,8 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [A split doubled a stock that several keys shared](bug-split-doubles-shared-stock.md) |
 | Crash | [An endless handler, a stack overflow or a double panic stopped every service](bug-poisonous-run.md) |
 | Hang | [Runs that filled a shard's memory waited for good for children that had no room](bug-large-child-fills-tiers.md) |
+| Hang | [A late report could cost a sound replica its vote, and stop its shard](bug-late-report-costs-vote.md) |
+| Hang | [In the middle of a move, a leader that could not commit kept the lead from one that could](bug-leader-with-two-of-four.md) |
 | Hang | [One step with very many items of a pool stalled every service](bug-many-items.md) |
 | Hang | [Two replicas that never restarted waited for a third that came back only for a moment](bug-trust-given-up.md) |
 | Hang | [During a move, one machine can hold two of a shard's four voters](bug-two-voters-in-one-domain.md) |
@@ -108,8 +110,6 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A leader whose disk hung did not always give way](bug-hung-disk-leader.md) |
 | Hang | [A move to a node whose disk hung never ended](bug-hung-learner.md) |
 | Hang | [A large pool of connections made an ingress refuse every request, for as long as its clients kept trying](bug-idle-connections-shut-out.md) |
-| Hang | [A late report could cost a sound replica its vote, and stop its shard](bug-late-report-costs-vote.md) |
-| Hang | [In the middle of a move, a leader that could not commit kept the lead from one that could](bug-leader-with-two-of-four.md) |
 | Hang | [A machine that was down while all its peers were replaced could never come back](bug-left-behind.md) |
 | Hang | [One shard's long merge stopped the checkpoints of all its node's shards](bug-long-merge.md) |
 | Hang | [One run's replay deposed leader after leader](bug-long-replay.md) |

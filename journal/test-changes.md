@@ -748,3 +748,11 @@ Read by someone who made none of them.
 | `design.md` | A request may be refused without a wait once a window has lasted 3 s. | No reported bug asked for it. It is the cost of [keeping the line short](bug-overload-by-luck.md). |
 | `workflows.md` | An undo does not wait for a child that was spawned, or joined and left. | No reported bug asked for it. It narrows a sentence that came with the fix of undos, to what the code does. |
 | `security.md` | An unknown caller with a certificate and the secret may tell of a growth, from any address. | No reported bug asked for it. It narrows "each end checks" to what the code does. |
+
+## A shard whose stores are all slow
+
+**Eased** by `54835e4` (read, not run). In `rebuild_under_load.rs` this case lost its 4 MiB bound on the log, and recovery went from 45 to 90 s, for one slow store too. The new check passes if one of 2,400 workflows is unfinished.
+
+[The fix](bug-store-falls-behind.md) does not justify that. Empty entries "take no room". Keeping a leader may let more work in, but no measurement is given. No other test was found that bounds log or memory with all stores slow.
+
+To restore: assert `longest < MOST_LOG_BYTES` and wait 45 s. If either fails, mend the product, or justify a measured limit that holds when the slowness lasts twice as long.

@@ -1,6 +1,6 @@
 # A node whose store fell behind grew without bound
 
-**Mended.** Crash.
+**Partly mended.** Crash.
 
 ## How it showed
 
@@ -16,6 +16,12 @@ A node adds up the bytes that its replicas have logged while each waits for a ch
 To Raft that is a slow follower, so nothing about safety changes. If two are held back, commits stop, and a leader whose log lags already takes no more work.
 
 Only a replica that waits for the store is held back. Counting all unsaved entries would have let entries that cannot commit keep out the one that would commit them.
+
+## What is left
+
+If all three of a shard's stores are slow at once, its log still passes the bound: 16 MB in two minutes of the simulator, where 4 MiB is allowed.
+Whether it ever stops growing has not been measured. Lower the load until the disks are mended.
+`a_shard_whose_stores_are_all_slow_keeps_its_logs_short` is expected to fail.
 
 ## Test
 

@@ -27,6 +27,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [Some values came back changed, and were not refused](bug-skipped-field-comes-back.md) |
 | Wrong answer | [A split doubled a stock that several keys shared](bug-split-doubles-shared-stock.md) |
 | Crash | [An endless handler, a stack overflow or a double panic stopped every service](bug-poisonous-run.md) |
+| Crash | [A node whose store fell behind grew without bound](bug-store-falls-behind.md) |
 | Hang | [Runs that filled a shard's memory waited for good for children that had no room](bug-large-child-fills-tiers.md) |
 | Hang | [A late report could cost a sound replica its vote, and stop its shard](bug-late-report-costs-vote.md) |
 | Hang | [In the middle of a move, a leader that could not commit kept the lead from one that could](bug-leader-with-two-of-four.md) |
@@ -90,7 +91,6 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Crash | [While one shard was stopped, a well node kept every copy of the steps that waited for it](bug-parked-copies.md) |
 | Crash | [A client could make a node run out of memory with requests that it never finished](bug-request-memory.md) |
 | Crash | [Signals ignored the shard's bound, so nodes ran out of memory again after every restart](bug-signal-memory.md) |
-| Crash | [A node whose store fell behind grew without bound](bug-store-falls-behind.md) |
 | Crash | [A limit on open files that was too low for the layout had all nodes step down, again and again](bug-too-few-files.md) |
 | Crash | [A stack overflow often ended its process after all, or was forgotten, and no log named the code](bug-verdict-dies-with-node.md) |
 | Hang | [One blocking call in an `Outside` stopped every effect of its node, while `status` said that all was well](bug-blocked-call-thread.md) |

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use crate::{
     Failure, HandlerId, Layout, Micros, NodeId, Point, Response, RunId, ShardId, ShardRequest, Slot, StepId, ThreadId,
-    codec,
+    codec, state_machine::Doubt,
 };
 pub use crate::{
     coordinator::{Status, StatusReply},
@@ -233,7 +233,7 @@ pub struct Trail {
     /// The run's, which decides how much room its children have.
     pub tier: u8,
     /// Whether the run is in doubt since a restore, so that its effects may only be resolved.
-    pub is_in_doubt: bool,
+    pub doubt: Doubt,
     /// Goes up whenever the workflow hears of a cut that may have touched it.
     pub attempt: u8,
     /// One bit for each attempt of which some service has discarded work.

@@ -84,6 +84,13 @@ pub trait Idempotent<Input, Answer>: Send + Sync + 'static {
     fn deadline(&self) -> Option<Duration> {
         None
     }
+
+    /// A run that begins after a restore may be doing again what the lost cluster did, under keys that were lost with it.
+    /// If the operator has listed it, this step fails [in doubt](Failure::is_in_doubt) without a call. Say `true` to have
+    /// it called, if a repeat under a new key does no harm, or if the outside drops repeats by something in the input.
+    fn may_repeat_after_restore(&self) -> bool {
+        false
+    }
 }
 
 /// When an effect gives up on its outside. By default it never does.
@@ -92,11 +99,18 @@ pub(crate) struct CallLimits {
     attempts: Option<u32>,
     deadline: Option<Duration>,
     time_limit: Option<Duration>,
+    /// It must not be called under a new key for what may have been done under another.
+    pub needs_first_key: bool,
 }
 
 impl CallLimits {
     pub fn of<Input, Answer>(outside: &impl Idempotent<Input, Answer>) -> CallLimits {
-        CallLimits { attempts: outside.attempts(), deadline: outside.deadline(), time_limit: outside.time_limit() }
+        CallLimits {
+            attempts: outside.attempts(),
+            deadline: outside.deadline(),
+            time_limit: outside.time_limit(),
+            needs_first_key: !outside.may_repeat_after_restore(),
+        }
     }
 
     pub fn of_at_most_once<Input, Answer>(outside: &impl Outside<Input, Answer>) -> CallLimits {

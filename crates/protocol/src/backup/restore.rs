@@ -11,7 +11,7 @@ use super::{Capture, Part};
 use crate::{
     ChangedRows, HandlerId, Incarnation, Layout, ShardId, Slot, StoreChange, codec,
     log::{EntryId, Members},
-    state_machine::{DedupRecord, Ending, Head, Presence, Start, Write, labelled},
+    state_machine::{DedupRecord, Doubt, Ending, Head, Presence, Start, Write, labelled},
 };
 
 /// A restored cluster starts in one of this many ranges of terms, each of this many terms.
@@ -139,11 +139,11 @@ impl ShardRestoration {
 fn doubt_live_runs(head: &mut Head) {
     // The cluster went on after its backup, and may have made those calls under later intents.
     head.never_called.clear();
-    head.runs.values_mut().for_each(|run| run.start.is_in_doubt = true);
+    head.runs.values_mut().for_each(|run| run.start.doubt = run.start.doubt.max(Doubt::Continued));
     for action in head.undecided.values_mut() {
         let mut record = action.record();
         match record.writes.first_mut() {
-            Some(Write::Start(start)) => start.is_in_doubt = true,
+            Some(Write::Start(start)) => start.doubt = start.doubt.max(Doubt::Continued),
             // It may have been rolled back since, and the step done again with another input.
             Some(Write::Remember { dedup: DedupRecord::Intent { caller, .. }, .. }) => caller.is_restored = true,
             _ => continue,

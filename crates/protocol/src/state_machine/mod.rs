@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use numbered::Numbered;
 pub use record::{
-    Aging, Caller, DedupRecord, EndedRun, Ending, GivenInput, Item, Items, Origin, Record, Start, Write, Writes,
+    Aging, Caller, DedupRecord, Doubt, EndedRun, Ending, GivenInput, Item, Items, Origin, Record, Start, Write, Writes,
 };
 pub use rows::{Rows, Taken, Walk, is_in, key_after, labelled};
 use serde::{Deserialize, Serialize};

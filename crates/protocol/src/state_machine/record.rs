@@ -235,8 +235,28 @@ pub struct Start {
     pub parent_key: Bytes,
     /// Which part of a crowded shard's room it was let into. A client's run has the first, zero.
     pub tier: u8,
-    /// The cluster that this one was restored from may have made its outside calls already.
-    pub is_in_doubt: bool,
+    pub doubt: Doubt,
+}
+
+/// Whether the cluster that this one was restored from may have made a run's outside calls already.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Doubt {
+    None,
+    /// The run was in the backup, so it has the idempotency keys that it had then.
+    Continued,
+    /// Another run may have done its work, under keys that are lost.
+    BegunAgain,
+}
+
+impl Doubt {
+    /// For a run that begins now.
+    pub fn of_new_run(may_have_run: bool) -> Doubt {
+        if may_have_run { Doubt::BegunAgain } else { Doubt::None }
+    }
+
+    pub fn is_some(self) -> bool {
+        self != Doubt::None
+    }
 }
 
 impl Start {

@@ -61,10 +61,23 @@ impl Idempotent<Parcel, String> for Courier {
     }
 }
 
+/// A parcel can be recalled any number of times.
+struct Depot;
+
+impl Idempotent<Parcel, String> for Depot {
+    async fn call(&self, key: String, _: Parcel) -> Result<String, Unclear> {
+        Ok(key)
+    }
+
+    fn may_repeat_after_restore(&self) -> bool {
+        true
+    }
+}
+
 fn application() -> Application {
     let application = Application::new().workflow(&PARENT, parent).workflow(&ORDER, order).workflow(&DELIVER, deliver);
     let application = application.handler(&PACK).effect(&SEND, Courier);
-    application.idempotent_effect(&DISPATCH, Courier).idempotent_effect(&RECALL, Courier)
+    application.idempotent_effect(&DISPATCH, Courier).idempotent_effect(&RECALL, Depot)
 }
 
 fn start() -> Cluster {
@@ -74,7 +87,12 @@ fn start() -> Cluster {
 }
 
 fn restore(old: &Cluster, backup: &Backup) -> Cluster {
-    let restoration = Restoration::new(old.layout(), backup.iter().map(|(capture, _)| capture.clone()), "new");
+    restore_with(old, backup, &[])
+}
+
+fn restore_with(old: &Cluster, backup: &Backup, deliveries_in_doubt: &[&str]) -> Cluster {
+    let mut restoration = Restoration::new(old.layout(), backup.iter().map(|(capture, _)| capture.clone()), "new");
+    restoration.doubt("orders/deliver", deliveries_in_doubt.iter().copied()).unwrap();
     let (layout, application) = (old.layout().clone(), application().into());
     let (settings, conditions) = (Settings::default(), Conditions::default());
     Cluster::restore(
@@ -198,4 +216,30 @@ fn work_that_still_waits_for_its_flush_is_captured_whole() {
         let backup = old.back_up(|_| ()).unwrap();
         assert!(Role(ORDER, "second").result(&mut restore(&old, &backup)).is_ok());
     }
+}
+
+/// The old cluster's run had a key that nobody now knows, so the outside could not tell a repeat from a new call.
+#[test]
+fn an_idempotent_call_of_a_listed_id_is_not_made_again_under_a_new_key() {
+    let (mut old, run) = (start(), Role(DELIVER, "parcel"));
+    let backup = old.back_up(|_| ()).unwrap();
+    let deliver = |cluster: &mut Cluster, is_recalled| {
+        run.start(cluster, &());
+        cluster.insist(&DELIVER.signal(cluster.layout(), "parcel", &PLAN, "1", &(is_recalled, vec![]))).unwrap();
+        run.result(cluster)
+    };
+    deliver(&mut old, false).unwrap();
+
+    let again = deliver(&mut restore_with(&old, &backup, &["parcel"]), false);
+    assert!(again.as_ref().is_err_and(Failure::is_in_doubt), "the parcel was sent again: {again:?}");
+
+    // A second backup and restore do not bring the first key back.
+    let mut new = restore_with(&old, &backup, &["parcel"]);
+    run.start(&mut new, &());
+    let second = new.back_up(|_| ()).unwrap();
+    assert!(deliver(&mut restore(&new, &second), false).is_err_and(|failure| failure.is_in_doubt()));
+
+    // An outside that says a repeat is harmless is called, and so is any for an id that was not listed.
+    deliver(&mut restore_with(&old, &backup, &["parcel"]), true).unwrap();
+    deliver(&mut restore_with(&old, &backup, &["another"]), false).unwrap();
 }

@@ -34,7 +34,7 @@ use crate::{
     context::{Context, Environment},
     message::{Handoff, Hop},
     speculation::Tag,
-    state_machine::{Caller, DedupRecord, Record, Write},
+    state_machine::{Caller, DedupRecord, Doubt, Record, Write},
     visit::Errand,
 };
 
@@ -117,14 +117,14 @@ fn lateness(chain: &Handoff, env: &Environment) -> Option<Failure> {
     env.application.call_limits(effect).is_late(chain.arrived, env.now).then(|| {
         let why =
             format!("`{}` passed its deadline, waiting behind other calls or steps", env.application.name_of(effect));
-        if chain.trail.is_in_doubt { Failure::in_doubt(why) } else { Failure::retryable(why) }
+        if chain.trail.doubt.is_some() { Failure::in_doubt(why) } else { Failure::retryable(why) }
     })
 }
 
 impl Effects {
     fn begin(&mut self, chain: Box<Handoff>, intent: Option<Intent>, digest: u64) {
         let call = Call {
-            is_restored: chain.trail.is_in_doubt,
+            is_restored: chain.trail.doubt.is_some(),
             chain,
             intent,
             digest,
@@ -185,6 +185,10 @@ impl Effects {
             return;
         } else if let Some(failure) = lateness(&chain, context) {
             return executor.refuse_step(chain, failure, context);
+        } else if trail.doubt == Doubt::BegunAgain && context.application.call_limits(handler).needs_first_key {
+            let effect = context.application.name_of(handler);
+            let why = format!("`{effect}` may have been called before the restore, under a key that is lost");
+            return executor.refuse_step(chain, Failure::in_doubt(why), context);
         } else if self.rooms.is_full(handler, context) {
             return self.rooms.queue(chain);
         } else if !trail.tag.points().is_empty() && self.rooms.is_crowded(handler, context) {
@@ -193,7 +197,7 @@ impl Effects {
             return executor.park(chain, unsaved, context);
         }
         // Now is the last time at which the step can simply fail. With an intent, it would need the outside's word.
-        if let (Err(failure), false) = (context.application.check_input(handler, &chain.input), trail.is_in_doubt) {
+        if let (Err(failure), false) = (context.application.check_input(handler, &chain.input), trail.doubt.is_some()) {
             return executor.refuse_step(chain, failure, context);
         }
         let digest = context.application.digest_for_key(handler, &chain.input);
@@ -213,7 +217,7 @@ impl Effects {
     ) -> Intent {
         let (step, Hop { handler, slot, .. }, point) = (chain.step(), next_hop(chain), executor.point());
         let (caller, is_dependent) =
-            (Caller { node: context.id, point, is_restored: chain.trail.is_in_doubt }, !tag.points().is_empty());
+            (Caller { node: context.id, point, is_restored: chain.trail.doubt.is_some() }, !tag.points().is_empty());
         let dedup = DedupRecord::Intent { handler, kind, input: chain.input.clone(), digest, caller };
         let writes = smallvec![Write::Remember { position: step.position, dedup }];
         let record = Record { tag: tag.clone(), origin: Some(origin(&chain.trail)), writes, slot, ..Record::default() };
@@ -235,7 +239,7 @@ impl Effects {
             return;
         };
         if is_durable {
-            let kind = if call.chain.trail.is_in_doubt { OutsideKind::Resolve } else { OutsideKind::Call };
+            let kind = if call.chain.trail.doubt.is_some() { OutsideKind::Resolve } else { OutsideKind::Call };
             executor.settle_released(step.run, intent, context);
             match lateness(&call.chain, context).filter(|_| !executor.head().is_over(step.run)) {
                 Some(failure) => self.give_up(step, failure, executor, context),

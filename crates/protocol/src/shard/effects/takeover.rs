@@ -84,7 +84,7 @@ impl Effects {
         // intent is this incarnation's and was not withdrawn, it has called, and the record of the answer was rolled back.
         let is_uncalled = executor.head().never_called.contains(&IntentId { step, point: caller.point });
         let is_own = (caller.point.shard, caller.point.incarnation) == (executor.shard(), executor.incarnation());
-        if kind == StepKind::Idempotent || chain.trail.is_in_doubt || (is_own && !is_uncalled) {
+        if kind == StepKind::Idempotent || chain.trail.doubt.is_some() || (is_own && !is_uncalled) {
             chain.arrived = context.now;
             self.begin(chain, None, digest);
             self.open.entry(step).and_modify(|call| call.is_restored = caller.is_restored);

@@ -19,7 +19,7 @@ use crate::{
         executor::Executor,
     },
     speculation::Tag,
-    state_machine::{DedupRecord, EndedRun, Head, Record, Start, Write},
+    state_machine::{DedupRecord, Doubt, EndedRun, Head, Record, Start, Write},
     value::Bodies,
 };
 
@@ -96,8 +96,8 @@ impl Workflows {
             };
             executor.hand_on(chain, outcome, context);
         } else if let Some(tier) = self.admit_child(chain.trail.tier, purpose, context) {
-            let is_in_doubt = is_listed || chain.trail.is_in_doubt;
-            let start = Start { key, input, body: None, parent: Some(asker), parent_key, tier, is_in_doubt };
+            let doubt = Doubt::of_new_run(is_listed || chain.trail.doubt.is_some());
+            let start = Start { key, input, body: None, parent: Some(asker), parent_key, tier, doubt };
             let run = self.start_run(start, Some(&chain), executor, context);
             self.serve_parent(run, chain, purpose, executor, context);
         }

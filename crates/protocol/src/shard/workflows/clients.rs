@@ -13,7 +13,7 @@ use crate::{
         executor::{Executor, Then},
     },
     speculation::Tag,
-    state_machine::{EndedRun, Ending, Start},
+    state_machine::{Doubt, EndedRun, Ending, Start},
     value::{Bodies, BodyDigest},
 };
 
@@ -39,7 +39,7 @@ impl Workflows {
             self.answer_about_run(client, run, input, until, executor, context);
             return None;
         }
-        let (ended, is_in_doubt) = executor.past_of(&key, &mut context.store);
+        let (ended, is_listed) = executor.past_of(&key, &mut context.store);
         match (ended, input) {
             (Some(EndedRun { input: first, body, ending: Ending { outcome, rollbacks, .. }, .. }), input) => {
                 let response = match is_retry(workflow, input, &first, body, context) {
@@ -50,7 +50,15 @@ impl Workflows {
                 context.respond(client, response);
             }
             (None, Some(StartInput { value: Some(input), body })) => {
-                return Some(Start { key, input, body, parent: None, parent_key: Bytes::new(), tier: 0, is_in_doubt });
+                return Some(Start {
+                    key,
+                    input,
+                    body,
+                    parent: None,
+                    parent_key: Bytes::new(),
+                    tier: 0,
+                    doubt: Doubt::of_new_run(is_listed),
+                });
             }
             (None, _) => executor.vouch(client, Response::NotFound, context),
         }

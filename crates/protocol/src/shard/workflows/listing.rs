@@ -14,7 +14,7 @@ use crate::{
         executor::{Executor, Then},
     },
     speculation::Tag,
-    state_machine::{Ending, Head, Start, StateMachine, Write, key_after},
+    state_machine::{Doubt, Ending, Head, Start, StateMachine, Write, key_after},
 };
 
 const PAGE_BYTES: usize = 64 << 10;
@@ -75,7 +75,7 @@ fn list_endings(first: &[u8], state_machine: &StateMachine, context: &mut Contex
                 parent: None,
                 parent_key: Bytes::new(),
                 tier: 0,
-                is_in_doubt: false,
+                doubt: Doubt::None,
             },
             state,
             ending.rollbacks,

@@ -85,7 +85,7 @@ impl Workflows {
                 listener,
                 announced,
                 tier: start.tier,
-                is_in_doubt: start.is_in_doubt,
+                doubt: start.doubt,
                 attempt,
                 discarded: 0,
                 sent_at: context.now as u32,

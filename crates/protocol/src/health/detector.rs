@@ -111,6 +111,7 @@ impl Detector {
     pub fn take_ping(&mut self, from: NodeId, ping: Ping, now: Micros) {
         if let Some(peer) = self.peers.get_mut(&from) {
             (peer.pinged_us, peer.complaint, peer.singles_us_out) = (Some(now), ping.complaint, ping.singles_out);
+            peer.clock.take_ping(ping, now);
             // It may be back, and be elected before the next slow ping would show that.
             if peer.ailment == Some(Ailment::Silent) {
                 (peer.next_ping, self.next_round) = (now, self.next_round.min(now));
@@ -144,6 +145,7 @@ impl Detector {
         let health = |peer: &Peer| PeerHealth {
             ailment: peer.ailment,
             memory: peer.memory,
+            pace: peer.clock.pace(self.last_round),
             complains: peer.complains() && !peer.is_unreachable(),
         };
         Health(known.map(|(&node, peer)| (node, health(peer))).collect())

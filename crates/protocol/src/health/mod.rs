@@ -7,12 +7,14 @@
 //!
 //! - [`peer`] is what the pings to one node have shown, and [`detector`] compares the peers with each other.
 //! - [`pulse`] is what an answer says of the other threads.
+//! - [`pace`] compares their clocks.
 //! - [`view`] is the verdict, which the replicas on every thread act on.
 //!
 //! One node's opinion moves nothing: an election needs both followers, and so does a leader before it gives way.
 //! Nothing here bears on safety. A wrong verdict costs a change of leader.
 
 mod detector;
+mod pace;
 mod peer;
 mod pulse;
 mod view;

@@ -1,6 +1,6 @@
 //! What the pings to one peer have shown.
 
-use super::{Ailment, Ping, Pong};
+use super::{Ailment, Ping, Pong, pace::PaceMeter};
 use crate::{Micros, SECOND};
 
 /// A node that has been unwell must stay well for this long. Each relapse doubles it, which is what ends flapping.
@@ -44,6 +44,7 @@ pub struct Peer {
     pub is_stopping: bool,
     pub memory: Option<usize>,
     pub has_blocked_call: bool,
+    pub clock: PaceMeter,
     is_behind: bool,
     /// Every other peer has been well since this one was last found unwell.
     is_singled_out: bool,

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use super::Ailment;
-use crate::NodeId;
+use super::{Ailment, pace::Pace};
+use crate::{Micros, NodeId};
 
 /// A peer is left out until it has either answered or been silent for too long.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -14,6 +14,7 @@ pub struct PeerHealth {
     pub ailment: Option<Ailment>,
     pub complains: bool,
     pub memory: Option<usize>,
+    pub pace: Option<Pace>,
 }
 
 impl Health {
@@ -24,6 +25,11 @@ impl Health {
     /// In bytes, as the node last said.
     pub(crate) fn memory(&self, node: NodeId) -> Option<usize> {
         self.0.get(&node)?.memory
+    }
+
+    /// As much of a span on this node's clock as some peer's clock bears out.
+    pub(crate) fn agreed_time(&self, own_time: Micros) -> Micros {
+        self.0.values().filter_map(|peer| peer.pace).max().unwrap_or(Pace::FULL).of(own_time)
     }
 
     pub(crate) fn changes_since(&self, earlier: &Health) -> Vec<(NodeId, Option<Ailment>)> {

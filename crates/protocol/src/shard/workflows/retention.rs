@@ -2,7 +2,8 @@
 //!
 //! An ending is what keeps an id from running twice, so no wall clock may decide this: one that jumped would forget
 //! everything. A monotonic clock can jump too, as when a virtual machine is moved. So a shard counts its own age, tick
-//! by tick, and no tick counts for much more than its usual length.
+//! by tick, and no tick counts for much more than its usual length. Nor for more than a peer would say, as a clock
+//! may also run fast.
 
 use std::collections::BTreeSet;
 
@@ -44,7 +45,7 @@ impl Retention {
     }
 
     pub fn age(&self, env: &Environment) -> Micros {
-        self.counted + (env.now - self.ticked).min(LONGEST_TICK)
+        self.counted + env.health.agreed_time((env.now - self.ticked).min(LONGEST_TICK))
     }
 
     fn tick(&mut self, env: &Environment) -> Micros {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 use super::{Capture, Part};
 use crate::{
-    ChangedRows, HandlerId, Incarnation, Layout, ShardId, Slot, StoreChange, codec,
+    ChangedRows, HandlerId, Incarnation, Layout, Settings, ShardId, Slot, StoreChange, codec,
     log::{EntryId, Members},
     state_machine::{DedupRecord, Doubt, Ending, Head, Presence, Start, Write, labelled},
 };
@@ -133,6 +133,16 @@ impl ShardRestoration {
         let head = codec::encode(&head);
         let install = StoreChange::FinishInstall { head: head.clone() };
         Ok(vec![install, StoreChange::Checkpoint { rows: Arc::new(rows), head }])
+    }
+}
+
+impl Head {
+    /// Whether it is as a restore left it. No other head comes without a log, or before its cluster has had a coordinator.
+    pub(crate) fn is_as_restored(&self, shard: ShardId, settings: &Settings) -> bool {
+        let is_just_before = |&(term, index): &(Incarnation, u64)| {
+            index + 1 == self.last.index && term.saturating_add(TERM_RANGE) <= self.last.term
+        };
+        settings.is_restored(shard) && self.cuts.last().is_some_and(is_just_before)
     }
 }
 

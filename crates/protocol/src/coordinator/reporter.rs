@@ -75,9 +75,19 @@ pub struct Reporter {
     bookmark: Bookmark,
     /// This node's own version at each of the last two replies, the earlier first.
     versions: [u64; 2],
+    /// Its node's disk shows it, or one has answered since.
+    has_had_coordinator: bool,
 }
 
 impl Reporter {
+    pub fn new(has_had_coordinator: bool) -> Reporter {
+        Reporter { has_had_coordinator, ..Reporter::default() }
+    }
+
+    pub fn has_had_coordinator(&self) -> bool {
+        self.has_had_coordinator
+    }
+
     pub fn tick<'a>(
         &mut self,
         replicas: impl Iterator<Item = (ShardId, &'a Replica)> + Clone,
@@ -132,7 +142,7 @@ impl Reporter {
         if reply.boot != context.boot {
             return vec![];
         }
-        (self.unanswered, self.bookmark) = (0, reply.bookmark);
+        (self.unanswered, self.bookmark, self.has_had_coordinator) = (0, reply.bookmark, true);
         reply.descriptors.into_iter().for_each(|descriptor| context.fates.learn_common_descriptor(descriptor));
         // Two rounds have passed, in which the coordinator heard of these changes and told every node.
         context.fates.retire_gossip(self.versions[0]);

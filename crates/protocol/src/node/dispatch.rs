@@ -45,7 +45,8 @@ impl ShardThread {
                 }
             }
             Message::CommitProbe { round } => {
-                CommitProbe::answer(from, round, self.replicas.get(ShardId::COORDINATOR), context)
+                let replica = self.replicas.get(ShardId::COORDINATOR);
+                CommitProbe::answer(from, round, replica, self.reporter.has_had_coordinator(), context)
             }
             Message::CommitProbed { round, boot, committed } => {
                 if let Some(replica) = self.replicas.get_mut(ShardId::COORDINATOR) {

@@ -25,6 +25,7 @@ use crate::{
     context::shard_of_ticket,
     health::{Pulse, Pulses},
     replication::{DiskRecord, FlushQueue, LogWriter, RecoveredLog, Transfers},
+    state_machine::{Head, Presence},
 };
 
 /// All that a node is given when it starts, besides what is on its disk.
@@ -51,6 +52,7 @@ pub struct ThreadBoot {
     pulses: Pulses,
     transfers: Transfers,
     quarantine: Arc<Quarantine>,
+    has_had_coordinator: bool,
     /// Each replica's saved head, and its log.
     found: BTreeMap<ShardId, (Option<Bytes>, RecoveredLog)>,
 }
@@ -91,6 +93,7 @@ impl Node {
             let misplaced = || StoreError::Failed(format!("what was put back as shard {} is not that shard", shard.0));
             found.entry(shard).or_default().1.put_back = Some(record.ok_or_else(misplaced)?);
         }
+        let has_had_coordinator = has_had_coordinator(&found, &boot.settings);
         let router = boot.router.clone();
         let flushes = Arc::new(Mutex::new(FlushQueue::new(next_flush, router.threads().len(), &boot.settings)));
         let pulses: Pulses = router.threads().map(|_| Arc::default()).collect();
@@ -102,6 +105,7 @@ impl Node {
             pulses: pulses.clone(),
             transfers: transfers.clone(),
             quarantine: quarantine.clone(),
+            has_had_coordinator,
             found: found.extract_if(.., |&shard, _| router.thread_of(shard) == thread).collect(),
         });
         let threads = threads.collect();
@@ -133,4 +137,13 @@ impl Node {
             Input::Leave => all.for_each(|thread| deliver(thread, Input::Leave)),
         }
     }
+}
+
+/// No shard gets its first leader, whether it is new or restored, until a coordinator has saved something.
+fn has_had_coordinator(found: &BTreeMap<ShardId, (Option<Bytes>, RecoveredLog)>, settings: &Settings) -> bool {
+    let has_served = |shard, head: Head| {
+        head.presence != Presence::Member || (head.last.index > 0 && !head.is_as_restored(shard, settings))
+    };
+    let mut heads = found.iter().filter_map(|(&shard, (head, _))| Some((shard, codec::decode(head.as_ref()?).ok()?)));
+    found.values().any(|(_, log)| log.has_entries()) || heads.any(|(shard, head)| has_served(shard, head))
 }

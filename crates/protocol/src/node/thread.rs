@@ -37,7 +37,7 @@ pub struct ShardThread {
 impl ShardThread {
     /// Fails if the disk's contents cannot be understood.
     pub fn start(now: Micros, part: ThreadBoot, store: Box<dyn Store>) -> Result<ShardThread, StoreError> {
-        let ThreadBoot { boot, thread, log, pulses, transfers, quarantine, found } = part;
+        let ThreadBoot { boot, thread, log, pulses, transfers, quarantine, has_had_coordinator, found } = part;
         let mut context = Context::new(now, boot, thread, (transfers, quarantine), store);
         let mut replicas = Replicas::new(pulses[thread.index()].clone());
         for (shard, (head, recovered)) in found {
@@ -49,7 +49,7 @@ impl ShardThread {
             replicas,
             clients: Clients::default(),
             inspection: None,
-            reporter: Reporter::default(),
+            reporter: Reporter::new(has_had_coordinator),
             coordinator: None,
             pulses,
             log,

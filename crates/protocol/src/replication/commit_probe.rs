@@ -7,7 +7,7 @@
 //! Nodes that an operator has decommissioned can never be among the three, and are not asked.
 //!
 //! A founding waits for every node. All its voters' disks are empty, so that argument is of no use, and any node may be
-//! the last that knows of an earlier cluster.
+//! the last that knows of an earlier cluster. A node that has ever had a coordinator knows of one, though it never held that shard.
 //!
 //! One bad disk at a time could still be two among answers given at different times. So a node counts only if it
 //! answers in a boot that began before the present round of questions: all that count were alive at one moment.
@@ -16,6 +16,9 @@ use std::collections::BTreeMap;
 
 use super::{Replica, consensus::Consensus};
 use crate::{Layout, Message, Micros, NodeId, ShardId, context::Context, log::EntryId};
+
+/// Less than any real entry, and more than none.
+const SOME_ENTRY: EntryId = EntryId { term: 0, index: 1 };
 
 #[derive(Default)]
 pub struct CommitProbe {
@@ -36,8 +39,9 @@ pub struct CommitProbe {
 
 impl CommitProbe {
     /// Any node answers, with or without a `replica` of the coordinator's shard.
-    pub fn answer(from: NodeId, round: u64, replica: Option<&Replica>, context: &mut Context) {
+    pub fn answer(from: NodeId, round: u64, replica: Option<&Replica>, was_founded: bool, context: &mut Context) {
         let heard_of = context.fates.descriptor(ShardId::COORDINATOR).members.version;
+        let heard_of = if was_founded { heard_of.max(SOME_ENTRY) } else { heard_of };
         let committed = replica.map_or(heard_of, |replica| replica.furthest_commit().max(heard_of));
         context.send(from, Message::CommitProbed { round, boot: context.boot, committed });
     }

@@ -93,6 +93,10 @@ impl RecoveredLog {
         record.entries.into_iter().for_each(|entry| self.log.append(entry));
     }
 
+    pub fn has_entries(&self) -> bool {
+        self.log.last().index > self.log.base().index
+    }
+
     /// A record that was written after the damage says for itself whether the replica has got over it.
     pub fn note_damage_at(&mut self, flush: Option<u64>) {
         self.is_damaged |= self.whereabouts.flushes.back().map(|&(last, _)| last) < flush;

@@ -296,9 +296,8 @@ impl Replica {
         // disks among them cannot tell that the shard has moved on, but the register can.
         let known = context.fates.descriptor(self.shard);
         let has_moved_on = own.members.version < known.members.version;
-        let is_behind =
-            has_moved_on || own.last.term < known.incarnation || self.commit_probe.knows_more_than(own.last);
-        if own.last.index > 0 && is_behind {
+        let is_behind = own.last.index > 0 && (has_moved_on || own.last.term < known.incarnation);
+        if is_behind || self.commit_probe.knows_more_than(own.last) {
             return Some(Loss::LogsEndEarly);
         }
         // Empty disks are no sign at a founding, nor in a restored shard that has had no leader yet.

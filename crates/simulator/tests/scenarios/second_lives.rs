@@ -1,7 +1,7 @@
 //! A shard may be founded twice under one name: when a cluster is emptied and begun again, or by founders that have lost
 //! their disks. Neither life may pass for the other.
 
-use tidewater_protocol::{Event, Loss, NodeId, NotOverridden, SECOND};
+use tidewater_protocol::{Event, Loss, NodeId, NotOverridden, SECOND, Settings, ShardId};
 use tidewater_simulator::{DiskCopy, generated::Operation::*};
 
 use crate::stage::*;
@@ -121,4 +121,31 @@ fn a_disk_from_an_earlier_life_finds_no_voters_among_nodes_that_hold_nothing() {
 
     begin_afresh(&mut stage, &[stranger]);
     assert_eq!(stage.scan(ALPHA, "values").unwrap().len(), 3);
+}
+
+/// Three of six machines come up without their disks, and they had the coordinator and the shard with the row. Nothing has
+/// ever moved or failed over, so the other three have heard no news of either.
+#[test]
+fn founders_without_their_disks_found_nothing_beside_machines_that_have_served() {
+    for all_restart in [false, true] {
+        let mut stage = Stage::on_shared_nodes(6, 2, Settings::default());
+        let (nodes, founders) = (stage.nodes(), stage.members(ShardId::COORDINATOR));
+        let shard = [ALPHA, BETA, GAMMA].into_iter().find(|&it| founders.contains(&stage.leader_of(it))).unwrap();
+        let saved = stage.start("saved", [step(shard, [Put(1)])]);
+        assert!(stage.await_end(saved).0.is_ok());
+
+        let disks: Vec<_> = founders.iter().map(|&node| (node, stage.copy_disk(node))).collect();
+        nodes.iter().filter(|node| all_restart || founders.contains(node)).for_each(|&node| stage.crash(node));
+        founders.iter().for_each(|&node| stage.replace_disk(node, DiskCopy::default()));
+        nodes.iter().for_each(|&node| stage.restart(node));
+        stage.run_for(5 * SECOND);
+        assert!(stage.scan(shard, "values").is_err(), "it answers without the row");
+        assert_eq!(stage.status(ShardId::COORDINATOR).halted, Some(Loss::LogsEndEarly));
+
+        founders.iter().for_each(|&node| stage.kill(node));
+        disks.into_iter().for_each(|(node, disk)| stage.replace_disk(node, disk));
+        founders.iter().for_each(|&node| stage.restart(node));
+        stage.run_for(5 * SECOND);
+        assert_eq!(stage.scan(shard, "values").unwrap().len(), 1);
+    }
 }

@@ -29,6 +29,13 @@ impl Replica {
         }
     }
 
+    /// At a start, with rows and no record. The rows are sound, but it may have acknowledged more.
+    pub(super) fn note_lost_log(&mut self, context: &mut Context) {
+        let reason = "the log that follows its rows is missing".into();
+        context.report(Event::Damaged { shard: self.shard, reason });
+        self.consensus.set_damaged(true);
+    }
+
     /// At a start, with the log that has lost its rows.
     pub(super) fn note_lost_rows(&mut self, log: DiskRecord, context: &mut Context) {
         let reason = "the rows that its log follows are missing";

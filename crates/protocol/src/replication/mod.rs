@@ -129,6 +129,8 @@ impl Replica {
         let stranded = recovered.stranded_beyond(head.last, shard).filter(|_| !has_dropped_rows);
         let has_dropped_log = has_dropped_rows && (recovered.log.base().index > 0 || recovered.log.last().index == 0);
         let is_blank = has_dropped_log || (recovered.term == 0 && head.last.index == 0);
+        // A replica's last record is never trimmed, since it has the term.
+        let has_lost_log = recovered.term == 0 && head.last.index > 0 && !head.is_as_restored(shard, &context.settings);
         let mut replica = Replica {
             shard,
             boot: context.random.u64(..),
@@ -152,6 +154,9 @@ impl Replica {
             snapshots: Snapshots::default(),
         };
         stranded.into_iter().for_each(|log| replica.note_lost_rows(log, context));
+        if has_lost_log {
+            replica.note_lost_log(context);
+        }
         Ok(replica)
     }
 

@@ -75,6 +75,14 @@ impl Cluster {
         self.host(node).disk.store.lose(shard);
     }
 
+    /// Removes every segment of the log of a node that is down, and nothing else.
+    pub fn lose_log(&mut self, node: NodeId) {
+        assert!(!self.is_up(node), "a log is lost only while its node is down");
+        let disk = &mut self.host_mut(node).disk;
+        disk.files.list().into_iter().flatten().for_each(|segment| _ = disk.files.remove(segment));
+        disk.promised = 0;
+    }
+
     /// How often the node has set its replica of this shard aside.
     pub fn times_set_aside(&self, node: NodeId, shard: ShardId) -> usize {
         self.host(node).disk.store.times_set_aside(shard)

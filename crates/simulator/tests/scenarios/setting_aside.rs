@@ -70,6 +70,24 @@ fn a_shard_waits_if_two_replicas_have_lost_the_rows_that_their_logs_follow() {
     assert_eq!(rows(&mut harm_the_disks_that_hold_the_rows(2, 600, lose)), None);
 }
 
+/// As when an operator makes room on every machine by deleting what looks like old logs.
+#[test]
+fn a_shard_waits_if_its_replicas_have_lost_the_logs_that_follow_their_rows() {
+    for (count, expected) in [(1, Some(2)), (3, None)] {
+        let mut stage = never_replacing();
+        save(&mut stage, "in-a-table", 0);
+        stage.run_for(6 * SECOND);
+        save(&mut stage, "only-in-the-log", 1);
+        let members = stage.members(ALPHA);
+        members.iter().for_each(|&node| stage.kill(node));
+        members.iter().take(count).for_each(|&node| stage.lose_log(node));
+        members.iter().for_each(|&node| stage.restart(node));
+        assert_eq!(rows(&mut stage), expected);
+        stage.cut_power(ALPHA);
+        assert_eq!(rows(&mut stage), expected);
+    }
+}
+
 #[test]
 fn when_all_three_replicas_are_wrongly_found_damaged_what_they_set_aside_brings_everything_back() {
     let mut stage = never_replacing();

@@ -13,12 +13,11 @@ Only a process remembered that it had had data. The next one made a new folder, 
 
 ## Fix
 
-`up` leaves a mark in `nodes/`, when it begins a cluster or finds data for all its nodes. Without that mark, a node that has no data
+A node leaves [a mark outside its data](bug-own-folders-away.md) when it first has some. With that mark, a node that has no data
 starts as a [damaged disk](bug-unreadable-identity.md) and not as a new one. One such machine still heals unaided, as after a new disk.
 Two or three halt their shards and say why. No rule of voting changes.
 
-If `nodes/` is in place and every node's own folder has been emptied, that is how a cluster is begun again, and it still is. If all of
-`DIR` is away, [no node can tell](bug-second-founding.md).
+If all of `DIR` is away, see [the second founding](bug-second-founding.md).
 
 ## Test
 

@@ -758,3 +758,10 @@ Read by someone who made none of them.
 To restore: assert `longest < MOST_LOG_BYTES` and wait 45 s. If either fails, mend the product, or justify a measured limit that holds when the slowness lasts twice as long.
 
 Both have since been put back. The wait of 45 s passes. The bound does not, so it is now an expected failure of [that bug](bug-store-falls-behind.md).
+
+## The story of a folder from an earlier life
+
+`checks/stories/stories/disks.py`: `a_folder_from_an_earlier_life_replaces_no_sound_replica` began its cluster again by emptying each node's folder.
+[That now halts the cluster](bug-own-folders-away.md), so it removes `had-data/` too. The two lives, and what is demanded of them, are the same.
+
+Verdict: to be read.

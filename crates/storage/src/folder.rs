@@ -139,10 +139,15 @@ impl Drop for DataFolder {
     }
 }
 
+/// Whether a node has ever opened this folder, as far as it shows.
+pub fn has_data(folder: &Path) -> bool {
+    folder.join(IDENTITY).exists()
+}
+
 /// For a folder that is known to have had data. If it has none now, it opens as a damaged one and not as a new one, so
 /// that three such do not found a cluster.
 pub fn take_for_lost_if_empty(folder: &Path) -> io::Result<()> {
-    if folder.join(IDENTITY).exists() {
+    if has_data(folder) {
         return Ok(());
     }
     tracing::error!(folder = %folder.display(), "this node's data is missing, and it counts as a bad disk. Check the mounts");

@@ -73,8 +73,8 @@ pub fn run_node<R: Routes>(
     running.sign(std::process::id());
     telemetry::start_logging();
 
-    if !folder.is_data_in_place() {
-        let data = folder.data(&args.name);
+    let (data, has_had_data) = (folder.data(&args.name), folder.has_had_data(&args.name));
+    if has_had_data {
         tidewater_storage::take_for_lost_if_empty(&data).map_err(Error::file(&data))?;
     }
 
@@ -86,12 +86,15 @@ pub fn run_node<R: Routes>(
         settings: plan.settings(),
         membership: membership::take_up(&folder, &plan, id, place.listen)?,
         key: ClusterKey { cluster: plan.cluster, secret: secret.link_key(), tls },
-        data: folder.data(&args.name),
+        data: data.clone(),
         threads: plan.tuning.threads.map(|count| count as usize),
         application: Arc::new(application),
         stop: stop.clone(),
     };
     let mut host = Host::start(config, shape)?;
+    if !has_had_data && tidewater_storage::has_data(&data) {
+        folder.note_data(&args.name)?;
+    }
     // The process keeps its id, so whatever looks after it need not know.
     let rerun = Arc::new(Rerun::prepare(program));
     let (in_an_emergency, is_stopping) = (rerun.clone(), stop.clone());

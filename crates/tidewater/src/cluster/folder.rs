@@ -11,7 +11,7 @@
 //! run/NAME.pid    locked by each running node or companion
 //! logs/NAME.log
 //! nodes/NAME/     all that a node saves
-//! nodes/.in-place tells `nodes` from a bare mount point, or from one that was made in its absence
+//! had-data/NAME   says that this node is not new, from outside its data, which may be moved or unmounted
 //! .nodes.draft/   there from the start of a restore until it becomes `nodes`
 //! ```
 
@@ -25,7 +25,7 @@ use serde::Serialize;
 use super::{Certificates, ClusterInfo, Plan, Secret, Shape, private_file};
 use crate::Error;
 
-const IN_PLACE: &str = ".in-place";
+const HAD_DATA: &str = "had-data";
 
 #[derive(Clone)]
 pub struct Folder(PathBuf);
@@ -49,17 +49,16 @@ impl Folder {
         self.0.join("nodes").join(node)
     }
 
-    /// If not, a node that finds no data may well have some elsewhere, and so may all the others.
-    pub fn is_data_in_place(&self) -> bool {
-        self.data(IN_PLACE).exists()
+    /// If so and it finds none, it may well have some elsewhere, and so may all the others.
+    pub fn has_had_data(&self, node: &str) -> bool {
+        self.0.join(HAD_DATA).join(node).exists()
     }
 
-    /// Call it before the plan is saved. Once a cluster has begun, only its data shows that `nodes` is the right one.
-    pub fn note_data_in_place(&self, plan: &Plan) -> Result<(), Error> {
-        let has_data = |name: &str| fs::read_dir(self.data(name)).is_ok_and(|mut entries| entries.next().is_some());
-        let is_right =
-            !self.plan_file().exists() || plan.local_nodes().all(|(it, _)| has_data(&plan.layout.node(it).name));
-        if is_right && !self.is_data_in_place() { private_file::replace(&self.data(""), IN_PLACE, b"") } else { Ok(()) }
+    pub fn note_data(&self, node: &str) -> Result<(), Error> {
+        let marks = self.0.join(HAD_DATA);
+        private_file::create_folder(&marks)?;
+        private_file::replace(&marks, node, b"")?;
+        private_file::sync_path(&self.0).map_err(Error::file(&self.0))
     }
 
     pub fn restore_draft(&self) -> PathBuf {

@@ -119,7 +119,6 @@ impl Up {
 
     /// Starts everything, and looks after it until SIGINT or SIGTERM. Call it outside any async runtime.
     pub fn run(self) -> Result<(), Error> {
-        self.folder.note_data_in_place(&self.plan)?;
         self.folder.save(&self.plan, &self.secret)?;
         if self.plan.tls {
             encryption::keep_warning_of_expiry(&self.plan, &self.folder);

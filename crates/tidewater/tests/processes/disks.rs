@@ -9,6 +9,14 @@ use crate::{
     membership::Machines,
 };
 
+fn wait_until_halted(site: &Site) {
+    eventually("the cluster halts", || {
+        let mut status = site.run("status");
+        status.wait();
+        status.output().contains("HALTED").then_some(())
+    });
+}
+
 pub fn nodes_that_start_while_the_folder_of_all_their_data_is_away_found_no_cluster() {
     let site = Site::new();
     let (up, info) = site.up("--shards 1");
@@ -16,15 +24,30 @@ pub fn nodes_that_start_while_the_folder_of_all_their_data_is_away_found_no_clus
     let (nodes, away) = (site.dir().join("nodes"), site.beside("away"));
     fs::rename(&nodes, &away).unwrap();
     info.nodes.iter().for_each(|node| signal(node.pid, SIGKILL));
-    eventually("the cluster halts", || {
-        let mut status = site.run("status");
-        status.wait();
-        status.output().contains("HALTED").then_some(())
-    });
+    wait_until_halted(&site);
 
     up.stop(SIGTERM);
     fs::remove_dir_all(&nodes).unwrap();
     fs::rename(&away, &nodes).unwrap();
+    let (_up, info) = site.up("");
+    assert_eq!(ask(&info, "GET", "/taken"), r#"["first"]"#);
+}
+
+/// As after `mv nodes/* elsewhere`, or with a disk for each node of which none is mounted.
+pub fn nodes_that_start_while_each_ones_own_folder_is_away_found_no_cluster() {
+    let site = Site::new();
+    let (up, info) = site.up("--shards 1");
+    ask(&info, "PUT", "/orders/first");
+    up.stop(SIGTERM);
+    info.nodes.iter().for_each(|node| fs::rename(&node.data, site.beside(&node.name)).unwrap());
+    let up = site.run("up");
+    wait_until_halted(&site);
+
+    up.stop(SIGTERM);
+    for node in &info.nodes {
+        fs::remove_dir_all(&node.data).unwrap();
+        fs::rename(site.beside(&node.name), &node.data).unwrap();
+    }
     let (_up, info) = site.up("");
     assert_eq!(ask(&info, "GET", "/taken"), r#"["first"]"#);
 }

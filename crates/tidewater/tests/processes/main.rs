@@ -42,6 +42,7 @@ fn main() -> ExitCode {
         backup::a_restored_cluster_without_its_data_founds_no_shard_and_says_what_to_do,
         backup::a_retention_outlasts_a_start_without_its_flag_and_a_restore,
         disks::nodes_that_start_while_the_folder_of_all_their_data_is_away_found_no_cluster,
+        disks::nodes_that_start_while_each_ones_own_folder_is_away_found_no_cluster,
         disks::one_machine_that_has_lost_the_folder_of_all_its_data_heals_unaided,
         disks::rot_in_a_table_that_nobody_reads_is_mended_at_the_start_and_so_meets_no_later_fault,
         encryption::a_local_cluster_uses_tls_from_when_it_is_asked_until_it_is_told_not_to,

@@ -38,6 +38,12 @@ pub enum Error {
     /// `up` was given a folder that a restore has not finished filling.
     #[error("a restore into {0} has not finished; run `restore` on it again, unless that is still running")]
     UnfinishedRestore(PathBuf),
+    /// `up` was asked for a cluster on one host, in a folder that has had one and has lost its plan.
+    #[error(
+        "{0} has held a cluster, and its plan.json is missing; put that back, with `secret`, or restore a backup into a \
+         new folder. To give the data up and begin again, remove the whole folder"
+    )]
+    PlanMissing(PathBuf),
     /// Another process holds the folder, or is that node.
     #[error("{what} is already running{}; stop it first", pid.map(|pid| format!(" as process {pid}")).unwrap_or_default())]
     AlreadyRunning { what: String, pid: Option<u32> },

@@ -54,6 +54,10 @@ impl Folder {
         self.0.join(HAD_DATA).join(node).exists()
     }
 
+    pub fn has_any_node_had_data(&self) -> bool {
+        self.0.join(HAD_DATA).exists()
+    }
+
     pub fn note_data(&self, node: &str) -> Result<(), Error> {
         let marks = self.0.join(HAD_DATA);
         private_file::create_folder(&marks)?;

@@ -83,6 +83,7 @@ fn main() -> ExitCode {
         mistakes::a_second_up_or_a_second_copy_of_a_node_is_refused,
         mistakes::resuming_in_another_shape_or_on_a_taken_port_is_refused,
         mistakes::a_plan_that_names_a_path_is_refused_and_open_folders_are_closed,
+        mistakes::a_folder_that_has_lost_its_plan_is_refused_and_left_as_it_is,
         mistakes::a_data_folder_from_another_cluster_stops_the_start,
         mistakes::a_data_folder_in_an_earlier_format_stops_the_start_and_is_left_alone,
         mistakes::a_cluster_file_is_never_overwritten_and_its_secret_must_be_private,

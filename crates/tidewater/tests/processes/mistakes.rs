@@ -50,6 +50,18 @@ pub fn resuming_in_another_shape_or_on_a_taken_port_is_refused() {
     site.up("--shards 2 --machines 3");
 }
 
+pub fn a_folder_that_has_lost_its_plan_is_refused_and_left_as_it_is() {
+    let site = Site::new();
+    let (up, before) = site.up("--shards 1");
+    up.stop(SIGTERM);
+    let (plan, away) = (site.dir().join("plan.json"), site.beside("plan.json"));
+    fs::rename(&plan, &away).unwrap();
+    site.run("up").ends_with(1, "its plan.json is missing");
+
+    fs::rename(away, plan).unwrap();
+    assert_eq!(site.up("").1.token, before.token);
+}
+
 pub fn a_data_folder_from_another_cluster_stops_the_start() {
     let [ours, theirs] = [(); 2].map(|()| Site::new());
     let [our_info, their_info] = [&ours, &theirs].map(|site| {

@@ -24,9 +24,15 @@ three founders had when it began. Its first coordinator notes them, and they go 
 [claims](bug-two-hosts.md). A node that has none takes the first that it hears of. Nodes with no such folder in common refuse each other, and
 their logs say what to do. Neither side stops, since a folder from a cluster of long ago would then stop a sound one.
 
+The file itself can tell, once it is old. `init-cluster` writes `first_start_by`, a week ahead. After that day a founder with no folder counts as
+a [damaged disk](bug-own-folders-away.md). One still catches up, so one wrong clock stops no first start, and two or three halt and say why. That also covers a
+cluster of three machines of which none has mounted its `DIR`.
+
+Founders that *are* heard, but had never handed the coordinator on, were [a bug of their own](bug-founded-beside-survivors.md).
+
 ## What is left, and why no node can tell
 
-The three may start while every later machine is off, or cut off from them. Compare that with the cluster's true first start.
+The three may start in that first week, or with a file that has no such day, while every later machine is off, or cut off from them. Compare that with the cluster's true first start.
 Each of the three has the same file, secret and certificate, and an empty folder, and hears only the other two. Whatever a node
 does, it does in both, and in a first start it must found a cluster, since `up` with the file is all that the operator runs. A longer
 wait only moves the line. Only something that the operator gives could differ, and the newest file is just that: with it the
@@ -35,8 +41,9 @@ probe asks the later machines, and waits for them. [The guide](../docs/growing.m
 ## Test
 
 `processes/membership.rs`: `founders_that_are_installed_afresh_with_their_old_file_join_the_cluster_that_has_left_them`.
-Also `a_second_cluster_that_was_begun_while_the_first_was_off_does_it_no_harm`. What is left is shown by `checks/stories/run afresh_and_cut_off`, which is expected to fail.
+Also `a_second_cluster_that_was_begun_while_the_first_was_off_does_it_no_harm`, and in `processes/disks.rs`
+`machines_without_their_whole_folders_found_no_cluster_once_the_first_start_is_long_past`. What is left is shown by `checks/stories/run afresh_and_cut_off`, which is expected to fail.
 
 ## Cost
 
-A first start from a cluster file takes 1.5 s longer. A grown cluster sends twelve small frames or dials a second from each node.
+A first start from a cluster file takes 1.5 s longer, and one from a file that is over a week old needs its date moved. A grown cluster sends twelve small frames or dials a second from each node.

@@ -18,7 +18,7 @@ mod secret;
 pub(crate) use certificates::Certificates;
 pub use counts::Counts;
 pub(crate) use counts::resize;
-pub(crate) use file::ClusterFile;
+pub(crate) use file::{ClusterFile, day_in};
 pub(crate) use folder::Folder;
 pub use info::{ClusterInfo, NodeInfo};
 pub(crate) use pid_file::PidFile;

@@ -10,8 +10,11 @@ use tidewater_protocol::{Layout, ServicePlan};
 
 use crate::{
     Counts, Error,
-    cluster::{ClusterFile, Secret, random_hex, resize},
+    cluster::{ClusterFile, Secret, day_in, random_hex, resize},
 };
+
+/// Long enough to set machines up, and short beside a cluster's life.
+const DAYS_TO_START: i64 = 7;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct InitArgs {
@@ -89,6 +92,7 @@ impl InitArgs {
             secret_file = quoted(secret_name),
             certificates = quoted(&Path::new(secret_name).with_extension("certificates").to_string_lossy()),
             base_port = self.base_port,
+            first_start_by = day_in(DAYS_TO_START),
             machines = self.machines().map(machine).collect::<String>(),
             shards = counts(|service| service.shards),
             nodes = counts(|service| service.nodes),

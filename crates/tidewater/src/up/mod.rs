@@ -5,6 +5,7 @@ mod child;
 #[cfg(target_os = "linux")]
 mod disk_core;
 mod encryption;
+mod first_start;
 mod planning;
 mod readiness;
 mod roster;
@@ -63,14 +64,20 @@ impl Up {
         running.sign(std::process::id());
 
         let saved = folder.saved_plan()?;
+        if saved.is_none() && args.config.is_none() && folder.has_any_node_had_data() {
+            return Err(Error::PlanMissing(folder.path().into()));
+        }
         saved.iter().for_each(|saved| requested.follow(saved));
         saved.iter().try_for_each(|saved| requested.check_against(saved, args, &folder))?;
         folder.unpublish()?;
         child::stop_strays(&folder)?;
         let tls = encryption::settle(&requested, saved.as_ref(), args, &folder)?;
-        let mut ports = Ports::default();
+        let (mut ports, is_new) = (Ports::default(), saved.is_none());
         let (mut plan, secret) = requested.into_plan(saved, application, &folder, &mut ports)?;
         (plan.tuning, plan.tls) = (args.tuning().or(plan.tuning), tls);
+        if is_new {
+            first_start::rule_out_if_too_late(args, &plan, &folder)?;
+        }
         Ok(Up {
             folder,
             plan,

@@ -73,9 +73,6 @@ impl Requested {
         ports: &mut Ports,
     ) -> Result<(Plan, Secret), Error> {
         let (plan, secret) = match (self, saved) {
-            (Requested::Local(_), None) if folder.has_any_node_had_data() => {
-                return Err(Error::PlanMissing(folder.path().into()));
-            }
             (Requested::Local(layout), None) => {
                 return Ok((place_locally(layout, application, ports)?, Secret::generate()));
             }

@@ -61,6 +61,26 @@ pub fn one_machine_that_has_lost_the_folder_of_all_its_data_heals_unaided() {
     assert_eq!(ask(&machines.sites[2].ready(&mut ups[2]), "GET", "/taken"), r#"["first"]"#);
 }
 
+/// As when no machine has mounted it, or all are given the wrong `--dir`. One machine is the control.
+pub fn machines_without_their_whole_folders_found_no_cluster_once_the_first_start_is_long_past() {
+    let (machines, mut ups, info) = Machines::found(3);
+    ask(&info, "PUT", "/orders/first");
+    let text = fs::read_to_string(&machines.first_file).unwrap();
+    let date = text.lines().find(|line| line.starts_with("first_start_by")).unwrap();
+    fs::write(&machines.first_file, text.replace(date, "first_start_by = 2020-01-01")).unwrap();
+    let mut restart_without = |numbers: &[usize]| {
+        ups.drain(..).for_each(|up| up.stop(SIGTERM));
+        numbers.iter().for_each(|&number| fs::remove_dir_all(machines.sites[number].dir()).unwrap());
+        ups.extend([0, 1, 2].map(|number| machines.start(number, &machines.first_file)));
+    };
+
+    restart_without(&[2]);
+    machines.sites[2].wait_for_status(0);
+    assert_eq!(ask(&info, "GET", "/taken"), r#"["first"]"#);
+    restart_without(&[0, 1, 2]);
+    wait_until_halted(&machines.sites[0]);
+}
+
 pub fn rot_in_a_table_that_nobody_reads_is_mended_at_the_start_and_so_meets_no_later_fault() {
     let site = Site::new();
     let (_up, info) = site.up("--shards 1 --no-restart");

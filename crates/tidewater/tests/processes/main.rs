@@ -44,6 +44,7 @@ fn main() -> ExitCode {
         disks::nodes_that_start_while_the_folder_of_all_their_data_is_away_found_no_cluster,
         disks::nodes_that_start_while_each_ones_own_folder_is_away_found_no_cluster,
         disks::one_machine_that_has_lost_the_folder_of_all_its_data_heals_unaided,
+        disks::machines_without_their_whole_folders_found_no_cluster_once_the_first_start_is_long_past,
         disks::rot_in_a_table_that_nobody_reads_is_mended_at_the_start_and_so_meets_no_later_fault,
         encryption::a_local_cluster_uses_tls_from_when_it_is_asked_until_it_is_told_not_to,
         encryption::machines_get_their_own_key_alone_and_no_secret_is_ever_logged,

@@ -32,6 +32,7 @@ struct Contents {
     #[serde(default = "certificates::default_folder")]
     certificates: PathBuf,
     base_port: Spanned<u16>,
+    first_start_by: Option<toml::value::Date>,
     flush_ms: Option<Spanned<u64>>,
     flush_depth: Option<Spanned<u64>>,
     election_ms: Option<Spanned<u64>>,
@@ -81,6 +82,11 @@ impl ClusterFile {
     /// A relative path is taken from beside the cluster file.
     pub fn secret(&self) -> Result<Secret, Error> {
         Secret::read(&self.path.with_file_name("").join(&self.contents.secret_file))
+    }
+
+    /// The last day on which this file begins a cluster, if that has passed.
+    pub fn missed_first_start(&self) -> Option<toml::value::Date> {
+        self.contents.first_start_by.filter(|&last_day| last_day < day_in(0))
     }
 
     /// Of `defaults` only the names and the pairings are used: their counts may differ from machine to machine.
@@ -201,6 +207,12 @@ impl ClusterFile {
     fn error(&self, span: Range<usize>, problem: String) -> Error {
         located(&self.path, &self.text, span, problem)
     }
+}
+
+/// In UTC, so many days from now.
+pub fn day_in(days: i64) -> toml::value::Date {
+    let day = time::OffsetDateTime::now_utc().saturating_add(time::Duration::days(days));
+    toml::value::Date { year: day.year() as u16, month: day.month().into(), day: day.day() }
 }
 
 fn located(path: &Path, text: &str, span: Range<usize>, problem: String) -> Error {

@@ -1,6 +1,6 @@
 # An override let former members restart a shard, and its sound replicas then wiped themselves
 
-**Partly mended.** Lost data.
+**Mended.** Lost data.
 
 ## How it showed
 
@@ -37,20 +37,18 @@ committed. The order now carries what the register and the other replicas know o
 
 Sending the order to the newest members that anyone names was tried first. It cannot say why nothing happens, and does not look at commits.
 
-## What is left
+**Entries that nobody knows the fate of.** An old disk may hold an entry that committed later, while the other replica has the first entry of a
+later leader, which never served. If the third is down, and the power failed before the coordinator had saved word of the leader that
+committed it, no node can tell. The same two disks result, both sound, if that later leader did commit with the third, and told other shards that
+the older entry was lost. So keeping the entry may be wrong, and so may dropping it.
 
-An override can give up a confirmed entry that a replica which is up still holds. It needs all of these: that replica's disk is old, from
-before the entry committed; the other has the first entry of a later leader, which never served; the third is down; and the power failed before the
-coordinator had saved word of the leader that committed it. The entry is set aside, not deleted. Compare your books after any override, as the guide says.
-
-No node can tell. The same two disks result, both sound, if that later leader did commit its first entry with the third, and told other shards that
-the older entry was lost. Keeping it would then be wrong, and refusing would leave no way out of an ordinary power cut.
-
-`scenarios/overriding.rs`: `an_override_keeps_a_step_that_an_old_disk_holds_if_nobody_knows_it_committed`, marked as expected to fail.
+The override therefore does nothing while any replica holds entries that the best log lacks, unless a later term is known to have committed. It names
+the node. The operator, who knows whether a disk was put back there, can add `--even-in-doubt`. That is the way out of an ordinary power cut
+just after a change of leader, and the entries are then set aside. The rule only takes orders away, so the model covers it.
 
 ## Test
 
-`scenarios/former_members.rs`, and `checks/stories/stories/overrides.py`. In `crates/models`, an operator overrides with any replicas up
+`scenarios/former_members.rs`, the last three stories of `scenarios/overriding.rs`, and `checks/stories/stories/overrides.py`. In `crates/models`, an operator overrides with any replicas up
 of which one holds all that is committed: no commit is lost, also with a former and a present member's disks both bad (7.8 million
 states, ignored by default). Comparing only the caller's own voters is refuted.
 

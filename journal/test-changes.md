@@ -765,3 +765,10 @@ Both have since been put back. The wait of 45 s passes. The bound does not, so i
 [That now halts the cluster](bug-own-folders-away.md), so it removes `had-data/` too. The two lives, and what is demanded of them, are the same.
 
 Verdict: to be read.
+
+## The operator of the random seeds
+
+An override [now stops](bug-override-former-members.md) at entries that may or may not have committed, unless it is told to go on. The operator in
+`crates/simulator/src/run/overriding.rs` always tells it so. That is exactly the order that it gave before, so every seed runs and is judged as it was.
+
+Verdict: to be read.

@@ -37,6 +37,11 @@ pub enum NotOverridden {
     NoRegister,
     /// The coordinator may be on these silent nodes.
     MayHaveMoved(Vec<NodeId>),
+    /// These replicas have entries that the best log lacks. If one has an old disk, they may have been committed.
+    InDoubt {
+        best: NodeId,
+        nodes: Vec<NodeId>,
+    },
 }
 
 impl NotOverridden {
@@ -73,6 +78,12 @@ impl NotOverridden {
             Self::MayHaveMoved(nodes) => format!(
                 "the shard may have moved to {}, and these disks be old; bring machines back until at most two \
                  are silent, on empty folders if their disks are lost",
+                names(nodes)
+            ),
+            Self::InDoubt { best, nodes } => format!(
+                "the newest log, on {}, lacks work that is on {}, and that may have been acknowledged if a disk there is \
+                 an old copy; if none is, or to give that work up, add --even-in-doubt",
+                names(&[*best]),
                 names(nodes)
             ),
         }

@@ -182,8 +182,12 @@ impl Client {
         Ok(self.node.counters().await?)
     }
 
-    pub(crate) async fn override_shard(&self, shard: ShardId) -> Result<Result<(), NotOverridden>, ClientError> {
-        match self.ask(Request::Override(shard)).await? {
+    pub(crate) async fn override_shard(
+        &self,
+        shard: ShardId,
+        even_in_doubt: bool,
+    ) -> Result<Result<(), NotOverridden>, ClientError> {
+        match self.ask(if even_in_doubt { Request::OverrideInDoubt(shard) } else { Request::Override(shard) }).await? {
             Response::Done => Ok(Ok(())),
             Response::NotOverridden(why) => Ok(Err(why)),
             _ => Err(ClientError::Mismatch),

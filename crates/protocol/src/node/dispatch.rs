@@ -116,7 +116,9 @@ impl ShardThread {
     pub(super) fn take_request(&mut self, ticket: u64, request: Request) {
         let context = &mut self.context;
         match request {
-            Request::Shard(shard, _) | Request::Override(shard) if !context.layout.has_shard(shard) => {
+            Request::Shard(shard, _) | Request::Override(shard) | Request::OverrideInDoubt(shard)
+                if !context.layout.has_shard(shard) =>
+            {
                 context.emit(Output::Respond { ticket, response: Response::NotFound });
             }
             Request::Shard(shard, request) => self.clients.submit(ticket, shard, request, context),
@@ -125,8 +127,9 @@ impl ShardThread {
                 context.emit(Output::Respond { ticket, response: Response::Done });
                 self.rebalance();
             }
-            Request::Override(shard) => {
-                self.inspection.get_or_insert_with(|| Inspection::begin(context)).overrides.push((ticket, shard));
+            Request::Override(shard) | Request::OverrideInDoubt(shard) => {
+                let order = (ticket, shard, matches!(request, Request::OverrideInDoubt(_)));
+                self.inspection.get_or_insert_with(|| Inspection::begin(context)).overrides.push(order);
             }
         }
     }

@@ -18,8 +18,8 @@ pub struct Inspection {
     round: u64,
     ends: Micros,
     pub tickets: Vec<u64>,
-    /// The tickets of operators who want these shards restarted, if the answers allow it.
-    pub overrides: Vec<(u64, ShardId)>,
+    /// The tickets of operators who want these shards restarted, if the answers allow it, and whether even in doubt.
+    pub overrides: Vec<(u64, ShardId, bool)>,
     /// The nodes that are not waited for any more, since their links have broken.
     lost: BTreeSet<NodeId>,
     /// The nodes that have not answered in full, each with a bit for each of its threads that has.
@@ -64,9 +64,13 @@ impl Inspection {
 
     pub fn answer(self, context: &mut Context) {
         let shards: Vec<ShardStatus> = context.layout.shard_ids().map(|shard| self.judge(shard, context)).collect();
-        for &(ticket, shard) in &self.overrides {
+        for &(ticket, shard, accepts_doubt) in &self.overrides {
             let has_leader = shards[usize::from(shard.0)].leader.is_some();
-            let ordered = if has_leader { Err(NotOverridden::HasLeader) } else { self.order_override(shard, context) };
+            let ordered = if has_leader {
+                Err(NotOverridden::HasLeader)
+            } else {
+                self.order_override(shard, accepts_doubt, context)
+            };
             let response = ordered.map_or_else(Response::NotOverridden, |()| Response::Done);
             context.emit(Output::Respond { ticket, response });
         }
@@ -74,7 +78,7 @@ impl Inspection {
         self.tickets.into_iter().map(respond).for_each(|output| context.emit(output));
     }
 
-    fn order_override(&self, shard: ShardId, context: &mut Context) -> Result<(), NotOverridden> {
+    fn order_override(&self, shard: ShardId, accepts_doubt: bool, context: &mut Context) -> Result<(), NotOverridden> {
         let silent: BTreeSet<NodeId> = self.silent.keys().copied().collect();
         let heard_of = self.replicas.iter().flatten().flat_map(|(_, it)| &it.holdings).flat_map(|it| &it.hears);
         let half_heard = self.silent.iter().filter(|(_, threads)| **threads != 0).map(|(node, _)| node);
@@ -98,6 +102,7 @@ impl Inspection {
             descriptor,
             is_register_read: coordinators.clone().any(|it| it.is_serving),
             decommissioned: &decommissioned,
+            accepts_doubt,
         };
         let (caller, order) = survey.order(&context.layout)?;
         context.send(caller, Message::ForReplica { shard, message: ReplicaMessage::Override(order) });

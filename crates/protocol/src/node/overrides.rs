@@ -27,6 +27,8 @@ pub struct Survey<'a> {
     pub descriptor: &'a ShardDescriptor,
     pub is_register_read: bool,
     pub decommissioned: &'a [NodeId],
+    /// The operator gives up entries of which nobody knows whether they were committed.
+    pub accepts_doubt: bool,
 }
 
 impl Survey<'_> {
@@ -68,6 +70,10 @@ impl Survey<'_> {
             demand_quorum(self.known.1, |node| !self.silent.contains(&node))?;
         }
         self.rule_out_a_move(layout)?;
+        let in_doubt =
+            holdings(self.replicas).filter(|(_, other)| self.may_lack_durable_entries(best, committed, other));
+        let in_doubt = in_doubt.map(|(node, _)| node).filter(|_| !self.accepts_doubt);
+        refuse_if_any(in_doubt, |nodes| NotOverridden::InDoubt { best: caller, nodes })?;
 
         let highest_term = self.replicas.iter().map(|(_, it)| it.term).fold(self.known.0, Incarnation::max);
         Ok((caller, OverrideOrder { boot: best.boot, last: best.last, committed, seen_at: best.at, highest_term }))
@@ -81,6 +87,12 @@ impl Survey<'_> {
         };
         self.descriptor.incarnation >= log.last_override
             && other.lineage.0.iter().filter_map(durable_part).any(|id| !log.lineage.holds(id))
+    }
+
+    /// Or nothing may say either way. The entries are lost for sure only once a later term has committed without them.
+    fn may_lack_durable_entries(&self, log: &Holdings, committed: EntryId, other: &Holdings) -> bool {
+        let decided_below = committed.term.max(self.descriptor.incarnation).max(log.last_override);
+        other.last.term >= decided_below && !log.lineage.holds(other.last)
     }
 
     /// With three machines silent, the shard may be on those, and these replicas be former members with bad disks.

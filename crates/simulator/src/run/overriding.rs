@@ -1,4 +1,4 @@
-//! An operator who overrides at any excuse. While the members' disks are sound that must lose nothing, so every promise
+//! An operator who overrides at any excuse, even in doubt. While the members' disks are sound that must lose nothing, so every promise
 //! is checked as ever. Former members' disks are fair game.
 
 use tidewater_protocol::{Event, MILLISECOND, Micros, NodeId, NotOverridden, Request, Response, SECOND, ShardId};
@@ -13,7 +13,7 @@ impl<W: Workload> Run<W> {
             let any = ShardId(self.dice.below(self.cluster.layout().shards.len()) as u16);
             let shard = self.dice.pick(&[self.unlucky_shard, ShardId::COORDINATOR, any]);
             let delay = self.dice.within(0..=storm);
-            self.plan(delay, Plan::Send(Request::Override(shard)));
+            self.plan(delay, Plan::Send(Request::OverrideInDoubt(shard)));
         }
     }
 
@@ -91,7 +91,7 @@ impl<W: Workload> Run<W> {
             if stalled.is_empty() {
                 return Ok(());
             }
-            let orders: Vec<Request> = stalled.iter().map(|it| Request::Override(it.shard)).collect();
+            let orders: Vec<Request> = stalled.iter().map(|it| Request::OverrideInDoubt(it.shard)).collect();
             answers = self.cluster.ask_all(&orders);
         }
         let lacks_two = |answer: &Option<Response>| matches!(answer, Some(Response::NotOverridden(NotOverridden::TooFew(missing))) if missing.len() == 2);

@@ -1,7 +1,7 @@
 //! The operator's override. It may lose acknowledged work, and the stories in which it does skip the promises' checkers.
 
 use tidewater_protocol::{
-    Event, MILLISECOND, Message, NodeId, Request, SECOND, Settings, ShardId, message::ReplicaMessage,
+    Event, MILLISECOND, Message, NodeId, NotOverridden, Request, SECOND, Settings, ShardId, message::ReplicaMessage,
 };
 use tidewater_simulator::{DiskCopy, Link, generated::Operation::*};
 
@@ -117,7 +117,7 @@ fn entries_that_an_override_gave_up_are_set_aside_before_any_crash_can_lose_them
 
 /// B logs a step alone. C then wins a term, and logs its first entry alone. B leads again, and commits the step with A.
 /// Then the power fails, A stays dead, and B gets its disk from before that, which has the step but an older term than C's.
-fn override_with_a_step_that_is_not_known_committed(everyone_forgets: bool) {
+fn override_with_a_step_that_is_not_known_committed(everyone_forgets: bool) -> (Stage, NodeId) {
     let mut stage = Stage::with(Settings { replace_after: 3600 * SECOND, ..Settings::default() });
     let (b, followers) = (stage.leader_of(ALPHA), stage.followers(ALPHA));
     let (a, c) = (followers[0], followers[1]);
@@ -155,6 +155,7 @@ fn override_with_a_step_that_is_not_known_committed(everyone_forgets: bool) {
         assert!(rows == 1 || stage.times_set_aside(b, ALPHA) == 1, "it is not even set aside");
         assert_eq!(rows, 1, "a replica that was up held the row");
     }
+    (stage, b)
 }
 
 #[test]
@@ -163,7 +164,17 @@ fn an_override_keeps_a_step_that_an_old_disk_holds_if_the_coordinator_knows_it_c
 }
 
 #[test]
-#[should_panic(expected = "a replica that was up held the row")] // Known issue: journal/bug-override-former-members.md
 fn an_override_keeps_a_step_that_an_old_disk_holds_if_nobody_knows_it_committed() {
     override_with_a_step_that_is_not_known_committed(true);
+}
+
+/// The same two disks result, both sound, from an ordinary power cut just after a change of leader. That needs a way out.
+#[test]
+fn an_operator_who_accepts_the_doubt_restarts_such_a_shard_and_the_step_is_set_aside() {
+    let (mut stage, b) = override_with_a_step_that_is_not_known_committed(true);
+    assert!(matches!(stage.try_override(ALPHA), Err(NotOverridden::InDoubt { nodes, .. }) if nodes == [b]));
+    stage.ask(Request::OverrideInDoubt(ALPHA));
+    stage.await_new_leader(ALPHA);
+    stage.run_for(2 * SECOND);
+    assert_eq!(stage.times_set_aside(b, ALPHA), 1);
 }

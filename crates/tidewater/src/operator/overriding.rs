@@ -38,6 +38,9 @@ pub struct OverrideArgs {
     /// Go ahead, knowing what may be lost
     #[arg(long)]
     accept_data_loss: bool,
+    /// Also give up work that a replica holds, and that was acknowledged only if its disk is an old copy
+    #[arg(long)]
+    even_in_doubt: bool,
     /// The cluster
     #[command(flatten)]
     target: Target,
@@ -57,7 +60,7 @@ impl OverrideArgs {
         }
         let remote = Remote::new(&plan, &folder)?;
         let patience = PATIENCE + Duration::from_micros(20 * plan.tuning.settings().flush);
-        let mut overrides = Overrides { remote, patience, ordered: vec![] };
+        let mut overrides = Overrides { remote, patience, even_in_doubt: self.even_in_doubt, ordered: vec![] };
         let Some(shard) = self.shard else {
             // The others may be waiting for nothing else, and it knows who their members are.
             let coordinator = &plan.layout.shard(ShardId::COORDINATOR).name;
@@ -80,6 +83,7 @@ impl OverrideArgs {
 struct Overrides {
     remote: Remote,
     patience: Duration,
+    even_in_doubt: bool,
     ordered: Vec<String>,
 }
 
@@ -100,7 +104,8 @@ impl Overrides {
             if stalled.is_empty() {
                 return Ok(vec![]);
             }
-            for (shard, answer) in stalled.iter().zip(stalled.chunks(AT_ONCE).flat_map(|it| order(&self.remote, it))) {
+            let answers = stalled.chunks(AT_ONCE).flat_map(|it| order(&self.remote, it, self.even_in_doubt));
+            for (shard, answer) in stalled.iter().zip(answers) {
                 match answer {
                     Ok(answer) => {
                         reasons.remove(shard);
@@ -117,9 +122,11 @@ impl Overrides {
     }
 }
 
-fn order(remote: &Remote, shards: &[String]) -> Vec<Result<serde_json::Value, Error>> {
+fn order(remote: &Remote, shards: &[String], even_in_doubt: bool) -> Vec<Result<serde_json::Value, Error>> {
     thread::scope(|scope| {
-        let post = |shard| scope.spawn(move || remote.post(&format!("/v1/shards/{shard}/override")));
+        let post = |shard| {
+            scope.spawn(move || remote.post(&format!("/v1/shards/{shard}/override?even_in_doubt={even_in_doubt}")))
+        };
         let posts: Vec<_> = shards.iter().map(post).collect();
         posts.into_iter().map(|post| post.join().expect("a request does not panic")).collect()
     })

@@ -7,7 +7,10 @@ pub(super) mod watching;
 
 use axum::{
     Json, Router,
-    extract::{FromRequestParts, Path, rejection::PathRejection},
+    extract::{
+        FromRequestParts, Path, Query,
+        rejection::{PathRejection, QueryRejection},
+    },
     http::{StatusCode, request::Parts},
     routing::{get, post},
 };
@@ -67,15 +70,22 @@ async fn counters(Operator(client): Operator) -> Result<Json<CountersReport>, Pr
     Ok(Json(CountersReport { nodes: names.zip(client.counters().await?).collect() }))
 }
 
+#[derive(serde::Deserialize)]
+struct Consent {
+    #[serde(default)]
+    even_in_doubt: bool,
+}
+
 async fn override_shard(
     Operator(client): Operator,
+    consent: Result<Query<Consent>, QueryRejection>,
     path: Result<Path<(String, usize)>, PathRejection>,
 ) -> Result<(StatusCode, Json<serde_json::Value>), Problem> {
     let layout = client.layout();
     let shard = path.ok().and_then(|Path((service, number))| layout.service(&service)?.shards.get(number).copied());
     let shard = shard.ok_or_else(|| Problem::not_found("there is no such shard; `GET /v1/cluster` lists them"))?;
     let name = &layout.shard(shard).name;
-    let (code, status) = match client.override_shard(shard).await? {
+    let (code, status) = match client.override_shard(shard, consent?.even_in_doubt).await? {
         Ok(()) => (StatusCode::ACCEPTED, "ordered"),
         Err(tidewater_protocol::NotOverridden::HasLeader) => (StatusCode::OK, "has_leader"),
         Err(why) => {

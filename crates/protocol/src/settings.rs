@@ -35,6 +35,8 @@ pub struct Settings {
     pub slice_units: usize,
     /// The least time for which an ended workflow is kept. After that its id is free again.
     pub retention: Micros,
+    /// Whether the operator gave it for this start. If not, it shortens no shard's.
+    pub is_retention_given: bool,
     /// Whether a few workflows a second are timed, for their timelines.
     pub timelines: bool,
     /// Whether to report every action as an [`Event`](crate::Event).
@@ -58,6 +60,7 @@ impl Default for Settings {
             live_runs: 50_000,
             slice_units: 20_000,
             retention: 7 * 24 * 3_600 * SECOND,
+            is_retention_given: false,
             timelines: true,
             trace: false,
             restored_shards: 0,

@@ -108,7 +108,7 @@ impl StateCopy {
             incarnation: executor.incarnation(),
             depth: executor.head().share.depth,
             layout_version: context.layout.version,
-            retention: context.settings.retention,
+            retention: executor.head().aging.retention(&context.settings),
             workflows: context.application.workflows_of(&context.layout.service_of(shard).name),
         };
         let unsaved = executor.state_machine().rows.copy_unsaved().into_iter().peekable();

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use super::{LowWatermark, ShareChange, StepDigest};
 use crate::{
-    Failure, HandlerId, Micros, NodeId, Occurrence, Outcome, Point, RunId, SECOND, ShardId, Slot, StepId,
+    Failure, HandlerId, Micros, NodeId, Occurrence, Outcome, Point, RunId, SECOND, Settings, ShardId, Slot, StepId,
     application::StepKind,
     codec,
     message::{ChainResult, IntentId},
@@ -43,6 +43,8 @@ pub struct Aging {
     /// The key from which the pass under way goes on, and the age at which the next may begin.
     pub cursor: Bytes,
     pub next_pass: Micros,
+    /// The last retention that an operator gave any of its leaders, or zero.
+    pub given_retention: Micros,
 }
 
 impl Aging {
@@ -50,6 +52,11 @@ impl Aging {
     pub const MOST_LAG: Micros = SECOND / 2;
     /// That, and what may have passed since the leader's last tick.
     pub const MOST_UNLOGGED: Micros = SECOND;
+
+    /// A machine that is new, or has lost its folder, does not know what the others were once told.
+    pub fn retention(&self, settings: &Settings) -> Micros {
+        if settings.is_retention_given { settings.retention } else { settings.retention.max(self.given_retention) }
+    }
 }
 
 /// One action.

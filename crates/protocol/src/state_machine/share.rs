@@ -38,7 +38,10 @@ pub enum Piece {
     Discarded(RunId, u64),
     Delegated(Bytes, ShardId),
     /// Endings are stamped with their shard's age, so the new shard must go on from its parent's.
-    Age(Micros),
+    Age {
+        age: Micros,
+        given_retention: Micros,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,7 +79,7 @@ impl Piece {
             Piece::LowWatermark(watermark) => watermark.except.len() * size_of::<RunId>(),
             Piece::DedupRecord(_, DedupRecord::Done { outcome: Err(failure), .. }) => failure.reason().len(),
             Piece::NeverCalled(_) => size_of::<IntentId>(),
-            Piece::Discarded(..) | Piece::Age(_) => 0,
+            Piece::Discarded(..) | Piece::Age { .. } => 0,
         }
     }
 }
@@ -141,7 +144,9 @@ impl StateMachine {
             Piece::DedupRecord(step, dedup) => drop(head.dedup_records.insert(step, dedup)),
             Piece::Discarded(run, attempts) => *head.discarded.entry(run).or_default() |= attempts,
             Piece::NeverCalled(intent) => head.note_never_called(intent),
-            Piece::Age(age) => head.aging.age = age,
+            Piece::Age { age, given_retention } => {
+                (head.aging.age, head.aging.given_retention) = (age, given_retention)
+            }
             Piece::LowWatermark(watermark) => self.raise_watermark(watermark),
             Piece::Delegated(key, shard) => drop(head.share.delegated.insert(key, shard)),
         }

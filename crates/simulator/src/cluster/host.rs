@@ -221,6 +221,11 @@ impl Cluster {
         self.application = application.into();
     }
 
+    /// Nodes have this retention from their next start on.
+    pub fn set_retention(&mut self, retention: Micros, is_given: bool) {
+        (self.settings.retention, self.settings.is_retention_given) = (retention, is_given);
+    }
+
     pub(super) fn is_current(&self, boot_id: BootId) -> bool {
         self.is_up(boot_id.node) && self.boot_id(boot_id.node) == boot_id
     }

@@ -36,6 +36,9 @@ pub struct Tuning {
     pub election_ms: Option<u64>,
     pub replace_after_s: Option<u64>,
     pub retention_hours: Option<u64>,
+    /// If so, it was not given for this start, and other machines may have been given a longer one since.
+    #[serde(default)]
+    pub is_retention_inherited: bool,
     pub threads: Option<u64>,
     pub no_speculation: bool,
     #[serde(default)]
@@ -123,10 +126,18 @@ impl Tuning {
             election_ms: self.election_ms.or(fallback.election_ms),
             replace_after_s: self.replace_after_s.or(fallback.replace_after_s),
             retention_hours: self.retention_hours.or(fallback.retention_hours),
+            is_retention_inherited: self
+                .retention_hours
+                .map_or(fallback.is_retention_inherited, |_| self.is_retention_inherited),
             threads: self.threads.or(fallback.threads),
             no_speculation: self.no_speculation || fallback.no_speculation,
             no_timelines: self.no_timelines || fallback.no_timelines,
         }
+    }
+
+    /// What is left of these at the next start.
+    pub fn inherited(&self) -> Tuning {
+        Tuning { retention_hours: self.retention_hours, is_retention_inherited: true, ..Tuning::default() }
     }
 
     pub fn settings(&self) -> Settings {
@@ -137,6 +148,7 @@ impl Tuning {
             election_timeout: self.election_ms.map_or(default.election_timeout, |count| count * MILLISECOND),
             replace_after: self.replace_after_s.map_or(default.replace_after, |count| count * SECOND),
             retention: self.retention_hours.map_or(default.retention, |count| count * 3_600 * SECOND),
+            is_retention_given: self.retention_hours.is_some() && !self.is_retention_inherited,
             speculate: !self.no_speculation,
             timelines: !self.no_timelines,
             ..default

@@ -71,6 +71,7 @@ impl UpArgs {
             election_ms: self.election_ms,
             replace_after_s: self.replace_after_s,
             retention_hours: self.retention_hours,
+            is_retention_inherited: false,
             threads: self.threads,
             no_speculation: self.no_speculation,
             no_timelines: self.no_timelines,

@@ -5,7 +5,7 @@ use tidewater_protocol::{Application, Layout, REPLICAS, ServicePlan};
 use super::UpArgs;
 use crate::{
     Error,
-    cluster::{ClusterFile, Folder, Plan, Ports, Secret, Tuning, digest, is_ingress, random_hex, resize},
+    cluster::{ClusterFile, Folder, Plan, Ports, Secret, digest, is_ingress, random_hex, resize},
 };
 
 /// What the operator asks for. Making one checks the flags and the cluster file, and changes nothing.
@@ -77,13 +77,12 @@ impl Requested {
                 return Ok((place_locally(layout, application, ports)?, Secret::generate()));
             }
             (Requested::Local(_), Some(mut saved)) => {
-                saved.tuning = Tuning { retention_hours: saved.tuning.retention_hours, ..Tuning::default() };
+                saved.tuning = saved.tuning.inherited();
                 (saved, folder.secret()?)
             }
             (Requested::Machine(mut plan, secret), saved) => {
                 plan.is_unconfirmed = saved.as_ref().is_none_or(|saved| saved.is_unconfirmed);
-                let retention_hours = saved.as_ref().and_then(|saved| saved.tuning.retention_hours);
-                plan.tuning.retention_hours = plan.tuning.retention_hours.or(retention_hours);
+                plan.tuning = plan.tuning.or(saved.as_ref().map(|saved| saved.tuning.inherited()).unwrap_or_default());
                 plan.companions = saved.map(|saved| saved.companions).unwrap_or_default();
                 (*plan, secret)
             }

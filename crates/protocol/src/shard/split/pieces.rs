@@ -42,7 +42,7 @@ pub fn last_pieces(
     let mut pieces =
         VecDeque::from(next_rows(&mut changed, moving, usize::MAX, &executor.state_machine().rows, &mut context.store));
     let head = executor.head();
-    pieces.push_back(Piece::Age(workflows.age(context)));
+    pieces.push_back(Piece::Age { age: workflows.age(context), given_retention: head.aging.given_retention });
     pieces.extend(head.watermarks.values().cloned().map(Piece::LowWatermark));
     pieces.extend(head.dedup_records.iter().map(|(&step, dedup)| Piece::DedupRecord(step, dedup.clone())));
     pieces.extend(head.never_called.iter().copied().map(Piece::NeverCalled));

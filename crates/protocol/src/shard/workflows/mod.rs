@@ -169,7 +169,7 @@ impl Workflows {
             alarms: BTreeSet::new(),
             alarms_rung: 0,
             child_room: ChildRoom::default(),
-            retention: Retention::new(&executor.head().aging, context),
+            retention: Retention::take_over(executor, context),
             admission: Admission::new(executor.shard(), context),
             resending: Resending::default(),
         };

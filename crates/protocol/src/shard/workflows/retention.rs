@@ -44,6 +44,15 @@ impl Retention {
         Retention { counted: aging.age, ticked, aging: aging.clone(), next_log, runs_started: 0, keeps_endings: None }
     }
 
+    /// For a new leader. The retention that it was given goes into the log ahead of any ending that it promises to keep.
+    pub fn take_over(executor: &mut Executor, context: &mut Context) -> Retention {
+        let (aging, given_retention) = (&executor.head().aging, context.settings.retention);
+        if context.settings.is_retention_given && given_retention != aging.given_retention {
+            executor.log(Item::Aged { aging: Aging { given_retention, ..aging.clone() }, expired: vec![] }, context);
+        }
+        Retention::new(&executor.head().aging, context)
+    }
+
     pub fn age(&self, env: &Environment) -> Micros {
         self.counted + env.health.agreed_time((env.now - self.ticked).min(LONGEST_TICK))
     }
@@ -62,7 +71,7 @@ impl Retention {
     pub fn expire_endings(&mut self, started: u64, may_log: bool, executor: &mut Executor, context: &mut Context) {
         let new_runs = started - std::mem::replace(&mut self.runs_started, started);
         let age = self.tick(context);
-        let horizon = age.checked_sub(context.settings.retention).filter(|_| age >= self.aging.next_pass);
+        let horizon = age.checked_sub(self.aging.retention(&context.settings)).filter(|_| age >= self.aging.next_pass);
         let service = context.layout.service_of(executor.shard());
         if !*self.keeps_endings.get_or_insert_with(|| context.application.runs_workflows(&service.name)) {
             return;
@@ -96,7 +105,9 @@ impl Retention {
         let rows: Vec<_> = rows.take(most).collect();
         match rows.last().filter(|_| rows.len() == most) {
             Some((last, _)) => aging.cursor = key_after(last).into(),
-            None => (aging.cursor, aging.next_pass) = (Bytes::new(), aging.age + context.settings.retention / 8),
+            None => {
+                (aging.cursor, aging.next_pass) = (Bytes::new(), aging.age + aging.retention(&context.settings) / 8)
+            }
         }
         let is_old = |ending: &Bytes| codec::decode::<u32>(ending).is_ok_and(|at| Micros::from(at) * SECOND <= horizon);
         // The store lags: the id may have expired already, and have been used again since.

@@ -69,6 +69,7 @@ pub fn run_node<R: Routes>(
     let (plan, secret) = (membership::plan_for(&folder, &args.name)?, folder.secret()?);
     let (id, place) = args.find_in(&plan)?;
     let tls = plan.tls.then(|| folder.certificates().load(plan.certified_machine(), place.listen.ip())).transpose()?;
+    folder.keep_up("run")?;
     let running = PidFile::claim(&folder.pid_file(&args.name), &args.name, PREDECESSOR_GONE)?;
     running.sign(std::process::id());
     telemetry::start_logging();

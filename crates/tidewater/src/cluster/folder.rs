@@ -41,6 +41,17 @@ impl Folder {
         ["run", "logs", "nodes"].into_iter().try_for_each(|name| private_file::create_folder(&self.0.join(name)))
     }
 
+    /// Makes `run`, `logs` or `hosts` if it is missing. They hold nothing that cannot be made again, so someone may
+    /// have cleared them away. Without the plan it is the whole folder that is away, and nothing is made in its place.
+    pub fn keep_up(&self, name: &str) -> Result<PathBuf, Error> {
+        let path = self.0.join(name);
+        if !path.exists() && self.plan_file().exists() {
+            private_file::create_folder(&path)?;
+            private_file::sync_path(&self.0).map_err(Error::file(&self.0))?;
+        }
+        Ok(path)
+    }
+
     pub fn path(&self) -> &Path {
         &self.0
     }

@@ -28,8 +28,8 @@ fn shape_in(data: &Path, cluster: &str) -> Option<Shape> {
 
 /// Only a node of a cluster file can get another host, so only that claims its own.
 pub fn take_up(folder: &Folder, plan: &Plan, node: NodeId, listen: SocketAddr) -> Result<Membership, Error> {
-    let (name, hosts) = (plan.layout.node(node).name.clone(), folder.path().join("hosts"));
-    let (path, data) = (hosts.join(&name), folder.data(&name));
+    let (name, own) = (plan.layout.node(node).name.clone(), folder.clone());
+    let (path, data) = (folder.path().join("hosts").join(&name), folder.data(&name));
     let mut tenancies = match fs::read(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Tenancies::default(),
         read => unseal(&read.map_err(Error::file(&path))?).unwrap_or_else(|| {
@@ -39,12 +39,10 @@ pub fn take_up(folder: &Folder, plan: &Plan, node: NodeId, listen: SocketAddr) -
     };
     let save_tenancies = move |tenancies: &Tenancies| {
         let json = serde_json::to_vec_pretty(&(checksum(tenancies), tenancies)).expect("it is plain data");
-        private_file::replace(&hosts, &name, &json)
+        private_file::replace(&own.keep_up("hosts")?, &name, &json)
     };
     if plan.machine.is_some() && tenancies.claim(node, listen) {
-        private_file::create_folder(path.parent().expect("it is in a folder"))?;
         save_tenancies(&tenancies)?;
-        private_file::sync_path(folder.path()).map_err(Error::file(folder.path()))?;
     }
     let (folder, cluster) = (folder.clone(), plan.cluster.clone());
     let save_shape = move |shape: &Shape| {

@@ -45,6 +45,8 @@ impl Child {
 
     pub fn start(&mut self, folder: &Folder) -> Result<(), Error> {
         (self.start_at, self.started) = (None, Instant::now());
+        folder.keep_up("logs")?;
+        folder.keep_up("run")?;
         let path = folder.log(&self.name);
         let log = || File::options().append(true).create(true).mode(0o600).open(&path).map_err(Error::file(&path));
         // A node locks its own pid file. A companion knows nothing of them, so it holds its lock as standard input.

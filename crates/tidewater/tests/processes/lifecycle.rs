@@ -54,6 +54,17 @@ pub fn a_service_with_nodes_of_its_own_keeps_off_the_shared_ones() {
     assert!(info.nodes.iter().all(|node| node.ingress.is_some() == (node.role == "mixed")));
 }
 
+pub fn a_node_is_restarted_although_the_logs_and_pid_files_have_been_cleared_away() {
+    let site = Site::new();
+    let (_up, info) = site.up("");
+    ["logs", "run"].into_iter().for_each(|name| std::fs::remove_dir_all(site.dir().join(name)).unwrap());
+    let node = &info.nodes[0];
+    signal(node.pid, SIGKILL);
+
+    eventually("it is back", || (site.info().nodes[0].pid != node.pid && listens(node)).then_some(()));
+    assert_eq!(ask(&info, "PUT", "/orders/first"), "sent");
+}
+
 pub fn stopping_ends_every_node_even_a_paused_one() {
     let site = Site::new();
     let (mut up, info) = site.up("");

@@ -215,6 +215,20 @@ pub fn a_flipped_bit_in_one_machines_list_of_hosts_ousts_no_other() {
     machines.wait_for_log(0, "the list of hosts is damaged");
 }
 
+pub fn a_list_of_hosts_that_is_lost_while_its_node_runs_is_saved_again() {
+    let (machines, mut ups, info) = Machines::found(3);
+    ask(&info, "PUT", "/orders/first");
+    ups.pop().unwrap().stop(Signal::SIGTERM);
+    fs::remove_dir_all(machines.sites[2].dir()).unwrap();
+    let hosts = machines.sites[0].dir().join("hosts");
+    fs::remove_dir_all(&hosts).unwrap();
+
+    // A machine with an empty folder makes a new claim, which the others must save.
+    let mut up = machines.start(2, &machines.first_file);
+    eventually("the list is saved again", || hosts.join("node-0").exists().then_some(()));
+    assert_eq!(ask(&machines.sites[2].ready(&mut up), "GET", "/taken"), r#"["first"]"#);
+}
+
 pub fn a_machine_whose_file_is_ahead_of_a_cluster_that_needs_it_is_told_the_way_in() {
     let (machines, ups, info) = Machines::found(3);
     ask(&info, "PUT", "/orders/first");

@@ -5,7 +5,7 @@
 //!
 //! Neither helps against the shard's own slow code, which the next leader would begin again. For that it is excused.
 
-use super::Replica;
+use super::{Replica, message::Report};
 use crate::{Layout, Micros, NodeId, REPLICAS, SECOND, ShardId, context::Context, health::Ailment};
 
 /// The complaints that slow code has earned its node outlast it by about this long.
@@ -44,9 +44,7 @@ impl Replica {
             let last_heard = self.consensus.answering_followers().map(|follower| context.last_heard(follower)).max();
             last_heard.into_iter().for_each(|time| self.note_contact(time));
         }
-        if self.is_short_of_one_in_four(context) {
-            self.consensus.step_down();
-        } else if self.is_unfit_to_lead(context) {
+        if self.is_unfit_to_lead(context) {
             let is_well = |node: &NodeId| matches!(context.health.ailment(*node), None | Some(Ailment::Recovering));
             self.successors(context.id, context)
                 .into_iter()
@@ -91,14 +89,21 @@ impl Replica {
 
     /// A voter whose disk hangs still answers heartbeats, so the library sees a quorum. Among four, another may reach
     /// the voter that this leader cannot, and so have a real one.
-    fn is_short_of_one_in_four(&self, context: &Context) -> bool {
+    ///
+    /// Only that voter's report, which comes by a relay, shows that it is alive and may vote. Without it no other
+    /// leader could do better, and none might be elected: one that is catching up needs this one to get its vote back.
+    pub(super) fn give_way_if_short_of(&mut self, voter: NodeId, report: &Report, context: &Context) {
         let (voters, stuck_for) =
             (&self.consensus.members().voters, self.commit_history.stuck_for(context.now, self.consensus.commit()));
-        let is_out_of_reach = |&voter: &NodeId| voter != context.id && context.health.is_unreachable(voter);
-        voters.len() > REPLICAS
+        if voters.len() > REPLICAS
             && self.is_leading()
             && stuck_for > LONGEST_COMMIT + context.settings.election_span()
-            && voters.iter().any(is_out_of_reach)
+            && voters.contains(&voter)
+            && report.is_trusted
+            && context.health.is_unreachable(voter)
+        {
+            self.consensus.step_down();
+        }
     }
 
     /// Both followers must say so. If only one link is bad, the shard commits over the other.

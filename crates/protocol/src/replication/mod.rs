@@ -204,6 +204,7 @@ impl Replica {
             // A leader sends no reports, and one that was quiet would not be missed for a while.
             ReplicaMessage::Report(report) => {
                 self.stop_serving_if_disputed(from, report);
+                self.give_way_if_short_of(from, report, context);
                 self.abandon_leader(from, context);
                 self.consensus.wake();
             }

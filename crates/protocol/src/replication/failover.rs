@@ -45,12 +45,14 @@ impl Replica {
             last_heard.into_iter().for_each(|time| self.note_contact(time));
         }
         if self.is_unfit_to_lead(context) {
-            let is_well = |node: &NodeId| matches!(context.health.ailment(*node), None | Some(Ailment::Recovering));
-            self.successors(context.id, context)
-                .into_iter()
-                .filter(is_well)
-                .for_each(|it| self.begin_handover(it, context));
+            self.hand_over_to_a_well_voter(context);
         }
+    }
+
+    pub(super) fn hand_over_to_a_well_voter(&mut self, context: &Context) {
+        let is_well = |node: &NodeId| matches!(context.health.ailment(*node), None | Some(Ailment::Recovering));
+        let successors = self.successors(context.id, context).into_iter().filter(is_well);
+        successors.for_each(|successor| self.begin_handover(successor, context));
     }
 
     pub fn is_behind(&self) -> bool {

@@ -16,6 +16,8 @@ use crate::{
 /// twice as long after each further failure.
 const PAUSE_AFTER_FAILED_HANDOVER: Micros = 2 * SECOND;
 const MOST_DOUBLINGS: u32 = 5;
+/// By then the coordinator has given up a learner that is dead, unless it is set to wait longer than by default.
+const PATIENCE_WITH_A_LEARNER: Micros = 40 * SECOND;
 
 /// From the coordinator, or an operator, to a shard's leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,6 +57,8 @@ pub struct Moves {
     handed_over: Option<Incarnation>,
     failed_handovers: u32,
     next_handover: Micros,
+    /// The learner that this leader cannot reach, and since when.
+    lost_learner: Option<(NodeId, Micros)>,
 }
 
 impl Moves {
@@ -66,11 +70,13 @@ impl Moves {
             handed_over: None,
             failed_handovers: 0,
             next_handover: 0,
+            lost_learner: None,
         }
     }
 
     /// If nobody else has served since this replica handed over, the handover has failed.
     pub fn begin_leading(&mut self, head: &Head, now: Micros) {
+        self.lost_learner = None;
         if self.handed_over.take().is_some_and(|ended| head.cuts.last().is_some_and(|&(last, _)| last == ended)) {
             self.next_handover = now + (PAUSE_AFTER_FAILED_HANDOVER << self.failed_handovers.min(MOST_DOUBLINGS));
             self.failed_handovers += 1;
@@ -154,6 +160,7 @@ impl Replica {
             return;
         }
         self.hand_over_if_leaving(context);
+        self.hand_over_if_learner_is_lost(context);
         let mut members = self.consensus.members().clone();
         match (members.joining.take(), members.leaving) {
             // A learner leads only if it won a recovery election.
@@ -183,6 +190,16 @@ impl Replica {
             successors.retain(|&it| Some(it) != self.consensus.members().leaving && !is_stopping(it, context));
             successors.sort_by_key(|&it| context.health.ailment(it).is_some_and(|it| it != Ailment::Recovering));
             successors.into_iter().for_each(|successor| self.begin_handover(successor, context));
+        }
+    }
+
+    /// No relay carries Raft's messages, so only another leader can promote a learner that this one is cut off from.
+    fn hand_over_if_learner_is_lost(&mut self, context: &Context) {
+        let lost = self.consensus.members().joining.filter(|&learner| context.health.is_unreachable(learner));
+        let known = self.moves.lost_learner.filter(|&(learner, _)| Some(learner) == lost);
+        self.moves.lost_learner = known.or(lost.map(|learner| (learner, context.now)));
+        if known.is_some_and(|(_, since)| context.now - since > PATIENCE_WITH_A_LEARNER) {
+            self.hand_over_to_a_well_voter(context);
         }
     }
 

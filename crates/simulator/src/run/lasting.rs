@@ -241,7 +241,14 @@ impl<W: Workload> Run<W> {
             let Some(leader) = shard.leader.filter(|_| shard.stalled_for.is_none()) else { return false };
             let is_faulty = |node: NodeId| self.lasting.nodes.contains_key(&node);
             let is_reason = |&node: &NodeId| {
-                let is_cut_off = !self.lasting.is_dead(node) && !self.lasting.are_linked(node, leader);
+                let is_cut_from = |&other: &NodeId| !self.lasting.are_linked(node, other);
+                // A leader that cannot reach a learner must make way for a well voter that can.
+                let can_promote = |voter: &&NodeId| {
+                    !is_cut_from(voter) && !is_faulty(**voter) && self.lasting.are_linked(**voter, leader)
+                };
+                let has_no_way =
+                    shard.replicas.contains(&node) || shard.replicas.iter().filter(can_promote).count() < 2;
+                let is_cut_off = !self.lasting.is_dead(node) && is_cut_from(&leader) && has_no_way;
                 // A move to a node that saves nothing must be given up.
                 let may_stay = shard.replicas.contains(&node) || self.lasting.can_save(node);
                 is_cut_off || (may_stay && (is_faulty(node) || is_faulty(leader)))

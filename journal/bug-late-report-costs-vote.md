@@ -1,6 +1,6 @@
 # A late report could cost a sound replica its vote, and stop its shard
 
-**Partly mended.** Hang.
+**Mended.** Hang.
 
 ## How it showed
 
@@ -9,23 +9,19 @@ In seed 474 of the sweep of lasting faults, a leader restarted and then died for
 ## Cause
 
 A report from before one of them had earned its vote arrived two seconds late. The other took it that no trusted quorum was left, and called a
-recovery election. Granting one gives up the vote, and without the third it could not end.
+recovery election. Granting one gave up the vote, and without the third it could not end.
 
 ## Fix
 
-The request says whether its caller took the voter to be trusted. A trusted voter ignores one that did not. To the caller that is a lost message,
-which the model allows anywhere, and its next try goes by a fresh report.
+[A grant no longer costs a vote](bug-trust-given-up.md), so a needless recovery election costs only a term.
 
-## What is left
-
-Found by reading, and with no test yet. A restarted caller that has a late report from one trusted voter, and a fresh one from the other, counts
-no trusted quorum and asks the second at once. That one gives up its vote. If the caller then dies, the shard waits for it. Asking trusted voters
-last in every case may mend that.
+At first a trusted voter ignored a request that took it for untrusted. That left a case: a restarted caller with a late report from one trusted voter
+asked the other, which gave up its vote. That rule has gone.
 
 ## Test
 
-`a_late_report_costs_no_replica_its_vote`, in `crates/simulator/tests/scenarios/stalls.rs`.
+`a_late_report_costs_no_replica_its_vote` and `a_late_report_of_one_replica_costs_the_other_no_vote`, in `crates/simulator/tests/scenarios/stalls.rs`.
 
 ## Cost
 
-One byte in that request.
+None.

@@ -23,7 +23,9 @@ Only timeouts change. Who may vote, and for whom, does not, and the models let a
 ## Test
 
 In `crates/simulator/tests/scenarios/stalls.rs`: the four stories `…_elect_a_leader_though_…`, and
-`a_shard_restarts_after_a_power_cut_though_all_its_syncs_take_two_seconds`.
+`a_shard_restarts_after_a_power_cut_though_all_its_syncs_take_two_seconds`. Syncs of 3 to 10 s were tried later, with a leader killed, paused or
+restarted, and with a power cut. Each shard had a leader within a minute, or within two at 10 s, where a disk counts as hung.
+`shards_elect_and_restart_though_all_their_syncs_take_nine_seconds` keeps that so.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # Two replicas that never restarted waited for a third that came back only for a moment
 
-**Partly mended.** Hang.
+**Mended.** Hang.
 
 ## How it showed
 
@@ -9,37 +9,39 @@ themselves, but waited until the third was back.
 
 ## Cause
 
-After four election spans without a leader, any three reports began a recovery election. Granting one gives up trust, which only a
+After four election spans without a leader, any three reports began a recovery election. Granting one gave up trust, which only a
 leader gives back. The election must be unanimous, so without the third it could not end.
 
 ## Fix
 
-Two rules, for when the trusted voters are still a quorum:
+A trusted replica that grants a recovery election stays trusted. It only makes a *pledge*: until its log reaches that election's term, it votes for
+nobody but the voters whom that election asks. So two trusted replicas can always elect a leader, whatever becomes of the caller.
 
-- A report says whether its sender has working links to a trusted quorum. While anyone says so, ordinary elections get 64 spans, counted
-  from then. That is enough for syncs of some seconds.
-- The caller of a recovery election asks the restarted voters first, and the trusted ones only once it has all other grants. By then it
-  no longer matters whether the restarted ones live.
+**The argument.** To a trusted voter, a grant is one of Raft's votes: for a later term, and a log as good as its own. What is special is that the
+winner trusts the restarted voters without waiting for a commit. They hold all that was committed, as before. But an earlier boot of one, X, may
+have voted in a term above the election's, and lost that with its disk. That vote must never make a leader.
 
-**The argument.** Both rules only delay a request. The model lets a recovery election be called at any time and granted in any order, so
-its searches cover them. Each request is still made for the boot that had reported before the call.
+- It has not made one yet, or a good disk would have known that term, and refused the grant.
+- If its candidate is one of the election's voters, that one has granted a lower term, and so has restarted since it asked. A vote names
+  its candidate's boot, and no longer counts.
+- Any other candidate is a replica that is leaving or joining. Besides X it needs another of those voters. An untrusted one does not vote, and a
+  trusted one has pledged. Once it holds an entry of the election's term, it refuses that candidate's log anyway.
 
-## What is left
+Giving up trust dated from before votes named a boot. The model has the new rule, and all its searches pass. A new one has three terms during
+a removal, and passes in 17,989,236 states. Without the pledge it loses a commit in 18 steps, just as the third case says.
 
-It needs the link between the two to be cut, or their elections to fail for 19 s, so that they do grant a recovery election. If the third dies between their
-grants and their catching up, which is a few flushes, the shard waits even once the link is mended. They have promised not to vote, and cannot know that the
-third did not win. Nothing is lost. Start the third again, even with an empty disk, or override the shard.
-
-The sweep of lasting faults met it in one seed of 1,500, and now excuses a vote that was given up so. Carrying Raft round a cut link while a
-replica waits to be admitted would make that recovery election needless. The test is
-`two_replicas_that_never_restarted_do_without_a_third_that_died_as_they_voted_for_it`, marked as expected to fail.
+The first fix only delayed the grant, by asking trusted voters last. That left the moment between their grants and their catching up, and the rule
+has gone. What stays is that a trusted quorum with working links gets 64 election spans before a recovery election is called. They now count from
+its last new term, since the two kinds of election would otherwise keep spoiling each other on slow disks.
 
 ## Test
 
-In `crates/simulator/tests/scenarios/stalls.rs`: `two_replicas_that_never_restarted_do_without_a_third_that_came_and_went` and
-`two_slow_replicas_keep_their_votes_while_their_old_leader_comes_and_goes`.
+In `crates/simulator/tests/scenarios/stalls.rs`: `two_replicas_that_never_restarted_do_without_a_third_that_died_as_they_voted_for_it`,
+`…_that_came_and_went` and `two_slow_replicas_keep_their_votes_while_their_old_leader_comes_and_goes`. For the pledge,
+`a_voter_that_has_granted_a_recovery_election_refuses_a_candidate_whom_that_election_left_out`, in `recovery_elections.rs`.
+The sweep of lasting faults no longer excuses any lost vote.
 
 ## Cost
 
-Such a recovery election takes one flush more. A trusted quorum that is connected and yet cannot elect waits 19 s for it, not 1.2 s.
-A report is one byte longer, in wire version 19.
+A trusted quorum that is connected and yet cannot begin a term waits 19 s for a recovery election, not 1.2 s. A report is one byte longer, and
+the request for a grant one shorter, in wire version 20.

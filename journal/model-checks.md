@@ -26,7 +26,7 @@ Admission by a fresh entry held in every search. The ballot as first written did
 1. **A granter went on voting.** C grants A's ballot for term 2, then stands in term 3 and gets B's vote. B loses its
    disk and grants the late ballot. A and B commit, and C leads without that entry. Twelve steps, one bad disk.
    *Now a replica that grants a ballot is untrusted until it holds the winner's first entry.* The price: if the caller
-   dies just then, two replicas that had been trusted wait for it.
+   dies just then, two replicas that had been trusted wait for it. That was [later replaced](bug-trust-given-up.md) by a pledge.
 2. **An uncommitted removal left out the only witness.** D's promotion commits, and A appends C's removal. B does not
    know of that commit, and wins term 2 with C under the old three. B loses its disk, and A's ballot of A, B and D
    passes, also in term 2. *Now the removal waits for the commit of an entry appended under all four.* Asking the
@@ -37,7 +37,7 @@ Admission by a fresh entry held in every search. The ballot as first written did
 
 Each fix also has a story in `scenarios/recovery_elections.rs`, which fails without it. The third fix also stops the first execution. Without the first fix, a vote given to an earlier life
 of a candidate made two leaders in 22 steps. Votes now name the boot that asked for them, and the model [no longer shows](test-changes.md#one-node-a-machine-and-what-came-with-it)
-that the first fix is needed by itself.
+that the first fix is needed by itself. Among three it is not. During a removal a part of it is, and that part is the pledge.
 
 ### Bounds with no violation
 
@@ -66,6 +66,12 @@ replica's lost tombstone counts as a bad disk for good. With the register that d
 that is not heard, and an answer that outlives a voter. In the coordinator's own shard it is free because all who stay hold the move
 before a voter leaves, and the variant without that must fail. The register itself is
 taken never to forget. The two ignored rows with no witness were searched before a learner could call a ballot.
+
+Those counts are from before grants kept a vote. With that came a search of a removal over three terms, which begins once the promotion is
+confirmed (ignored; 17,989,236 states), and the same searches with [joint quorums](bug-two-voters-in-one-domain.md).
+
+A replica may also lose its trust without a restart, when it doubts its commits or hears of a dispute. It keeps its boot id, and so its admission
+and its votes, which a restart would void. The model covers that as a trusted replica that stays silent: all that an untrusted one may do, a trusted one may too.
 
 The override was [added later](bug-override-former-members.md).
 

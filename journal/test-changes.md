@@ -772,3 +772,12 @@ An override [now stops](bug-override-former-members.md) at entries that may or m
 `crates/simulator/src/run/overriding.rs` always tells it so. That is exactly the order that it gave before, so every seed runs and is judged as it was.
 
 Verdict: to be read.
+
+## A grant keeps its voter's trust
+
+| change | why | verdict |
+|---|---|---|
+| `a_replica_that_has_granted_a_recovery_election_stands_in_no_election_until_it_hears_from_the_winner` is replaced by `a_recovery_election_that_is_won_late_spoils_nothing_that_its_voters_have_done_since` and `a_voter_that_has_granted_a_recovery_election_refuses_a_candidate_whom_that_election_left_out` | It demanded the very wait that is [the bug](bug-trust-given-up.md), and no fix could pass both. The first new story has the same faults, lets the late election be won, and demands that nothing is lost. The second demands the part of the old rule that safety needs. | to be read |
+| The mutation `grant-keeps-trust` is replaced by `grant-pledges-nothing` | The old break is now the rule. | to be read |
+| The model's flaw `GrantKeepsTrust` is now `VoteForAnyBootAlone`, and its test is renamed | It is the same search. The flaw always included counting an earlier boot's votes, which is what does the harm. | to be read |
+| `excuse_lost_votes` is gone from the sweep of lasting faults, and a learner that is cut off from the leader alone explains no wait | Both only make it stricter. | to be read |

@@ -146,8 +146,6 @@ pub struct RecoveryElection {
     pub boot: u64,
     /// The only boot that may grant it.
     pub voter_boot: u64,
-    /// As the caller last heard. A report may be late, and a vote is not to be given up for one that is.
-    pub voter_was_trusted: bool,
     pub term: Incarnation,
     pub last: EntryId,
     pub members: Members,

@@ -7,8 +7,10 @@
 //! That holds of one moment, and grants are given at different ones. So a recovery election asks only boots that had
 //! reported before it was called: otherwise two disks that were never bad together could both be bad when they answer.
 //!
-//! A voter that grants one gives up its trust, and gets it back only from a leader. So a quorum that is still trusted is
-//! first given time to elect a leader by itself, and is then asked last.
+//! The winner admits the untrusted voters without waiting for a commit, though an earlier boot of one may have voted in
+//! a later term. That vote must never count. If its candidate has granted too, it has restarted since, and a vote names
+//! its candidate's boot. Any other candidate needs a second of these voters, and they [refuse it](Pledge). So a trusted
+//! voter stays trusted, and a quorum of those can do without a caller that dies.
 //!
 //! With two bad disks nothing holds. Wherever that shows, as a [`Loss`], the shard waits for an operator.
 
@@ -45,8 +47,15 @@ pub struct RecoveryElections {
     objection: Option<(Loss, Micros)>,
     /// When the log was last told whom this replica waits for.
     warned: Micros,
-    /// Since when some voter has said that it [reaches a quorum](Report::reaches_quorum).
-    quorum_since: Option<Micros>,
+    /// Since when some voter has said that it [reaches a quorum](Report::reaches_quorum), and the highest term all that time.
+    quorum_since: Option<(Micros, Incarnation)>,
+    pledge: Option<Pledge>,
+}
+
+/// Until its log reaches this term, a replica votes only for those whom every recovery election that it granted has asked.
+struct Pledge {
+    term: Incarnation,
+    candidates: Vec<NodeId>,
 }
 
 struct OpenElection {
@@ -56,8 +65,6 @@ struct OpenElection {
     is_override: bool,
     /// Each voter, with its grant.
     voters: BTreeMap<NodeId, Option<Grant>>,
-    /// For the voters of a trusted quorum, once all the others have granted.
-    unasked: Vec<(NodeId, RecoveryElection)>,
 }
 
 impl RecoveryElections {
@@ -124,7 +131,6 @@ impl Replica {
         }
         let reports = voters.iter().map(|voter| &self.recovery_elections.reports[voter].0);
         let boots: Vec<u64> = reports.clone().map(|report| report.boot).collect();
-        let trusted = reports.clone().chain([&own]).filter(|report| report.is_trusted).count();
         let known = own.term.max(context.fates.descriptor(self.shard).incarnation);
         let highest = reports.map(|it| it.term).chain(order.map(|it| it.highest_term)).fold(known, Incarnation::max);
         let term = match order {
@@ -134,16 +140,10 @@ impl Replica {
         };
         self.rejoin.is_blank &= own.last.index > 0;
         self.consensus.vote_in(term, context.id);
-        let mut unasked = vec![];
         for (&voter, voter_boot) in voters.iter().zip(boots) {
-            let (voter_was_trusted, members) =
-                (self.recovery_elections.reports[&voter].0.is_trusted, own.members.clone());
-            let recovery_election =
-                RecoveryElection { boot: self.boot, voter_boot, voter_was_trusted, term, last: own.last, members };
-            match voter_was_trusted && trusted >= own.members.quorum() {
-                true => unasked.push((voter, recovery_election)),
-                false => self.ask_for_grant(voter, recovery_election),
-            }
+            let members = own.members.clone();
+            let request = RecoveryElection { boot: self.boot, voter_boot, term, last: own.last, members };
+            self.consensus.once_flushed(AfterFlush::Send(voter, ReplicaMessage::RecoveryElection(request)));
         }
         // Replicas that disagree on the members may both stand, and must not keep spoiling each other's recovery
         // elections.
@@ -151,20 +151,7 @@ impl Replica {
         let closes = context.now + context.random.u64(span..span * 3 / 2);
         let voters = voters.into_iter().map(|it| (it, None)).collect();
         let is_override = order.is_some();
-        self.recovery_elections.open = Some(OpenElection { term, span, closes, is_override, voters, unasked });
-        self.ask_trusted_voters_if_last();
-    }
-
-    fn ask_for_grant(&mut self, voter: NodeId, recovery_election: RecoveryElection) {
-        self.consensus.once_flushed(AfterFlush::Send(voter, ReplicaMessage::RecoveryElection(recovery_election)));
-    }
-
-    /// Otherwise they could give up their trust to an election that a restarted voter never completes.
-    fn ask_trusted_voters_if_last(&mut self) {
-        let Some(open) = &mut self.recovery_elections.open else { return };
-        if open.voters.values().filter(|grant| grant.is_none()).count() == open.unasked.len() {
-            std::mem::take(&mut open.unasked).into_iter().for_each(|(voter, it)| self.ask_for_grant(voter, it));
-        }
+        self.recovery_elections.open = Some(OpenElection { term, span, closes, is_override, voters });
     }
 
     /// Reports may have come by a relay, which carries no votes. Pings come straight.
@@ -180,15 +167,18 @@ impl Replica {
 
     fn note_quorum(&mut self, own: &Report, context: &Context) {
         let elections = &mut self.recovery_elections;
+        let highest = elections.reports.values().map(|(report, _)| report.term).fold(own.term, Incarnation::max);
         let is_reached =
             own.reaches_quorum || elections.recent_reporters(context).any(|it| elections.reports[&it].0.reaches_quorum);
-        elections.quorum_since = is_reached.then(|| elections.quorum_since.unwrap_or(context.now));
+        // A new term shows that elections are under way, however slowly. The two kinds would only spoil each other.
+        let known = elections.quorum_since.filter(|&(_, term)| term == highest);
+        elections.quorum_since = is_reached.then(|| known.unwrap_or((context.now, highest)));
     }
 
     /// Whether the trusted voters have had their time to elect a leader.
     fn is_election_overdue(&self, context: &Context) -> bool {
         let (since, spans) = match self.recovery_elections.quorum_since {
-            Some(since) => (since.max(self.heard_leader), SPANS_FOR_A_QUORUM),
+            Some((since, _)) => (since.max(self.heard_leader), SPANS_FOR_A_QUORUM),
             None => (self.heard_leader, SPANS_FOR_A_SPLIT_QUORUM),
         };
         context.now - since > spans * context.settings.election_span()
@@ -313,21 +303,27 @@ impl Replica {
 
     pub(super) fn consider_recovery_election(&mut self, from: NodeId, recovery_election: RecoveryElection) {
         if recovery_election.voter_boot == self.boot
-            && (recovery_election.voter_was_trusted || !self.rejoin.is_trusted)
             && recovery_election.term > self.consensus.term()
             && recovery_election.last >= self.consensus.last()
             && !self.is_outdated(&recovery_election.members)
         {
             self.consensus.vote_in(recovery_election.term, from);
-            // The winner admits its voters without waiting for a commit. That is sound only if none of them votes again
-            // before it holds the winner's first entry, and so refuses every candidate of an earlier boot.
-            self.rejoin.is_trusted = false;
+            let candidates = recovery_election.members.voters.into_iter().filter(|&it| self.may_vote_for(it)).collect();
+            self.recovery_elections.pledge = Some(Pledge { term: recovery_election.term, candidates });
             self.rejoin.is_blank &= recovery_election.last.index > 0;
             self.remember_blank_disk();
             let RecoveryElection { boot: candidate_boot, term, .. } = recovery_election;
             let grant = Grant { candidate_boot, voter_boot: self.boot, term, last: self.consensus.last() };
             self.consensus.once_flushed(AfterFlush::Send(from, ReplicaMessage::Granted(grant)));
         }
+    }
+
+    fn pledge(&self) -> Option<&Pledge> {
+        self.recovery_elections.pledge.as_ref().filter(|pledge| self.consensus.last().term < pledge.term)
+    }
+
+    pub(super) fn may_vote_for(&self, candidate: NodeId) -> bool {
+        self.pledge().is_none_or(|pledge| pledge.candidates.contains(&candidate))
     }
 
     pub(super) fn count_grant(&mut self, from: NodeId, grant: Grant, context: &mut Context) {
@@ -337,7 +333,7 @@ impl Replica {
         };
         open.voters.entry(from).and_modify(|granted| *granted = Some(grant.clone()));
         if open.voters.values().any(Option::is_none) || !self.consensus.is_flushed() {
-            return self.ask_trusted_voters_if_last();
+            return;
         }
         let OpenElection { voters, is_override, .. } =
             self.recovery_elections.open.take().expect("it was just counted");

@@ -1,6 +1,6 @@
 //! Flaws in single links, and the host's part in going round them.
 
-use tidewater_protocol::{Message, Micros, NodeId, Output, ThreadId, message::ReplicaMessage};
+use tidewater_protocol::{Message, Micros, NodeId, Output, ThreadId};
 
 use super::{Cluster, inbox::MOST_MESSAGES};
 
@@ -38,9 +38,6 @@ impl Cluster {
     }
 
     pub(super) fn steer(&mut self, from: NodeId, to: NodeId, message: Message) {
-        if let Message::ForReplica { shard, message: ReplicaMessage::RecoveryElection(_) } = message {
-            self.grants_asked.push((shard, from, to));
-        }
         let (now, host) = (self.clock(from), &mut self.hosts[usize::from(from.0)]);
         let Some(process) = host.process.as_mut().filter(|_| !(self.is_lost)(&message)) else { return };
         let (hop, message) = process.detours.steer(to, message, &host.layout, now);

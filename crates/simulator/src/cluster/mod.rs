@@ -73,8 +73,6 @@ pub struct Cluster {
     /// The last node that was sent a vote, and the last that a shard was told to take in.
     pub(crate) last_voted_for: Option<NodeId>,
     pub(crate) last_invited: Option<NodeId>,
-    /// The shard, the caller and the voter of each request for a grant in a recovery election.
-    pub(crate) grants_asked: Vec<(ShardId, NodeId, NodeId)>,
     layout: Arc<Layout>,
     application: Arc<Application>,
     settings: Settings,
@@ -137,7 +135,6 @@ impl Cluster {
             throttled: Throttled::default(),
             last_voted_for: None,
             last_invited: None,
-            grants_asked: vec![],
             now: 0,
             last_late_call: 0,
             last_straggler: 0,

@@ -226,7 +226,6 @@ impl<W: Workload> Run<W> {
     }
 
     fn react(&mut self) {
-        self.excuse_lost_votes();
         while let Some(sighting) = self.cluster.history().get(self.seen) {
             self.seen += 1;
             let node = sighting.node;

@@ -23,17 +23,6 @@ impl<W: Workload> Run<W> {
         true
     }
 
-    /// A replica that never stopped must keep its vote, but for what is left of `journal/bug-trust-given-up.md`.
-    pub(super) fn excuse_lost_votes(&mut self) {
-        for (shard, caller, voter) in std::mem::take(&mut self.cluster.grants_asked) {
-            let (members, lasting) = (self.cluster.members(shard), &mut self.lasting);
-            let is_split = lasting.cuts.iter().any(|(from, to)| members.contains(from) && members.contains(to));
-            if is_split || !lasting.trusted.contains(&(shard, caller)) {
-                lasting.trusted.remove(&(shard, voter));
-            }
-        }
-    }
-
     /// The nodes among which something must be mended, if the shard has no quorum.
     fn obstacles_to(&self, shard: ShardId) -> Option<Vec<NodeId>> {
         let (lasting, voters) = (&self.lasting, self.cluster.members(shard));

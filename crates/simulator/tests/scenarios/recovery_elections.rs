@@ -1,9 +1,9 @@
 //! Recovery elections that once went wrong. The model found the first three.
 
 use tidewater_protocol::{
-    Event, MILLISECOND, Message, Request, SECOND, Settings, ShardId, ShardRequest, message::ReplicaMessage,
+    Event, MILLISECOND, Message, NodeId, Request, SECOND, Settings, ShardId, ShardRequest, message::ReplicaMessage,
 };
-use tidewater_simulator::{Conditions, DiskCopy, Link, Observation, Sighting};
+use tidewater_simulator::{Conditions, DiskCopy, Link, Observation, Sighting, generated::Operation::*};
 
 use crate::stage::*;
 
@@ -33,7 +33,7 @@ fn a_recovery_election_that_was_meant_for_an_earlier_boot_is_not_granted() {
 }
 
 #[test]
-fn a_replica_that_has_granted_a_recovery_election_stands_in_no_election_until_it_hears_from_the_winner() {
+fn a_recovery_election_that_is_won_late_spoils_nothing_that_its_voters_have_done_since() {
     let mut stage = Stage::with(Settings { replace_after: 3600 * SECOND, ..Settings::default() });
     let (a, followers) = (stage.leader_of(ALPHA), stage.followers(ALPHA));
 
@@ -46,11 +46,46 @@ fn a_replica_that_has_granted_a_recovery_election_stands_in_no_election_until_it
     stage.restart(a);
     stage.await_mark("vote in a recovery election");
 
-    // The grants are held up. Elections would work again, but A may yet win with these two votes.
+    // The grants are held up, and B and C go on alone.
     stage.set_links_between(&[a], &followers, Link::Held);
     stage.lose_messages(|_| false);
+    let saved = stage.start("saved", [step(ALPHA, [Put(1)])]);
+    assert!(stage.await_end(saved).0.is_ok());
+
+    // A wins with those two votes, and can do nothing with them.
+    stage.set_links(&followers, &[a], Link::Open);
+    stage.await_event(|event| *event == Event::Trusted { shard: ALPHA });
+    stage.set_links(&[a], &followers, Link::Open);
+    assert_eq!(stage.scan(ALPHA, "values").unwrap().len(), 1);
+    stage.heal_and_check_every_promise();
+}
+
+/// C has acknowledged its own removal, and does not know that it has committed. So it may still stand.
+#[test]
+fn a_voter_that_has_granted_a_recovery_election_refuses_a_candidate_whom_that_election_left_out() {
+    let mut stage = Stage::with(Settings { replace_after: 3600 * SECOND, ..Settings::default() });
+    let (a, [b, c]) = (stage.leader_of(ALPHA), <[NodeId; 2]>::try_from(stage.followers(ALPHA)).unwrap());
+    stage.ask(Request::Shard(ShardId::COORDINATOR, ShardRequest::Drain { nodes: vec![c], drained: true }));
+    stage.until(|cluster| cluster.members(ALPHA).len() == 4);
+    let d = stage.members(ALPHA)[3];
+    stage.until(|cluster| cluster.members(ALPHA).len() == 3);
+    stage.set_links_between(&[c], &[a, b, d], Link::Cut);
+    stage.pause(c);
+
+    // A restarts. B and D cannot elect, and grant its recovery election. It hears neither.
+    stage.set_links_between(&[b], &[d], Link::Cut);
+    stage.kill(a);
+    stage.restart(a);
+    stage.await_mark("vote in a recovery election");
+    stage.set_links(&[b, d], &[a], Link::Held);
+    stage.run_for(20 * MILLISECOND);
+    stage.pause(a);
+
+    let votes = stage.coverage.count("vote in an election");
+    stage.set_links_between(&[c], &[b, d], Link::Open);
+    stage.resume(c);
     stage.run_for(5 * SECOND);
-    assert_eq!(stage.reigns_of(ALPHA), 1, "B and C wait for A");
+    assert_eq!(stage.coverage.count("vote in an election"), votes, "A may yet admit one who had voted for C");
     stage.heal_and_check_every_promise();
 }
 

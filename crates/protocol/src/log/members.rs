@@ -6,7 +6,7 @@ use super::EntryId;
 use crate::{Incarnation, Layout, NodeId, REPLICAS, ShardId};
 
 /// A replica is replaced in three changes: the new one joins as a learner, becomes a fourth voter, and the old one
-/// leaves. So there are three or four voters, and a quorum that leaves one of them out is all of the others.
+/// leaves. So there are three or four voters, and any three of four are a quorum. In a [swap](Self::swap), so are two.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Members {
     /// The entry that made this change.
@@ -46,8 +46,22 @@ impl Members {
         self.all().any(|member| member == node)
     }
 
-    pub(crate) fn quorum(&self) -> usize {
+    pub(crate) fn majority(&self) -> usize {
         self.voters.len() / 2 + 1
+    }
+
+    /// The voter that leaves and the fourth, if they are on one machine. So that the shard can lose that machine, the
+    /// other two are then a quorum, as in Raft's joint consensus: they are a majority of the old three and of the new.
+    pub(crate) fn swap(&self, layout: &Layout) -> Option<(NodeId, NodeId)> {
+        let (leaving, fourth) = (self.leaving?, *self.voters.get(REPLICAS)?);
+        let is_last_step = self.joining.is_none() && self.voters[..REPLICAS].contains(&leaving);
+        (is_last_step && layout.node(leaving).machine == layout.node(fourth).machine).then_some((leaving, fourth))
+    }
+
+    pub(crate) fn is_quorum(&self, layout: &Layout, is_in: impl Fn(NodeId) -> bool) -> bool {
+        let voters = self.voters.iter().copied();
+        let stay = |(leaving, fourth)| voters.clone().all(|it| it == leaving || it == fourth || is_in(it));
+        voters.clone().filter(|&voter| is_in(voter)).count() >= self.majority() || self.swap(layout).is_some_and(stay)
     }
 
     pub(crate) fn fits(&self, layout: &Layout) -> bool {

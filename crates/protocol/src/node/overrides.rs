@@ -64,10 +64,10 @@ impl Survey<'_> {
             is_free && !is_stopped && (node == caller || newest.voters.contains(&node))
         };
         // It wins by the newest members in its log, and commits by those in force.
-        demand_quorum(newest, may_vote)?;
-        demand_quorum(in_force, may_vote)?;
+        demand_quorum(newest, layout, may_vote)?;
+        demand_quorum(in_force, layout, may_vote)?;
         if self.known.1.version > newest.version {
-            demand_quorum(self.known.1, |node| !self.silent.contains(&node))?;
+            demand_quorum(self.known.1, layout, |node| !self.silent.contains(&node))?;
         }
         self.rule_out_a_move(layout)?;
         let in_doubt =
@@ -129,9 +129,9 @@ fn holdings(replicas: &[(NodeId, ReplicaStatus)]) -> impl Iterator<Item = (NodeI
     replicas.iter().filter_map(|(node, it)| Some((*node, it.holdings.as_deref()?)))
 }
 
-fn demand_quorum(members: &Members, is_present: impl Fn(NodeId) -> bool) -> Result<(), NotOverridden> {
+fn demand_quorum(members: &Members, layout: &Layout, is_present: impl Fn(NodeId) -> bool) -> Result<(), NotOverridden> {
     let missing: Vec<NodeId> = members.voters.iter().copied().filter(|&voter| !is_present(voter)).collect();
-    if members.voters.len() - missing.len() < members.quorum() { Err(NotOverridden::TooFew(missing)) } else { Ok(()) }
+    if members.is_quorum(layout, is_present) { Ok(()) } else { Err(NotOverridden::TooFew(missing)) }
 }
 
 fn refuse_if_any(

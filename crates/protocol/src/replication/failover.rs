@@ -112,7 +112,7 @@ impl Replica {
     pub(super) fn is_unfit_to_lead(&self, context: &Context) -> bool {
         let members = self.consensus.members();
         let complaints = members.voters.iter().filter(|&&voter| context.health.complains(voter));
-        self.is_leading() && complaints.count() >= members.quorum() && !self.is_excused(context.id, context.now)
+        self.is_leading() && complaints.count() >= members.majority() && !self.is_excused(context.id, context.now)
     }
 
     /// Who should lead in place of `leader`, best first. The preferred leader saves a second handover later.

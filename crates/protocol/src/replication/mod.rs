@@ -302,7 +302,7 @@ impl Replica {
             self.checkpoint_if_due(context);
         }
         let known = self.consensus.applicable();
-        let (after_flush, members_changed) = self.consensus.take_ready(flushes);
+        let (after_flush, members_changed) = self.consensus.take_ready(flushes, &context.layout);
         for index in known + 1..=self.consensus.applicable() {
             let incarnation = || self.consensus.log().entry(index).id.term;
             context.trace(|| Trace::Committed(Point { shard: self.shard, incarnation: incarnation(), index }));

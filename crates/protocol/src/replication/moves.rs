@@ -226,11 +226,13 @@ impl Replica {
             && let Some((confirmation, appended)) = self.moves.confirmation
             && let Some(absent) = staying.clone().find(|&voter| self.consensus.matched(voter) < confirmation.index)
         {
-            // The confirmation has committed, so the other three hold it. Two of them may be on one machine, though.
+            // The three that would be left must all hold it, and be on different machines.
+            let holds = |&voter: &NodeId| voter == absent || self.consensus.matched(voter) >= confirmation.index;
+            let do_all_hold = self.consensus.members().voters.iter().all(holds);
             let are_apart =
                 staying.filter(|&it| it != absent).all(|it| !share_a_machine([it, leaving], &context.layout));
             let is_dead = absent != context.id && context.now - appended >= context.settings.replace_after;
-            return (are_apart && is_dead).then_some(absent);
+            return (do_all_hold && are_apart && is_dead).then_some(absent);
         }
         Some(leaving)
     }

@@ -157,12 +157,14 @@ impl Replica {
     /// Reports may have come by a relay, which carries no votes. Pings come straight.
     pub(super) fn reaches_quorum(&self, context: &Context) -> bool {
         let (members, elections) = (self.consensus.members(), &self.recovery_elections);
-        let may_vote = |node: &NodeId| {
-            members.voters.contains(node) && elections.reports[node].0.is_trusted && context.health.is_reachable(*node)
+        let may_vote = |node: NodeId| {
+            elections.recent_reporters(context).any(|it| it == node)
+                && elections.reports[&node].0.is_trusted
+                && context.health.is_reachable(node)
         };
         self.rejoin.is_trusted
             && members.voters.contains(&context.id)
-            && elections.recent_reporters(context).filter(may_vote).count() + 1 >= members.quorum()
+            && members.is_quorum(&context.layout, |voter| voter == context.id || may_vote(voter))
     }
 
     fn note_quorum(&mut self, own: &Report, context: &Context) {
@@ -248,8 +250,11 @@ impl Replica {
         let reports: Vec<(NodeId, &Report)> = others.clone().filter_map(heard).collect();
         let is_complete = reports.len() == others.count();
         let is_overridden = self.override_in_force(context).is_some();
-        let present = reports.len() + usize::from(own.members.voters.contains(&context.id));
-        if !is_complete && (!is_overridden || present < own.members.quorum()) {
+        let report_of = |voter| if voter == context.id { Some(own) } else { heard(&voter).map(|(_, report)| report) };
+        let is_quorum = |is_in: fn(&Report) -> bool| {
+            own.members.is_quorum(&context.layout, |voter| report_of(voter).is_some_and(is_in))
+        };
+        if !is_complete && (!is_overridden || !is_quorum(|_| true)) {
             return None;
         }
 
@@ -260,7 +265,7 @@ impl Replica {
         let is_best = reports.iter().all(|(node, report)| {
             (report.last, turn(*node)) < (own.last, turn(context.id)) || (is_overridden && report.last == own.last)
         });
-        let is_needed = trusted < own.members.quorum() || election_has_failed;
+        let is_needed = !is_quorum(|report| report.is_trusted) || election_has_failed;
         (is_needed && is_best && self.may_start(context) && !self.is_outdated(&own.members))
             .then(|| reports.into_iter().map(|(node, _)| node).collect())
     }
@@ -295,9 +300,8 @@ impl Replica {
         let present = voters.iter().map(|&voter| (voter, &reports[&voter].0)).chain([(context.id, own)]);
         let is_founded = has_served || (own.last.index > 0 && present.clone().any(|(_, it)| it.is_damaged));
         let bad = present.filter(|(_, it)| it.is_damaged || (is_founded && it.is_blank));
-        let is_quorum_bad = |members: &Members| {
-            bad.clone().filter(|(node, _)| members.voters.contains(node)).count() >= members.quorum()
-        };
+        let is_quorum_bad =
+            |members: &Members| members.is_quorum(&context.layout, |voter| bad.clone().any(|(node, _)| node == voter));
         (is_quorum_bad(&own.members) || is_quorum_bad(self.consensus.members())).then_some(Loss::BadDisks)
     }
 

@@ -177,14 +177,14 @@ impl Replica {
     /// So many voters wait to be admitted that their entries can never commit. Only a recovery election helps then.
     fn lacks_quorum(&self, context: &Context) -> bool {
         let members = self.consensus.members();
-        let is_waiting = |voter: &&NodeId| {
-            self.rejoin.admissions.get(voter).is_some_and(|it| {
+        let is_waiting = |voter: NodeId| {
+            self.rejoin.admissions.get(&voter).is_some_and(|it| {
                 let is_current =
                     it.entry.term == self.consensus.term() && context.now - it.reported < 4 * context.settings.tick();
                 is_current && !it.has_voted && it.entry.index > self.consensus.commit()
             })
         };
-        members.voters.len() - members.voters.iter().filter(is_waiting).count() < members.quorum()
+        !members.is_quorum(&context.layout, |voter| !is_waiting(voter))
     }
 
     /// `None` if the log no longer reaches back that far.

@@ -26,9 +26,16 @@ impl<W: Workload> Run<W> {
     /// The nodes among which something must be mended, if the shard has no quorum.
     fn obstacles_to(&self, shard: ShardId) -> Option<Vec<NodeId>> {
         let (lasting, voters) = (&self.lasting, self.cluster.members(shard));
+        let machine = |node: &NodeId| self.cluster.layout().node(*node).machine;
+        // Where two of four are on one machine, the other two are enough.
+        let is_alone = |node: &&NodeId| voters.iter().filter(|it| machine(it) == machine(node)).count() == 1;
+        let apart: Vec<&NodeId> = voters.iter().filter(is_alone).collect();
         let can_elect = |voters_left: &[NodeId]| {
-            let followers = |leader| voters_left.iter().filter(|&&it| lasting.are_linked(leader, it)).count();
-            voters_left.iter().any(|&leader| followers(leader) > voters.len() / 2)
+            voters_left.iter().any(|&leader| {
+                let follows = |node: &NodeId| voters_left.contains(node) && lasting.are_linked(leader, *node);
+                voters.iter().filter(|it| follows(it)).count() > voters.len() / 2
+                    || (apart.len() == 2 && apart.iter().all(|it| follows(it)))
+            })
         };
         let may_vote = |node: &NodeId| lasting.can_save(*node) && lasting.trusted.contains(&(shard, *node));
         if can_elect(&voters.iter().copied().filter(may_vote).collect::<Vec<_>>()) {
@@ -37,7 +44,6 @@ impl<W: Workload> Run<W> {
             return Some(voters);
         }
         // The coordinator restarts only once all machines but one have answered.
-        let machine = |node: &NodeId| self.cluster.layout().node(*node).machine;
         let dead: Vec<NodeId> = self.cluster.nodes().into_iter().filter(|&node| lasting.is_dead(node)).collect();
         (shard == ShardId::COORDINATOR && dead.iter().any(|it| machine(it) != machine(&dead[0]))).then_some(dead)
     }

@@ -3,7 +3,7 @@
 use tidewater_protocol::{
     Event, MILLISECOND, Message, NodeId, Request, SECOND, ShardId, ShardRequest, ThreadId, message::ReplicaMessage,
 };
-use tidewater_simulator::generated::Operation::*;
+use tidewater_simulator::{Conditions, DiskCopy, Link, generated::Operation::*};
 
 use crate::{
     stage::*,
@@ -62,5 +62,65 @@ fn a_leader_of_four_that_is_stuck_may_be_stopped_just_as_a_voter_dies() {
     stage.leave(leader);
     stage.resume(leader);
     stage.run_for(SECOND);
+    stage.heal_and_check_every_promise();
+}
+
+/// On three machines, a replica can move only within its own. Gives the two that stay, the old one and the new one.
+fn stop_a_move_within_a_machine() -> (Stage, [NodeId; 4]) {
+    let mut stage = Stage::laid_out(3, 6, Conditions::default(), never_replacing());
+    let (layout, ingress) = (stage.layout().clone(), stage.ingress);
+    let is_apart = |node: &NodeId| layout.node(*node).machine != layout.node(ingress).machine;
+    let old = stage.followers(ALPHA).into_iter().find(is_apart).unwrap();
+    stage
+        .lose_messages(|message| matches!(message, Message::ForReplica { message: ReplicaMessage::Registered(_), .. }));
+    stage.ask(Request::Shard(ShardId::COORDINATOR, ShardRequest::Drain { nodes: vec![old], drained: true }));
+    stage.until(|cluster| cluster.members(ALPHA).len() == 4);
+    stage.run_for(6 * SECOND);
+    let (leader, new) = (stage.leader_of(ALPHA), stage.members(ALPHA)[3]);
+    let other = stage.followers(ALPHA).into_iter().find(|it| ![old, new].contains(it)).unwrap();
+    (stage, [leader, other, old, new])
+}
+
+#[test]
+fn an_override_restarts_a_shard_whose_machine_with_two_voters_is_dead_for_good() {
+    let (mut stage, [leader, other, old, new]) = stop_a_move_within_a_machine();
+    [old, new].into_iter().for_each(|node| stage.crash(node));
+    let saved = stage.start("saved", [step(ALPHA, [Put(1)])]);
+    assert!(stage.await_end(saved).0.is_ok());
+
+    [leader, other].into_iter().for_each(|node| stage.crash(node));
+    [leader, other].into_iter().for_each(|node| stage.restart(node));
+    stage.lose_messages(|_| false);
+    stage.run_for(2 * SECOND);
+    assert_eq!(stage.try_override(ALPHA), Ok(()));
+    stage.await_new_leader(ALPHA);
+    assert_eq!(stage.scan(ALPHA, "values").unwrap().len(), 1);
+    stage.heal_and_check_every_promise();
+}
+
+#[test]
+fn a_machine_with_two_voters_comes_back_with_empty_disks() {
+    let (mut stage, [.., old, new]) = stop_a_move_within_a_machine();
+    for node in [old, new] {
+        stage.crash(node);
+        stage.replace_disk(node, DiskCopy::default());
+    }
+    [old, new].into_iter().for_each(|node| stage.restart(node));
+    assert!(serves(&mut stage), "the two that stay are well: {:?}", stage.status(ALPHA));
+    stage.heal_and_check_every_promise();
+}
+
+/// One half is a majority of the old three, and the other of the new three.
+#[test]
+fn no_other_two_of_four_voters_commit_anything() {
+    let (mut stage, [leader, other, old, new]) = stop_a_move_within_a_machine();
+    for halves in [[[leader, old], [other, new]], [[leader, new], [other, old]]] {
+        stage.set_links_between(&halves[0], &halves[1], Link::Cut);
+        let split = stage.start(&format!("{halves:?}"), [step(ALPHA, [Put(1)])]);
+        stage.run_for(3 * SECOND);
+        assert!(stage.response(split).is_none());
+        stage.set_links_between(&halves[0], &halves[1], Link::Open);
+        assert!(serves(&mut stage), "the story cannot go on");
+    }
     stage.heal_and_check_every_promise();
 }

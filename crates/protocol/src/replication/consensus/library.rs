@@ -2,12 +2,12 @@
 
 use raft::{
     GetEntriesContext, RaftState, StorageError,
-    eraftpb::{self, ConfChangeSingle, ConfChangeType, ConfChangeV2, ConfState, EntryType, HardState, MessageType},
+    eraftpb::{self, ConfState, EntryType, HardState, MessageType},
 };
 
 use crate::{
     NodeId, codec,
-    log::{Entry, EntryId, Log, Members, Payload},
+    log::{Entry, EntryId, Log, Payload},
     replication::{RaftKind, RaftMessage},
 };
 
@@ -85,25 +85,6 @@ pub fn from_raft_message(message: eraftpb::Message) -> Option<(NodeId, RaftMessa
     Some((node_id(message.to)?, converted))
 }
 
-pub fn conf_change(from: &Members, to: &Members) -> ConfChangeV2 {
-    let change = |change_type, node| ConfChangeSingle { change_type, node_id: raft_id(node), ..Default::default() };
-    let removed = from.all().filter(|&node| !to.includes(node)).map(|node| change(ConfChangeType::RemoveNode, node));
-    let voters = to.voters.iter().map(|&node| change(ConfChangeType::AddNode, node));
-    let learners = to.joining.map(|node| change(ConfChangeType::AddLearnerNode, node));
-    let added = voters.filter(|it| !from.voters.iter().any(|&old| raft_id(old) == it.node_id));
-    // In this order no change, however false, leaves the library without a voter.
-    ConfChangeV2 { changes: added.chain(removed).chain(learners).collect(), ..Default::default() }
-}
-
-/// The library only checks this one, and would take one with no changes for the end of a joint change.
-pub fn proposal(from: &Members, to: &Members) -> ConfChangeV2 {
-    let mut proposal = conf_change(from, to);
-    if proposal.changes.is_empty() {
-        proposal.changes.push(ConfChangeSingle::default());
-    }
-    proposal
-}
-
 /// The log, as the library reads it.
 pub struct Storage {
     pub log: Log,
@@ -111,9 +92,8 @@ pub struct Storage {
 }
 
 impl Storage {
-    pub fn new(log: Log, term: u64, commit: u64, members: &Members) -> Storage {
+    pub fn new(log: Log, term: u64, commit: u64, conf_state: ConfState) -> Storage {
         let hard_state = HardState { term, commit, ..Default::default() };
-        let conf_state = ConfState::from((members.voters.iter().copied().map(raft_id), members.joining.map(raft_id)));
         Storage { log, initial: RaftState { hard_state, conf_state } }
     }
 }

@@ -3,6 +3,7 @@
 mod election;
 mod hung_disk;
 mod library;
+mod membership;
 mod pacing;
 mod quiescence;
 mod ready;
@@ -16,7 +17,8 @@ pub use ready::{AfterFlush, FollowUps};
 use self::{
     election::Timers,
     hung_disk::DiskWatch,
-    library::{Storage, node_id, proposal, raft_id, to_raft_message},
+    library::{Storage, node_id, raft_id, to_raft_message},
+    membership::conf_state,
     pacing::Pacing,
     quiescence::Quiescence,
     ready::{Acknowledgement, Unflushed},
@@ -87,7 +89,8 @@ impl Consensus {
             skip_bcast_commit: true,
             ..Default::default()
         };
-        let storage = Storage::new(recovered.log, recovered.term, recovered.commit, &checkpoint.members);
+        let conf_state = conf_state(&checkpoint.members, &context.layout);
+        let storage = Storage::new(recovered.log, recovered.term, recovered.commit, conf_state);
         let silent = slog::Logger::root(slog::Discard, slog::o!());
         Consensus {
             shard,
@@ -301,9 +304,7 @@ impl Consensus {
         }
         let proposed = match payload {
             Payload::Items(items) => self.raw.propose(vec![], items.into()),
-            Payload::Members(members) => {
-                self.raw.propose_conf_change(codec::encode(&members).into(), proposal(&self.members, &members))
-            }
+            Payload::Members(members) => self.raw.propose_conf_change(codec::encode(&members).into(), self.proposal()),
         };
         proposed.expect("only a leader that is not handing over proposes");
         self.last()

@@ -1,14 +1,13 @@
 //! Handing Raft's writes to the node's flushes, which overlap, and holding back what must wait for them.
 
-use raft::eraftpb::ConfChangeV2;
 use smallvec::SmallVec;
 
 use super::{
     Consensus,
-    library::{conf_change, from_raft_entry, from_raft_message},
+    library::{from_raft_entry, from_raft_message},
 };
 use crate::{
-    Incarnation, NodeId,
+    Incarnation, Layout, NodeId,
     log::{Entry, EntryId, Payload},
     replication::{DiskRecord, LogWriter, RaftKind, RaftMessage, ReplicaMessage},
 };
@@ -73,7 +72,7 @@ impl Consensus {
     /// Gives what may be done at once, and whether a change of members has committed.
     ///
     /// It stands in for the library's `Ready`, which copies every entry twice more than this log needs.
-    pub fn take_ready(&mut self, flushes: &mut LogWriter) -> (FollowUps, bool) {
+    pub fn take_ready(&mut self, flushes: &mut LogWriter, layout: &Layout) -> (FollowUps, bool) {
         let mut now = FollowUps::new();
         if !self.has_ready() {
             return (now, false);
@@ -96,7 +95,7 @@ impl Consensus {
                 now.extend(self.owed.take().map(Acknowledgement::into_send).into_iter().chain(self.deferred.drain(..)))
             }
         }
-        (now, self.note_committed())
+        (now, self.note_committed(layout))
     }
 
     /// Moves the entries that the library has added, or put in others' places, to the log.
@@ -154,18 +153,12 @@ impl Consensus {
         }
     }
 
-    fn note_committed(&mut self) -> bool {
+    fn note_committed(&mut self, layout: &Layout) -> bool {
         let before = self.members.version;
         while self.applicable < self.commit().min(self.flushed_index()) {
             self.applicable += 1;
             if let Payload::Members(members) = &self.log().entry(self.applicable).payload {
-                let members = (**members).clone();
-                // Given several at once, even of learners, the library would log a joint change of its own.
-                for change in conf_change(&self.members, &members).changes {
-                    let alone = ConfChangeV2 { changes: vec![change].into(), ..Default::default() };
-                    self.raw.apply_conf_change(&alone).expect("one voter changes at a time");
-                }
-                self.members = members;
+                self.put_in_force((**members).clone(), layout);
             }
         }
         self.raw.advance_apply_to(self.applicable);

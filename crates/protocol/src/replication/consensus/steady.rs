@@ -27,11 +27,11 @@ pub struct PromptFollowers(SmallVec<[NodeId; 2]>);
 impl PromptFollowers {
     /// Each member of a copyset begins with a different one.
     fn choose_among(&mut self, members: &Members, leader: u64) {
-        if self.0.len() + 1 != members.quorum() || self.0.iter().any(|it| !members.voters.contains(it)) {
+        if self.0.len() + 1 != members.majority() || self.0.iter().any(|it| !members.voters.contains(it)) {
             let mut followers: Vec<NodeId> =
                 members.voters.iter().copied().filter(|&it| raft_id(it) != leader).collect();
             followers.sort_by_key(|&it| (raft_id(it) < leader, it));
-            self.0 = followers.into_iter().take(members.quorum() - 1).collect();
+            self.0 = followers.into_iter().take(members.majority() - 1).collect();
         }
     }
 }

@@ -109,7 +109,7 @@ impl Inquiries {
             since: context.now,
             intent,
             caller: Some(node),
-            followers: (are_the_same && members.quorum() > 1).then_some(followers),
+            followers: (are_the_same && members.majority() > 1).then_some(followers),
             next_question: context.now,
             given_up: context.now + context.settings.testimony_timeout(),
         };

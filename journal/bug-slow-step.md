@@ -19,7 +19,7 @@ heartbeat would, so safety is not touched. A process that is paused or dead send
 pause is dealt with as fast as the first. Nor is a thread excused that gets nowhere: one that is stopped, or in one read of a hung disk.
 
 The excuse is for that shard alone. The node's other shards get new leaders, as before. The slow shard puts the rest of its work off to the next
-turn, so that each result leaves at once. For 15 s it does not hand over because of complaints, which its own code has earned.
+turn, so that each result leaves at once. For [up to 15 s](bug-excused-for-everything.md) it does not hand over because of complaints, which its own code has earned.
 
 Doubling the patience after each slow spell was the other idea. It cannot tell slow code from a pause, and runs a step several times first.
 

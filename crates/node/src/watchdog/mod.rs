@@ -185,7 +185,8 @@ impl Watchdog {
         if stopwatch.is_running() && stopwatch.counted < LONGEST_VISIT + SECOND / 2 {
             watched.excused.iter().for_each(|&(shard, _)| self.tell_peers(Message::excuse(shard)));
         }
-        if has_just_passed(SLOW) {
+        // The leader is excused for longer, the more of these it gets.
+        if stopwatch.counted / SLOW > before / SLOW {
             self.tell_leader(thread, errand.shard);
         }
         if has_just_passed(WORTH_A_WARNING) {

@@ -146,7 +146,7 @@ impl Detector {
             ailment: peer.ailment,
             memory: peer.memory,
             pace: peer.clock.pace(self.last_round),
-            complains: peer.complains() && !peer.is_unreachable(),
+            complaint: peer.grievance().filter(|_| !peer.is_unreachable()),
         };
         Health(known.map(|(&node, peer)| (node, health(peer))).collect())
     }

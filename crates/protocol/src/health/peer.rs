@@ -61,14 +61,14 @@ impl Peer {
         self.ailment.is_some_and(Ailment::is_unreachable)
     }
 
-    /// Whether it finds this node too unwell to lead.
+    /// Why it finds this node too unwell to lead, if it does.
     ///
     /// Lost packets stall one link at a time, so a probation counts too. Only if it is this node's alone, though, or on
     /// a bad network leadership would go round and round.
-    pub fn complains(&self) -> bool {
+    pub fn grievance(&self) -> Option<Ailment> {
         let is_lasting =
             |it| matches!(it, Ailment::Unanswering | Ailment::SlowAnswers | Ailment::SlowDisk | Ailment::BlockedCall);
-        self.complaint.is_some_and(is_lasting) || self.singles_us_out
+        self.complaint.filter(|&it| is_lasting(it)).or(self.singles_us_out.then_some(Ailment::Recovering))
     }
 
     /// Whether a ping of its own has come since `earliest`, and well into the wait for its answer.

@@ -12,7 +12,7 @@ pub struct Health(pub(super) BTreeMap<NodeId, PeerHealth>);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PeerHealth {
     pub ailment: Option<Ailment>,
-    pub complains: bool,
+    pub complaint: Option<Ailment>,
     pub memory: Option<usize>,
     pub pace: Option<Pace>,
 }
@@ -50,8 +50,8 @@ impl Health {
         !self.0.is_empty() && self.0.keys().all(|&node| self.is_unreachable(node))
     }
 
-    /// Whether the node finds this one too unwell to lead.
-    pub fn complains(&self, node: NodeId) -> bool {
-        self.0.get(&node).is_some_and(|peer| peer.complains)
+    /// Why the node finds this one too unwell to lead, if it does.
+    pub fn complaint(&self, node: NodeId) -> Option<Ailment> {
+        self.0.get(&node)?.complaint
     }
 }

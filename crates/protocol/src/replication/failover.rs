@@ -6,10 +6,13 @@
 //! Neither helps against the shard's own slow code, which the next leader would begin again. For that it is excused.
 
 use super::{Replica, message::Report};
-use crate::{Layout, Micros, NodeId, REPLICAS, SECOND, ShardId, context::Context, health::Ailment};
+use crate::{Layout, MILLISECOND, Micros, NodeId, REPLICAS, SECOND, ShardId, context::Context, health::Ailment};
 
-/// The complaints that slow code has earned its node outlast it by about this long.
+/// The probation that slow code has earned its node outlasts it by about this long.
 const COMPLAINTS_LAST: Micros = 15 * SECOND;
+/// The host excuses its own leader once for each 20 ms of slow code that it sees, which may be a third of all. The
+/// followers take eight times as long to forget the delay.
+const COMPLAINTS_FOR_AN_EXCUSE: Micros = 640 * MILLISECOND;
 
 /// A disk that takes longer counts as hung.
 const LONGEST_COMMIT: Micros = 10 * SECOND;
@@ -19,6 +22,8 @@ impl Replica {
     pub(super) fn take_excuse(&mut self, from: NodeId, context: &Context) {
         if from == context.id {
             self.excused = Some((from, context.now + COMPLAINTS_LAST));
+            let until = self.seems_slow_until.max(context.now) + COMPLAINTS_FOR_AN_EXCUSE;
+            self.seems_slow_until = until.min(context.now + COMPLAINTS_LAST);
         } else if self.follows() == Some(from) {
             self.excused = Some((from, context.now + context.settings.election_span()));
             self.heard_leader = context.now;
@@ -111,8 +116,13 @@ impl Replica {
     /// Both followers must say so. If only one link is bad, the shard commits over the other.
     pub(super) fn is_unfit_to_lead(&self, context: &Context) -> bool {
         let members = self.consensus.members();
-        let complaints = members.voters.iter().filter(|&&voter| context.health.complains(voter));
-        self.is_leading() && complaints.count() >= members.majority() && !self.is_excused(context.id, context.now)
+        let is_earned_by_code = |complaint| match complaint {
+            Ailment::BlockedCall => false,
+            Ailment::Recovering => self.is_excused(context.id, context.now),
+            _ => context.now < self.seems_slow_until,
+        };
+        let complaints = members.voters.iter().filter_map(|&voter| context.health.complaint(voter));
+        self.is_leading() && complaints.filter(|&it| !is_earned_by_code(it)).count() >= members.majority()
     }
 
     /// Who should lead in place of `leader`, best first. The preferred leader saves a second handover later.

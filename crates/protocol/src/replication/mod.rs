@@ -98,6 +98,8 @@ pub struct Replica {
     heard_leader: Micros,
     /// A leader that the shard's own code has made slow, and until when that is not held against it.
     excused: Option<(NodeId, Micros)>,
+    /// Until when that code may make this node's answers and flushes seem slow.
+    seems_slow_until: Micros,
     rejoin: Rejoin,
     recovery_elections: RecoveryElections,
     overriding: Overriding,
@@ -146,6 +148,7 @@ impl Replica {
             last_service: LastService::default(),
             heard_leader: context.now,
             excused: None,
+            seems_slow_until: 0,
             rejoin: Rejoin::new(is_blank),
             recovery_elections: RecoveryElections::default(),
             overriding: Overriding::default(),

@@ -1,6 +1,6 @@
 //! Ways in which one node can be slow, and yet alive.
 
-use tidewater_protocol::{MILLISECOND, Micros, NodeId, ThreadId};
+use tidewater_protocol::{Input, MILLISECOND, Message, Micros, NodeId, ShardId, ThreadId};
 
 use super::Cluster;
 
@@ -42,6 +42,11 @@ impl Cluster {
         if std::mem::replace(&mut self.host_mut(node).handicap, handicap) != handicap {
             self.note(|cluster| format!("{}'s handicap: {handicap:?}", cluster.names(&[node])));
         }
+    }
+
+    /// What a host tells its own replica for each 20 ms that the shard's code keeps its thread.
+    pub fn excuse(&mut self, node: NodeId, shard: ShardId) {
+        self.give(node, Input::Message { from: node, message: Message::excuse(shard) });
     }
 
     pub(super) fn disk_delay(&self, node: NodeId) -> Micros {

@@ -1,0 +1,29 @@
+# A leader whose steps were sometimes slow never gave way, however unwell its node
+
+**Mended.** Broken promise.
+
+## How it showed
+
+Found by reading, and then staged. One step in two seconds took 20 ms. The leader's disk, or its network, then became slow, and both
+followers complained. It kept the lead for good, and so would one whose outside calls had blocked a thread.
+
+## Cause
+
+Any step of 20 ms [excused](bug-slow-step.md) its leader from every complaint for 15 s.
+
+## Fix
+
+The excuse is now in proportion. The watchdog gives one for each 20 ms of slow code, and each covers slow answers and slow flushes for 640 ms,
+up to 15 s. That is more than the followers take to forget such a delay. The probation that follows is excused for 15 s, as before, and a blocked
+call never is. Only the time of a handover changes.
+
+A shard that spends over a thirtieth of its time in slow steps is still excused throughout, since nothing tells that delay from a slow node's. If its node
+stops answering, or its disk hangs, it is replaced as any other.
+
+## Test
+
+`crates/simulator/tests/scenarios/slow_code.rs`.
+
+## Cost
+
+None.

@@ -14,8 +14,9 @@ leader gives back. The election must be unanimous, so without the third it could
 
 ## Fix
 
-A trusted replica that grants a recovery election stays trusted. It only makes a *pledge*: until its log reaches that election's term, it votes for
-nobody but the voters whom that election asks. So two trusted replicas can always elect a leader, whatever becomes of the caller.
+A trusted replica that grants a recovery election stays trusted. It only makes a *pledge*: it votes only for the voters whom that election
+asks, or for a log that has reached that election's term. So two trusted replicas of three can elect a leader, whatever becomes of the caller.
+Only a voter that is being removed may have to wait for it, if it has the best log.
 
 **The argument.** To a trusted voter, a grant is one of Raft's votes: for a later term, and a log as good as its own. What is special is that the
 winner trusts the restarted voters without waiting for a commit. They hold all that was committed, as before. But an earlier boot of one, X, may
@@ -25,10 +26,13 @@ have voted in a term above the election's, and lost that with its disk. That vot
 - If its candidate is one of the election's voters, that one has granted a lower term, and so has restarted since it asked. A vote names
   its candidate's boot, and no longer counts.
 - Any other candidate is a replica that is leaving or joining. Besides X it needs another of those voters. An untrusted one does not vote, and a
-  trusted one has pledged. Once it holds an entry of the election's term, it refuses that candidate's log anyway.
+  trusted one has pledged. A candidate whose log has reached the election's term asked after X's earlier boot had ended.
 
 Giving up trust dated from before votes named a boot. The model has the new rule, and all its searches pass. A new one has three terms during
 a removal, and passes in 17,989,236 states. Without the pledge it loses a commit in 18 steps, just as the third case says.
+
+At first the pledge held until the voter's own log had reached that term. In seed 891 of the sweep of lasting faults on grown clusters, a voter was cut off
+from the winner, missed a whole move, and then refused the newcomer for good. `a_voter_that_missed_the_winner_and_a_move_votes_for_the_newcomer` stages that.
 
 The first fix only delayed the grant, by asking trusted voters last. That left the moment between their grants and their catching up, and the rule
 has gone. What stays is that a trusted quorum with working links gets 64 election spans before a recovery election is called. They now count from

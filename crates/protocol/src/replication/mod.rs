@@ -218,8 +218,8 @@ impl Replica {
             _ => {}
         }
         match message {
-            ReplicaMessage::Raft(RaftMessage { kind: RaftKind::PreVote | RaftKind::Vote, .. })
-                if !self.may_vote_for(from) => {}
+            ReplicaMessage::Raft(RaftMessage { kind: RaftKind::PreVote | RaftKind::Vote, at, .. })
+                if !self.may_vote_for(from, at) => {}
             ReplicaMessage::Raft(message) if self.rejoin.is_trusted => {
                 let is_from_follower = self.is_leading() && message.term == self.led;
                 let is_from_leader = self.consensus.step(from, message, context.now);

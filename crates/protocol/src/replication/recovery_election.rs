@@ -17,7 +17,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use super::{
-    Members, Replica, ReplicaMessage,
+    EntryId, Members, Replica, ReplicaMessage,
     consensus::AfterFlush,
     message::{Grant, RecoveryElection, Report},
     overriding::OVERRIDE_TERMS,
@@ -49,13 +49,15 @@ pub struct RecoveryElections {
     warned: Micros,
     /// Since when some voter has said that it [reaches a quorum](Report::reaches_quorum), and the highest term all that time.
     quorum_since: Option<(Micros, Incarnation)>,
-    pledge: Option<Pledge>,
+    /// The latest for each set of voters.
+    pledges: Vec<Pledge>,
 }
 
-/// Until its log reaches this term, a replica votes only for those whom every recovery election that it granted has asked.
+/// A replica that has granted a recovery election votes only for that election's voters, or for a log that has reached its
+/// term. Such a log is newer than the election, so no earlier boot can have voted for it.
 struct Pledge {
     term: Incarnation,
-    candidates: Vec<NodeId>,
+    voters: Vec<NodeId>,
 }
 
 struct OpenElection {
@@ -312,8 +314,9 @@ impl Replica {
             && !self.is_outdated(&recovery_election.members)
         {
             self.consensus.vote_in(recovery_election.term, from);
-            let candidates = recovery_election.members.voters.into_iter().filter(|&it| self.may_vote_for(it)).collect();
-            self.recovery_elections.pledge = Some(Pledge { term: recovery_election.term, candidates });
+            let (voters, reached) = (recovery_election.members.voters, self.consensus.last_committed().term);
+            self.recovery_elections.pledges.retain(|pledge| pledge.voters != voters && pledge.term > reached);
+            self.recovery_elections.pledges.push(Pledge { term: recovery_election.term, voters });
             self.rejoin.is_blank &= recovery_election.last.index > 0;
             self.remember_blank_disk();
             let RecoveryElection { boot: candidate_boot, term, .. } = recovery_election;
@@ -322,12 +325,9 @@ impl Replica {
         }
     }
 
-    fn pledge(&self) -> Option<&Pledge> {
-        self.recovery_elections.pledge.as_ref().filter(|pledge| self.consensus.last().term < pledge.term)
-    }
-
-    pub(super) fn may_vote_for(&self, candidate: NodeId) -> bool {
-        self.pledge().is_none_or(|pledge| pledge.candidates.contains(&candidate))
+    pub(super) fn may_vote_for(&self, candidate: NodeId, last: EntryId) -> bool {
+        let allows = |pledge: &Pledge| pledge.voters.contains(&candidate) || last.term >= pledge.term;
+        self.recovery_elections.pledges.iter().all(allows)
     }
 
     pub(super) fn count_grant(&mut self, from: NodeId, grant: Grant, context: &mut Context) {

@@ -3,7 +3,7 @@
 use tidewater_protocol::{
     Event, MILLISECOND, Message, NodeId, Request, SECOND, Settings, ShardId, ShardRequest, message::ReplicaMessage,
 };
-use tidewater_simulator::{Conditions, DiskCopy, Link, Observation, Sighting, generated::Operation::*};
+use tidewater_simulator::{Conditions, DiskCopy, Flaw, Link, Observation, Sighting, generated::Operation::*};
 
 use crate::stage::*;
 
@@ -86,6 +86,27 @@ fn a_voter_that_has_granted_a_recovery_election_refuses_a_candidate_whom_that_el
     stage.resume(c);
     stage.run_for(5 * SECOND);
     assert_eq!(stage.coverage.count("vote in an election"), votes, "A may yet admit one who had voted for C");
+    stage.heal_and_check_every_promise();
+}
+
+#[test]
+fn a_voter_that_missed_the_winner_and_a_move_votes_for_the_newcomer() {
+    let mut stage = Stage::with(Settings { replace_after: 3600 * SECOND, ..Settings::default() });
+    let (a, [b, c]) = (stage.leader_of(ALPHA), <[NodeId; 2]>::try_from(stage.followers(ALPHA)).unwrap());
+
+    // B grants A's recovery election by a relay, and hears no more. C is replaced.
+    let others: Vec<NodeId> = (0..6).map(|spare| NodeId(a.0 + spare)).filter(|&node| node != b).collect();
+    others.iter().for_each(|&node| stage.set_flaw_between(b, node, Some(Flaw::Cut)));
+    stage.kill(a);
+    stage.restart(a);
+    stage.await_new_leader(ALPHA);
+    stage.ask(Request::Shard(ShardId::COORDINATOR, ShardRequest::Drain { nodes: vec![c], drained: true }));
+    stage.until(|cluster| !cluster.members(ALPHA).contains(&c));
+    stage.run_for(2 * SECOND);
+
+    stage.kill(a);
+    others.iter().for_each(|&node| stage.set_flaw_between(b, node, None));
+    stage.await_new_leader(ALPHA);
     stage.heal_and_check_every_promise();
 }
 

@@ -1,6 +1,6 @@
 # A node whose store fell behind grew without bound
 
-**Partly mended.** Crash.
+**Mended.** Crash.
 
 ## How it showed
 
@@ -17,15 +17,13 @@ To Raft that is a slow follower, so nothing about safety changes. If two are hel
 
 Only a replica that waits for the store is held back. Counting all unsaved entries would have let entries that cannot commit keep out the one that would commit them.
 
-## What is left
-
-If all three of a shard's stores are slow at once, its log still passes the bound: 16 MB in two minutes of the simulator, where 4 MiB is allowed.
-Whether it ever stops growing has not been measured. Lower the load until the disks are mended.
-`a_shard_whose_stores_are_all_slow_keeps_its_logs_short` is expected to fail.
+That was not enough with all three stores slow: the log reached 16 MB in the simulator, where 4 MiB is allowed. The node's sum is made once a
+tick, and whenever the stores answered, all the work that had waited poured in before the next. Now a replica also goes by its own bytes as they
+are, and a leader that is held back takes no work. It could go on only with a follower that keeps up, and to such a one it hands over.
 
 ## Test
 
-The last two tests of `crates/simulator/tests/rebuild_under_load.rs`. The random seeds have low limits, and meet them too.
+The last three tests of `crates/simulator/tests/rebuild_under_load.rs`. The random seeds have low limits, and meet them too.
 
 ## Cost
 

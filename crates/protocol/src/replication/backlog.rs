@@ -2,7 +2,7 @@
 //!
 //! Until a checkpoint is saved, all that follows it stays in memory and in the log, and the log can outrun the store for
 //! ever. So a node counts the bytes that its replicas have logged while they wait for one. Past a limit, those replicas
-//! take no entries and give up the lead. They lag like any slow follower, and if a quorum does, its leader takes no work.
+//! take no entries or work, and give up the lead. They lag like any slow follower, and if a quorum does, nothing commits.
 //!
 //! Only a replica that waits for the store is held back, so the store's answer always frees it.
 
@@ -20,8 +20,15 @@ impl Replica {
             .map_or(0, |logged| self.consensus.log().appended_bytes().saturating_sub(logged))
     }
 
+    /// The node's sum is a tick old, and all the work that has waited for a store can pour in within one.
     fn is_held_back(&self, context: &Context) -> bool {
-        context.is_store_behind && self.checkpoints.waiting_since().is_some()
+        self.checkpoints.waiting_since().is_some()
+            && (context.is_store_behind || self.backlog() > context.settings.most_backlog())
+    }
+
+    pub(super) fn stop_working_if_held_back(&mut self, context: &Context) {
+        let is_held_back = self.is_held_back(context);
+        self.leading.iter_mut().for_each(|leader| leader.hold_back(is_held_back));
     }
 
     /// What is left still says who leads, and what has committed.

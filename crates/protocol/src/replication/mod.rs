@@ -276,6 +276,7 @@ impl Replica {
         self.warn_if_waiting(context);
         self.tend_snapshots(context);
         self.tend_moves(context);
+        self.stop_working_if_held_back(context);
         self.hand_over_if_held_back(context);
         self.trim_memory_log(context);
         self.sample_commits(context.now);
@@ -317,6 +318,7 @@ impl Replica {
         self.follow_consensus(context);
         self.apply_committed(context);
         self.save_checkpoint_once_committed(context);
+        self.stop_working_if_held_back(context);
         self.hand_over_once_committed(context);
     }
 

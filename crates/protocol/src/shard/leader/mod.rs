@@ -41,6 +41,8 @@ pub struct Leader {
     allowance: usize,
     /// The queue that goes first when there is room again.
     first_queue: usize,
+    /// Its replica has logged too much that the store has yet to take in.
+    is_held_back: bool,
 }
 
 impl Leader {
@@ -59,6 +61,7 @@ impl Leader {
             held: Queue::default(),
             allowance: 0,
             first_queue: 0,
+            is_held_back: false,
         }
     }
 
@@ -97,7 +100,7 @@ impl Leader {
     }
 
     fn takes_work(&self, env: &Environment) -> bool {
-        !self.backup.is_holding() && self.executor.has_room(env) && self.workflows.has_time(env)
+        !self.is_held_back && !self.backup.is_holding() && self.executor.has_room(env) && self.workflows.has_time(env)
     }
 
     /// Goes on with whatever the barrier has released or the log has made room for. Says whether there was any.

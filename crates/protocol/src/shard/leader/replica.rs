@@ -65,6 +65,10 @@ impl Leader {
         self.allowance = held_work;
     }
 
+    pub fn hold_back(&mut self, is_held_back: bool) {
+        self.is_held_back = is_held_back;
+    }
+
     pub fn wants_sweep(&self) -> bool {
         self.executor.wants_sweep()
     }

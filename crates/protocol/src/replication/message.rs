@@ -36,6 +36,10 @@ pub enum ReplicaMessage {
         /// From asking for the chunk before to getting it, which leaves out any wait for the store.
         last_took: Micros,
     },
+    /// The receiver's store is still writing, and the next pull will follow.
+    StillPulling {
+        transfer: u64,
+    },
     Chunk(Chunk),
     /// These members are committed, and the receiver is not among them. The cuts tell it whether its data may go, which is too
     /// grave to leave to gossip: that may be lost, or come by another route.

@@ -245,6 +245,7 @@ impl Replica {
             ReplicaMessage::Pull { transfer, number, last_took } => {
                 self.serve_pull(from, transfer, number, last_took, context)
             }
+            ReplicaMessage::StillPulling { transfer } => self.snapshots.keep_sending(from, transfer, context.now),
             ReplicaMessage::Chunk(chunk) => self.take_chunk(from, chunk, context),
             ReplicaMessage::Excuse => self.take_excuse(from, context),
             ReplicaMessage::Inquire { intent, asker } => self.testify(from, intent, asker, context),

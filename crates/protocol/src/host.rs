@@ -167,6 +167,11 @@ pub trait Store {
 
     /// One consistent view of a shard, unaffected by later changes: its head, and its rows from `first` upward.
     fn view(&self, shard: ShardId, first: &[u8]) -> Result<StoreView, StoreError>;
+
+    /// Whether the shard's rows may hide damage: the store has yet to read them through, or has found some.
+    fn is_unchecked(&self, _: ShardId) -> bool {
+        false
+    }
 }
 
 pub struct StoreView {

@@ -269,6 +269,8 @@ pub struct ShardStatus {
     pub caught_up: bool,
     /// The nodes that keep it from being caught up or, if it has no leader, from restarting.
     pub waiting_for: Vec<NodeId>,
+    /// The replicas that have not yet found their saved rows sound, since they last started.
+    pub unchecked: Vec<NodeId>,
     /// The replicas that hold commits which the others lack.
     pub diverged: Vec<NodeId>,
     /// Why it waits for an operator, although its replicas answer.

@@ -30,6 +30,10 @@ impl StoreReader {
         self.check(view).unwrap_or_else(|| StoreView { head: None, rows: Box::new(std::iter::empty()) })
     }
 
+    pub fn is_unchecked(&self, shard: ShardId) -> bool {
+        self.store.is_unchecked(shard)
+    }
+
     pub fn check<T>(&mut self, result: Result<T, impl Into<StoreError>>) -> Option<T> {
         result.map_err(|error| self.fail(error.into())).ok()
     }

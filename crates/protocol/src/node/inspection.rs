@@ -157,6 +157,7 @@ impl Inspection {
             replicas.iter().map(|(_, it)| it).max_by_key(|it| (it.holdings.as_ref().map(|it| it.last), it.halted));
         let halted = if diverged.is_empty() { best.and_then(|it| it.halted) } else { Some(Loss::HeldElsewhere) };
         let halted = halted.or_else(|| self.is_emptied(shard, &members.voters).then_some(Loss::BadDisks));
+        let is_unchecked = |voter: &NodeId| replicas.iter().any(|(node, it)| node == voter && it.is_unchecked);
         let refused_by = self.refuser_of(shard, context);
         ShardStatus {
             shard,
@@ -167,6 +168,7 @@ impl Inspection {
                 && leader
                     .is_some_and(|(_, it)| (it.filling.is_none() || refused_by.is_some()) && members.leaving.is_none()),
             waiting_for,
+            unchecked: members.voters.iter().copied().filter(is_unchecked).collect(),
             diverged,
             halted: halted.filter(|_| leader.is_none()),
             unwell: members.voters.iter().filter_map(|&voter| Some((voter, ailment_of(voter, replicas)?))).collect(),

@@ -15,6 +15,8 @@ pub struct ReplicaStatus {
     pub is_trusted: bool,
     pub has_diverged: bool,
     pub is_serving: bool,
+    /// Its saved rows may hide damage.
+    pub is_unchecked: bool,
     pub term: Incarnation,
     pub members: Members,
     pub unsaved_entries: u64,
@@ -91,6 +93,7 @@ impl Replica {
             is_trusted: self.rejoin.is_trusted && !self.is_dormant(),
             has_diverged: self.rejoin.has_diverged,
             is_serving: self.leading.is_some(),
+            is_unchecked: context.store.is_unchecked(self.shard),
             term: self.consensus.term(),
             members: self.consensus.members().clone(),
             unsaved_entries: self.consensus.last().index - self.consensus.commit(),

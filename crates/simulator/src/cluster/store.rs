@@ -170,4 +170,9 @@ impl Store for MemoryStore {
         });
         Ok(StoreView { head, rows: Box::new(rows) })
     }
+
+    /// As if the reading after a start were quick, but never got to any damage.
+    fn is_unchecked(&self, shard: ShardId) -> bool {
+        self.is_damaged(shard)
+    }
 }

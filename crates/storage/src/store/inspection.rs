@@ -34,19 +34,22 @@ const STRETCH_BYTES: usize = 64 << 10;
 
 pub fn start(published: &Published, jobs: Sender<Job>, is_stopping: Arc<AtomicBool>) -> io::Result<JoinHandle<()>> {
     // A run that has been replaced before its turn comes must not keep its files.
-    let mut runs: Vec<(ShardId, Weak<Run>)> = vec![];
-    for (&shard, snapshot) in published.load().iter() {
-        runs.extend(snapshot.runs.iter().map(|run| (shard, Arc::downgrade(run))));
-    }
+    let shards: Vec<(ShardId, Vec<Weak<Run>>)> =
+        published.load().iter().map(|(&shard, it)| (shard, it.runs.iter().map(Arc::downgrade).collect())).collect();
     thread::Builder::new().name("store-inspection".into()).spawn(move || {
         lower_thread_priority(PRIORITY_STEPS);
-        for (shard, run) in runs.into_iter().filter_map(|(shard, run)| Some((shard, run.upgrade()?))) {
-            let read = || run.tables().iter().try_for_each(|table| read_through(table, &is_stopping));
-            let found = catch_unwind(AssertUnwindSafe(read));
-            // Any other fault says nothing of the bytes: the file may have been merged away, or its folder moved.
-            if let Err(Fault::Damage(reason)) = found.unwrap_or(Err(Fault::Damage("reading a table panicked".into()))) {
-                let _ = jobs.send(Job::Rotten { shard, run, reason });
+        for (shard, runs) in shards {
+            for run in runs.iter().filter_map(Weak::upgrade) {
+                let read = || run.tables().iter().try_for_each(|table| read_through(table, &is_stopping));
+                let found = catch_unwind(AssertUnwindSafe(read));
+                // Any other fault says nothing of the bytes: the file may have been merged away, or its folder moved.
+                if let Err(Fault::Damage(reason)) =
+                    found.unwrap_or(Err(Fault::Damage("reading a table panicked".into())))
+                {
+                    let _ = jobs.send(Job::Rotten { shard, run, reason });
+                }
             }
+            let _ = jobs.send(Job::Inspected(shard));
         }
     })
 }

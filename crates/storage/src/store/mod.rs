@@ -60,7 +60,7 @@ impl SettledStore {
     }
 
     pub fn inspect(&mut self) -> io::Result<()> {
-        let Reader { published, jobs } = &self.reader;
+        let Reader { published, jobs, .. } = &self.reader;
         self.inspection = Some(inspection::start(published, jobs.clone(), self.is_stopping.clone())?);
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::sync::{Arc, mpsc::Sender};
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tidewater_protocol::{ShardId, Store, StoreError, StoreView};
 
 use super::{snapshot::Snapshot, worker::Job};
@@ -16,6 +16,8 @@ pub type Published = ArcSwap<FxHashMap<ShardId, Arc<Snapshot>>>;
 #[derive(Clone)]
 pub struct Reader {
     pub published: Arc<Published>,
+    /// The shards whose tables are from before the start, and have not been found sound.
+    pub unchecked: Arc<ArcSwap<FxHashSet<ShardId>>>,
     pub jobs: Sender<Job>,
 }
 
@@ -45,5 +47,9 @@ impl Store for Reader {
         let reader = self.clone();
         let rows = Box::new(rows.map(move |row| row.map_err(|fault| reader.report(shard, fault))));
         Ok(StoreView { head: snapshot.head.clone(), rows })
+    }
+
+    fn is_unchecked(&self, shard: ShardId) -> bool {
+        self.unchecked.load().contains(&shard)
     }
 }

@@ -12,6 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use arc_swap::ArcSwap;
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tidewater_protocol::{Input, ShardId, StoreChange};
@@ -38,7 +39,13 @@ const PRIORITY_STEPS: i32 = 5;
 pub enum Job {
     Change(ShardId, StoreChange),
     MergeEnded(ShardId),
-    Rotten { shard: ShardId, run: Arc<Run>, reason: String },
+    Rotten {
+        shard: ShardId,
+        run: Arc<Run>,
+        reason: String,
+    },
+    /// All of the shard's runs have been read, and any rot has been told.
+    Inspected(ShardId),
     Dispose(Box<dyn Send>),
     Fail(io::Error),
     Stop,
@@ -59,6 +66,7 @@ pub struct Worker {
     /// Changes that wait behind a checkpoint for which their shard has no room.
     waiting: FxHashMap<ShardId, VecDeque<StoreChange>>,
     published: Arc<Published>,
+    unchecked: Arc<ArcSwap<FxHashSet<ShardId>>>,
     jobs: Sender<Job>,
     next_measure: Instant,
     next_reminder: Instant,
@@ -84,15 +92,26 @@ impl Worker {
             }
         }
         let (damaged, waiting, published) = Default::default();
+        let unchecked = Arc::new(ArcSwap::from_pointee(shards.keys().copied().collect()));
         let [next_measure, next_reminder] = [Instant::now(); 2];
-        let mut worker =
-            Worker { folder, memory, shards, damaged, waiting, published, jobs, next_measure, next_reminder };
+        let mut worker = Worker {
+            folder,
+            memory,
+            shards,
+            damaged,
+            waiting,
+            published,
+            unchecked,
+            jobs,
+            next_measure,
+            next_reminder,
+        };
         worker.publish();
         Ok(worker)
     }
 
     pub fn reader(&self) -> Reader {
-        Reader { published: self.published.clone(), jobs: self.jobs.clone() }
+        Reader { published: self.published.clone(), unchecked: self.unchecked.clone(), jobs: self.jobs.clone() }
     }
 
     pub fn put_back(&self) -> Vec<(ShardId, Bytes)> {
@@ -126,6 +145,8 @@ impl Worker {
                         self.attempt(shard, answer, |_| Err(Fault::Damage(reason)))?;
                     }
                 }
+                Job::Inspected(shard) if self.damaged.contains(&shard) => {}
+                Job::Inspected(shard) => self.note_sound(shard),
                 Job::Change(shard, change) => {
                     self.waiting.entry(shard).or_default().push_back(change);
                     self.make_changes(shard, &mut staged, answer)?;
@@ -235,9 +256,15 @@ impl Worker {
             StoreChange::FinishInstall { head } => {
                 store.install(staged.remove(&shard).expect(BEGUN).finish()?, head)?;
                 self.damaged.remove(&shard);
+                self.note_sound(shard);
             }
         }
         Ok(())
+    }
+
+    fn note_sound(&mut self, shard: ShardId) {
+        let others = self.unchecked.load().iter().copied().filter(|&other| other != shard).collect();
+        self.unchecked.store(Arc::new(others));
     }
 
     fn keep_merging(&mut self, shard: ShardId) -> Result<(), Fault> {

@@ -207,6 +207,36 @@ fn an_inspection_finds_a_flipped_byte_in_rows_index_or_filter_though_nobody_read
     }
 }
 
+#[test]
+fn a_shard_is_unchecked_from_the_start_until_its_tables_are_found_sound_or_replaced() {
+    let folder = tempdir().unwrap();
+    let mut host = Host::start(folder.path());
+    let rows = (0..30_000).map(|index| (format!("{index:07}").into(), "v".into()));
+    host.change(SHARD, StoreChange::BeginInstall);
+    host.change(SHARD, StoreChange::InstallRows(rows.collect()));
+    host.change(SHARD, StoreChange::FinishInstall { head: bytes("installed") });
+    drop(host);
+
+    let mut host = Host::start(folder.path());
+    assert!(host.disk.reader().is_unchecked(SHARD));
+    host.disk.inspect_tables().unwrap();
+    let began = std::time::Instant::now();
+    while host.disk.reader().is_unchecked(SHARD) {
+        assert!(began.elapsed().as_secs() < 60, "sound tables are never found so");
+        std::thread::yield_now();
+    }
+    drop(host);
+
+    flip_byte(&tables(folder.path()).remove(0), 40);
+    let mut host = Host::start(folder.path());
+    host.disk.inspect_tables().unwrap();
+    host.wait_for(|input| matches!(input, Input::Damaged { shard: SHARD, .. })).unwrap();
+    host.checkpoint("unsaved", &[]);
+    assert!(host.disk.reader().is_unchecked(SHARD));
+    start_over(&mut host);
+    assert!(!host.disk.reader().is_unchecked(SHARD));
+}
+
 fn start_over(host: &mut Host) {
     host.change(SHARD, StoreChange::SetAside { why: "a verdict".into(), log: bytes("entries") });
     host.change(SHARD, StoreChange::BeginInstall);

@@ -55,6 +55,9 @@ pub struct ShardReport {
     /// The nodes that keep it from being caught up or, if it has no leader, from restarting.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub waiting_for: Vec<String>,
+    /// The nodes that are still reading its tables for rot, as they do after each start.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unchecked: Vec<String>,
     /// The nodes whose replicas hold committed work that the others lack.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub diverged: Vec<String>,
@@ -145,6 +148,7 @@ impl ShardReport {
             replicas: status.replicas.iter().map(name).collect(),
             caught_up: status.caught_up,
             waiting_for: status.waiting_for.iter().map(name).collect(),
+            unchecked: status.unchecked.iter().map(name).collect(),
             diverged: status.diverged.iter().map(name).collect(),
             halted: status.halted.map(|loss| loss.to_string()),
             stalled_ms: status.stalled_for.map(|micros| micros / 1_000),

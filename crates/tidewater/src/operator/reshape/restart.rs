@@ -75,10 +75,13 @@ impl Session {
 fn need_of(nodes: &[&str], shard: &ShardReport) -> Option<String> {
     let lags_only_there = !shard.waiting_for.is_empty() && shard.waiting_for.iter().all(|it| nodes.contains(&&**it));
     let is_steady = shard.diverged.is_empty() && shard.replicas.len() == REPLICAS;
-    match lags_only_there && is_steady {
+    let need = match lags_only_there && is_steady {
         true => unreadiness(&ShardReport { caught_up: true, waiting_for: vec![], ..shard.clone() }),
         false => unreadiness(shard),
-    }
+    };
+    // If it finds rot it loses its vote, and the shard would have two replicas away.
+    let unchecked = shard.unchecked.iter().find(|it| !nodes.contains(&it.as_str()));
+    need.or(unchecked.map(|node| format!("waits for {node} to check its tables")))
 }
 
 #[cfg(test)]
@@ -92,5 +95,13 @@ mod tests {
         let shard: ShardReport = serde_json::from_str(report).unwrap();
         assert_eq!(["a", "b", "c"].map(|node| need_of(&[node], &shard).is_some()), [false, true, true]);
         assert!(need_of(&["a"], &ShardReport { leader: None, ..shard }).is_some());
+    }
+
+    #[test]
+    fn no_other_replica_is_restarted_while_one_may_yet_find_rot() {
+        let report = r#"{"name": "stock/0", "leader": "b", "incarnation": 2, "replicas": ["a", "b", "c"],
+            "caught_up": true, "unchecked": ["a"], "unsaved_entries": 0, "undecided_actions": 0}"#;
+        let shard: ShardReport = serde_json::from_str(report).unwrap();
+        assert_eq!(["a", "b", "c"].map(|node| need_of(&[node], &shard).is_some()), [false, true, true]);
     }
 }

@@ -1,30 +1,41 @@
-# Runs that were let in while they were small can grow past a node's memory
+# Runs that were let in while they were small could grow past a node's memory
 
-**Open.** Crash.
+**Mended.** Crash.
 
 ## How it showed
 
 By reading, and then in the simulator. Many runs start with small inputs and wait. Later each gets large results from its steps,
-and goes on waiting. Each may hold 16 MiB, and nothing stops their sum.
-
-## What is left
-
-It needs a workflow whose runs wait, then get large results, and then wait again. Keep large values in a service's rows,
-and give runs their keys. Otherwise give nodes five times the memory that their live runs
-can come to. A node that has run out needs more before it can start. The test is
-`memory::runs_that_were_let_in_while_small_do_not_outgrow_the_memory`, in `crates/simulator/tests/features`.
+and goes on waiting. Each may hold 16 MiB, and nothing stopped their sum. A node that had run out could not start again.
 
 ## Cause
 
-Starts, signals and children are [refused by memory](bug-signal-memory.md), and what runs have gathered counts towards that. But a
-result cannot be refused, since its step has happened.
+Starts, signals and children are [refused by memory](bug-signal-memory.md). A result was thought to be past refusing, since its step has
+happened. And it is kept twice: in its run's journal, and in the service's dedup record.
 
 ## Fix
 
-There is none yet, and two were thought through but not built. Setting a run's allowance aside at its start would let in a few
-dozen runs. Holding back steps while the room is full would leave every run half done, with none able to end and make room.
-Journals would have to leave memory for the store.
+A chain may be lost at any point, and is then sent again. So putting one off needs no new rule of safety.
+
+- **A service** runs the handler, sees the size, and logs nothing if the result has over 1 KiB and its node's leaders remember a thirty-second of
+  its memory in such results. It tells the home. Holding chains back at the home would not do: thousands of runs wake together, before any result is back.
+- **An effect** sets aside, before its intent, as much as its answers have lately had.
+- **A home** takes no large result at three rooms, and no small one and no timer at four.
+- **One run goes first** of those that wait for the same thing, and is refused nothing until it ends. Otherwise all would be half done, and none could make room.
+  It passes that on to one awaited child at a time. It keeps its place while it sleeps, or the next would grow and sleep too, without end.
+  Cancelled runs have a first of their own.
+- The others try again a few at a time, and twice as many whenever none was put off. They hold no place in admission meanwhile.
+
+Setting a run's allowance aside at its start would have let in a few dozen runs. Failing the step would lose work to a passing shortage.
+
+The bounds are not exact. Each new leader may choose another first. A service counts what its own node leads, and takes the shards that it follows to be
+alike. And until an effect has had a large answer, nothing is set aside for its calls, of which a thousand may be open.
 
 ## Test
 
-The one above, which is marked as expected to fail.
+`memory::runs_that_were_let_in_while_small_do_not_outgrow_the_memory` and `shortage`, in `crates/simulator/tests/features`, and `checks/stories/run fetch_much`.
+
+## Cost
+
+None while there is room, or for a service whose results have 1 KiB at most. In a shortage runs end about twenty a second on each home, or as fast as room
+is made. If the first sleeps, those behind it wait until others end, or an operator cancels runs or adds memory. A handler that is put off runs again.
+A chain and a replica's status have one more field each, and there is one more kind of message.

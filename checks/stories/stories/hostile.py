@@ -62,6 +62,16 @@ def signals_that_were_acknowledged_fit_in_memory_after_a_restart(is_control):
     demand(deaths() == before, f"with no client left, nodes ran out of memory {deaths() - before} more times after a restart")
 
 
+@story(seconds=30)
+def runs_that_wake_together_and_fetch_much_fit_in_memory(is_control):
+    """Each node may have 2 GiB, and 2,000 runs sleep, fetch 500 KB each, and wait. Control: they fetch 500 bytes."""
+    shop = OneHost("examples/awkward", limits=[f"--data={2 << 30}"])
+    start = lambda run: shop.insist("PUT", f"/v1/workflows/home/hoard/{run}?wait=false", ["zmw", 500 if is_control else 500_000])
+    each(start, range(2000), at_once=32)
+    has_died = lambda: any("memory allocation of" in shop.log(it) for it in range(3))
+    demand(not within(20, has_died), "a node ran out of memory")
+
+
 @story(seconds=25)
 def the_deepest_input_that_is_acknowledged_ends(is_control):
     """JSON of 100 levels, which the workflow wraps once more for an undo. It may be refused. Control: 64 levels, which may not."""

@@ -70,6 +70,9 @@ pub fn record(event: Event, layout: &Layout, counters: &mut Counters) {
         Event::ChildrenPutOff { shard, times } => {
             warn!(shard = name(shard), times, "children wait for other runs to end; cancel some, or add shards");
         }
+        Event::ShortOfMemory { shard, runs, first } => {
+            warn!(shard = name(shard), runs, ?first, "runs wait for memory; cancel some, or give the nodes more");
+        }
         Event::Paused { run, id, why } => error!(shard = name(run.home), workflow = id, "a workflow is paused: {why}"),
         Event::Trace(step) => trace!(?step),
     }

@@ -86,6 +86,12 @@ pub enum Event {
         shard: ShardId,
         times: usize,
     },
+    /// So many of a home's runs wait for memory, until those with these ids have ended or others make room. It repeats.
+    ShortOfMemory {
+        shard: ShardId,
+        runs: usize,
+        first: Vec<String>,
+    },
     /// A workflow cannot go on, because its code panicked or no longer matches its journal.
     Paused {
         run: RunId,

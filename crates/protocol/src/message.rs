@@ -98,6 +98,13 @@ pub enum LeaderMessage {
     },
     /// To a workflow whose step the sender's build cannot carry out.
     Unsupported(Unsupported),
+    /// To a workflow whose step has not happened, since the sender has no room for its result.
+    NoMemory {
+        run: RunId,
+        /// Of the chain's first step.
+        position: u32,
+        by: ShardId,
+    },
     /// Asks for a notice once this point is durable, or for the cut if its incarnation has ended.
     Watch(Notice),
     AskWatermark {
@@ -232,6 +239,8 @@ pub struct Trail {
     pub announced: bool,
     /// The run's, which decides how much room its children have.
     pub tier: u8,
+    /// Whether it is served although memory is short, so that some run can end.
+    pub goes_first: bool,
     /// Whether the run is in doubt since a restore, so that its effects may only be resolved.
     pub doubt: Doubt,
     /// Goes up whenever the workflow hears of a cut that may have touched it.
@@ -322,6 +331,7 @@ impl LeaderMessage {
             LeaderMessage::Return(back) => trail_fits(&back.trail),
             LeaderMessage::Rewind { lost, .. } => layout.has_shard(lost.shard),
             LeaderMessage::Unsupported(refusal) => layout.has_shard(refusal.by),
+            LeaderMessage::NoMemory { by, .. } => layout.has_shard(*by),
             LeaderMessage::Watch(notice) => notice.point.shard == to,
             LeaderMessage::AskWatermark { asker } => layout.has_shard(*asker),
             LeaderMessage::LowWatermark(watermark) => layout.has_shard(watermark.below.home),

@@ -283,6 +283,8 @@ pub struct ShardStatus {
     pub unsaved_entries: u64,
     /// Actions that are neither settled nor discarded yet.
     pub undecided_actions: u64,
+    /// Its runs that cannot go on until it, or a service, has more memory.
+    pub waiting_for_memory: u64,
     /// For a new shard that does not serve yet, the rows that it has got from its parent.
     pub filling: Option<u64>,
     /// The tables in which it has seen a row used for several keys. It is not split while there are any.

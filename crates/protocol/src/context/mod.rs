@@ -26,6 +26,7 @@ use crate::{
     Event, Message, Micros, NodeId, Output, Point, Response, SECOND, ShardId, Slot, Trace,
     message::{ClientId, Hop, LeaderMessage, Notice},
     replication::Transfers,
+    shard::ResultBytes,
     speculation::{Fate, Fates, Tag},
     state_machine::{ApplyContext, HeardWatermarks},
     tallies::Tallies,
@@ -38,6 +39,7 @@ pub struct Context {
     /// The plain low watermarks that chains have brought to any leader on this thread.
     pub watermarks: HeardWatermarks,
     pub transfers: Transfers,
+    pub result_bytes: ResultBytes,
     /// The node's replicas have logged too much while they wait for their checkpoints.
     pub is_store_behind: bool,
     pub random: fastrand::Rng,

@@ -7,7 +7,7 @@ use rustc_hash::FxHashSet;
 use super::{Context, Environment, Outbox, StoreReader};
 use crate::{
     Boot, Layout, Message, Micros, NodeId, Output, Quarantine, Store, ThreadId, WallTime, health::Health,
-    replication::Transfers, speculation::Fates, tallies::Tallies,
+    replication::Transfers, shard::ResultBytes, speculation::Fates, tallies::Tallies,
 };
 
 impl Context {
@@ -15,7 +15,7 @@ impl Context {
         now: Micros,
         boot: Boot,
         thread: ThreadId,
-        (transfers, quarantine): (Transfers, Arc<Quarantine>),
+        (transfers, result_bytes, quarantine): (Transfers, ResultBytes, Arc<Quarantine>),
         store: Box<dyn Store>,
     ) -> Context {
         let (seed, layout) = (boot.seed, boot.layout.clone());
@@ -25,6 +25,7 @@ impl Context {
             tallies: Tallies::default(),
             watermarks: Default::default(),
             transfers,
+            result_bytes,
             is_store_behind: false,
             random: fastrand::Rng::with_seed(seed.wrapping_add(thread.0.into())),
             store: StoreReader::new(store),

@@ -175,6 +175,7 @@ impl Inspection {
             stalled_for: leader.and_then(|(_, it)| it.stalled_for),
             unsaved_entries: leader.map_or(0, |(_, it)| it.unsaved_entries),
             undecided_actions: leader.map_or(0, |(_, it)| it.undecided_actions),
+            waiting_for_memory: leader.map_or(0, |(_, it)| it.waiting_for_memory),
             filling: leader.and_then(|(_, it)| it.filling).filter(|_| refused_by.is_none()),
             shared_tables: leader.map(|(_, it)| it.shared_tables.clone()).unwrap_or_default(),
             refused_by,

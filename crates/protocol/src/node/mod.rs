@@ -25,6 +25,7 @@ use crate::{
     context::shard_of_ticket,
     health::{Pulse, Pulses},
     replication::{DiskRecord, FlushQueue, LogWriter, RecoveredLog, Transfers},
+    shard::ResultBytes,
     state_machine::{Head, Presence},
 };
 
@@ -51,6 +52,7 @@ pub struct ThreadBoot {
     log: LogWriter,
     pulses: Pulses,
     transfers: Transfers,
+    result_bytes: ResultBytes,
     quarantine: Arc<Quarantine>,
     has_had_coordinator: bool,
     /// Each replica's saved head, and its log.
@@ -98,12 +100,14 @@ impl Node {
         let flushes = Arc::new(Mutex::new(FlushQueue::new(next_flush, router.threads().len(), &boot.settings)));
         let pulses: Pulses = router.threads().map(|_| Arc::default()).collect();
         let (transfers, quarantine) = (Transfers::default(), Arc::<Quarantine>::default());
+        let result_bytes = ResultBytes::default();
         let threads = router.threads().map(|thread| ThreadBoot {
             boot: boot.clone(),
             thread,
             log: LogWriter::new(flushes.clone(), thread),
             pulses: pulses.clone(),
             transfers: transfers.clone(),
+            result_bytes: result_bytes.clone(),
             quarantine: quarantine.clone(),
             has_had_coordinator,
             found: found.extract_if(.., |&shard, _| router.thread_of(shard) == thread).collect(),

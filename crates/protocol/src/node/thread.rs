@@ -37,8 +37,9 @@ pub struct ShardThread {
 impl ShardThread {
     /// Fails if the disk's contents cannot be understood.
     pub fn start(now: Micros, part: ThreadBoot, store: Box<dyn Store>) -> Result<ShardThread, StoreError> {
-        let ThreadBoot { boot, thread, log, pulses, transfers, quarantine, has_had_coordinator, found } = part;
-        let mut context = Context::new(now, boot, thread, (transfers, quarantine), store);
+        let ThreadBoot { boot, thread, log, pulses, transfers, result_bytes, quarantine, has_had_coordinator, found } =
+            part;
+        let mut context = Context::new(now, boot, thread, (transfers, result_bytes, quarantine), store);
         let mut replicas = Replicas::new(pulses[thread.index()].clone());
         for (shard, (head, recovered)) in found {
             replicas.insert(shard, Replica::new(shard, head, recovered, &mut context)?);

@@ -21,6 +21,7 @@ pub struct ReplicaStatus {
     pub members: Members,
     pub unsaved_entries: u64,
     pub undecided_actions: u64,
+    pub waiting_for_memory: u64,
     pub filling: Option<u64>,
     /// From a leader: how often its shard has been split, and the tables that keep it from being split again.
     pub depth: Depth,
@@ -98,6 +99,7 @@ impl Replica {
             members: self.consensus.members().clone(),
             unsaved_entries: self.consensus.last().index - self.consensus.commit(),
             undecided_actions: undecided as u64,
+            waiting_for_memory: self.leading.as_ref().map_or(0, |leader| leader.runs_waiting_for_memory() as u64),
             filling: filling.map(|leader| leader.state_machine().head.share.rows),
             depth: share.map_or(0, |share| share.depth),
             shared_tables: share.into_iter().flat_map(|share| share.shared_tables.clone()).collect(),

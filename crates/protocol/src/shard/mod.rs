@@ -31,6 +31,7 @@ mod workflows;
 
 pub use self::{
     effects::{IntentId, PastCalls, Testimony},
+    executor::ResultBytes,
     kills::Round,
     leader::Leader,
     split::SplitMessage,

@@ -160,17 +160,16 @@ fn parents_that_fill_the_room_can_end_though_a_child_is_larger_than_a_tier() {
 }
 
 #[test]
-#[should_panic(expected = "it still waits")] // Known issue: journal/bug-large-child-fills-tiers.md
 fn a_line_of_children_that_is_larger_than_the_room_ends() {
     let (mut cluster, input) = (start(MEMORY), (150, "z".repeat(2 * LARGE)));
     let request = [DELEGATE.start(cluster.layout(), "deep", &input, Until::Accepted)];
     assert_eq!(cluster.ask_all(&request), [Some(Response::Running)]);
     cluster.run_for(120 * SECOND);
     assert!(matches!(cluster.ask_all(&request)[0], Some(Response::Ended { .. })), "it still waits");
+    assert!(Role(DELEGATE, "deep").result(&mut cluster).unwrap_err().is_over_limit());
 }
 
 #[test]
-#[should_panic(expected = "bytes of results")] // Known issue: journal/bug-runs-that-grow.md
 fn runs_that_were_let_in_while_small_do_not_outgrow_the_memory() {
     let mut cluster = start(MEMORY);
     taken(&mut cluster, 1_000, |layout, it| GATHER.start(layout, &it.to_string(), &(), Until::Accepted));

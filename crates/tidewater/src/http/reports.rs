@@ -71,6 +71,9 @@ pub struct ShardReport {
     pub unsaved_entries: u64,
     /// Actions that are neither settled nor discarded yet.
     pub undecided_actions: u64,
+    /// How many of its runs cannot go on until it, or a service, has more memory.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub waiting_for_memory: Option<u64>,
     /// For a shard that was added to a running cluster, the one whose keys it took half of.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub split_from: Option<String>,
@@ -154,6 +157,7 @@ impl ShardReport {
             stalled_ms: status.stalled_for.map(|micros| micros / 1_000),
             unsaved_entries: status.unsaved_entries,
             undecided_actions: status.undecided_actions,
+            waiting_for_memory: Some(status.waiting_for_memory).filter(|&runs| runs > 0),
             split_from: layout.parent(status.shard).map(|(parent, _)| layout.shard(parent).name.clone()),
             filling_rows: status.filling,
             shared_tables: status.shared_tables.clone(),

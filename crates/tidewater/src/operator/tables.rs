@@ -18,6 +18,7 @@ pub fn status(report: &ClusterReport) -> String {
             (Some(_), _) if shard.stalled_ms.is_some() => "COMMITS NOTHING",
             (Some(_), _) if shard.filling_rows.is_some() => "FILLING",
             (Some(_), false) => "NOT CAUGHT UP",
+            (Some(_), true) if shard.waiting_for_memory.is_some() => "SHORT OF MEMORY",
             (Some(_), true) if shard.refused_by.is_some() => "SPLIT REFUSED",
             (Some(_), true) => "ok",
         };
@@ -40,9 +41,13 @@ pub fn status(report: &ClusterReport) -> String {
     });
     let halted = report.shards.iter().filter_map(|shard| Some((&shard.name, shard.halted.as_ref()?)));
     let halted = halted.map(|(shard, why)| format!("\n{shard} has halted: {why}. See `override --help`."));
+    let short = report.shards.iter().filter_map(|shard| Some((&shard.name, shard.waiting_for_memory?)));
+    let short = short.map(|(shard, runs)| {
+        format!("\n{runs} runs of {shard} wait for memory. If that lasts, cancel some, or give the nodes more.")
+    });
     let unwell =
         report.unwell.iter().map(|it| format!("\n{} on machine {} is unwell: {}.", it.node, it.machine, it.why));
-    [shards].into_iter().chain(waiting).chain(halted).chain(diverged).chain(unwell).collect()
+    [shards].into_iter().chain(waiting).chain(halted).chain(diverged).chain(short).chain(unwell).collect()
 }
 
 /// A line for each reason for which any request has been refused.

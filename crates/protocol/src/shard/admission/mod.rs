@@ -1,5 +1,5 @@
 //! Which new workflows a home starts, and when. Past what the cluster can do, more would only queue, time out and be
-//! sent again, until nothing else got done. Work that has begun is never held back.
+//! sent again, until nothing else got done. It holds back no work that has begun.
 //!
 //! A home has a [`bound`] on its runs under way. Each run also takes a place in a [`lane`] for the home, and in one for
 //! each shard on its first chains, and a lane that shows one long queue gets a narrower [`window`]. A request that finds

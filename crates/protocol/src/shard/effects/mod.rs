@@ -200,6 +200,9 @@ impl Effects {
         if let (Err(failure), false) = (context.application.check_input(handler, &chain.input), trail.doubt.is_some()) {
             return executor.refuse_step(chain, failure, context);
         }
+        if !executor.set_memory_aside_for(&chain, context) {
+            return;
+        }
         let digest = context.application.digest_for_key(handler, &chain.input);
         let tag = std::mem::take(&mut chain.trail.tag);
         let intent = Self::log_intent(&chain, tag, (kind, digest), executor, context);

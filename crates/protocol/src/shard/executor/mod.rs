@@ -1,7 +1,7 @@
 //! The only writer of a leader's log and state machine. It runs ahead of the disks, and so it keeps the barrier too.
 //!
 //! - [`steps`] runs a handler in a [`transaction`] over [`versions`] and [`escrow`], and hands its result on.
-//! - [`queries`] reads for clients.
+//! - [`large_results`] puts off those that it has no memory for, and [`queries`] reads for clients.
 //! - [`open_entry`] gathers what is logged, and [`timeline`] times some of it for operators.
 //! - [`waiting`] is this shard's barrier, [`parked`] bounds the steps at it, and [`notices`] opens those of other shards.
 //! - [`verdicts`] settles and discards, going by [`gossip`].
@@ -10,6 +10,7 @@
 
 mod escrow;
 mod gossip;
+mod large_results;
 mod notices;
 mod open_entry;
 mod parked;
@@ -27,8 +28,16 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use smallvec::smallvec;
 
-use self::{open_entry::OpenEntry, parked::Parked, timeline::Timeline, verdicts::Sweeps, versions::Versions};
-pub use self::{steps::Job, transaction::Footprint, waiting::Then};
+use self::{
+    large_results::LargeResults, open_entry::OpenEntry, parked::Parked, timeline::Timeline, verdicts::Sweeps,
+    versions::Versions,
+};
+pub use self::{
+    large_results::{ResultBytes, SMALL_RESULT_BYTES},
+    steps::Job,
+    transaction::Footprint,
+    waiting::Then,
+};
 use crate::{
     Action, Incarnation, Micros, NodeId, Point, ShardId, Slots, Trace, codec,
     context::{Context, Environment},
@@ -48,6 +57,7 @@ pub struct Executor {
     versions: Versions,
     barrier: Barrier<Then>,
     parked: Parked,
+    large_results: LargeResults,
     /// Who is owed a notice when which index commits.
     watchers: BTreeSet<(u64, NodeId, ShardId)>,
     sweeps: Sweeps,
@@ -65,6 +75,7 @@ impl Executor {
         let mut executor = Executor {
             shard: state_machine.shard,
             incarnation: last.term,
+            large_results: LargeResults::new(&state_machine.head, context.result_bytes.clone()),
             state_machine,
             open: OpenEntry::default(),
             scratch: vec![],
@@ -136,6 +147,9 @@ impl Executor {
     }
 
     pub fn log(&mut self, item: Item, context: &mut Context) {
+        if let Item::LowWatermark(watermark) = &item {
+            self.large_results.forget(watermark);
+        }
         self.open.append(&item, context.now);
         self.state_machine.apply(item, self.point(), &mut context.for_applying());
     }

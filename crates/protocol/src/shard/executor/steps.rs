@@ -4,6 +4,7 @@ use bytes::Bytes;
 
 use super::{
     Executor, Then,
+    large_results::size_of,
     transaction::{Footprint, Transaction},
 };
 use crate::{
@@ -54,6 +55,7 @@ impl Executor {
                 chain.has_waited = true;
                 self.park(chain, tag, context);
             }
+            (outcome, _) if !self.has_memory_for(&chain, size_of(&outcome), context) => {}
             (outcome, footprint) => {
                 self.log_step(&mut chain, &outcome, footprint, context);
                 self.hand_on(chain, outcome, context);
@@ -119,6 +121,7 @@ impl Executor {
         chain.trail.announced &= inherited.points().iter().all(|point| point.shard == self.shard);
         chain.trail.tag.merge(&inherited);
 
+        self.large_results.note(step, handler, outcome);
         let dedup = DedupRecord::Done { handler, outcome: outcome.clone() };
         writes.push(Write::Remember { position: step.position, dedup });
         let (tag, slot) = (chain.trail.tag.clone(), next_hop(chain).slot);

@@ -76,6 +76,9 @@ impl Leader {
             LeaderMessage::Rewind { run, attempt, lost } => workflows.rewind(run, attempt, lost, executor, context),
             LeaderMessage::Testimony(said) => effects.hear(from, *said, executor, context),
             LeaderMessage::Unsupported(refusal) => workflows.note_unsupported(refusal, context),
+            LeaderMessage::NoMemory { run, position, by } => {
+                workflows.put_off_at_service((run, position), by, executor, context);
+            }
             LeaderMessage::AskWatermark { asker } => workflows.tell_watermark(asker, context),
             // It may pass a run that is still live in its own shard's capture. Low watermarks are sent again.
             LeaderMessage::LowWatermark(_) | LeaderMessage::Kills(_) if backup.is_holding() => {}

@@ -69,6 +69,10 @@ impl Leader {
         self.is_held_back = is_held_back;
     }
 
+    pub fn runs_waiting_for_memory(&self) -> usize {
+        self.workflows.runs_waiting_for_memory()
+    }
+
     pub fn wants_sweep(&self) -> bool {
         self.executor.wants_sweep()
     }

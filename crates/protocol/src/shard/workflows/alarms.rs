@@ -44,6 +44,11 @@ impl Workflows {
     /// Says whether one was due.
     pub fn ring_an_alarm(&mut self, executor: &mut Executor, context: &mut Context) -> bool {
         let Some(id) = self.take_due_alarm(context) else { return false };
+        if let Some(shortage) = self.shortage_for(id, 0, context) {
+            self.run(id).alarm.take().into_iter().for_each(|time| _ = self.alarms.remove(&(time, id)));
+            self.join_line(id, shortage, context);
+            return true;
+        }
         let progress = &self.run(id).progress;
         let due = progress.execution.as_ref().and_then(|it| it.inbox().next_due().map(|it| (it.1, it.2.clone())));
         let (number, awaitable) = due.expect("a run with an alarm has an awaitable");
@@ -54,9 +59,13 @@ impl Workflows {
 
     /// Journals the occurrence, and lets the code go on from it.
     pub(super) fn occur(&mut self, id: RunId, occurrence: Occurrence, executor: &mut Executor, context: &mut Context) {
+        let is_cancelled = matches!(occurrence, Occurrence::Cancelled { .. });
         self.run(id).progress.witness(&occurrence);
         let origin = self.own_origin(id);
         self.advance(origin, Some(Write::Occurred(Box::new(occurrence))), executor, context);
+        if is_cancelled {
+            self.try_again(id, executor, context);
+        }
         self.take_place(id, context);
     }
 

@@ -13,7 +13,7 @@ use crate::{
     application::{ChildStep, KEY_BYTES, Occurrence, Purpose},
     codec,
     context::Context,
-    message::{Handoff, Hop, LeaderMessage},
+    message::{Handoff, Hop, LeaderMessage, Trail},
     shard::{
         chain::{next_hop, origin},
         executor::Executor,
@@ -95,7 +95,12 @@ impl Workflows {
                 (None, Purpose::Start | Purpose::Cancel) => Ok(Bytes::new()),
             };
             executor.hand_on(chain, outcome, context);
-        } else if let Some(tier) = self.admit_child(chain.trail.tier, purpose, context) {
+        } else {
+            let tier = match self.admit_child(&chain.trail, purpose, context) {
+                Ok(Some(tier)) => tier,
+                Ok(None) => return,
+                Err(failure) => return executor.refuse_step(chain, failure, context),
+            };
             let doubt = Doubt::of_new_run(is_listed || chain.trail.doubt.is_some());
             let start = Start { key, input, body: None, parent: Some(asker), parent_key, tier, doubt };
             let run = self.start_run(start, Some(&chain), executor, context);
@@ -103,16 +108,30 @@ impl Workflows {
         }
     }
 
-    /// Gives its tier.
-    fn admit_child(&mut self, parent_tier: u8, purpose: Purpose, context: &Context) -> Option<u8> {
+    /// Gives its tier, or nothing if it must wait. A child that the others wait for cannot, so it starts or fails.
+    fn admit_child(&mut self, parent: &Trail, purpose: Purpose, context: &Context) -> Result<Option<u8>, Failure> {
         // A cancellation is how an operator makes room, and its input counts with its parent already.
         let by_memory = if purpose == Purpose::Cancel { 0 } else { self.room.places_taken_by_starts(context) };
-        let (live, highest) = (self.live.len(), parent_tier.saturating_add(1));
-        self.child_room.admit(parent_tier, purpose, live.max(by_memory), context).or_else(|| {
-            let is_first =
-                purpose == Purpose::AwaitEnd && live < by_memory && self.room.takes_the_first_of(highest, context);
-            is_first.then_some(highest)
-        })
+        let highest = parent.tier.saturating_add(1);
+        if let Some(tier) = self.child_room.admit(parent.tier, purpose, self.live.len().max(by_memory), context) {
+            return Ok(Some(tier));
+        }
+        // A large child can fill several tiers at once, and its own child would then fit in none.
+        let is_deepest =
+            purpose == Purpose::AwaitEnd && self.live.len() < by_memory && !self.room.has_runs_above(parent.tier);
+        let rooms = match (parent.goes_first, is_deepest) {
+            (true, _) => 5,
+            (false, true) => 4,
+            (false, false) => return Ok(None),
+        };
+        // In the lowest tiers there is no long line to blame: the node has lost memory, or one value is huge.
+        if by_memory < rooms * context.settings.live_runs || (is_deepest && highest <= 2) {
+            return Ok(Some(highest));
+        }
+        let shard = &context.layout.shard(self.shard).name;
+        Err(Failure::over_limit(format!(
+            "{shard} has no memory for the inputs of so many children at once; hand them keys, or give its nodes more"
+        )))
     }
 
     /// What must be decided before it is known whether this run exists, apart from this leader's own log.
@@ -138,6 +157,8 @@ impl Workflows {
         }
         if purpose != Purpose::AwaitEnd {
             return self.answer_parent(id, chain, Ok(Bytes::new()), executor, context);
+        } else if chain.trail.goes_first && self.shortages.heirs.insert(id) {
+            self.lead_the_way(id, executor, context);
         }
         let parents = &mut self.run(id).parents;
         parents.retain(|earlier| earlier.step() != chain.step());

@@ -34,7 +34,11 @@ impl Workflows {
             Cursor::Live(first) => {
                 let mut live = self.live.range(first.unwrap_or(RunId::first(self.shard))..);
                 let page = live.by_ref().inspect(|(_, run)| tag.merge(&run.progress.tag));
-                let runs = take_about(PAGE_BYTES, page.map(|(_, run)| summarise(run, context)), codec::size);
+                let runs = take_about(
+                    PAGE_BYTES,
+                    page.map(|(&id, run)| summarise(run, self.describe_shortage(id, context), context)),
+                    codec::size,
+                );
                 Response::Runs { runs, next: live.next().map(|(&id, _)| Cursor::Live(Some(id))) }
             }
             Cursor::Ended(first) => list_endings(first, executor.state_machine(), context),
@@ -55,7 +59,7 @@ impl Workflows {
             _ => None,
         };
         let journal = lines.into_iter().filter_map(|(write, _)| line(write)).collect();
-        RunReport { journal, ..summarise(&self.live[&id], env) }
+        RunReport { journal, ..summarise(&self.live[&id], self.describe_shortage(id, env), env) }
     }
 }
 
@@ -86,7 +90,7 @@ fn list_endings(first: &[u8], state_machine: &StateMachine, context: &mut Contex
     Response::Runs { runs: endings.filter_map(report).collect(), next }
 }
 
-fn summarise(run: &Run, env: &Environment) -> RunReport {
+fn summarise(run: &Run, shortage: Option<String>, env: &Environment) -> RunReport {
     let progress = &run.progress;
     let state = match (&progress.ending, progress.why_paused()) {
         (Some(ending), _) => RunState::Ended { failure: ending.outcome.clone().err() },
@@ -95,7 +99,8 @@ fn summarise(run: &Run, env: &Environment) -> RunReport {
             let name = |hop: &Hop| env.application.name_of(hop.handler);
             let chains =
                 progress.sent.iter().map(|it| it.command.hops.iter().map(name).collect::<Vec<_>>().join(" > "));
-            let mut waiting_for: Vec<String> = chains.take(SHOWN).map(|line| shorten(line, LINE_BYTES)).collect();
+            let mut waiting_for: Vec<String> =
+                shortage.into_iter().chain(chains).take(SHOWN).map(|line| shorten(line, LINE_BYTES)).collect();
             if let Some(execution) = &progress.execution {
                 waiting_for.extend(
                     execution.inbox().open_awaitables().take(SHOWN).map(|(_, awaitable)| awaitable.to_string()),

@@ -7,6 +7,7 @@
 //! - [`alarms`], [`children`] and [`orders`] bring them time, other workflows, and signals. [`killing`] ends them by
 //!   force.
 //! - [`clients`] start and await them, while there is [`room`], and [`listing`] shows them to operators.
+//!   In a [`shortage`] of memory, most of them wait.
 //! - [`unsupported`] steps pause them, [`retention`] forgets them, and [`tracing`] describes them to the simulator.
 
 mod alarms;
@@ -26,6 +27,7 @@ mod rollback;
 mod room;
 mod runs;
 mod sending;
+mod shortage;
 mod slice;
 mod tracing;
 mod unsupported;
@@ -43,6 +45,7 @@ use self::{
     retention::Retention,
     room::{BYTES_OF_A_LINE, Room},
     sending::Resending,
+    shortage::Shortages,
     slice::Slice,
 };
 use super::{
@@ -70,6 +73,7 @@ pub struct Workflows {
     /// The sum of the runs' extra places.
     extra_places: usize,
     room: Room,
+    shortages: Shortages,
     /// The runs that wait to be replayed, or for the rest of their replay.
     backlog: BTreeMap<RunId, backlog::Pending>,
     /// Those that are paused until their code's second try.
@@ -120,10 +124,10 @@ pub struct Run {
 }
 
 impl Run {
-    /// Whether it waits for the cluster, and not for a signal, a timer or a child.
+    /// Whether it waits for the cluster, and not for a signal, a timer, a child or memory.
     fn is_busy(&self, env: &Environment) -> bool {
         let Progress { sent, ending, .. } = &self.progress;
-        ending.is_some() || self.alarm == Some(0) || sent.iter().any(|sent| !sent.is_child(env))
+        ending.is_some() || self.alarm == Some(0) || sent.iter().any(|sent| !sent.is_child(env) && !sent.is_put_off)
     }
 
     fn new(start: Start, since: Micros) -> Box<Run> {
@@ -159,6 +163,7 @@ impl Workflows {
             by_key: FxHashMap::default(),
             extra_places: 0,
             room: Room::new(executor.shard(), context),
+            shortages: Shortages::default(),
             backlog: BTreeMap::new(),
             suspects: BTreeSet::new(),
             slice: Slice::default(),
@@ -181,6 +186,7 @@ impl Workflows {
     }
 
     pub fn tick(&mut self, executor: &mut Executor, context: &mut Context) {
+        self.tend_shortages(executor, context);
         self.send_overdue_chains(executor, context);
         self.strand_waiting_ends(context);
         self.admission.tick(context);
@@ -246,6 +252,7 @@ impl Workflows {
         let mut run = self.live.remove(&id)?;
         self.by_key.remove(&run.start.key);
         self.backlog.remove(&id);
+        self.shortages.forget(id);
         self.extra_places -= run.extra_places;
         self.room.leave(run.start.input.len(), run.start.tier, run.gathered);
         run.place.take().into_iter().for_each(|place| self.admission.leave(place, now));

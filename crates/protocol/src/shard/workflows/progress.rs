@@ -59,6 +59,11 @@ pub struct Sent {
     pub due: Micros,
     pub first_sent: Micros,
     pub obstacle: Option<Box<Obstacle>>,
+    /// It waits for memory, and is not sent again meanwhile.
+    pub is_put_off: bool,
+    pub put_off_by: Option<ShardId>,
+    /// Its last copy was not to be put off.
+    pub went_first: bool,
 }
 
 impl Sent {
@@ -116,6 +121,9 @@ impl Progress {
                 due: 0,
                 first_sent: 0,
                 obstacle: None,
+                is_put_off: false,
+                put_off_by: None,
+                went_first: false,
             }));
         }
         Ok(())

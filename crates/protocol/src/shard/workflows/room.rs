@@ -62,7 +62,11 @@ impl Room {
     }
 
     pub fn places_taken(&self, env: &Environment) -> usize {
-        self.places_for(self.inputs + self.gathered, env)
+        self.places_taken_without(0, env)
+    }
+
+    pub fn places_taken_without(&self, gathered: usize, env: &Environment) -> usize {
+        self.places_for(self.inputs + self.gathered - gathered, env)
     }
 
     /// For children. What their parents have gathered must not keep them out, or neither could end.
@@ -70,11 +74,8 @@ impl Room {
         self.places_for(self.inputs, env)
     }
 
-    /// A large child can fill several tiers at once, and its own child would never start. So a tier that has no run, and
-    /// none above it, takes one, up to a fourth room.
-    pub fn takes_the_first_of(&self, tier: u8, env: &Environment) -> bool {
-        self.tiers.range(tier..).all(|(_, runs)| *runs == 0)
-            && self.places_taken_by_starts(env) < 4 * env.settings.live_runs
+    pub fn has_runs_above(&self, tier: u8) -> bool {
+        self.tiers.iter().any(|(&other, &runs)| other > tier && runs > 0)
     }
 
     fn places_for(&self, bytes: usize, env: &Environment) -> usize {

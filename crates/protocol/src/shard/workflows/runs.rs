@@ -84,8 +84,14 @@ impl Workflows {
             // The end of the replay sends the chain again, and gets the same result.
             return;
         }
-        let Some(run) = self.live.get_mut(&trail.run) else { return };
-        let Some(sent) = run.progress.accept(trail.position, &result) else { return };
+        if !self.is_live(trail.run) {
+            return;
+        } else if let Some(shortage) = self.shortage_for(trail.run, result.size(), context) {
+            return self.put_off_chain(trail.run, trail.position, shortage, context);
+        }
+        let Some(sent) = self.run(trail.run).progress.accept(trail.position, &result) else { return };
+        self.note_memory_found(&sent, &result, context);
+        let run = self.live.get_mut(&trail.run).expect("the run is live");
         run.discarded |= trail.discarded;
         run.progress.tag.merge(&trail.tag);
         run.progress.unannounced |= !trail.announced || trail.listener != self.shard;
@@ -155,6 +161,9 @@ impl Workflows {
         self.count_usage(id, context);
         self.set_alarm(id);
         let run = self.live.get_mut(&id).expect("the run is live");
+        if self.shortages.waiting() > 0 && !run.progress.sent.iter().any(|sent| sent.is_put_off) {
+            self.shortages.leave_lines(id);
+        }
         if run.place.is_some() && !run.is_busy(context) {
             self.admission.leave(run.place.take().expect("it has one"), context.now);
         } else if let Some(place) = &mut run.place {
@@ -169,6 +178,7 @@ impl Workflows {
             executor.wait(tag, announced, Then::Finish { run: id, end }, context);
         } else {
             self.send_chains(id, |sent| sent.due == 0, executor, context);
+            self.pass_on_precedence(id, executor, context);
         }
     }
 

@@ -11,6 +11,7 @@ use crate::{
 
 /// All housekeeping shares one timer, because waking up is what an idle node's time goes on.
 const TICK: Micros = 50 * MILLISECOND;
+const LOGS_PART_OF_MEMORY: usize = 8;
 const WARNING_INTERVAL: Micros = 10 * SECOND;
 
 /// It is not `Send`, because it holds workflows' futures.
@@ -170,6 +171,10 @@ impl ShardThread {
             self.next_warning = context.now + WARNING_INTERVAL;
             context.report(Event::StoreBehind { bytes: backlog });
         }
+        let sizes = self.replicas.iter().map(|(_, replica)| replica.log_bytes());
+        let (replicas, bytes) = self.log.share_log_sizes(sizes.clone().count(), sizes.sum());
+        let for_logs = context.memory / LOGS_PART_OF_MEMORY;
+        context.most_log_bytes = if bytes > for_logs { for_logs / replicas } else { usize::MAX };
         let flush_takes = self.log.queue().latency(context.now);
         context.set_flush_takes(flush_takes);
         context.forget_watches();

@@ -15,6 +15,8 @@ pub struct Checkpoints {
     /// to.
     given: Bytes,
     given_index: u64,
+    /// How many bytes had been logged when the last one was made.
+    logged: usize,
     /// A leader's state machine runs ahead, so its checkpoint waits here until the log has caught up.
     uncommitted: Option<(EntryId, Arc<ChangedRows>, Bytes)>,
     /// Changes that the store has not answered, oldest first.
@@ -42,6 +44,7 @@ impl Checkpoints {
         Checkpoints {
             given: encoded,
             given_index: index,
+            logged: 0,
             uncommitted: None,
             unanswered: VecDeque::new(),
             saved: [index; 2],
@@ -85,8 +88,13 @@ impl Replica {
     pub(super) fn checkpoint_if_due(&mut self, context: &mut Context) {
         let (due, given_index) = (self.checkpoints.due, self.checkpoints.given_index);
         let is_between_entries = self.leading.as_ref().is_none_or(|leader| !leader.has_open_items());
+        // A log can be long though it changes few rows. But saving a large head for each short stretch would cost more.
+        let logged = self.consensus.log().appended_bytes();
+        let most = (context.most_log_bytes / 2).max(self.checkpoints.given.len());
+        let is_log_long = logged.saturating_sub(self.checkpoints.logged) > most;
         let state_machine = self.state_machine(context);
-        let is_due = context.now >= due || state_machine.rows.changes() >= context.settings.checkpoint_rows;
+        let is_due =
+            context.now >= due || is_log_long || state_machine.rows.changes() >= context.settings.checkpoint_rows;
         if is_due
             && is_between_entries
             && state_machine.head.last.index > given_index
@@ -98,7 +106,7 @@ impl Replica {
                 state_machine.rows.freeze(&mut context.store),
                 codec::encode(&state_machine.head),
             ));
-            self.checkpoints.due = Checkpoints::next_due(context);
+            (self.checkpoints.due, self.checkpoints.logged) = (Checkpoints::next_due(context), logged);
         }
     }
 
@@ -138,11 +146,15 @@ impl Replica {
         self.following = Some(Follower::new(state_machine));
     }
 
+    pub fn log_bytes(&self) -> usize {
+        self.consensus.log().bytes()
+    }
+
     /// Keeps some slack behind the last checkpoint, and more for a follower that lags, so that few need a snapshot.
     pub(super) fn trim_memory_log(&mut self, context: &mut Context) {
         let [before, last] = self.checkpoints.saved;
         let mut index = before.max(last.saturating_sub(SLACK_ENTRIES));
-        let (bytes, budget) = (self.consensus.log().bytes(), context.settings.retained_log_bytes);
+        let (bytes, budget) = (self.log_bytes(), context.settings.retained_log_bytes.min(context.most_log_bytes));
         if self.consensus.is_leader() && bytes < budget {
             let followers = self.consensus.members().all().filter(|&member| member != context.id);
             let followers = followers.filter(|&follower| !self.snapshots.is_sending_to(follower));

@@ -80,6 +80,13 @@ impl LogWriter {
         queue.backlogs[self.thread.index()] = bytes;
         queue.backlogs.iter().sum()
     }
+
+    /// This thread has so many replicas, whose logs take so many bytes of memory. Gives the same for the whole node.
+    pub fn share_log_sizes(&mut self, replicas: usize, bytes: usize) -> (usize, usize) {
+        let mut queue = self.queue();
+        queue.log_sizes[self.thread.index()] = (replicas, bytes);
+        queue.log_sizes.iter().fold((0, 0), |(replicas, bytes), more| (replicas + more.0, bytes + more.1))
+    }
 }
 
 pub struct FlushQueue {
@@ -94,6 +101,7 @@ pub struct FlushQueue {
     /// For each thread, the oldest flush that a restart would need.
     needed: Vec<u64>,
     backlogs: Vec<usize>,
+    log_sizes: Vec<(usize, usize)>,
     last_start: Micros,
     /// How long flushes have taken lately.
     duration: Micros,
@@ -114,6 +122,7 @@ impl FlushQueue {
             writers: 0,
             needed: vec![0; threads],
             backlogs: vec![0; threads],
+            log_sizes: vec![(0, 0); threads],
             in_flight: VecDeque::new(),
             last_start: 0,
             duration: settings.flush,

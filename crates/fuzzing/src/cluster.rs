@@ -1,6 +1,6 @@
 //! A false message from a peer, in a cluster that has leaders and workflows under way.
 
-use tidewater_protocol::{Input, Message, ShardId, message::ReplicaMessage};
+use tidewater_protocol::{Input, Message, ShardId};
 
 use crate::{
     specimens::{LAYOUT, TinyCluster},
@@ -8,22 +8,11 @@ use crate::{
 };
 
 pub fn decode(input: &[u8]) -> bool {
-    let mut messages = wire::messages(input);
-    messages.iter_mut().for_each(remove_entries);
+    let messages = wire::messages(input);
     if !messages.is_empty() {
         deliver(&messages);
     }
     !messages.is_empty()
-}
-
-/// A follower must believe what its leader logs, and the state machine asserts that it makes sense. `liar` forges the
-/// rest.
-fn remove_entries(message: &mut Message) {
-    match message {
-        Message::ForReplica { message: ReplicaMessage::Raft(raft), .. } => raft.entries.clear(),
-        Message::ForReplica { message: ReplicaMessage::CatchUp(catch_up), .. } => catch_up.append.entries.clear(),
-        _ => {}
-    }
 }
 
 /// Each replica of one shard gets every message from the next.

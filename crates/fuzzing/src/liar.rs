@@ -102,7 +102,6 @@ fn no_lie_in_rafts_messages_makes_a_node_panic() {
 }
 
 #[test]
-#[should_panic(expected = "a forged entry made a node panic")] // Known issue: journal/bug-forged-entries.md
 fn nor_does_a_forged_entry_among_real_work() {
     assert!(std::panic::catch_unwind(|| tell_lies(true)).is_ok(), "a forged entry made a node panic");
 }

@@ -1,6 +1,8 @@
 //! Feeds hostile bytes to Tidewater's decoders. No input may cause a panic, or take more than a little memory.
 
 mod cluster;
+#[cfg(test)]
+mod forger;
 mod http;
 #[cfg(test)]
 mod liar;

@@ -4,9 +4,9 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use tidewater_protocol::{
-    Application, Boot, Failure, Flow, Handler, Input, Layout, MILLISECOND, Message, Micros, Node, NodeId, Output,
-    Recovered, Response, Router, SECOND, ServicePlan, Settings, ShardId, ShardThread, Store, StoreChange, StoreError,
-    StoreView, Table, Until, Workflow,
+    Application, Applier, Boot, Event, Failure, Flow, Handler, Input, Layout, MILLISECOND, Message, Micros, Node,
+    NodeId, Output, Recovered, Response, Router, SECOND, ServicePlan, Settings, ShardId, ShardStatus, ShardThread,
+    Store, StoreChange, StoreError, StoreView, Table, Until, Workflow,
 };
 
 const STEP: Micros = 5 * MILLISECOND;
@@ -35,6 +35,12 @@ pub struct Specimens {
     pub messages: Vec<Message>,
     pub flushes: Vec<Vec<u8>>,
     pub heads: Vec<Bytes>,
+    /// The replicas that have stopped, and why.
+    pub stops: Vec<(NodeId, String)>,
+    /// How often a replica has dropped what it held.
+    pub wipes: usize,
+    /// The answer to the last inspection.
+    pub status: Vec<ShardStatus>,
 }
 
 /// A node of the service, which holds a replica of shard 1.
@@ -95,8 +101,7 @@ impl TinyCluster {
             node.route(now, input, |_, input| thread.handle(now, input));
         }
         for (id, (_, thread)) in LAYOUT.node_ids().zip(&mut self.nodes) {
-            // A node that finds an entry unreadable says so, and its host would start it again.
-            thread.poll(now, &mut outputs).ok();
+            thread.poll(now, &mut outputs).expect("the node goes on");
             let is_ending = |it: &&Output| matches!(it, Output::Respond { response: Response::Ended { .. }, .. });
             self.ended_workflows += outputs.iter().filter(is_ending).count();
             self.inputs.extend(outputs.drain(..).filter_map(|output| self.specimens.carry_out(id, output)));
@@ -117,6 +122,10 @@ impl Specimens {
                 return Some((from, Input::Flushed { number }));
             }
             Output::Store { change: StoreChange::Checkpoint { head, .. }, .. } => self.heads.push(head),
+            Output::Store { change: StoreChange::SetAside { .. } | StoreChange::BeginInstall, .. } => self.wipes += 1,
+            Output::Apply(batch) => Applier::new(Box::new(EmptyStore)).apply(batch),
+            Output::Event(Event::Stopped { reason, .. }) => self.stops.push((from, reason)),
+            Output::Respond { response: Response::Cluster(shards), .. } => self.status = shards,
             _ => {}
         }
         None

@@ -6,7 +6,8 @@ use tracing::{error, info, trace, warn};
 use crate::Counters;
 
 pub fn record(event: Event, layout: &Layout, counters: &mut Counters) {
-    let name = |shard: ShardId| layout.shard(shard).name.as_str();
+    // A run's home comes from the log, which may lie.
+    let name = |shard: ShardId| layout.shards.get(usize::from(shard.0)).map_or("unknown", |it| it.name.as_str());
     match event {
         Event::Leading { shard, incarnation } => {
             counters.elections += 1;
@@ -34,6 +35,12 @@ pub fn record(event: Event, layout: &Layout, counters: &mut Counters) {
             commit,
             "this replica has stopped: it holds committed work that its leader lacks, so the shard has lost some. \
              Copy this node's data folder before anything else, and see \"A diverged replica\" in docs/operating.md"
+        ),
+        Event::Stopped { shard, reason, is_for_good } => error!(
+            shard = name(shard),
+            reason,
+            "this replica has stopped{}, and has kept its disk. See \"A stopped replica\" in docs/operating.md",
+            if is_for_good { "" } else { " for a moment" }
         ),
         Event::StoreBehind { bytes } => {
             warn!(

@@ -38,6 +38,13 @@ pub enum Event {
         leader: NodeId,
         commit: u64,
     },
+    /// A replica can make no sense of its log or its state. It has kept its disk.
+    Stopped {
+        shard: ShardId,
+        reason: String,
+        /// Until the node's next boot. Otherwise it soon tries again.
+        is_for_good: bool,
+    },
     /// This much has been logged while checkpoints wait to be saved, so their replicas are held back. It repeats.
     StoreBehind {
         bytes: usize,

@@ -153,11 +153,17 @@ pub enum StoreError {
     /// What was read is not what was written. The shard's replica starts over, and the others go on.
     #[error("the saved state of shard {} is damaged: {reason}", shard.0)]
     Damaged { shard: ShardId, reason: String },
+    /// It is what was written, but the replica can make nothing of it. It stops, and the others go on.
+    #[error("the state of shard {} makes no sense: {reason}", shard.0)]
+    Senseless { shard: ShardId, reason: String },
 }
 
 impl StoreError {
-    pub(crate) fn damaged_shard(&self) -> Option<ShardId> {
-        if let StoreError::Damaged { shard, .. } = self { Some(*shard) } else { None }
+    pub(crate) fn shard(&self) -> Option<ShardId> {
+        match self {
+            StoreError::Failed(_) => None,
+            StoreError::Damaged { shard, .. } | StoreError::Senseless { shard, .. } => Some(*shard),
+        }
     }
 }
 

@@ -273,6 +273,8 @@ pub struct ShardStatus {
     pub unchecked: Vec<NodeId>,
     /// The replicas that hold commits which the others lack.
     pub diverged: Vec<NodeId>,
+    /// The replicas that can make no sense of their log or their state, and why.
+    pub stopped: Vec<(NodeId, String)>,
     /// Why it waits for an operator, although its replicas answer.
     pub halted: Option<Loss>,
     /// The replicas that the others find unwell, and why.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::{ShardId, Store, StoreError, StoreView, visit};
+use crate::{ShardId, Store, StoreError, StoreView, codec::DecodeError, visit};
 
 /// Reads the store, and keeps its failures for the thread to find. Until it has, it logs and sends nothing.
 ///
@@ -38,9 +38,31 @@ impl StoreReader {
         result.map_err(|error| self.fail(error.into())).ok()
     }
 
+    /// For what came through a shard's log, and so has been believed and never checked.
+    pub fn decoded<T>(&mut self, shard: ShardId, result: Result<T, DecodeError>) -> Option<T> {
+        result.map_err(|error| self.reject(shard, format!("a row cannot be decoded: {error}"))).ok()
+    }
+
+    /// Has the shard's replica stopped, unless an earlier failure may be the cause.
+    #[cold]
+    pub fn reject(&mut self, shard: ShardId, reason: String) {
+        self.fail(StoreError::Senseless { shard, reason });
+    }
+
+    pub fn has_rejected(&self, shard: ShardId) -> bool {
+        self.rejection_of(shard).is_some()
+    }
+
+    pub fn rejection_of(&self, sought: ShardId) -> Option<&str> {
+        self.failures.iter().find_map(|failure| match failure {
+            StoreError::Senseless { shard, reason } if *shard == sought => Some(reason.as_str()),
+            _ => None,
+        })
+    }
+
     #[cold]
     pub fn fail(&mut self, error: StoreError) {
-        if self.failures.iter().all(|known| known.damaged_shard() != error.damaged_shard()) {
+        if self.failures.iter().all(|known| known.shard().is_some() && known.shard() != error.shard()) {
             self.failures.push(error);
         }
     }
@@ -53,8 +75,8 @@ impl StoreReader {
         self.failures.first().cloned()
     }
 
-    pub fn forget_first_failure(&mut self) {
-        self.failures.remove(0);
+    pub fn forget_failure_of(&mut self, shard: ShardId) {
+        self.failures.retain(|failure| failure.shard() != Some(shard));
     }
 
     pub fn take_failures(&mut self) -> Vec<StoreError> {
@@ -70,8 +92,8 @@ impl StoreReader {
     }
 }
 
-impl From<crate::codec::DecodeError> for StoreError {
-    fn from(error: crate::codec::DecodeError) -> StoreError {
+impl From<DecodeError> for StoreError {
+    fn from(error: DecodeError) -> StoreError {
         StoreError::Failed(format!("saved bytes cannot be decoded: {error}"))
     }
 }

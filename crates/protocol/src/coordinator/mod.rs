@@ -49,7 +49,10 @@ impl Coordinator {
         let slots = state_machine.slots(&context.layout);
         let (rows, _) = state_machine.rows.page(slots, &[], &[], usize::MAX, &mut context.store);
         for (_, note) in rows {
-            match context.store.check(codec::decode(&note)) {
+            match context.store.decoded(ShardId::COORDINATOR, codec::decode(&note)) {
+                Some(Note::ShardDescriptor(descriptor)) if !descriptor.fits(&context.layout) => {
+                    context.store.reject(ShardId::COORDINATOR, "a note names an unknown shard or node".into());
+                }
                 Some(Note::ShardDescriptor(descriptor)) => context.fates.learn_common_descriptor(descriptor),
                 Some(Note::Tally(id, tally)) => drop(tallies.insert(id, tally)),
                 Some(Note::Drained(nodes)) => health.drained = nodes,

@@ -69,7 +69,7 @@ impl ShardThread {
     fn receive_for_leader(&mut self, from: NodeId, sender: Option<NodeId>, shard: ShardId, message: LeaderMessage) {
         let context = &mut self.context;
         let mut replica = self.replicas.get_mut(shard);
-        let Some(leader) = replica.as_mut().and_then(|replica| replica.leader()) else {
+        let Some(leading) = replica.take_if(|replica| replica.leader().is_some()) else {
             // If there is no leader to pass it to, gossip about the next one makes the sender send again.
             if sender.is_none() && context.leader_of(shard) != context.id {
                 context.tell_descriptor(from, shard);
@@ -79,9 +79,13 @@ impl ShardThread {
             }
             return;
         };
+        // Only a follower has reason to speak for another node.
+        if sender.is_some() && !leading.counts_as_member(from) {
+            return;
+        }
         let from = sender.unwrap_or(from);
         match message {
-            LeaderMessage::Order(order) => replica.into_iter().for_each(|replica| replica.obey(order.clone(), context)),
+            LeaderMessage::Order(order) => leading.obey(order, context),
             LeaderMessage::Status(status) => {
                 self.with_coordinator(|coordinator, leader, context| coordinator.hear(from, status, leader, context));
                 self.spread_cuts();
@@ -97,7 +101,7 @@ impl ShardThread {
                     coordinator.answer(client, request, leader, context)
                 });
             }
-            message => leader.receive(from, message, context),
+            message => _ = leading.with_leader(context, |leader, context| leader.receive(from, message, context)),
         }
     }
 
@@ -136,11 +140,11 @@ impl ShardThread {
 
     /// Does nothing unless this thread leads the coordinator's shard.
     pub(super) fn with_coordinator(&mut self, work: impl FnOnce(&mut Coordinator, &mut Leader, &mut Context)) {
-        let leader = self.replicas.get_mut(ShardId::COORDINATOR).and_then(Replica::leader);
-        self.coordinator.take_if(|it| leader.as_ref().is_none_or(|leader| leader.incarnation() != it.incarnation));
-        if let Some(leader) = leader {
-            let coordinator = self.coordinator.get_or_insert_with(|| Coordinator::new(leader, &mut self.context));
-            work(coordinator, leader, &mut self.context);
-        }
+        let Some(replica) = self.replicas.get_mut(ShardId::COORDINATOR) else { return };
+        let incarnation = replica.leader().map(|leader| leader.incarnation());
+        self.coordinator.take_if(|it| incarnation != Some(it.incarnation));
+        replica.with_leader(&mut self.context, |leader, context| {
+            work(self.coordinator.get_or_insert_with(|| Coordinator::new(leader, context)), leader, context);
+        });
     }
 }

@@ -170,6 +170,7 @@ impl Inspection {
             waiting_for,
             unchecked: members.voters.iter().copied().filter(is_unchecked).collect(),
             diverged,
+            stopped: replicas.iter().filter_map(|(node, it)| Some((*node, it.stopped.clone()?))).collect(),
             halted: halted.filter(|_| leader.is_none()),
             unwell: members.voters.iter().filter_map(|&voter| Some((voter, ailment_of(voter, replicas)?))).collect(),
             stalled_for: leader.and_then(|(_, it)| it.stalled_for),

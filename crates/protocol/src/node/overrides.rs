@@ -55,11 +55,11 @@ impl Survey<'_> {
         let committed = told.filter(|&id| best.lineage.holds(id)).max().unwrap_or_default();
         let newest = &best.newest_members;
         let in_force = if committed >= newest.version { newest } else { &status.members };
-        if status.has_diverged || !(newest.includes(caller) || in_force.includes(caller)) {
+        if status.takes_no_part() || !(newest.includes(caller) || in_force.includes(caller)) {
             return Err(NotOverridden::CannotLead(caller));
         }
         let may_vote = |node: NodeId| {
-            let is_stopped = self.replicas.iter().any(|(it, status)| *it == node && status.has_diverged);
+            let is_stopped = self.replicas.iter().any(|(it, status)| *it == node && status.takes_no_part());
             let is_free = holdings(self.replicas).any(|(it, held)| it == node && held.removal <= Some(newest.version));
             is_free && !is_stopped && (node == caller || newest.voters.contains(&node))
         };

@@ -82,10 +82,10 @@ impl Replicas {
     }
 
     /// `work` says whether the leader has more to do as a result.
-    pub fn for_each_leader(&mut self, mut work: impl FnMut(&mut Leader) -> bool) {
+    pub fn for_each_leader(&mut self, context: &mut Context, mut work: impl FnMut(&mut Leader, &mut Context) -> bool) {
         for place in 0..self.leaders.len() {
             let shard = self.leaders[place];
-            if slot(&mut self.slots, shard).replica.leader().is_some_and(&mut work) {
+            if slot(&mut self.slots, shard).replica.with_leader(context, &mut work) == Some(true) {
                 self.get_mut(shard);
             }
         }
@@ -125,7 +125,7 @@ impl Replicas {
         for &shard in &self.active {
             self.pulse.stir();
             let slot = slot(&mut self.slots, shard);
-            resumed |= slot.replica.leader().is_some_and(|leader| leader.resume(context));
+            resumed |= slot.replica.with_leader(context, Leader::resume) == Some(true);
             if !slot.is_sealing && slot.replica.wants_seal() {
                 slot.is_sealing = true;
                 self.sealing.push(shard);
@@ -152,7 +152,7 @@ impl Replicas {
         let Some(shard) = self.chores.pop_front() else { return };
         context.with_time_to_spare(|context| {
             self.advance_one(shard, log, context);
-            self.get_mut(shard).and_then(Replica::leader).map(|leader| leader.resume(context));
+            self.get_mut(shard).and_then(|replica| replica.with_leader(context, Leader::resume));
         });
         slot(&mut self.slots, shard).has_chores = false;
         self.note_chores(shard);

@@ -148,11 +148,15 @@ impl ShardThread {
 
     fn drop_damaged_replicas(&mut self) {
         let context = &mut self.context;
-        while let Some(StoreError::Damaged { shard, reason }) = context.store.first_failure() {
-            if let Some(replica) = self.replicas.get_mut(shard) {
-                replica.drop_damaged_state(reason, context);
+        while let Some(failure) = context.store.first_failure()
+            && let Some(shard) = failure.shard()
+        {
+            match (self.replicas.get_mut(shard), failure) {
+                (Some(replica), StoreError::Damaged { reason, .. }) => replica.drop_damaged_state(reason, context),
+                (Some(replica), _) => replica.stop_if_rejected(context),
+                (None, _) => {}
             }
-            context.store.forget_first_failure();
+            context.store.forget_failure_of(shard);
         }
     }
 
@@ -195,7 +199,8 @@ impl ShardThread {
             self.spread_cuts();
             let context = &mut self.context;
             if !context.fates.advanced.is_empty() {
-                self.replicas.for_each_leader(|leader| leader.learn_durable(&context.fates.advanced, context));
+                self.replicas
+                    .for_each_leader(context, |leader, context| leader.learn_durable(&context.fates.advanced, context));
                 context.fates.advanced.clear();
             }
             let resumed = self.replicas.resume(context);
@@ -204,7 +209,10 @@ impl ShardThread {
                 return;
             }
             while let Some(message) = self.context.pop_loopback() {
-                self.receive(self.context.id, message);
+                // A leader may have had what it says from a forged entry.
+                if message.fits(&self.context.layout) {
+                    self.receive(self.context.id, message);
+                }
             }
         }
     }
@@ -217,7 +225,7 @@ impl ShardThread {
             for &shard in &shards {
                 self.replicas.get_mut(shard).into_iter().for_each(|replica| replica.follow_consensus(context));
             }
-            self.replicas.for_each_leader(|leader| {
+            self.replicas.for_each_leader(context, |leader, context| {
                 leader.learn_cuts(&shards, context);
                 true
             });

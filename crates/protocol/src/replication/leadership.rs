@@ -5,7 +5,7 @@ use bytes::Bytes;
 
 use super::{Follower, Replica};
 use crate::{
-    Event, Failure, Incarnation, Micros, NodeId, Point, ShardId, context::Context, log::EntryId, shard::Leader,
+    Event, Failure, Incarnation, Micros, NodeId, Point, ShardId, context::Context, log::EntryId,
     speculation::ShardDescriptor, state_machine::Head,
 };
 
@@ -51,7 +51,10 @@ impl Replica {
         context.report(Event::Leading { shard: self.shard, incarnation: self.led });
         self.tally_recovery(&state_machine.head, context);
         self.proclaim(state_machine.head.cuts.clone(), context);
-        self.leading = Some(Box::new(Leader::new(state_machine, context)));
+        self.make_leader(state_machine, context);
+        if !self.is_leading() {
+            return;
+        }
         // Before any work, so that no answer is given by a shard that could yet forget its override.
         if self.has_override_to_record() {
             self.tend_moves(context);
@@ -61,7 +64,7 @@ impl Replica {
 
     pub fn outside_answered(&mut self, ticket: u64, answer: Result<Option<Bytes>, Failure>, context: &mut Context) {
         self.past_calls.outside_answered(ticket, answer.as_ref().ok().and_then(Option::as_ref));
-        self.leader().into_iter().for_each(|leader| leader.outside_answered(ticket, answer.clone(), context));
+        self.with_leader(context, |leader, context| leader.outside_answered(ticket, answer, context));
     }
 
     pub(super) fn note_contact(&mut self, now: Micros) {

@@ -12,6 +12,7 @@
 //! - [`checkpoint`] saves the state machine, and [`snapshot`] copies it, in [`chunks`], to a replica that is far
 //!   behind. One that finds [`damage`] in what it saved starts over, and one that finds a [`divergence`] from the
 //!   others stops. Before any replica drops what its shard may lack, [`setting_aside`] keeps it.
+//! - [`containment`] stops a replica whose log or leader makes no sense, and spares its node.
 //! - As a [`witness`], it tells a new leader which outside calls an earlier one made. Before [`stopping`], it logs
 //!   which it has not.
 //! - One with a [`backlog`] at its store is held back.
@@ -25,6 +26,7 @@ mod chunks;
 mod commit_history;
 mod commit_probe;
 mod consensus;
+mod containment;
 mod damage;
 mod disk_record;
 mod divergence;
@@ -64,6 +66,7 @@ use self::{
     checkpoint::Checkpoints,
     commit_history::CommitHistory,
     consensus::{AfterFlush, Consensus, FollowUps},
+    containment::Stop,
     follower::Follower,
     last_service::LastService,
     moves::Moves,
@@ -110,6 +113,7 @@ pub struct Replica {
     moves: Moves,
     commit_history: CommitHistory,
     last_service: LastService,
+    stop: Option<Stop>,
 }
 
 impl Replica {
@@ -149,6 +153,7 @@ impl Replica {
             heard_leader: context.now,
             excused: None,
             seems_slow_until: 0,
+            stop: None,
             rejoin: Rejoin::new(is_blank),
             recovery_elections: RecoveryElections::default(),
             overriding: Overriding::default(),
@@ -176,6 +181,10 @@ impl Replica {
         self.leading.is_some()
     }
 
+    pub fn counts_as_member(&self, node: NodeId) -> bool {
+        self.consensus.members().includes(node) || self.consensus.newest_members().includes(node)
+    }
+
     /// Another node that seems to lead.
     pub fn follows(&self) -> Option<NodeId> {
         self.consensus.other_leader()
@@ -187,9 +196,9 @@ impl Replica {
         led.or(followed).expect("one role or the other holds the state machine")
     }
 
-    /// It is swapping its store for another, is no longer a member or has diverged, and takes part in nothing.
+    /// It is swapping its store for another, is no longer a member, has diverged or has stopped, and takes part in nothing.
     fn is_dormant(&self) -> bool {
-        self.snapshots.is_installing() || self.moves.is_retired() || self.rejoin.has_diverged
+        self.snapshots.is_installing() || self.moves.is_retired() || self.rejoin.has_diverged || self.stop.is_some()
     }
 
     fn send(&self, to: NodeId, message: ReplicaMessage, context: &mut Context) {
@@ -259,6 +268,7 @@ impl Replica {
 
     pub fn tick(&mut self, context: &mut Context) {
         self.past_calls.forget_old(context.now);
+        self.end_rest_if_due(context.now);
         if self.rejoin.has_diverged {
             self.report(context);
         }
@@ -270,7 +280,10 @@ impl Replica {
             self.consensus.tick(context);
             self.follow_consensus(context);
         }
-        self.leader().into_iter().for_each(|leader| leader.tick(context));
+        self.with_leader(context, Leader::tick);
+        if self.stop.is_some() {
+            return;
+        }
         self.apply_as_follower(context);
         self.report_if_leaderless(context);
         self.call_recovery_election_if_due(context);
@@ -358,12 +371,15 @@ impl Replica {
 
     fn apply_committed(&mut self, context: &mut Context) {
         let Some(follower) = &mut self.following else {
-            return self.leading.iter_mut().for_each(|leader| leader.committed(self.consensus.commit(), context));
+            let commit = self.consensus.commit();
+            self.with_any_leader(context, |leader, context| leader.committed(commit, context));
+            return;
         };
         if self.consensus.is_leader() {
             follower.hurry_up_to(self.consensus.applicable(), self.consensus.log(), context);
             // Only now are all earlier incarnations cut, and all that survived them in the state machine.
-            if self.consensus.term() > self.led && follower.given() == self.consensus.last().index {
+            let is_applied = follower.given() == self.consensus.last().index && !context.store.has_rejected(self.shard);
+            if self.consensus.term() > self.led && is_applied {
                 self.lead(context);
             }
         } else if context.now >= follower.next_batch() {

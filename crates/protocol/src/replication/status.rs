@@ -14,6 +14,8 @@ pub struct ReplicaStatus {
     pub shard: ShardId,
     pub is_trusted: bool,
     pub has_diverged: bool,
+    /// Why it has stopped, if it can make no sense of its log or its state.
+    pub stopped: Option<String>,
     pub is_serving: bool,
     /// Its saved rows may hide damage.
     pub is_unchecked: bool,
@@ -61,6 +63,10 @@ pub struct Holdings {
 }
 
 impl ReplicaStatus {
+    pub(crate) fn takes_no_part(&self) -> bool {
+        self.has_diverged || self.stopped.is_some()
+    }
+
     pub(crate) fn fits(&self, layout: &Layout) -> bool {
         layout.has_shard(self.shard)
             && self.members.fits(layout)
@@ -93,6 +99,7 @@ impl Replica {
             shard: self.shard,
             is_trusted: self.rejoin.is_trusted && !self.is_dormant(),
             has_diverged: self.rejoin.has_diverged,
+            stopped: self.stop.as_ref().map(|stop| stop.reason.clone()),
             is_serving: self.leading.is_some(),
             is_unchecked: context.store.is_unchecked(self.shard),
             term: self.consensus.term(),

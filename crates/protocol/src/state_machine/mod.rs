@@ -2,6 +2,7 @@
 //!
 //! A follower applies entries once they commit. A leader applies each item as it writes it, and so runs ahead.
 //! Neither judges a tag here: the leader logs its verdicts, and the state machine only carries them out.
+//! A follower must believe its leader, so an entry may be [`Nonsense`]. That stops its replica, and no more.
 //!
 //! - [`record`] is what the log holds. An action is [`undecided`], and [`numbered`], until its verdict.
 //! - [`rows`] holds what has settled.
@@ -33,6 +34,7 @@ pub use watermark::{HeardWatermarks, LowWatermark};
 use crate::{
     Incarnation, Layout, Micros, Point, RunId, ShardId, StepId, codec,
     context::StoreReader,
+    door,
     log::{Entry, EntryId, Members, Payload},
     message::IntentId,
 };
@@ -41,6 +43,19 @@ pub struct StateMachine {
     pub shard: ShardId,
     pub head: Head,
     pub rows: Rows,
+}
+
+/// What no honest leader logs.
+#[derive(Debug, thiserror::Error)]
+pub enum Nonsense {
+    #[error("cannot be decoded: {0}")]
+    Undecodable(#[from] codec::DecodeError),
+    #[error("gives a verdict on an action that is not undecided")]
+    StrayVerdict,
+    #[error("settles an action that writes about a run, and has none")]
+    NoRun,
+    #[error("names a workflow by a key that is none")]
+    BadKey,
 }
 
 /// All that applying an item needs from outside. With it, a state machine can send nothing and learn of no fate.
@@ -145,22 +160,35 @@ impl Head {
 }
 
 impl StateMachine {
+    /// If it cannot, the store is told, and this state machine must be thrown away.
     pub fn apply_entry(&mut self, entry: &Entry, context: &mut ApplyContext) {
+        if context.store.has_rejected(self.shard) {
+            return;
+        }
+        let why = match door::enter(|| self.try_to_apply(entry, context)) {
+            Ok(Ok(())) => return,
+            Ok(Err(nonsense)) => nonsense.to_string(),
+            Err(panic) => format!("cannot be applied: {}", panic.reason()),
+        };
+        context.store.reject(self.shard, format!("entry {} of incarnation {} {why}", entry.id.index, entry.id.term));
+    }
+
+    fn try_to_apply(&mut self, entry: &Entry, context: &mut ApplyContext) -> Result<(), Nonsense> {
         assert_eq!(entry.id.index, self.head.last.index + 1, "entries are applied in order");
         match &entry.payload {
             Payload::Members(members) => self.head.members = (**members).clone(),
             Payload::Items(items) => {
                 let point = Point { shard: self.shard, incarnation: entry.id.term, index: entry.id.index };
                 for item in codec::decode_all(items) {
-                    match context.store.check(item) {
-                        Some(Item::Action(record)) => self.hold(items.slice_ref(record), point, context.now),
-                        Some(item) => self.apply(item, point, context),
-                        None => {}
+                    match item? {
+                        Item::Action(record) => self.hold(items.slice_ref(record), point, context.now),
+                        item => self.apply(item, point, context)?,
                     }
                 }
             }
         }
         self.close_entry(entry.id);
+        Ok(())
     }
 
     pub fn close_entry(&mut self, entry: EntryId) {
@@ -170,21 +198,21 @@ impl StateMachine {
         }
     }
 
-    pub fn apply(&mut self, item: Item, point: Point, context: &mut ApplyContext) {
+    pub fn apply(&mut self, item: Item, point: Point, context: &mut ApplyContext) -> Result<(), Nonsense> {
         match item {
             Item::Action(record) => self.hold(Bytes::copy_from_slice(record), point, context.now),
             Item::Settled(numbers) => {
                 for number in numbers {
-                    let action = self.decide(number);
-                    self.settle(&action.view(), |_| {}, context);
+                    let action = self.decide(number)?;
+                    self.settle(&action.try_view()?, |_| {}, context)?;
                 }
             }
-            Item::Discarded(numbers) => numbers.into_iter().for_each(|number| self.discard(number)),
+            Item::Discarded(numbers) => numbers.into_iter().try_for_each(|number| self.discard(number))?,
             Item::LowWatermark(watermark) => self.raise_watermark(watermark),
             Item::Aged { aging, expired } => {
                 self.head.aging = aging;
                 for key in expired {
-                    let slot = self.label_for(Start::id_in(&key), context.layout);
+                    let slot = self.label_for(Start::try_id_in(&key).ok_or(Nonsense::BadKey)?, context.layout);
                     self.rows.set(&key, None, slot);
                 }
             }
@@ -193,6 +221,7 @@ impl StateMachine {
             Item::KillsHeard(runs) => runs.iter().for_each(|run| _ = self.head.killed.remove(run)),
             Item::Share(change) => self.change_share(*change, context),
         }
+        Ok(())
     }
 
     fn hold(&mut self, encoded: Bytes, point: Point, now: Micros) {
@@ -200,58 +229,68 @@ impl StateMachine {
         self.head.next_number += 1;
     }
 
-    fn decide(&mut self, number: u64) -> Undecided {
-        self.head.undecided.remove(number).expect("an action gets one verdict")
+    fn decide(&mut self, number: u64) -> Result<Undecided, Nonsense> {
+        self.head.undecided.remove(number).ok_or(Nonsense::StrayVerdict)
     }
 
     /// For an action that has just been taken from among the undecided.
-    pub fn settle(&mut self, record: &RecordView, mut on_write: impl FnMut(&Write<&[u8]>), context: &mut ApplyContext) {
-        let (run, slot) = (|| record.origin.expect("only a run's actions write about a run").run, record.slot);
-        for (write, encoded) in record.writes() {
+    pub fn settle(
+        &mut self,
+        record: &RecordView,
+        mut on_write: impl FnMut(&Write<&[u8]>),
+        context: &mut ApplyContext,
+    ) -> Result<(), Nonsense> {
+        let (run, slot) = (|| record.origin.map(|origin| origin.run).ok_or(Nonsense::NoRun), record.slot);
+        for write in record.try_writes() {
+            let (write, encoded) = write?;
             on_write(&write);
             match write {
                 Write::Set { key, value } => self.rows.set(key, value, slot),
                 Write::Add { key, amount } => self.rows.add(key, amount, slot, context.store),
                 Write::Mark { key, items, taken } => self.rows.mark(key, &items, taken, slot, context.store),
-                Write::Remember { .. } if self.head.is_over(run()) => {}
+                Write::Remember { .. } if self.head.is_over(run()?) => {}
                 Write::Remember { position, dedup } => {
-                    self.head.dedup_records.insert(StepId { run: run(), position }, dedup.into_owned());
+                    self.head.dedup_records.insert(StepId { run: run()?, position }, dedup.into_owned());
                 }
                 Write::Start(start) => {
-                    self.head
-                        .runs
-                        .insert(run(), SavedRun { start: *start, journal: vec![], step_digest: StepDigest::default() });
+                    Start::try_id_in(&start.key).ok_or(Nonsense::BadKey)?;
+                    self.head.runs.insert(
+                        run()?,
+                        SavedRun { start: *start, journal: vec![], step_digest: StepDigest::default() },
+                    );
                 }
                 // A line after the end would be a leader's mistake, but once committed it must not stop every replica.
                 Write::Journal { .. } | Write::Occurred(_) | Write::Chain { .. } | Write::Asked(_) | Write::End(_)
-                    if !self.head.runs.contains_key(&run()) => {}
+                    if !self.head.runs.contains_key(&run()?) => {}
                 Write::Journal { .. } | Write::Occurred(_) | Write::Chain { .. } => {
-                    self.saved_run(run()).journal.extend_from_slice(encoded)
+                    self.saved_run(run()?).journal.extend_from_slice(encoded)
                 }
-                Write::Asked(step_digest) => self.saved_run(run()).step_digest = step_digest,
+                Write::Asked(step_digest) => self.saved_run(run()?).step_digest = step_digest,
                 Write::End(ending) => {
-                    let ended = self.head.runs.remove(&run()).expect("a start settles first");
-                    self.head.discarded.remove(&run());
+                    let ended = self.head.runs.remove(&run()?).expect("a start settles first");
+                    self.head.discarded.remove(&run()?);
                     let slot = self.label_for(ended.start.id(), context.layout);
                     // Nobody could see the ending until now, however long ago it was logged.
-                    let ending = Ending::stamped_from(ending, self.head.aging.age + Aging::MOST_UNLOGGED);
+                    let ending = Ending::stamped_from(ending, self.head.aging.age.saturating_add(Aging::MOST_UNLOGGED));
                     let row = EndedRun::row(&ending, &ended.start);
                     self.rows.set(&ended.start.key, Some(&row), slot);
                 }
             }
         }
+        Ok(())
     }
 
     fn saved_run(&mut self, run: RunId) -> &mut SavedRun {
         self.head.runs.get_mut(&run).expect("a start settles first")
     }
 
-    fn discard(&mut self, number: u64) {
-        if let Some(origin) = self.decide(number).view().origin
+    fn discard(&mut self, number: u64) -> Result<(), Nonsense> {
+        if let Some(origin) = self.decide(number)?.try_view()?.origin
             && !self.head.is_over(origin.run)
         {
             *self.head.discarded.entry(origin.run).or_default() |= Origin::attempt_bit(origin.attempt);
         }
+        Ok(())
     }
 
     fn raise_watermark(&mut self, raised: LowWatermark) {

@@ -283,7 +283,11 @@ impl Start {
     }
 
     pub fn id_in(key: &[u8]) -> &str {
-        std::str::from_utf8(&key[5..]).expect("it was made from a string")
+        Self::try_id_in(key).expect("it was made from a string")
+    }
+
+    pub(super) fn try_id_in(key: &[u8]) -> Option<&str> {
+        std::str::from_utf8(key.get(5..)?).ok()
     }
 }
 

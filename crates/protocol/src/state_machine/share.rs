@@ -115,7 +115,7 @@ impl StateMachine {
             }
             ShareChange::Serve => share.depth = context.layout.parent(self.shard).map_or(0, |(_, depth)| depth + 1),
             ShareChange::Release { kept } => {
-                (share.depth, share.has_strays) = (share.depth + 1, true);
+                (share.depth, share.has_strays) = (share.depth.saturating_add(1), true);
                 let slots = self.slots(context.layout);
                 for key in kept {
                     let ending = self.rows.get_once(&key, context.store);

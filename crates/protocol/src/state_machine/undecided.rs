@@ -5,7 +5,13 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::{Origin, Record, Write};
-use crate::{Micros, Point, Slot, codec, speculation::Tag};
+use crate::{
+    Micros, Point, Slot,
+    codec::{self, DecodeError},
+    speculation::Tag,
+};
+
+const AS_ENCODED: &str = "a leader of this format encoded it, and checksums have guarded it since";
 
 /// The record stays as the log has it. Most are looked at only once more, to be settled, and a thousand decoded ones
 /// would push everything else out of the processor's cache.
@@ -28,9 +34,13 @@ pub struct RecordView<'a> {
 
 impl Undecided {
     pub fn view(&self) -> RecordView<'_> {
+        self.try_view().expect(AS_ENCODED)
+    }
+
+    pub(super) fn try_view(&self) -> Result<RecordView<'_>, DecodeError> {
         let mut rest = &self.encoded[..];
-        let (_tag, origin, after, slot): (&[u8], _, _, _) = take(&mut rest);
-        RecordView { origin, after, slot, writes: rest }
+        let (_tag, origin, after, slot): (&[u8], _, _, _) = codec::take(&mut rest)?;
+        Ok(RecordView { origin, after, slot, writes: rest })
     }
 
     pub fn record(&self) -> Record {
@@ -59,10 +69,16 @@ impl Undecided {
 impl<'a> RecordView<'a> {
     /// Each with its encoding.
     pub fn writes(&self) -> impl Iterator<Item = (Write<&'a [u8]>, &'a [u8])> + use<'a> {
+        self.try_writes().map(|write| write.expect(AS_ENCODED))
+    }
+
+    pub(super) fn try_writes(
+        &self,
+    ) -> impl Iterator<Item = Result<(Write<&'a [u8]>, &'a [u8]), DecodeError>> + use<'a> {
         let mut rest = self.writes;
         std::iter::from_fn(move || {
             let from = Some(rest).filter(|rest| !rest.is_empty())?;
-            Some((take(&mut rest), &from[..from.len() - rest.len()]))
+            Some(codec::take(&mut rest).map(|write| (write, &from[..from.len() - rest.len()])))
         })
     }
 }
@@ -72,5 +88,5 @@ pub(super) fn decode_writes(mut encoded: &[u8]) -> impl Iterator<Item = Write> {
 }
 
 fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> T {
-    codec::take(bytes).expect("a leader of this format encoded it, and checksums have guarded it since")
+    codec::take(bytes).expect(AS_ENCODED)
 }

@@ -114,6 +114,8 @@ impl Cluster {
             }
             Event::Detour { via: Some(_), .. } => self.coverage.mark("bad link gone round"),
             Event::StoreBehind { .. } => self.coverage.mark("store behind"),
+            // Nobody lies here, so the node has survived a bug.
+            Event::Stopped { shard, reason, .. } => panic!("{node:?} stopped its replica of {shard:?}: {reason}"),
             Event::Damaged { .. } => self.coverage.mark("damaged table"),
             _ => {}
         }

@@ -61,6 +61,9 @@ pub struct ShardReport {
     /// The nodes whose replicas hold committed work that the others lack.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub diverged: Vec<String>,
+    /// The nodes whose replicas can make no sense of their log or their state, and why.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub stopped: BTreeMap<String, String>,
     /// Why it waits for an operator, although its replicas answer.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub halted: Option<String>,
@@ -153,6 +156,7 @@ impl ShardReport {
             waiting_for: status.waiting_for.iter().map(name).collect(),
             unchecked: status.unchecked.iter().map(name).collect(),
             diverged: status.diverged.iter().map(name).collect(),
+            stopped: status.stopped.iter().map(|(node, why)| (name(node), why.clone())).collect(),
             halted: status.halted.map(|loss| loss.to_string()),
             stalled_ms: status.stalled_for.map(|micros| micros / 1_000),
             unsaved_entries: status.unsaved_entries,

@@ -13,6 +13,7 @@ pub fn status(report: &ClusterReport) -> String {
     let rows = report.shards.iter().map(|shard| {
         let state = match (&shard.leader, shard.caught_up) {
             _ if !shard.diverged.is_empty() => "DIVERGED",
+            _ if !shard.stopped.is_empty() => "STOPPED",
             (None, _) if shard.halted.is_some() => "HALTED",
             (None, _) => "NO LEADER",
             (Some(_), _) if shard.stalled_ms.is_some() => "COMMITS NOTHING",
@@ -41,13 +42,23 @@ pub fn status(report: &ClusterReport) -> String {
     });
     let halted = report.shards.iter().filter_map(|shard| Some((&shard.name, shard.halted.as_ref()?)));
     let halted = halted.map(|(shard, why)| format!("\n{shard} has halted: {why}. See `override --help`."));
+    let stopped = report.shards.iter().flat_map(|shard| shard.stopped.iter().map(|it| (&shard.name, it)));
+    let stopped = stopped.map(|(shard, (node, why))| format!("\nThe replica of {shard} on {node} has stopped: {why}."));
     let short = report.shards.iter().filter_map(|shard| Some((&shard.name, shard.waiting_for_memory?)));
     let short = short.map(|(shard, runs)| {
         format!("\n{runs} runs of {shard} wait for memory. If that lasts, cancel some, or give the nodes more.")
     });
     let unwell =
         report.unwell.iter().map(|it| format!("\n{} on machine {} is unwell: {}.", it.node, it.machine, it.why));
-    [shards].into_iter().chain(waiting).chain(halted).chain(diverged).chain(short).chain(unwell).collect()
+    [shards]
+        .into_iter()
+        .chain(waiting)
+        .chain(halted)
+        .chain(diverged)
+        .chain(stopped)
+        .chain(short)
+        .chain(unwell)
+        .collect()
 }
 
 /// A line for each reason for which any request has been refused.

@@ -151,7 +151,7 @@ impl Executor {
             self.large_results.forget(watermark);
         }
         self.open.append(&item, context.now);
-        self.state_machine.apply(item, self.point(), &mut context.for_applying());
+        self.state_machine.apply(item, self.point(), &mut context.for_applying()).expect("this leader wrote it");
     }
 
     /// It is no action: it stays true whatever is rolled back, and needs no verdict.

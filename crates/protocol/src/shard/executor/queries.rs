@@ -41,7 +41,7 @@ impl Executor {
     pub fn past_of(&self, key: &[u8], store: &mut StoreReader) -> (Option<EndedRun>, bool) {
         match self.state_machine.rows.get_once(key, store) {
             Some(row) if Ending::is_doubt(&row) => (None, true),
-            row => (row.and_then(|row| store.check(codec::decode(&row))), false),
+            row => (row.and_then(|row| store.decoded(self.shard, codec::decode(&row))), false),
         }
     }
 

@@ -120,7 +120,7 @@ impl Executor {
         for &(number, ref action) in &due {
             let record = action.view();
             let unindex = |write: &Write<&[u8]>| self.versions.remove(number, record.origin, write);
-            self.state_machine.settle(&record, unindex, &mut context.for_applying());
+            self.state_machine.settle(&record, unindex, &mut context.for_applying()).expect("this leader holds it");
             context.trace(|| Trace::Settled { point: action.point, number });
         }
         if !due.is_empty() {

@@ -69,7 +69,7 @@ fn list_endings(first: &[u8], state_machine: &StateMachine, context: &mut Contex
         state_machine.rows.page(slots, Start::KEYS, first.max(Start::KEYS), PAGE_BYTES, &mut context.store);
     let next = rows.last().filter(|_| more).map(|(key, _)| Cursor::Ended(key_after(key).into()));
     let report = |(key, value): (Bytes, Bytes)| {
-        let ending: Ending = context.store.check(codec::decode(&value))?;
+        let ending: Ending = context.store.decoded(state_machine.shard, codec::decode(&value))?;
         let state = RunState::Ended { failure: ending.outcome.err() };
         Some(report(
             &Start {

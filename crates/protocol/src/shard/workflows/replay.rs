@@ -31,7 +31,7 @@ impl Workflows {
                 (progress.newest, progress.tag, progress.unannounced) = (Some(number), tag, true);
             }
             if let Write::End(ending) = write {
-                progress.ending = context.store.check(codec::decode(&ending));
+                progress.ending = context.store.decoded(executor.shard(), codec::decode(&ending));
             } else if !has_ended && let Err(why) = replay.feed(write, progress, &context.application) {
                 self.pause(id, why, context);
             }

@@ -87,11 +87,11 @@ impl Rows {
     }
 
     pub fn counter(&mut self, key: &[u8], store: &mut StoreReader) -> i128 {
-        self.read(key, store, codec::decode).and_then(|sum| store.check(sum)).unwrap_or(0)
+        self.read(key, store, codec::decode).and_then(|sum| store.decoded(self.shard, sum)).unwrap_or(0)
     }
 
     pub fn add(&mut self, key: &[u8], amount: i64, slot: Slot, store: &mut StoreReader) {
-        let sum = self.counter(key, store) + i128::from(amount);
+        let sum = self.counter(key, store).saturating_add(amount.into());
         codec::with_small(&sum, |sum| self.set(key, Some(sum), slot)).expect("a number is small");
     }
 
@@ -99,7 +99,8 @@ impl Rows {
         if !self.pools.contains_key(key) {
             let row = self.unsaved(key).unwrap_or_else(|| store.get(self.shard, key));
             let label = row.as_ref().and_then(|row| row.last().copied());
-            let taken = row.and_then(|row| store.check(codec::decode(&unlabelled(row)))).unwrap_or_default();
+            let taken =
+                row.and_then(|row| store.decoded(self.shard, codec::decode(&unlabelled(row)))).unwrap_or_default();
             self.pools.insert(Bytes::copy_from_slice(key), DecodedPool { taken, label, has_changed: false });
         }
         self.pools.get_mut(key).expect("it was just loaded")

@@ -43,6 +43,10 @@ impl Undecided {
         Ok(RecordView { origin, after, slot, writes: rest })
     }
 
+    pub fn size(&self) -> usize {
+        self.encoded.len()
+    }
+
     pub fn record(&self) -> Record {
         let RecordView { origin, after, slot, writes } = self.view();
         Record { tag: self.tag(), origin, after, slot, writes: decode_writes(writes).collect() }

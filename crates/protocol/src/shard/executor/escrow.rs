@@ -54,8 +54,8 @@ impl Transaction<'_> {
         let settled = self.state_machine.rows.pool(key, self.store);
         let (mut free, mut next) = (Vec::with_capacity(count.min(16)), 1);
         while free.len() < count && next <= u64::from(capacity) {
-            match settled.get(&next).or_else(|| touched?.ranges.get(&next)) {
-                Some(range) => next = range.end,
+            match settled.get(next).map(|range| range.end).or_else(|| touched?.end_of_run(next)) {
+                Some(end) => next = end,
                 None => {
                     free.extend(Some(next as u32).filter(|&item| !is_own(item)));
                     next += 1;
@@ -141,11 +141,11 @@ impl Transaction<'_> {
         own.get(&item)
             .copied()
             .or(self.last_marker(key, item).map(|(_, taken)| taken))
-            .unwrap_or_else(|| self.state_machine.rows.pool(key, self.store).contains(&u64::from(item)))
+            .unwrap_or_else(|| self.state_machine.rows.pool(key, self.store).contains(item.into()))
     }
 
     fn last_marker(&self, key: &Bytes, item: u32) -> Option<(u64, bool)> {
-        self.writers(key)?.items.as_ref()?.marks.get(&item)?.last().copied()
+        self.writers(key)?.items.as_ref()?.last_mark(item)
     }
 
     fn own_change(&self, key: &Bytes) -> i128 {

@@ -18,6 +18,7 @@ mod queries;
 mod sharing;
 mod steps;
 mod timeline;
+mod touched;
 mod transaction;
 mod verdicts;
 mod versions;

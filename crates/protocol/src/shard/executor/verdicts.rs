@@ -16,6 +16,8 @@ use crate::{
 /// Nobody waits for these verdicts, so they are gathered: by time when the shard is quiet, by count when it is busy.
 const SWEEP_INTERVAL: Micros = 200 * MILLISECOND;
 const SWEEP_ACTIONS: u64 = 32;
+/// Of actions, past which a sweep ends. A pool's items take about 20 ms a mebibyte.
+const SWEEP_BYTES: usize = 256 << 10;
 const QUESTION_INTERVAL: Micros = 15 * MILLISECOND;
 
 /// Young actions are left for later: most runs are then over before their steps settle, and those steps need never be
@@ -34,7 +36,11 @@ pub struct Sweeps {
 impl Sweeps {
     /// Few, to keep the turn short. But a node with long turns sweeps once in each, and must still keep up.
     fn most_to_settle(&self, next_number: u64) -> usize {
-        (3 * SWEEP_ACTIONS).max(2 * next_number.saturating_sub(self.due_at_number)) as usize
+        (3 * SWEEP_ACTIONS as usize).max(self.to_keep_up(next_number))
+    }
+
+    fn to_keep_up(&self, next_number: u64) -> usize {
+        2 * next_number.saturating_sub(self.due_at_number) as usize
     }
 }
 
@@ -58,9 +64,12 @@ impl Executor {
         let most = self.sweeps.most_to_settle(self.state_machine.head.next_number);
         let candidates = self.state_machine.head.undecided.iter().take_while(|(_, action)| action.since <= ripe);
         let is_durable = |action: &Undecided| context.fates.of(&action.full_tag()) == Fate::Durable;
-        let settled: Vec<u64> =
-            candidates.filter(|(_, action)| is_durable(action)).map(|(number, _)| number).take(most).collect();
-        let is_behind = settled.len() == most;
+        let (least, mut settled, mut bytes) = (self.sweeps.to_keep_up(self.head().next_number), vec![], 0);
+        let is_behind = candidates.filter(|(_, action)| is_durable(action)).any(|(number, action)| {
+            settled.push(number);
+            bytes += action.size();
+            settled.len() == most || (bytes >= SWEEP_BYTES && settled.len() >= least)
+        });
         self.settle(settled, context);
         if context.now >= self.sweeps.next_question {
             self.sweeps.next_question = context.now + QUESTION_INTERVAL;

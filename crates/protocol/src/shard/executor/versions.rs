@@ -6,9 +6,10 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use super::touched::{MOST_INDEXED, TouchedItems};
 use crate::{
     StepId,
-    state_machine::{Origin, Record, Taken, Write},
+    state_machine::{Origin, Record, Write},
 };
 
 #[derive(Default)]
@@ -36,14 +37,6 @@ pub struct Written {
     pub amount: i64,
 }
 
-/// The items of a pool that undecided actions took or put back.
-#[derive(Default)]
-pub struct TouchedItems {
-    pub ranges: Taken,
-    /// Oldest first: the action, and whether it took the item.
-    pub marks: FxHashMap<u32, SmallVec<[(u64, bool); 2]>>,
-}
-
 impl Versions {
     pub fn writers(&self, key: &[u8]) -> Option<&Writers> {
         self.keys.get(key)
@@ -54,6 +47,8 @@ impl Versions {
     }
 
     pub fn insert(&mut self, number: u64, Record { origin, writes, .. }: Record) {
+        let marked = writes.iter().map(|write| if let Write::Mark { items, .. } = write { items.len() } else { 0 });
+        let is_large = marked.sum::<usize>() > MOST_INDEXED;
         for write in writes {
             let amount = escrow_amount(&write);
             match write {
@@ -63,7 +58,7 @@ impl Versions {
                 Write::Mark { key, items, taken } => {
                     let writers = self.keys.entry(key).or_default();
                     writers.add(number, amount);
-                    items.iter().for_each(|&item| writers.items.get_or_insert_default().insert(item, number, taken));
+                    writers.items.get_or_insert_default().insert(number, &items, taken, is_large);
                 }
                 write => self.steps.extend(remembered_step(origin, &write).map(|step| (step, number))),
             }
@@ -80,7 +75,7 @@ impl Versions {
             let removed = writers.writes.remove(writers.writes.partition_point(|earlier| earlier.number < number));
             writers.count(removed.amount, -1);
             if let (Write::Mark { items, .. }, Some(touched)) = (write, &mut writers.items) {
-                items.iter().for_each(|&item| touched.remove(item, number));
+                touched.remove(number, items);
             }
         } else if let Some(step) = remembered_step(origin, write)
             && let Entry::Occupied(newest) = self.steps.entry(step)
@@ -101,28 +96,6 @@ impl Writers {
         let amount = i128::from(amount);
         self.takes += sign * amount.max(0);
         self.returns += sign * (-amount).max(0);
-    }
-}
-
-impl TouchedItems {
-    /// Each item, the action that marked it last, and whether that took it.
-    pub fn last_marks(&self) -> impl Iterator<Item = (u32, u64, bool)> {
-        self.marks.iter().filter_map(|(&item, marks)| marks.last().map(|&(number, taken)| (item, number, taken)))
-    }
-
-    fn insert(&mut self, item: u32, number: u64, taken: bool) {
-        self.ranges.insert(u64::from(item)..u64::from(item) + 1);
-        self.marks.entry(item).or_default().push((number, taken));
-    }
-
-    fn remove(&mut self, item: u32, number: u64) {
-        if let Entry::Occupied(mut marks) = self.marks.entry(item) {
-            marks.get_mut().retain(|(marker, _)| *marker != number);
-            if marks.get().is_empty() {
-                marks.remove();
-                self.ranges.remove(u64::from(item)..u64::from(item) + 1);
-            }
-        }
     }
 }
 

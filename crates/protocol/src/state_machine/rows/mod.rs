@@ -2,17 +2,20 @@
 
 mod cache;
 mod labels;
+mod taken;
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use rangemap::RangeSet;
 use rustc_hash::FxHashMap;
 
-pub use self::labels::{Walk, is_in, labelled};
 use self::{
     cache::Cache,
     labels::{Watch, unlabelled},
+};
+pub use self::{
+    labels::{Walk, is_in, labelled},
+    taken::Taken,
 };
 use crate::{ChangedRows, Row, ShardId, Slot, Slots, codec, context::StoreReader};
 
@@ -20,9 +23,6 @@ const DECODED_POOLS: usize = 50_000;
 
 /// Towards a checkpoint, this many bytes of change count as a row.
 const ROW_BYTES: usize = 128;
-
-/// A pool's taken items. Wider than an item, so that a range can end after the last one.
-pub type Taken = RangeSet<u64>;
 
 struct DecodedPool {
     taken: Taken,
@@ -115,9 +115,7 @@ impl Rows {
         let DecodedPool { taken: pool, label, has_changed } = self.pool_entry(key, store);
         let is_first_change = !std::mem::replace(has_changed, true);
         *label = Some(slot);
-        for item in items.iter().map(|&item| u64::from(item)) {
-            if taken { pool.insert(item..item + 1) } else { pool.remove(item..item + 1) }
-        }
+        pool.mark(items, taken);
         self.changed_pools.extend(is_first_change.then(|| Bytes::copy_from_slice(key)));
     }
 

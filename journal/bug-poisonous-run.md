@@ -17,10 +17,10 @@ node comes again under another. The [watchdog](bug-slow-step.md) reaches a verdi
 
 - One visit has taken 15 s. Only the thread's own processor time counts, and its sleep outside the store, look by look. So a pause, a
   starved machine and a hung disk add nothing. Meanwhile the shard is excused, so no second node begins the same code.
-- The thread has called `abort`. The signal's handler holds it back for a moment.
+- The thread has called `abort` or `exit`, or has caused a fault. The signal's handler, or a hook of `exit`, holds it back for a moment.
 
 Code that sleeps may wait for something that is wrong on one machine, and an abort that is neither an overflow nor a double panic may be for want
-of memory that others used. Those get a second try, four seconds later, when the first node has its vote again.
+of memory that others used. Likewise an exit or a fault. Those get a second try, four seconds later, when the first node has its vote again.
 
 It tells the peers, and runs the program again in the same process. The next leader treats the code as if it had panicked: the step fails by name, or
 the run is paused with none of its code running, and so can be killed. That is a restart or two, and no lost quorum.
@@ -29,22 +29,32 @@ A note on disk of what was running was the other idea. But the next leader has d
 an innocent note. Here only the code's own act blames it. Verdicts are not saved: pings carry their digest, and a restarted node gets them back from its peers.
 It also [keeps them through its own restart](bug-verdict-dies-with-node.md).
 
+An input's type also reads it when an effect's input is checked, and when a retry is compared with the first request. A client chooses that input, and
+the type is given changed copies that never passed the ingress. Each of those is a visit too. So is each poll of an HTTP route, by a digest of the method, the target and the
+body's length, since only the route reads the body. The ingress serves before the node has booted, so the process takes up its note first.
+
+Reading the handlers as an attacker found three more faults, none of them staged. If the program could not be run again, the `abort` that
+followed came back into the handler without end. A SIGABRT that another thread sent to the whole process blamed whatever it landed on. And a forked child
+that aborted would have become a second node. The lists and the note for `execve` were found sound.
+
 ## Test
 
-`processes/poison.rs`, `quarantine.rs`, and three stories in `application_code.py`.
+`processes/poison.rs`, `quarantine.rs`, and three stories in `application_code.py`. With the watchdog or the note taken out, each test of theirs
+fails, but for the one that demands that nobody be blamed. That fails once a signal from outside counts.
 
 ## Cost
 
 Code that really needs more than 15 s at a stretch fails or is paused. An endless step stalls its shard for that long, and twice if it sleeps. Each new poisonous input costs a
 restart, and each paused run one more after all nodes have been stopped at once. For a minute, a shard refuses the same handler the same input.
-A new message, and a field in pings.
+An innocent request that looks like a poisonous one gets a 503 for that minute. A route that blocks for 15 s restarts its node. A new message, and a field in pings.
 
 ## What is left
 
-Code that calls `exit`, faults in `unsafe`, or has the system kill the process for its memory still takes down each leader in turn, since
-those look like a kill from outside. So does a route that overflows its stack, on each ingress that is asked, and a `Deserialize` that the
-runtime calls only to compare or check an input. It needs such a defect in the application. Mend the code and start the nodes with the new build.
+Code that has the system kill the process for its memory, or calls `_exit`, still takes down each leader in turn, since nothing runs
+afterwards and it looks like a kill from outside. So does a crash on a thread or task that the code has started, or in the stream of a response's body,
+which no visit covers. It needs such a defect in the application. Mend the code and start the nodes with the new build.
 
-If a machine is down when a verdict restarts another node, their shards have no quorum until it is back.
+A client that has found a poisonous input can vary it, and each variant costs one node a restart. If a machine is down when a verdict restarts another
+node, their shards have no quorum until it is back.
 
-`a_step_that_calls_exit_ends_one_node_at_most`, in `processes/poison.rs`, shows the first.
+`a_step_that_ends_its_process_without_a_trace_ends_one_node_at_most`, in `processes/poison.rs`, shows the first.

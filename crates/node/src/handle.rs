@@ -5,17 +5,23 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tidewater_protocol::{NodeId, Request, Response, Router, ShardId, ShardRequest, ThreadId, Unavailable};
+use parking_lot::Mutex;
+use tidewater_protocol::{
+    NodeId, Offence, Quarantine, Request, Response, Router, ShardId, ShardRequest, ThreadId, Unavailable,
+    visit::{Doorway, Errand},
+};
 use tokio::sync::oneshot;
 
 use crate::{
     Counters, Shape,
     async_side::Reply,
+    clock::Clock,
     mailbox::{Envelope, ForMain, Mailboxes},
     overload::{Shedding, crowd, run_queue},
     refusals::Refusals,
     reply,
     shape::Shapes,
+    watchdog::Post,
 };
 
 /// About as long as the thread itself would have let a request wait.
@@ -31,14 +37,28 @@ pub(crate) struct Shared {
     pub shapes: Shapes,
     pub refusals: Refusals,
     shedding: Shedding,
+    pub clock: Clock,
+    /// The ingress needs it before the first boot, or a client's retry could bring the node down again.
+    pub quarantine: Arc<Quarantine>,
+    /// Of the threads that have run the application's routes.
+    pub route_posts: Mutex<Vec<Post>>,
 }
 
 impl Handle {
     pub(crate) fn new(node: NodeId, shape: Shape, threads: usize) -> Handle {
         let router = Arc::new(Router::new(&shape.layout, node, threads));
         let mailboxes = Mailboxes::new(router.threads().len());
-        let (refusals, shedding) = Default::default();
-        Handle(Arc::new(Shared { router, mailboxes, shapes: Shapes::new(shape), refusals, shedding }))
+        let (refusals, shedding, quarantine, route_posts) = Default::default();
+        Handle(Arc::new(Shared {
+            router,
+            mailboxes,
+            shapes: Shapes::new(shape),
+            refusals,
+            shedding,
+            clock: Clock::start(),
+            quarantine,
+            route_posts,
+        }))
     }
 
     /// Answers in bounded time.
@@ -100,6 +120,20 @@ impl Handle {
     /// Every node's counters in the layout's order, with `None` for a node that does not answer within a second.
     pub async fn counters(&self) -> Result<Vec<Option<Counters>>, Unavailable> {
         self.ask(ForMain::Census).await
+    }
+
+    /// What the application's code did on this errand, if that has lately cost some node its process.
+    pub fn offence_on(&self, errand: Errand) -> Option<Offence> {
+        let Shared { quarantine, clock, .. } = &*self.0;
+        quarantine.refusal_of(errand, clock.now()).map(|ruling| ruling.offence)
+    }
+
+    /// Has the watchdog hold this errand to account for whatever the thread does, until the result is dropped.
+    pub fn visit(&self, errand: Errand) -> impl Sized + use<> {
+        if Doorway::of_this_thread().is_none() {
+            self.0.route_posts.lock().push(Post::of_this_thread());
+        }
+        errand.visit()
     }
 
     /// The newest that this node knows.

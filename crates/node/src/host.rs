@@ -74,7 +74,6 @@ pub struct Host {
     pub(crate) counters: Counters,
     pub(crate) is_restarting: bool,
     pub(crate) restart: Option<Restart>,
-    pub(crate) last_note: Option<Note>,
     serving: Option<Ingress>,
     pub(crate) async_side: AsyncSide,
     files: Arc<Files>,
@@ -95,20 +94,20 @@ impl Host {
         let cores = Cores::of(config.id, &shape, config.threads);
         let memory = memory::share(cores::nodes_on_host_of(config.id, &shape));
         let files = Files::new(file_limit, &config.application);
+        let handle = Handle::new(config.id, shape.clone(), cores.shard_threads);
         let mut host = Host {
             listener: Some(listen(place.listen)?),
             ingress: place.ingress.map(listen).transpose()?,
-            handle: Handle::new(config.id, shape, cores.shard_threads),
+            clock: handle.0.clock,
+            handle,
             async_side: AsyncSide::start(cores.async_threads, &config.application, &files)?,
             files,
             cores,
             memory,
             is_restarting: false,
             restart: None,
-            last_note: None,
             serving: None,
             config,
-            clock: Clock::start(),
             poller: Poller::new()?,
             counters: Counters { started_micros: clock::wall_time(), ..Counters::default() },
             disk: None,
@@ -160,7 +159,10 @@ impl Host {
     pub fn restart_with(&mut self, last_note: &[u8], restart: impl Fn(&[u8]) + Send + Sync + 'static) {
         let restart: Restart = Arc::new(restart);
         watchdog::catch_aborts(restart.clone());
-        (self.restart, self.last_note) = (Some(restart), codec::decode(last_note).ok());
+        self.restart = Some(restart);
+        if let Ok(note) = codec::decode::<Note>(last_note) {
+            note.take_up(&self.handle, &self.config.application);
+        }
     }
 
     /// Returns only when the node has been told to leave. The process must then end, or start anew, at once.

@@ -26,6 +26,9 @@ pub const LONGEST_VISIT: Micros = 15 * SECOND;
 pub(crate) const SECOND_TRY_AFTER: Micros = 4 * SECOND;
 const SUSPECTED_FOR: Micros = 600 * SECOND;
 
+/// Long enough for a step to come again and have its failure logged. The fault may lie with rows, which can change.
+const REFUSED_FOR: Micros = 60 * SECOND;
+
 /// Past this the oldest go. Each has cost a restart.
 const MOST_VERDICTS: usize = 1_024;
 
@@ -38,6 +41,10 @@ pub enum Offence {
     Hang,
     /// As for want of memory, which may be another's fault.
     Abort,
+    /// It may have found something wrong on this machine alone.
+    Exit,
+    /// Other code may have spoilt the memory that it used.
+    Fault,
 }
 
 /// Why an errand must not be run now.
@@ -49,6 +56,12 @@ pub struct Ruling {
     pub is_final: bool,
 }
 
+impl Ruling {
+    pub(crate) fn explain(self, code: &str) -> String {
+        format!("`{code}` {} on this input, so a node had to restart", self.offence)
+    }
+}
+
 impl std::fmt::Display for Offence {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         match self {
@@ -56,6 +69,8 @@ impl std::fmt::Display for Offence {
             Offence::StackOverflow => formatter.write_str("overflowed its stack"),
             Offence::DoublePanic => formatter.write_str("panicked during a panic"),
             Offence::Abort => formatter.write_str("aborted the process, or ran out of memory"),
+            Offence::Exit => formatter.write_str("called `exit`"),
+            Offence::Fault => formatter.write_str("caused a fault, such as a bad access to memory"),
         }
     }
 }
@@ -109,9 +124,22 @@ impl Quarantine {
         }
     }
 
+    /// For an errand that no operator releases: it is refused for a while, and may then cost another restart.
+    pub fn refusal_of(&self, errand: Errand, now: Micros) -> Option<Ruling> {
+        self.ruling_on(errand, now).filter(|ruling| ruling.age < REFUSED_FOR)
+    }
+
+    /// Runs the application's code as this errand, unless that is refused.
+    pub(crate) fn attempt<T>(&self, errand: Errand, now: Micros, code: impl FnOnce() -> T) -> Result<T, Ruling> {
+        self.refusal_of(errand, now).map_or(Ok(()), Err)?;
+        let _visit = errand.visit();
+        Ok(code())
+    }
+
     pub fn convict(&self, errand: Errand, offence: Offence, now: Micros) {
         let is_repeated = self.entries().get(&errand.subject).is_some_and(|earlier| earlier.age(now) < SUSPECTED_FOR);
-        let is_certain = is_repeated || !matches!(offence, Offence::Hang | Offence::Abort);
+        let is_certain =
+            is_repeated || matches!(offence, Offence::Endless | Offence::StackOverflow | Offence::DoublePanic);
         self.decide(errand, if is_certain { Standing::Guilty(offence) } else { Standing::Suspected(offence) }, now);
     }
 

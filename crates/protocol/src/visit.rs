@@ -32,6 +32,14 @@ pub struct Errand {
 }
 
 impl Errand {
+    /// Stands for the code of an HTTP route.
+    pub const ROUTE: HandlerId = HandlerId(0);
+
+    /// An ingress answers it, and so no shard does.
+    pub fn of_request(head: &[&[u8]]) -> Errand {
+        Errand::new(ShardId(u16::MAX), Errand::ROUTE, head)
+    }
+
     pub fn new(shard: ShardId, code: HandlerId, given: &[&[u8]]) -> Errand {
         let subject = given.iter().fold(whose(shard, code), |digest, part| xxh3_64_with_seed(part, digest));
         Errand { shard, code, subject }

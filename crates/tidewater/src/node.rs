@@ -11,15 +11,13 @@ use std::{
     time::Duration,
 };
 
-use axum::response::IntoResponse;
 use hyper::service::{Service, service_fn};
 use tidewater_node::{ClusterKey, Departure, Host, NodeConfig};
-use tidewater_protocol::door::Guarded;
 
 use crate::{
     Application, Client, Error, NodeId,
     cluster::{Folder, PidFile, Place, Plan, membership},
-    http::{Ingress, Problem, Request, Routes, StatusCode, Token, operator},
+    http::{Ingress, Request, Routes, Token, guarded, operator},
     own_path::own_path,
     rerun::{Rerun, note_from_last_life},
     stopping,
@@ -122,25 +120,19 @@ pub fn answerer<R: Routes, Make: FnOnce(Ingress) -> R>(
 ) -> impl Service<Request, Response = crate::http::Response, Error = Infallible, Future: Send> + Clone + Send + use<R, Make>
 {
     let tracer = Tracer::from_environment(Client::new(node.clone()));
-    let ingress = Ingress { client: Client::new(node).traced_by(tracer), token };
-    let both = Arc::new((operator::routes(ingress.clone()), routes(ingress)));
+    let ingress = Ingress { client: Client::new(node.clone()).traced_by(tracer), token };
+    let both = Arc::new((operator::routes(ingress.clone()), routes(ingress), node));
     // Boxed, since it is some kilobytes, and is moved several times before it runs.
     service_fn(move |request| Box::pin(answer(both.clone(), request)))
 }
 
 async fn answer<R: Routes>(
-    both: Arc<(axum::Router, R)>,
+    both: Arc<(axum::Router, R, tidewater_node::Handle)>,
     request: Request,
 ) -> Result<crate::http::Response, Infallible> {
-    let (operator, application) = &*both;
+    let (operator, application, node) = &*both;
     if operator::owns(request.uri().path()) {
         return Ok(operator.answer(request).await);
     }
-    let answer = |request| async {
-        Guarded::new(async { application.answer(request).await }).await.unwrap_or_else(|panic| {
-            let detail = format!("the route {panic}; what it had asked of the cluster may have been done");
-            Problem::new(StatusCode::INTERNAL_SERVER_ERROR, detail).into_response()
-        })
-    };
-    Ok(telemetry::observe(request, answer).await)
+    Ok(telemetry::observe(request, |request| guarded::answer(application, node, request)).await)
 }

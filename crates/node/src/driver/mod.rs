@@ -108,7 +108,7 @@ impl<'host> Driver<'host> {
             memory: host.memory,
             seed: getrandom::u64().expect("the system supplies randomness"),
         };
-        let (node, parts) = Node::recover(boot, recovered)?;
+        let (node, parts) = Node::recover_with(boot, recovered, host.handle.0.quarantine.clone())?;
         // A host with cores to spare has memory to spare too, and its first second of load need not be slow.
         if cores.has_spare {
             keep_memory_warm();
@@ -126,14 +126,14 @@ impl<'host> Driver<'host> {
             clock: host.clock,
             handle: host.handle.clone(),
             application: config.application.clone(),
-            quarantine: node.quarantine.clone(),
+            quarantine: host.handle.0.quarantine.clone(),
             calls: host.async_side.calls.clone(),
             pulse: node.pulse.clone(),
             links: Arc::downgrade(&links),
             new_posts: posts.clone(),
             restart: host.restart.clone(),
         };
-        watchdog.spawn(host.last_note.take())?;
+        watchdog.spawn()?;
 
         host.mailboxes().open_for(Some(host.boot_id()));
         host.mailboxes().of(ThreadId::MAIN).wake_with(host.boot_id(), host.waker());

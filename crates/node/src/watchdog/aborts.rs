@@ -1,8 +1,9 @@
 //! Holding back a thread that is about to end the process from inside the application's code, so that the watchdog can
 //! tell the node's peers whose fault it was.
 //!
-//! A stack overflow and a double panic both end in `abort`, which raises a signal on the thread that called it. No
-//! other way of dying passes through here, so whatever ran when the process was killed from outside is never blamed.
+//! A stack overflow and a double panic both end in `abort`. That and a fault raise a signal on the thread that caused
+//! them, and `exit` runs its hooks on the thread that called it. No other way of dying passes through here, so whatever
+//! ran when the process was killed from outside is never blamed.
 
 use std::{
     cell::Cell,
@@ -20,8 +21,12 @@ use std::{
 };
 
 use nix::{
-    libc::{SS_ONSTACK, getpid, sigaltstack, siginfo_t, stack_t},
-    sys::signal::{SaFlags, SigAction, SigHandler, SigSet, Signal::SIGABRT, raise, sigaction},
+    libc::{SI_TKILL, SS_ONSTACK, atexit, getpid, sigaltstack, siginfo_t, stack_t},
+    sys::signal::{
+        SaFlags, SigAction, SigHandler, SigSet,
+        Signal::{self, SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV},
+        raise, sigaction,
+    },
 };
 use tidewater_protocol::{Offence, codec, visit::Doorway};
 
@@ -34,10 +39,16 @@ const HELD_FOR: Duration = Duration::from_secs(1);
 /// After an overflow this signal comes inside the handler of another, and the standard library leaves room for one.
 const SIGNAL_STACK_BYTES: usize = 128 << 10;
 
-const OFFENCES: [Offence; 3] = [Offence::StackOverflow, Offence::DoublePanic, Offence::Abort];
+const OFFENCES: [Offence; 5] =
+    [Offence::StackOverflow, Offence::DoublePanic, Offence::Abort, Offence::Exit, Offence::Fault];
 
-static EARLIER_ACTION: OnceLock<SigAction> = OnceLock::new();
-static RESTART: OnceLock<Restart> = OnceLock::new();
+static CAUGHT: OnceLock<Caught> = OnceLock::new();
+
+struct Caught {
+    restart: Restart,
+    process: u32,
+    earlier_actions: [(Signal, SigAction); 5],
+}
 
 thread_local! {
     static ABORTED: Cell<Option<&'static Aborted>> = const { Cell::new(None) };
@@ -54,11 +65,18 @@ impl Aborted {
 }
 
 pub fn catch(restart: Restart) {
-    _ = RESTART.set(restart);
-    let action = SigAction::new(SigHandler::SigAction(hold_back), SaFlags::SA_SIGINFO, SigSet::empty());
-    // SAFETY: the handler takes no lock that its thread can hold, allocates nothing, and reads only thread-locals
-    // that need no initialising.
-    EARLIER_ACTION.get_or_init(|| unsafe { sigaction(SIGABRT, &action) }.expect("this signal can be caught"));
+    CAUGHT.get_or_init(|| {
+        let abort = SigAction::new(SigHandler::SigAction(on_abort), SaFlags::SA_SIGINFO, SigSet::empty());
+        let fault = fault_action();
+        let actions = [(SIGABRT, abort), (SIGSEGV, fault), (SIGBUS, fault), (SIGILL, fault), (SIGFPE, fault)];
+        // SAFETY: the handlers take no lock that their thread can hold, allocate nothing, and read only thread-locals
+        // that need no initialising.
+        let earlier_actions = unsafe {
+            atexit(on_exit);
+            actions.map(|(signal, action)| (signal, sigaction(signal, &action).expect("this signal can be caught")))
+        };
+        Caught { restart, process: std::process::id(), earlier_actions }
+    });
 }
 
 pub fn expect_on_this_thread() -> &'static Aborted {
@@ -73,26 +91,79 @@ pub fn expect_on_this_thread() -> &'static Aborted {
     })
 }
 
-extern "C" fn hold_back(_: c_int, info: *mut siginfo_t, _: *mut c_void) {
+extern "C" fn on_abort(_: c_int, info: *mut siginfo_t, _: *mut c_void) {
     let mut stack = stack_t { ss_sp: ptr::null_mut(), ss_flags: 0, ss_size: 0 };
-    // SAFETY: the system gives a valid `info` to a handler that asked for one, and `stack` is only written to.
-    let is_own = unsafe {
-        sigaltstack(ptr::null(), &raw mut stack);
-        (*info).si_pid() == getpid()
-    };
-    let visit = Doorway::of_this_thread().and_then(Doorway::glimpse).filter(|_| is_own);
-    if let Some((aborted, visit)) = ABORTED.get().zip(visit) {
-        // This handler has not asked for the spare stack. If it is there, it is inside the one that reports overflows.
-        let has_overflowed = stack.ss_flags & SS_ONSTACK != 0;
-        let place = if has_overflowed { 0 } else { 2 - u8::from(thread::panicking()) };
-        aborted.0.store(place + 1, Release);
-        thread::sleep(HELD_FOR);
-        let note = Note::Aborted(visit.errand, OFFENCES[usize::from(place)]);
-        RESTART.get().and_then(|restart| codec::with_small(&note, |note| restart(note)));
+    // SAFETY: `stack` is only written to.
+    unsafe { sigaltstack(ptr::null(), &raw mut stack) };
+    // This handler has not asked for the spare stack. If it is there, it is inside the one that reports overflows.
+    let has_overflowed = stack.ss_flags & SS_ONSTACK != 0;
+    if is_own_doing(info) {
+        hold_back(match (has_overflowed, thread::panicking()) {
+            (true, _) => Offence::StackOverflow,
+            (false, true) => Offence::DoublePanic,
+            (false, false) => Offence::Abort,
+        });
     }
-    if let Some(earlier) = EARLIER_ACTION.get() {
-        // SAFETY: it is the action that the process had before.
-        _ = unsafe { sigaction(SIGABRT, earlier) };
-        _ = raise(SIGABRT);
+    pass_on(SIGABRT, info);
+}
+
+fn fault_action() -> SigAction {
+    SigAction::new(SigHandler::SigAction(on_fault), SaFlags::SA_SIGINFO | SaFlags::SA_ONSTACK, SigSet::empty())
+}
+
+extern "C" fn on_fault(number: c_int, info: *mut siginfo_t, context: *mut c_void) {
+    let Ok(signal) = Signal::try_from(number) else { return };
+    if Doorway::of_this_thread().and_then(Doorway::glimpse).is_none() || !is_own_doing(info) {
+        return pass_on(signal, info);
+    }
+    // The standard library's tells an overflow from other faults, and then aborts.
+    if let Some(SigHandler::SigAction(earlier)) = earlier_action(signal).map(SigAction::handler) {
+        earlier(number, info, context);
+        // SAFETY: as when it was first set. That handler has put the system's back, and another thread may fault too.
+        _ = unsafe { sigaction(signal, &fault_action()) };
+    }
+    hold_back(Offence::Fault);
+    pass_on(signal, info);
+}
+
+extern "C" fn on_exit() {
+    hold_back(Offence::Exit);
+}
+
+/// Whether the processor raised the signal on this thread, or the thread itself did. One that is sent to the whole
+/// process, even from inside, lands on any thread.
+fn is_own_doing(info: *mut siginfo_t) -> bool {
+    // SAFETY: as below, and with that code it has a sender.
+    is_from_processor(info) || unsafe { (*info).si_code == SI_TKILL && (*info).si_pid() == getpid() }
+}
+
+fn is_from_processor(info: *mut siginfo_t) -> bool {
+    // SAFETY: the system gives a valid `info` to a handler that asked for one.
+    unsafe { (*info).si_code > 0 }
+}
+
+/// Returns only if the application's code is not to blame, or the process cannot be started anew.
+fn hold_back(offence: Offence) {
+    // A child that the code has forked must not become a second node.
+    let Some(caught) = CAUGHT.get().filter(|caught| caught.process == std::process::id()) else { return };
+    let Some(visit) = Doorway::of_this_thread().and_then(Doorway::glimpse) else { return };
+    // It is taken, since a restart that fails aborts, and so comes here again.
+    let Some(aborted) = ABORTED.take() else { return };
+    aborted.0.store(OFFENCES.iter().position(|&it| it == offence).map_or(0, |place| place as u8 + 1), Release);
+    thread::sleep(HELD_FOR);
+    codec::with_small(&Note::Aborted(visit.errand, offence), |note| (caught.restart)(note));
+}
+
+fn earlier_action(signal: Signal) -> Option<&'static SigAction> {
+    CAUGHT.get()?.earlier_actions.iter().find(|(it, _)| *it == signal).map(|(_, action)| action)
+}
+
+/// The processor raises a fault again as soon as its handler has returned, and then it comes with its address.
+fn pass_on(signal: Signal, info: *mut siginfo_t) {
+    let default = SigAction::new(SigHandler::SigDfl, SaFlags::empty(), SigSet::empty());
+    // SAFETY: it is the action that the process had before, or the system's own.
+    _ = unsafe { sigaction(signal, earlier_action(signal).unwrap_or(&default)) };
+    if !is_from_processor(info) {
+        _ = raise(signal);
     }
 }

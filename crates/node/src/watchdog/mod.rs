@@ -85,22 +85,14 @@ struct Watched {
 
 impl Watchdog {
     /// Call it before any of the application's code can run.
-    pub fn spawn(self, last_note: Option<Note>) -> io::Result<()> {
-        match last_note {
-            Some(Note::Verdicts(verdicts)) => self.quarantine.learn(verdicts, self.clock.now()),
-            Some(Note::Aborted(errand, offence)) => {
-                self.quarantine.convict(errand, offence, self.clock.now());
-                let (shard, code) = self.names(errand);
-                tracing::error!(shard, "`{code}` {offence}, so this node had to restart");
-            }
-            None => {}
-        }
+    pub fn spawn(self) -> io::Result<()> {
         let log = Log::start()?;
         thread::Builder::new().name("watchdog".into()).spawn(move || self.run(log)).map(drop)
     }
 
     fn run(self, mut log: Log) {
         let (mut threads, mut looks_since_verdict) = (vec![], None);
+        let mut route_stopwatches = vec![];
         let mut next_look = self.clock.now();
         while self.links.strong_count() > 0 {
             let new =
@@ -108,12 +100,18 @@ impl Watchdog {
             threads.extend(self.new_posts.lock().drain(..).map(new));
             threads.iter_mut().for_each(|watched| self.mind_turns(watched));
             let calls = self.mind_calls(&mut log);
-            let lost: Vec<_> =
+            let mut lost: Vec<_> =
                 threads.iter_mut().filter_map(|it| self.look_at(it, &mut log)).chain(calls.abort).collect();
+            let posts = self.handle.0.route_posts.lock();
+            route_stopwatches.resize_with(posts.len(), || None);
+            lost.extend(
+                posts.iter().zip(&mut route_stopwatches).filter_map(|(post, it)| look_at_routes(post, it, &log)),
+            );
+            drop(posts);
             for (errand, offence) in lost {
                 self.quarantine.convict(errand, offence, self.clock.now());
                 let (shard, code) = self.names(errand);
-                log.write(move || tracing::error!(shard, "`{code}` {offence}, so this node must restart"));
+                log.write(move || tracing::error!(shard, "{code} {offence}, so this node must restart"));
                 looks_since_verdict.get_or_insert(0);
             }
             if calls.is_exhausted && self.restart.is_some() && looks_since_verdict.is_none() && !log.is_stuck() {
@@ -191,10 +189,9 @@ impl Watchdog {
         }
         if has_just_passed(WORTH_A_WARNING) {
             let (shard, code) = self.names(errand);
-            log.write(move || tracing::warn!(shard, "`{code}` has kept its thread for a second, and its shard waits"));
+            log.write(move || tracing::warn!(shard, "{code} has kept its thread for a second, and its shard waits"));
         }
-        let overrun = if seen.1.is_asleep { Offence::Hang } else { Offence::Endless };
-        Some((errand, offence.or(has_just_passed(LONGEST_VISIT).then_some(overrun))?))
+        Some((errand, offence.or(has_just_passed(LONGEST_VISIT).then_some(seen.1.overrun()))?))
     }
 
     /// The main thread has the links only for moments, unless it has been stopped in one.
@@ -210,8 +207,26 @@ impl Watchdog {
         self.handle.0.mailboxes.of(thread).post(self.boot_id, [Envelope::Input(excuse)]);
     }
 
-    fn names(&self, errand: Errand) -> (String, String) {
-        let shard = self.handle.shape().layout.shards.get(usize::from(errand.shard.0));
-        (shard.map(|shard| shard.name.clone()).unwrap_or_default(), self.application.name_of(errand.code))
+    fn names(&self, errand: Errand) -> (Option<String>, String) {
+        names(errand, &self.handle, &self.application)
     }
+}
+
+/// Of the shard and the code.
+fn names(errand: Errand, handle: &Handle, application: &Application) -> (Option<String>, String) {
+    let shard = handle.shape().layout.shards.get(usize::from(errand.shard.0)).map(|shard| shard.name.clone());
+    (
+        shard,
+        if errand.code == Errand::ROUTE { "a route".into() } else { format!("`{}`", application.name_of(errand.code)) },
+    )
+}
+
+/// Says if a thread that serves HTTP is lost, and to what. It has no shard to excuse.
+fn look_at_routes(post: &Post, stopwatch: &mut Option<Stopwatch>, log: &Log) -> Option<(Errand, Offence)> {
+    let (offence, earlier) = (post.take_abort(), stopwatch.take());
+    let (seen, before) = (post.look()?, earlier.as_ref().map_or(0, |it| it.counted));
+    let counted =
+        stopwatch.insert(earlier.map_or_else(|| Stopwatch::start(seen), |it| it.after(seen, log.is_stuck()))).counted;
+    let has_overrun = before < LONGEST_VISIT && counted >= LONGEST_VISIT;
+    Some((seen.0.errand, offence.or(has_overrun.then_some(seen.1.overrun()))?))
 }

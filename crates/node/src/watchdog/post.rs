@@ -31,6 +31,13 @@ pub struct Activity {
     pub has_run: Micros,
 }
 
+impl Activity {
+    /// For a visit that has taken too long.
+    pub fn overrun(self) -> Offence {
+        if self.is_asleep { Offence::Hang } else { Offence::Endless }
+    }
+}
+
 impl Post {
     pub fn of_this_thread() -> Post {
         let stat = File::open("/proc/thread-self/stat").ok();

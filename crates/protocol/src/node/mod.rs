@@ -63,7 +63,6 @@ pub struct ThreadBoot {
 pub struct Node {
     router: Arc<Router>,
     flushes: Arc<Mutex<FlushQueue>>,
-    pub quarantine: Arc<Quarantine>,
     /// The main thread's.
     pub pulse: Arc<Pulse>,
 }
@@ -71,6 +70,15 @@ pub struct Node {
 impl Node {
     /// Divides what the disk holds among the threads. Fails if it cannot be understood.
     pub fn recover(boot: Boot, recovered: Recovered) -> Result<(Node, Vec<ThreadBoot>), StoreError> {
+        Node::recover_with(boot, recovered, Arc::default())
+    }
+
+    /// For a host that keeps its verdicts from one boot to the next.
+    pub fn recover_with(
+        boot: Boot,
+        recovered: Recovered,
+        quarantine: Arc<Quarantine>,
+    ) -> Result<(Node, Vec<ThreadBoot>), StoreError> {
         let Recovered { flushes, next_flush, heads, damaged_at, put_back } = recovered;
         let mut found = BTreeMap::<ShardId, (Option<_>, RecoveredLog)>::new();
         for shard in boot.layout.shard_ids().filter(|&it| boot.layout.shard(it).founders.contains(&boot.id)) {
@@ -99,8 +107,8 @@ impl Node {
         let router = boot.router.clone();
         let flushes = Arc::new(Mutex::new(FlushQueue::new(next_flush, router.threads().len(), &boot.settings)));
         let pulses: Pulses = router.threads().map(|_| Arc::default()).collect();
-        let (transfers, quarantine) = (Transfers::default(), Arc::<Quarantine>::default());
         let result_bytes = ResultBytes::default();
+        let transfers = Transfers::default();
         let threads = router.threads().map(|thread| ThreadBoot {
             boot: boot.clone(),
             thread,
@@ -113,7 +121,7 @@ impl Node {
             found: found.extract_if(.., |&shard, _| router.thread_of(shard) == thread).collect(),
         });
         let threads = threads.collect();
-        Ok((Node { router, flushes, quarantine, pulse: pulses[0].clone() }, threads))
+        Ok((Node { router, flushes, pulse: pulses[0].clone() }, threads))
     }
 
     /// Gives the input to each thread that it concerns.

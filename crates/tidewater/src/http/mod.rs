@@ -24,6 +24,7 @@
 
 mod api;
 mod deadline;
+pub(crate) mod guarded;
 pub(crate) mod operator;
 mod problem;
 pub mod reports;

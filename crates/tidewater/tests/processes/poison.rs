@@ -8,8 +8,10 @@ use std::{
     time::Duration,
 };
 
-use nix::sys::signal::Signal;
-use tidewater::{Application, ClusterInfo, Effect, Failure, Flow, Handler, Idempotent, Unclear, Workflow};
+use nix::sys::signal::{Signal, raise};
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use tidewater::{Application, ClusterInfo, Effect, Failure, Flow, Handler, Idempotent, Unavailable, Unclear, Workflow};
 
 use crate::harness::*;
 
@@ -19,6 +21,25 @@ static PERFORM: Handler<String, ()> = Handler::new("stock", "perform", |_, stunt
     Ok(())
 });
 static PHONE: Effect<String, (), ()> = Effect::new("stock", "phone", |_, _, ()| Ok(()));
+
+pub static GREET: Workflow<Touchy, ()> = Workflow::new("orders", "greet");
+static WRITE: Effect<Touchy, (), ()> = Effect::new("stock", "write", |_, _, ()| Ok(()));
+
+/// Reading it performs its stunt. One that ends in `when stored` gets past the ingress, which drops those words.
+#[derive(Serialize, Deserialize, JsonSchema)]
+#[serde(from = "String")]
+pub struct Touchy(String);
+
+impl From<String> for Touchy {
+    fn from(text: String) -> Touchy {
+        match text.strip_suffix(" when stored") {
+            Some(stunt) => return Touchy(stunt.into()),
+            None if text == "calm" => {}
+            None => perform(&text),
+        }
+        Touchy(text)
+    }
+}
 
 /// While this file is in the cluster's folder, the code is as if it had been mended.
 const MENDED: &str = "mended";
@@ -48,13 +69,15 @@ unsafe impl GlobalAlloc for Lockable {
 }
 
 pub fn add_to(application: Application) -> Application {
-    application.workflow(&STUNT, stunt).handler(&PERFORM).idempotent_effect(&PHONE, Phone)
+    let application = application.workflow(&STUNT, stunt).handler(&PERFORM).idempotent_effect(&PHONE, Phone);
+    application.workflow(&GREET, |_, _| async { Ok(()) }).idempotent_effect(&WRITE, Phone)
 }
 
 async fn stunt(flow: Flow, order: String) -> Result<(), Failure> {
     match order.split_once(' ').expect("it says who does what") {
         ("handler", stunt) => flow.call(&PERFORM, "key", &stunt.into()).await?,
         ("outside", stunt) => flow.call(&PHONE, "key", &stunt.into()).await?,
+        ("input", stunt) => flow.call(&WRITE, "key", &Touchy(stunt.into())).await?,
         (_, stunt) => perform(stunt),
     }
     Ok(())
@@ -65,6 +88,12 @@ struct Phone;
 impl Idempotent<String, ()> for Phone {
     async fn call(&self, _: String, stunt: String) -> Result<(), Unclear> {
         perform(&stunt);
+        Ok(())
+    }
+}
+
+impl Idempotent<Touchy, ()> for Phone {
+    async fn call(&self, _: String, _: Touchy) -> Result<(), Unclear> {
         Ok(())
     }
 }
@@ -89,6 +118,7 @@ fn perform(stunt: &str) {
     eprintln!("the stunt begins");
     match stunt {
         "dawdles" => thread::sleep(Duration::from_secs(4)),
+        "lingers" => thread::sleep(Duration::from_secs(7)),
         "hangs" => thread::sleep(Duration::MAX),
         "recurses" => _ = descend(0),
         "recurses on cue" => {
@@ -99,7 +129,12 @@ fn perform(stunt: &str) {
             ALLOCATOR.0.store(true, Relaxed);
             descend(0);
         }
+        // SAFETY: it touches no memory.
+        "vanishes" => unsafe { nix::libc::_exit(7) },
         "exits" => std::process::exit(7),
+        // SAFETY: it is not, but nothing is mapped there, so the write never happens.
+        "scribbles" => unsafe { black_box(std::ptr::dangling_mut::<u64>()).write_volatile(1) },
+        "divides" => raise(Signal::SIGFPE).unwrap(),
         "hoards" => _ = black_box(Vec::<u8>::with_capacity(black_box(1 << 62))),
         _ => {
             let _grudge = Grudge;
@@ -203,14 +238,19 @@ pub fn a_verdict_outlasts_the_restart_that_it_costs_though_no_peer_has_heard_it(
 }
 
 pub fn a_step_that_calls_exit_ends_one_node_at_most() {
-    should_panic("a second node has ended", call_exit_in_a_step); // Known issue: journal/bug-poisonous-run.md
+    end_the_process_in_a_step(r#""handler exits""#);
 }
 
-fn call_exit_in_a_step() {
+pub fn a_step_that_ends_its_process_without_a_trace_ends_one_node_at_most() {
+    // Known issue: journal/bug-poisonous-run.md
+    should_panic("a second node has ended", || end_the_process_in_a_step(r#""handler vanishes""#));
+}
+
+fn end_the_process_in_a_step(order: &str) {
     let (_site, up, info) = start();
     let mut urls = info.ingress.iter().cycle().map(|ingress| format!("{ingress}{RUN}"));
     let has_spread = eventually("the run ends, or two nodes do", || {
-        let has_ended = http_with_body("PUT", &urls.next()?, &info.token, r#""handler exits""#).0 == 200;
+        let has_ended = http_with_body("PUT", &urls.next()?, &info.token, order).0 == 200;
         (has_ended || up.output().matches("exit status: 7").count() > 1).then_some(!has_ended)
     });
     assert!(!has_spread, "a second node has ended");
@@ -245,4 +285,70 @@ pub fn an_outside_that_overflows_its_stack_at_every_attempt_pauses_its_run_alone
     begin(&info, "outside recurses");
     wait_until_paused(&site, "its outside overflowed its stack");
     the_rest_goes_on(&site, &info);
+}
+
+fn fails_by_name(order: &str, why: &str) {
+    let (site, _up, info) = start();
+    begin(&info, order);
+    let ending = ending(&info);
+    assert!(ending.contains(why), "{ending}");
+    the_rest_goes_on(&site, &info);
+}
+
+pub fn a_step_that_writes_to_no_memory_fails_by_name() {
+    fails_by_name("handler scribbles", "`stock/perform` caused a fault");
+}
+
+pub fn a_step_with_another_kind_of_fault_fails_by_name() {
+    fails_by_name("handler divides", "`stock/perform` caused a fault");
+}
+
+pub fn an_effect_whose_input_overflows_the_stack_as_it_is_checked_fails_by_name() {
+    fails_by_name("input recurses", "`stock/write` overflowed its stack");
+}
+
+/// Tries one ingress after another, as a client would, until one gives this reason for a 503.
+fn greet_until_refused(info: &ClusterInfo, input: &str, why: &str) {
+    let mut urls = info.ingress.iter().cycle().map(|ingress| format!("{ingress}/v1/workflows/orders/greet/one"));
+    let mut send = || Some(http_with_body("PUT", &urls.next()?, &info.token, &format!("{input:?}")));
+    eventually("it is refused", || send().filter(|(status, body)| *status == 503 && body.contains(why)));
+}
+
+pub fn a_retry_whose_input_overflows_the_stack_as_it_is_compared_is_refused() {
+    let (site, _up, info) = start();
+    let url = format!("{}/v1/workflows/orders/greet/one", info.ingress[0]);
+    eventually("the run ends", || (http_with_body("PUT", &url, &info.token, r#""calm""#).0 == 200).then_some(()));
+    greet_until_refused(&info, "recurses when stored", &Unavailable::UnreadableInput.to_string());
+    the_rest_goes_on(&site, &info);
+}
+
+pub fn a_request_that_overflows_its_routes_stack_is_refused_and_ends_no_node() {
+    for stunt in ["recurses", "recurses into the allocator"] {
+        let (site, _up, info) = start();
+        greet_until_refused(&info, stunt, "its route overflowed its stack");
+        the_rest_goes_on(&site, &info);
+    }
+}
+
+pub fn a_route_that_never_returns_keeps_no_ingress_for_good() {
+    let (site, _up, info) = start();
+    let url = format!("{}/v1/workflows/orders/greet/one", info.ingress[0]);
+    assert_eq!(http_with_body("PUT", &url, &info.token, r#""hangs""#).0, 0);
+    let order = format!("{}/orders/later", info.ingress[0]);
+    eventually("that ingress serves again", || (http("PUT", &order, &info.token).0 == 200).then_some(()));
+    assert_eq!(logged(&site, &info, "kept its thread for 15 s, so this node must restart"), 1);
+}
+
+pub fn a_node_that_is_told_to_stop_during_slow_code_still_hands_over() {
+    let (site, up, info) = start();
+    thread::scope(|scope| {
+        scope.spawn(|| begin(&info, "handler lingers"));
+        let is_at_work = |node: &&tidewater::NodeInfo| site.log(&node.name).contains("the stunt begins");
+        let node = eventually("the step runs", || info.nodes.iter().find(is_at_work));
+        std::fs::write(site.dir().join(MENDED), "").unwrap();
+        signal(node.pid, Signal::SIGTERM);
+        eventually("the node ends", || up.output().contains("SIGTERM").then_some(()));
+        let log = site.log(&node.name);
+        assert!(log.contains("handing over") && !log.contains("without a handover"), "{log}");
+    });
 }

@@ -1,6 +1,6 @@
 //! The application under test: an order takes some stock, and then sends a parcel.
 
-use std::process::ExitCode;
+use std::{os::fd::IntoRawFd, process::ExitCode};
 
 use axum::{
     Json, Router,
@@ -46,6 +46,11 @@ impl Outside<String, String> for Courier {
         if order.starts_with("leaky") {
             (0..8).for_each(|_| std::mem::forget(std::fs::File::open("/dev/null")));
         }
+        if order == "pooled" {
+            // As if they were idle connections, which later calls would use.
+            let files = std::iter::repeat_with(|| std::fs::File::open("/dev/null").unwrap().into_raw_fd());
+            files.take_while(|&number| number < 460).for_each(drop);
+        }
         Ok("sent".into())
     }
 
@@ -55,7 +60,12 @@ impl Outside<String, String> for Courier {
 }
 
 fn routes(ingress: Ingress) -> Router {
-    let wishes = Api::default().workflow(&poison::STUNT).workflow(&WISH).signal(&WISH, &AMEND).routes(ingress.clone());
+    let wishes = Api::default()
+        .workflow(&poison::STUNT)
+        .workflow(&poison::GREET)
+        .workflow(&WISH)
+        .signal(&WISH, &AMEND)
+        .routes(ingress.clone());
     Router::new().route("/orders/{id}", put(place)).route("/taken", get(taken)).with_state(ingress.client).merge(wishes)
 }
 

@@ -196,14 +196,28 @@ impl Effects {
             let unsaved = trail.tag.clone();
             return executor.park(chain, unsaved, context);
         }
+        let (application, input) = (&context.application, &chain.input);
+        let read = || (application.check_input(handler, input), application.digest_for_key(handler, input));
+        let (checked, digest) =
+            match context.quarantine.attempt(Errand::new(executor.shard(), handler, &[input]), context.now, read) {
+                Ok(read) => read,
+                Err(ruling) if ruling.is_final => {
+                    let why = ruling.explain(&application.name_of(handler));
+                    let failure = if trail.doubt.is_some() { Failure::in_doubt(why) } else { Failure::defect(why) };
+                    return executor.refuse_step(chain, failure, context);
+                }
+                Err(_) => {
+                    let soon = executor.fresh_point(context);
+                    return executor.park(chain, soon.into(), context);
+                }
+            };
         // Now is the last time at which the step can simply fail. With an intent, it would need the outside's word.
-        if let (Err(failure), false) = (context.application.check_input(handler, &chain.input), trail.doubt.is_some()) {
+        if let (Err(failure), false) = (checked, trail.doubt.is_some()) {
             return executor.refuse_step(chain, failure, context);
         }
         if !executor.set_memory_aside_for(&chain, context) {
             return;
         }
-        let digest = context.application.digest_for_key(handler, &chain.input);
         let tag = std::mem::take(&mut chain.trail.tag);
         let intent = Self::log_intent(&chain, tag, (kind, digest), executor, context);
         chain.trail.announced = true;

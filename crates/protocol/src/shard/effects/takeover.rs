@@ -7,7 +7,7 @@ use super::{
     inquiries::{Finding, Inquiry},
 };
 use crate::{
-    NodeId, OutsideKind, ShardId,
+    HandlerId, NodeId, OutsideKind, ShardId,
     application::StepKind,
     context::{Context, Environment},
     message::{Handoff, LeaderMessage},
@@ -18,6 +18,7 @@ use crate::{
     },
     speculation::Tag,
     state_machine::Caller,
+    visit::Errand,
 };
 
 impl Effects {
@@ -136,7 +137,7 @@ impl Effects {
                     Self::log_intent(&chain, Tag::default(), (StepKind::AtMostOnce, digest), executor, context);
                 self.begin(chain, Some(intent), digest);
             }
-            Finding::Answered(answer) if context.application.fits_answer(next_hop(&chain).handler, &answer) => {
+            Finding::Answered(answer) if fits(executor.shard(), next_hop(&chain).handler, &answer, context) => {
                 self.begin(chain, None, digest);
                 self.note_attempt(step, context);
                 executor.wait(Tag::default(), true, Then::Record { step, answer }, context);
@@ -148,4 +149,9 @@ impl Effects {
             }
         }
     }
+}
+
+fn fits(shard: ShardId, effect: HandlerId, answer: &[u8], env: &Environment) -> bool {
+    let read = || env.application.fits_answer(effect, answer);
+    env.quarantine.attempt(Errand::new(shard, effect, &[&[], answer]), env.now, read) == Ok(true)
 }

@@ -8,7 +8,7 @@ use super::{
     transaction::{Footprint, Transaction},
 };
 use crate::{
-    Action, Failure, HandlerId, Micros, Outcome, SECOND, ShardId, Slot, State, StepId, Transcript,
+    Action, Failure, HandlerId, Outcome, ShardId, Slot, State, StepId, Transcript,
     application::check_size,
     context::{Context, Environment},
     message::{ChainResult, Handoff, LeaderMessage, Return},
@@ -21,9 +21,6 @@ use crate::{
     state_machine::{DedupRecord, Record, Write},
     visit::Errand,
 };
-
-/// Long enough for the step to come again and have its failure logged. The fault may lie with rows, which can change.
-const QUARANTINED_FOR: Micros = 60 * SECOND;
 
 /// What a handler is run for.
 pub struct Job {
@@ -71,7 +68,7 @@ impl Executor {
         context: &mut Context,
     ) -> (Outcome, Footprint) {
         let errand = Errand::new(self.shard, handler, &[input, answer]);
-        if let Some(ruling) = context.quarantine.ruling_on(errand, context.now).filter(|it| it.age < QUARANTINED_FOR) {
+        if let Some(ruling) = context.quarantine.refusal_of(errand, context.now) {
             let outcome = Err(refusal(handler, ruling, context));
             let footprint = Footprint::of_refusal(&Bytes::copy_from_slice(input), &outcome, context);
             let wait_for = (!ruling.is_final).then(|| self.fresh_point(context).into());
@@ -188,8 +185,8 @@ impl Executor {
 
 /// Code that has cost a node its process fails as if it had panicked. Until that is final a step waits, and only a
 /// query is told.
-fn refusal(handler: HandlerId, Ruling { offence, is_final, .. }: Ruling, env: &Environment) -> Failure {
-    let why = format!("`{}` {offence} on this input, so a node had to restart", env.application.name_of(handler));
-    let failure = if is_final { Failure::defect(why) } else { Failure::retryable(why) };
+fn refusal(handler: HandlerId, ruling: Ruling, env: &Environment) -> Failure {
+    let why = ruling.explain(&env.application.name_of(handler));
+    let failure = if ruling.is_final { Failure::defect(why) } else { Failure::retryable(why) };
     if env.application.is_effect(handler) { failure.after_call() } else { failure }
 }

@@ -7,12 +7,12 @@
 use bytes::Bytes;
 use smallvec::smallvec;
 
-use super::Workflows;
+use super::{Workflows, clients::is_same_input};
 use crate::{
     Action, Failure, Outcome, RunId, ShardId, StepId,
     application::{ChildStep, KEY_BYTES, Occurrence, Purpose},
     codec,
-    context::Context,
+    context::{Context, Environment},
     message::{Handoff, Hop, LeaderMessage, Trail},
     shard::{
         chain::{next_hop, origin},
@@ -40,12 +40,12 @@ impl Workflows {
         }
         let asker = StepId { position: awaited_at.unwrap_or(chain.step().position), ..chain.step() };
         // Like any step, the one that started a child gets the same outcome whatever input a replay gives it.
-        let application = context.application.clone();
-        let refusal = |parent, started_with: &[u8]| {
+        let home = self.shard;
+        let refusal = |parent, started_with: &[u8], env: &Environment| {
             if parent == Some(asker) {
                 return None;
             }
-            match application.is_same_input(workflow, &input, started_with, Bodies::Unknown) {
+            match is_same_input((home, workflow), [&input, started_with], Bodies::Unknown, env) {
                 Some(true) => None,
                 Some(false) => Some(Failure::new(format!("the id `{id}` belongs to a workflow with another input"))),
                 None => Some(Failure::in_doubt(format!(
@@ -59,7 +59,7 @@ impl Workflows {
                 return executor.park(chain, soon.into(), context);
             }
             let start = &self.run(run).start;
-            let (refusal, is_joiner) = (refusal(start.parent, &start.input), is_joiner(&chain, start.parent));
+            let (refusal, is_joiner) = (refusal(start.parent, &start.input, context), is_joiner(&chain, start.parent));
             if is_joiner {
                 note_join(&chain, asker, &key, executor, context);
             }
@@ -89,7 +89,7 @@ impl Workflows {
             if is_joiner(&chain, ended.parent) {
                 note_join(&chain, asker, &key, executor, context);
             }
-            let outcome = match (refusal(ended.parent, &ended.input), purpose) {
+            let outcome = match (refusal(ended.parent, &ended.input, context), purpose) {
                 (Some(refusal), _) => Err(refusal),
                 (None, Purpose::AwaitEnd) => ended.ending.outcome,
                 (None, Purpose::Start | Purpose::Cancel) => Ok(Bytes::new()),

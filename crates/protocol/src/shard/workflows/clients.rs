@@ -4,9 +4,9 @@ use bytes::Bytes;
 
 use super::{Workflows, progress::Progress};
 use crate::{
-    HandlerId, Response, RunId, ShardRequest, StartInput, Unavailable, Until,
+    HandlerId, Response, RunId, ShardId, ShardRequest, StartInput, Unavailable, Until,
     application::KEY_BYTES,
-    context::Context,
+    context::{Context, Environment},
     message::ClientId,
     shard::{
         admission::{Decision, Waiter},
@@ -15,6 +15,7 @@ use crate::{
     speculation::Tag,
     state_machine::{Doubt, EndedRun, Ending, Start},
     value::{Bodies, BodyDigest},
+    visit::Errand,
 };
 
 impl Workflows {
@@ -42,7 +43,7 @@ impl Workflows {
         let (ended, is_listed) = executor.past_of(&key, &mut context.store);
         match (ended, input) {
             (Some(EndedRun { input: first, body, ending: Ending { outcome, rollbacks, .. }, .. }), input) => {
-                let response = match is_retry(workflow, input, &first, body, context) {
+                let response = match is_retry((self.shard, workflow), input, &first, body, context) {
                     Some(true) => Response::Ended { outcome, rollbacks },
                     Some(false) => Response::PassingConflict,
                     None => Response::Unavailable(Unavailable::UnreadableInput),
@@ -110,7 +111,7 @@ impl Workflows {
             };
             return executor.wait(doubt, false, Then::Ask { client, request }, context);
         }
-        match is_retry(workflow, input, &start.input, start.body, context) {
+        match is_retry((self.shard, workflow), input, &start.input, start.body, context) {
             Some(true) => self.join(client, run, until, executor, context),
             Some(false) => executor.vouch(client, Response::Conflict, context),
             None => context.respond(client, Response::Unavailable(Unavailable::UnreadableInput)),
@@ -136,7 +137,7 @@ impl Workflows {
 /// Whether `sent` may be the request that started a run with this input, from this body. `None` if this build cannot
 /// tell. A client that only looks sends nothing that could differ.
 fn is_retry(
-    workflow: HandlerId,
+    (home, workflow): (ShardId, HandlerId),
     sent: Option<StartInput>,
     input: &[u8],
     body: Option<BodyDigest>,
@@ -148,5 +149,16 @@ fn is_retry(
         Some((sent, first)) if sent.has_parts_of(first) => Bodies::Reordered,
         _ => Bodies::Unknown,
     };
-    sent.value.map_or(Some(false), |value| context.application.is_same_input(workflow, &value, input, bodies))
+    sent.value.map_or(Some(false), |value| is_same_input((home, workflow), [&value, input], bodies, context))
+}
+
+/// The input's own type reads both, and changed copies of them, so this too can cost a node its process.
+pub(super) fn is_same_input(
+    (home, workflow): (ShardId, HandlerId),
+    [sent, first]: [&[u8]; 2],
+    bodies: Bodies,
+    env: &Environment,
+) -> Option<bool> {
+    let compare = || env.application.is_same_input(workflow, sent, first, bodies);
+    env.quarantine.attempt(Errand::new(home, workflow, &[sent, first]), env.now, compare).ok()?
 }

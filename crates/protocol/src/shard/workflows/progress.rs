@@ -156,6 +156,8 @@ impl Progress {
         if before != step_digest {
             writes.push(Write::Asked(step_digest));
             let fresh = &self.sent[self.sent.partition_point(|sent| sent.position < before.steps)..];
+            // Past a limit, an input's type is asked what it means.
+            let _visit = self.execution.as_ref().map(|execution| execution.errand.visit());
             writes.extend(fresh.iter().map(|sent| self.inputs.record(&sent.command)));
         }
     }

@@ -1,0 +1,44 @@
+//! Running the application's routes, so that a request on which they fail harms only itself.
+
+use std::{
+    future::poll_fn,
+    pin::pin,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use axum::response::IntoResponse;
+use hyper::header::CONTENT_LENGTH;
+use tidewater_node::Handle;
+use tidewater_protocol::{door::Guarded, visit::Errand};
+
+use super::{Problem, Request, Response, Routes, StatusCode};
+
+/// A client may send it again and again.
+static LAST_LOGGED: AtomicU64 = AtomicU64::new(0);
+
+pub async fn answer(routes: &impl Routes, node: &Handle, request: Request) -> Response {
+    let errand = errand_of(&request);
+    if let Some(offence) = node.offence_on(errand) {
+        if LAST_LOGGED.swap(errand.subject, Relaxed) != errand.subject {
+            tracing::warn!(method = %request.method(), path = request.uri().path(), "refused, as its route {offence}");
+        }
+        let detail = format!("on a request like this, its route {offence}, so a node had to restart");
+        return Problem::new(StatusCode::SERVICE_UNAVAILABLE, detail).into_response();
+    }
+    let mut answering = pin!(Guarded::new(async { routes.answer(request).await }));
+    let visit = poll_fn(|context| {
+        let _visit = node.visit(errand);
+        answering.as_mut().poll(context)
+    });
+    visit.await.unwrap_or_else(|panic| {
+        let detail = format!("the route {panic}; what it had asked of the cluster may have been done");
+        Problem::new(StatusCode::INTERNAL_SERVER_ERROR, detail).into_response()
+    })
+}
+
+/// The body is for the route to read, so only its length counts. Other headers may change with each try.
+fn errand_of(request: &Request) -> Errand {
+    let target = request.uri().path_and_query().map_or("", |target| target.as_str());
+    let length = request.headers().get(CONTENT_LENGTH).map_or(&[][..], |length| length.as_bytes());
+    Errand::of_request(&[request.method().as_str().as_bytes(), target.as_bytes(), length])
+}

@@ -184,10 +184,13 @@ impl Host {
         if self.config.stop.load(Relaxed) { Departure::Stop } else { Departure::Restart }
     }
 
-    /// Counts the main thread's turns, from any thread.
-    pub fn turns(&self) -> impl Fn() -> u64 + Send + use<> {
+    /// For any thread: a number that changes unless the main thread is stuck. Slow code that has time left is not.
+    pub fn signs_of_life(&self) -> impl Fn() -> u64 + Send + use<> {
         let mailboxes = self.mailboxes().clone();
-        move || mailboxes.of(ThreadId::MAIN).progress.turns.load(Relaxed)
+        move || {
+            let progress = &mailboxes.of(ThreadId::MAIN).progress;
+            progress.turns.load(Relaxed) + progress.last_calling.load(Relaxed)
+        }
     }
 
     fn live(&mut self) -> Result<(), Fault> {

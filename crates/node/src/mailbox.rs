@@ -92,7 +92,7 @@ pub struct Progress {
     pub is_stalled: AtomicBool,
     /// Rung now and then while that lasts, since the thread cannot time its clients out.
     pub stall: Notify,
-    /// While the node is leaving: when the thread last had outside calls under way.
+    /// When the thread last had something under way that a stop must wait for: outside calls, or slow code.
     pub last_calling: AtomicU64,
 }
 

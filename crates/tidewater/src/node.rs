@@ -101,7 +101,7 @@ pub fn run_node<R: Routes>(
         _ = if is_stopping.load(Relaxed) { stopping::end() } else { in_an_emergency.with_note(note) };
         std::process::abort()
     });
-    stopping::on_signal(stop, host.turns()).map_err(Error::System)?;
+    stopping::on_signal(stop, host.signs_of_life()).map_err(Error::System)?;
     let token = Token::new(&secret.operator_token(), &secret.client_token());
     let checker = token.clone();
     host.serve_http(move |headers| checker.caller(headers).is_ok(), |handle| answerer(handle, token, routes))?;

@@ -15,8 +15,8 @@ use signal_hook::{
 /// A stop may rightly take minutes, so whoever waits for it cannot tell that the node is stuck. The node can.
 const LONGEST_TURN: Duration = Duration::from_secs(5);
 
-/// Ctrl-C reaches a node as well as its `up`, so SIGINT counts too. `turns` are those of the thread that reads `stop`.
-pub fn on_signal(stop: Arc<AtomicBool>, turns: impl Fn() -> u64 + Send + 'static) -> io::Result<()> {
+/// Ctrl-C reaches a node as well as its `up`, so SIGINT counts too. The `signs_of_life` are those of the thread that reads `stop`.
+pub fn on_signal(stop: Arc<AtomicBool>, signs_of_life: impl Fn() -> u64 + Send + 'static) -> io::Result<()> {
     let mut signals = Signals::new([SIGINT, SIGTERM])?;
     for signal in [SIGINT, SIGTERM] {
         signal_hook::flag::register(signal, stop.clone())?;
@@ -24,7 +24,7 @@ pub fn on_signal(stop: Arc<AtomicBool>, turns: impl Fn() -> u64 + Send + 'static
     let watch = move || {
         signals.forever().next();
         let mut seen = None;
-        while seen.replace(turns()) != seen {
+        while seen.replace(signs_of_life()) != seen {
             thread::sleep(LONGEST_TURN);
         }
         tracing::warn!("stopping without a handover, since the main thread is stuck");

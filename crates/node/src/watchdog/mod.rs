@@ -182,6 +182,9 @@ impl Watchdog {
         // With no way to restart, the node is at least replaced.
         if stopwatch.is_running() && stopwatch.counted < LONGEST_VISIT + SECOND / 2 {
             watched.excused.iter().for_each(|&(shard, _)| self.tell_peers(Message::excuse(shard)));
+            if stopwatch.counted >= SLOW {
+                self.handle.0.mailboxes.of(thread).progress.last_calling.store(self.clock.now(), Relaxed);
+            }
         }
         // The leader is excused for longer, the more of these it gets.
         if stopwatch.counted / SLOW > before / SLOW {

@@ -130,7 +130,7 @@ impl Calls {
         let (_turn, time_limit) = (self.files.turn_to_call(call.effect).await, call.time_limit);
         _ = Instant::now().checked_add(time_limit).map(|end| deadline.set(end));
         let calling = async {
-            self.files.room_for_call().await;
+            let _room = self.files.room_for_call().await;
             let is_late = call.begin_within.is_some_and(|left| queued.elapsed() > left);
             if is_late { Ok(None) } else { self.application.call_outside(call).await }
         };

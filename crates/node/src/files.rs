@@ -26,6 +26,8 @@ pub struct Files {
     by_effect: FxHashMap<HandlerId, Arc<Semaphore>>,
     /// When the open files were last counted, and how many there were.
     counted: Mutex<Option<(Instant, usize)>>,
+    /// For the few calls that go on near the limit.
+    last_places: Arc<Semaphore>,
     warned: Once,
 }
 
@@ -39,6 +41,7 @@ impl Files {
             shared: places(limit / 8 * 7),
             by_effect,
             counted: Mutex::default(),
+            last_places: places(limit / 64),
             warned: Once::new(),
         })
     }
@@ -63,9 +66,23 @@ impl Files {
         (own, take(&self.shared).await)
     }
 
-    /// It may never come, if an outside leaks files.
-    pub async fn room_for_call(&self) {
-        self.wait_until_below(self.limit / 8 * 7).await;
+    /// It may never come, if an outside leaks files. But they may as well be idle connections, which a call would use
+    /// without opening any. So a few at a time go on for longer.
+    pub async fn room_for_call(&self) -> impl Sized + use<> {
+        let plenty = self.limit / 8 * 7;
+        if self.are_below(plenty) {
+            return None;
+        }
+        let last_place = async {
+            let place = take(&self.last_places).await;
+            self.wait_until_below(self.limit / 16 * 15).await;
+            place
+        };
+        tokio::select! {
+            biased;
+            () = self.wait_until_below(plenty) => None,
+            place = last_place => Some(place),
+        }
     }
 
     /// A new file gets the lowest number that is free. If higher ones are in use, that may be a lone gap, and only a
@@ -74,7 +91,7 @@ impl Files {
         if !io::stderr().as_fd().try_clone_to_owned().is_ok_and(|next| (next.as_raw_fd() as usize) < most) {
             return false;
         }
-        let high = (self.limit / 8 * 7).try_into().unwrap_or(i32::MAX);
+        let high = most.max(self.limit / 8 * 7).try_into().unwrap_or(i32::MAX);
         // SAFETY: it only asks whether a descriptor is open.
         if (high..high.saturating_add(4)).all(|number| unsafe { fcntl(number, F_GETFD) } == -1) {
             return true;

@@ -4,12 +4,29 @@ use std::{fs, thread};
 
 use crate::harness::*;
 
-pub fn an_outside_that_leaks_files_leaves_the_disk_its_share() {
+fn start_with_512_files() -> (Site, Process, tidewater::ClusterInfo) {
     let site = Site::new();
     let (program, dir) = (std::env::current_exe().unwrap().display().to_string(), site.dir().display().to_string());
     let script = r#"ulimit -n 512 && exec "$0" up --dir "$1" --threads 2"#;
     let mut up = Process::start(&["sh", "-c", script, &program, &dir].map(String::from));
     let info = site.ready(&mut up);
+    (site, up, info)
+}
+
+pub fn calls_go_on_while_an_outsides_idle_connections_keep_its_node_near_the_limit() {
+    let (_site, _up, info) = start_with_512_files();
+    assert_eq!(ask(&info, "PUT", "/orders/pooled"), "sent");
+    let has_room = |node: &&tidewater::NodeInfo| fs::read_dir(format!("/proc/{}/fd", node.pid)).unwrap().count() < 400;
+    let ingress = info.nodes.iter().filter(has_room).find_map(|node| node.ingress.as_ref()).unwrap();
+    for number in 0..8 {
+        let url = format!("{ingress}/orders/later-{number}");
+        let answer = eventually("it ends", || Some(http("PUT", &url, &info.token)).filter(|it| it.0 == 200));
+        assert_eq!(answer.1, "sent");
+    }
+}
+
+pub fn an_outside_that_leaks_files_leaves_the_disk_its_share() {
+    let (site, _up, info) = start_with_512_files();
 
     // Enough to use up every node's files twice over. Those that are left waiting get a 503, or no answer.
     thread::scope(|scope| {

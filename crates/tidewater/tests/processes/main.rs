@@ -52,6 +52,7 @@ fn main() -> ExitCode {
         encryption::up_and_status_tell_of_certificates_that_have_expired_or_soon_will,
         lifecycle::a_folder_that_is_put_back_after_its_node_ran_on_another_has_no_vote,
         lifecycle::a_cluster_resumes_with_its_state_addresses_and_token,
+        files::calls_go_on_while_an_outsides_idle_connections_keep_its_node_near_the_limit,
         files::an_outside_that_leaks_files_leaves_the_disk_its_share,
         lifecycle::each_machine_has_its_own_address_and_secrets_stay_private,
         lifecycle::a_service_with_nodes_of_its_own_keeps_off_the_shared_ones,

@@ -1,13 +1,31 @@
 //! A node's log, as text or as one JSON object a line.
 
-use std::env;
+use std::{
+    env,
+    io::{self, Write},
+};
 
 use tracing_subscriber::filter::LevelFilter;
+
+use crate::printable::printable;
+
+/// Logs are read on terminals too, and a reason for a pause may quote a client. It is given a whole line at a time.
+struct PrintableStderr;
+
+impl Write for PrintableStderr {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        io::stderr().write_all(printable(&String::from_utf8_lossy(line)).as_bytes()).map(|()| line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
 
 /// An application that has set up its own logging keeps it.
 pub fn start_logging() {
     let level = env::var("TIDEWATER_LOG").ok().and_then(|level| level.parse().ok()).unwrap_or(LevelFilter::INFO);
-    let logger = tracing_subscriber::fmt().with_writer(std::io::stderr).with_max_level(level).with_target(false);
+    let logger = tracing_subscriber::fmt().with_writer(|| PrintableStderr).with_max_level(level).with_target(false);
     // Complaining about a log that cannot be written would panic, and a full disk must not do that.
     let logger = logger.log_internal_errors(false);
     if env::var("TIDEWATER_LOG_FORMAT").is_ok_and(|format| format == "json") {

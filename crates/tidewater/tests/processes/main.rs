@@ -127,6 +127,7 @@ fn main() -> ExitCode {
         watching::the_metrics_and_status_say_how_many_requests_were_refused_and_why,
         watching::logs_can_be_json,
         watching::a_clients_control_characters_do_not_reach_the_operators_terminal,
+        watching::nor_do_characters_that_turn_text_round_or_cannot_be_seen,
         watching::a_run_can_be_asked_for_by_the_empty_id_that_a_child_may_have,
         watching::a_sampled_caller_gets_a_span_for_each_step_and_an_unsampled_one_gets_none,
         watching::the_stages_show_a_slow_disk_in_both_legs,

@@ -184,6 +184,20 @@ pub fn a_clients_control_characters_do_not_reach_the_operators_terminal() {
     }
 }
 
+pub fn nor_do_characters_that_turn_text_round_or_cannot_be_seen() {
+    let site = Site::new();
+    let (_up, info) = site.up("");
+    // An override of the direction, a space of no width, and a tag, which JSON writes in two halves.
+    let url = format!("{}/orders/bad-%C3%A9%E2%80%AE%E2%80%8B%F3%A0%81%81", info.ingress[0]);
+    eventually("the order fails", || (http("PUT", &url, &info.token).0 == 400).then_some(()));
+
+    for command in ["workflows list --ended", "workflows list --ended --json"] {
+        let mut listing = site.run(command);
+        assert!(listing.wait().success(), "{}", listing.output());
+        assert!(listing.output().contains(r"such thing as bad-é\u202e\u200b\udb40\udc41"), "{:?}", listing.output());
+    }
+}
+
 pub fn a_run_can_be_asked_for_by_the_empty_id_that_a_child_may_have() {
     let site = Site::new();
     let (_up, info) = site.up("");

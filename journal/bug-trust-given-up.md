@@ -29,7 +29,7 @@ have voted in a term above the election's, and lost that with its disk. That vot
   trusted one has pledged. A candidate whose log has reached the election's term asked after X's earlier boot had ended.
 
 Giving up trust dated from before votes named a boot. The model has the new rule, and all its searches pass. A new one has three terms during
-a removal, and passes in 17,989,236 states. Without the pledge it loses a commit in 18 steps, just as the third case says.
+a removal, and passes in 18,126,846 states. Without the pledge it loses a commit, just as the third case says.
 
 At first the pledge held until the voter's own log had reached that term. In seed 891 of the sweep of lasting faults on grown clusters, a voter was cut off
 from the winner, missed a whole move, and then refused the newcomer for good. `a_voter_that_missed_the_winner_and_a_move_votes_for_the_newcomer` stages that.

@@ -68,7 +68,7 @@ before a voter leaves, and the variant without that must fail. The register itse
 taken never to forget. The two ignored rows with no witness were searched before a learner could call a ballot.
 
 Those counts are from before grants kept a vote. With that came a search of a removal over three terms, which begins once the promotion is
-confirmed (ignored; 17,989,236 states), and the same searches with [joint quorums](bug-two-voters-in-one-domain.md).
+confirmed (ignored; 18,126,846 states), and the same searches with [joint quorums](bug-two-voters-in-one-domain.md).
 
 A replica may also lose its trust without a restart, when it doubts its commits or hears of a dispute. It keeps its boot id, and so its admission
 and its votes, which a restart would void. The model covers that as a trusted replica that stays silent: all that an untrusted one may do, a trusted one may too.

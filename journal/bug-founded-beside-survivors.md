@@ -24,7 +24,8 @@ takes a founding away, and the models start after that.
 
 ## Test
 
-`scenarios/second_lives.rs`: `founders_without_their_disks_found_nothing_beside_machines_that_have_served`.
+`scenarios/second_lives.rs`: `founders_without_their_disks_found_nothing_beside_machines_that_have_served`. `scenarios/slips.rs` takes
+any disks at random. If the only disks left have never had a replica, and their nodes have restarted too, it is [a second founding](bug-second-founding.md).
 
 ## Cost
 

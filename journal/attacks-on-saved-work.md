@@ -1,0 +1,39 @@
+# Attacks on saved work
+
+Someone who wrote none of the fixes for lost data tried to lose confirmed work with one slip of an operator, on top of any crashes.
+
+## What succeeded
+
+Each is mended. Most took the same thing from several machines at once, which the seeds never do: they spoil one disk at a time.
+
+- [Three founders without their disks, beside machines that had served](bug-founded-beside-survivors.md)
+- [Each node's own folder moved away](bug-own-folders-away.md), [the log's files deleted](bug-log-files-deleted.md), and [the plan lost](bug-plan-missing.md)
+- [An override with nothing to start from](bug-override-begins-empty.md)
+- [A new machine that was not given the retention](bug-retention-on-new-machine.md)
+
+Twice "no node can tell" still left a refusal to try: [entries of unknown fate](bug-override-former-members.md) in an override, and
+[the date of the cluster file](bug-second-founding.md).
+
+## What was tried in vain
+
+| attack | how much |
+|---|---|
+| Overrides at random during faults, with former members up | 3,000 seeds beyond CI's |
+| The same during growth and splits, which no sweep has | 3,600 seeds |
+| The disks, logs or tables of any set of 3 to 9 machines, after crashes and moves (`scenarios/slips.rs`, since the fixes) | 2,000 seeds |
+| `settled-store` removed on every node | real processes |
+| A backup or a restore onto a disk that fills | 3 and 22 sizes. Each failed cleanly or was whole, and `up` refused every unfinished restore. |
+| Two loops of backups at once, under load and kills, with services on nodes of their own | 197 backups, of which 13 were restored. Each had all that was confirmed before it. |
+
+Only read, with no finding: putting back the wrong item, or half of a pair; an old copy laid over a folder; restoring one machine again
+after the cluster has served; `restore` aimed at a live folder; a stranger's word to retire; `decommission` of a live machine; a second
+host for one machine.
+
+The tests of [the identity file](bug-unreadable-identity.md) and of [the limit on open files](bug-too-few-files.md) fail when their fixes are taken out.
+
+## What still loses work
+
+- Two or three *old* disks of one shard, within one incarnation, as the guarantees say. Deleting only the newest files of their logs makes such disks.
+- Founders without their whole folders, in the cluster file's first week, if no machine with data can be reached.
+
+Not tried: TLS during a change of host, and shards of gigabytes.

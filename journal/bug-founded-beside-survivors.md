@@ -30,4 +30,4 @@ any disks at random. If the only disks left have never had a replica, and their 
 ## Cost
 
 To begin a cluster again, every machine must be emptied before any is started. An operator who overrides such a coordinator
-gives up the shards that were lost with it: they begin again empty.
+[even in doubt](bug-override-begins-empty.md) gives up the shards that were lost with it: they begin again empty.

@@ -24,7 +24,8 @@ pub enum Request {
     /// Whatever only a missing replica and a bad disk held is lost, acknowledged or not. Answers [`Response::Done`]
     /// once the order is sent, or else [`Response::NotOverridden`].
     Override(ShardId),
-    /// The same, but it goes ahead where that answers [`NotOverridden::InDoubt`].
+    /// The same, but it goes ahead where that answers [`NotOverridden::InDoubt`] or
+    /// [`NotOverridden::WouldBeginEmpty`].
     OverrideInDoubt(ShardId),
     /// Asks every shard to hand over to its preferred leader. Answers [`Response::Done`] once the orders are sent.
     Rebalance,

@@ -42,6 +42,8 @@ pub enum NotOverridden {
         best: NodeId,
         nodes: Vec<NodeId>,
     },
+    /// No replica of the coordinator has a log.
+    WouldBeginEmpty,
 }
 
 impl NotOverridden {
@@ -72,6 +74,10 @@ impl NotOverridden {
                 names(&[*node])
             ),
             Self::NothingLeft => "no replica that answers holds any of it; bring one back, or restore a backup".into(),
+            Self::WouldBeginEmpty => "no replica that answers holds any of it, and every shard whose disks are empty \
+                 would begin again with nothing; bring a disk back, or restore a backup; if the cluster has never \
+                 started, or to give those shards up, add --even-in-doubt"
+                .into(),
             Self::NoRegister => {
                 "it may have moved to the silent machines, and only the coordinator can tell; restart that first".into()
             }

@@ -27,7 +27,7 @@ pub struct Survey<'a> {
     pub descriptor: &'a ShardDescriptor,
     pub is_register_read: bool,
     pub decommissioned: &'a [NodeId],
-    /// The operator gives up entries of which nobody knows whether they were committed.
+    /// The operator gives up work of which nobody knows whether it was committed, or whether there was any.
     pub accepts_doubt: bool,
 }
 
@@ -48,6 +48,9 @@ impl Survey<'_> {
         refuse_if_any(disputing, |nodes| NotOverridden::Conflict { best: caller, nodes })?;
         if !best.may_start {
             return Err(NotOverridden::NothingLeft);
+        } else if self.shard == ShardId::COORDINATOR && best.last.index == 0 && !self.accepts_doubt {
+            // Only the coordinator knows which shards have begun, and an empty one lets any be founded.
+            return Err(NotOverridden::WouldBeginEmpty);
         }
 
         let status = &self.replicas.iter().find(|(node, _)| *node == caller).expect("it has answered").1;

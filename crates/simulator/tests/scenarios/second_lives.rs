@@ -1,7 +1,7 @@
 //! A shard may be founded twice under one name: when a cluster is emptied and begun again, or by founders that have lost
 //! their disks. Neither life may pass for the other.
 
-use tidewater_protocol::{Event, Loss, NodeId, NotOverridden, SECOND, Settings, ShardId};
+use tidewater_protocol::{Event, Loss, NodeId, NotOverridden, Request, SECOND, Settings, ShardId};
 use tidewater_simulator::{DiskCopy, generated::Operation::*};
 
 use crate::stage::*;
@@ -148,4 +148,24 @@ fn founders_without_their_disks_found_nothing_beside_machines_that_have_served()
         stage.run_for(5 * SECOND);
         assert_eq!(stage.scan(shard, "values").unwrap().len(), 1);
     }
+}
+
+/// Two machines come up without their disks, and the third, which has everything, is off.
+#[test]
+fn an_override_begins_no_empty_cluster_unless_it_is_told_to() {
+    let mut stage = Stage::on_shared_nodes(3, 1, Settings::default());
+    save(&mut stage, "first", 3);
+    let (off, emptied) = (NodeId(0), [NodeId(1), NodeId(2)]);
+    stage.kill(off);
+    begin_afresh(&mut stage, &emptied);
+    stage.ingress = emptied[0];
+    for shard in [ShardId::COORDINATOR, ALPHA] {
+        _ = stage.try_override(shard);
+        stage.run_for(2 * SECOND);
+    }
+    assert!(stage.scan(ALPHA, "values").is_err(), "it answers without its rows");
+
+    assert_eq!(stage.try_override(ShardId::COORDINATOR), Err(NotOverridden::WouldBeginEmpty));
+    stage.ask(Request::OverrideInDoubt(ShardId::COORDINATOR));
+    stage.await_new_leader(ShardId::COORDINATOR);
 }

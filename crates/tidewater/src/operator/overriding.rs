@@ -38,7 +38,8 @@ pub struct OverrideArgs {
     /// Go ahead, knowing what may be lost
     #[arg(long)]
     accept_data_loss: bool,
-    /// Also give up work that a replica holds, and that was acknowledged only if its disk is an old copy
+    /// Also give up work that a replica holds, and that was acknowledged only if its disk is an old copy. Or begin
+    /// the coordinator again from nothing
     #[arg(long)]
     even_in_doubt: bool,
     /// The cluster

@@ -6,7 +6,7 @@ use super::EntryId;
 use crate::{Incarnation, Layout, NodeId, REPLICAS, ShardId};
 
 /// A replica is replaced in three changes: the new one joins as a learner, becomes a fourth voter, and the old one
-/// leaves. So there are three or four voters, and any three of four are a quorum. In a [swap](Self::swap), so are two.
+/// leaves. So there are three or four voters, and any three of four are a quorum. In a swap, so are two.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Members {
     /// The entry that made this change.

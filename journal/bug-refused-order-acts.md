@@ -29,7 +29,7 @@ says that it has been done, or hands the ingress the aim, with which the order c
   leader, so that execution is gone. A paused run goes on only by a replay, which is a new execution. A full journal stays full.
 
 A start cannot afford the round trip, and needs none: a conflict with a live run lasts for the whole retention. A conflict
-with an ending becomes a 503 if the start was sent more than once. The ids of a run's signals are now kept beside its code, not in it.
+with an ending that [may soon be forgotten](bug-resent-conflict-refused.md) becomes a 503 if the start was sent more than once. The ids of a run's signals are now kept beside its code, not in it.
 
 `resume` takes no aim: it only replays, as any change of leader does.
 

@@ -226,7 +226,7 @@ pub enum Response {
     Unavailable(Unavailable),
     /// Only for the ingress: the order has done nothing yet, and must come again with this aim.
     TakeAim(Aim),
-    /// Only for the ingress: a conflict with a run that has ended, so that the id may be free at any moment.
+    /// Only for the ingress: a conflict with a run that ended so long ago that the id may soon be free.
     PassingConflict,
     NotOverridden(NotOverridden),
 }

@@ -107,3 +107,20 @@ fn a_start_is_not_told_of_a_conflict_if_a_copy_of_it_found_the_id_free() {
     assert_eq!(run.poll(&mut cluster), Response::Running, "a copy has started it");
     assert!(is_unknown(cluster.response(ticket)), "{:?}", cluster.response(ticket));
 }
+
+#[test]
+fn a_start_that_had_to_be_sent_again_is_told_of_a_conflict_with_a_run_that_has_only_just_ended() {
+    let mut cluster = bank(Settings::default());
+    let (run, ingress) = (Role(TRANSFER, "one"), outsider(&cluster));
+    let members = cluster.members(BANK);
+    run.start(&mut cluster, &1);
+    run.order(&mut cluster, approval());
+    cluster.run_for(SECOND);
+
+    cluster.set_links(&[ingress], &members, Link::Cut);
+    let ticket = cluster.submit(ingress, TRANSFER.start(cluster.layout(), "one", &2, Until::Ended));
+    cluster.run_for(10 * MILLISECOND);
+    cluster.mend_everything();
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.response(ticket), Some(&Response::Conflict));
+}

@@ -42,9 +42,10 @@ impl Workflows {
         }
         let (ended, is_listed) = executor.past_of(&key, &mut context.store);
         match (ended, input) {
-            (Some(EndedRun { input: first, body, ending: Ending { outcome, rollbacks, .. }, .. }), input) => {
+            (Some(EndedRun { input: first, body, ending: Ending { ended_at, outcome, rollbacks }, .. }), input) => {
                 let response = match is_retry((self.shard, workflow), input, &first, body, context) {
                     Some(true) => Response::Ended { outcome, rollbacks },
+                    Some(false) if self.retention.keeps_for_long(ended_at, context) => Response::Conflict,
                     Some(false) => Response::PassingConflict,
                     None => Response::Unavailable(Unavailable::UnreadableInput),
                 };

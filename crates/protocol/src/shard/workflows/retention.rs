@@ -23,6 +23,8 @@ const LOG_INTERVAL: Micros = 60 * SECOND;
 /// The most age that passes between two ticks, and so the most that a jump of the clock can add.
 const LONGEST_TICK: Micros = 200 * MILLISECOND;
 
+const LONG: Micros = 3_600 * SECOND;
+
 /// A tick looks at this many endings, and a few more for each run started since the last, so that it keeps up.
 const LEAST_ROWS: u64 = 64;
 const ROWS_FOR_A_RUN: u64 = 4;
@@ -65,6 +67,12 @@ impl Retention {
     /// The age to mark an ending with, in seconds, rounded up.
     pub fn stamp(&self, env: &Environment) -> u32 {
         self.age(env).div_ceil(SECOND) as u32
+    }
+
+    /// Whether an ending with this stamp will outlast any copy of a request that is on its way now, as a live run does.
+    pub fn keeps_for_long(&self, stamp: u32, env: &Environment) -> bool {
+        let (retention, ended) = (self.aging.retention(&env.settings), Micros::from(stamp) * SECOND);
+        retention.saturating_sub(self.age(env).saturating_sub(ended)) >= LONG.max(retention / 2)
     }
 
     /// The age is counted whether or not it `may_log`. `started` is the serial of the next run.

@@ -9,7 +9,7 @@ models instead, with stateright. They are written by hand from `crates/protocol`
 ## Calls
 
 One step's call, through three leaders, with every message kept for ever, and a recovery election with one bad disk. It is never made twice:
-6,725,374 states with two restarts, and 13,656,697 with three (ignored by default). Ten [tempting variants](doubt.md#testimony) make it twice.
+6,725,374 states with two restarts, and 13,656,697 with three (ignored by default). Twelve [tempting variants](doubt.md#testimony) make it twice.
 Changes of members, splits and restores are left out:
 the followers are not asked after the first two, and nobody after the third.
 

@@ -3,7 +3,8 @@
 //! Node `n` leads term `n`. Any leader may be voted out without knowing it, and any node may restart and forget what it
 //! did, with one bad disk at a time. A message, once sent, may arrive at any later time, or never. The log is taken to be sound, which is what
 //! [`rejoin`](crate::rejoin) checks. `resolve` is left out, since it never makes a call.
-//! Testimony that is logged, or passed from leader to leader, is only a message that arrives late.
+//! Testimony that is logged, or passed from leader to leader, is only a message that arrives late. A follower may
+//! hold an acknowledgement back for any time after its append, and a leader put off an intent for any time.
 
 use std::collections::BTreeSet;
 
@@ -42,6 +43,10 @@ pub enum Flaw {
     SpeaksForEarlierBoots,
     /// A follower speaks of a term in which it may yet acknowledge.
     SpeaksWithinTheTerm,
+    /// A follower sends an acknowledgement that it held back, though it has left that term since.
+    ReleasesAfterTheTerm,
+    /// It remembers holding one back, and not that it sent it after all.
+    ForgetsARelease,
     /// The winner of a recovery election goes by one restarted voter's disk, and not by both.
     OneDiskIsEnough,
     /// The same winner goes by the disks, whatever it has acknowledged itself.
@@ -114,6 +119,15 @@ impl Calls {
         search::refute(Calls { flaw: Some(flaw), ..self }, AT_MOST_ONCE)
     }
 
+    /// The leaders that have made the call after these events, each of which must be one that the search would try.
+    pub fn callers_after(self, events: &[(usize, Event)]) -> Vec<usize> {
+        let step = |shard: Shard, &(at, event): &(usize, Event)| {
+            assert!(self.allows(&shard, at, event), "node {at} cannot {event:?}");
+            self.next_state(&shard, (at, event)).unwrap_or(shard)
+        };
+        events.iter().fold(self.init_states().remove(0), step).calls.into_iter().collect()
+    }
+
     fn has(&self, flaw: Flaw) -> bool {
         self.flaw == Some(flaw)
     }
@@ -161,7 +175,9 @@ impl Calls {
             Event::Intend if at < shard.newest_term => false,
             Event::Intend => is_leading && !memory.has_intended && inherited.is_none_or(is_cleared),
             Event::Append(intent) => term == intent && shard.nodes[intent].memory.has_intended,
-            Event::Acknowledge(intent) => term == intent && log.contains(&intent),
+            Event::Acknowledge(intent) => {
+                (term == intent || self.has(Flaw::ReleasesAfterTheTerm)) && log.contains(&intent)
+            }
             Event::Call if memory.has_withdrawn && !self.has(Flaw::SpeaksWhileLeading) => false,
             Event::Call if self.has(Flaw::NoIntentOfItsOwn) && inherited.is_some_and(is_cleared) => is_leading,
             Event::Call => is_leading && shard.acknowledged.iter().filter(|(intent, _)| *intent == at).count() > 1,
@@ -269,6 +285,9 @@ impl Model for Calls {
             shard.never_called.insert(before.newest_term);
         }
         shard.apply(at, event);
+        if let (Event::Acknowledge(intent), true) = (event, self.has(Flaw::ForgetsARelease)) {
+            shard.nodes[at].memory.acknowledged.remove(&intent);
+        }
         shard.nodes.iter_mut().for_each(|node| node.memory.has_withdrawn &= node.is_leading);
         (shard != *before).then_some(shard)
     }

@@ -47,6 +47,12 @@ fn a_follower_that_is_still_in_the_term_may_yet_acknowledge() {
 }
 
 #[test]
+fn an_acknowledgement_that_was_held_back_is_sent_only_within_its_term_and_counts_from_then() {
+    NO_RESTART.refute(Flaw::ReleasesAfterTheTerm);
+    NO_RESTART.refute(Flaw::ForgetsARelease);
+}
+
+#[test]
 fn what_a_restarted_node_does_not_remember_may_still_have_happened() {
     for flaw in [Flaw::ListsCallsMade, Flaw::SpeaksForEarlierBoots] {
         assert!(
@@ -59,4 +65,13 @@ fn what_a_restarted_node_does_not_remember_may_still_have_happened() {
 fn any_one_disk_in_a_recovery_election_may_have_lost_an_intent_that_was_committed() {
     TWO_RESTARTS.refute(Flaw::OneDiskIsEnough);
     TWO_RESTARTS.refute(Flaw::DisksAreEnough);
+}
+
+#[test]
+fn the_search_covers_a_voter_that_never_heard_of_the_callers_term() {
+    use Event::*;
+    let without_node_0 = [(1, Elect { voter: 2 }), (1, Intend), (2, Append(1))];
+    let recovery = [(2, Recover { bad_disk: 1 }), (2, Intend)];
+    let call = [(2, Append(2)), (2, Acknowledge(2)), (0, Append(2)), (0, Acknowledge(2)), (2, Call)];
+    assert_eq!(TWO_RESTARTS.callers_after(&[&without_node_0[..], &recovery, &call].concat()), [2]);
 }

@@ -127,10 +127,11 @@ impl Calls {
 
     /// Its time limit counts from its turn, so that a queue alone closes no call.
     async fn attempt(self: Arc<Self>, call: OutsideCall, queued: Instant, deadline: Arc<OnceLock<Instant>>) -> Answer {
-        let (_turn, time_limit) = (self.files.turn_to_call(call.effect).await, call.time_limit);
+        let queue = self.application.call_queue(call.effect);
+        let (_turn, time_limit) = (queue.during(self.files.turn_to_call(call.effect)).await, call.time_limit);
         _ = Instant::now().checked_add(time_limit).map(|end| deadline.set(end));
         let calling = async {
-            let _room = self.files.room_for_call().await;
+            let _room = queue.during(self.files.room_for_call()).await;
             let is_late = call.begin_within.is_some_and(|left| queued.elapsed() > left);
             if is_late { Ok(None) } else { self.application.call_outside(call).await }
         };

@@ -61,8 +61,9 @@ pub mod value;
 pub mod visit;
 
 pub use application::{
-    Application, Awaitable, Chain, ChildStep, Counter, Effect, Either, Failure, Flow, Handler, Idempotent, Occurrence,
-    Outside, Pool, Purpose, Retry, Signal, State, Step, Table, Transcript, Unclear, Use, Workflow, table_and_key,
+    Application, Awaitable, CallQueue, Chain, ChildStep, Counter, Effect, Either, Failure, Flow, Handler, Idempotent,
+    Occurrence, Outside, Pool, Purpose, Retry, Signal, State, Step, Table, Transcript, Unclear, Use, Workflow, queued,
+    table_and_key,
 };
 pub use backup::*;
 pub use changed_rows::ChangedRows;

@@ -37,7 +37,8 @@ pub use tidewater_node::{Answers, Counters, Refused, keep_freed_memory, keep_mem
 pub use tidewater_protocol::{
     Application, Chain, Counter, Effect, Either, Failure, Flow, Handler, Idempotent, Incarnation, Layout, NodeId,
     NodeLayout, Outside, Pool, Recovery, Retry, RunId, ServiceLayout, ServicePlan, ShardId, ShardLayout, ShardStatus,
-    Signal, State, Step, StepId, Table, Unavailable, Unclear, Until, Value, Workflow, grown_shard_number, shard_number,
+    Signal, State, Step, StepId, Table, Unavailable, Unclear, Until, Value, Workflow, grown_shard_number, queued,
+    shard_number,
 };
 pub use up::{Up, UpArgs};
 

@@ -41,7 +41,8 @@ pub struct Unclear;
 
 /// The outside half of an [`Effect`]. It must not block its thread, which all of a node's calls share.
 pub trait Outside<Input, Answer>: Send + Sync + 'static {
-    /// Runs at most once for a step. It must not retry by itself.
+    /// Runs at most once for a step. It must not retry by itself. If it may have to wait before it can send, it
+    /// should do so in [`queued`](crate::queued).
     fn call(&self, input: Input) -> impl Future<Output = Result<Answer, Unclear>> + Send;
 
     /// Runs, as often as it takes, when `call` may or may not have happened. If the call has not arrived, this must

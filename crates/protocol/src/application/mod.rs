@@ -1,5 +1,6 @@
 //! What an application is written with: handlers, effects, workflows and state. None of it shows a tag.
 
+mod call_queue;
 mod chain;
 mod child;
 mod compensation;
@@ -23,6 +24,7 @@ mod time;
 mod transcript;
 mod workflow;
 
+pub use call_queue::{CallQueue, queued};
 pub use chain::{Chain, Step};
 pub use child::{ChildStep, Purpose};
 pub(crate) use debts::Debts;

@@ -14,8 +14,8 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    CallLimits, Effect, Execution, Failure, Flow, Handler, Idempotent, Outside, State, Unclear, Value, Workflow,
-    check_size,
+    CallLimits, CallQueue, Effect, Execution, Failure, Flow, Handler, Idempotent, Outside, State, Unclear, Value,
+    Workflow, check_size,
     failure::{decode, encode, encode_and_drop},
     flow::WorkflowFuture,
 };
@@ -64,6 +64,8 @@ pub struct Application {
     registered: FxHashMap<HandlerId, Registered>,
     services: Vec<&'static str>,
     call_limits: FxHashMap<HandlerId, CallLimits>,
+    /// Of the at-most-once effects. The others lose nothing in a crash.
+    call_queues: FxHashMap<HandlerId, CallQueue>,
 }
 
 impl Application {
@@ -86,6 +88,7 @@ impl Application {
         outside: impl Outside<Input, Answer>,
     ) -> Self {
         self.call_limits.insert(effect.id, CallLimits::of_at_most_once(&outside));
+        self.call_queues.insert(effect.id, CallQueue::counting());
         let outside = Arc::new(outside);
         self.register_effect(effect, StepKind::AtMostOnce, move |call, input| {
             let outside = outside.clone();
@@ -205,7 +208,7 @@ impl Application {
         &self,
         call: OutsideCall,
     ) -> impl Future<Output = Result<Option<Bytes>, Failure>> + Send + use<> {
-        let (errand, _visit) = (call.errand, call.errand.visit());
+        let (errand, queue, _visit) = (call.errand, self.call_queue(call.effect), call.errand.visit());
         let calling = self.enter(call.effect, |code| match code {
             Code::Effect(_, outside, ..) => Some(Guarded::new(outside(call))),
             _ => None,
@@ -213,7 +216,7 @@ impl Application {
         async move {
             let mut calling = pin!(calling?);
             let visit = |context: &mut task::Context| {
-                let _visit = errand.visit();
+                let (_visit, _entered) = (errand.visit(), queue.enter());
                 calling.as_mut().poll(context)
             };
             poll_fn(visit).await?
@@ -239,6 +242,15 @@ impl Application {
 
     pub(crate) fn is_effect(&self, id: HandlerId) -> bool {
         matches!(self.kind_of(id), Some(StepKind::AtMostOnce | StepKind::Idempotent))
+    }
+
+    #[doc(hidden)]
+    pub fn call_queue(&self, effect: HandlerId) -> CallQueue {
+        self.call_queues.get(&effect).cloned().unwrap_or_default()
+    }
+
+    pub(crate) fn has_long_queue(&self, effect: HandlerId) -> bool {
+        self.call_queues.get(&effect).is_some_and(CallQueue::is_long)
     }
 
     pub(crate) fn call_limits(&self, effect: HandlerId) -> CallLimits {

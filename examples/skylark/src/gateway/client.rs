@@ -9,13 +9,16 @@ use hyper::{
     body::Incoming,
     header::{CONTENT_LENGTH, CONTENT_TYPE, HOST, HeaderValue},
 };
-use tidewater::{Outside, Unclear};
+use tidewater::{Outside, Unclear, queued};
 use tokio::{
     sync::Semaphore,
     time::{Instant, sleep, timeout_at},
 };
 
-use super::{Charge, ChargeReply, ChargeStatus, GatewayUrl, connections::Connections};
+use super::{
+    Charge, ChargeReply, ChargeStatus, GatewayUrl,
+    connections::{Connection, Connections},
+};
 
 /// This also bounds the connections, since a call makes one only when none is idle. It is about half of the ports that
 /// one address has for them, and enough for 30,000 charges a second that take half a second each.
@@ -79,13 +82,10 @@ impl GatewayClient {
     /// that it never saw.
     async fn post(&self, target: Uri, body: Bytes, answer_time: Duration) -> Result<(StatusCode, Bytes), Unclear> {
         let start_by = Instant::now() + START_TIME;
-        let _turn = timeout_at(start_by, self.turns.acquire()).await.map_err(|_| Unclear)?;
+        let _turn = timeout_at(start_by, queued(self.turns.acquire())).await.map_err(|_| Unclear)?;
         let mut request = self.request(target, body);
         while Instant::now() < start_by {
-            let Ok(Ok(mut connection)) = timeout_at(start_by, self.connections.take()).await else {
-                sleep(RECONNECT_AFTER).await;
-                continue;
-            };
+            let mut connection = timeout_at(start_by, self.connection()).await.map_err(|_| Unclear)?;
             let answer_by = Instant::now() + answer_time;
             match timeout_at(answer_by, connection.try_send_request(request)).await.map_err(|_| Unclear)? {
                 Ok(response) => {
@@ -98,6 +98,21 @@ impl GatewayClient {
             }
         }
         Err(Unclear)
+    }
+
+    async fn connection(&self) -> Connection {
+        let insist = async {
+            loop {
+                sleep(RECONNECT_AFTER).await;
+                if let Ok(connection) = self.connections.take().await {
+                    return connection;
+                }
+            }
+        };
+        match self.connections.take().await {
+            Ok(connection) => connection,
+            Err(_) => queued(insist).await,
+        }
     }
 
     fn request(&self, target: Uri, body: Bytes) -> Request<Full<Bytes>> {

@@ -15,6 +15,7 @@ use http_body_util::Full;
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
+use tidewater::queued;
 use tokio::{
     net::{TcpSocket, TcpStream, lookup_host},
     sync::Semaphore,
@@ -53,7 +54,7 @@ impl Connections {
         if let Some(connection) = self.take_open().await {
             return Ok(connection);
         }
-        let _turn = self.dialling.acquire().await;
+        let _turn = queued(self.dialling.acquire()).await;
         if let Some(connection) = self.take_open().await {
             return Ok(connection);
         }

@@ -3,6 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
 use reqwest::Method;
 use serde_json::{Value, json};
 use skylark::gateway::{ChargeStatus, fake::FakeGateway};
@@ -104,4 +108,25 @@ async fn a_stop_waits_for_a_charge_that_is_under_way() {
     });
     cluster.resume(&flags).await;
     assert_eq!(cluster.api.outcome("k").await["status"], "confirmed");
+}
+
+#[tokio::test]
+async fn a_crash_while_the_gateway_is_away_closes_few_of_the_charges_that_wait_for_it() {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let flags = ["--shards", "1", "--no-restart", "--gateway", &format!("http://{}", socket.local_addr().unwrap())];
+    let mut cluster = open_shop(&flags).await;
+    let ids: Vec<_> = (0..100).map(|number| format!("k{number}")).collect();
+    for id in &ids {
+        cluster.api.begin_checkout(id, &order(json!({"points": 0}))).await.json(202);
+    }
+
+    for signal in [Signal::SIGSTOP, Signal::SIGKILL] {
+        cluster.info().nodes.iter().for_each(|node| kill(Pid::from_raw(node.pid as i32), signal).unwrap());
+    }
+    tokio::spawn(Arc::new(FakeGateway::in_memory()).serve(socket.listen(256).unwrap()));
+    cluster.resume(&flags).await;
+    let outcomes = join_all(ids.iter().map(|id| cluster.api.outcome(id))).await;
+    let closed = outcomes.iter().filter(|outcome| outcome["status"] != "confirmed").count();
+    assert!(closed <= 40, "{closed} of 100 were closed");
 }

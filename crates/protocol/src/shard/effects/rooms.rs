@@ -67,7 +67,7 @@ impl Room {
 
 impl Rooms {
     pub fn is_full(&self, effect: HandlerId, env: &Environment) -> bool {
-        self.0.get(&effect).is_some_and(|room| room.is_full(env))
+        self.0.get(&effect).is_some_and(|room| room.is_full(env)) || env.application.has_long_queue(effect)
     }
 
     /// Whether what room is left should be kept for steps that wait for no other shard.
@@ -123,7 +123,7 @@ impl Rooms {
     /// A step that need wait no longer: there is room for it, or its deadline has passed.
     pub fn next_due(&mut self, env: &Environment) -> Option<Box<Handoff>> {
         self.0.iter_mut().find_map(|(&effect, room)| {
-            let has_room = !room.is_full(env);
+            let has_room = !room.is_full(env) && !env.application.has_long_queue(effect);
             room.backlog.pop_if(|chain| has_room || env.application.call_limits(effect).is_late(chain.arrived, env.now))
         })
     }

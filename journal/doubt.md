@@ -83,15 +83,15 @@ for 30,000 on one shard takes some 15 flushes.
 
 ## What remains
 
-**Rate x flush is a floor** when nobody can testify: the leader loses its power or stays silent, so that its followers go on
-acknowledging, or all three replicas die. For a run of `T` seconds on `S` shards, one such crash closes `flush / (S x T)` of it:
+**Rate x flush is a floor** when nobody can testify, because all three replicas die. A leader that falls silent
+[now costs 20 ms of it at most](bug-crashes-leave-many-unresolved.md). For a run of `T` seconds on `S` shards, one such crash closes `flush / (S x T)` of it:
 
 | flush | one shard passes 1% in a run shorter than | six shards |
 |---|---|---|
 | 8 ms | 0.9 s | 0.15 s |
 | 200 ms | 20 s | 3.3 s |
 
-**A short run can also pass 1% if a crash meets a queue for the gateway, or a backlog**: one window on each shard that fails is 1% of a
+**A short run can also pass 1% if a crash meets a backlog**: one window on each shard that fails is 1% of a
 run of 13,000 to 16,000 calls. After a change of members or a split, the followers are not asked about earlier intents.
 
 A live process forgets its calls if it finds its table damaged, or reboots for a disk error, and those are closed. An answer that was

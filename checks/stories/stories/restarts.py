@@ -162,7 +162,6 @@ def ctrl_c_makes_a_node_hand_over(is_control):
     demand_that_none_is_closed(gateway, "three stops")
 
 
-@known_issue("journal/bug-crashes-leave-many-unresolved.md", "payment_unresolved", by_chance=True)
 @story(seconds=25)
 def a_silent_leader_closes_at_most_one_payment_in_a_hundred(is_control):
     """2,000 checkouts in 10 s, at a flush of 200 ms. The leader of `payment` falls silent halfway. Control: a flush of 8 ms."""

@@ -234,6 +234,7 @@ impl Replica {
                 let is_from_leader = self.consensus.step(from, message, context.now);
                 if is_from_leader {
                     self.heard_leader = context.now;
+                    self.send_what_was_held_back(context);
                 }
                 if is_from_leader || is_from_follower {
                     self.note_contact(context.now);
@@ -277,6 +278,7 @@ impl Replica {
         }
         if self.rejoin.is_trusted {
             self.mind_health(context);
+            self.testify_if_deserted(context);
             self.consensus.tick(context);
             self.follow_consensus(context);
         }

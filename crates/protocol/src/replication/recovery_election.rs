@@ -341,7 +341,9 @@ impl Replica {
         }
         let OpenElection { voters, is_override, .. } =
             self.recovery_elections.open.take().expect("it was just counted");
-        self.note_voters_logs(voters.values().flatten().map(|grant| grant.last).collect());
+        let is_bad = |voter| self.recovery_elections.reports.get(voter).is_none_or(|(report, _)| report.is_damaged);
+        let is_any_bad = voters.keys().any(is_bad);
+        self.note_voters_logs(voters.values().flatten().map(|grant| grant.last).collect(), is_any_bad);
         self.consensus.take_lead();
         self.become_trusted(grant.term, context);
         if is_override {

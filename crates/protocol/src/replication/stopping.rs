@@ -2,6 +2,7 @@
 //!
 //! What a leader knows of its calls dies with its process, and when every machine stops there is nobody to tell. So one
 //! that sees a stop coming, its own or its quorum's, withdraws the calls that it has not made, and says so in its log.
+//! So does one whose followers have all fallen silent: it may crash before it has a successor.
 
 use super::Replica;
 use crate::{Ailment, NodeId, context::Context};
@@ -15,10 +16,23 @@ impl Replica {
         self.consensus.members().voters.iter().copied().filter(|&voter| voter != context.id)
     }
 
+    fn is_deserted(&self, context: &Context) -> bool {
+        let lately = context.now.saturating_sub(context.settings.election_span());
+        let is_silent = |it| context.health.is_unreachable(it) && !self.consensus.has_answered_since(it, lately);
+        self.other_voters(context).map(|voter| is_stopping(voter, context) || is_silent(voter)).min() == Some(true)
+    }
+
+    /// A leader that cannot hear will learn of no successor, and be asked nothing. But it may be heard.
+    pub(super) fn testify_if_deserted(&mut self, context: &mut Context) {
+        if self.is_leading() && !self.past_calls.are_told() && self.is_deserted(context) {
+            let voters: Vec<NodeId> = self.other_voters(context).collect();
+            self.past_calls.tell_whoever_leads(self.shard, &voters, context);
+        }
+    }
+
     /// Without its followers it would soon be deposed, and could log nothing by the time that its own turn came.
     pub(super) fn mind_stops(&mut self, context: &Context) {
-        let is_deserted = self.other_voters(context).map(|voter| is_stopping(voter, context)).min() == Some(true);
-        if context.is_leaving || is_deserted {
+        if context.is_leaving || self.is_deserted(context) {
             self.withdraw_calls(context);
         } else if self.leader().is_some_and(|leader| !leader.try_to_go_on_calling()) {
             let staying = self.successors(context.id, context).into_iter().filter(|&it| !is_stopping(it, context));

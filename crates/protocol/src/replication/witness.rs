@@ -1,7 +1,8 @@
 //! What a replica can say of an earlier leader's intent: as that leader, or as one of its followers.
 //!
 //! A leader calls only once a follower has acknowledged the intent's entry. So followers acknowledge nothing to a leader
-//! that they have abandoned, and if none of them had got that far, the call was never made.
+//! that they have abandoned, and if none of them had got that far, the call was never made. Abandoning takes a while,
+//! so they also hold back what they owe to one that has just fallen silent, until it speaks again.
 //!
 //! If the leader died together with a follower, only their disks can speak for them, in the recovery election that
 //! follows. A commit takes two replicas, and at most one disk is bad. So it was never made either if the winner had not
@@ -9,15 +10,17 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use super::{RaftKind, Replica, ReplicaMessage};
+use super::{RaftKind, RaftMessage, Replica, ReplicaMessage};
 use crate::{
-    Incarnation, NodeId, Point, ShardId,
+    Incarnation, MILLISECOND, Micros, NodeId, Point, ShardId,
     context::Context,
     log::EntryId,
     message::{IntentId, LeaderMessage, Testimony},
 };
 
 const TERMS_KEPT: usize = 8;
+/// Beyond two round trips. Asking a leader whether it is there costs one, so it is done only after a slow flush.
+const SILENT_AFTER: Micros = 20 * MILLISECOND;
 
 /// How far this replica has acknowledged each term's log. Its disk could not say: it may be an old one.
 #[derive(Default)]
@@ -27,6 +30,8 @@ pub struct Acknowledged {
     by_term: BTreeMap<Incarnation, u64>,
     /// The entries that every other voter lacked, when this replica last won a recovery election.
     lacked_by_voters: Option<Range<EntryId>>,
+    /// What it would have acknowledged by now, had this leader not been silent.
+    held_back: Option<(NodeId, EntryId)>,
 }
 
 impl Acknowledged {
@@ -71,17 +76,44 @@ impl Replica {
             if raft.term < self.consensus.term() || self.follows() != Some(to) {
                 return;
             }
-            self.rejoin.acknowledged.note(EntryId { term: raft.term, index: raft.at.index });
+            let entry = EntryId { term: raft.term, index: raft.at.index };
+            if context.now - context.last_heard(to) > SILENT_AFTER + 2 * context.round_trip {
+                return self.hold_back(to, entry, context);
+            }
+            self.rejoin.acknowledged.note(entry);
         }
         self.send(to, message, context);
     }
 
-    /// Only of the term in which this log ends, and only if every replica that could commit in that term has voted. A
-    /// disk that knows nothing of that term has too little to say.
-    pub(super) fn note_voters_logs(&mut self, ends: Vec<EntryId>) {
+    /// A leader answers a follower's sign of life with whatever that one seems to lack. If either is lost, its next
+    /// heartbeat does as well.
+    fn hold_back(&mut self, leader: NodeId, entry: EntryId, context: &mut Context) {
+        let held = &mut self.rejoin.acknowledged.held_back;
+        let earlier = held.filter(|(_, earlier)| earlier.term == entry.term);
+        *held = earlier.max(Some((leader, entry)));
+        if earlier.is_none() {
+            let alive = RaftMessage::new(RaftKind::HeartbeatResponse, entry.term, EntryId::default());
+            self.send(leader, ReplicaMessage::Raft(alive), context);
+        }
+    }
+
+    /// The leader has just been heard.
+    pub(super) fn send_what_was_held_back(&mut self, context: &mut Context) {
+        if let Some((leader, EntryId { term, index })) = self.rejoin.acknowledged.held_back.take() {
+            let response = RaftMessage::new(RaftKind::AppendResponse, term, EntryId { term: 0, index });
+            self.send_unless_abandoned(leader, ReplicaMessage::Raft(response), context);
+        }
+    }
+
+    /// Only of the term in which this log ends, and only if every replica that could commit in that term has voted.
+    ///
+    /// A voter that was down throughout the term lacks its entries like any other. But one disk must know of the term,
+    /// and one that is known to be bad is not taken for such a voter.
+    pub(super) fn note_voters_logs(&mut self, ends: Vec<EntryId>, is_any_bad: bool) {
         let (members, term) = (self.consensus.newest_members(), self.consensus.last().term);
         let are_all = members.version.term < term && ends.len() + 1 == members.voters.len();
-        let furthest = ends.iter().max().filter(|_| are_all && ends.iter().all(|end| end.term == term));
+        let may_speak = |end: &EntryId| end.term == term || (end.index > 0 && !is_any_bad);
+        let furthest = ends.iter().max().filter(|end| are_all && end.term == term && ends.iter().all(may_speak));
         self.rejoin.acknowledged.lacked_by_voters =
             furthest.map(|end| EntryId { term, index: end.index + 1 }..EntryId { term, index: u64::MAX });
     }

@@ -1,6 +1,6 @@
 //! Calls that pass from one leader to the next.
 
-use tidewater_protocol::{Event, MILLISECOND, NodeId, OutsideKind, SECOND};
+use tidewater_protocol::{Event, MILLISECOND, Micros, NodeId, OutsideKind, SECOND, Settings};
 use tidewater_simulator::{Link, Observation, Ticket, generated::Operation::Put};
 
 use crate::stage::*;
@@ -160,6 +160,51 @@ fn the_disks_of_a_leader_and_a_follower_that_died_together_show_that_it_cannot_h
     assert_eq!(stage.outside.calls_taken(), 1);
 }
 
+/// Gives the leader that was killed, its successor, and the third replica.
+fn fail_over(stage: &mut Stage) -> [NodeId; 3] {
+    let first = stage.leader_of(ALPHA);
+    stage.kill(first);
+    stage.await_new_leader(ALPHA);
+    stage.run_for(SECOND);
+    [first, stage.leader_of(ALPHA), stage.followers(ALPHA).into_iter().find(|&it| it != first).unwrap()]
+}
+
+#[test]
+fn so_do_those_of_two_leaders_that_died_in_turn_though_the_first_never_heard_of_the_second() {
+    let mut stage = Stage::new();
+    let [first, second, survivor] = fail_over(&mut stage);
+    let disk_without_the_intent = stage.copy_disk(second);
+    let payment = stage.log_an_intent();
+    stage.kill(second);
+    stage.replace_disk(second, disk_without_the_intent);
+    stage.run_for(100 * MILLISECOND);
+    [first, second].into_iter().for_each(|node| stage.restart(node));
+    stage.ends_with_one_call_by(survivor, payment);
+    assert_eq!(stage.outside.calls_taken(), 1);
+}
+
+#[test]
+fn a_disk_that_never_heard_of_the_caller_shows_nothing_by_itself() {
+    let mut stage = Stage::new();
+    let [first, ..] = fail_over(&mut stage);
+    let old_disk = stage.copy_disk(first);
+    stage.restart(first);
+    stage.run_for(SECOND);
+    let slow = stage.followers(ALPHA).into_iter().find(|&it| it != first).unwrap();
+    stage.hold_flushes(slow);
+    let (payment, caller) = stage.make_a_call_that_hangs();
+    stage.hold_flushes(caller);
+    stage.start("later", [step(ALPHA, [])]);
+    stage.run_for(A_MOMENT);
+    [caller, first].into_iter().for_each(|node| stage.kill(node));
+    stage.replace_disk(first, old_disk);
+    stage.run_for(MILLISECOND);
+    [caller, slow].into_iter().for_each(|node| stage.release_flushes(node));
+    stage.run_for(A_MOMENT);
+    [caller, first].into_iter().for_each(|node| stage.restart(node));
+    stage.ends_with_one_call_by(caller, payment);
+}
+
 #[test]
 fn one_of_those_disks_shows_nothing_since_it_may_be_an_old_one() {
     let mut stage = Stage::new();
@@ -187,4 +232,99 @@ fn a_replica_that_starts_over_while_its_call_is_queued_does_not_disown_it() {
     stage.await_event(|event| matches!(event, Event::Damaged { .. }));
     stage.run_for(SECOND);
     stage.ends_with_one_call_by(caller, payment);
+}
+
+/// 200 payments a second, for so long.
+fn pay_steadily(stage: &mut Stage, span: Micros) {
+    for _ in 0..span / (5 * MILLISECOND) {
+        stage.start(&format!("payment-{}", stage.now()), [effect(ALPHA)]);
+        stage.run_for(5 * MILLISECOND);
+    }
+}
+
+fn with_a_slow_flush() -> Stage {
+    let mut stage = Stage::with(Settings { flush: 200 * MILLISECOND, ..Settings::default() });
+    stage.run_for(3 * SECOND);
+    stage
+}
+
+#[test]
+fn a_leader_that_falls_silent_for_good_closes_the_calls_of_a_moment_and_not_of_a_whole_slow_flush() {
+    let mut stage = with_a_slow_flush();
+    pay_steadily(&mut stage, SECOND);
+    let leader = stage.leader_of(ALPHA);
+    stage.pause(leader);
+    stage.run_for(10 * SECOND);
+    stage.kill(leader);
+    stage.heal_and_check_every_promise();
+    assert!(stage.outside.calls_closed() <= 6, "{} calls were closed", stage.outside.calls_closed());
+    assert_eq!(stage.outside.calls_taken() + stage.outside.calls_closed(), 200);
+}
+
+#[test]
+fn a_leader_that_has_only_had_nothing_to_say_during_a_slow_flush_does_not_wait_for_its_next_heartbeat() {
+    let mut stage = with_a_slow_flush();
+    for number in 0..10 {
+        let (began, write) = (stage.now(), stage.start(&format!("write-{number}"), [step(ALPHA, [Put(1)])]));
+        assert!(stage.await_end(write).0.is_ok());
+        assert!(stage.now() - began < 225 * MILLISECOND, "it took {} µs", stage.now() - began);
+        stage.run_for(370 * MILLISECOND);
+    }
+}
+
+#[test]
+fn a_leader_whose_followers_fall_silent_leaves_word_of_its_calls_before_all_three_crash() {
+    let mut stage = Stage::new();
+    pay_steadily(&mut stage, 100 * MILLISECOND);
+    stage.followers(ALPHA).into_iter().for_each(|follower| stage.pause(follower));
+    pay_steadily(&mut stage, 500 * MILLISECOND);
+    stage.cut_power(ALPHA);
+    stage.heal_and_check_every_promise();
+    assert_eq!((stage.outside.calls_taken(), stage.outside.calls_closed()), (120, 0));
+}
+
+#[test]
+fn a_leader_that_is_heard_and_hears_nothing_for_good_closes_no_call() {
+    let mut stage = Stage::new();
+    pay_steadily(&mut stage, 100 * MILLISECOND);
+    let (leader, all) = (stage.leader_of(ALPHA), stage.nodes());
+    stage.log_an_intent();
+    stage.set_links(&all, &[leader], Link::Cut);
+    stage.run_for(10 * SECOND);
+    assert_eq!((stage.outside.calls_taken(), stage.outside.calls_closed()), (21, 0));
+    stage.heal_and_check_every_promise();
+}
+
+/// 900 steps come to alpha's leader at once, as after a stall.
+fn release_a_backlog(stage: &mut Stage) -> NodeId {
+    stage.set_link(HOME, ALPHA, Link::Held);
+    (0..900).for_each(|number| _ = stage.start(&format!("payment-{number}"), [effect(ALPHA)]));
+    stage.run_for(50 * MILLISECOND);
+    stage.set_link(HOME, ALPHA, Link::Open);
+    stage.leader_of(ALPHA)
+}
+
+#[test]
+fn a_leader_that_is_voted_out_with_a_whole_backlog_in_one_slow_flush_and_comes_back_closes_none_of_it() {
+    let mut stage = with_a_slow_flush();
+    let leader = release_a_backlog(&mut stage);
+    stage.run_for(195 * MILLISECOND);
+    stage.pause(leader);
+    stage.run_for(3 * SECOND);
+    assert_ne!(stage.leader_of(ALPHA), leader);
+    stage.heal_and_check_every_promise();
+    assert_eq!((stage.outside.calls_taken(), stage.outside.calls_closed()), (900, 0));
+}
+
+#[test]
+#[should_panic(expected = "of 900 calls were closed")] // Known issue: journal/bug-crashes-leave-many-unresolved.md
+fn a_leader_that_dies_just_as_its_calls_would_leave_closes_at_most_one_in_a_hundred() {
+    let mut stage = Stage::new();
+    let leader = release_a_backlog(&mut stage);
+    stage.hold_outside_calls(leader);
+    stage.await_call();
+    stage.kill(leader);
+    stage.run_for(3 * SECOND);
+    let closed = stage.outside.calls_closed();
+    assert!(closed <= 9, "{closed} of 900 calls were closed");
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use super::{IntentId, Testimony};
-use crate::{Incarnation, Micros, SECOND, ShardId, context::Context, message::LeaderMessage};
+use crate::{Incarnation, Message, Micros, NodeId, SECOND, ShardId, context::Context, message::LeaderMessage};
 
 /// For how long testimony is kept once a successor has been sent it. Its step may be held up on the way there.
 pub(super) const KEPT_FOR: Micros = 60 * SECOND;
@@ -20,6 +20,7 @@ pub struct PastCalls {
     untold: Vec<IntentId>,
     /// The last incarnation that left any.
     latest: Incarnation,
+    next_broadcast: Micros,
 }
 
 impl PastCalls {
@@ -54,6 +55,20 @@ impl PastCalls {
             if let Some((testimony, told @ None)) = self.calls.get_mut(&intent) {
                 *told = Some(context.now);
                 context.send_to_leader(shard, LeaderMessage::Testimony(Box::new((intent, testimony.clone()))));
+            }
+        }
+    }
+
+    /// Each of these nodes passes it on to the leader that it knows. There may be none yet, so it does not count as told.
+    pub fn tell_whoever_leads(&mut self, shard: ShardId, nodes: &[NodeId], context: &mut Context) {
+        if context.now < self.next_broadcast {
+            return;
+        }
+        self.next_broadcast = context.now + context.settings.election_span();
+        for &intent in self.untold.iter().filter(|&&it| self.testimony(it) == Some(Testimony::NeverCalled)) {
+            for &node in nodes {
+                let message = LeaderMessage::Testimony(Box::new((intent, Testimony::NeverCalled)));
+                context.send(node, Message::ForLeader { shard, sender: None, message });
             }
         }
     }

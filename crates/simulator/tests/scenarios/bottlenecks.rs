@@ -222,3 +222,32 @@ fn a_flood_that_never_gets_as_far_as_a_well_shard_does_not_use_up_its_probes() {
     assert!(stage.await_end(for_beta[0]).0.is_ok());
     stage.heal_and_check_every_promise();
 }
+
+/// Alpha and beta can do 400 steps a second between them, and each is sent 1,000. Neither stands out, so the home refuses.
+fn overload_home(stage: &mut Stage, span: Micros) {
+    stage.set_throttle(Throttle { shards: vec![ALPHA, BETA], step_time: SECOND / 400, distance: 0 });
+    for _ in 0..span / MILLISECOND {
+        stage.run_for(MILLISECOND);
+        _ = (start_many(stage, 1, ALPHA), start_many(stage, 1, BETA));
+    }
+}
+
+#[test]
+fn a_full_home_lets_in_a_client_that_has_been_trying_ahead_of_newcomers_before_and_after_it() {
+    const REFUSED: Option<&Response> = Some(&Response::Unavailable(Unavailable::Saturated));
+    let mut stage = Stage::new();
+    overload_home(&mut stage, 4 * SECOND);
+    let first_try = stage.start("patient", [step(ALPHA, [])]);
+    start_many(&mut stage, 200, ALPHA);
+    overload_home(&mut stage, 3 * SECOND + A_MOMENT);
+    assert_eq!(stage.response(first_try), REFUSED);
+
+    let earlier = stage.start("earlier", [step(ALPHA, [])]);
+    let second_try = stage.start("patient", [step(ALPHA, [])]);
+    let later = stage.start("later", [step(ALPHA, [])]);
+    start_many(&mut stage, 200, ALPHA);
+    stage.run_for(A_MOMENT);
+    assert_eq!((stage.response(earlier), stage.response(later)), (REFUSED, REFUSED));
+    assert!(stage.await_end(second_try).0.is_ok());
+    stage.heal_and_check_every_promise();
+}

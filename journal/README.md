@@ -94,4 +94,5 @@ the [first](promise-check-1.md) and [second](promise-check-2.md) checks of the p
 | [simulation](simulation.md) | The simulator, and what it found |
 | [model-checks](model-checks.md) | Exhaustive searches of two small models |
 | [independent-check](independent-check.md) | Every promise, checked from outside |
+| [stalls-on-a-crowded-host](stalls-on-a-crowded-host.md) | Why one of its scenarios needs room |
 | [test-changes](test-changes.md) | Each change to a fault test, and who checked it |

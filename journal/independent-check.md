@@ -20,7 +20,7 @@ More such readers extended it as the documents grew, and repeated it after fixes
 | `payment_unresolved` | Node faults cause it for at most 1% of a run. |
 | Former members' disks do not count | {A, B, C} becomes {A, D, E}. The first three come back alone, A with an old disk, and nothing gets past that shard, with the coordinator up or dead. |
 | Splits and a coordinator that has moved change no answer | All of these rules. After a split, a key's shard may change only along its line of descent. |
-| Planned changes lose no work | No checkout that meets a SIGTERM, rebalance, drain, undrain, rolling restart or split is rolled back or unresolved, and each command succeeds. |
+| Planned changes lose no work | No checkout that meets a SIGTERM, rebalance, drain, undrain, rolling restart or split is rolled back or unresolved, and each command succeeds. The three `-after-crashes` make each change as soon as the cluster has caught up after a crash, a bad disk or a pause. |
 | An unwell machine costs only time | All of these rules, and those for a machine that is away. What it costs the other ingresses' clients is printed, and not judged. |
 | Durable means synced on two machines | While no sync ends on two of a shard's machines, nothing gets past that shard. |
 | Awaited steps, and stock that sells out, change no answer | All of these rules, with `--await-steps`, and with 70% of the orders after stock that covers half of them. |
@@ -173,7 +173,7 @@ No answer, charge or book was wrong.**
   At 1,000 a second, one link cut one way gave p99s of 5.6 s on six machines and 2.4 s on twelve.
 
 **Repeated at `bc49498`,** which mends finding 10, by another such reader: once, whole and unchanged, on the same shared host. Every scenario ran.
-**45 passed, `founders` among them, and `exact-rollback-six` failed. No answer, charge or book was wrong.** It broke two rules, and is not mended.
+**45 passed, `founders` among them, and `exact-rollback-six` failed. No answer, charge or book was wrong.** It broke two rules, and has [since been mended](bug-failover-into-backlog.md).
 It left 1,472 of 85,873 checkouts unresolved, 1.7% against the limit of 1%. And 44 were rolled back that cannot have used a crash's lost work, against promise 6's rule.
 Most of the unresolved were begun while three machines were dead for 10 s. Two seconds after those came back, one was judged unwell by its peers, and then stopped leading
 `payment/2`, with no fault injected. The five rollbacks that were printed all used that shard. So a second failover into the backlog probably caused both, as in finding 9.

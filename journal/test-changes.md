@@ -781,3 +781,16 @@ Verdict: to be read.
 | The mutation `grant-keeps-trust` is replaced by `grant-pledges-nothing` | The old break is now the rule. | to be read |
 | The model's flaw `GrantKeepsTrust` is now `VoteForAnyBootAlone`, and its test is renamed | It is the same search. The flaw always included counting an earlier boot's votes, which is what does the harm. | to be read |
 | `excuse_lost_votes` is gone from the sweep of lasting faults, and a learner that is cut off from the leader alone explains no wait | Both only make it stricter. | to be read |
+
+## The audit after a bad link
+
+| change | verdict |
+|---|---|
+| After the last bad link, the independent check keeps its ordinary load going for 3 s, where it was 1 s, and only then begins its audit. The audit's 2,000 reads at a time had been judged as if the link kept them, and [failed a run in which no link was harmed](bug-bad-link-on-a-crowded-host.md). The limits and the span that is judged are unchanged, and its last second now has new checkouts in it. | to be read |
+| Three new scenarios make planned changes after crashes. Before each change the check looks up the checkouts whose clients left, so that the judge, which is unchanged, knows that they had ended. | to be read |
+
+## Seniority in the home's own line
+
+| change | verdict |
+|---|---|
+| The story that `1e5f20c` moved to a slow shard's line is back for the home's, in `bottlenecks.rs`. The patient client must pass a newcomer that came before it, as then, and also one that came after it. It has tried for the 3 s that the guarantees name. The ingress's part is in the story `get_in_first`, on real processes. | to be read |

@@ -96,8 +96,7 @@ func demandIn(scenario string) traffic.Demand {
 	return traffic.Usual
 }
 
-// Planned changes come before other faults: a checkout whose client left is seen to end only in the audit,
-// so the judge would blame a later change for what an earlier crash did to it.
+// A planned change that comes after a fault needs ThenPlanned.
 var scenarios = map[string]scenario{
 	"short": {300, 8, "--shards 2 --threads 2", []Fault{
 		KillMachine, PauseLeader("payment", 2*time.Second), PauseFollowers("checkout"), CutMachine, DeafenMachine,
@@ -160,6 +159,18 @@ var scenarios = map[string]scenario{
 		StopLeader("payment"), Operate("restart --rolling"), Operate("grow --machines 7 --shards 3"), Operate("drain m1"),
 		Operate("undrain m1"), KillMachine,
 	}},
+	"planned-after-crashes": {500, 8, "--machines 4 --shards 2", []Fault{
+		ThenPlanned(KillMachine, StopLeader("payment")), ThenPlanned(KillEverything, Operate("restart --rolling")),
+		ThenPlanned(EmptyMachine, Operate("drain m1")), ThenPlanned(KillShard("payment"), Operate("undrain m1")),
+		ThenPlanned(KillEverythingAndAgeMachine, Operate("grow --shards 3")),
+		ThenPlanned(PauseLeader("payment", 2*time.Second), Operate("rebalance")),
+	}},
+	"planned-after-crashes-six": {500, 8, "--machines 6 --shards 2 --threads 3", []Fault{
+		ThenPlanned(KillDuringRollback("payment", "checkout"), StopLeader("checkout")),
+		ThenPlanned(KillEverythingAndEmptyMachine, Operate("grow --machines 7 --shards 3")),
+		ThenPlanned(KillShard("coordinator"), Operate("restart --rolling")),
+	}},
+	"founders-after-crashes": {500, 8, "--machines 6 --shards 1", []Fault{ThenPlanned(KillEverything, WithoutFounders)}},
 	"splits": {500, 8, "--shards 1", []Fault{
 		KillMachine, WhileSplitting(2, KillEverything), WhileSplitting(3, KillMachine), WhileSplitting(4, CutMachine),
 		KillEverythingAndEmptyMachine,

@@ -106,6 +106,18 @@ func Operate(command string) Fault {
 	}
 }
 
+// ThenPlanned follows a fault with a planned change, as soon as the cluster has caught up. A checkout whose client left
+// is otherwise seen to end only in the audit, and the judge would blame the change for what the fault did to it.
+func ThenPlanned(fault, change Fault) Fault {
+	return func(s *Saboteur) {
+		if fault(s); s.AwaitHealth() {
+			if s.Load.SeeEnds(); s.awaitCaughtUp() {
+				change(s)
+			}
+		}
+	}
+}
+
 // WhileSplitting applies another fault just after every service was told to grow. The command may be run again.
 func WhileSplitting(shards int, fault Fault) Fault {
 	return func(s *Saboteur) {

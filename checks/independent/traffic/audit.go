@@ -40,6 +40,22 @@ func (l *Load) Audit(gateway *Gateway) *record.Record {
 	return r
 }
 
+// SeeEnds waits for all checkouts so far, and looks up those whose clients left. The load goes on meanwhile.
+func (l *Load) SeeEnds() {
+	l.mutex.Lock()
+	earlier := slices.Clone(l.record.Checkouts)
+	l.mutex.Unlock()
+	began := record.Now()
+	for l.HasShoppersFrom(began) {
+		if time.Sleep(20 * time.Millisecond); record.Now() > began+time.Minute {
+			l.client.Defect("checkouts from before %v had not ended a minute later", began)
+			return
+		}
+	}
+	left := slices.DeleteFunc(earlier, func(checkout *record.Checkout) bool { return !checkout.Abandoned })
+	inParallel(left, 100, func(checkout *record.Checkout) { (&shopper{load: l, checkout: checkout}).awaitOutcome() })
+}
+
 func (l *Load) spenders() (travelers []string) {
 	seen := map[string]bool{}
 	for _, checkout := range l.record.Checkouts {

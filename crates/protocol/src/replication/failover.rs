@@ -103,7 +103,7 @@ impl Replica {
         let (voters, stuck_for) =
             (&self.consensus.members().voters, self.commit_history.stuck_for(context.now, self.consensus.commit()));
         if voters.len() > REPLICAS
-            && self.is_leading()
+            && self.consensus.is_leader()
             && stuck_for > LONGEST_COMMIT + context.settings.election_span()
             && voters.contains(&voter)
             && report.is_trusted

@@ -81,9 +81,12 @@ impl ReplicaStatus {
 
 impl Replica {
     pub(super) fn sample_commits(&mut self, now: Micros) {
-        if self.is_leading() {
+        // One that has been elected may be stuck on its very first entry.
+        if self.consensus.is_leader() {
             let has_uncommitted = self.wants_seal() || self.consensus.last().index > self.consensus.commit();
             self.commit_history.sample(now, self.consensus.commit(), has_uncommitted);
+        } else {
+            self.commit_history = Default::default();
         }
     }
 

@@ -22,7 +22,7 @@ static PERFORM: Handler<String, ()> = Handler::new("stock", "perform", |_, stunt
 });
 static PHONE: Effect<String, (), ()> = Effect::new("stock", "phone", |_, _, ()| Ok(()));
 
-pub static GREET: Workflow<Touchy, ()> = Workflow::new("orders", "greet");
+pub static WELCOME: Workflow<Touchy, ()> = Workflow::new("orders", "welcome");
 static WRITE: Effect<Touchy, (), ()> = Effect::new("stock", "write", |_, _, ()| Ok(()));
 
 /// Reading it performs its stunt. One that ends in `when stored` gets past the ingress, which drops those words.
@@ -70,7 +70,7 @@ unsafe impl GlobalAlloc for Lockable {
 
 pub fn add_to(application: Application) -> Application {
     let application = application.workflow(&STUNT, stunt).handler(&PERFORM).idempotent_effect(&PHONE, Phone);
-    application.workflow(&GREET, |_, _| async { Ok(()) }).idempotent_effect(&WRITE, Phone)
+    application.workflow(&WELCOME, |_, _| async { Ok(()) }).idempotent_effect(&WRITE, Phone)
 }
 
 async fn stunt(flow: Flow, order: String) -> Result<(), Failure> {
@@ -308,31 +308,31 @@ pub fn an_effect_whose_input_overflows_the_stack_as_it_is_checked_fails_by_name(
 }
 
 /// Tries one ingress after another, as a client would, until one gives this reason for a 503.
-fn greet_until_refused(info: &ClusterInfo, input: &str, why: &str) {
-    let mut urls = info.ingress.iter().cycle().map(|ingress| format!("{ingress}/v1/workflows/orders/greet/one"));
+fn welcome_until_refused(info: &ClusterInfo, input: &str, why: &str) {
+    let mut urls = info.ingress.iter().cycle().map(|ingress| format!("{ingress}/v1/workflows/orders/welcome/one"));
     let mut send = || Some(http_with_body("PUT", &urls.next()?, &info.token, &format!("{input:?}")));
     eventually("it is refused", || send().filter(|(status, body)| *status == 503 && body.contains(why)));
 }
 
 pub fn a_retry_whose_input_overflows_the_stack_as_it_is_compared_is_refused() {
     let (site, _up, info) = start();
-    let url = format!("{}/v1/workflows/orders/greet/one", info.ingress[0]);
+    let url = format!("{}/v1/workflows/orders/welcome/one", info.ingress[0]);
     eventually("the run ends", || (http_with_body("PUT", &url, &info.token, r#""calm""#).0 == 200).then_some(()));
-    greet_until_refused(&info, "recurses when stored", &Unavailable::UnreadableInput.to_string());
+    welcome_until_refused(&info, "recurses when stored", &Unavailable::UnreadableInput.to_string());
     the_rest_goes_on(&site, &info);
 }
 
 pub fn a_request_that_overflows_its_routes_stack_is_refused_and_ends_no_node() {
     for stunt in ["recurses", "recurses into the allocator"] {
         let (site, _up, info) = start();
-        greet_until_refused(&info, stunt, "its route overflowed its stack");
+        welcome_until_refused(&info, stunt, "its route overflowed its stack");
         the_rest_goes_on(&site, &info);
     }
 }
 
 pub fn a_route_that_never_returns_keeps_no_ingress_for_good() {
     let (site, _up, info) = start();
-    let url = format!("{}/v1/workflows/orders/greet/one", info.ingress[0]);
+    let url = format!("{}/v1/workflows/orders/welcome/one", info.ingress[0]);
     assert_eq!(http_with_body("PUT", &url, &info.token, r#""hangs""#).0, 0);
     let order = format!("{}/orders/later", info.ingress[0]);
     eventually("that ingress serves again", || (http("PUT", &order, &info.token).0 == 200).then_some(()));

@@ -62,7 +62,7 @@ impl Outside<String, String> for Courier {
 fn routes(ingress: Ingress) -> Router {
     let wishes = Api::default()
         .workflow(&poison::STUNT)
-        .workflow(&poison::GREET)
+        .workflow(&poison::WELCOME)
         .workflow(&WISH)
         .signal(&WISH, &AMEND)
         .routes(ingress.clone());

@@ -15,7 +15,16 @@ An effect could not tell the one kind of resolve from the other.
 
 ## Fix
 
-Only the outside knows what was charged, so it is asked. `Outside::resolve_after_restore` runs for such a run. Skylark's sends the
+The operator's list says what was charged. A line names an id, an effect and fields of its input, and the documented command makes
+such lines from the gateway's log. These *terms* go into the id's mark, or into a run that was live in the backup, and from there
+with its chains and to its children. Where an effect would resolve for such a run, the runtime compares first. If any listed call of
+that effect disagrees, the outside is not asked, and the step fails in doubt. That needs no code in an application. Skylark only
+gives an `answer_to_other_terms`, so that the checkout is recorded as `closed` and fails as `payment_unresolved`.
+
+One agreeing call is not enough: an id may have been charged twice, and a gateway answers for the first. A mistyped effect or a
+line that is half an object is refused, since either would silently compare nothing.
+
+For a bare id, only the outside knows what was charged, so it is asked. `Outside::resolve_after_restore` runs for such a run. Skylark's sends the
 charge as the resolve's body, and the fake gateway answers `"same": false` unless card, amount and flight are those of the first.
 The checkout then fails as `payment_unresolved`. This also covers a run that was in the backup and meets another price.
 A call whose intent had settled in the backup has its input fixed, so it gets a plain `resolve`.
@@ -26,18 +35,20 @@ listed id with a failure would do the same.
 
 ## What is left
 
-With a gateway that does not compare, an order is still confirmed on another's charge. The list has only ids and the gateway says only
-`approved`, so nothing tells it from the same order sent again. Other applications are in the same place until they write a `resolve_after_restore`.
-After a restore, compare the outcomes of the listed ids with the outside's log.
+A list of bare ids, together with a gateway that does not compare. An order is then still confirmed on another's charge, so list the terms.
 
-The fix that is left to try is to let the operator's list carry what was charged, and hand that to the effect.
+No fix is possible there. Take two lost clusters with one backup: in one Ada paid 100, and in the other 4,500,000 for the very order that
+she now sends. The backup, the list, her request and every answer of the gateway are the same bytes in both, so the restored cluster
+does the same in both. To confirm is wrong in the first. To fail her is wrong in the second, which is the usual case, and was the first form of this fix.
 
 ## Test
 
-Skylark's `backup.rs`: `a_checkout_in_doubt_is_confirmed_only_on_a_charge_with_its_own_terms`. In the simulator's
-`features/restore_doubts.rs`: `a_call_whose_input_is_in_the_backup_is_resolved_with_no_need_to_compare`. The last three stories in
-`checks/stories/stories/restores.py`, of which `another_order_is_not_confirmed_…` is expected to fail.
+`features/restore_terms.rs` in the simulator, and `a_call_whose_input_is_in_the_backup_is_resolved_with_no_need_to_compare` beside it.
+Skylark's `backup.rs`: `a_checkout_in_doubt_is_confirmed_only_on_a_charge_with_its_own_terms`. The last four stories in
+`checks/stories/stories/restores.py`, of which `another_order_is_not_confirmed_…` lists bare ids and is expected to fail.
 
 ## Cost
 
-The fake gateway keeps eight bytes more for each checkout. An intent has one more byte.
+The fake gateway keeps eight bytes more for each checkout. An intent, a start and a chain each have one more byte, and a listed id keeps
+its terms. A backup names its effects. So the wire's, the store's and the backup's formats change. A bare id that begins with a brace must be
+written as a JSON string.

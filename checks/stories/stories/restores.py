@@ -9,9 +9,18 @@ from harness import *
 BACKUP = "backup"
 
 
-def restore(shop, gateway, machines):
+def bare_id(charge):
+    return charge["checkout"]
+
+
+def with_terms(charge):
+    terms = {name: charge["body"][name] for name in ("card", "amount", "flight")}
+    return json.dumps({"id": charge["checkout"], "effect": "payment/charge", "input": terms})
+
+
+def restore(shop, gateway, machines, line=bare_id):
     """As the documents say: every id that was charged is in doubt, and the cluster's id gets the mark that `restore` asks for."""
-    Path("charged").write_text("".join(it["checkout"] + "\n" for it in gateway.charges()))
+    Path("charged").write_text("".join(line(it) + "\n" for it in gateway.charges()))
     words = ["restore", "--from", BACKUP, "--in-doubt", "checkout/checkout=charged", "--config", shop.file, "--machine"]
     mark = shop.command(*words, "m0", must=False).stderr.split("with `")[1].split("`")[0]
     shop.edit('"\nsecret_file', mark + '"\nsecret_file')
@@ -97,7 +106,7 @@ def no_booking_code_is_given_out_again_after_a_restore(is_control):
     demand(not shared, f"{len(shared)} of 20 booking codes were given to two paid checkouts")
 
 
-def send_again_after_a_restore(gateway, is_the_same):
+def send_again_after_a_restore(gateway, is_the_same, line=bare_id):
     """Ada buys a cheap seat after the backup. After the restore she sends its id again, with that order or with nine dear seats."""
     old = Machines(3, "old").start(0, 1, 2).ready()
     stock(old)
@@ -107,7 +116,7 @@ def send_again_after_a_restore(gateway, is_the_same):
     old.kill()
 
     new = Machines(3, "new")
-    restore(new, gateway, (0, 1, 2))
+    restore(new, gateway, (0, 1, 2), line)
     new.start(0, 1, 2).ready()
     _, reply = new.insist("PUT", "/v1/checkouts/ada", order("ada") if is_the_same else order("ada", flight="dear", seats=9))
     paid = sum(it["body"]["amount"] for it in gateway.charges("ada"))
@@ -127,6 +136,12 @@ def a_checkout_in_doubt_is_not_confirmed_on_another_orders_charge(is_control):
 def a_checkout_in_doubt_is_booked_on_its_charge_though_the_gateway_does_not_compare(is_control):
     """Control: one that does."""
     send_again_after_a_restore(Gateway() if is_control else PlainGateway(), True)
+
+
+@story(seconds=15)
+def a_list_with_each_charges_terms_needs_no_gateway_that_compares(is_control):
+    """Control: the same order."""
+    send_again_after_a_restore(PlainGateway(), is_control, with_terms)
 
 
 @known_issue("journal/bug-restore-other-charge.md", "the gateway has charged")

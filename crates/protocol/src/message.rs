@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use crate::{
     Failure, HandlerId, Layout, Micros, NodeId, Point, Response, RunId, ShardId, ShardRequest, Slot, StepId, ThreadId,
-    codec, state_machine::Doubt,
+    backup::Terms, codec, state_machine::Doubt,
 };
 pub use crate::{
     coordinator::{Status, StatusReply},
@@ -243,6 +243,7 @@ pub struct Trail {
     pub goes_first: bool,
     /// Whether the run is in doubt since a restore, so that its effects may only be resolved.
     pub doubt: Doubt,
+    pub terms: Terms,
     /// Goes up whenever the workflow hears of a cut that may have touched it.
     pub attempt: u8,
     /// One bit for each attempt of which some service has discarded work.

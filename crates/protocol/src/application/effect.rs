@@ -51,11 +51,18 @@ pub trait Outside<Input, Answer>: Send + Sync + 'static {
 
     /// Runs in place of `resolve` if the cluster was restored from a backup, and the run may have got further in the one
     /// that was lost. Any call that arrived may then have had **another input**: from another request with the same id,
-    /// or at another price. If that matters, give the outside's answer only if it is known to be to this input.
+    /// or at another price. The runtime has ruled that out only as far as the operator's list says what was called.
+    /// If the outside can compare, give its answer only if it is known to be to this input.
     ///
     /// An `Outside` that wraps another must pass this on too.
     fn resolve_after_restore(&self, input: Input) -> impl Future<Output = Result<Answer, Unclear>> + Send {
         self.resolve(input)
+    }
+
+    /// What to record if the operator's list shows that the lost cluster called with another input. The outside is then
+    /// not asked. By default nothing is recorded, and the step fails [in doubt](Failure::is_in_doubt).
+    fn answer_to_other_terms(&self) -> Option<Answer> {
+        None
     }
 
     /// A `call` or a `resolve` that takes longer is dropped, and is unclear. By default the limit is a minute, and

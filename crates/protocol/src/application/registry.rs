@@ -66,6 +66,7 @@ pub struct Application {
     call_limits: FxHashMap<HandlerId, CallLimits>,
     /// Of the at-most-once effects. The others lose nothing in a crash.
     call_queues: FxHashMap<HandlerId, CallQueue>,
+    answers_to_other_terms: FxHashMap<HandlerId, Bytes>,
 }
 
 impl Application {
@@ -89,6 +90,9 @@ impl Application {
     ) -> Self {
         self.call_limits.insert(effect.id, CallLimits::of_at_most_once(&outside));
         self.call_queues.insert(effect.id, CallQueue::counting());
+        if let Some(answer) = outside.answer_to_other_terms() {
+            self.answers_to_other_terms.insert(effect.id, encode_and_drop(answer).unwrap_or_else(no_answer));
+        }
         let outside = Arc::new(outside);
         self.register_effect(effect, StepKind::AtMostOnce, move |call, input| {
             let outside = outside.clone();
@@ -189,8 +193,8 @@ impl Application {
         self.registered.values().any(|found| found.service == service && found.kind == StepKind::Workflow)
     }
 
-    pub(crate) fn workflows_of(&self, service: &str) -> Vec<String> {
-        let own = self.registered.iter().filter(|&(&id, found)| found.service == service && self.is_workflow(id));
+    pub(crate) fn names_in(&self, service: &str, is_wanted: fn(&Self, HandlerId) -> bool) -> Vec<String> {
+        let own = self.registered.iter().filter(|&(&id, found)| found.service == service && is_wanted(self, id));
         own.map(|(&id, _)| self.name_of(id)).collect()
     }
 
@@ -255,6 +259,10 @@ impl Application {
 
     pub(crate) fn call_limits(&self, effect: HandlerId) -> CallLimits {
         self.call_limits.get(&effect).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn answer_to_other_terms(&self, effect: HandlerId) -> Option<Bytes> {
+        self.answers_to_other_terms.get(&effect).cloned()
     }
 
     /// Zero for an effect that has no idempotency key.

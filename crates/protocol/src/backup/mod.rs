@@ -5,10 +5,12 @@
 //! that shard's capture too. Together they are what a power loss could have left, and [`restore`] treats them as such.
 
 mod restore;
+mod terms;
 
 use bytes::Bytes;
 pub use restore::{Restoration, RestoreError, ShardRestoration};
 use serde::{Deserialize, Serialize};
+pub use terms::Terms;
 
 use crate::{Depth, Incarnation, Micros, Row, ShardId};
 
@@ -38,6 +40,8 @@ pub struct Capture {
     pub retention: Micros,
     /// The names of those that this shard's service runs, such as `orders/place`.
     pub workflows: Vec<String>,
+    /// Likewise of its effects.
+    pub effects: Vec<String>,
 }
 
 /// A piece of one shard's capture. The kinds come in this order.

@@ -3,11 +3,14 @@
 //! The old cluster went on after the backup, and the outside remembers what it did. So every run that may have got
 //! further there is put *in doubt*, which sends its effects through `resolve` and never through `call`.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 
-use super::{Capture, Part};
+use super::{Capture, Part, Terms};
 use crate::{
     ChangedRows, HandlerId, Incarnation, Layout, Settings, ShardId, Slot, StoreChange, codec,
     log::{EntryId, Members},
@@ -21,6 +24,10 @@ const TERM_RANGE: Incarnation = 1 << 24;
 pub enum RestoreError {
     #[error("the backup has no workflow named `{name}`; choose from {}, or give --new-workflows if it was deployed since", known.join(", "))]
     NoSuchWorkflow { name: String, known: Vec<String> },
+    #[error("the backup has no effect named `{name}`; choose from {}, or give --new-workflows if it was deployed since", known.join(", "))]
+    NoSuchEffect { name: String, known: Vec<String> },
+    #[error("the inputs that are listed for `{0}` have over {most} bytes; list only the fields that matter", most = Terms::MOST_BYTES)]
+    LongTerms(String),
     #[error("this build cannot read the backup ({0}); restore it with the build that made it")]
     Unreadable(#[from] codec::DecodeError),
 }
@@ -30,9 +37,11 @@ pub struct Restoration {
     layout: Layout,
     captures: BTreeMap<ShardId, Capture>,
     term: Incarnation,
-    /// By shard, the keys of the workflows that were started after the backup.
-    in_doubt: BTreeMap<ShardId, BTreeMap<Bytes, Slot>>,
+    in_doubt: BTreeMap<ShardId, Listed>,
 }
+
+/// The keys of the workflows that may have called outside after the backup.
+type Listed = BTreeMap<Bytes, (Slot, Terms)>;
 
 impl Restoration {
     /// `cluster` is the new cluster's identity. It picks the terms, so that run ids are shared neither with the old
@@ -49,20 +58,46 @@ impl Restoration {
     ///
     /// The workflow need not be [in the backup](Self::check_workflow), since it may have been deployed afterwards.
     pub fn doubt<'a>(&mut self, workflow: &str, ids: impl Iterator<Item = &'a str>) -> Result<(), RestoreError> {
+        self.list(workflow, ids, &Terms::default())
+    }
+
+    /// Puts the id in doubt, and says that it has called this effect, such as `payment/charge`, with an input that had
+    /// these fields. The outside's answer is then not used for an input that lacks them.
+    pub fn doubt_call(
+        &mut self,
+        (workflow, id): (&str, &str),
+        effect: &str,
+        input: &serde_json::Value,
+    ) -> Result<(), RestoreError> {
+        let (service, name) = effect.split_once('/').ok_or_else(|| self.no_such_effect(effect))?;
+        self.list(workflow, [id].into_iter(), &Terms::of(HandlerId::of(service, name), input))
+    }
+
+    fn list<'a>(
+        &mut self,
+        workflow: &str,
+        ids: impl Iterator<Item = &'a str>,
+        terms: &Terms,
+    ) -> Result<(), RestoreError> {
         let is_captured =
             |service| self.layout.service(service).is_some_and(|it| self.captures.contains_key(&it.shards[0]));
         let named = workflow.split_once('/').filter(|(service, _)| is_captured(service));
         let (service, name) = named.ok_or_else(|| self.no_such_workflow(workflow))?;
         let handler = HandlerId::of(service, name);
         for id in ids {
+            let mut mark = |shard, slot| {
+                let marks = self.in_doubt.entry(shard).or_default();
+                let (_, all) = marks.entry(Start::key(handler, id)).or_insert((slot, Terms::default()));
+                all.add(terms);
+                if all.bytes() > Terms::MOST_BYTES { Err(RestoreError::LongTerms(id.into())) } else { Ok(()) }
+            };
             let (mut shard, slot) = self.layout.address_of(service, id).expect("its service was captured");
             while let Some(heir) = self.layout.heir(shard, self.captures[&shard].depth, slot) {
                 // An id that was running at a split stays behind for good, under the slot that never moves.
-                let anchor = self.layout.slots(shard, 0).anchor();
-                self.in_doubt.entry(shard).or_default().insert(Start::key(handler, id), anchor);
+                mark(shard, self.layout.slots(shard, 0).anchor())?;
                 shard = heir;
             }
-            self.in_doubt.entry(shard).or_default().insert(Start::key(handler, id), slot);
+            mark(shard, slot)?;
         }
         Ok(())
     }
@@ -73,11 +108,22 @@ impl Restoration {
         if is_known { Ok(()) } else { Err(self.no_such_workflow(name)) }
     }
 
+    /// Likewise. Terms that were listed under a mistyped name would never be compared.
+    pub fn check_effect(&self, name: &str) -> Result<(), RestoreError> {
+        let is_known = self.captures.values().any(|capture| capture.effects.iter().any(|known| known == name));
+        if is_known { Ok(()) } else { Err(self.no_such_effect(name)) }
+    }
+
     fn no_such_workflow(&self, name: &str) -> RestoreError {
-        let mut known: Vec<String> = self.captures.values().flat_map(|capture| &capture.workflows).cloned().collect();
-        known.sort_unstable();
-        known.dedup();
-        RestoreError::NoSuchWorkflow { name: name.into(), known }
+        RestoreError::NoSuchWorkflow { name: name.into(), known: self.known(|capture| &capture.workflows) }
+    }
+
+    fn no_such_effect(&self, name: &str) -> RestoreError {
+        RestoreError::NoSuchEffect { name: name.into(), known: self.known(|capture| &capture.effects) }
+    }
+
+    fn known(&self, names: fn(&Capture) -> &Vec<String>) -> Vec<String> {
+        self.captures.values().flat_map(names).cloned().collect::<BTreeSet<_>>().into_iter().collect()
     }
 
     /// For one of the shard's founders, whose store must be given [`StoreChange::BeginInstall`] first.
@@ -86,6 +132,7 @@ impl Restoration {
             members: Members::founding(&self.layout, shard),
             term: self.term,
             in_doubt: self.in_doubt.get(&shard).cloned().unwrap_or_default(),
+            ended: BTreeSet::new(),
             head: vec![],
             unsaved: ChangedRows::default(),
         }
@@ -95,7 +142,9 @@ impl Restoration {
 pub struct ShardRestoration {
     members: Members,
     term: Incarnation,
-    in_doubt: BTreeMap<Bytes, Slot>,
+    in_doubt: Listed,
+    /// Those of them that have ended in the backup.
+    ended: BTreeSet<Bytes>,
     head: Vec<u8>,
     unsaved: ChangedRows,
 }
@@ -107,8 +156,11 @@ impl ShardRestoration {
             Part::Head(bytes) => self.head.extend_from_slice(&bytes),
             Part::Unsaved(rows) => rows.iter().for_each(|(key, value)| self.unsaved.insert(key, value.as_deref())),
             Part::Stored(rows) => {
-                let kept = rows.iter().filter(|(key, _)| self.unsaved.get(key).is_none());
-                kept.for_each(|(key, _)| _ = self.in_doubt.remove(key));
+                for (key, row) in &rows {
+                    if self.unsaved.get(key).is_none() {
+                        self.meet(key, row);
+                    }
+                }
                 return Ok(vec![StoreChange::InstallRows(rows)]);
             }
             Part::End => return self.finish(),
@@ -116,15 +168,23 @@ impl ShardRestoration {
         Ok(vec![])
     }
 
+    /// A mark that an earlier restore has left is made anew, so that it lasts as long as the others and has all their terms.
+    fn meet(&mut self, key: &[u8], row: &[u8]) {
+        let Some((_, terms)) = self.in_doubt.get_mut(key) else { return };
+        match Ending::doubt_in(row) {
+            Some(earlier) => terms.add(&earlier),
+            None => _ = self.ended.insert(Bytes::copy_from_slice(key)),
+        }
+    }
+
     fn finish(&mut self) -> Result<Vec<StoreChange>, RestoreError> {
         let mut head: Head = codec::decode(&self.head)?;
         let mut rows = std::mem::take(&mut self.unsaved);
-        for (key, slot) in std::mem::take(&mut self.in_doubt) {
-            if rows.get(&key).flatten().is_none() {
-                rows.insert(&key, Some(&labelled(&Ending::doubt(head.aging.age), slot)));
-            }
+        rows.iter().filter_map(|(key, row)| Some((key, row?))).for_each(|(key, row)| self.meet(key, row));
+        for (key, (slot, terms)) in self.in_doubt.iter().filter(|(key, _)| !self.ended.contains(*key)) {
+            rows.insert(key, Some(&labelled(&Ending::doubt(head.aging.age, terms), *slot)));
         }
-        doubt_live_runs(&mut head);
+        doubt_live_runs(&mut head, &self.in_doubt);
         // The captured incarnation ends here. Its undecided actions stay, for the other shards' cuts to decide.
         head.cuts.push((head.last.term, head.last.index));
         head.last = EntryId { term: self.term, index: head.last.index + 1 };
@@ -146,14 +206,18 @@ impl Head {
     }
 }
 
-fn doubt_live_runs(head: &mut Head) {
+fn doubt_live_runs(head: &mut Head, listed: &Listed) {
+    let doubt = |start: &mut Start| {
+        start.doubt = start.doubt.max(Doubt::Continued);
+        listed.get(&start.key).into_iter().for_each(|(_, terms)| start.terms.add(terms));
+    };
     // The cluster went on after its backup, and may have made those calls under later intents.
     head.never_called.clear();
-    head.runs.values_mut().for_each(|run| run.start.doubt = run.start.doubt.max(Doubt::Continued));
+    head.runs.values_mut().for_each(|run| doubt(&mut run.start));
     for action in head.undecided.values_mut() {
         let mut record = action.record();
         match record.writes.first_mut() {
-            Some(Write::Start(start)) => start.doubt = start.doubt.max(Doubt::Continued),
+            Some(Write::Start(start)) => doubt(start),
             // It may have been rolled back since, and the step done again with another input.
             Some(Write::Remember { dedup: DedupRecord::Intent { caller, .. }, .. }) => caller.is_restored = true,
             _ => continue,

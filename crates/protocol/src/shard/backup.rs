@@ -6,8 +6,8 @@ use bytes::Bytes;
 
 use super::{batch::take_about, executor::Executor};
 use crate::{
-    BackupStep, Capture, Failure, MILLISECOND, Micros, Outcome, Part, Response, SECOND, ShardId, StoreView, codec,
-    context::Context, message::ClientId,
+    Application, BackupStep, Capture, Failure, MILLISECOND, Micros, Outcome, Part, Response, SECOND, ShardId,
+    StoreView, codec, context::Context, message::ClientId,
 };
 
 /// A capture pins files of the store, so one that nobody reads is dropped.
@@ -103,13 +103,15 @@ impl Backup {
 impl StateCopy {
     fn of(executor: &mut Executor, context: &mut Context) -> Box<StateCopy> {
         let (shard, head) = (executor.shard(), executor.encode_head());
+        let service = &context.layout.service_of(shard).name;
         let capture = Capture {
             shard,
             incarnation: executor.incarnation(),
             depth: executor.head().share.depth,
             layout_version: context.layout.version,
             retention: executor.head().aging.retention(&context.settings),
-            workflows: context.application.workflows_of(&context.layout.service_of(shard).name),
+            workflows: context.application.names_in(service, Application::is_workflow),
+            effects: context.application.names_in(service, Application::is_effect),
         };
         let unsaved = executor.state_machine().rows.copy_unsaved().into_iter().peekable();
         let stored = context.store.view(shard, &[]);

@@ -8,6 +8,7 @@ use super::{LowWatermark, ShareChange, StepDigest};
 use crate::{
     Failure, HandlerId, Micros, NodeId, Occurrence, Outcome, Point, RunId, SECOND, Settings, ShardId, Slot, StepId,
     application::StepKind,
+    backup::Terms,
     codec,
     message::{ChainResult, IntentId},
     speculation::Tag,
@@ -243,6 +244,8 @@ pub struct Start {
     /// Which part of a crowded shard's room it was let into. A client's run has the first, zero.
     pub tier: u8,
     pub doubt: Doubt,
+    /// Of the calls that were listed for it, or for a run that it descends from.
+    pub terms: Terms,
 }
 
 /// Whether the cluster that this one was restored from may have made a run's outside calls already.
@@ -301,6 +304,9 @@ pub struct Ending {
 }
 
 impl Ending {
+    /// Stands where an outcome has the number of its variant.
+    const NO_OUTCOME: u32 = 2;
+
     /// The encoded ending, with a stamp no earlier than this age.
     pub fn stamped_from(encoded: &[u8], age: Micros) -> Vec<u8> {
         let mut rest = encoded;
@@ -311,14 +317,16 @@ impl Ending {
         stamped
     }
 
-    /// What a restore leaves in an ending's place for an id that is in doubt. It is a stamp alone, so that it moves and
+    /// What a restore leaves in an ending's place for an id that is in doubt. It begins with a stamp, so that it moves and
     /// expires as an ending does, and is found by the look that every start takes anyway.
-    pub fn doubt(age: Micros) -> Bytes {
-        codec::encode(&(age.div_ceil(SECOND) as u32))
+    pub fn doubt(age: Micros, terms: &Terms) -> Bytes {
+        codec::encode(&(age.div_ceil(SECOND) as u32, Self::NO_OUTCOME, terms))
     }
 
-    pub fn is_doubt(row: &[u8]) -> bool {
-        codec::decode_all::<u32>(row).nth(1).is_none()
+    /// `None` if the row is an ending.
+    pub fn doubt_in(mut row: &[u8]) -> Option<Terms> {
+        let (_stamp, outcome): (u32, u32) = codec::take(&mut row).ok()?;
+        (outcome == Self::NO_OUTCOME).then(|| codec::decode(row).ok())?
     }
 }
 

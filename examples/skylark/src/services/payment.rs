@@ -42,6 +42,11 @@ impl<Gateway: Outside<Charge, ChargeStatus>> Outside<Charge, Answer> for Asking<
         self.0.resolve_after_restore(charge).await.map(Answer::ToResolve)
     }
 
+    /// This charge has not arrived, and never will.
+    fn answer_to_other_terms(&self) -> Option<Answer> {
+        Some(Answer::ToResolve(ChargeStatus::Closed))
+    }
+
     fn time_limit(&self) -> Option<std::time::Duration> {
         self.0.time_limit()
     }

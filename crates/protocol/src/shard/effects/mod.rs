@@ -28,8 +28,8 @@ use super::{
     executor::{Executor, Footprint, Job, Then},
 };
 use crate::{
-    Action, Failure, Input, MILLISECOND, Micros, Outcome, Output, OutsideCall, OutsideKind, Point, RunId, SECOND,
-    Slots, StepId,
+    Action, Failure, HandlerId, Input, MILLISECOND, Micros, Outcome, Output, OutsideCall, OutsideKind, Point, RunId,
+    SECOND, Slots, StepId,
     application::StepKind,
     context::{Context, Environment},
     message::{Handoff, Hop},
@@ -277,14 +277,17 @@ impl Effects {
         call
     }
 
-    fn call_outside(&mut self, step: StepId, kind: OutsideKind, executor: &Executor, context: &mut Context) {
+    fn call_outside(&mut self, step: StepId, kind: OutsideKind, executor: &mut Executor, context: &mut Context) {
         if executor.head().is_over(step.run) {
             // It was killed, and nobody wants the answer.
             return drop(self.end(step));
         }
         let Call { chain, digest, is_restored, longest_attempt, .. } = self.note_attempt(step, context);
-        let ticket = context.new_ticket(executor.shard());
         let (effect, is_restored) = (next_hop(chain).handler, *is_restored);
+        if is_restored && !chain.trail.terms.allow(effect, &chain.input) {
+            return self.refuse_other_terms(step, effect, executor, context);
+        }
+        let ticket = context.new_ticket(executor.shard());
         let limits = context.application.call_limits(effect);
         let (time_limit, begin_within) =
             (limits.time_limit(*longest_attempt), limits.time_left(chain.arrived, context.now));
@@ -308,6 +311,15 @@ impl Effects {
             }
             None => Output::CallOutside { ticket, call },
         });
+    }
+
+    /// Whatever the outside said, it would be about the lost cluster's call and not about this one.
+    fn refuse_other_terms(&mut self, step: StepId, effect: HandlerId, executor: &mut Executor, context: &mut Context) {
+        if let Some(answer) = context.application.answer_to_other_terms(effect) {
+            return executor.wait(Tag::default(), true, Then::Record { step, answer }, context);
+        }
+        let why = format!("`{}` was called with another input before the restore", context.application.name_of(effect));
+        self.give_up(step, Failure::in_doubt(why), executor, context);
     }
 
     /// Gives a clear answer back, as work that is ready to be recorded. Does nothing if the ticket is not this

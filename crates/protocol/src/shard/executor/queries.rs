@@ -6,6 +6,7 @@ use super::{Executor, Job, Then, versions::written_key};
 use crate::{
     HandlerId, Response, ShardRequest, Slot, Trace,
     application::table_prefix,
+    backup::Terms,
     codec,
     context::{Context, StoreReader},
     message::ClientId,
@@ -37,11 +38,12 @@ impl Executor {
         self.wait(tag, false, Then::Scan { client, table, after }, context);
     }
 
-    /// How the workflow with this key ended, and whether a restore has put its id in doubt instead.
-    pub fn past_of(&self, key: &[u8], store: &mut StoreReader) -> (Option<EndedRun>, bool) {
-        match self.state_machine.rows.get_once(key, store) {
-            Some(row) if Ending::is_doubt(&row) => (None, true),
-            row => (row.and_then(|row| store.decoded(self.shard, codec::decode(&row))), false),
+    /// How the workflow with this key ended, or else what a restore has listed if it put the id in doubt.
+    pub fn past_of(&self, key: &[u8], store: &mut StoreReader) -> (Option<EndedRun>, Option<Terms>) {
+        let row = self.state_machine.rows.get_once(key, store);
+        match row.as_deref().and_then(Ending::doubt_in) {
+            None => (row.and_then(|row| store.decoded(self.shard, codec::decode(&row))), None),
+            listed => (None, listed),
         }
     }
 

@@ -74,7 +74,7 @@ impl Workflows {
                 _ => self.serve_parent(run, chain, purpose, executor, context),
             };
         }
-        let (ended, is_listed) = executor.past_of(&key, &mut context.store);
+        let (ended, listed) = executor.past_of(&key, &mut context.store);
         // An id that is used again runs again, children and all, though theirs may not have expired yet.
         let is_of_earlier_life = |ended: &EndedRun| {
             ended.parent_key == parent_key
@@ -101,8 +101,10 @@ impl Workflows {
                 Ok(None) => return,
                 Err(failure) => return executor.refuse_step(chain, failure, context),
             };
-            let doubt = Doubt::of_new_run(is_listed || chain.trail.doubt.is_some());
-            let start = Start { key, input, body: None, parent: Some(asker), parent_key, tier, doubt };
+            let doubt = Doubt::of_new_run(listed.is_some() || chain.trail.doubt.is_some());
+            let mut terms = listed.unwrap_or_default();
+            terms.add(&chain.trail.terms);
+            let start = Start { key, input, body: None, parent: Some(asker), parent_key, tier, doubt, terms };
             let run = self.start_run(start, Some(&chain), executor, context);
             self.serve_parent(run, chain, purpose, executor, context);
         }

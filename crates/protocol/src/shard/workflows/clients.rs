@@ -40,7 +40,7 @@ impl Workflows {
             self.answer_about_run(client, run, input, until, executor, context);
             return None;
         }
-        let (ended, is_listed) = executor.past_of(&key, &mut context.store);
+        let (ended, listed) = executor.past_of(&key, &mut context.store);
         match (ended, input) {
             (Some(EndedRun { input: first, body, ending: Ending { ended_at, outcome, rollbacks }, .. }), input) => {
                 let response = match is_retry((self.shard, workflow), input, &first, body, context) {
@@ -59,7 +59,8 @@ impl Workflows {
                     parent: None,
                     parent_key: Bytes::new(),
                     tier: 0,
-                    doubt: Doubt::of_new_run(is_listed),
+                    doubt: Doubt::of_new_run(listed.is_some()),
+                    terms: listed.unwrap_or_default(),
                 });
             }
             (None, _) => executor.vouch(client, Response::NotFound, context),

@@ -80,13 +80,14 @@ fn list_endings(first: &[u8], state_machine: &StateMachine, context: &mut Contex
                 parent_key: Bytes::new(),
                 tier: 0,
                 doubt: Doubt::None,
+                terms: Default::default(),
             },
             state,
             ending.rollbacks,
             context,
         ))
     };
-    let endings = rows.into_iter().filter(|(_, row)| !Ending::is_doubt(row));
+    let endings = rows.into_iter().filter(|(_, row)| Ending::doubt_in(row).is_none());
     Response::Runs { runs: endings.filter_map(report).collect(), next }
 }
 

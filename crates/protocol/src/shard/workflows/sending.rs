@@ -91,6 +91,7 @@ impl Workflows {
                 tier: start.tier,
                 goes_first: sent.went_first,
                 doubt: start.doubt,
+                terms: start.terms.clone(),
                 attempt,
                 discarded: 0,
                 sent_at: context.now as u32,

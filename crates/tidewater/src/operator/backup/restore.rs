@@ -33,10 +33,11 @@ pub struct RestoreArgs {
     #[arg(long)]
     dir: PathBuf,
     /// A workflow, such as `orders/place`, and a file with one id on each line: those that may have called outside since
-    /// the backup. If they are sent again, their calls are resolved and not repeated. Give it once for each workflow
+    /// the backup. If they are sent again, their calls are resolved and not repeated. Give it once for each workflow.
+    /// Better than a bare id is `{"id": ID, "effect": "SERVICE/NAME", "input": FIELDS}`: that call's answer is then not used for another input
     #[arg(long, value_name = "WORKFLOW=FILE", value_parser = workflow_and_file)]
     in_doubt: Vec<(String, PathBuf)>,
-    /// Accept lists for workflows that the backup does not know, because they were deployed after it
+    /// Accept lists for workflows and effects that the backup does not know, because they were deployed after it
     #[arg(long, requires = "in_doubt")]
     new_workflows: bool,
     /// Accept that a workflow started after the backup calls outside a second time if its id is sent again
@@ -99,6 +100,13 @@ impl RestoreArgs {
                 restoration.check_workflow(workflow)?;
             }
             restoration.doubt(workflow, lists::ids_in(ids).iter().map(String::as_str))?;
+            for call in lists::calls_in(ids) {
+                let call = call.map_err(|why| Error::Refused(format!("in the list for `{workflow}`, {why}")))?;
+                if !self.new_workflows {
+                    restoration.check_effect(&call.effect)?;
+                }
+                restoration.doubt_call((workflow, &call.id), &call.effect, &call.input)?;
+            }
         }
         manifest.shards.iter().try_for_each(|saved| self.each_change(saved, &restoration, |_| Ok(())))?;
         Ok((manifest, plan, restoration))

@@ -1,0 +1,70 @@
+//! What the operator knows of the calls that a lost cluster made for a run.
+//!
+//! `resolve` names a call by an id, and the outside may say no more than that it took one. That answer must not pass for
+//! the answer to another input, such as a dearer order that is sent under the same id after the restore.
+
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use crate::HandlerId;
+
+/// Effects, each with as much of an input as the operator has listed, in JSON.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms(Vec<(HandlerId, String)>);
+
+impl Terms {
+    /// They travel with each of the run's chains.
+    pub(super) const MOST_BYTES: usize = 16 << 10;
+
+    pub(super) fn of(effect: HandlerId, input: &Value) -> Terms {
+        Terms(vec![(effect, input.to_string())])
+    }
+
+    pub fn add(&mut self, more: &Terms) {
+        for call in &more.0 {
+            if !self.0.contains(call) {
+                self.0.push(call.clone());
+            }
+        }
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.0.iter().map(|(_, input)| input.len()).sum()
+    }
+
+    /// Every listed call of the effect must agree, since the outside does not say which of them its answer is to.
+    pub fn allow(&self, effect: HandlerId, input: &[u8]) -> bool {
+        let read = |json: &[u8]| serde_json::from_slice::<Value>(json).ok();
+        let mut listed = self.0.iter().filter(|(it, _)| *it == effect);
+        listed.all(|(_, part)| read(part.as_bytes()).zip(read(input)).is_some_and(|(part, all)| is_part(&part, &all)))
+    }
+}
+
+fn is_part(part: &Value, whole: &Value) -> bool {
+    match part {
+        Value::Object(fields) if whole.is_object() => fields.iter().all(|(name, field)| is_part(field, &whole[name])),
+        _ => part == whole,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    const PAY: HandlerId = HandlerId::of("bank", "pay");
+
+    #[test]
+    fn an_input_must_have_every_field_of_every_listed_call_of_its_effect() {
+        let mut terms = Terms::of(PAY, &json!({"amount": 100, "to": {"name": "ada"}, "note": null}));
+        assert!(terms.allow(PAY, br#"{"to":{"name":"ada","town":"x"},"seats":[2],"amount":100}"#));
+        for other in [r#"{"to":{"name":"bob"},"amount":100}"#, r#"{"to":{"name":"ada"}}"#, "100", "{"] {
+            assert!(!terms.allow(PAY, other.as_bytes()), "{other}");
+        }
+        assert!(terms.allow(HandlerId::of("post", "send"), b"7"));
+
+        terms.add(&Terms::of(PAY, &json!({"amount": 200})));
+        assert!(!terms.allow(PAY, br#"{"to":{"name":"ada"},"amount":100}"#));
+    }
+}

@@ -18,19 +18,36 @@ shard says that it has saved it. Then it logs that all have. A new leader of the
 Asking about open calls would not do: a chain that is still upstream is not known to the effect's shard. All shards are told, since
 a paused run cannot say where its chains are, and a split may have moved them.
 
+**A shard that was itself stopped or cut off** still called as it came back, in the moment before it heard. So a call now needs
+recent word that its run lives. A chain carries the wall time at which its home sent it, and that is word enough for 8 s. After that
+the shard asks the home for its kills. The answer waits for an entry to be saved, so a replaced leader cannot give it, and counts from
+when the question was asked, by the asker's own clock. One answer covers all of a home's runs. The repeat of an idempotent call needs
+the same. `resolve` does not.
+
+Noticing a stop would not do: the step may have lain in a socket, or in another shard. A wrong wall clock makes a stamp look old, which
+costs a question. It hides an old one only if it is wrong by that very delay. For a home whose answers are slow, the limit doubles.
+
+This only puts calls off, so none is made twice. But a crash closes a call that waits with a durable intent, so that wait is kept rare and short:
+
+- A step whose word is over 4 s old waits before its intent, with nothing logged.
+- The shard asks once the word is 2 s old, also while an intent is at the barrier. So a home that is well holds up no such call.
+- If the home is silent, a call that has waited a second is [withdrawn](bug-planned-stop-closes-calls.md), and the leader hands over.
+
 ## What is left
 
-A shard that has a call's intent, and is itself stopped before it calls, can call as it comes back, in the moment before it hears
-of the kill. The kill may be minutes old by then. It lists that step as in doubt, so wait until `status` shows the shard well
-before you mend that step by hand. The test is `nor_does_a_shard_that_was_itself_stopped_call_as_it_comes_back`.
+A call can begin up to 8 s after a kill, if the news is kept from its shard for that long. And a call that has passed this check can wait in its
+process, which may be stopped, or have a queue for a slow outside. The kill lists the step as in doubt, so wait until `status` shows the
+shard well, and ten seconds more, before you mend it by hand. The test is `nor_after_a_stop_of_a_few_seconds`.
 
-Asking the home before each call would narrow this, and cannot close it: a process can be stopped between any answer and its
-call. Only an outside that is told to refuse the call could.
+A shorter limit would narrow this, and have more calls wait for their homes. Nothing closes it. A process that is stopped between its last check
+and its write cannot know, and the home cannot tell it from one that is dead. So either a kill waits for ever for a dead process, or that write can follow it.
+Only an outside that is told to refuse the call could.
 
 ## Test
 
-The first four in `scenarios/late_calls.rs`.
+`scenarios/late_calls.rs`, down to `news_of_a_kill_that_was_lost_…`.
 
 ## Cost
 
-One entry in every shard for a kill, or for a second's kills. Two new messages, two new items in the log and a new field in the head.
+One entry in every shard for a kill, or for a second's kills. Four new messages, two new items in the log, a new field in the head, and four bytes
+in each chain. A step that is over 4 s on its way waits for a round trip and a flush, and makes no call while its home is stopped.

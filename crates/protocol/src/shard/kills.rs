@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{executor::Executor, watermarks::log_if_higher, workflows::Workflows};
+use super::{effects::Question, executor::Executor, watermarks::log_if_higher, workflows::Workflows};
 use crate::{
     Incarnation, Message, Micros, RunId, SECOND, ShardId,
     context::Context,
@@ -35,8 +35,7 @@ impl Kills {
         if context.now < self.due {
             return;
         }
-        // Until its end has settled, a kill may be rolled back.
-        let runs: Vec<RunId> = executor.head().killed.iter().copied().filter(|&run| !workflows.is_live(run)).collect();
+        let runs = untold(workflows, executor);
         let Some(&last) = runs.last() else { return };
         if runs != self.runs {
             self.unheard = context.layout.shard_ids().filter(|&shard| shard != ShardId::COORDINATOR).collect();
@@ -55,6 +54,19 @@ impl Kills {
             self.due = 0;
         }
     }
+}
+
+/// Until its end has settled, a kill may be rolled back.
+fn untold(workflows: &Workflows, executor: &Executor) -> Vec<RunId> {
+    executor.head().killed.iter().copied().filter(|&run| !workflows.is_live(run)).collect()
+}
+
+/// The answer waits for an entry to be saved, or a leader that has been replaced would miss its successor's kills.
+pub fn answer(question: Question, workflows: &Workflows, executor: &mut Executor, context: &mut Context) {
+    let watermark = untold(workflows, executor).last().map(|&last| workflows.watermark_through(last));
+    let (shard, message) =
+        (question.asker, LeaderMessage::KillsAnswered(Box::new((executor.shard(), question, watermark))));
+    executor.send_once_saved(context.leader_of(shard), Message::ForLeader { shard, sender: None, message }, context);
 }
 
 /// In any shard. From this moment it runs no step of those runs, and makes none of their calls.

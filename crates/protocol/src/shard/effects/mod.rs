@@ -4,8 +4,10 @@
 //! its calls become [`past`] ones. In a [`takeover`], the next leader holds [`inquiries`], and logs an intent of its own
 //! if [`testimony`] shows that the call was never made. A leader that sees its end coming logs that testimony beforehand.
 //! Every other path leads to `resolve`, and so does any run that a
-//! restore has put in doubt.
+//! restore has put in doubt. No call is made without [`clearance`] from its run's home.
 
+mod clearance;
+mod held_calls;
 mod inquiries;
 mod past;
 mod rooms;
@@ -18,8 +20,13 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use smallvec::smallvec;
 
-use self::{inquiries::Inquiries, rooms::Rooms};
+use self::{
+    clearance::{Clearances, Need},
+    inquiries::Inquiries,
+    rooms::Rooms,
+};
 pub use self::{
+    clearance::{Question, stamp},
     past::PastCalls,
     testimony::{IntentId, Testimony},
 };
@@ -49,6 +56,10 @@ pub struct Effects {
     unclear: Vec<(Micros, StepId)>,
     rooms: Rooms,
     inquiries: Inquiries,
+    clearances: Clearances,
+    /// Calls whose barrier has opened and that wait for clearance, each with its intent's number and since when.
+    uncleared: Vec<(StepId, u64, Micros)>,
+    next_renewal: Micros,
     /// The longest that a call has taken to be answered at its first attempt, since a split last began.
     longest: Micros,
     /// The leader or its quorum is about to stop, so a step that needs an intent is dropped. It will be sent again.
@@ -154,7 +165,7 @@ impl Effects {
 
     /// A step that need wait no longer.
     pub fn next_from_backlog(&mut self, env: &Environment) -> Option<Box<Handoff>> {
-        self.rooms.next_due(env)
+        self.clearances.next_cleared(env).or_else(|| self.rooms.next_due(env))
     }
 
     pub fn longest_call(&self) -> Micros {
@@ -179,7 +190,7 @@ impl Effects {
         dropped.into_iter().for_each(|step| drop(self.end(step)));
     }
 
-    pub fn intend(&mut self, mut chain: Box<Handoff>, kind: StepKind, executor: &mut Executor, context: &mut Context) {
+    pub fn intend(&mut self, chain: Box<Handoff>, kind: StepKind, executor: &mut Executor, context: &mut Context) {
         let (handler, trail) = (next_hop(&chain).handler, &chain.trail);
         if self.is_withdrawn {
             return;
@@ -196,6 +207,8 @@ impl Effects {
             let unsaved = trail.tag.clone();
             return executor.park(chain, unsaved, context);
         }
+        let Some(mut chain) = self.if_cleared(chain, executor, context) else { return };
+        let trail = &chain.trail;
         let (application, input) = (&context.application, &chain.input);
         let read = || (application.check_input(handler, input), application.digest_for_key(handler, input));
         let (checked, digest) =
@@ -255,7 +268,11 @@ impl Effects {
         let Some(call) = self.open.get(&step).filter(|call| call.intent.is_some_and(|it| it.number == intent)) else {
             return;
         };
-        if is_durable {
+        if is_durable && !self.clearances.allow(&call.chain, Need::Call, context) && !executor.head().is_over(step.run)
+        {
+            self.clearances.renew(&call.chain, (executor.shard(), executor.incarnation()), context);
+            self.uncleared.push((step, intent, context.now));
+        } else if is_durable {
             let kind = if call.chain.trail.doubt.is_some() { OutsideKind::Resolve } else { OutsideKind::Call };
             executor.settle_released(step.run, intent, context);
             match lateness(&call.chain, context).filter(|_| !executor.head().is_over(step.run)) {
@@ -349,7 +366,7 @@ impl Effects {
         for (at, step) in std::mem::take(&mut self.unclear) {
             if let Some(failure) = self.open[&step].reason_to_give_up(context) {
                 self.give_up(step, failure, executor, context);
-            } else if at <= context.now {
+            } else if at <= context.now && self.may_ask_again(step, executor, context) {
                 self.call_outside(step, OutsideKind::Resolve, executor, context);
             } else {
                 self.unclear.push((at, step));

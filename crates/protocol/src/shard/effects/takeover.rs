@@ -4,6 +4,7 @@ use bytes::Bytes;
 
 use super::{
     Call, Effects, IntentId, PastCalls, Testimony,
+    clearance::Need,
     inquiries::{Finding, Inquiry},
 };
 use crate::{
@@ -31,6 +32,7 @@ impl Effects {
             self.end(intent.step);
             past.add(intent, None);
         }
+        self.uncleared.clear();
         self.is_withdrawn = true;
         self.is_withdrawn_for_good |= !intents.is_empty();
         executor.log_never_called(intents, env);
@@ -87,6 +89,9 @@ impl Effects {
         let is_own = (caller.point.shard, caller.point.incarnation) == (executor.shard(), executor.incarnation());
         if kind == StepKind::Idempotent || chain.trail.doubt.is_some() || (is_own && !is_uncalled) {
             chain.arrived = context.now;
+            let chain =
+                if kind == StepKind::Idempotent { self.if_cleared(chain, executor, context) } else { Some(chain) };
+            let Some(chain) = chain else { return };
             self.begin(chain, None, digest);
             self.open.entry(step).and_modify(|call| call.is_restored = caller.is_restored);
             return self.call_outside(step, OutsideKind::Resolve, executor, context);
@@ -129,6 +134,10 @@ impl Effects {
             Finding::NeverCalled if executor.is_entry_full() => {
                 executor.log_never_called(vec![intent], context);
                 executor.wait(Tag::default(), true, Then::Step(chain), context);
+            }
+            Finding::NeverCalled if !self.clearances.allow(&chain, Need::Intent, context) => {
+                executor.log_never_called(vec![intent], context);
+                self.if_cleared(chain, executor, context);
             }
             // With an intent of its own, or the next leader would be told the same and call again. That rests on
             // the settled one alone, and not on whichever message came asking.

@@ -81,10 +81,13 @@ impl Leader {
             }
             LeaderMessage::AskWatermark { asker } => workflows.tell_watermark(asker, context),
             // It may pass a run that is still live in its own shard's capture. Low watermarks are sent again.
-            LeaderMessage::LowWatermark(_) | LeaderMessage::Kills(_) if backup.is_holding() => {}
+            LeaderMessage::LowWatermark(_) | LeaderMessage::Kills(_) | LeaderMessage::KillsAnswered(_)
+                if backup.is_holding() => {}
             LeaderMessage::LowWatermark(watermark) => watermarks.note(watermark),
             LeaderMessage::Kills(news) => kills::hear(*news, executor, context),
             LeaderMessage::KillsHeard { round, by } => kills.note_heard(round, by, executor, context),
+            LeaderMessage::AskKills(question) => kills::answer(question, workflows, executor, context),
+            LeaderMessage::KillsAnswered(answer) => effects.hear_of_kills(*answer, executor, context),
             LeaderMessage::Split(_) if !takes_work => {}
             LeaderMessage::Split(message) => {
                 split.receive(*message, effects, workflows, executor, context);
@@ -152,6 +155,7 @@ impl Leader {
         self.watermarks.ask_if_stalled(&self.executor, &self.effects, context);
         self.kills.tell_if_due(&self.workflows, &self.executor, context);
         self.workflows.expire_endings(self.takes_work(context), &mut self.executor, context);
+        self.effects.renew_clearances(&self.executor, context);
         self.effects.resolve_unclear_calls(&mut self.executor, context);
         self.effects.tend_inquiries(&mut self.executor, context);
         self.split.tick(self.takes_work(context), &self.effects, &mut self.executor, context);

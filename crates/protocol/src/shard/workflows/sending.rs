@@ -11,7 +11,7 @@ use crate::{
     context::{Context, Environment},
     message::{Handoff, Hops, LeaderMessage, Trail},
     resend_budget::ResendBudget,
-    shard::{chain::listener, executor::Executor},
+    shard::{chain::listener, effects::stamp, executor::Executor},
 };
 
 /// A chain that took longer was held up by an outage, which says nothing about the next.
@@ -108,6 +108,7 @@ impl Workflows {
                 input,
                 watermark,
                 resends,
+                sent: stamp(context),
                 arrived: 0,
                 has_waited: false,
             };

@@ -1,0 +1,134 @@
+//! Making no call on stale word that its run lives.
+//!
+//! News of a kill cannot reach a shard that is stopped or cut off, and a chain may have been held up anywhere. So a call
+//! needs recent word from its run's home: the chain itself, if it has just been sent, or else the answer to a question.
+//! All of this only puts calls off, so it does not bear on at-most-once.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Incarnation, MILLISECOND, Micros, SECOND, ShardId,
+    context::{Context, Environment},
+    message::{Handoff, LeaderMessage},
+    shard::queue::Queue,
+};
+
+/// To a home: which of your runs have been killed? It comes back with the answer.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Question {
+    pub asker: ShardId,
+    pub incarnation: Incarnation,
+    /// By the asker's clock. An answer is as old as its question, since it may have lain anywhere.
+    at: Micros,
+}
+
+/// What a step is about to do. The earlier ones need fresher word, so that a step waits before its intent, not after.
+#[derive(Clone, Copy)]
+pub enum Need {
+    NoQuestion = 4,
+    Intent = 2,
+    Call = 1,
+}
+
+#[derive(Default)]
+pub struct Clearances(BTreeMap<ShardId, Home>);
+
+#[derive(Default)]
+struct Home {
+    /// When the newest question that has been answered was asked.
+    vouched: Option<Micros>,
+    unanswered_since: Option<Micros>,
+    next_question: Micros,
+    /// How often the limit has been doubled for a home whose answers are slow, and when last.
+    doublings: u32,
+    doubled: Micros,
+    /// Steps that wait for an answer. Nothing of them is logged yet.
+    held: Queue<Box<Handoff>>,
+}
+
+fn first_limit(env: &Environment) -> Micros {
+    8 * SECOND + 16 * env.settings.flush
+}
+
+/// For [`Handoff::sent`].
+pub fn stamp(env: &Environment) -> u32 {
+    (env.wall_time() / MILLISECOND) as u32
+}
+
+impl Home {
+    fn limit(&self, env: &Environment) -> Micros {
+        first_limit(env) << self.doublings
+    }
+
+    fn has_vouched(&self, need: Need, env: &Environment) -> bool {
+        self.vouched.is_some_and(|at| env.now - at <= self.limit(env) / need as u64)
+    }
+
+    fn ask_if_due(&mut self, home: ShardId, (asker, incarnation): (ShardId, Incarnation), context: &mut Context) {
+        if context.now < self.next_question {
+            return;
+        }
+        self.next_question = context.now + context.settings.resend_after();
+        if *self.unanswered_since.get_or_insert(context.now) < context.now {
+            context.locate(home);
+        }
+        context.send_to_leader(home, LeaderMessage::AskKills(Question { asker, incarnation, at: context.now }));
+    }
+}
+
+impl Clearances {
+    pub fn allow(&self, chain: &Handoff, need: Need, env: &Environment) -> bool {
+        // A stamp from the future is as doubtful as an old one, so wall clocks that disagree cost only a question.
+        let age = Micros::from((stamp(env).wrapping_sub(chain.sent) as i32).unsigned_abs()) * MILLISECOND;
+        age <= first_limit(env) / need as u64
+            || self.0.get(&chain.trail.run.home).is_some_and(|home| home.has_vouched(need, env))
+    }
+
+    /// It asks well before the word is too old, so that a home that is well keeps no call waiting.
+    pub fn renew(&mut self, chain: &Handoff, asker: (ShardId, Incarnation), context: &mut Context) {
+        if !self.allow(chain, Need::NoQuestion, context) {
+            let shard = chain.trail.run.home;
+            self.0.entry(shard).or_default().ask_if_due(shard, asker, context);
+        }
+    }
+
+    pub fn hold(&mut self, chain: Box<Handoff>) {
+        let held = &mut self.0.entry(chain.trail.run.home).or_default().held;
+        if held.has_room() {
+            held.push(chain.input.len(), chain);
+        }
+    }
+
+    pub fn next_cleared(&mut self, env: &Environment) -> Option<Box<Handoff>> {
+        self.0.values_mut().find(|home| !home.held.is_empty() && home.has_vouched(Need::Intent, env))?.held.pop()
+    }
+
+    pub fn tend(&mut self, asker: (ShardId, Incarnation), context: &mut Context) {
+        for (&shard, home) in self.0.iter_mut().filter(|(_, home)| !home.held.is_empty()) {
+            if home.unanswered_since.take_if(|since| context.now - *since > 4 * first_limit(context)).is_some() {
+                // It will send them again.
+                home.held = Queue::default();
+            } else if !home.has_vouched(Need::NoQuestion, context) {
+                home.ask_if_due(shard, asker, context);
+            }
+        }
+    }
+
+    /// The kills that the answer told of must have been logged.
+    pub fn note_answer(&mut self, by: ShardId, Question { at, .. }: Question, env: &Environment) {
+        let Some((home, took)) = self.0.get_mut(&by).zip(env.now.checked_sub(at)) else { return };
+        home.unanswered_since = None;
+        // Answers that have piled up during a stop double the limit once, and do not gain by it themselves.
+        if at < home.doubled {
+            return;
+        } else if took > home.limit(env) / Need::Intent as u64 {
+            (home.doublings, home.doubled, home.vouched) = ((home.doublings + 1).min(8), env.now, None);
+            return;
+        } else if took <= first_limit(env) / Need::NoQuestion as u64 {
+            home.doublings = 0;
+        }
+        home.vouched = home.vouched.max(Some(at));
+    }
+}

@@ -25,15 +25,23 @@ release, so no release follows a note. That is the guarantee. The rest is for th
 - A note would otherwise last for ever, though the code had been mended. `grow --forget-shared-rows SERVICE` clears it, and the
   shard notes it again if it was not.
 
+**A row that is deleted between its users** takes its label with it. So a leader remembers who used the last 4,096 rows or more that it
+deleted, and compares with that where it finds no row. Keeping them all would let a queue fill the disk.
+
+**A row that a second key first uses after the split** is refused. The child is sent the name of each row that stays, and the parent's purge
+leaves the name of each that went. Such a name is stored as a value with no label, so the look that was made anyway finds it, scans pass it by, and
+later splits hand it on. A handler that has touched one fails as a defect, with the table's name, and writes nothing. So does one that touches a
+row which is still to be purged.
+
 ## What is left
 
-A service that breaks the rule, in a way that its shard has not seen by the time of the split, still gets a stock on each side.
-Either a second key first uses the row after the split, or the row was deleted each time before another key used it. Send every step
-that uses a row to one key.
+A row that is made when its users are already on different shards: after the split, or by a key that stays while the split is copying, or in a service that
+began with several shards. That includes a row whose deletions were all forgotten, by their number or with a leader. Each shard then has its own.
+Send every step that uses a row to one key. The test is `nor_one_that_is_first_shared_after_the_split`, in `careless/state.rs`.
 
-Two shards each see a row used by one key, just as they would if each key had its own row of that name. To notice, they would have
-to ask each other about every new row, or keep a label for every row that was ever deleted. The tests are
-`nor_one_that_is_first_shared_after_the_split` and `nor_one_whose_row_is_deleted_between_guests`, in `careless/state.rs`.
+No fix keeps the guarantees. Cut two shards off from each other, and let Ada make the row on one and Bob on the other. Ada's shard sees just what it would if
+Bob had never come, as with every new record of a sound service, and must then answer: only workflows that need a stopped shard wait for it. So must Bob's.
+To refuse either, every step that makes a row would have to wait for some other shard.
 
 ## Test
 
@@ -43,4 +51,6 @@ on real processes.
 ## Cost
 
 A write to a key that was not read now looks for its row: for a new key, one Bloom filter for each of the store's files. The
-head, the log and the wire have new fields. A service that shares rows can no longer be given more shards.
+head, the log and the wire have new fields. A service that shares rows can no longer be given more shards, even if its keys only take turns at a name.
+
+A split copies the names of the rows that stay, and each side keeps the other's names for good. So it frees the space of values, and not of names.

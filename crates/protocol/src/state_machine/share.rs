@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{ApplyContext, DedupRecord, LowWatermark, StateMachine};
+use super::{AWAY, ApplyContext, DedupRecord, LowWatermark, Start, StateMachine};
 use crate::{Depth, Incarnation, Layout, Micros, RunId, ShardId, Slot, Slots, StepId, message::IntentId};
 
 /// One try at filling a new shard: its parent's incarnation, and a count. A later one starts the new shard over.
@@ -30,7 +30,7 @@ pub struct Share {
 /// Something that a new shard takes over from its parent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Piece {
-    /// With its label.
+    /// With its label, or else [`AWAY`].
     Row(Bytes, Option<Bytes>),
     DedupRecord(StepId, DedupRecord),
     NeverCalled(IntentId),
@@ -124,7 +124,11 @@ impl StateMachine {
             }
             ShareChange::Purge { keys, is_last } => {
                 share.has_strays = !is_last;
-                keys.into_iter().for_each(|key| self.rows.set_labelled(key, None));
+                let has_given = self.is_serving(context.layout);
+                for key in keys {
+                    let left = (has_given && !key.starts_with(Start::KEYS)).then_some(AWAY);
+                    self.rows.set_labelled(key, left);
+                }
             }
             ShareChange::NoteShared(table) => drop(share.shared_tables.insert(table)),
             ShareChange::ForgetShared => share.shared_tables.clear(),

@@ -30,8 +30,8 @@ use bytes::Bytes;
 use smallvec::smallvec;
 
 use self::{
-    large_results::LargeResults, open_entry::OpenEntry, parked::Parked, timeline::Timeline, verdicts::Sweeps,
-    versions::Versions,
+    large_results::LargeResults, open_entry::OpenEntry, parked::Parked, sharing::Deleted, timeline::Timeline,
+    verdicts::Sweeps, versions::Versions,
 };
 pub use self::{
     large_results::{ResultBytes, SMALL_RESULT_BYTES},
@@ -56,6 +56,7 @@ pub struct Executor {
     /// Kept for its capacity.
     scratch: Vec<u8>,
     versions: Versions,
+    deleted: Deleted,
     barrier: Barrier<Then>,
     parked: Parked,
     large_results: LargeResults,
@@ -81,6 +82,7 @@ impl Executor {
             open: OpenEntry::default(),
             scratch: vec![],
             versions,
+            deleted: Deleted::default(),
             barrier: Barrier::default(),
             parked: Parked::default(),
             watchers: BTreeSet::new(),

@@ -97,14 +97,15 @@ impl Executor {
         let Transaction { mut footprint, touched, .. } = transaction;
         let written: usize = footprint.writes.iter().map(Write::size).sum();
         let returned = outcome.as_ref().map_or(0, |output| output.len());
-        if let Err(failure) = check_size("what the step writes and returns", written + returned) {
-            outcome = Err(if application.is_effect(handler) { failure.after_call() } else { failure });
+        let sharing = self.note_sharing(&touched, slot, context);
+        footprint.transcript.iter_mut().filter(|_| sharing.is_err()).for_each(|transcript| transcript.uses.clear());
+        if let Err(failure) = sharing.and(check_size("what the step writes and returns", written + returned)) {
+            outcome = Err(if context.application.is_effect(handler) { failure.after_call() } else { failure });
             footprint.transcript.iter_mut().for_each(|transcript| transcript.outcome = outcome.clone());
         }
         if outcome.as_ref().is_err_and(|failure| !failure.keeps_writes()) {
             footprint.writes.clear();
         }
-        self.note_sharing(&touched, slot, context);
         (outcome, footprint)
     }
 
@@ -122,6 +123,7 @@ impl Executor {
         let dedup = DedupRecord::Done { handler, outcome: outcome.clone() };
         writes.push(Write::Remember { position: step.position, dedup });
         let (tag, slot) = (chain.trail.tag.clone(), next_hop(chain).slot);
+        self.note_deletions(&writes, slot);
         let record = Record { tag, after: used, origin: Some(origin(&chain.trail)), writes, slot };
         self.act(
             record,

@@ -2,18 +2,25 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
+
 use crate::{
     Slots,
     context::{Context, StoreReader},
     shard::{effects::Effects, executor::Executor, workflows::Workflows},
     speculation::{Fate, Fates, Tag},
-    state_machine::{Head, Piece, Rows, Start, Walk, is_in},
+    state_machine::{AWAY, Head, Piece, Rows, Start, Walk, is_in},
 };
 
+/// Of the application's rows that stay, the child gets the keys, so that it does not take them for absent.
 pub fn next_rows(walk: &mut Walk, moving: Slots, limit: usize, rows: &Rows, store: &mut StoreReader) -> Vec<Piece> {
-    let rows = walk.next(rows, limit, store).into_iter();
-    let moving = rows.filter(|(_, value)| value.as_ref().is_none_or(|value| is_in(moving, value)));
-    moving.map(|(key, value)| Piece::Row(key, value)).collect()
+    let piece = |(key, value): (Bytes, Option<Bytes>)| match value {
+        Some(staying) if !is_in(moving, &staying) => {
+            (!key.starts_with(Start::KEYS)).then_some(Piece::Row(key, Some(AWAY)))
+        }
+        value => Some(Piece::Row(key, value)),
+    };
+    walk.next(rows, limit, store).into_iter().filter_map(piece).collect()
 }
 
 fn steps_on(slots: Slots, head: &Head) -> impl Iterator<Item = Tag> {

@@ -1,11 +1,13 @@
 //! Deleting the rows of slots that a shard does not own: what it has given away, or got from an abandoned attempt.
-//! Scans leave them out already, so there is no hurry.
+//! Scans leave them out already, so there is no hurry. A row that was given away leaves its key behind, as [`AWAY`].
+
+use bytes::Bytes;
 
 use super::{Split, change_share};
 use crate::{
     context::Context,
     shard::executor::Executor,
-    state_machine::{ShareChange, is_in},
+    state_machine::{AWAY, ShareChange, is_in},
 };
 
 impl Split {
@@ -17,7 +19,9 @@ impl Split {
         let rows =
             walk.next(&executor.state_machine().rows, context.settings.chunk_bytes / 4, &mut context.store).into_iter();
         let owned = executor.state_machine().slots(&context.layout);
-        let strays = rows.filter(|(_, value)| value.as_ref().is_some_and(|value| !is_in(owned, value)));
+        let has_given = executor.state_machine().is_serving(&context.layout);
+        let is_stray = |value: &Bytes| if *value == AWAY { !has_given } else { !is_in(owned, value) };
+        let strays = rows.filter(|(_, value)| value.as_ref().is_some_and(is_stray));
         let (keys, is_last) = (strays.map(|(key, _)| key).collect(), walk.is_over());
         change_share(ShareChange::Purge { keys, is_last }, executor, context);
         executor.fresh_point(context);

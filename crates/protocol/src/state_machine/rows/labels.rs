@@ -8,6 +8,15 @@ use rustc_hash::FxHashSet;
 use super::{DecodedPool, Rows, key_after};
 use crate::{Slot, Slots, codec, context::StoreReader};
 
+/// Stands for a row that a split has left on the other side. It has no label, so it is in no shard's scans.
+pub const AWAY: Bytes = Bytes::new();
+
+#[derive(Clone, Copy)]
+pub enum Label {
+    Slot(Slot),
+    Away,
+}
+
 pub fn labelled(value: &[u8], slot: Slot) -> Bytes {
     [value, &[slot]].concat().into()
 }
@@ -76,11 +85,11 @@ impl Walk {
 
 impl Rows {
     /// `None` if there is no such row.
-    pub fn label(&mut self, key: &[u8], store: &mut StoreReader) -> Option<Slot> {
-        if let Some(pool) = self.pools.get(key) {
-            return pool.label;
+    pub fn label(&mut self, key: &[u8], store: &mut StoreReader) -> Option<Label> {
+        if let Some(slot) = self.pools.get(key).and_then(|pool| pool.label) {
+            return Some(Label::Slot(slot));
         }
-        let label = |row: Option<&[u8]>| row?.last().copied();
+        let label = |row: Option<&[u8]>| Some(row?.last().map_or(Label::Away, |&slot| Label::Slot(slot)));
         // A key that is only written is unlikely to be read soon, so it takes no place in the cache.
         let cached = self.cache.read(key, label);
         cached.unwrap_or_else(|| label(self.unsaved(key).unwrap_or_else(|| store.get(self.shard, key)).as_deref()))

@@ -14,7 +14,7 @@ use self::{
     labels::{Watch, unlabelled},
 };
 pub use self::{
-    labels::{Walk, is_in, labelled},
+    labels::{AWAY, Label, Walk, is_in, labelled},
     taken::Taken,
 };
 use crate::{ChangedRows, Row, ShardId, Slot, Slots, codec, context::StoreReader};
@@ -68,7 +68,7 @@ impl Rows {
     }
 
     fn read<T>(&mut self, key: &[u8], store: &mut StoreReader, reader: impl Fn(&[u8]) -> T) -> Option<T> {
-        let read = |labelled: Option<&[u8]>| labelled.map(|value| reader(&value[..value.len().saturating_sub(1)]));
+        let read = |labelled: Option<&[u8]>| labelled?.split_last().map(|(_, value)| reader(value));
         self.cache.read(key, read).unwrap_or_else(|| {
             let value = self.unsaved(key).unwrap_or_else(|| store.get(self.shard, key));
             self.cache.insert(key, value.as_deref(), store);
@@ -97,7 +97,7 @@ impl Rows {
 
     fn pool_entry(&mut self, key: &[u8], store: &mut StoreReader) -> &mut DecodedPool {
         if !self.pools.contains_key(key) {
-            let row = self.unsaved(key).unwrap_or_else(|| store.get(self.shard, key));
+            let row = self.unsaved(key).unwrap_or_else(|| store.get(self.shard, key)).filter(|row| *row != AWAY);
             let label = row.as_ref().and_then(|row| row.last().copied());
             let taken =
                 row.and_then(|row| store.decoded(self.shard, codec::decode(&unlabelled(row)))).unwrap_or_default();

@@ -17,18 +17,29 @@ skips in a tuple struct or under `flatten`, so there was nothing to count.
 What cannot be counted as skipped can be counted as written. A value with a tuple struct, a tuple variant or a flattened field is read
 again, and refused if it then has more fields than were written.
 
+That missed a tuple that can skip two fields: `Range(None, Some(7))` came back as `Range(Some(7), None)`. The two make the very same calls
+on a serializer, so both are now refused: a tuple struct or variant must write all its fields, or none. Serde does not say how many it has,
+so its array is read with one item more. A full one fails on the count. One with room tries to read the item, and its error quotes it.
+
+An untagged enum hides its variants' errors. There the item is a null, an empty value, zero or false, and room shows if that is taken and then
+skipped again. An untagged variant is written as a plain tuple, and was not checked at all. Now it is, as is an adjacently tagged one.
+
 ## What is left
 
-A tuple struct or variant that can skip two fields of one type: `Range(None, Some(7))` comes back as `Range(Some(7), None)`. The two
-make the very same calls on a serializer, and values need not have `PartialEq`, so the first could be refused only together with
-the second, which is sound. Give such fields names, or do not skip them. The test is `a_tuple_struct_that_can_skip_either_field_keeps_them_apart`.
+Two kinds of value are still changed. Name such fields, and do not flatten an `Option` of something that can write nothing.
 
-Likewise a flattened `None` of a struct with no fields comes back as `Some`, and both write nothing: `a_flattened_none_of_a_struct_with_no_fields_stays_none`.
+A flattened `None` comes back as `Some` if that writes no field either. No fix is possible: neither makes any call on a serializer, and its reader takes
+nothing. So a struct with such a field is, in all that serde shows, the same struct without it, and could be refused only with every type that flattens.
+Values need not have `PartialEq` or `Debug`. The test is `a_flattened_none_of_a_struct_with_no_fields_stays_none`.
+
+Inside an untagged enum, a tuple may skip a default of its own choosing, such as `Speed::Usual`. Unless that very value is guessed, it reads and writes just as an
+ordinary untagged enum with a variant for each length does. The test is `and_in_an_untagged_variant_that_skips_a_value_of_its_own_choosing`.
 
 ## Test
 
-`a_skipped_field_that_would_come_back_with_a_value_is_refused`, in `value/tests`.
+`a_skipped_field_that_would_come_back_with_a_value_is_refused` and the two after it, and `short_tuples.rs`, in `value/tests`.
 
 ## Cost
 
-A value with a tuple struct or a tuple variant of two or more fields is read once as it is written.
+A value with a tuple struct or a tuple variant of two or more fields is read once as it is written, and once more for each such type in it: up to
+eight times inside an untagged enum. One that skips only its last field was sound, and is now refused. What is stored of it can still be read.

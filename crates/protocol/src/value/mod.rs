@@ -7,6 +7,7 @@ mod compare;
 mod json;
 mod meaning;
 mod outline;
+mod short_tuples;
 mod survey;
 #[cfg(test)]
 mod tests;
@@ -73,6 +74,7 @@ fn write<T: Value>(value: &T, deepest: usize) -> serde_json::Result<Bytes> {
         let again = read::<T>(&text)
             .map_err(|why| serde_json::Error::custom(format_args!("its JSON could not be read again: {why}")))?;
         doubts.demand_same(&survey::doubts_about(&again, deepest)?)?;
+        short_tuples::refuse_any(value, &again, &doubts.tuples)?;
     }
     Ok(text)
 }

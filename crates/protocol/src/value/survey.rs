@@ -8,6 +8,9 @@ use serde::{
 };
 use serde_json::{Error, Result};
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::short_tuples::Tuple;
 
 /// `serde_json::Value` reads an object with this key as the JSON that its string holds.
 const RESERVED_KEY: &str = "$serde_json::private::RawValue";
@@ -47,6 +50,7 @@ pub(super) struct Doubts {
     may_have_skipped: bool,
     /// Of every kind of struct. If more come back than were written, one that was skipped has been given a value.
     fields: usize,
+    pub tuples: Vec<Tuple>,
 }
 
 impl Doubts {
@@ -66,8 +70,8 @@ impl Doubts {
 }
 
 /// Fails if the value holds something that JSON loses whatever the type.
-pub(super) fn doubts_about(value: &impl Serialize, deepest: usize) -> Result<Doubts> {
-    let mut survey = Survey { deepest, ..Survey::default() };
+pub(super) fn doubts_about<T: Serialize>(value: &T, deepest: usize) -> Result<Doubts> {
+    let mut survey = Survey { deepest, holder: type_name::<T>(), ..Survey::default() };
     value.serialize(&mut survey).map(|_| survey.doubts)
 }
 
@@ -82,6 +86,9 @@ struct Survey {
     depth: usize,
     deepest: usize,
     wrappers: usize,
+    arrays_ended: usize,
+    /// The type that was last asked to serialize itself.
+    holder: &'static str,
     /// Those of every object that is open, outermost first.
     keys: SmallVec<[Cow<'static, str>; 16]>,
 }
@@ -99,16 +106,26 @@ impl Survey {
         Ok(Written::Other)
     }
 
-    fn count_unnamed(&mut self, fields: usize) {
+    /// For a tuple struct or variant. `names` tell it from others with fields of the same types.
+    fn open_unnamed(&mut self, names: [&str; 2], fields: usize, levels: usize) -> Result<Collection<'_>> {
         self.doubts.may_have_skipped = true;
         self.doubts.fields += fields;
+        let shape = names.into_iter().chain([self.holder]).fold(0, mix);
+        let is_untagged = names[0].is_empty() && !self.holder.contains("AdjacentlyTagged");
+        let tuple = (fields > 0).then_some(Tuple { shape, place: 0, is_untagged });
+        Ok(Collection { tuple, ..self.open_array(levels)? })
+    }
+
+    #[inline]
+    fn open_array(&mut self, levels: usize) -> Result<Collection<'_>> {
+        Ok(Collection { is_array: true, ..self.open(levels)? })
     }
 
     fn unwrap<T: Serialize + ?Sized>(&mut self, inner: &T) -> Result<Written> {
         if self.wrappers == MOST_WRAPPERS {
             return refuse(format_args!("it is nested in more than {MOST_WRAPPERS} options and newtypes"));
         }
-        self.wrappers += 1;
+        (self.wrappers, self.holder) = (self.wrappers + 1, type_name::<T>());
         let written = inner.serialize(&mut *self);
         self.wrappers -= 1;
         written
@@ -121,8 +138,12 @@ impl Survey {
         if self.depth > self.deepest {
             return refuse(format_args!("it is nested more than {} levels deep", self.deepest));
         }
-        Ok(Collection { first_key: self.keys.len(), levels, survey: self })
+        Ok(Collection { first_key: self.keys.len(), levels, is_array: false, tuple: None, survey: self })
     }
+}
+
+fn mix(shape: u64, name: &str) -> u64 {
+    xxh3_64_with_seed(name.as_bytes(), shape)
 }
 
 macro_rules! plain {
@@ -134,20 +155,12 @@ macro_rules! plain {
     )*};
 }
 
-macro_rules! collections {
-    ($($method:ident($($argument:ty),*) -> $name:ident, $levels:literal;)*) => {$(
-        type $name = Collection<'a>;
-
-        #[inline]
-        fn $method(self, $(_: $argument),*) -> Result<Collection<'a>> {
-            self.open($levels)
-        }
-    )*};
-}
-
 impl<'a> Serializer for &'a mut Survey {
     type Ok = Written;
     type Error = Error;
+    type SerializeSeq = Collection<'a>;
+    type SerializeTuple = Collection<'a>;
+    type SerializeStructVariant = Collection<'a>;
     type SerializeTupleStruct = Collection<'a>;
     type SerializeTupleVariant = Collection<'a>;
     type SerializeMap = Collection<'a>;
@@ -159,19 +172,28 @@ impl<'a> Serializer for &'a mut Survey {
         serialize_bool(bool), serialize_char(char), serialize_str(&str), serialize_unit_variant(&str, u32, &str),
     }
 
-    collections! {
-        serialize_seq(Option<usize>) -> SerializeSeq, 1;
-        serialize_tuple(usize) -> SerializeTuple, 1;
-        serialize_struct_variant(&str, u32, &str, usize) -> SerializeStructVariant, 2;
+    #[inline]
+    fn serialize_seq(self, _: Option<usize>) -> Result<Collection<'a>> {
+        self.open_array(1)
     }
 
-    fn serialize_tuple_struct(self, _: &str, fields: usize) -> Result<Collection<'a>> {
-        self.count_unnamed(fields);
-        self.open(1)
+    /// The variants of an untagged or adjacently tagged enum come this way too.
+    #[inline]
+    fn serialize_tuple(self, fields: usize) -> Result<Collection<'a>> {
+        let is_plain = self.holder.trim_start_matches('&').starts_with(['(', '[']);
+        if is_plain { self.open_array(1) } else { self.open_unnamed(["", ""], fields, 1) }
     }
 
-    fn serialize_tuple_variant(self, _: &str, _: u32, _: &str, fields: usize) -> Result<Collection<'a>> {
-        self.count_unnamed(fields);
+    fn serialize_tuple_struct(self, name: &str, fields: usize) -> Result<Collection<'a>> {
+        self.open_unnamed([name, ""], fields, 1)
+    }
+
+    fn serialize_tuple_variant(self, name: &str, _: u32, variant: &str, fields: usize) -> Result<Collection<'a>> {
+        self.open_unnamed([name, variant], fields, 2)
+    }
+
+    #[inline]
+    fn serialize_struct_variant(self, _: &str, _: u32, _: &str, _: usize) -> Result<Collection<'a>> {
         self.open(2)
     }
 
@@ -205,7 +227,7 @@ impl<'a> Serializer for &'a mut Survey {
     }
 
     fn serialize_bytes(self, _: &[u8]) -> Result<Written> {
-        self.open(1)?.close()?;
+        self.open_array(1)?.close()?;
         self.doubt(Doubt::ByteString)
     }
 
@@ -245,10 +267,14 @@ struct Collection<'a> {
     survey: &'a mut Survey,
     first_key: usize,
     levels: usize,
+    is_array: bool,
+    tuple: Option<Tuple>,
 }
 
 impl Collection<'_> {
     fn item<T: Serialize + ?Sized>(&mut self, item: &T) -> Result<()> {
+        self.survey.holder = type_name::<T>();
+        self.tuple.iter_mut().for_each(|tuple| tuple.shape = mix(tuple.shape, type_name::<T>()));
         item.serialize(&mut *self.survey).map(drop)
     }
 
@@ -261,6 +287,11 @@ impl Collection<'_> {
         }
         self.survey.keys.truncate(self.first_key);
         self.survey.depth -= self.levels;
+        let (tuples, place) = (&mut self.survey.doubts.tuples, self.survey.arrays_ended);
+        if let Some(tuple) = self.tuple.filter(|tuple| tuples.iter().all(|met| met.shape != tuple.shape)) {
+            tuples.push(Tuple { place, ..tuple });
+        }
+        self.survey.arrays_ended += usize::from(self.is_array);
         Ok(Written::Other)
     }
 }

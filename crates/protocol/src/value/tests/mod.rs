@@ -1,5 +1,6 @@
 mod near_misses;
 mod properties;
+mod short_tuples;
 
 use std::{
     collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap, HashSet},
@@ -231,7 +232,6 @@ fn a_skipped_field_that_would_come_back_with_a_value_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "it came back as")] // Known issue: journal/bug-skipped-field-comes-back.md
 fn a_tuple_struct_that_can_skip_either_field_keeps_them_apart() {
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
     struct Range(

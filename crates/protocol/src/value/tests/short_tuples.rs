@@ -1,0 +1,115 @@
+//! Tuple structs and variants that skip a field are refused wherever they are, and those that skip none are not.
+
+use super::*;
+
+const WHY: &str = "skips a field";
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Range(
+    #[serde(default, skip_serializing_if = "Option::is_none")] Option<u8>,
+    #[serde(default, skip_serializing_if = "Option::is_none")] Option<u8>,
+);
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Point(i8, i8);
+
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+enum Speed {
+    #[default]
+    Usual,
+    Fast,
+}
+
+fn is_usual(speed: &Speed) -> bool {
+    *speed == Speed::Usual
+}
+
+macro_rules! trips {
+    ($($name:ident #[$tagging:meta];)*) => {$(
+        #[derive(Debug, PartialEq, Serialize, Deserialize)]
+        #[$tagging]
+        enum $name {
+            Stops(
+                #[serde(default, skip_serializing_if = "Vec::is_empty")] Vec<u8>,
+                #[serde(default, skip_serializing_if = "Vec::is_empty")] Vec<u8>,
+            ),
+            Legs(
+                #[serde(default, skip_serializing_if = "is_usual")] Speed,
+                #[serde(default, skip_serializing_if = "is_usual")] Speed,
+            ),
+        }
+    )*};
+}
+
+trips! {
+    Tagged #[serde(rename_all = "lowercase")];
+    Adjacent #[serde(tag = "kind", content = "it")];
+    Untagged #[serde(untagged)];
+}
+
+#[test]
+fn a_skipped_place_is_found_behind_other_arrays_and_inside_what_serde_buffers() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(tag = "kind")]
+    enum Filter {
+        Price { near: Vec<Point>, ranges: Vec<Range> },
+    }
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Any {
+        Filter(Filter),
+    }
+    let filter = |last| Filter::Price { near: vec![Point(1, 2)], ranges: vec![Range(Some(1), Some(2)), last] };
+    is_refused(((1, 2), Vec::<u8>::new(), filter(Range(None, Some(7)))), WHY);
+    is_refused(Any::Filter(filter(Range(None, Some(7)))), WHY);
+    comes_back(Any::Filter(filter(Range(Some(3), Some(7)))));
+    comes_back(filter(Range(None, None)));
+}
+
+#[test]
+fn so_is_one_in_a_variant_however_that_is_tagged() {
+    is_refused(Tagged::Stops(vec![], vec![7]), WHY);
+    is_refused(Adjacent::Stops(vec![], vec![7]), WHY);
+    is_refused(Untagged::Stops(vec![], vec![7]), WHY);
+    is_refused(Tagged::Legs(Speed::Usual, Speed::Fast), WHY);
+    is_refused(Adjacent::Legs(Speed::Usual, Speed::Fast), WHY);
+    comes_back((Tagged::Legs(Speed::Fast, Speed::Fast), Adjacent::Stops(vec![1], vec![7])));
+    comes_back(Untagged::Stops(vec![1], vec![7]));
+}
+
+#[test]
+#[should_panic(expected = "it came back as")] // Known issue: journal/bug-skipped-field-comes-back.md
+fn and_in_an_untagged_variant_that_skips_a_value_of_its_own_choosing() {
+    let Ok(text) = encode(&Untagged::Legs(Speed::Usual, Speed::Fast)) else { return };
+    let back: Untagged = decode(&text).unwrap();
+    assert!(back == Untagged::Legs(Speed::Usual, Speed::Fast), "it came back as {back:?}");
+}
+
+#[test]
+fn a_tuple_that_skips_nothing_is_not_refused_because_a_longer_one_would_be_read_too() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Place {
+        Point(Point),
+        Flat(f64, f64),
+        Deep(f64, f64, Option<f64>),
+        Named(f64, f64, String),
+        Other(serde_json::Value),
+    }
+    comes_back([Place::Point(Point(1, 2)), Place::Flat(0.5, 1.5), Place::Deep(0.5, 1.5, None)]);
+
+    #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(from = "Vec<u8>", into = "(u8, u8)")]
+    struct Size([u8; 2]);
+    impl From<Vec<u8>> for Size {
+        fn from(sides: Vec<u8>) -> Size {
+            Size([sides[0], sides[1]])
+        }
+    }
+    impl From<Size> for (u8, u8) {
+        fn from(size: Size) -> (u8, u8) {
+            size.0.into()
+        }
+    }
+    comes_back((Size([3, 4]), Box::new((1, 2))));
+}

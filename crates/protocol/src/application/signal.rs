@@ -2,7 +2,8 @@
 
 use std::marker::PhantomData;
 
-use super::{Awaitable, Failure, Flow, Value, failure::decode};
+use super::{Awaitable, Failure, Flow, Value};
+use crate::{door, value};
 
 /// Names a kind of message that a workflow can wait for.
 pub struct Signal<V> {
@@ -24,8 +25,11 @@ impl<V: Value> Signal<V> {
 
 impl Flow {
     /// Takes the oldest signal of this kind that has not been taken, waiting for one if need be. A wait that loses a
-    /// race takes none.
+    /// race takes none. One that this build cannot read pauses the run, since its sender has been told that it is safe.
     pub async fn signal<V: Value>(&self, signal: &Signal<V>) -> Result<V, Failure> {
-        decode(&self.awaitable(Awaitable::Signal(signal.name.into()), |inbox, _| inbox.take_signal(signal.name)).await?)
+        let name = signal.name;
+        let sent = self.awaitable(Awaitable::Signal(name.into()), |inbox, _| inbox.take_signal(name)).await?;
+        Ok(value::decode(&sent)
+            .unwrap_or_else(|error| door::pass_on(Failure::defect(format!("signal `{name}` is {error}")))))
     }
 }

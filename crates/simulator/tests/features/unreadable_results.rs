@@ -1,6 +1,6 @@
-//! A child that has succeeded is never reported as failed, though its parent cannot read what it returned.
+//! A child that has succeeded is never reported as failed, though its parent cannot read what it returned. Nor is a signal lost so.
 
-use tidewater_protocol::{Application, Failure, Flow, RunState, SECOND, Settings, Value, Workflow};
+use tidewater_protocol::{Application, Failure, Flow, RunState, SECOND, Settings, Signal, Value, Workflow};
 
 use crate::stage::{self, Role};
 
@@ -25,4 +25,31 @@ fn a_parent_that_cannot_read_its_childs_result_waits_for_a_build_that_can() {
     cluster.deploy(build_that_expects::<u32>());
     stage::cut_power(&mut cluster);
     assert_eq!(run.result(&mut cluster), Ok(()));
+}
+
+static LOAN: Workflow<(), bool> = Workflow::new("home", "loan");
+static OPEN: Signal<()> = Signal::new("open");
+static APPROVAL: Signal<u32> = Signal::new("approval");
+
+fn bank_that_expects<Approval: Value>() -> Application {
+    async fn loan<Approval: Value>(flow: Flow, (): ()) -> Result<bool, Failure> {
+        flow.signal(&OPEN).await?;
+        Ok(flow.signal(&Signal::<Approval>::new("approval")).await.is_ok())
+    }
+    Application::new().workflow(&LOAN, loan::<Approval>)
+}
+
+#[test]
+fn a_signal_that_a_later_build_cannot_read_waits_for_one_that_can() {
+    let (mut cluster, run) = (stage::start(bank_that_expects::<u32>(), Settings::default()), Role(LOAN, "one"));
+    run.start(&mut cluster, &());
+    cluster.insist(&LOAN.signal(cluster.layout(), "one", &APPROVAL, "1", &7)).unwrap();
+    cluster.deploy(bank_that_expects::<String>());
+    stage::cut_power(&mut cluster);
+    cluster.insist(&LOAN.signal(cluster.layout(), "one", &OPEN, "1", &())).unwrap();
+    cluster.run_for(SECOND);
+
+    cluster.deploy(bank_that_expects::<u32>());
+    stage::cut_power(&mut cluster);
+    assert_eq!(run.result(&mut cluster), Ok(true), "the approval was dropped");
 }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 
 use super::{Capture, Part, Terms};
 use crate::{
-    ChangedRows, HandlerId, Incarnation, Layout, Settings, ShardId, Slot, StoreChange, codec,
+    ChangedRows, HandlerId, Incarnation, Layout, Micros, Settings, ShardId, Slot, StoreChange, codec,
     log::{EntryId, Members},
     state_machine::{DedupRecord, Doubt, Ending, Head, Presence, Start, Write, labelled},
 };
@@ -134,6 +134,7 @@ impl Restoration {
             in_doubt: self.in_doubt.get(&shard).cloned().unwrap_or_default(),
             ended: BTreeSet::new(),
             head: vec![],
+            age: None,
             unsaved: ChangedRows::default(),
         }
     }
@@ -146,6 +147,8 @@ pub struct ShardRestoration {
     /// Those of them that have ended in the backup.
     ended: BTreeSet<Bytes>,
     head: Vec<u8>,
+    /// The head's, once it has been needed.
+    age: Option<Micros>,
     unsaved: ChangedRows,
 }
 
@@ -155,10 +158,12 @@ impl ShardRestoration {
         match codec::decode(part)? {
             Part::Head(bytes) => self.head.extend_from_slice(&bytes),
             Part::Unsaved(rows) => rows.iter().for_each(|(key, value)| self.unsaved.insert(key, value.as_deref())),
-            Part::Stored(rows) => {
-                for (key, row) in &rows {
-                    if self.unsaved.get(key).is_none() {
-                        self.meet(key, row);
+            Part::Stored(mut rows) => {
+                for (key, row) in &mut rows {
+                    if self.unsaved.get(key).is_none()
+                        && let Some(renewed) = self.meet(key, row)?
+                    {
+                        *row = renewed;
                     }
                 }
                 return Ok(vec![StoreChange::InstallRows(rows)]);
@@ -169,18 +174,27 @@ impl ShardRestoration {
     }
 
     /// A mark that an earlier restore has left is made anew, so that it lasts as long as the others and has all their terms.
-    fn meet(&mut self, key: &[u8], row: &[u8]) {
-        let Some((_, terms)) = self.in_doubt.get_mut(key) else { return };
-        match Ending::doubt_in(row) {
-            Some(earlier) => terms.add(&earlier),
-            None => _ = self.ended.insert(Bytes::copy_from_slice(key)),
+    /// An ending is given back with a new stamp: its id may have expired since the backup, and have called again.
+    fn meet(&mut self, key: &[u8], row: &[u8]) -> Result<Option<Bytes>, RestoreError> {
+        let Some((_, terms)) = self.in_doubt.get_mut(key) else { return Ok(None) };
+        if let Some(earlier) = Ending::doubt_in(row) {
+            terms.add(&earlier);
+            return Ok(None);
         }
+        self.ended.insert(Bytes::copy_from_slice(key));
+        let age = match self.age {
+            Some(age) => age,
+            None => *self.age.insert(codec::decode::<Head>(&self.head)?.aging.age),
+        };
+        Ok(Some(Ending::stamped_from(row, age).into()))
     }
 
     fn finish(&mut self) -> Result<Vec<StoreChange>, RestoreError> {
         let mut head: Head = codec::decode(&self.head)?;
         let mut rows = std::mem::take(&mut self.unsaved);
-        rows.iter().filter_map(|(key, row)| Some((key, row?))).for_each(|(key, row)| self.meet(key, row));
+        for (key, row) in rows.clone().iter().filter_map(|(key, row)| Some((key, row?))) {
+            self.meet(key, row)?.into_iter().for_each(|renewed| rows.insert(key, Some(&renewed)));
+        }
         for (key, (slot, terms)) in self.in_doubt.iter().filter(|(key, _)| !self.ended.contains(*key)) {
             rows.insert(key, Some(&labelled(&Ending::doubt(head.aging.age, terms), *slot)));
         }

@@ -30,6 +30,10 @@ The last was measured with a copy of the check that harms no link, and adds up t
 The conflict is answered. The audit waits until the link is no longer judged, and the ordinary load goes on until then ([test-changes.md](test-changes.md#the-audit-after-a-bad-link)).
 No limit or rate has changed. A cluster that cannot do 1,000 checkouts a second must refuse some, so these scenarios still need the two cores each that the check's README asks for.
 
+With both mends, beside another cluster on four cores of a host at a load of 90, `bad-link` and `bad-link-lossy` passed. **`bad-link-six` failed again:** two requests took 1.0 s, in a stall of 0.7 s
+at every ingress, a second after a mend. The other cluster was slow in that span too, which points to the host. But a follower that catches up after a mend adds up to 45% to the
+nodes' work for half a second, although it is [paced](catching-up.md), and the record cannot show what part that had.
+
 ## Test
 
 Those three scenarios, and the test of the conflict.

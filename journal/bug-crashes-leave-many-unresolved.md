@@ -44,6 +44,8 @@ None of these lets a call be made on new grounds. A successor still needs the ca
    that is a late message. It goes out by the same path as any other, so only within its term, and is remembered from then. The model makes a second call without either rule.
 5. An outside's client marks its waits with `queued`, and the node its own wait for open files. While 16 calls wait so, no intent is logged. That only delays intents.
 
+The three runs with the slower flush had closed 577, 213 and 13. With the same faults they now closed 25, none and one, though no two runs have the same timing.
+
 **What failed.** A first window of 32 intents, in place of 128, makes the batches smaller. But a cold start with a slow flush then had 11,562 refused
 (`long_trips.rs`), and it saves nothing on average: each call is at risk for as long as before.
 

@@ -76,7 +76,6 @@ async def tries_of_seniors(shop, newcomers_a_second):
     return tries
 
 
-@known_issue("journal/bug-seniority.md", "seniors got in", by_chance=True)
 @story(seconds=130, cores=3)
 def clients_that_have_tried_for_three_seconds_get_in_first(is_control):
     """500 newcomers a second try once, at ten times the capacity. A few others obey `Retry-After`. Control: 25 newcomers."""

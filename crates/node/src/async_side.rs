@@ -33,6 +33,11 @@ impl Reply {
         let (sender, receiver) = reply::channel();
         (Reply { thread: THIS_THREAD.get(), sender }, receiver)
     }
+
+    #[cfg(test)]
+    pub fn send(self, response: Response) {
+        self.sender.send(response);
+    }
 }
 
 type Responses = Vec<(reply::Sender<Response>, Response)>;

@@ -1,23 +1,28 @@
 //! The way into a running node, from any thread.
 
 use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
 use tidewater_protocol::{
-    NodeId, Offence, Quarantine, Request, Response, Router, ShardId, ShardRequest, ThreadId, Unavailable,
+    HandlerId, IdDigest, NodeId, Offence, Quarantine, Request, Response, Router, ShardId, ShardRequest, Slot, ThreadId,
+    Unavailable,
     visit::{Doorway, Errand},
 };
-use tokio::sync::oneshot;
+use tokio::{runtime, sync::oneshot};
 
 use crate::{
     Counters, Shape,
     async_side::Reply,
     clock::Clock,
     mailbox::{Envelope, ForMain, Mailboxes},
-    overload::{Shedding, crowd, run_queue},
+    overload::{
+        Shedding, crowd,
+        porch::{self, Porch},
+        run_queue,
+    },
     refusals::Refusals,
     reply,
     shape::Shapes,
@@ -37,6 +42,9 @@ pub(crate) struct Shared {
     pub shapes: Shapes,
     pub refusals: Refusals,
     shedding: Shedding,
+    porch: Porch,
+    /// One that has timers, and outlasts any request.
+    pub runtime: OnceLock<runtime::Handle>,
     pub clock: Clock,
     /// The ingress needs it before the first boot, or a client's retry could bring the node down again.
     pub quarantine: Arc<Quarantine>,
@@ -48,13 +56,15 @@ impl Handle {
     pub(crate) fn new(node: NodeId, shape: Shape, threads: usize) -> Handle {
         let router = Arc::new(Router::new(&shape.layout, node, threads));
         let mailboxes = Mailboxes::new(router.threads().len());
-        let (refusals, shedding, quarantine, route_posts) = Default::default();
+        let (refusals, shedding, porch, runtime, quarantine, route_posts) = Default::default();
         Handle(Arc::new(Shared {
             router,
             mailboxes,
             shapes: Shapes::new(shape),
             refusals,
             shedding,
+            porch,
+            runtime,
             clock: Clock::start(),
             quarantine,
             route_posts,
@@ -63,10 +73,27 @@ impl Handle {
 
     /// Answers in bounded time.
     pub async fn request(&self, request: Request) -> Response {
-        match request {
-            Request::Shard(home, ShardRequest::Start { .. }) => self.start(home, request).await,
-            request => self.counted(self.pass_on(request).await),
+        let Request::Shard(root, ShardRequest::Start { workflow, ref id, .. }) = request else {
+            return self.counted(self.pass_on(request).await);
+        };
+        let (came, home) = (Instant::now(), self.home_of(root, id));
+        let mut response = Response::Unavailable(Unavailable::Saturated);
+        if !run_queue::is_behind() {
+            let is_shed = self.0.shedding.sheds(home, came);
+            if !is_shed || self.is_invited((root, home), workflow, id).await {
+                response = self.pass_on(request).await;
+                // The invited come on top of those that answers pay for, so theirs pay for none.
+                if !is_shed || response == Response::Unavailable(Unavailable::Saturated) {
+                    self.0.shedding.note(home, &response, Instant::now);
+                }
+            }
         }
+        // Before it is held, since its client may not wait.
+        let response = self.counted(response);
+        if let Some(hold) = crowd::count(response == Response::Unavailable(Unavailable::Saturated)) {
+            Box::pin(tokio::time::sleep_until((came + hold).into())).await;
+        }
+        response
     }
 
     fn counted(&self, response: Response) -> Response {
@@ -76,18 +103,29 @@ impl Handle {
         response
     }
 
-    async fn start(&self, home: ShardId, request: Request) -> Response {
-        let (came, mut response) = (Instant::now(), Response::Unavailable(Unavailable::Saturated));
-        if !run_queue::is_behind() && !self.0.shedding.sheds(home, came) {
-            response = self.pass_on(request).await;
-            self.0.shedding.note(home, &response, Instant::now);
+    /// Requests name a root, but each shard that was split from it admits for itself.
+    fn home_of(&self, root: ShardId, id: &str) -> ShardId {
+        let layout = &self.shape().layout;
+        let service = layout.has_shard(root).then(|| &layout.services[layout.shard(root).service]);
+        service.and_then(|service| layout.shard_of(&service.name, id)).unwrap_or(root)
+    }
+
+    async fn is_invited(&self, (root, home): (ShardId, ShardId), workflow: HandlerId, id: &str) -> bool {
+        let Some(runtime) = self.0.runtime.get() else { return false };
+        let (invitation, is_first) = self.0.porch.enter(home, IdDigest::of(workflow, id));
+        if is_first {
+            runtime.spawn(self.clone().knock(root, home, self.shape().layout.slot_of(root, id)));
         }
-        // Before it is held, since its client may not wait.
-        let response = self.counted(response);
-        if let Some(hold) = crowd::count(response == Response::Unavailable(Unavailable::Saturated)) {
-            Box::pin(tokio::time::sleep_until((came + hold).into())).await;
+        invitation.await.is_ok()
+    }
+
+    async fn knock(self, root: ShardId, home: ShardId, slot: Slot) {
+        tokio::time::sleep(porch::GATHERS_FOR).await;
+        let mut batch = self.0.porch.take(home);
+        let knock = Request::Shard(root, ShardRequest::Knock { slot, ids: std::mem::take(&mut batch.ids) });
+        if let Ok(response) = tokio::time::timeout(porch::ANSWERED_WITHIN, self.pass_on(knock)).await {
+            batch.hear(response);
         }
-        response
     }
 
     async fn pass_on(&self, request: Request) -> Response {
@@ -162,8 +200,53 @@ mod tests {
     use tidewater_protocol::{Layout, ServicePlan, Until, Workflow};
 
     use super::*;
+    use crate::mailbox::Mail;
 
     static BUY: Workflow<(), ()> = Workflow::new("shop", "buy");
+
+    /// An ingress that sheds every start for the shop's only home.
+    fn ingress_of_a_saturated_home() -> Handle {
+        let shop = ServicePlan { name: "shop".into(), shards: 1, nodes: 1, beside: None };
+        let layout = Layout::plan(&["a", "b", "c"].map(String::from), &[shop]).unwrap();
+        let home = layout.shard_of("shop", "id").unwrap();
+        let handle = Handle::new(NodeId(0), Shape { layout, places: vec![] }, 1);
+        let stays_saturated = || Instant::now() + Duration::from_secs(60);
+        handle.0.shedding.note(home, &Response::Unavailable(Unavailable::Saturated), stays_saturated);
+        handle
+    }
+
+    async fn buy(handle: &Handle, id: &str) -> Response {
+        handle.request(BUY.start(&handle.shape().layout, id, &(), Until::Ended)).await
+    }
+
+    async fn next_request(handle: &Handle) -> (ShardRequest, Reply) {
+        let mut mail = Mail::default();
+        while mail.is_empty() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            assert!(handle.0.mailboxes.of(ThreadId::MAIN).collect(1, [], &mut mail));
+        }
+        let Some(Envelope::Request(Request::Shard(_, request), reply)) = mail.next(|| true) else { unreachable!() };
+        (request, reply)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_saturated_home_is_asked_whom_it_wants_and_if_it_does_not_say_all_are_refused() {
+        const REFUSED: Response = Response::Unavailable(Unavailable::Saturated);
+        let handle = ingress_of_a_saturated_home();
+        handle.0.runtime.get_or_init(runtime::Handle::current);
+        handle.0.mailboxes.open_for(Some(1));
+        let home = async {
+            let (ShardRequest::Knock { ids, .. }, reply) = next_request(&handle).await else { panic!("no knock") };
+            let senior = IdDigest::of(HandlerId::of("shop", "buy"), "senior");
+            reply.send(Response::Invited((0..).zip(ids).filter(|it| it.1 == senior).map(|it| it.0).collect()));
+            next_request(&handle).await.1.send(Response::Running);
+        };
+        let home = tokio::time::timeout(Duration::from_secs(5), home);
+        let (newcomer, senior, _) = tokio::join!(buy(&handle, "newcomer"), buy(&handle, "senior"), home);
+        assert_eq!([newcomer, senior], [REFUSED, Response::Running]);
+
+        assert_eq!(buy(&handle, "unheard").await, REFUSED);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_refusal_that_is_held_is_counted_though_its_client_does_not_wait_for_it() {

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
     Ailment, BackupStep, Beat, Failure, HandlerId, Incarnation, Layout, Loss, Micros, NodeId, NotOverridden, RunId,
@@ -65,6 +66,19 @@ pub enum ShardRequest {
     Grow { layout_version: u32, proposal: Bytes },
     /// For any shard but the coordinator. Answers `Answer`.
     Backup(BackupStep),
+    /// From an ingress, about starts that it is minded to refuse. Answers `Invited`. They are all for the shard that
+    /// owns the `slot`.
+    Knock { slot: Slot, ids: Vec<IdDigest> },
+}
+
+/// Stands for a workflow's id where a mistake costs only a place in a line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct IdDigest(u64);
+
+impl IdDigest {
+    pub fn of(workflow: HandlerId, id: &str) -> IdDigest {
+        IdDigest(xxh3_64_with_seed(id.as_bytes(), workflow.0.into()))
+    }
 }
 
 impl ShardRequest {
@@ -85,6 +99,7 @@ impl ShardRequest {
             | ShardRequest::Drained
             | ShardRequest::Decommission { .. }
             | ShardRequest::Backup(_)
+            | ShardRequest::Knock { .. }
             | ShardRequest::Grow { .. } => None,
         }
     }
@@ -106,7 +121,7 @@ impl ShardRequest {
     /// `None` if it is for the shard as a whole. Otherwise it follows its slot through any splits.
     pub(crate) fn slot(&self, shard: ShardId, layout: &Layout) -> Option<Slot> {
         match self {
-            ShardRequest::Query { slot, .. } => Some(*slot),
+            ShardRequest::Query { slot, .. } | ShardRequest::Knock { slot, .. } => Some(*slot),
             _ => self.subject().map(|(_, id)| layout.slot_of(shard, id)),
         }
     }
@@ -229,6 +244,8 @@ pub enum Response {
     /// Only for the ingress: a conflict with a run that ended so long ago that the id may soon be free.
     PassingConflict,
     NotOverridden(NotOverridden),
+    /// Only for the ingress: the starts that the home has room for, by their positions in a `Knock`, in rising order.
+    Invited(Vec<u32>),
 }
 
 /// Why a request got no answer. It may be sent again.

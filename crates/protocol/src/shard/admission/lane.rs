@@ -94,6 +94,10 @@ impl Lane {
         is_full
     }
 
+    pub fn free_in_window(&self) -> usize {
+        self.window.as_ref().map_or(usize::MAX, |window| window.free_beside(self.under_way))
+    }
+
     pub fn has_window(&self) -> bool {
         self.window.is_some()
     }

@@ -28,8 +28,19 @@ pub struct Waiter {
     pub since: Micros,
 }
 
+pub type Seniority = u64;
+
+pub fn seniority(has_tried_for: Micros) -> Seniority {
+    has_tried_for / SENIOR_AFTER
+}
+
+/// However short a line must be, there is room for one who has been trying for long.
+pub fn room_for(seniority: Seniority, room: usize) -> usize {
+    room.max(usize::from(seniority > 0))
+}
+
 /// Its client's seniority, and its own number. The highest goes first.
-pub type Rank = (u64, u64);
+pub type Rank = (Seniority, u64);
 
 #[derive(Default)]
 pub struct Waitlist {
@@ -49,7 +60,7 @@ fn all_for(shard: ShardId) -> RangeInclusive<(ShardId, Rank)> {
 impl Waitlist {
     pub fn add(&mut self, shard: ShardId, has_tried_for: Micros, waiter: Waiter) {
         self.added += 1;
-        self.put_back(shard, (has_tried_for / SENIOR_AFTER, self.added), waiter);
+        self.put_back(shard, (seniority(has_tried_for), self.added), waiter);
     }
 
     pub fn put_back(&mut self, shard: ShardId, rank: Rank, waiter: Waiter) {
@@ -60,6 +71,11 @@ impl Waitlist {
 
     pub fn holds(&self, client: ClientId) -> bool {
         self.clients.contains(&client)
+    }
+
+    /// How many wait for this shard who have at least this seniority.
+    pub fn as_senior_as(&self, seniority: Seniority, shard: ShardId) -> usize {
+        self.waiters.range((shard, (seniority, 0))..=*all_for(shard).end()).count()
     }
 
     /// The next shard that someone waits for.
@@ -81,8 +97,7 @@ impl Waitlist {
         let mut line = self.waiters.range(all_for(shard));
         let is_overfull = self.waiters.len() > MOST_WAITING || self.bytes > MOST_BYTES;
         let last @ (_, (seniority, _)) = *line.clone().next()?.0;
-        // However short the line must be, there is room for one who has been trying for long.
-        let most = most.max(usize::from(seniority > 0));
+        let most = room_for(seniority, most);
         (is_overfull || (self.waiters.len() > most && line.nth(most).is_some())).then(|| self.take(last))
     }
 

@@ -96,6 +96,7 @@ impl Leader {
             ShardRequest::Order { workflow, id, order, aim } => {
                 workflows.take_order(client, (workflow, id), (order, aim), executor, context)
             }
+            ShardRequest::Knock { ids, .. } => workflows.answer_knock(client, &ids, context),
             ShardRequest::Timeline(of) => context.respond(client, executor.timeline.answer(of, context)),
             ShardRequest::List(from) => workflows.list_runs(client, from, executor, context),
             ShardRequest::Query { handler, slot, ref input } => {

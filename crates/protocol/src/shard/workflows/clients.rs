@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use super::{Workflows, progress::Progress};
 use crate::{
-    HandlerId, Response, RunId, ShardId, ShardRequest, StartInput, Unavailable, Until,
+    HandlerId, IdDigest, Response, RunId, ShardId, ShardRequest, StartInput, Unavailable, Until,
     application::KEY_BYTES,
     context::{Context, Environment},
     message::ClientId,
@@ -35,6 +35,7 @@ impl Workflows {
             context.respond(client, Response::NotFound);
             return None;
         }
+        self.admission.note_arrival(workflow, id);
         let key = Start::key(workflow, id);
         if let Some(run) = self.unfinished_run(&key, executor, context) {
             self.answer_about_run(client, run, input, until, executor, context);
@@ -86,13 +87,19 @@ impl Workflows {
             }
             Decision::Wait(shard, route) => {
                 let (workflow, id, bytes) = (start.workflow(), start.id().into(), start.input.len());
+                let digest = IdDigest::of(workflow, start.id());
                 let input = StartInput { value: Some(start.input), body: start.body };
                 let request = ShardRequest::Start { workflow, id, input, until };
                 let waiter = Waiter { client, request, bytes, route, since: context.now };
-                self.admission.wait(shard, &start.key, waiter, context);
+                self.admission.wait(shard, digest, waiter, context);
             }
             Decision::Refuse(why) => context.respond(client, Response::Unavailable(why)),
         }
+    }
+
+    pub fn answer_knock(&mut self, client: ClientId, ids: &[IdDigest], context: &mut Context) {
+        let invited = self.admission.invite(ids, context);
+        context.respond(client, Response::Invited(invited));
     }
 
     fn answer_about_run(

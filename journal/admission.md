@@ -214,7 +214,8 @@ No. Each was switched off in turn.
 
 ## What is left
 
-[scaling.md](../docs/scaling.md) has the last figures from ten machines.
+[scaling.md](../docs/scaling.md) has the last figures from ten machines. Three of these have since been worked on, and their pages
+are newer: [lasting refusals](bug-refusals-outlast-cause.md), [cold starts](bug-cold-start-refused.md) and [seniority](bug-seniority.md).
 
 - **At 75 to 80% of the highest rate, some are still refused:** 0.5% in the one run of the last build. A cold start was refused for 9 s, though its backlog was a third of a second.
   No log says why. A first refusal shortens the line and has the ingresses shed, which may keep itself going; or a machine that was losing a fifth of its time had no room.

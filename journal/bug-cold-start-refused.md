@@ -1,28 +1,40 @@
 # A cold start is refused with room to spare, if the outside takes seconds to answer
 
-**Open.** Broken promise.
+**Partly mended.** Broken promise.
 
 ## How it showed
 
 It needs thousands of workflows a second from the first moment, and an outside that takes over a second. At 9,000 a second and 1.5
-s a call, 2,181 attempts were refused, although the cluster could serve them all. The refusals can be retried, and end once the
-outside has answered.
-
-## What to do about it
-
-Raise the load over a few seconds, or let clients retry.
+s a call, 2,181 attempts were refused, although the cluster could serve them all.
 
 ## Cause
 
-Until an outside has answered once, a slow one looks like a dead one, and a home limits what it lets wait for a dead one
-([admission.md](admission.md)).
+A run earns part of a place as it begins, by how long calls are then known to take. At a cold start that is nothing, and the first
+answers are the quickest. So long after the outside had shown itself slow but alive, the bound was full of runs that had earned too little.
 
 ## Fix
 
-There is none yet. A home would have to trust an outside that has never answered, and so let more runs pile up behind one that is
-dead.
+When calls turn out longer than has lately been known, each run under way gets what it would have earned. That is under one place
+a run in all, and only answers bring it, so a dead outside is trusted no more than before.
+
+| from cold, in the simulator | refused before | now |
+|---|--:|--:|
+| 9,000 a second, calls of 1.5 s | 2,325 | 0 |
+| 15,000 a second, 1.5 s | 71,444 | 18,072 |
+| 9,000 a second, 3 s | 81,713 | 35,024 |
 
 ## Test
 
-`crates/simulator/tests/features/long_trips.rs`: `a_cold_start_is_refused_nothing_though_the_outside_takes_seconds`. Marked as
-expected to fail.
+`a_cold_start_is_refused_nothing_though_the_outside_takes_seconds`, in `crates/simulator/tests/features/long_trips.rs`.
+
+## Cost
+
+When an outside turns slow, a home may have up to twice as many runs under way for a moment.
+
+## What is left
+
+It needs a home's bound to fill well before most of the first answers come: in the simulator, 5,000 a second for each home at
+1.5 s a call, or 3,000 at 3 s. Until then a slow outside looks like a dead one, and [those must not fill a home](bug-dead-outside-refuses-others.md).
+The refusals can be retried, and end within ten seconds. Raise the load over a few seconds, or let clients retry.
+
+The test is `nor_is_it_if_the_bound_has_long_been_full_when_the_first_answers_come`, in the same file. Marked as expected to fail.

@@ -15,7 +15,7 @@ neither applied: it was always full, and it got as much done as the quiet time i
 ## Fix
 
 A window lasts 20 s at most. It is judged by measurements that it keeps anyone from repeating, so it must expire whatever they say.
-If the queue is real, it grows again and opens a new one.
+It gets another 20 s only by [showing anew that its queue is real](bug-narrow-outside.md).
 
 Deleting windows would be plainer, but six stories of overload then fail on their waits: see [admission](admission.md).
 

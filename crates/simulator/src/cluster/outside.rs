@@ -65,7 +65,7 @@ impl Cluster {
             panic!("a simulated outside must answer at once; the simulator adds the delays");
         };
         if let Some((boot_id, ticket)) = caller {
-            let at = self.now + self.dice.within(1..=self.conditions.outside_time);
+            let at = self.outside_done_at() + self.dice.within(1..=self.conditions.outside_time);
             let (at, answer) = if at <= dropped_at { (at, answer) } else { (dropped_at.max(self.now), Ok(None)) };
             self.agenda.add(at, Due::Input(boot_id, Input::OutsideAnswered { ticket, answer }));
         }

@@ -20,6 +20,8 @@ pub struct Throttle {
 pub(super) struct Throttled {
     throttle: Throttle,
     free_at: Micros,
+    call_time: Micros,
+    outside_free_at: Micros,
 }
 
 impl Cluster {
@@ -33,9 +35,21 @@ impl Cluster {
         self.throttled.free_at = self.throttled.free_at.max(self.now) + span;
     }
 
+    /// Has the outside answer one call after another, and take this long over each.
+    pub fn throttle_outside(&mut self, call_time: Micros) {
+        self.throttled.call_time = call_time;
+    }
+
+    /// When the outside is done with a call that comes now.
+    pub(super) fn outside_done_at(&mut self) -> Micros {
+        let Throttled { call_time, outside_free_at, .. } = &mut self.throttled;
+        *outside_free_at = self.now.max(*outside_free_at) + *call_time;
+        *outside_free_at
+    }
+
     /// How long the throttle keeps this message.
     pub(super) fn throttle_delay(&mut self, message: &Message) -> Micros {
-        let Throttled { throttle, free_at } = &mut self.throttled;
+        let Throttled { throttle, free_at, .. } = &mut self.throttled;
         match message {
             Message::ForLeader { shard, message: LeaderMessage::Chain(_), .. } if throttle.shards.contains(shard) => {
                 *free_at = self.now.max(*free_at) + throttle.step_time;

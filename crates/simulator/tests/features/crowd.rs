@@ -50,6 +50,10 @@ pub struct Crowd {
     pub workflow: &'static Workflow<String, ()>,
     /// With each client come so many more, whose stock is all on this shard.
     pub rush: Option<(ShardId, usize)>,
+    /// How often a client tries, and how long it pauses after a refusal.
+    pub retries: (u8, Micros),
+    /// What a refusal takes from the throttled shards' processor.
+    pub refusal_time: Micros,
     dice: Dice,
     clients: usize,
     waiting: Vec<(Attempt, NodeId, Ticket)>,
@@ -94,7 +98,18 @@ impl Crowd {
         });
         cluster.run_for(7 * SECOND);
         let (waiting, refused, visits) = Default::default();
-        Crowd { cluster, workflow: &BUY, rush: None, dice: Dice::new(1), clients: 0, waiting, refused, visits }
+        Crowd {
+            cluster,
+            workflow: &BUY,
+            rush: None,
+            retries: (ATTEMPTS, RETRY_AFTER),
+            refusal_time: 0,
+            dice: Dice::new(1),
+            clients: 0,
+            waiting,
+            refused,
+            visits,
+        }
     }
 
     pub fn asking_for(self, workflow: &'static Workflow<String, ()>) -> Crowd {
@@ -183,9 +198,13 @@ impl Crowd {
             let (is_refused, is_silent) = (refusal.is_some(), response.is_none());
             let stock = self.stock_of(client);
             self.visits.push(Visit { stock, ingress, sent, ended: now, refusal });
-            if number < ATTEMPTS && is_refused {
-                self.refused.push_back(Attempt { client, number: number + 1, sent: now + RETRY_AFTER });
-            } else if number < ATTEMPTS && is_silent {
+            if is_refused && self.refusal_time > 0 {
+                self.cluster.stall_throttle(self.refusal_time);
+            }
+            let (attempts, pause) = self.retries;
+            if number < attempts && is_refused {
+                self.refused.push_back(Attempt { client, number: number + 1, sent: now + pause });
+            } else if number < attempts && is_silent {
                 self.send(Attempt { client, number: number + 1, sent: now });
             }
         }

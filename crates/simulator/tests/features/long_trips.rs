@@ -83,11 +83,20 @@ fn a_long_distance_gets_no_workflow_refused_that_awaits_five_steps() {
 }
 
 #[test]
-#[should_panic(expected = "right: 0")] // Known issue: journal/bug-cold-start-refused.md
 fn a_cold_start_is_refused_nothing_though_the_outside_takes_seconds() {
     let mut crowd = Crowd::at(3);
     crowd.cluster.conditions.outside_time = 1_500 * MILLISECOND;
     let span = crowd.come(9_000, 8);
+
+    assert_eq!(crowd.figures(&span, &crowd.stock()).refused, 0);
+}
+
+#[test]
+#[should_panic(expected = "right: 0")] // Known issue: journal/bug-cold-start-refused.md
+fn nor_is_it_if_the_bound_has_long_been_full_when_the_first_answers_come() {
+    let mut crowd = Crowd::at(1);
+    crowd.cluster.conditions.outside_time = 3 * SECOND;
+    let span = crowd.come(3_000, 4);
 
     assert_eq!(crowd.figures(&span, &crowd.stock()).refused, 0);
 }

@@ -57,6 +57,57 @@ fn a_stall_of_half_a_second_is_waited_out() {
     }
 }
 
+/// Hosts that lose a fifth of their time, in stalls of 100 ms. The load is seven eighths of what they can still do.
+#[test]
+fn stalls_that_were_waited_out_before_an_overload_get_nobody_refused_after_it() {
+    let (mut crowd, can_do) = (Crowd::at(3), CAPACITY / 2);
+    crowd.cluster.set_throttle(Throttle { shards: crowd.stock(), step_time: SECOND / can_do, distance: 0 });
+    let with_stalls = |crowd: &mut Crowd, seconds: u64| {
+        let began = crowd.cluster.now();
+        for _ in 0..2 * seconds {
+            crowd.cluster.stall_throttle(100 * MILLISECOND);
+            crowd.come_for(can_do * 7 / 10, 500 * MILLISECOND);
+        }
+        began..crowd.cluster.now()
+    };
+    let before = with_stalls(&mut crowd, 2);
+    let overload = crowd.come(2 * can_do, 3);
+    // The clients' own backlog of retries takes this long to work off.
+    with_stalls(&mut crowd, 8);
+    let after = with_stalls(&mut crowd, 2);
+
+    let [before, overload, after] = [before, overload, after].map(|span| crowd.figures(&span, &crowd.stock()));
+    assert!(before.refused == 0 && overload.refused > 0, "{before:?} {overload:?}");
+    assert_eq!(after.refused, 0);
+}
+
+/// As on a real node, a refusal takes a tenth of what a workflow does, and `Retry-After` is 10 s at most.
+#[test]
+#[should_panic(expected = "it still refuses")] // Known issue: journal/bug-refusals-outlast-cause.md
+fn a_backlog_of_clients_who_never_give_up_is_worked_off_near_the_limit() {
+    let (mut crowd, can_do) = (Crowd::at(1), 500);
+    crowd.cluster.set_throttle(Throttle { shards: crowd.stock(), step_time: SECOND / can_do, distance: 0 });
+    (crowd.retries, crowd.refusal_time) = ((u8::MAX, 10 * SECOND), SECOND / can_do / 10);
+    // A crowd rounds its rate to 500, so it comes for only a part of the time.
+    let come = |crowd: &mut Crowd, rate: u64, percent: u64, seconds: u64| {
+        let began = crowd.cluster.now();
+        for _ in 0..10 * seconds {
+            crowd.come_for(rate, percent * MILLISECOND);
+            crowd.come_for(0, (100 - percent) * MILLISECOND);
+        }
+        began..crowd.cluster.now()
+    };
+    let before = come(&mut crowd, can_do, 90, 3);
+    assert_eq!(crowd.figures(&before, &crowd.stock()).refused, 0);
+    come(&mut crowd, 2 * can_do, 100, 10);
+    // With a tenth of the capacity, those 5,000 take 100 s.
+    come(&mut crowd, can_do, 90, 130);
+    let after = come(&mut crowd, can_do, 90, 10);
+
+    let after = crowd.figures(&after, &crowd.stock());
+    assert!(after.refused == 0, "it still refuses: {after:?}");
+}
+
 #[test]
 fn a_home_that_is_frozen_for_three_seconds_gets_nobody_refused_though_all_its_own_clients_then_come_at_once() {
     let mut crowd = half_busy(3);
@@ -209,6 +260,41 @@ fn a_host_that_turns_a_little_jittery_in_an_overload_stays_nearly_full() {
     let settled = crowd.come(2 * CAPACITY, 1);
 
     assert!(crowd.figures(&settled, &crowd.stock()).goodput > CAPACITY * 85 / 100);
+}
+
+/// The outside takes 50 calls a second, in turn. Its queue looks like a distance, so only a window keeps that short.
+fn behind_a_narrow_outside() -> Crowd {
+    let mut crowd = Crowd::at(1);
+    crowd.cluster.throttle_outside(SECOND / 50);
+    trickle(&mut crowd, 20, 2);
+    crowd
+}
+
+fn trickle(crowd: &mut Crowd, rate: u64, seconds: u64) {
+    for _ in 0..rate * seconds {
+        crowd.come_for(500, 2 * MILLISECOND);
+        crowd.come_for(0, SECOND / rate - 2 * MILLISECOND);
+    }
+}
+
+#[test]
+fn a_narrow_outside_is_not_flooded_when_its_window_grows_old() {
+    let mut crowd = behind_a_narrow_outside();
+    trickle(&mut crowd, 70, 10);
+    let overload = crowd.come(500, 40);
+
+    let overload = crowd.figures(&overload, &crowd.stock());
+    assert!(overload.goodput >= 48 && overload.p99_millis < 1_000, "{overload:?}");
+}
+
+#[test]
+#[should_panic(expected = "it was flooded")] // Known issue: journal/bug-narrow-outside.md
+fn nor_is_it_by_a_sudden_rush() {
+    let mut crowd = behind_a_narrow_outside();
+    let overload = crowd.come(500, 40);
+
+    let overload = crowd.figures(&overload, &crowd.stock());
+    assert!(overload.goodput >= 45, "it was flooded: {overload:?}");
 }
 
 /// A home's bound is then over a second of the bottleneck's work.

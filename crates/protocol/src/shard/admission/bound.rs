@@ -58,6 +58,8 @@ pub struct Bound {
     as_of: Micros,
     usual_trip: f32,
     usual_call: f32,
+    /// The most of a place that a call has lately been known to earn.
+    earned_by_a_call: f32,
 }
 
 impl Bound {
@@ -65,7 +67,15 @@ impl Bound {
         let service = &env.layout.services[env.layout.shard(home).service];
         let homes = service.shards.iter().filter(|&&it| env.layout.shard(it).preferred[0] == env.id).count().max(1);
         let queued = LEAST_QUEUED.max((QUEUED_FOR_A_CORE * env.cores) as usize).div_ceil(homes);
-        Bound { queued, fitting: queued as f32, travelling: 0.0, as_of: env.now, usual_trip: 0.0, usual_call: 0.0 }
+        Bound {
+            queued,
+            fitting: queued as f32,
+            travelling: 0.0,
+            as_of: env.now,
+            usual_trip: 0.0,
+            usual_call: 0.0,
+            earned_by_a_call: 0.0,
+        }
     }
 
     pub fn size(&self) -> usize {
@@ -102,10 +112,25 @@ impl Bound {
         }
     }
 
+    /// If calls turn out to take longer than was known, the runs `under_way` earned too little as they began. Gives
+    /// the part of a place that each gets now. Only answers can show that, so a dead outside earns nothing.
+    pub fn top_up(&mut self, under_way: usize) -> Option<f32> {
+        let more = Some(self.due_to_a_call() - self.earned_by_a_call).filter(|&more| more > 0.0)?;
+        self.earned_by_a_call += more;
+        self.travelling += more * under_way as f32;
+        Some(more)
+    }
+
+    fn due_to_a_call(&self) -> f32 {
+        self.usual_call / (self.usual_call + MEMORY)
+    }
+
     /// A window has gone while a crowd is at the door, which would fill the whole bound at once. From here the bound
     /// doubles with each trip's time, as in TCP's slow start, for as long as the queue stays short.
     pub fn start_slowly(&mut self, under_way: usize) {
         self.fit(self.fitting.min(2.0 * under_way as f32));
+        // These times may have been spent in the outside's own queue, and would let each start pay for nearly another.
+        (self.usual_call, self.usual_trip) = (0.0, 0.0);
     }
 
     fn fit(&mut self, runs: f32) {
@@ -119,6 +144,7 @@ impl Bound {
         let (time, memory) = ((now - std::mem::replace(&mut self.as_of, now)) as f32, self.usual_trip + MEMORY);
         let left = memory / (memory + time);
         self.travelling *= left;
+        self.earned_by_a_call -= (1.0 - left) * (self.earned_by_a_call - self.due_to_a_call());
         left
     }
 }

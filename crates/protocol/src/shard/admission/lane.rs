@@ -19,6 +19,8 @@ const RISES: u64 = 3;
 const THIN: usize = 4;
 /// How long an overload must have been over. It outlasts the pause before a client's retry.
 const RECOVERS_IN: Micros = 2 * SECOND;
+/// So many requests in a row may find nobody waiting even in an overload.
+const DRY_BY_CHANCE: usize = 16;
 
 /// The least is that of a run which went all the way, if any did.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,6 +50,10 @@ pub struct Lane {
     window: Option<Window>,
     last_full: Micros,
     pub last_refusal: Option<Micros>,
+    /// Runs that have started since anybody had to wait for it.
+    pub dry_spell: usize,
+    /// Those that have lately started in long dry spells, although its line was being kept short.
+    unhindered: f32,
 }
 
 /// What a lane is measured against.
@@ -115,8 +121,24 @@ impl Lane {
     }
 
     /// How many may wait for a place. A line is only useful to fill the gaps between requests, and in an overload there
-    /// are hardly any.
+    /// are hardly any. But a line that runs dry was too short, and those whom it lost could have been served. Without
+    /// growing by that, it would overflow at every stall, and each refusal would keep it short for the next.
     pub fn longest_line(&self, now: Micros) -> usize {
+        self.line_in_an_overload(now).saturating_add(self.unhindered as usize)
+    }
+
+    pub fn enter(&mut self, has_waiters: bool) {
+        self.under_way += 1;
+        self.dry_spell = if has_waiters { 0 } else { self.dry_spell + 1 };
+        self.unhindered += f32::from(self.dry_spell > DRY_BY_CHANCE);
+    }
+
+    pub fn tick(&mut self, span: Micros, now: Micros) {
+        let is_short = self.line_in_an_overload(now) < usize::MAX;
+        self.unhindered *= if is_short { RECOVERS_IN as f32 / (RECOVERS_IN + span) as f32 } else { 0.0 };
+    }
+
+    fn line_in_an_overload(&self, now: Micros) -> usize {
         let calm = self.since_refusal(now);
         let most = calm.map_or(usize::MAX, |calm| self.under_way / 4 + (self.rate * calm as f32 / 2.0) as usize);
         // A home whose share of a lasting overload is just what its clients ask for would keep them all waiting, and
@@ -139,7 +161,7 @@ impl Lane {
         self.rise = self.rise.saturating_add_signed(change.min((queue / RISES) as i64));
 
         if let Some(window) = &mut self.window {
-            window.adjust(&round, self.under_way, home.shards);
+            window.adjust(&round, self.under_way, home.shards, now);
             self.rise = 0;
         } else if self.rise > queue && self.under_way * THIN >= home.under_way {
             let base = self.least.saturating_sub(self.rise) as f32;

@@ -180,6 +180,7 @@ impl Admission {
             return;
         }
         self.waitlist.add(shard, self.turned_away.note(id, context.now), waiter);
+        self.lanes.of(shard).dry_spell = 0;
         let most = self.lanes.of(shard).longest_line(context.now);
         for _ in 0..2 {
             if let Some(last) = self.waitlist.take_last_beyond(most, shard) {
@@ -225,7 +226,9 @@ impl Admission {
             self.stranded += 1;
             return Place { since: now, is_stranded: true, route: None, has_turned_back: false };
         }
-        route.iter().chain([&self.home]).for_each(|&shard| self.lanes.of(shard).under_way += 1);
+        for &shard in route.iter().chain([&self.home]) {
+            self.lanes.of(shard).enter(self.waitlist.has_any_for(shard));
+        }
         self.places += 1;
         self.begin_trip(trip, true, &route, env);
         for &shard in &route {
@@ -308,6 +311,9 @@ impl Admission {
     /// The last of the chains that set out together is back. Of the time that it `took`, so much was `outside`.
     pub fn end_trip(&mut self, trip: Trip, took: Micros, outside: Micros, env: &Environment) {
         self.bound.end(trip, took, outside, env);
+        if let Some(more) = self.bound.top_up(self.places) {
+            self.lanes.0.iter_mut().for_each(|lane| lane.travelling += more * lane.under_way as f32);
+        }
     }
 
     pub fn chain_returned(&mut self, through: impl Iterator<Item = Hop>, now: Micros) {
@@ -322,7 +328,10 @@ impl Admission {
         self.turned_away.tick(context.now);
         self.invitations.tick(context.now);
         let left = self.bound.tick(context.now);
-        self.lanes.0.iter_mut().for_each(|lane| lane.travelling *= left);
+        for lane in &mut self.lanes.0 {
+            lane.travelling *= left;
+            lane.tick(context.settings.tick(), context.now);
+        }
         for (shard, waiter) in self.waitlist.tick(context.now) {
             self.refuse(shard, waiter, context);
         }

@@ -73,6 +73,10 @@ impl Waitlist {
         self.clients.contains(&client)
     }
 
+    pub fn has_any_for(&self, shard: ShardId) -> bool {
+        self.waiters.range(all_for(shard)).next().is_some()
+    }
+
     /// How many wait for this shard who have at least this seniority.
     pub fn as_senior_as(&self, seniority: Seniority, shard: ShardId) -> usize {
         self.waiters.range((shard, (seniority, 0))..=*all_for(shard).end()).count()

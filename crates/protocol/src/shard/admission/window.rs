@@ -23,8 +23,14 @@ const LEAST_SHARE: f32 = 2.0 / 3.0;
 const LEEWAY: f32 = (100 * MILLISECOND) as f32;
 const LEEWAY_IN_RUNS: f32 = 16.0;
 /// It is judged by what was measured before it opened, which may no longer be true, and which it keeps anyone from
-/// measuring again. If the queue is real, it comes back and opens another.
+/// measuring again. So it goes after this long, unless it shows anew that the queue is real.
 const LONGEST_LIFE: Micros = 20 * SECOND;
+/// For that it ends its life at twice its usual size, and in the last part even the quickest runs must take so much longer.
+/// It cannot just go and come back: each would take the wait that the last had left for its base.
+const TRIAL: Micros = 3 * SECOND;
+const JUDGED_FOR: Micros = SECOND;
+const TIMES_AS_LONG: f32 = 1.3;
+const USUAL_ROUNDS: f32 = 32.0;
 const LASTING: Micros = 3 * SECOND;
 
 pub struct Window {
@@ -35,6 +41,13 @@ pub struct Window {
     full_rate: f32,
     shortfall: f32,
     opened: Micros,
+    renewed: Micros,
+    /// Both swing, when the size is small.
+    usual_size: f32,
+    usual_least: f32,
+    is_on_trial: bool,
+    /// In the part of the trial that is judged.
+    least_on_trial: Option<f32>,
 }
 
 fn target(base: f32, round: &Round) -> f32 {
@@ -46,7 +59,18 @@ impl Window {
     pub fn new(base: f32, rate: f32, round: &Round, now: Micros) -> Option<Window> {
         let target = target(base, round);
         let size = (rate * target * round.mean / round.least).max(1.0);
-        (round.least > 3.0 * target).then_some(Window { size, base, full_rate: rate, shortfall: 0.0, opened: now })
+        (round.least > 3.0 * target).then_some(Window {
+            size,
+            base,
+            full_rate: rate,
+            shortfall: 0.0,
+            opened: now,
+            renewed: now,
+            usual_size: size,
+            usual_least: target,
+            is_on_trial: false,
+            least_on_trial: None,
+        })
     }
 
     pub fn is_filled_by(&self, under_way: usize) -> bool {
@@ -67,14 +91,36 @@ impl Window {
         now - self.opened >= LASTING
     }
 
-    pub fn is_stale(&self, now: Micros) -> bool {
-        now - self.opened >= LONGEST_LIFE
+    /// Gives it another life, if this one is over and it has passed its trial.
+    pub fn is_stale(&mut self, now: Micros) -> bool {
+        let is_over = |window: &Window| now - window.renewed >= LONGEST_LIFE;
+        if is_over(self) && self.least_on_trial.take().is_some_and(|least| least > TIMES_AS_LONG * self.usual_least) {
+            (self.size, self.renewed, self.is_on_trial) = (self.usual_size, now, false);
+        }
+        is_over(self)
     }
 
-    pub fn adjust(&mut self, round: &Round, under_way: usize, homes: usize) {
+    /// Says whether the trial is on.
+    fn try_out(&mut self, least: f32, now: Micros) -> bool {
+        let left = (self.renewed + LONGEST_LIFE).saturating_sub(now);
+        if left > TRIAL {
+            self.usual_size += (self.size - self.usual_size) / USUAL_ROUNDS;
+            self.usual_least += (least - self.usual_least) / USUAL_ROUNDS;
+        } else if !std::mem::replace(&mut self.is_on_trial, true) {
+            self.size = 2.0 * self.usual_size.ceil();
+        } else if left <= JUDGED_FOR {
+            self.least_on_trial = Some(self.least_on_trial.map_or(least, |before| before.min(least)));
+        }
+        self.is_on_trial
+    }
+
+    pub fn adjust(&mut self, round: &Round, under_way: usize, homes: usize, now: Micros) {
         let due = if round.was_full { LEAST_SHARE * self.full_rate * round.span } else { 0.0 };
         self.shortfall = (self.shortfall + due - round.count).max(0.0);
         self.base = self.base.min(round.least);
+        if self.try_out(round.least, now) {
+            return;
+        }
         let target = target(self.base, round);
         let error = (target - round.least) / target.max(round.least);
         let change = GAIN * error * self.size + if error > -NEAR { GROWTH / homes as f32 } else { 0.0 };

@@ -19,13 +19,16 @@ A chain may be lost at any point, and is then sent again. So putting one off nee
 - **A service** runs the handler, sees the size, and logs nothing if the result has over 1 KiB and its node's leaders remember a thirty-second of
   its memory in such results. It tells the home. Holding chains back at the home would not do: thousands of runs wake together, before any result is back.
 - **An effect** sets aside, before its intent, as much as its answers have lately had.
-- **A home** takes no large result at three rooms, and no small one and no timer at four.
-- **One run goes first** of those that wait for the same thing, and is refused nothing until it ends. Otherwise all would be half done, and none could make room.
+- **A home** takes no large result once its runs have gathered two rooms, and no small one and no timer at three. With the inputs it may hold one more.
+- **One run goes first** on each home, and is refused nothing until it ends. Otherwise all would be half done, and none could make room.
   It passes that on to one awaited child at a time. It keeps its place while it sleeps, or the next would grow and sleep too, without end.
   Cancelled runs have a first of their own.
 - The others try again a few at a time, and twice as many whenever none was put off. They hold no place in admission meanwhile.
 
 Setting a run's allowance aside at its start would have let in a few dozen runs. Failing the step would lose work to a passing shortage.
+
+A first run for each service that was short, and one room more, were too much: with eight homes, eight services and values of 900 KB, nodes of 2 GiB
+died once the runs began to move.
 
 The bounds are not exact. Each new leader may choose another first. A service counts what its own node leads, and takes the shards that it follows to be
 alike. And until an effect has had a large answer, nothing is set aside for its calls, of which a thousand may be open.

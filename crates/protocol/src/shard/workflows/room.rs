@@ -62,11 +62,13 @@ impl Room {
     }
 
     pub fn places_taken(&self, env: &Environment) -> usize {
-        self.places_taken_without(0, env)
+        self.places_for(self.inputs + self.gathered, env)
     }
 
-    pub fn places_taken_without(&self, gathered: usize, env: &Environment) -> usize {
-        self.places_for(self.inputs + self.gathered - gathered, env)
+    /// Whether its runs have gathered so many rooms, or take one more with their inputs.
+    pub fn has_filled(&self, rooms: usize, left_out: usize, env: &Environment) -> bool {
+        let (gathered, room) = (self.gathered - left_out, self.size(env));
+        gathered >= rooms * room || gathered + self.inputs + self.runs * BYTES_OF_A_RUN >= (rooms + 1) * room
     }
 
     /// For children. What their parents have gathered must not keep them out, or neither could end.
@@ -79,8 +81,11 @@ impl Room {
     }
 
     fn places_for(&self, bytes: usize, env: &Environment) -> usize {
+        (bytes + self.runs * BYTES_OF_A_RUN).saturating_mul(env.settings.live_runs) / self.size(env)
+    }
+
+    fn size(&self, env: &Environment) -> usize {
         let share = |&(node, homes): &(NodeId, usize)| env.health.memory(node).unwrap_or(env.memory) / homes;
-        let room = self.holders.iter().map(share).fold(env.memory, usize::min) / PART_OF_MEMORY;
-        (bytes + self.runs * BYTES_OF_A_RUN).saturating_mul(env.settings.live_runs) / room.max(1)
+        (self.holders.iter().map(share).fold(env.memory, usize::min) / PART_OF_MEMORY).max(1)
     }
 }

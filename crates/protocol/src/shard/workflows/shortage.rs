@@ -3,7 +3,7 @@
 //! A run is let in while it is small, and grows with each result. When there is no room for one, the step is not logged or
 //! the result is not taken, which is no worse than a lost message: the chain is sent again later, and nothing is lost.
 //!
-//! If all waited, none would end and make room. So of those that wait for the same thing, one *goes first*, and is refused
+//! If all waited, none would end and make room. So one of those that wait *goes first*, and is refused
 //! nothing until it has ended. It passes that on to the child that it waits for. Were another to go first whenever that
 //! one sleeps, there would be no bound.
 
@@ -31,9 +31,9 @@ const WARNING_INTERVAL: Micros = 5 * SECOND;
 pub enum Shortage {
     /// Its node remembers too many large results.
     Service(ShardId),
-    /// The home holds three rooms, and takes no large results.
+    /// The home has filled two rooms, and takes no large results.
     ForLarge,
-    /// It holds four, and takes no small ones and rings no timers.
+    /// It has filled three, and takes no small ones and rings no timers.
     ForSmall,
 }
 
@@ -44,6 +44,7 @@ type Line = (Shortage, bool);
 pub struct Shortages {
     /// With how many try next.
     lines: BTreeMap<Line, (BTreeSet<RunId>, usize)>,
+    /// With the line that each came from. There is one at most of the cancelled runs, and one of the others.
     first: BTreeMap<Line, RunId>,
     /// Children that a run which goes first waits for.
     pub heirs: BTreeSet<RunId>,
@@ -86,12 +87,12 @@ impl Workflows {
     fn is_short(&self, shortage: Shortage, counts_the_first: bool, env: &Environment) -> bool {
         let rooms = match shortage {
             Shortage::Service(_) => return false,
-            Shortage::ForLarge => 3,
-            Shortage::ForSmall => 4,
+            Shortage::ForLarge => 2,
+            Shortage::ForSmall => 3,
         };
         let first: BTreeSet<&RunId> = self.shortages.first.values().filter(|_| !counts_the_first).collect();
         let left_out = first.into_iter().map(|id| self.live[id].gathered).sum();
-        self.room.places_taken_without(left_out, env) >= rooms * env.settings.live_runs
+        self.room.has_filled(rooms, left_out, env)
     }
 
     /// What keeps the run from growing by so much.
@@ -185,7 +186,7 @@ impl Workflows {
 
     /// The largest makes most room when it ends, and is likely to be chosen by the next leader too.
     fn choose_first(&mut self, line: Line, executor: &mut Executor, context: &mut Context) {
-        if !self.shortages.first.contains_key(&line)
+        if !self.shortages.first.keys().any(|other| other.1 == line.1)
             && let Some(&id) =
                 self.shortages.lines[&line].0.iter().max_by_key(|&id| (self.live[id].gathered, Reverse(id)))
         {

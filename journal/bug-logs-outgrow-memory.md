@@ -15,7 +15,7 @@ Both limits were for one shard, and neither knew the node's memory.
 ## Fix
 
 A node adds up the logs that it has in memory. While they take more than an eighth of it, each replica has an equal share of that eighth. It keeps no more
-for a follower that lags, and makes a checkpoint once it has logged half as much, or as much as its last head took if that is more.
+for a follower that lags, or as slack, and makes a checkpoint once it has logged half as much, or half as much as its last head took if that is more.
 Neither touches safety: a log is still trimmed only as far as a saved checkpoint.
 
 ## Test

@@ -90,7 +90,7 @@ impl Replica {
         let is_between_entries = self.leading.as_ref().is_none_or(|leader| !leader.has_open_items());
         // A log can be long though it changes few rows. But saving a large head for each short stretch would cost more.
         let logged = self.consensus.log().appended_bytes();
-        let most = (context.most_log_bytes / 2).max(self.checkpoints.given.len());
+        let most = (context.most_log_bytes / 2).max(self.checkpoints.given.len() / 2);
         let is_log_long = logged.saturating_sub(self.checkpoints.logged) > most;
         let state_machine = self.state_machine(context);
         let is_due =
@@ -153,7 +153,10 @@ impl Replica {
     /// Keeps some slack behind the last checkpoint, and more for a follower that lags, so that few need a snapshot.
     pub(super) fn trim_memory_log(&mut self, context: &mut Context) {
         let [before, last] = self.checkpoints.saved;
-        let mut index = before.max(last.saturating_sub(SLACK_ENTRIES));
+        let log = self.consensus.log();
+        let entry_bytes = log.bytes() / (log.last().index - log.base().index).max(1) as usize;
+        let slack = SLACK_ENTRIES.min((context.most_log_bytes / entry_bytes.max(1)) as u64);
+        let mut index = before.max(last.saturating_sub(slack));
         let (bytes, budget) = (self.log_bytes(), context.settings.retained_log_bytes.min(context.most_log_bytes));
         if self.consensus.is_leader() && bytes < budget {
             let followers = self.consensus.members().all().filter(|&member| member != context.id);

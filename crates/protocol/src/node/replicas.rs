@@ -190,7 +190,7 @@ impl Replicas {
             let shard = self.held[place];
             let replica = self.get_mut(shard).expect("it is held");
             replica.tick(context);
-            let needed = replica.oldest_needed_flush(log).unwrap_or(u64::MAX);
+            let needed = replica.oldest_needed_flush(context.memory, log).unwrap_or(u64::MAX);
             slot(&mut self.slots, shard).needed_flush = needed.min(ended_below);
             self.note_chores(shard);
         }

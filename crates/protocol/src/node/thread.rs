@@ -11,7 +11,7 @@ use crate::{
 
 /// All housekeeping shares one timer, because waking up is what an idle node's time goes on.
 const TICK: Micros = 50 * MILLISECOND;
-const LOGS_PART_OF_MEMORY: usize = 8;
+const LOGS_PART_OF_MEMORY: usize = 16;
 const WARNING_INTERVAL: Micros = 10 * SECOND;
 
 /// It is not `Send`, because it holds workflows' futures.

@@ -58,6 +58,13 @@ impl Checkpoints {
         context.now + context.random.u64(interval / 2..=interval)
     }
 
+    /// Makes the next one due, unless one is under way.
+    pub fn hurry(&mut self) {
+        if self.uncommitted.is_none() && self.unanswered.is_empty() {
+            self.due = 0;
+        }
+    }
+
     pub fn saved_index(&self) -> u64 {
         self.saved[1]
     }

@@ -37,6 +37,8 @@ pub struct Whereabouts {
     flushes: VecDeque<(u64, u64)>,
     /// A flush that has all the unsaved entries once more, and makes the earlier ones needless when it has ended.
     copy: Option<u64>,
+    /// The oldest flush that it needs, and how many bytes the node had logged when that was first so.
+    pinned: Option<(u64, usize)>,
 }
 
 impl Whereabouts {
@@ -49,6 +51,14 @@ impl Whereabouts {
     pub fn note_copy(&mut self, flush: u64, record: &DiskRecord) {
         self.copy = Some(flush);
         self.flushes.push_back((flush, record.previous.index + record.entries.len() as u64));
+    }
+
+    pub fn note_pinned(&mut self, flush: u64, logged: usize) {
+        self.pinned = self.pinned.filter(|(pinned, _)| *pinned == flush).or(Some((flush, logged)));
+    }
+
+    pub fn pinned_since(&self) -> Option<usize> {
+        self.pinned.map(|(_, logged)| logged)
     }
 
     pub fn is_copying(&self) -> bool {

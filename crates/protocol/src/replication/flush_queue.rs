@@ -44,10 +44,17 @@ impl LogWriter {
         let mut queue = FlushQueue::lock(&self.queue);
         self.has_begun_a_flush |= !queue.has_waiting() || (is_urgent && !queue.is_urgent);
         queue.is_urgent |= is_urgent;
+        let before = queue.waiting.len();
         codec::append(record, &mut queue.waiting);
+        queue.appended_bytes += queue.waiting.len() - before;
         queue.writers |= self.thread.bit();
         self.awaited.push_back((queue.next_number, record.shard));
         queue.next_number
+    }
+
+    /// By all threads, in this boot.
+    pub fn appended_bytes(&self) -> usize {
+        self.queue().appended_bytes
     }
 
     pub fn next_number(&self) -> u64 {
@@ -93,6 +100,7 @@ pub struct FlushQueue {
     depth: usize,
     next_number: u64,
     waiting: Vec<u8>,
+    appended_bytes: usize,
     is_urgent: bool,
     /// One bit for each thread that has a record among those waiting.
     writers: u64,
@@ -118,6 +126,7 @@ impl FlushQueue {
             depth: settings.flush_depth.max(1),
             next_number,
             waiting: vec![],
+            appended_bytes: 0,
             is_urgent: false,
             writers: 0,
             needed: vec![0; threads],

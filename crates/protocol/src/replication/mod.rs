@@ -390,6 +390,10 @@ impl Replica {
     }
 
     fn apply_as_follower(&mut self, context: &mut Context) {
+        // What is not applied cannot be trimmed, so a log that is too long waits for no other thread.
+        if self.log_bytes() > context.most_log_bytes {
+            self.state_machine(context);
+        }
         if self.following.as_ref().is_some_and(|follower| follower.is_at_hand(context.now)) {
             self.checkpoint_if_due(context);
         }
@@ -399,8 +403,12 @@ impl Replica {
     }
 
     /// The oldest flush that a restart would need.
-    pub fn oldest_needed_flush(&mut self, flushes: &mut LogWriter) -> Option<u64> {
+    pub fn oldest_needed_flush(&mut self, memory: usize, flushes: &mut LogWriter) -> Option<u64> {
         let saved = self.checkpoints.saved_index();
-        (!self.moves.is_retired()).then(|| self.consensus.oldest_needed_flush(saved, flushes))
+        let flush = (!self.moves.is_retired()).then(|| self.consensus.oldest_needed_flush(saved, memory, flushes));
+        if self.consensus.pins_too_much(memory, flushes) {
+            self.checkpoints.hurry();
+        }
+        flush
     }
 }

@@ -17,6 +17,7 @@ const PINNED_FLUSHES: u64 = 4_096;
 /// Likewise for entries that no checkpoint has taken in, as in a shard with no quorum. The others must be able to go
 /// on.
 const PINNED_BY_ENTRIES: u64 = 8 * PINNED_FLUSHES;
+const PINNED_PART_OF_MEMORY: usize = 16;
 
 pub enum AfterFlush {
     Send(NodeId, ReplicaMessage),
@@ -190,9 +191,16 @@ impl Consensus {
         self.unflushed.is_empty() && self.raw.raft.raft_log.persisted == self.last().index
     }
 
-    pub fn oldest_needed_flush(&mut self, saved: u64, flushes: &mut LogWriter) -> u64 {
+    /// A start reads the whole log into memory.
+    pub fn pins_too_much(&self, memory: usize, flushes: &LogWriter) -> bool {
+        self.whereabouts.pinned_since().is_some_and(|it| flushes.appended_bytes() - it > memory / PINNED_PART_OF_MEMORY)
+    }
+
+    pub fn oldest_needed_flush(&mut self, saved: u64, memory: usize, flushes: &mut LogWriter) -> u64 {
         let Some((flush, last)) = self.whereabouts.oldest_needed(saved, flushes.ended_below()) else { return u64::MAX };
         let limit = if last <= saved { PINNED_FLUSHES } else { PINNED_BY_ENTRIES };
+        self.whereabouts.note_pinned(flush, flushes.appended_bytes());
+        let limit = if last <= saved && self.pins_too_much(memory, flushes) { 0 } else { limit };
         if flush + limit < flushes.next_number() && self.is_flushed() && !self.whereabouts.is_copying() {
             let record = self.record_after(saved.max(self.log().base().index));
             self.whereabouts.note_copy(flushes.append(&record, false), &record);

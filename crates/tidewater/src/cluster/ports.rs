@@ -58,9 +58,12 @@ impl Ports {
         Ok(check_free(address)?)
     }
 
-    /// The search starts at random, so that a stopped cluster is likely to find its ports still free.
+    /// The search starts at random, so that a stopped cluster is likely to find its ports still free. Tests, which
+    /// stop and start a hundred side by side, make sure of it by saying where.
     fn hold_any_block(&mut self) -> Result<Range<u16>, Error> {
-        let start = getrandom::u32().expect("the system supplies randomness") as u16 % BLOCKS;
+        let given = std::env::var("TIDEWATER_PORT_BLOCK").ok().and_then(|it| it.parse().ok());
+        let start = given.unwrap_or_else(|| getrandom::u32().expect("the system supplies randomness"));
+        let start = (start % u32::from(BLOCKS)) as u16;
         let mut firsts = (0..BLOCKS).map(|step| PORTS.start + (start + step) % BLOCKS * BLOCK);
         firsts.find(|&first| self.hold(first)).map(|first| first..first + BLOCK).ok_or(Error::NoFreePorts)
     }

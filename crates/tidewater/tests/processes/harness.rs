@@ -57,6 +57,12 @@ pub fn free_ports() -> u16 {
     firsts.find(|&first| (first..first + 32).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok())).unwrap()
 }
 
+/// Where `up` begins to look for ports. Each cluster has its own, since one that is stopped holds none.
+fn port_block() -> usize {
+    static GIVEN: AtomicUsize = AtomicUsize::new(0);
+    std::process::id() as usize * 53 + 3 * GIVEN.fetch_add(1, Relaxed)
+}
+
 /// A process in a group of its own, all of which is killed when this is dropped.
 pub struct Process {
     child: Child,
@@ -65,10 +71,18 @@ pub struct Process {
 
 impl Process {
     pub fn start(command: &[String]) -> Process {
+        Process::start_with_ports(command, port_block())
+    }
+
+    fn start_with_ports(command: &[String], port_block: usize) -> Process {
         let output = tempfile::NamedTempFile::new().unwrap();
         let append = || File::options().append(true).open(output.path()).unwrap();
         let mut process = Command::new(&command[0]);
-        process.args(&command[1..]).env(AS_SHOP, "1").process_group(0);
+        process
+            .args(&command[1..])
+            .env(AS_SHOP, "1")
+            .env("TIDEWATER_PORT_BLOCK", port_block.to_string())
+            .process_group(0);
         Process { child: process.stdin(Stdio::null()).stdout(append()).stderr(append()).spawn().unwrap(), output }
     }
 
@@ -110,29 +124,37 @@ impl Drop for Process {
 }
 
 pub fn shop<'a>(arguments: impl IntoIterator<Item = &'a str>) -> Process {
+    Process::start(&shop_command(arguments))
+}
+
+fn shop_command<'a>(arguments: impl IntoIterator<Item = &'a str>) -> Vec<String> {
     let program = std::env::current_exe().unwrap().display().to_string();
-    Process::start(&[program].into_iter().chain(arguments.into_iter().map(String::from)).collect::<Vec<_>>())
+    [program].into_iter().chain(arguments.into_iter().map(String::from)).collect()
 }
 
 /// A cluster's folder.
-pub struct Site(TempDir);
+pub struct Site {
+    folder: TempDir,
+    port_block: usize,
+}
 
 impl Site {
     pub fn new() -> Site {
-        Site(TempDir::new().unwrap())
+        Site { folder: TempDir::new().unwrap(), port_block: port_block() }
     }
 
     pub fn dir(&self) -> PathBuf {
-        self.0.path().join("cluster")
+        self.folder.path().join("cluster")
     }
 
     pub fn beside(&self, name: &str) -> String {
-        self.0.path().join(name).display().to_string()
+        self.folder.path().join(name).display().to_string()
     }
 
     /// Runs a command of the shop's on this folder.
     pub fn run(&self, command: &str) -> Process {
-        shop(command.split_whitespace().chain(["--dir", self.dir().to_str().unwrap()]))
+        let command = shop_command(command.split_whitespace().chain(["--dir", self.dir().to_str().unwrap()]));
+        Process::start_with_ports(&command, self.port_block)
     }
 
     pub fn up(&self, flags: &str) -> (Process, ClusterInfo) {

@@ -7,7 +7,10 @@ use std::{
     io::{BufRead, BufReader},
     path::Path,
     process::{Child, Command, Stdio},
-    sync::LazyLock,
+    sync::{
+        LazyLock,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -143,6 +146,9 @@ impl Up {
         assert!(!ready.exists(), "a cluster that has stopped must not look ready");
         let mut command = Command::new(PROGRAM);
         command.arg("up").arg("--dir").arg(dir).args(flags).stdout(Stdio::null());
+        // A cluster that is stopped holds no ports, so each begins its search elsewhere.
+        static STARTED: AtomicU32 = AtomicU32::new(0);
+        command.env("TIDEWATER_PORT_BLOCK", (std::process::id() + 3 * STARTED.fetch_add(1, Relaxed)).to_string());
         let mut up = Up(command.spawn().unwrap());
         eventually("the cluster takes checkouts", async || {
             assert_eq!(up.0.try_wait().unwrap(), None, "`up` ended");

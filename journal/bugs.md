@@ -7,50 +7,50 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 
 | kind | bug |
 |---|---|
-| Security | [A peer that has the cluster's secret can crash nodes with forged log entries](bug-forged-entries.md) |
-| Crash | [Runs that were let in while they were small can grow past a node's memory](bug-runs-that-grow.md) |
-| Broken promise | [A cold start is refused with room to spare, if the outside takes seconds to answer](bug-cold-start-refused.md) |
-| Broken promise | [Crashes can fail more than one checkout in a hundred as `payment_unresolved`](bug-crashes-leave-many-unresolved.md) |
 | Broken promise | [Services cannot run as programs of their own, and `skylark up` has no `--workers`](bug-no-workers-flag.md) |
-| Broken promise | [Near its highest rate, a cluster goes on refusing after an outage has ended](bug-refusals-outlast-cause.md) |
 | Broken promise | [With one replica down and a second restarted, a shard waits for an operator](bug-second-restart-waits.md) |
-| Broken promise | [In an overload, a client that has been trying for long gets in no sooner than a new one](bug-seniority.md) |
 | Broken promise | [After a power cut the coordinator waits for an operator if two machines are silent](bug-two-silent-machines.md) |
 
 ## Partly mended
 
 | kind | bug |
 |---|---|
-| Lost data | [An override let former members restart a shard, and its sound replicas then wiped themselves](bug-override-former-members.md) |
 | Wrong answer | [After a restore, a checkout was confirmed on another order's charge](bug-restore-other-charge.md) |
 | Wrong answer | [Three founders that were installed afresh began a second, empty cluster](bug-second-founding.md) |
 | Wrong answer | [Some values came back changed, and were not refused](bug-skipped-field-comes-back.md) |
 | Wrong answer | [A split doubled a stock that several keys shared](bug-split-doubles-shared-stock.md) |
+| Security | [A peer that has the cluster's secret can speak in another node's name](bug-named-sender.md) |
+| Crash | [A small node with many shards that all move the largest values can still run out of memory](bug-limits-add-up.md) |
 | Crash | [An endless handler, a stack overflow or a double panic stopped every service](bug-poisonous-run.md) |
-| Crash | [A node whose store fell behind grew without bound](bug-store-falls-behind.md) |
-| Hang | [Runs that filled a shard's memory waited for good for children that had no room](bug-large-child-fills-tiers.md) |
-| Hang | [A late report could cost a sound replica its vote, and stop its shard](bug-late-report-costs-vote.md) |
-| Hang | [In the middle of a move, a leader that could not commit kept the lead from one that could](bug-leader-with-two-of-four.md) |
-| Hang | [One step with very many items of a pool stalled every service](bug-many-items.md) |
-| Hang | [Two replicas that never restarted waited for a third that came back only for a moment](bug-trust-given-up.md) |
-| Hang | [During a move, one machine can hold two of a shard's four voters](bug-two-voters-in-one-domain.md) |
 | Broken promise | [A killed run's card was charged ten minutes after the kill](bug-call-after-kill.md) |
+| Broken promise | [A cold start is refused with room to spare, if the outside takes seconds to answer](bug-cold-start-refused.md) |
+| Broken promise | [Crashes can fail more than one checkout in a hundred as `payment_unresolved`](bug-crashes-leave-many-unresolved.md) |
+| Broken promise | [An outside that takes only so many calls a second is flooded in an overload](bug-narrow-outside.md) |
+| Broken promise | [Near its highest rate, a cluster goes on refusing after an overload has ended](bug-refusals-outlast-cause.md) |
 
 ## Mended
 
 | kind | bug |
 |---|---|
+| Lost data | [A copy that was begun before an override was installed after it, over newer commits](bug-copy-outlasts-override.md) |
 | Lost data | [A flipped bit in the middle of a log was cut off in silence, and two such logs lost confirmed work](bug-damaged-log-cut-silently.md) |
 | Lost data | [A folder from an earlier life took its shard over, with the votes of two nodes that held nothing](bug-earlier-life-among-spares.md) |
 | Lost data | [A folder from an earlier life of the same plan replaced two sound replicas](bug-earlier-life.md) |
 | Lost data | [An empty disk passed for a sound one after a restart, though it had not caught up](bug-empty-disk-forgotten.md) |
 | Lost data | [An hour of failed elections passed for an override, and the only good copy was emptied](bug-failed-elections-pass-for-override.md) |
 | Lost data | [A data folder that was away for a few seconds was taken for damage, and all three replicas deleted their tables](bug-folder-away.md) |
+| Lost data | [Three founders without their disks founded their shards anew, beside machines that had served](bug-founded-beside-survivors.md) |
 | Lost data | [A learner counted towards the quorum of an override](bug-learner-in-override.md) |
+| Lost data | [Replicas whose log files had been deleted restarted from their tables, and said nothing](bug-log-files-deleted.md) |
+| Lost data | [An override began an empty cluster, although no replica that answered held anything](bug-override-begins-empty.md) |
+| Lost data | [An override let former members restart a shard, and its sound replicas then wiped themselves](bug-override-former-members.md) |
 | Lost data | [A folder from an earlier life still replaced two sound replicas, if that life had seen an override](bug-override-from-earlier-life.md) |
 | Lost data | [A crash could lose the entries that a replica was setting aside after an override](bug-overwritten-before-set-aside.md) |
+| Lost data | [Nodes whose own folders had been moved away founded an empty cluster](bug-own-folders-away.md) |
 | Lost data | [A restore that missed some machines, or was cut short, served empty shards](bug-partial-restore.md) |
+| Lost data | [`up` on a folder without its plan replaced the secret, and advised emptying the data](bug-plan-missing.md) |
 | Lost data | [A resumed or restored cluster cut its retention to a week, without a word](bug-retention-forgotten.md) |
+| Lost data | [A machine that was replaced or added cut the retention of the shards that it led to a week](bug-retention-on-new-machine.md) |
 | Lost data | [A shard restarted without confirmed work, although its two bad disks could be seen](bug-two-bad-disks.md) |
 | Lost data | [An `identity` file that failed its checksum, or was missing, emptied the whole data folder](bug-unreadable-identity.md) |
 | Lost data | [A replica that was found damaged, retired or overridden deleted what could be the only copy](bug-verdicts-delete-data.md) |
@@ -59,7 +59,9 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [Different inputs were taken for the same, so a payment was made twice, or reported and never made](bug-different-inputs-join.md) |
 | Wrong answer | [The generated routes showed a failure in doubt as any other, and a kill left out a child's doubt](bug-doubt-shown-as-failure.md) |
 | Wrong answer | [An undo that failed was dropped, and its failure hid the run's own](bug-failed-undo-dropped.md) |
+| Wrong answer | [A leader whose clock ran fast forgot ids early, and they ran again](bug-fast-clock-frees-ids.md) |
 | Wrong answer | [`grow` with a stale file reported success, and grew nothing](bug-grow-stale-file.md) |
+| Wrong answer | [After a restore, a listed id's idempotent call was made again under a new key](bug-idempotent-call-after-restore.md) |
 | Wrong answer | [After a restore, run ids and booking codes were given out again](bug-ids-after-restore.md) |
 | Wrong answer | [In a rolling upgrade, a charge that was made was reported failed if the effect's answer had a new type](bug-inherited-answer.md) |
 | Wrong answer | [Cancelling a run that had only joined a child cancelled the run that started it](bug-joiner-cancels-child.md) |
@@ -82,19 +84,26 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [A machine's old host came back beside its new one, and both voted](bug-two-hosts.md) |
 | Wrong answer | [A refund overtook its charge, and the customer stayed charged](bug-undo-overtakes-step.md) |
 | Wrong answer | [A charge whose result the workflow could not read passed for a refusal](bug-unreadable-result.md) |
+| Wrong answer | [A signal that was acknowledged was dropped, if a later build could not read it](bug-unreadable-signal.md) |
 | Security | [A certificate without the secret was enough to take a node's link](bug-borrowed-proof.md) |
 | Security | [A client's control characters reached the operator's terminal](bug-control-characters.md) |
 | Security | [The checkout ids `.` and `..` went into the gateway's path as they were](bug-dot-checkout-ids.md) |
+| Security | [A peer that had the cluster's secret could crash nodes with forged log entries](bug-forged-entries.md) |
+| Security | [A client's bidirectional and invisible characters reached the operator's terminal](bug-invisible-characters.md) |
 | Security | [A stranger could take gigabytes of a node's memory](bug-stranger-memory.md) |
 | Crash | [A timer that outlived its run committed an entry that no replica could apply](bug-leaked-wait.md) |
+| Crash | [A node's logs could take more memory than it had](bug-logs-outgrow-memory.md) |
 | Crash | [After an override that lost work, another shard's new leader panicked](bug-orphan-after-override.md) |
 | Crash | [While one shard was stopped, a well node kept every copy of the steps that waited for it](bug-parked-copies.md) |
 | Crash | [A client could make a node run out of memory with requests that it never finished](bug-request-memory.md) |
+| Crash | [Runs that were let in while they were small could grow past a node's memory](bug-runs-that-grow.md) |
 | Crash | [Signals ignored the shard's bound, so nodes ran out of memory again after every restart](bug-signal-memory.md) |
+| Crash | [A node whose store fell behind grew without bound](bug-store-falls-behind.md) |
 | Crash | [A limit on open files that was too low for the layout had all nodes step down, again and again](bug-too-few-files.md) |
 | Crash | [A stack overflow often ended its process after all, or was forgotten, and no log named the code](bug-verdict-dies-with-node.md) |
 | Hang | [One blocking call in an `Outside` stopped every effect of its node, while `status` said that all was well](bug-blocked-call-thread.md) |
 | Hang | [A step that read a busy counter never ran](bug-busy-counter-starves-reader.md) |
+| Hang | [A node never came back if `hosts/`, `logs/` or `run/` was removed while it ran](bug-cleared-folders.md) |
 | Hang | [With TLS, a machine whose clock said 1970 was locked out](bug-clock-1970.md) |
 | Hang | [A slow store sent the lead to and fro, and no replica was rebuilt meanwhile](bug-copy-restarts-with-each-leader.md) |
 | Hang | [A few requests of 64 KB stalled every node for minutes](bug-costly-input.md) |
@@ -102,6 +111,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A new shard with a dead founder never started, and then no backup could be made](bug-dead-founder.md) |
 | Hang | [A machine that died while a replica moved to it blocked the operator's commands for ever](bug-dead-learner.md) |
 | Hang | [One dead outside got workflows refused that did not need it](bug-dead-outside-refuses-others.md) |
+| Hang | [In the middle of a move, a leader that could not commit even its first entry kept the lead](bug-elected-with-two-of-four.md) |
 | Hang | [A leader whose handovers failed did nothing else](bug-failed-handovers.md) |
 | Hang | [Where machines were far apart, every leader stopped and went, and clients timed out with nothing wrong](bug-far-leader-stops-and-goes.md) |
 | Hang | [A full inbox kept out the signal that its run was waiting for](bug-full-inbox.md) |
@@ -110,18 +120,26 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A leader whose disk hung did not always give way](bug-hung-disk-leader.md) |
 | Hang | [A move to a node whose disk hung never ended](bug-hung-learner.md) |
 | Hang | [A large pool of connections made an ingress refuse every request, for as long as its clients kept trying](bug-idle-connections-shut-out.md) |
+| Hang | [Near the limit on open files, an outside's idle connections kept its own calls from beginning](bug-idle-pool-stalls-calls.md) |
+| Hang | [Runs that filled a shard's memory waited for good for children that had no room](bug-large-child-fills-tiers.md) |
+| Hang | [A late report could cost a sound replica its vote, and stop its shard](bug-late-report-costs-vote.md) |
+| Hang | [In the middle of a move, a leader that could not commit kept the lead from one that could](bug-leader-with-two-of-four.md) |
+| Hang | [A move waited for ever if its learner was cut off from the leader alone](bug-learner-cut-from-leader.md) |
 | Hang | [A machine that was down while all its peers were replaced could never come back](bug-left-behind.md) |
 | Hang | [One shard's long merge stopped the checkpoints of all its node's shards](bug-long-merge.md) |
 | Hang | [One run's replay deposed leader after leader](bug-long-replay.md) |
+| Hang | [One step with very many items of a pool stalled every service](bug-many-items.md) |
 | Hang | [Catching up from the log flooded a narrow link](bug-narrow-link-log.md) |
 | Hang | [A snapshot never arrived over a narrow link](bug-narrow-link-snapshot.md) |
 | Hang | [A large, busy shard's replica was never rebuilt](bug-rebuild-under-load.md) |
 | Hang | [Recovery elections that could not end kept two sound replicas from electing a leader](bug-recovery-elections-starve-ordinary.md) |
+| Hang | [A rolling restart went on past a replica that had yet to find its rot](bug-restart-past-unread-rot.md) |
 | Hang | [Rot that nobody had read halted a shard at the next fault, though `status` had been well in between](bug-rot-lies-in-wait.md) |
 | Hang | [One flipped bit in a machine's list of hosts shut a sound machine out, and stopped the cluster](bug-rotten-hosts-file.md) |
 | Hang | [One shard's saved state was taken for another's](bug-rows-of-another-shard.md) |
 | Hang | [After a slow spell of the outside, a home let in one workflow at a time](bug-shut-window.md) |
 | Hang | [One step that took a second never committed, and kept its shard down for everyone](bug-slow-step.md) |
+| Hang | [A replica whose store took over five seconds for a write was never rebuilt](bug-slow-store-restarts-snapshot.md) |
 | Hang | [A slow store was taken for a narrow link, and its replica was rebuilt 8 KiB at a time](bug-slow-store-small-chunks.md) |
 | Hang | [Once syncs took half a second, a shard never elected a leader](bug-slow-syncs-no-leader.md) |
 | Hang | [One call that never got a clear answer stopped a split for ever](bug-split-behind-unclear-call.md) |
@@ -129,26 +147,36 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [With a `plan.json` from before a growth, a node rebooted for ever](bug-stale-plan.md) |
 | Hang | [One stopped shard held up every call of an effect, even those that did not need it](bug-stopped-shard-holds-up-calls.md) |
 | Hang | [With a shard thread stuck, its node's ingress held requests for ever, and `restart` refused the node](bug-stuck-shard-thread.md) |
+| Hang | [Two replicas that never restarted waited for a third that came back only for a moment](bug-trust-given-up.md) |
+| Hang | [During a move, one machine can hold two of a shard's four voters](bug-two-voters-in-one-domain.md) |
 | Hang | [Runs whose ends waited for a stopped shard got everyone else refused](bug-waiting-ends-fill-bound.md) |
 | Hang | [One stall could cut a home's bound to zero, and an idle cluster then refused everyone](bug-zero-bound.md) |
 | Broken promise | [Two refusals came with a remedy that could not work](bug-advice-that-fails.md) |
 | Broken promise | [An idempotent effect's first attempt began long after its deadline](bug-attempt-after-deadline.md) |
 | Broken promise | [No backup could be made once one row passed 10 MiB](bug-backup-of-large-row.md) |
+| Broken promise | [The checks of a bad link missed their time limits on a crowded host](bug-bad-link-on-a-crowded-host.md) |
 | Broken promise | [One unreadable sector in a table restarted the whole node for ever](bug-bad-sector.md) |
 | Broken promise | [The simulator failed an upgrade that added a field to a step's input](bug-checkers-refuse-new-field.md) |
 | Broken promise | [Ctrl-C on a machine's `up` was a crash, and failed checkouts](bug-ctrl-c.md) |
 | Broken promise | [A request of 200 bytes was acknowledged and never ended](bug-deep-undo.md) |
 | Broken promise | [A child with an empty id could not be shown](bug-empty-child-id.md) |
+| Broken promise | [A leader whose steps were sometimes slow never gave way, however unwell its node](bug-excused-for-everything.md) |
+| Broken promise | [A leader that was voted out amid a backlog closed 1.7% of a run's payments](bug-failover-into-backlog.md) |
 | Broken promise | [A new cluster of six machines served while one of them had never been started](bug-founded-without-a-machine.md) |
+| Broken promise | [After a restore, a listed id could expire early and call again](bug-listed-id-expires.md) |
 | Broken promise | [In a lasting overload some homes kept everyone waiting, or flooded the rest](bug-overload-by-luck.md) |
 | Broken promise | [A connection with no token stayed open for as long as it sent pings](bug-pinging-stranger.md) |
 | Broken promise | [A planned stop failed checkouts as `payment_unresolved`](bug-planned-stop-closes-calls.md) |
 | Broken promise | [A restore that was refused could leave folders, or all its data, behind](bug-refused-restore-leaves-files.md) |
+| Broken promise | [A start with another input got 503 and not 409, if it had waited for a quarter of a second](bug-resent-conflict-refused.md) |
 | Broken promise | [A restart ran the old build again if the program's path went through a link](bug-restart-keeps-old-build.md) |
 | Broken promise | [A rolling restart passed over a running node, and reported success](bug-restart-skips-node.md) |
 | Broken promise | [After a restore, ids that the operator had listed called outside again](bug-restore-calls-again.md) |
+| Broken promise | [In an overload, a client that had been trying for long got in no sooner than a new one](bug-seniority.md) |
 | Broken promise | [A replica whose shard's folder was lost started over without end](bug-shard-folder-lost.md) |
 | Broken promise | [Stopping every machine failed checkouts as `payment_unresolved`](bug-stop-all-closes-calls.md) |
+| Broken promise | [A node that was told to stop during slow code skipped its handover](bug-stop-during-slow-code.md) |
 | Broken promise | [A shard with three empty or damaged disks waited without saying why](bug-three-bad-disks-say-nothing.md) |
 | Unsteady test | [The test of hundreds of links failed on a busy machine](bug-unsteady-handshake-test.md) |
+| Unsteady test | [A test failed now and then because another had taken its stopped cluster's ports](bug-unsteady-ports.md) |
 | Unsteady test | [The sweep of splits failed after one protocol change in seven](bug-unsteady-split-sweep.md) |

@@ -32,7 +32,9 @@ layout, in which a node never changes its domain.
   different domains, and that is the same move backwards. That the other three hold the confirmation used to follow from its commit, and is now checked.
 
 The model has these quorums, and passes its searches of a replacement with them: with a bad disk, an override, former members, and three terms.
-If any two domains were a quorum, it would lose a commit. It does not have the move backwards, with these quorums or without.
+If any two domains were a quorum, it would lose a commit. It also has the move backwards, with these quorums and without, while another
+leader may be finishing the move forwards. That is safe because those that stay must hold the confirmation of the very leader that removes a voter:
+with any earlier one's, a term has two leaders. And it passes with both disks of the shared machine bad at once.
 
 If the domain is dead for good, the two that stay serve. If one of them restarts too, an override now starts the shard. The coordinator's
 own shard keeps its four voters until one of the dead nodes is started again, which may be on an empty folder.

@@ -80,8 +80,11 @@ impl Consensus {
     }
 
     /// A rival with a worse log has asked for a vote. It cannot win, so there is no point in waiting for it.
+    ///
+    /// Not while backing off: a rival that cannot hear never does, and would have each vote spoilt before it was saved.
     pub(super) fn campaign_at_once(&mut self, now: Micros) {
-        if self.raw.raft.leader_id == INVALID_ID && self.raw.raft.state != StateRole::Candidate {
+        let is_idle = self.raw.raft.leader_id == INVALID_ID && self.raw.raft.state != StateRole::Candidate;
+        if is_idle && self.timers.back_off.fruitless_terms <= 1 {
             let (term, ends) = (self.term(), self.timers.haste.as_ref().map_or(now, |haste| haste.ends));
             self.timers.haste = Some(Haste { term, at: now, ends });
         }

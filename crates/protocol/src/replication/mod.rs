@@ -77,7 +77,7 @@ use self::{
     snapshot::Snapshots,
 };
 use crate::{
-    Incarnation, Message, Micros, NodeId, Point, ShardId, StoreError, Trace, codec,
+    Event, Incarnation, Message, Micros, NodeId, Point, ShardId, StoreError, Trace, codec,
     context::Context,
     log::{EntryId, Members, Payload},
     shard::{Leader, PastCalls},
@@ -349,6 +349,10 @@ impl Replica {
             match item {
                 AfterFlush::Send(to, message) => self.send_unless_abandoned(to, message, context),
                 AfterFlush::Trust { term } => self.become_trusted(term, context),
+                AfterFlush::TellOfTrust if self.rejoin.is_trusted => {
+                    context.report(Event::Trusted { shard: self.shard })
+                }
+                AfterFlush::TellOfTrust => {}
                 AfterFlush::CountVote(from, vote) => _ = self.consensus.step(from, vote, context.now),
                 AfterFlush::Report => self.report(context),
             }

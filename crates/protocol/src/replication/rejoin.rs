@@ -241,12 +241,16 @@ impl Replica {
         if term == self.consensus.term() && !self.rejoin.is_trusted && !self.is_dormant() {
             (self.rejoin.is_trusted, self.rejoin.is_blank) = (true, false);
             self.overriding.order = None;
+            // Until a winner's disk has lost its mark, a restart would count it among the bad ones again.
+            match self.consensus.is_damaged() {
+                true => self.consensus.once_flushed(AfterFlush::TellOfTrust),
+                false => context.report(Event::Trusted { shard: self.shard }),
+            }
             self.consensus.set_damaged(false);
             self.rejoin.acknowledged.vouch_from(term, self.consensus.last().index);
             self.consensus.forgo_vote();
             self.recovery_elections.forget_reports();
             self.commit_probe = Default::default();
-            context.report(Event::Trusted { shard: self.shard });
             self.acknowledge_log();
         }
     }

@@ -181,3 +181,29 @@ fn a_recovery_election_passes_on_a_network_so_crowded_that_grants_take_longer_th
     stage.conditions = Conditions::default();
     stage.heal_and_check_every_promise();
 }
+
+/// A bad disk counts until its replica says that it has caught up. Only then may the next be replaced.
+#[test]
+fn a_winner_whose_disk_was_bad_says_that_it_has_caught_up_only_once_that_disk_does() {
+    let mut stage = Stage::with(Settings { replace_after: 3600 * SECOND, ..Settings::default() });
+    let [a, b, c] = <[NodeId; 3]>::try_from(stage.members(ALPHA)).unwrap();
+
+    // A gets an empty disk, and fills it from a leader that cannot admit it.
+    stage.crash(a);
+    stage.await_new_leader(ALPHA);
+    stage.replace_disk(a, DiskCopy::default());
+    stage.run_for(SECOND);
+    [b, c].into_iter().for_each(|node| stage.hold_flushes(node));
+    stage.restart(a);
+    stage.run_for(SECOND);
+
+    stage.cut_power(ALPHA);
+    stage.await_event(|event| *event == Event::Trusted { shard: ALPHA });
+    assert_eq!(stage.history().last().unwrap().node, a, "the story cannot go on");
+    [a, b].into_iter().for_each(|node| stage.crash(node));
+    stage.replace_disk(b, DiskCopy::default());
+    [a, b].into_iter().for_each(|node| stage.restart(node));
+    stage.run_for(5 * SECOND);
+    assert_eq!(stage.status(ALPHA).halted, None);
+    stage.heal_and_check_every_promise();
+}

@@ -22,6 +22,7 @@ const PINNED_PART_OF_MEMORY: usize = 16;
 pub enum AfterFlush {
     Send(NodeId, ReplicaMessage),
     Trust { term: Incarnation },
+    TellOfTrust,
     Report,
     CountVote(NodeId, RaftMessage),
 }

@@ -145,5 +145,14 @@ that may vote. Every workflow must then end, and each shard must be caught up, o
 | [a hung disk counts as silence](bug-hung-learner.md) | 8 |
 | [failed handovers back off](bug-failed-handovers.md) | none; it was found by one of 1,500 |
 
-It found the last two. Its shards are too small to fill a narrow link, so those bugs have only their stories. It asks for a majority of whatever voters a shard has, and so does not see
-[two of four in one domain](bug-two-voters-in-one-domain.md).
+It found the last two. Its shards are too small to fill a narrow link, so those bugs have only their stories. It asks for a majority of whatever voters a shard has, or for the two that stay if the other
+[two of four are in one domain](bug-two-voters-in-one-domain.md).
+
+## A shard on the move
+
+A step of a move lasts a few flushes, and few layouts let a replica move within its machine. So `Moving` (`run/moving.rs`) has two nodes on each machine, and keeps
+draining the members of one shard, in half of the seeds the coordinator's. Just after a change of members, an election or a rejoining, it crashes, cuts off or
+stalls any part of the voters. Disks go bad as in the other sweeps. It can be combined with overrides and with lasting faults.
+
+It found [an event that came too soon](bug-trusted-said-too-soon.md) and [elections that never ended](bug-deaf-rival-hurries-elections.md), and no lost commit.
+With any majority of the new three taken for a quorum of the four, 11 of its first 770 seeds fail.

@@ -22,6 +22,9 @@ pub trait Workload {
     /// Set by [`NeverMended`](crate::NeverMended).
     const HAS_LASTING_FAULTS: bool = false;
 
+    /// Set by [`Moving`](crate::Moving).
+    const IS_MOVING: bool = false;
+
     /// Called once for each seed.
     fn new(dice: &mut Dice) -> Self;
 

@@ -246,7 +246,7 @@ impl<W: Workload> Run<W> {
         self.plan(2 * SECOND, Plan::FollowUp(Sequel::Reprieve(marked)));
     }
 
-    fn separate(&mut self, these: Vec<NodeId>, those: Vec<NodeId>) {
+    pub(super) fn separate(&mut self, these: Vec<NodeId>, those: Vec<NodeId>) {
         let link = self.dice.pick(&[Link::Cut, Link::Cut, Link::Held]);
         match self.dice.below(4) {
             0 => self.cluster.set_links(&these, &those, link),
@@ -256,7 +256,7 @@ impl<W: Workload> Run<W> {
         self.mend_later(Sequel::OpenLinks(these, those));
     }
 
-    fn mend_later(&mut self, sequel: Sequel) {
+    pub(super) fn mend_later(&mut self, sequel: Sequel) {
         let span = self.fault_span();
         self.plan(span, Plan::FollowUp(sequel));
     }
@@ -268,6 +268,6 @@ impl<W: Workload> Run<W> {
     }
 }
 
-fn drain(nodes: Vec<NodeId>, drained: bool) -> Request {
+pub(super) fn drain(nodes: Vec<NodeId>, drained: bool) -> Request {
     Request::Shard(ShardId::COORDINATOR, ShardRequest::Drain { nodes, drained })
 }

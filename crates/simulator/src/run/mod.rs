@@ -5,6 +5,7 @@ mod clients;
 mod faults;
 mod healing;
 mod lasting;
+mod moving;
 mod overriding;
 mod quorums;
 mod reshaping;
@@ -20,11 +21,12 @@ use std::{
 
 use tidewater_protocol::{Event, MILLISECOND, Micros, NodeId, Request, SECOND, ShardId};
 
-pub use self::variants::{NeverMended, Overridden, Reshaped, ShortTurns};
+pub use self::variants::{Moving, NeverMended, Overridden, Reshaped, ShortTurns};
 use self::{
     bad_disks::BadDisks,
     faults::{Fault, Sequel},
     lasting::Lasting,
+    moving::Meddling,
     reshaping::Change,
 };
 use crate::{
@@ -48,7 +50,10 @@ pub fn simulate<W: Workload>(seed: u64, narration: Narration) -> Report {
     let mut run = Run::<W>::new(seed, narration);
     let ending = catch_unwind(AssertUnwindSafe(|| {
         run.prepare()?;
-        run.storm();
+        match W::IS_MOVING {
+            true => run.storm_of_moves(),
+            false => run.storm(),
+        }
         if W::IS_OVERRIDDEN {
             run.override_after_an_outage()?;
         }
@@ -91,6 +96,8 @@ struct Run<W> {
     /// How many more stages of splits are to be met with work and faults.
     ambushes: u64,
     is_mixing_builds: bool,
+    /// The chance of a fault just after a step of the unlucky shard's move, or of its recovery.
+    meddling_chance: f64,
 }
 
 enum Plan {
@@ -100,6 +107,7 @@ enum Plan {
     FollowUp(Sequel),
     Restart(NodeId),
     Change(Change),
+    Meddle(Meddling),
     Redeploy,
 }
 
@@ -113,6 +121,9 @@ impl<W: Workload> Run<W> {
         }
         if W::IS_OVERRIDDEN {
             blueprint.settings.replace_after = blueprint.settings.replace_after.min(2 * SECOND);
+        }
+        if W::IS_MOVING {
+            blueprint.layout = moving::draw_crowded_layout(&mut dice, &blueprint.application).into();
         }
         let cluster = Cluster::start(blueprint);
         cluster.note(|cluster| format!("{:?}", cluster.settings()));
@@ -129,6 +140,7 @@ impl<W: Workload> Run<W> {
             lasting: Lasting::default(),
             ambushes: 0,
             is_mixing_builds: false,
+            meddling_chance: 0.0,
             seen: 0,
             cluster,
             workload,
@@ -206,6 +218,7 @@ impl<W: Workload> Run<W> {
             Plan::FollowUp(sequel) => self.follow_up(sequel),
             Plan::Restart(node) => self.restart(node),
             Plan::Change(change) => self.change(change),
+            Plan::Meddle(meddling) => self.meddle(meddling),
             Plan::Redeploy => self.redeploy(),
         }
     }
@@ -232,7 +245,12 @@ impl<W: Workload> Run<W> {
             self.lasting.notice(node, &sighting.observation);
             match &sighting.observation {
                 Observation::Reported(Event::Split { child, .. }) => self.ambush_split(*child),
-                Observation::Reported(event) => self.bad_disks.notice(node, event),
+                Observation::Reported(event) => {
+                    self.bad_disks.notice(node, event);
+                    if moving::is_step_of(self.unlucky_shard, event) {
+                        self.ambush_move();
+                    }
+                }
                 Observation::Answered { ticket, response } => self.take_response(*ticket, &response.clone()),
                 Observation::Crashed => {
                     let down_for = self.fault_span();

@@ -18,6 +18,9 @@ pub type Overridden<W> = Variant<W, false, false, true>;
 /// The workload, with faults that are left in place wherever each shard has a quorum.
 pub type NeverMended<W> = Variant<W, false, false, false, true>;
 
+/// The workload, with one shard that is always on the move, mostly within a machine, and with faults at every step.
+pub type Moving<W> = Variant<W, false, false, false, false, true>;
+
 /// Adds to the conditions that `W` asks for.
 pub struct Variant<
     W,
@@ -25,13 +28,21 @@ pub struct Variant<
     const SHORTENS: bool,
     const OVERRIDES: bool = false,
     const LASTS: bool = false,
+    const MOVES: bool = false,
 >(W);
 
-impl<W: Workload, const RESHAPES: bool, const SHORTENS: bool, const OVERRIDES: bool, const LASTS: bool> Workload
-    for Variant<W, RESHAPES, SHORTENS, OVERRIDES, LASTS>
+impl<
+    W: Workload,
+    const RESHAPES: bool,
+    const SHORTENS: bool,
+    const OVERRIDES: bool,
+    const LASTS: bool,
+    const MOVES: bool,
+> Workload for Variant<W, RESHAPES, SHORTENS, OVERRIDES, LASTS, MOVES>
 {
     const IS_OVERRIDDEN: bool = OVERRIDES || W::IS_OVERRIDDEN;
     const HAS_LASTING_FAULTS: bool = LASTS || W::HAS_LASTING_FAULTS;
+    const IS_MOVING: bool = MOVES || W::IS_MOVING;
     const IS_RESHAPED: bool = RESHAPES || W::IS_RESHAPED;
     const HAS_SHORT_TURNS: bool = SHORTENS || W::HAS_SHORT_TURNS;
 

@@ -3,7 +3,7 @@
 mod releases;
 
 use tidewater_simulator::{
-    Narration, NeverMended, Overridden, Reshaped, ShortTurns, generated::Generated, simulate, sweep,
+    Moving, Narration, NeverMended, Overridden, Reshaped, ShortTurns, generated::Generated, simulate, sweep,
 };
 
 #[test]
@@ -76,6 +76,18 @@ fn a_quorum_is_enough_though_the_other_faults_last() {
 #[test]
 fn a_cluster_that_has_grown_does_with_lasting_faults_too() {
     sweep::<NeverMended<Reshaped<Generated>>>(0..30);
+}
+
+#[test]
+fn a_shard_that_is_always_on_the_move_keeps_every_promise() {
+    let Some(coverage) = sweep::<Moving<Generated>>(0..20) else { return };
+    assert!(coverage.count("fault with two voters on one machine") > 0);
+}
+
+#[test]
+fn a_shard_that_is_always_on_the_move_does_with_overrides_and_with_lasting_faults() {
+    sweep::<Overridden<Moving<Generated>>>(0..5);
+    sweep::<NeverMended<Moving<Generated>>>(0..5);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::{
     env,
     io::{self, Write},
+    panic,
 };
 
 use tracing_subscriber::filter::LevelFilter;
@@ -22,8 +23,20 @@ impl Write for PrintableStderr {
     }
 }
 
+/// A panic's message may quote a client too. One that is plain goes to the earlier hook, which may add a backtrace.
+fn write_out_panics() {
+    let earlier = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| match panic.payload_as_str() {
+        Some(message) if printable(message) != message => {
+            PrintableStderr.write_all(format!("{panic}\n").as_bytes()).ok();
+        }
+        _ => earlier(panic),
+    }));
+}
+
 /// An application that has set up its own logging keeps it.
 pub fn start_logging() {
+    write_out_panics();
     let level = env::var("TIDEWATER_LOG").ok().and_then(|level| level.parse().ok()).unwrap_or(LevelFilter::INFO);
     let logger = tracing_subscriber::fmt().with_writer(|| PrintableStderr).with_max_level(level).with_target(false);
     // Complaining about a log that cannot be written would panic, and a full disk must not do that.

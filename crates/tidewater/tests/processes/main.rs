@@ -102,6 +102,7 @@ fn main() -> ExitCode {
         poison::a_step_that_ends_its_process_without_a_trace_ends_one_node_at_most,
         poison::a_step_that_writes_to_no_memory_fails_by_name,
         poison::a_step_with_another_kind_of_fault_fails_by_name,
+        poison::a_panic_that_quotes_a_client_puts_no_control_character_in_the_log,
         poison::an_effect_whose_input_overflows_the_stack_as_it_is_checked_fails_by_name,
         poison::a_retry_whose_input_overflows_the_stack_as_it_is_compared_is_refused,
         poison::a_request_that_overflows_its_routes_stack_is_refused_and_ends_no_node,

@@ -135,6 +135,7 @@ fn perform(stunt: &str) {
         // SAFETY: it is not, but nothing is mapped there, so the write never happens.
         "scribbles" => unsafe { black_box(std::ptr::dangling_mut::<u64>()).write_volatile(1) },
         "divides" => raise(Signal::SIGFPE).unwrap(),
+        "quotes a client" => panic!("no such thing as \u{1b}[2J\u{202e}"),
         "hoards" => _ = black_box(Vec::<u8>::with_capacity(black_box(1 << 62))),
         _ => {
             let _grudge = Grudge;
@@ -301,6 +302,14 @@ pub fn a_step_that_writes_to_no_memory_fails_by_name() {
 
 pub fn a_step_with_another_kind_of_fault_fails_by_name() {
     fails_by_name("handler divides", "`stock/perform` caused a fault");
+}
+
+pub fn a_panic_that_quotes_a_client_puts_no_control_character_in_the_log() {
+    let (site, _up, info) = start();
+    begin(&info, "handler quotes a client");
+    assert!(ending(&info).contains("no such thing as"));
+    assert_eq!(["\u{1b}[2J", "\u{202e}"].map(|raw| logged(&site, &info, raw)), [0, 0]);
+    assert!(logged(&site, &info, r"no such thing as \u001b[2J\u202e") > 0);
 }
 
 pub fn an_effect_whose_input_overflows_the_stack_as_it_is_checked_fails_by_name() {

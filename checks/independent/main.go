@@ -90,7 +90,6 @@ func checkScenario(name string) error {
 	for _, fault := range scenario.faults {
 		isHealthy = isHealthy && saboteur.Apply(fault)
 	}
-	saboteur.OutlastBadLink()
 	load.Stop()
 	if isHealthy && wasEven {
 		saboteur.AwaitRest()

@@ -57,14 +57,6 @@ func BadLinkToFollower(role string, flaw Flaw) Fault {
 	}
 }
 
-// OutlastBadLink waits until the last fault, if it is a bad link, is no longer judged. The audit asks for thousands of
-// checkouts at once, and how long those take says nothing about the link.
-func (s *Saboteur) OutlastBadLink() {
-	if last := len(s.Log) - 1; last >= 0 && s.Log[last].BadLink {
-		time.Sleep(s.Log[last].Until + record.LinkGrace + record.LinkPatience - record.Now())
-	}
-}
-
 func (s *Saboteur) harmLink(a, b []*Node, flaw Flaw) {
 	name := "to " + b[0].Machine + " " + flaw.name
 	ailment := Ailment{name, func([]*Node) func() bool { return drop(flaw.matches(between(a, b), between(b, a))...) }}

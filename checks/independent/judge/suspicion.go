@@ -51,7 +51,7 @@ func (t *trial) checkBadLink(fault record.Fault) {
 	if !fault.BadLink {
 		return
 	}
-	const grace, patience = record.LinkGrace, record.LinkPatience
+	const grace, patience = 2 * time.Second, time.Second
 	var waits []record.Time
 	kept := 0
 	t.eachExchange(fault.From, min(fault.Until+grace, t.nextFault(fault.Until)), func(e record.Exchange) {

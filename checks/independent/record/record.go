@@ -156,9 +156,6 @@ type Fault struct {
 	Unnoted     bool // it stands for whatever was done to a remote cluster
 }
 
-// A cluster has LinkGrace to go round a bad link. Until as long after the mend, it may keep no request for over LinkPatience.
-const LinkGrace, LinkPatience = 2 * time.Second, time.Second
-
 // Crash is the death of some nodes of a cluster whose leaders were not moving.
 type Crash struct {
 	Struck Time     // no node was dead before this

@@ -91,8 +91,14 @@ impl<W: Workload> Run<W> {
             if stalled.is_empty() {
                 return Ok(());
             }
-            let orders: Vec<Request> = stalled.iter().map(|it| Request::OverrideInDoubt(it.shard)).collect();
+            let orders: Vec<Request> = stalled.iter().map(|it| Request::Override(it.shard)).collect();
             answers = self.cluster.ask_all(&orders);
+            // Only that one refusal calls for more than the plain order.
+            for (status, answer) in stalled.iter().zip(&mut answers) {
+                if let Some(Response::NotOverridden(NotOverridden::InDoubt { .. })) = answer {
+                    *answer = self.cluster.ask_all(&[Request::OverrideInDoubt(status.shard)]).remove(0);
+                }
+            }
         }
         let lacks_two = |answer: &Option<Response>| matches!(answer, Some(Response::NotOverridden(NotOverridden::TooFew(missing))) if missing.len() == 2);
         if stalled.iter().all(|it| moving.contains(&it.shard)) && answers.iter().all(lacks_two) {

@@ -1,9 +1,11 @@
 //! Who gets in at a saturated home. Its ingresses knock for most of those who come, and send only the invited.
 
-use tidewater_protocol::{IdDigest, MILLISECOND, Micros, Request, SECOND, ShardRequest, Until};
+use tidewater_protocol::{IdDigest, MILLISECOND, Micros, Request, SECOND, ShardRequest, Unavailable, Until};
 use tidewater_simulator::{Response, Throttle, Ticket, generated::WORKFLOW};
 
 use crate::stage::*;
+
+const REFUSED: Option<&Response> = Some(&Response::Unavailable(Unavailable::Saturated));
 
 fn start_many(stage: &mut Stage, count: usize) {
     let now = stage.now();
@@ -29,6 +31,24 @@ fn knock(stage: &mut Stage, ids: &[impl AsRef<str>]) -> Ticket {
 fn invited(stage: &Stage, knock: Ticket) -> &[u32] {
     let Some(Response::Invited(positions)) = stage.response(knock) else { panic!("the knock was not answered") };
     positions
+}
+
+#[test]
+fn a_full_home_lets_in_a_client_that_has_been_trying_ahead_of_a_newcomer() {
+    let mut stage = Stage::new();
+    overload(&mut stage, 4 * SECOND);
+    let first_try = stage.start("patient", [step(ALPHA, [])]);
+    start_many(&mut stage, 500);
+    overload(&mut stage, 3 * SECOND + A_MOMENT);
+    assert_eq!(stage.response(first_try), REFUSED);
+
+    let second_try = stage.start("patient", [step(ALPHA, [])]);
+    let newcomer = stage.start("newcomer", [step(ALPHA, [])]);
+    start_many(&mut stage, 20);
+    stage.run_for(A_MOMENT);
+    assert_eq!(stage.response(newcomer), REFUSED);
+    assert!(stage.await_end(second_try).0.is_ok());
+    stage.heal_and_check_every_promise();
 }
 
 #[test]

@@ -15,14 +15,14 @@ At `a0c8ccc` the journal and the documents admitted these, each in passing. A li
 | A process that is put back in time is unsafe. | Beyond: it has no sign of it, in its memory or on its disk. |
 | One replica down and a second restarted stop a shard. | [Known, and shown to be impossible](bug-second-restart-waits.md) with three replicas. |
 | Code that cannot be caught takes down each leader. | [Partly mended](bug-poisonous-run.md). |
-| Runs outgrow the memory, and a replay is not sliced. | Mended: [runs](bug-runs-that-grow.md), [the replay](bug-long-replay.md). [Small nodes are a known issue](bug-limits-add-up.md). |
+| Runs outgrow the memory, and a replay is not sliced. | [The replay](bug-long-replay.md) is mended, and [runs](bug-runs-that-grow.md) partly. [Small nodes are a known issue](bug-limits-add-up.md) too. |
 | A stuck thread keeps its node's log from being trimmed. | [The application's code is given 15 s](bug-slow-step.md). A thread stuck in the system can cost that one node, which `status` names, and its shards go on. |
 | Damage in the shared log costs all of a node's replicas. | It is one bad disk in each of their groups, which [heals](bug-damaged-log-cut-silently.md). |
 | A split waits for ever behind a dead outside. | [Mended](bug-split-behind-unclear-call.md). |
 | A kill is not answered while a result's fate is unknown. | That is promise 5: its report would rest on work that may be undone. It gets a retryable error. |
 | Probes to a stopped shard fill the homes. | [Mended](bug-dead-outside-refuses-others.md). |
 | A slow shard past a workflow's first chain holds back everyone or nobody. | The guarantees speak of the first chain only. Where a run goes after that depends on results that do not exist when it is let in. |
-| Patient clients starve. | [Mended](bug-seniority.md). |
+| Patient clients starve. | [Partly mended](bug-seniority.md). |
 | Refusals outlast their cause, and a cold start is refused. | Partly mended: [refusals](bug-refusals-outlast-cause.md), [the cold start](bug-cold-start-refused.md). [Windows that shut](bug-shut-window.md) are mended. |
 | On ten machines, a mended disk cost 12 s of slow answers, and 5% of lost packets moved no leader. | Not measured again, for want of such machines. Both cost time, and no answer. |
 | A flood keeps an ingress's new clients waiting. | Beyond: until it has shown a token, a client is the same as the flood. What a flood can take is [bounded](bug-stranger-memory.md). |

@@ -1,6 +1,6 @@
 # A leader whose steps were sometimes slow never gave way, however unwell its node
 
-**Mended.** Broken promise.
+**Partly mended.** Broken promise.
 
 ## How it showed
 
@@ -17,8 +17,12 @@ The excuse is now in proportion. The watchdog gives one for each 20 ms of slow c
 up to 15 s. That is more than the followers take to forget such a delay. The probation that follows is excused for 15 s, as before, and a blocked
 call never is. Only the time of a handover changes.
 
-A shard that spends over a thirtieth of its time in slow steps is still excused throughout, since nothing tells that delay from a slow node's. If its node
-stops answering, or its disk hangs, it is replaced as any other.
+## What is left
+
+A shard that spends over a thirtieth of its time in slow steps is still excused throughout, since its followers cannot tell that delay from a slow node's. So it
+stays as slow as its leader's disk or network. If its node stops answering, or its disk hangs, it is replaced as any other. Otherwise mend or `drain` that machine.
+
+The test is `a_leader_on_a_slow_disk_gives_way_although_a_fifth_of_its_steps_are_slow`, which is marked as expected to fail.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # Runs that were let in while they were small could grow past a node's memory
 
-**Mended.** Crash.
+**Partly mended.** Crash.
 
 ## How it showed
 
@@ -30,8 +30,15 @@ Setting a run's allowance aside at its start would have let in a few dozen runs.
 A first run for each service that was short, and one room more, were too much: with eight homes, eight services and values of 900 KB, nodes of 2 GiB
 died once the runs began to move.
 
-The bounds are not exact. Each new leader may choose another first. A service counts what its own node leads, and takes the shards that it follows to be
-alike. And until an effect has had a large answer, nothing is set aside for its calls, of which a thousand may be open.
+The bounds are not exact. Each new leader may choose another first. A service counts what its own node leads, and takes the shards that it follows to be alike.
+
+## What is left
+
+Until an effect has had a large answer, nothing is set aside for its calls, of which a thousand may be open on each shard. So many runs that wake together, and all get
+a large answer from one outside, can take several times their room: seven times in the simulator, and a gigabyte for each copy with answers of 1 MiB.
+Have such an effect keep its answer in a row and return the key, or leave memory for a thousand answers.
+
+The test is `an_outsides_answers_stop_though_none_has_come_before`, in `shortage.rs`. It is marked as expected to fail.
 
 ## Test
 

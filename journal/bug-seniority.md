@@ -1,6 +1,6 @@
 # In an overload, a client that had been trying for long got in no sooner than a new one
 
-**Mended.** Broken promise.
+**Partly mended.** Broken promise.
 
 ## How it showed
 
@@ -24,10 +24,14 @@ An ingress now sheds for each shard of a split family apart, since each has its 
 
 A memory at the ingress would be plainer, but clients change ingress. With three, a senior would be unknown on two tries in three.
 
-Two limits remain. An HTTP thread that is itself 200 ms behind refuses whoever comes, without asking. And a home that refuses
-100,000 other ids between two tries of a client may have forgotten it.
-
 With this alone seniors got in on 32% of their tries, since [the gateway was flooded](bug-narrow-outside.md) after a minute.
+
+## What is left
+
+An HTTP thread that is itself 200 ms behind refuses whoever comes, without asking. And a home that refuses 100,000 other ids between two tries of a
+client may have forgotten it: with a `Retry-After` of 10 s, that takes 10,000 a second. In such a flood a senior has a newcomer's chance. Keep trying, or add capacity.
+
+`a_client_keeps_its_place_however_many_others_are_refused_between_its_tries`, in `admission/turned_away.rs`, shows the second, and is marked as expected to fail.
 
 ## Test
 

@@ -7,11 +7,16 @@ use crate::stage::*;
 
 /// One step in every two seconds takes 20 ms.
 fn run_a_slow_step_now_and_then(handicap: Handicap) {
+    run_slow_steps(20, handicap);
+}
+
+/// Ten steps come in a second, and one in so many takes 20 ms.
+fn run_slow_steps(one_in: usize, handicap: Handicap) {
     let mut stage = Stage::new();
     let leader = stage.leader_of(ALPHA);
     stage.set_handicap(leader, Some(handicap));
     for number in 0..100 {
-        if number % 20 == 0 {
+        if number % one_in == 0 {
             stage.excuse(leader, ALPHA);
         }
         stage.start(&format!("work-{number}"), [step(ALPHA, [Put(1)])]);
@@ -29,6 +34,12 @@ fn a_leader_on_a_slow_disk_gives_way_although_some_of_its_steps_are_slow() {
 #[test]
 fn a_leader_on_a_slow_network_gives_way_although_some_of_its_steps_are_slow() {
     run_a_slow_step_now_and_then(Handicap::Delay(60 * MILLISECOND));
+}
+
+#[test]
+#[should_panic(expected = "both followers have complained")] // Known issue: journal/bug-excused-for-everything.md
+fn a_leader_on_a_slow_disk_gives_way_although_a_fifth_of_its_steps_are_slow() {
+    run_slow_steps(5, Handicap::SlowDisk(200 * MILLISECOND));
 }
 
 #[test]

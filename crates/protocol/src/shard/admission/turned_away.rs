@@ -60,6 +60,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it counts as a newcomer")] // Known issue: journal/bug-seniority.md
+    fn a_client_keeps_its_place_however_many_others_are_refused_between_its_tries() {
+        let mut turned_away = TurnedAway::default();
+        turned_away.note(id("patient"), 0);
+        (0..200_000).for_each(|number| _ = turned_away.note(id(&number.to_string()), SECOND));
+        assert_eq!(turned_away.note(id("patient"), 10 * SECOND), 10 * SECOND, "it counts as a newcomer");
+    }
+
+    #[test]
     fn a_flood_of_strangers_takes_bounded_room() {
         let mut turned_away = TurnedAway::default();
         (0..3 * GENERATION_SIZE).for_each(|number| _ = turned_away.note(id(&number.to_string()), 0));

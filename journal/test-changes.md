@@ -764,33 +764,70 @@ Both have since been put back. The wait of 45 s passes. The bound does not, so i
 `checks/stories/stories/disks.py`: `a_folder_from_an_earlier_life_replaces_no_sound_replica` began its cluster again by emptying each node's folder.
 [That now halts the cluster](bug-own-folders-away.md), so it removes `had-data/` too. The two lives, and what is demanded of them, are the same.
 
-Verdict: to be read.
+**As strict.** Without that line no second life begins, and the story could not reach its bug. The halt has a test of its own.
 
 ## The operator of the random seeds
 
 An override [now stops](bug-override-former-members.md) at entries that may or may not have committed, unless it is told to go on. The operator in
 `crates/simulator/src/run/overriding.rs` always tells it so. That is exactly the order that it gave before, so every seed runs and is judged as it was.
 
-Verdict: to be read.
+**As strict on what is lost, and eased on what restarts.** No seed sent the plain order any more, so it could have refused everything. After an outage the
+operator now gives the plain order again, and adds the flag only on being told `InDoubt`. 1,500 seeds pass so. Among the faults it always adds it, as the
+order that does more. That a plain override of sound disks may be refused is the fix's cost, and the guide says so.
 
 ## A grant keeps its voter's trust
 
 | change | why | verdict |
 |---|---|---|
-| `a_replica_that_has_granted_a_recovery_election_stands_in_no_election_until_it_hears_from_the_winner` is replaced by `a_recovery_election_that_is_won_late_spoils_nothing_that_its_voters_have_done_since` and `a_voter_that_has_granted_a_recovery_election_refuses_a_candidate_whom_that_election_left_out` | It demanded the very wait that is [the bug](bug-trust-given-up.md), and no fix could pass both. The first new story has the same faults, lets the late election be won, and demands that nothing is lost. The second demands the part of the old rule that safety needs. | to be read |
-| The mutation `grant-keeps-trust` is replaced by `grant-pledges-nothing` | The old break is now the rule. | to be read |
-| The model's flaw `GrantKeepsTrust` is now `VoteForAnyBootAlone`, and its test is renamed | It is the same search. The flaw always included counting an earlier boot's votes, which is what does the harm. | to be read |
-| `excuse_lost_votes` is gone from the sweep of lasting faults, and a learner that is cut off from the leader alone explains no wait | Both only make it stricter. | to be read |
+| `a_replica_that_has_granted_a_recovery_election_stands_in_no_election_until_it_hears_from_the_winner` is replaced by `a_recovery_election_that_is_won_late_spoils_nothing_that_its_voters_have_done_since` and `a_voter_that_has_granted_a_recovery_election_refuses_a_candidate_whom_that_election_left_out` | It demanded the very wait that is [the bug](bug-trust-given-up.md), and no fix could pass both. The first new story has the same faults, lets the late election be won, and demands that nothing is lost. The second demands the part of the old rule that safety needs. | **Fair.** The faults and the checkers are the same, and a commit between the grant and the win is new. |
+| The mutation `grant-keeps-trust` is replaced by `grant-pledges-nothing` | The old break is now the rule. | **As strict.** The second story fails with it. |
+| The model's flaw `GrantKeepsTrust` is now `VoteForAnyBootAlone`, and its test is renamed | It is the same search. The flaw always included counting an earlier boot's votes, which is what does the harm. | **As strict.** The bounds and the property are the same. The search that needs the pledge is ignored for its size, so in CI only that story guards it. |
+| `excuse_lost_votes` is gone from the sweep of lasting faults, and a learner that is cut off from the leader alone explains no wait | Both only make it stricter. | **Stricter.** |
+| That sweep takes the two voters that stay for a quorum, while the other two share a machine | [They now are one](bug-two-voters-in-one-domain.md). | **Stricter.** It mends fewer faults before it demands progress. |
 
 ## The audit after a bad link
 
 | change | verdict |
 |---|---|
-| After the last bad link, the independent check keeps its ordinary load going for 3 s, where it was 1 s, and only then begins its audit. The audit's 2,000 reads at a time had been judged as if the link kept them, and [failed a run in which no link was harmed](bug-bad-link-on-a-crowded-host.md). The limits and the span that is judged are unchanged, and its last second now has new checkouts in it. | to be read |
-| Three new scenarios make planned changes after crashes. Before each change the check looks up the checkouts whose clients left, so that the judge, which is unchanged, knows that they had ended. | to be read |
+| After the last bad link, the independent check keeps its ordinary load going for 3 s, where it was 1 s, and only then begins its audit. The audit's 2,000 reads at a time had been judged as if the link kept them, and [failed a run in which no link was harmed](bug-bad-link-on-a-crowded-host.md). The limits and the span that is judged are unchanged, and its last second now has new checkouts in it. | **Eased, and put back.** The timing changed after a failure. A burst of reads just after a mend was no longer judged, and the minute for checkouts to end began 2 s later. Nor was the test shown to be wrong: the run with no link harmed had 0.72 cores, where it needs two. As it was, it passes. |
+| Three new scenarios make planned changes after crashes. Before each change the check looks up the checkouts whose clients left, so that the judge, which is unchanged, knows that they had ended. | **New, and eases nothing.** No older scenario looks them up. One that has not ended in a minute is a defect. |
 
 ## Seniority in the home's own line
 
 | change | verdict |
 |---|---|
-| The story that `1e5f20c` moved to a slow shard's line is back for the home's, in `bottlenecks.rs`. The patient client must pass a newcomer that came before it, as then, and also one that came after it. It has tried for the 3 s that the guarantees name. The ingress's part is in the story `get_in_first`, on real processes. | to be read |
+| The story that `1e5f20c` moved to a slow shard's line is back for the home's, in `bottlenecks.rs`. The patient client must pass a newcomer that came before it, as then, and also one that came after it. It has tried for the 3 s that the guarantees name. The ingress's part is in the story `get_in_first`, on real processes. | **Stricter** than the story that it follows, with one more newcomer and a second less. |
+| `6f8c508` changed the waitlist, and deleted `a_full_home_lets_in_a_client_that_has_been_trying_ahead_of_a_newcomer` without a word. | **Put back,** and it passes. The story above is much like it, but overloads two shards and not one. |
+
+## Every commit since `a0c8ccc`
+
+Someone who made none of them read each commit's changes to tests, and not only the two ends of the range. Up to `0be5b50` that was done for the tests
+that were added in the range and changed later. It found no easing that is not recorded above. These had no entry:
+
+| change | verdict |
+|---|---|
+| `34e9590` has the story of an earlier life begin its first life from empty folders too, and wait after each restart | **As strict.** Both lives then use the same incarnations, which is what makes one pass for the other. |
+| `5762c9c` adds slow stores to the lasting faults | **Wider.** Its seeds moved, and each older fault is drawn an eighth less often. |
+| `6a76977` gives the bank of `restore_doubts.rs` a third answer | **As strict.** Only a call ever counted as a repeat. |
+| In `features/backup.rs`, a recall's outside says that it may be repeated after a restore | **As strict.** The older tests pass without that too. |
+| The marks are off the tests of an override in doubt, a third replica that dies, four voters, slow stores, a line of children, growing runs, forged entries, scattered items, `exit`, a silent leader, a stopped shard's call, a deleted row, a tuple, seniority and a cold start | **As strict.** No load, limit or seed differs, and the line of children has one demand more. The override and the tuple pass by a refusal, which their bodies always allowed. The story after the override's demands that very refusal. |
+| The `cluster` fuzzer keeps its entries, and no node of its cluster may end. The simulator fails on any stopped replica | **Stricter.** |
+| Three mutations follow the code that they break | **As strict.** |
+| The model of rejoining has pledges and joint quorums, and that of calls two more flaws | **As strict.** The older searches keep their bounds and properties. |
+| The crowd's retries and the outside's queue can be set. The shop has one more workflow. Clusters begin their search for ports in different places | **As strict.** No older test sets them, or demands anything else. |
+| `a_backlog_of_clients_who_never_give_up…` was first written at 95% of the capacity, and is at 90% | **It hides nothing.** It is expected to fail at either. |
+| The new story of an outside's large answers has one call answered before the rest begin | **It steps round what is left of [its bug](bug-runs-that-grow.md),** which is now an expected failure. |
+
+Three more pages said *Mended* and admitted a remainder. [A panic's message](bug-invisible-characters.md) is now mended too. [Seniority](bug-seniority.md) and
+[the excuse for slow code](bug-excused-for-everything.md) have expected failures.
+
+### Documents that promise less since `0be5b50`
+
+| where | what | why |
+|---|---|---|
+| `guarantees.md`, `design.md` | Runs that have begun may wait for memory, and a late step for word from its home. | Those are the fixes. |
+| `backup.md` | An idempotent step of a run that began after the backup fails in doubt. | That is the fix. |
+| `values.md` | A tuple that skips only its last field is refused. | It is the cost of refusing the others. |
+| `operating.md` | An override may need `--even-in-doubt`, and emptied data folders begin no new cluster. | Those are the fixes. |
+| `workflows.md` | A parent whose child was put off asks again after up to 45 s. | Nothing promised less, but it is a warning and no mend. |
+| `README.md`, `workflows.md`, `tutorial.md`, `operating.md` | A timer needs a leader, a crash can close a call, and a restart waits for the coordinator. | Each sentence now has a condition that another document already gave. |

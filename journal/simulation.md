@@ -86,7 +86,7 @@ Each break is a patch in `crates/simulator/mutations`. A sweep of 2,000 seeds st
 | forget-refusals | 0 | 26 of 52+2000 | 2 | 0 |
 | forget-steps-too-soon | 1 | 28 of 184+1367 | 2 | 3 |
 | freezes-stay-short | none | 0 of 2000+2000 |  | 1 |
-| grant-keeps-trust | none | 0 of 2000+2000 |  | 2 |
+| grant-pledges-nothing | not swept | | | 1 |
 | idle-shard-pins-the-log | none | 0 of 2000+2000 |  | 1 |
 | keep-the-lowest-index | 0 | 42 of 41+43 | 1 3 4 5 6 | 23 |
 | learner-never-stands | none | 0 of 2000+2000 |  | 1 |

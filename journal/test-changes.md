@@ -812,7 +812,7 @@ that were added in the range and changed later. It found no easing that is not r
 | In `features/backup.rs`, a recall's outside says that it may be repeated after a restore | **As strict.** The older tests pass without that too. |
 | The marks are off the tests of an override in doubt, a third replica that dies, four voters, slow stores, a line of children, growing runs, forged entries, scattered items, `exit`, a silent leader, a stopped shard's call, a deleted row, a tuple, seniority and a cold start | **As strict.** No load, limit or seed differs, and the line of children has one demand more. The override and the tuple pass by a refusal, which their bodies always allowed. The story after the override's demands that very refusal. |
 | The `cluster` fuzzer keeps its entries, and no node of its cluster may end. The simulator fails on any stopped replica | **Stricter.** |
-| Three mutations follow the code that they break | **As strict.** |
+| Three mutations follow the code that they break | **As strict.** The two that differ by more than a name were run, and are still caught. |
 | The model of rejoining has pledges and joint quorums, and that of calls two more flaws | **As strict.** The older searches keep their bounds and properties. |
 | The crowd's retries and the outside's queue can be set. The shop has one more workflow. Clusters begin their search for ports in different places | **As strict.** No older test sets them, or demands anything else. |
 | `a_backlog_of_clients_who_never_give_up…` was first written at 95% of the capacity, and is at 90% | **It hides nothing.** It is expected to fail at either. |

@@ -30,10 +30,10 @@ an innocent note. Here only the code's own act blames it. Verdicts are not saved
 It also [keeps them through its own restart](bug-verdict-dies-with-node.md).
 
 An input's type also reads it when an effect's input is checked, and when a retry is compared with the first request. A client chooses that input, and
-the type is given changed copies that never passed the ingress. Each of those is a visit too. So is each poll of an HTTP route, by a digest of the method, the target and the
+the type is given changed copies that never passed the ingress. Each of those is a visit too. So is each poll of an HTTP route, by a digest of the method, the target, [the token](bug-stranger-gets-clients-refused.md) and the
 body's length, since only the route reads the body. The ingress serves before the node has booted, so the process takes up its note first.
 
-Reading the handlers as an attacker found three more faults, none of them staged. If the program could not be run again, the `abort` that
+Reading the handlers as an attacker found three more faults, each of which now has a test. If the program could not be run again, the `abort` that
 followed came back into the handler without end. A SIGABRT that another thread sent to the whole process blamed whatever it landed on. And a forked child
 that aborted would have become a second node. The lists and the note for `execve` were found sound.
 

@@ -116,14 +116,26 @@ extern "C" fn on_fault(number: c_int, info: *mut siginfo_t, context: *mut c_void
     if Doorway::of_this_thread().and_then(Doorway::glimpse).is_none() || !is_own_doing(info) {
         return pass_on(signal, info);
     }
-    // The standard library's tells an overflow from other faults, and then aborts.
-    if let Some(SigHandler::SigAction(earlier)) = earlier_action(signal).map(SigAction::handler) {
-        earlier(number, info, context);
-        // SAFETY: as when it was first set. That handler has put the system's back, and another thread may fault too.
-        _ = unsafe { sigaction(signal, &fault_action()) };
+    if !earlier_action(signal).is_some_and(|earlier| recovers(earlier, signal, info, context)) {
+        hold_back(Offence::Fault);
+        pass_on(signal, info);
     }
-    hold_back(Offence::Fault);
-    pass_on(signal, info);
+}
+
+/// Gives the fault to the handler that the process had before. The standard library's aborts if it is an overflow.
+///
+/// One that gives up sets another action, or has asked for that. One that does neither has dealt with the fault, as
+/// an engine for WebAssembly does with a trap.
+fn recovers(earlier: &SigAction, signal: Signal, info: *mut siginfo_t, context: *mut c_void) -> bool {
+    match earlier.handler() {
+        SigHandler::SigAction(handler) => handler(signal as c_int, info, context),
+        SigHandler::Handler(handler) => handler(signal as c_int),
+        SigHandler::SigDfl | SigHandler::SigIgn => return false,
+    }
+    // SAFETY: as when it was first set. Another thread may fault too.
+    let left = unsafe { sigaction(signal, &fault_action()) };
+    left.is_ok_and(|left| left.handler() == fault_action().handler())
+        && !earlier.flags().contains(SaFlags::SA_RESETHAND)
 }
 
 extern "C" fn on_exit() {

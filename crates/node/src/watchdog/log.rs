@@ -4,16 +4,22 @@
 
 use std::{
     io,
-    sync::{Arc, mpsc},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc,
+    },
     thread,
 };
+
+use nix::libc::{POLLOUT, STDERR_FILENO, poll, pollfd, write};
 
 type Line = Box<dyn FnOnce() + Send>;
 
 pub struct Log {
     lines: mpsc::Sender<Line>,
-    /// A line has a copy until it is written.
-    token: Arc<()>,
+    /// A line has a copy until it is written. It is set while the file would take that line, but for the lock.
+    token: Arc<AtomicBool>,
 }
 
 impl Log {
@@ -27,6 +33,10 @@ impl Log {
         if !self.is_stuck() {
             let token = self.token.clone();
             _ = self.lines.send(Box::new(move || {
+                wait_for_the_file();
+                token.store(true, Relaxed);
+                drop(io::stderr().lock());
+                token.store(false, Relaxed);
                 line();
                 drop(token);
             }));
@@ -35,5 +45,20 @@ impl Log {
 
     pub fn is_stuck(&self) -> bool {
         Arc::strong_count(&self.token) > 1
+    }
+
+    /// Whether it is stuck through no fault of code that keeps its lock.
+    pub fn hangs(&self) -> bool {
+        self.is_stuck() && !self.token.load(Relaxed)
+    }
+}
+
+/// `poll` waits for a full pipe. An empty write waits behind one that a disk has not taken.
+fn wait_for_the_file() {
+    let mut file = pollfd { fd: STDERR_FILENO, events: POLLOUT, revents: 0 };
+    // SAFETY: `file` is the one entry, and no byte is read from the empty text.
+    unsafe {
+        poll(&raw mut file, 1, -1);
+        write(STDERR_FILENO, c"".as_ptr().cast(), 0);
     }
 }

@@ -105,7 +105,7 @@ impl Watchdog {
             let posts = self.handle.0.route_posts.lock();
             route_stopwatches.resize_with(posts.len(), || None);
             lost.extend(
-                posts.iter().zip(&mut route_stopwatches).filter_map(|(post, it)| look_at_routes(post, it, &log)),
+                posts.iter().zip(&mut route_stopwatches).filter_map(|(post, it)| look_at_routes(post, it, &mut log)),
             );
             drop(posts);
             for (errand, offence) in lost {
@@ -168,7 +168,7 @@ impl Watchdog {
         let (turn, is_long_turn) = (watched.turn, watched.looks_in_turn > 0 && earlier.is_some());
         let seen = watched.post.look()?;
         let (errand, before) = (seen.0.errand, earlier.as_ref().map_or(0, |it| it.counted));
-        let stopwatch = earlier.map_or_else(|| Stopwatch::start(seen), |it| it.after(seen, log.is_stuck()));
+        let stopwatch = earlier.map_or_else(|| Stopwatch::start(seen), |it| it.after(seen, log.hangs()));
         let stopwatch = watched.stopwatch.insert(stopwatch);
         let has_just_passed = |limit| before < limit && stopwatch.counted >= limit;
 
@@ -225,11 +225,15 @@ fn names(errand: Errand, handle: &Handle, application: &Application) -> (Option<
 }
 
 /// Says if a thread that serves HTTP is lost, and to what. It has no shard to excuse.
-fn look_at_routes(post: &Post, stopwatch: &mut Option<Stopwatch>, log: &Log) -> Option<(Errand, Offence)> {
+fn look_at_routes(post: &Post, stopwatch: &mut Option<Stopwatch>, log: &mut Log) -> Option<(Errand, Offence)> {
     let (offence, earlier) = (post.take_abort(), stopwatch.take());
     let (seen, before) = (post.look()?, earlier.as_ref().map_or(0, |it| it.counted));
     let counted =
-        stopwatch.insert(earlier.map_or_else(|| Stopwatch::start(seen), |it| it.after(seen, log.is_stuck()))).counted;
-    let has_overrun = before < LONGEST_VISIT && counted >= LONGEST_VISIT;
-    Some((seen.0.errand, offence.or(has_overrun.then_some(seen.1.overrun()))?))
+        stopwatch.insert(earlier.map_or_else(|| Stopwatch::start(seen), |it| it.after(seen, log.hangs()))).counted;
+    let has_just_passed = |limit| before < limit && counted >= limit;
+    // Only by writing does the watchdog find out that the log is stuck, and that the route may be waiting to print.
+    if has_just_passed(WORTH_A_WARNING) {
+        log.write(|| tracing::warn!("a route has kept its thread for a second, and other clients wait"));
+    }
+    Some((seen.0.errand, offence.or(has_just_passed(LONGEST_VISIT).then_some(seen.1.overrun()))?))
 }

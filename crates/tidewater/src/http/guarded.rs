@@ -7,7 +7,7 @@ use std::{
 };
 
 use axum::response::IntoResponse;
-use hyper::header::CONTENT_LENGTH;
+use hyper::header::{AUTHORIZATION, CONTENT_LENGTH};
 use tidewater_node::Handle;
 use tidewater_protocol::{door::Guarded, visit::Errand};
 
@@ -36,9 +36,11 @@ pub async fn answer(routes: &impl Routes, node: &Handle, request: Request) -> Re
     })
 }
 
-/// The body is for the route to read, so only its length counts. Other headers may change with each try.
+/// The body is for the route to read, so only its length counts. So does the token, or a stranger could have those who
+/// hold one refused. Other headers may change with each try.
 fn errand_of(request: &Request) -> Errand {
     let target = request.uri().path_and_query().map_or("", |target| target.as_str());
-    let length = request.headers().get(CONTENT_LENGTH).map_or(&[][..], |length| length.as_bytes());
-    Errand::of_request(&[request.method().as_str().as_bytes(), target.as_bytes(), length])
+    let header = |name| request.headers().get(name).map_or(&[][..], |value| value.as_bytes());
+    let method = request.method().as_str().as_bytes();
+    Errand::of_request(&[method, target.as_bytes(), header(CONTENT_LENGTH), header(AUTHORIZATION)])
 }

@@ -3,12 +3,17 @@
 use std::{
     alloc::{GlobalAlloc, Layout, System},
     hint::black_box,
+    io,
+    os::fd::{AsFd, AsRawFd, BorrowedFd},
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread,
     time::Duration,
 };
 
-use nix::sys::signal::{Signal, raise};
+use nix::{
+    libc,
+    sys::signal::{SigHandler, Signal, raise},
+};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tidewater::{Application, ClusterInfo, Effect, Failure, Flow, Handler, Idempotent, Unavailable, Unclear, Workflow};
@@ -68,7 +73,12 @@ unsafe impl GlobalAlloc for Lockable {
     }
 }
 
+/// It stands for a library that makes use of faults, as an engine for WebAssembly does.
+extern "C" fn recover(_: libc::c_int) {}
+
 pub fn add_to(application: Application) -> Application {
+    // SAFETY: the handler does nothing.
+    unsafe { nix::sys::signal::signal(Signal::SIGILL, SigHandler::Handler(recover)) }.unwrap();
     let application = application.workflow(&STUNT, stunt).handler(&PERFORM).idempotent_effect(&PHONE, Phone);
     application.workflow(&WELCOME, |_, _| async { Ok(()) }).idempotent_effect(&WRITE, Phone)
 }
@@ -115,6 +125,7 @@ fn perform(stunt: &str) {
     if std::path::Path::new(&folder).join(MENDED).exists() {
         return;
     }
+    let only_once = || std::fs::write(std::path::Path::new(&folder).join(MENDED), "").unwrap();
     eprintln!("the stunt begins");
     match stunt {
         "dawdles" => thread::sleep(Duration::from_secs(4)),
@@ -130,18 +141,61 @@ fn perform(stunt: &str) {
             descend(0);
         }
         // SAFETY: it touches no memory.
-        "vanishes" => unsafe { nix::libc::_exit(7) },
+        "vanishes" => unsafe { libc::_exit(7) },
         "exits" => std::process::exit(7),
         // SAFETY: it is not, but nothing is mapped there, so the write never happens.
         "scribbles" => unsafe { black_box(std::ptr::dangling_mut::<u64>()).write_volatile(1) },
         "divides" => raise(Signal::SIGFPE).unwrap(),
         "quotes a client" => panic!("no such thing as \u{1b}[2J\u{202e}"),
+        "traps" => raise(Signal::SIGILL).unwrap(),
+        "has a child that aborts" => assert_eq!(fork_and_abort(), libc::SIGABRT),
+        "stands by" => {
+            only_once();
+            thread::spawn(|| signal(std::process::id(), Signal::SIGABRT));
+            thread::sleep(Duration::MAX);
+        }
+        "prints to a log that hangs" => {
+            only_once();
+            print_to_a_full_pipe();
+        }
+        "hangs as it prints" => {
+            let _lock = io::stderr().lock();
+            thread::sleep(Duration::MAX);
+        }
         "hoards" => _ = black_box(Vec::<u8>::with_capacity(black_box(1 << 62))),
         _ => {
             let _grudge = Grudge;
             panic!("it went wrong");
         }
     }
+}
+
+/// Gives the signal that ended the child.
+fn fork_and_abort() -> libc::c_int {
+    let mut status = 0;
+    // SAFETY: the child takes no lock, and `status` is only written to.
+    unsafe {
+        match libc::fork() {
+            0 => libc::abort(),
+            child => libc::waitpid(child, &raw mut status, 0),
+        }
+    };
+    libc::WTERMSIG(status)
+}
+
+/// For longer than code may take, the log is a pipe that nobody reads.
+fn print_to_a_full_pipe() {
+    let (log, (mut reader, writer)) = (io::stderr().as_fd().try_clone_to_owned().unwrap(), io::pipe().unwrap());
+    // SAFETY: both are open.
+    let log_to = |file: BorrowedFd| unsafe { libc::dup2(file.as_raw_fd(), libc::STDERR_FILENO) };
+    log_to(writer.as_fd());
+    thread::spawn(move || {
+        thread::sleep(Duration::from_secs(17));
+        io::copy(&mut reader, &mut io::sink())
+    });
+    eprintln!("{}", "-".repeat(2 << 20));
+    log_to(log.as_fd());
+    eprintln!("the log is back");
 }
 
 const RUN: &str = "/v1/workflows/orders/stunt/one";
@@ -360,4 +414,63 @@ pub fn a_node_that_is_told_to_stop_during_slow_code_still_hands_over() {
         let log = site.log(&node.name);
         assert!(log.contains("handing over") && !log.contains("without a handover"), "{log}");
     });
+}
+
+pub fn a_route_that_waits_for_a_log_that_hangs_is_not_blamed() {
+    let (site, _up, info) = start();
+    let url = format!("{}/v1/workflows/orders/welcome/one", info.ingress[0]);
+    http_with_body("PUT", &url, &info.token, r#""prints to a log that hangs""#);
+    eventually("the route goes on, with no restart", || (logged(&site, &info, "the log is back") > 0).then_some(()));
+}
+
+pub fn a_step_that_hangs_with_the_lock_of_the_log_is_blamed() {
+    let (site, _up, info) = start();
+    let boots = logged(&site, &info, "booting");
+    // It may not be taken until its step has let go of the node.
+    let url = format!("{}{RUN}?wait=false", info.ingress[0]);
+    eventually("the step runs", || {
+        http_with_body("PUT", &url, &info.token, r#""handler hangs as it prints""#);
+        (logged(&site, &info, "the stunt begins") > 0).then_some(())
+    });
+    eventually("the node restarts", || (logged(&site, &info, "booting") > boots).then_some(()));
+}
+
+pub fn a_strangers_poisonous_request_shuts_out_no_client_that_has_a_token() {
+    let (_site, _up, info) = start();
+    let send = |token: &str, body: &str| http_with_body("PUT", &format!("{}/open", info.ingress[0]), token, body);
+    eventually("it is refused", || (send("none", r#""recurses""#).0 == 503).then_some(()));
+    assert_eq!(send(&info.token, r#""calm"    "#).0, 200);
+}
+
+fn succeeds_unblamed(order: &str) {
+    let (site, _up, info) = start();
+    begin(&info, order);
+    let ending = ending(&info);
+    assert!(ending.contains("succeeded"), "{ending}");
+    assert_eq!(logged(&site, &info, "must restart"), 0);
+}
+
+pub fn a_fault_that_the_applications_own_handler_deals_with_is_no_offence() {
+    succeeds_unblamed("handler traps");
+}
+
+pub fn a_forked_child_that_aborts_does_not_become_a_node() {
+    succeeds_unblamed("handler has a child that aborts");
+}
+
+pub fn an_abort_that_another_thread_sends_to_the_whole_process_blames_no_step() {
+    succeeds_unblamed("handler stands by");
+}
+
+pub fn a_node_that_must_restart_and_has_lost_its_program_ends() {
+    let (site, folder) = (Site::new(), tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
+    let program = folder.path().join("shop");
+    std::fs::hard_link(std::env::current_exe().unwrap(), &program).unwrap();
+    let (program, dir) = (program.display().to_string(), site.dir().display().to_string());
+    let mut up = Process::start(&[&program, "up", "--threads", "1", "--no-restart", "--dir", &dir].map(String::from));
+    let info = site.ready(&mut up);
+    std::fs::remove_file(program).unwrap();
+    let url = format!("{}/v1/workflows/orders/welcome/one", info.ingress[0]);
+    http_with_body("PUT", &url, &info.token, r#""recurses into the allocator""#);
+    eventually("the node ends", || up.output().contains("SIGABRT").then_some(()));
 }

@@ -66,7 +66,13 @@ fn routes(ingress: Ingress) -> Router {
         .workflow(&WISH)
         .signal(&WISH, &AMEND)
         .routes(ingress.clone());
-    Router::new().route("/orders/{id}", put(place)).route("/taken", get(taken)).with_state(ingress.client).merge(wishes)
+    let own = Router::new().route("/orders/{id}", put(place)).route("/taken", get(taken)).route("/open", put(open));
+    own.with_state(ingress.client).merge(wishes)
+}
+
+/// It reads the body of whoever asks.
+async fn open(body: String) {
+    _ = serde_json::from_str::<poison::Touchy>(&body);
 }
 
 async fn place(With(client): With<Client>, Path(id): Path<String>) -> Result<String, Problem> {

@@ -60,6 +60,20 @@ fn a_call_that_is_queued_in_a_live_process_is_waited_for_however_long_and_its_an
 }
 
 #[test]
+fn so_it_is_where_flushes_are_so_slow_that_other_messages_are_seldom_sent_again() {
+    let mut stage = Stage::with(Settings { flush: 400 * MILLISECOND, speculate: false, ..Settings::default() });
+    stage.run_for(5 * SECOND);
+    let (_, caller) = stage.make_a_call_that_hangs();
+    stage.leave(caller);
+    stage.run_for(15 * SECOND);
+    assert_ne!(stage.leader_of(ALPHA), caller);
+
+    stage.release_outside_calls(caller);
+    stage.heal_and_check_every_promise();
+    assert_eq!((stage.outside.calls_taken(), stage.outside.calls_closed()), (1, 0));
+}
+
+#[test]
 fn a_leader_that_stops_leaves_word_for_a_step_that_comes_to_its_successor_much_later() {
     let mut stage = Stage::new();
     stage.stall_disks(BETA);

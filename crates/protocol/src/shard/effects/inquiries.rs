@@ -71,7 +71,9 @@ impl Inquiry {
 
     fn ask_if_due(&mut self, asker: ShardId, context: &mut Context) {
         if context.now >= self.next_question {
-            self.next_question = context.now + context.settings.resend_after();
+            // Each answer of a caller earns its call only one more timeout, and no answer waits for a flush.
+            let pause = context.settings.resend_after().min(context.settings.testimony_timeout() / 4);
+            self.next_question = context.now + pause;
             for &node in self.caller.iter().chain(self.followers.iter().flatten()) {
                 let message = ReplicaMessage::Inquire { intent: self.intent, asker };
                 context.send(node, Message::ForReplica { shard: self.intent.point.shard, message });

@@ -19,10 +19,16 @@ Asking about open calls would not do: a chain that is still upstream is not know
 a paused run cannot say where its chains are, and a split may have moved them.
 
 **A shard that was itself stopped or cut off** still called as it came back, in the moment before it heard. So a call now needs
-recent word that its run lives. A chain carries the wall time at which its home sent it, and that is word enough for 8 s. After that
+recent word that its run lives. A chain carries the wall time at which its home's leader first sent it, and that is word enough for 8 s. After that
 the shard asks the home for its kills. The answer waits for an entry to be saved, so a replaced leader cannot give it, and counts from
 when the question was asked, by the asker's own clock. One answer covers all of a home's runs. The repeat of an idempotent call needs
 the same. `resolve` does not.
+
+Two kinds of word were fresh and yet wrong, and each let a call be made a minute after its kill:
+
+- A leader that was stopped, and replaced, sent its overdue chains again as it woke. So a repeat keeps the time of the first copy.
+- A new leader could not learn whether the kill's end had settled, since that rested on a shard that was down. It told of no kill. So an answer
+  lists the runs whose kills are unsettled, and vouches for all but those.
 
 Noticing a stop would not do: the step may have lain in a socket, or in another shard. A wrong wall clock makes a stamp look old, which
 costs a question. It hides an old one only if it is wrong by that very delay. For a home whose answers are slow, the limit doubles.
@@ -50,4 +56,4 @@ Only an outside that is told to refuse the call could.
 ## Cost
 
 One entry in every shard for a kill, or for a second's kills. Four new messages, two new items in the log, a new field in the head, and four bytes
-in each chain. A step that is over 4 s on its way waits for a round trip and a flush, and makes no call while its home is stopped.
+in each chain. A step that was first sent over 4 s ago waits for a round trip and a flush, and makes no call while its home is stopped.

@@ -5,7 +5,8 @@
 ## How it showed
 
 Of 300 random stories of planned restarts, 26 closed calls. All had no speculation, and a flush of 300 ms or of a second.
-In each, a call of the leader that left needed over 4 s to reach the outside.
+In each, a call of the leader that left needed over 4 s to reach the outside. On real processes, with a flush of 400 ms and a gateway that was
+away for 14 s, one SIGTERM closed over 30 payments.
 
 ## Cause
 

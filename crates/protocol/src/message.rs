@@ -15,7 +15,7 @@ pub use crate::{
     log::{Entry, EntryId, Members, Payload},
     quarantine::Verdicts,
     replication::{Order, RaftKind, RaftMessage, Registration, ReplicaMessage, ReplicaStatus},
-    shard::{IntentId, Question, Round, SplitMessage, Testimony, Unsupported},
+    shard::{IntentId, KillsAnswer, Question, Round, SplitMessage, Testimony, Unsupported},
     speculation::{ShardDescriptor, Tag},
     state_machine::LowWatermark,
     tallies::ActionCount,
@@ -137,8 +137,7 @@ pub enum LeaderMessage {
     },
     /// From a shard whose word of this home is too old to call on.
     AskKills(Question),
-    /// With a low watermark, if there are kills that some shard may not have heard of.
-    KillsAnswered(Box<(ShardId, Question, Option<LowWatermark>)>),
+    KillsAnswered(Box<KillsAnswer>),
 }
 
 /// The point, and all before it in its incarnation, is durable.
@@ -185,7 +184,7 @@ pub struct Handoff {
     pub watermark: RunId,
     /// How often the workflow has sent this chain before without an answer.
     pub resends: u8,
-    /// When this copy was sent, in milliseconds of the home's wall clock and wrapping around. Its run was live then.
+    /// When its leader first sent it, in milliseconds of the home's wall clock and wrapping around. Its run was live then.
     #[serde(with = "postcard::fixint::le")]
     pub sent: u32,
     /// When it reached the leader that has it, by that node's clock. An effect's deadline counts from then.
@@ -351,7 +350,9 @@ impl LeaderMessage {
             LeaderMessage::Testimony(_) | LeaderMessage::KillsHeard { .. } => true,
             LeaderMessage::Kills(kills) => layout.has_shard(kills.1.below.home),
             LeaderMessage::AskKills(question) => layout.has_shard(question.asker),
-            LeaderMessage::KillsAnswered(answer) => answer.2.as_ref().is_none_or(|it| layout.has_shard(it.below.home)),
+            LeaderMessage::KillsAnswered(answer) => {
+                answer.kills.as_ref().is_none_or(|it| layout.has_shard(it.below.home))
+            }
             LeaderMessage::Order(order) => order.fits(layout),
             LeaderMessage::Register(registration) => registration.descriptor.fits(layout),
         }

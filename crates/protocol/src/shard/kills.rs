@@ -8,7 +8,12 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{effects::Question, executor::Executor, watermarks::log_if_higher, workflows::Workflows};
+use super::{
+    effects::{KillsAnswer, Question},
+    executor::Executor,
+    watermarks::log_if_higher,
+    workflows::Workflows,
+};
 use crate::{
     Incarnation, Message, Micros, RunId, SECOND, ShardId,
     context::Context,
@@ -63,9 +68,10 @@ fn untold(workflows: &Workflows, executor: &Executor) -> Vec<RunId> {
 
 /// The answer waits for an entry to be saved, or a leader that has been replaced would miss its successor's kills.
 pub fn answer(question: Question, workflows: &Workflows, executor: &mut Executor, context: &mut Context) {
-    let watermark = untold(workflows, executor).last().map(|&last| workflows.watermark_through(last));
-    let (shard, message) =
-        (question.asker, LeaderMessage::KillsAnswered(Box::new((executor.shard(), question, watermark))));
+    let kills = untold(workflows, executor).last().map(|&last| workflows.watermark_through(last));
+    let unsettled = executor.head().killed.iter().copied().filter(|&run| workflows.is_ending(run)).collect();
+    let answer = KillsAnswer { home: executor.shard(), question, kills, unsettled };
+    let (shard, message) = (question.asker, LeaderMessage::KillsAnswered(Box::new(answer)));
     executor.send_once_saved(context.leader_of(shard), Message::ForLeader { shard, sender: None, message }, context);
 }
 

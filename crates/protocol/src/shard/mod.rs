@@ -30,7 +30,7 @@ mod watermarks;
 mod workflows;
 
 pub use self::{
-    effects::{IntentId, PastCalls, Question, Testimony},
+    effects::{IntentId, KillsAnswer, PastCalls, Question, Testimony},
     executor::ResultBytes,
     kills::Round,
     leader::Leader,

@@ -9,10 +9,11 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Incarnation, MILLISECOND, Micros, SECOND, ShardId,
+    Incarnation, MILLISECOND, Micros, RunId, SECOND, ShardId,
     context::{Context, Environment},
     message::{Handoff, LeaderMessage},
     shard::queue::Queue,
+    state_machine::LowWatermark,
 };
 
 /// To a home: which of your runs have been killed? It comes back with the answer.
@@ -22,6 +23,16 @@ pub struct Question {
     pub incarnation: Incarnation,
     /// By the asker's clock. An answer is as old as its question, since it may have lain anywhere.
     at: Micros,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KillsAnswer {
+    pub home: ShardId,
+    pub question: Question,
+    /// If there are kills that some shard may not have heard of.
+    pub kills: Option<LowWatermark>,
+    /// Runs whose kills may yet be rolled back, or may have been confirmed by an earlier leader. It does not vouch for them.
+    pub unsettled: Vec<RunId>,
 }
 
 /// What a step is about to do. The earlier ones need fresher word, so that a step waits before its intent, not after.
@@ -39,6 +50,8 @@ pub struct Clearances(BTreeMap<ShardId, Home>);
 struct Home {
     /// When the newest question that has been answered was asked.
     vouched: Option<Micros>,
+    /// As that answer had them.
+    unsettled: Vec<RunId>,
     unanswered_since: Option<Micros>,
     next_question: Micros,
     /// How often the limit has been doubled for a home whose answers are slow, and when last.
@@ -52,9 +65,9 @@ fn first_limit(env: &Environment) -> Micros {
     8 * SECOND + 16 * env.settings.flush
 }
 
-/// For [`Handoff::sent`].
-pub fn stamp(env: &Environment) -> u32 {
-    (env.wall_time() / MILLISECOND) as u32
+/// For [`Handoff::sent`], of a time by this node's own clock.
+pub fn stamp(at: Micros, env: &Environment) -> u32 {
+    (env.wall_time().saturating_sub(env.now - at) / MILLISECOND) as u32
 }
 
 impl Home {
@@ -81,9 +94,10 @@ impl Home {
 impl Clearances {
     pub fn allow(&self, chain: &Handoff, need: Need, env: &Environment) -> bool {
         // A stamp from the future is as doubtful as an old one, so wall clocks that disagree cost only a question.
-        let age = Micros::from((stamp(env).wrapping_sub(chain.sent) as i32).unsigned_abs()) * MILLISECOND;
+        let age = Micros::from((stamp(env.now, env).wrapping_sub(chain.sent) as i32).unsigned_abs()) * MILLISECOND;
+        let run = chain.trail.run;
         age <= first_limit(env) / need as u64
-            || self.0.get(&chain.trail.run.home).is_some_and(|home| home.has_vouched(need, env))
+            || self.0.get(&run.home).is_some_and(|home| home.has_vouched(need, env) && !home.unsettled.contains(&run))
     }
 
     /// It asks well before the word is too old, so that a home that is well keeps no call waiting.
@@ -94,9 +108,10 @@ impl Clearances {
         }
     }
 
+    /// If a kill is rolled back, the run sends its step again.
     pub fn hold(&mut self, chain: Box<Handoff>) {
-        let held = &mut self.0.entry(chain.trail.run.home).or_default().held;
-        if held.has_room() {
+        let Home { held, unsettled, .. } = self.0.entry(chain.trail.run.home).or_default();
+        if held.has_room() && !unsettled.contains(&chain.trail.run) {
             held.push(chain.input.len(), chain);
         }
     }
@@ -117,7 +132,13 @@ impl Clearances {
     }
 
     /// The kills that the answer told of must have been logged.
-    pub fn note_answer(&mut self, by: ShardId, Question { at, .. }: Question, env: &Environment) {
+    pub fn note_answer(
+        &mut self,
+        by: ShardId,
+        Question { at, .. }: Question,
+        unsettled: Vec<RunId>,
+        env: &Environment,
+    ) {
         let Some((home, took)) = self.0.get_mut(&by).zip(env.now.checked_sub(at)) else { return };
         home.unanswered_since = None;
         // Answers that have piled up during a stop double the limit once, and do not gain by it themselves.
@@ -129,6 +150,8 @@ impl Clearances {
         } else if took <= first_limit(env) / Need::NoQuestion as u64 {
             home.doublings = 0;
         }
-        home.vouched = home.vouched.max(Some(at));
+        if home.vouched < Some(at) {
+            (home.vouched, home.unsettled) = (Some(at), unsettled);
+        }
     }
 }

@@ -1,13 +1,12 @@
 //! The steps and calls that wait for [`clearance`](super::clearance).
 
-use super::{Effects, Question, clearance::Need};
+use super::{Effects, KillsAnswer, clearance::Need};
 use crate::{
-    Micros, SECOND, ShardId, StepId,
+    Micros, SECOND, StepId,
     application::StepKind,
     context::{Context, Environment},
     message::Handoff,
     shard::{chain::next_hop, executor::Executor, watermarks::log_if_higher},
-    state_machine::LowWatermark,
 };
 
 /// A crash would close a call that has a durable intent, so it waits no longer than this before it is withdrawn.
@@ -55,7 +54,7 @@ impl Effects {
 
     pub fn hear_of_kills(
         &mut self,
-        (home, question, kills): (ShardId, Question, Option<LowWatermark>),
+        KillsAnswer { home, question, kills, unsettled }: KillsAnswer,
         executor: &mut Executor,
         context: &mut Context,
     ) {
@@ -64,7 +63,7 @@ impl Effects {
             return;
         }
         kills.into_iter().for_each(|watermark| log_if_higher(watermark, executor, context));
-        self.clearances.note_answer(home, question, context);
+        self.clearances.note_answer(home, question, unsettled, context);
         let own: Vec<_> = self.uncleared.extract_if(.., |(step, ..)| step.run.home == home).collect();
         own.into_iter().for_each(|(step, intent, _)| self.make_call(step, intent, true, executor, context));
     }

@@ -26,7 +26,7 @@ use self::{
     rooms::Rooms,
 };
 pub use self::{
-    clearance::{Question, stamp},
+    clearance::{KillsAnswer, Question, stamp},
     past::PastCalls,
     testimony::{IntentId, Testimony},
 };

@@ -39,6 +39,11 @@ impl Workflows {
         self.live.contains_key(&id)
     }
 
+    /// Its end is logged and has not settled.
+    pub fn is_ending(&self, id: RunId) -> bool {
+        self.live.get(&id).is_some_and(|run| run.progress.ending.is_some())
+    }
+
     /// It passes every run up to `last` that is not live.
     pub fn watermark_through(&self, last: RunId) -> LowWatermark {
         let below = RunId { serial: last.serial + 1, ..last };

@@ -98,7 +98,8 @@ impl Workflows {
                 outside: 0,
             };
             let (first, input, resends) = (ahead[ahead.len() - 1].shard, sent.command.input.clone(), sent.resends);
-            let due = sent.due;
+            // A leader that has been stopped may have been replaced, so a repeat is no newer word that the run lives.
+            let (due, stamp) = (sent.due, stamp(sent.first_sent, context));
             self.slice.spend(ahead.len() + input.len() / BYTES_OF_A_UNIT, context);
             let chain = Handoff {
                 trail,
@@ -108,7 +109,7 @@ impl Workflows {
                 input,
                 watermark,
                 resends,
-                sent: stamp(context),
+                sent: stamp,
                 arrived: 0,
                 has_waited: false,
             };

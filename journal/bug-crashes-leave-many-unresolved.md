@@ -71,6 +71,10 @@ More shards of `payment` and a quicker flush make each crash cost less.
 `scenarios/takeover.rs` has a story for each of the first four, and Skylark's `contract/flaky_gateway.rs` for the fifth.
 On real processes, `checks/stories/run one_payment_in_a_hundred`.
 
+`scenarios/stormy_calls.rs` ends leaders while their intents are half saved, with one disk that is emptied or put back again and again.
+About 15,000 of its stories made no call twice, and the first rule came into play about once in each. They do notice a break: one or two in a hundred
+make a second call if one disk is believed, if a released acknowledgement is forgotten, or if a withdrawn call stays open. The 30 that are kept are only a sample.
+
 ## Cost
 
 With a flush of over 20 ms, a shard that has little to do commits one round trip later. A leader whose followers come back after it gave up a call hands over.

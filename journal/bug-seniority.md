@@ -41,5 +41,5 @@ client may have forgotten it: with a `Retry-After` of 10 s, that takes 10,000 a 
 ## Cost
 
 A refusal at the ingress comes up to 20 ms and a round trip later. A saturated home gets up to 50 more messages a second from each
-ingress. The wire version is raised. In a flood of five times the capacity, with one core a node, 5,200 to 5,900 were answered a
+HTTP thread of an ingress. The wire version is raised. In a flood of five times the capacity, with one core a node, 5,200 to 5,900 were answered a
 second, against 5,300 to 6,400 before. Those are three runs each, so a loss of some percent is possible but not shown.

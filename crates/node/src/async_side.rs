@@ -22,6 +22,11 @@ thread_local! {
     static THIS_THREAD: Cell<usize> = const { Cell::new(0) };
 }
 
+/// Its number, or zero for a thread that is not one of these.
+pub fn this_thread() -> usize {
+    THIS_THREAD.get()
+}
+
 /// Where a response is awaited.
 pub struct Reply {
     thread: usize,

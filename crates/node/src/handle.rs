@@ -15,12 +15,12 @@ use tokio::{runtime, sync::oneshot};
 
 use crate::{
     Counters, Shape,
-    async_side::Reply,
+    async_side::{Reply, this_thread},
     clock::Clock,
     mailbox::{Envelope, ForMain, Mailboxes},
     overload::{
         Shedding, crowd,
-        porch::{self, Porch},
+        porch::{self, Door, Porch},
         run_queue,
     },
     refusals::Refusals,
@@ -43,8 +43,8 @@ pub(crate) struct Shared {
     pub refusals: Refusals,
     shedding: Shedding,
     porch: Porch,
-    /// One that has timers, and outlasts any request.
-    pub runtime: OnceLock<runtime::Handle>,
+    /// The HTTP threads', which have timers and outlast any request.
+    pub runtimes: OnceLock<Vec<runtime::Handle>>,
     pub clock: Clock,
     /// The ingress needs it before the first boot, or a client's retry could bring the node down again.
     pub quarantine: Arc<Quarantine>,
@@ -56,7 +56,7 @@ impl Handle {
     pub(crate) fn new(node: NodeId, shape: Shape, threads: usize) -> Handle {
         let router = Arc::new(Router::new(&shape.layout, node, threads));
         let mailboxes = Mailboxes::new(router.threads().len());
-        let (refusals, shedding, porch, runtime, quarantine, route_posts) = Default::default();
+        let (refusals, shedding, porch, runtimes, quarantine, route_posts) = Default::default();
         Handle(Arc::new(Shared {
             router,
             mailboxes,
@@ -64,7 +64,7 @@ impl Handle {
             refusals,
             shedding,
             porch,
-            runtime,
+            runtimes,
             clock: Clock::start(),
             quarantine,
             route_posts,
@@ -111,17 +111,18 @@ impl Handle {
     }
 
     async fn is_invited(&self, (root, home): (ShardId, ShardId), workflow: HandlerId, id: &str) -> bool {
-        let Some(runtime) = self.0.runtime.get() else { return false };
-        let (invitation, is_first) = self.0.porch.enter(home, IdDigest::of(workflow, id));
+        let Some(runtimes) = self.0.runtimes.get() else { return false };
+        let door = Door { home, thread: this_thread() % runtimes.len() };
+        let (invitation, is_first) = self.0.porch.enter(door, IdDigest::of(workflow, id));
         if is_first {
-            runtime.spawn(self.clone().knock(root, home, self.shape().layout.slot_of(root, id)));
+            runtimes[door.thread].spawn(self.clone().knock(root, door, self.shape().layout.slot_of(root, id)));
         }
         invitation.await.is_ok()
     }
 
-    async fn knock(self, root: ShardId, home: ShardId, slot: Slot) {
+    async fn knock(self, root: ShardId, door: Door, slot: Slot) {
         tokio::time::sleep(porch::GATHERS_FOR).await;
-        let mut batch = self.0.porch.take(home);
+        let mut batch = self.0.porch.take(door);
         let knock = Request::Shard(root, ShardRequest::Knock { slot, ids: std::mem::take(&mut batch.ids) });
         if let Ok(response) = tokio::time::timeout(porch::ANSWERED_WITHIN, self.pass_on(knock)).await {
             batch.hear(response);
@@ -200,7 +201,7 @@ mod tests {
     use tidewater_protocol::{Layout, ServicePlan, Until, Workflow};
 
     use super::*;
-    use crate::mailbox::Mail;
+    use crate::{async_side::start_thread, mailbox::Mail};
 
     static BUY: Workflow<(), ()> = Workflow::new("shop", "buy");
 
@@ -233,7 +234,7 @@ mod tests {
     async fn a_saturated_home_is_asked_whom_it_wants_and_if_it_does_not_say_all_are_refused() {
         const REFUSED: Response = Response::Unavailable(Unavailable::Saturated);
         let handle = ingress_of_a_saturated_home();
-        handle.0.runtime.get_or_init(runtime::Handle::current);
+        handle.0.runtimes.get_or_init(|| vec![runtime::Handle::current()]);
         handle.0.mailboxes.open_for(Some(1));
         let home = async {
             let (ShardRequest::Knock { ids, .. }, reply) = next_request(&handle).await else { panic!("no knock") };
@@ -246,6 +247,16 @@ mod tests {
         assert_eq!([newcomer, senior], [REFUSED, Response::Running]);
 
         assert_eq!(buy(&handle, "unheard").await, REFUSED);
+    }
+
+    #[test]
+    fn a_stuck_thread_holds_up_no_other_threads_refusals() {
+        let handle = ingress_of_a_saturated_home();
+        let stuck = runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let (sound, (told, heard)) = (start_thread(1).unwrap(), std::sync::mpsc::channel());
+        handle.0.runtimes.get_or_init(|| vec![stuck.handle().clone(), sound.clone()]);
+        sound.spawn(async move { told.send(buy(&handle, "newcomer").await) });
+        assert_eq!(heard.recv_timeout(Duration::from_secs(10)), Ok(Response::Unavailable(Unavailable::Saturated)));
     }
 
     #[tokio::test(start_paused = true)]

@@ -20,7 +20,14 @@ pub const ANSWERED_WITHIN: Duration = Duration::from_secs(1);
 const LARGEST_BATCH: usize = 8_192;
 
 #[derive(Default)]
-pub struct Porch(Mutex<FxHashMap<ShardId, Batch>>);
+pub struct Porch(Mutex<FxHashMap<Door, Batch>>);
+
+/// Each HTTP thread asks for its own starts, so that one which is stuck or behind holds up no other's.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Door {
+    pub home: ShardId,
+    pub thread: usize,
+}
 
 /// Dropping it refuses them all.
 #[derive(Default)]
@@ -32,9 +39,9 @@ pub struct Batch {
 impl Porch {
     /// Gives a wait that succeeds if the home invites this start. The first of a batch must see to it that the home is
     /// asked, and is told so.
-    pub fn enter(&self, home: ShardId, id: IdDigest) -> (oneshot::Receiver<()>, bool) {
+    pub fn enter(&self, door: Door, id: IdDigest) -> (oneshot::Receiver<()>, bool) {
         let ((waiter, invitation), mut batches) = (reply::channel(), self.0.lock());
-        let batch = batches.entry(home).or_default();
+        let batch = batches.entry(door).or_default();
         if batch.ids.len() < LARGEST_BATCH {
             batch.ids.push(id);
             batch.waiters.push(waiter);
@@ -42,8 +49,8 @@ impl Porch {
         (invitation, batch.ids.len() == 1)
     }
 
-    pub fn take(&self, home: ShardId) -> Batch {
-        self.0.lock().remove(&home).unwrap_or_default()
+    pub fn take(&self, door: Door) -> Batch {
+        self.0.lock().remove(&door).unwrap_or_default()
     }
 }
 
@@ -61,7 +68,7 @@ mod tests {
 
     use super::*;
 
-    const HOME: ShardId = ShardId(1);
+    const HOME: Door = Door { home: ShardId(1), thread: 0 };
 
     fn enter(porch: &Porch, count: usize) -> (Vec<oneshot::Receiver<()>>, Vec<bool>) {
         (0..count).map(|number| porch.enter(HOME, IdDigest::of(HandlerId(1), &number.to_string()))).unzip()

@@ -61,7 +61,7 @@ impl DataFolder {
         } else if is_well_formed(&found) {
             return Err(OpenError::EditedIdentity { folder: folder.path.clone() });
         } else {
-            folder.begin(!found.is_empty()).map_err(failed)?;
+            folder.begin(has_data(&folder.path)).map_err(failed)?;
         }
         folder.set_aside.measure();
         Ok(folder)
@@ -152,7 +152,8 @@ pub fn take_for_lost_if_empty(folder: &Path) -> io::Result<()> {
     }
     tracing::error!(folder = %folder.display(), "this node's data is missing, and it counts as a bad disk. Check the mounts");
     create_folder(folder)?;
-    // Any identity that cannot be recognised has that effect. It need not be durable, since each start asks again.
+    // Any identity that cannot be recognised has that effect, even an empty one, which is what a crash may leave of
+    // this. It need not be durable, since each start asks again.
     fs::write(folder.join(IDENTITY), "lost\n")
 }
 

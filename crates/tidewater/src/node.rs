@@ -8,6 +8,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    thread,
     time::Duration,
 };
 
@@ -26,6 +27,7 @@ use crate::{
 
 /// A node that was killed a moment ago may hold its pid file for this long.
 const PREDECESSOR_GONE: Duration = Duration::from_secs(2);
+const LOOK_FOR_DATA_EVERY: Duration = Duration::from_millis(50);
 
 /// Flatten this into the application's `node` subcommand.
 #[derive(Clone, Debug, clap::Args)]
@@ -91,8 +93,8 @@ pub fn run_node<R: Routes>(
         stop: stop.clone(),
     };
     let mut host = Host::start(config, shape)?;
-    if !has_had_data && tidewater_storage::has_data(&data) {
-        folder.note_data(&args.name)?;
+    if !has_had_data {
+        note_first_data(&folder, &args.name)?;
     }
     // The process keeps its id, so whatever looks after it need not know.
     let rerun = Arc::new(Rerun::prepare(program));
@@ -109,6 +111,20 @@ pub fn run_node<R: Routes>(
         Departure::Restart => rerun.with_note(&[]),
         Departure::Stop => stopping::end(),
     }))
+}
+
+/// A disk that fails at the first start is tried again while the process runs, so its data may come later.
+fn note_first_data(folder: &Folder, node: &str) -> Result<(), Error> {
+    let (folder, node, data) = (folder.clone(), node.to_owned(), folder.data(node));
+    if tidewater_storage::has_data(&data) {
+        return folder.note_data(&node);
+    }
+    let watch = move || {
+        while !tidewater_storage::has_data(&data) || folder.note_data(&node).is_err() {
+            thread::sleep(LOOK_FOR_DATA_EVERY);
+        }
+    };
+    thread::Builder::new().name("first-data".into()).spawn(watch).map(drop).map_err(Error::System)
 }
 
 /// The library's routes and the application's together. It is public only for `tidewater-fuzzing`.

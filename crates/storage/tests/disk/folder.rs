@@ -4,7 +4,7 @@ use std::{fs, path::Path, sync::Arc};
 
 use tempfile::{TempDir, tempdir};
 use tidewater_protocol::ShardId;
-use tidewater_storage::{Disk, DiskConfig, OpenError};
+use tidewater_storage::{Disk, DiskConfig, OpenError, take_for_lost_if_empty};
 
 use crate::host::{Host, checkpoint, config, describe, flip_byte, numbered_files};
 
@@ -94,6 +94,16 @@ fn a_folder_that_cannot_be_trusted_is_set_aside_and_keeps_files_that_are_not_our
         }
         assert_untouched(folder.path());
     }
+}
+
+/// A kill or a power cut can leave the note that says so without its bytes.
+#[test]
+fn a_folder_that_was_being_taken_for_lost_at_a_crash_is_not_taken_for_new() {
+    let folder = tempdir().unwrap();
+    take_for_lost_if_empty(folder.path()).unwrap();
+    fs::write(folder.path().join("identity"), "").unwrap();
+    take_for_lost_if_empty(folder.path()).unwrap();
+    assert_eq!(Host::start(folder.path()).recovered.damaged_at, Some(0));
 }
 
 #[test]

@@ -1,6 +1,9 @@
 //! Data that goes away or rots while its node is down.
 
-use std::{fs, os::unix::fs::FileExt};
+use std::{
+    fs,
+    os::unix::fs::{FileExt, symlink},
+};
 
 use nix::sys::signal::Signal::{SIGKILL, SIGTERM};
 
@@ -50,6 +53,20 @@ pub fn nodes_that_start_while_each_ones_own_folder_is_away_found_no_cluster() {
     }
     let (_up, info) = site.up("");
     assert_eq!(ask(&info, "GET", "/taken"), r#"["first"]"#);
+}
+
+pub fn a_node_whose_disk_failed_at_first_is_known_to_have_had_data_all_the_same() {
+    let site = Site::new();
+    // A link to itself cannot be read, and that is an error which may pass.
+    let obstacle = site.dir().join("nodes/node-0/identity");
+    fs::create_dir_all(obstacle.parent().unwrap()).unwrap();
+    symlink(&obstacle, &obstacle).unwrap();
+    let mut up = site.run("up --shards 1");
+    let log = || fs::read_to_string(site.dir().join("logs/node-0.log")).unwrap_or_default();
+    eventually("it steps down", || log().contains("stepped down").then_some(()));
+    fs::remove_file(obstacle).unwrap();
+    site.ready(&mut up);
+    eventually("its data is noted", || site.dir().join("had-data/node-0").exists().then_some(()));
 }
 
 pub fn one_machine_that_has_lost_the_folder_of_all_its_data_heals_unaided() {

@@ -96,7 +96,7 @@ impl Node {
                 found.entry(record.shard).or_default().1.replay(number, record);
             }
         }
-        found.values_mut().for_each(|(_, log)| log.note_damage_at(damaged_at));
+        note_damage(&mut found, damaged_at);
         for (shard, bytes) in put_back {
             let record =
                 codec::decode(&bytes).ok().filter(|it: &DiskRecord| it.shard == shard && it.fits(&boot.layout));
@@ -148,6 +148,17 @@ impl Node {
             Input::Busy => all.for_each(|thread| deliver(thread, Input::Busy)),
             Input::Leave => all.for_each(|thread| deliver(thread, Input::Leave)),
         }
+    }
+}
+
+/// The mark outlasts the damage. Every replica writes a record as it starts, long before any has caught up. So once all
+/// that have a record have got over it, a shard of which the disk holds nothing has been added since, and lost nothing.
+fn note_damage(found: &mut BTreeMap<ShardId, (Option<Bytes>, RecoveredLog)>, damaged_at: Option<u64>) {
+    let is_known = |(head, log): &(Option<Bytes>, RecoveredLog)| head.is_some() || log.has_records();
+    found.values_mut().filter(|it| is_known(it)).for_each(|(_, log)| log.note_damage_at(damaged_at));
+    let mut known = found.values().filter(|it| is_known(it)).peekable();
+    if known.peek().is_none() || known.any(|(_, log)| log.is_damaged()) {
+        found.values_mut().for_each(|(_, log)| log.note_damage_at(damaged_at));
     }
 }
 

@@ -107,6 +107,14 @@ impl RecoveredLog {
         self.log.last().index > self.log.base().index
     }
 
+    pub fn has_records(&self) -> bool {
+        !self.whereabouts.flushes.is_empty()
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged
+    }
+
     /// A record that was written after the damage says for itself whether the replica has got over it.
     pub fn note_damage_at(&mut self, flush: Option<u64>) {
         self.is_damaged |= self.whereabouts.flushes.back().map(|&(last, _)| last) < flush;

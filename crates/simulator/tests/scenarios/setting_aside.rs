@@ -1,6 +1,6 @@
 //! Damage that the cluster can see: one such disk heals, two make the shard wait, and no verdict deletes the only copy.
 
-use tidewater_protocol::{NodeId, Request, SECOND, Settings};
+use tidewater_protocol::{Growth, NodeId, Request, SECOND, Settings};
 use tidewater_simulator::{DiskCopy, generated::Operation::*};
 
 use crate::stage::*;
@@ -49,6 +49,33 @@ fn a_shard_with_one_damaged_log_heals_and_is_then_ready_for_another() {
         stage.members(ALPHA).into_iter().for_each(|node| stage.restart(node));
         assert_eq!(rows(&mut stage), Some(3));
     }
+}
+
+/// A folder that was emptied leaves the same mark in its log, which stays until the log has been trimmed.
+#[test]
+fn damage_that_has_healed_does_not_halt_a_shard_that_is_added_just_before_a_power_cut() {
+    let never_trimming = Settings { checkpoint_interval: 3600 * SECOND, ..Settings::default() };
+    let mut stage = Stage::on_shared_nodes(3, 1, never_trimming);
+    let nodes = stage.nodes();
+    (0..).zip(["first-row", "second-row", "third-row"]).for_each(|(key, id)| save(&mut stage, id, key));
+    for &node in &nodes[1..] {
+        stage.run_for(SECOND);
+        stage.kill(node);
+        flip_a_bit(&mut stage, node);
+        stage.restart(node);
+        assert_eq!(rows(&mut stage), Some(3));
+    }
+
+    nodes.iter().for_each(|&node| stage.hold_flushes(node));
+    stage.grow(&Growth { shards: [("alpha".into(), 2)].into(), ..Growth::default() }, nodes[0]).unwrap();
+    stage.run_for(SECOND / 2);
+    nodes.iter().for_each(|&node| stage.crash(node));
+    nodes.iter().for_each(|&node| stage.release_flushes(node));
+    nodes.iter().for_each(|&node| stage.restart(node));
+    stage.run_for(5 * SECOND);
+    let added = stage.layout().shard_ids().last().unwrap();
+    assert_eq!(stage.status(added).halted, None);
+    stage.leader_of(added);
 }
 
 #[test]

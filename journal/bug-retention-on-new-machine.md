@@ -14,7 +14,7 @@ simulator, such a leader forgot an outcome long before its time, so its id could
 ## Fix
 
 A leader that was given a retention for this start logs it at once, with the shard's age. A split passes it on, and a backup holds it. Any other leader
-goes by that or its own, whichever is longer. So only a flag or a cluster file shortens it.
+goes by that or its own, whichever is longer. So only a flag or a cluster file shortens it, and [not one machine's alone](bug-retention-in-stale-file.md).
 
 ## Test
 

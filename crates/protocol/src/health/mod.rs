@@ -104,4 +104,6 @@ pub struct Pong {
     pub is_stopping: bool,
     /// The answering node's, since it must hold whatever its leaders let in.
     pub memory_mebibytes: u32,
+    /// The answering node's, since no leader may shorten a retention by itself.
+    pub retention: Micros,
 }

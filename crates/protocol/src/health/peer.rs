@@ -43,6 +43,7 @@ pub struct Peer {
     pub flush: Micros,
     pub is_stopping: bool,
     pub memory: Option<usize>,
+    pub retention: Option<Micros>,
     pub has_blocked_call: bool,
     pub clock: PaceMeter,
     is_behind: bool,

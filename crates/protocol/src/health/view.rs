@@ -14,6 +14,7 @@ pub struct PeerHealth {
     pub ailment: Option<Ailment>,
     pub complaint: Option<Ailment>,
     pub memory: Option<usize>,
+    pub retention: Option<Micros>,
     pub pace: Option<Pace>,
 }
 
@@ -25,6 +26,11 @@ impl Health {
     /// In bytes, as the node last said.
     pub(crate) fn memory(&self, node: NodeId) -> Option<usize> {
         self.0.get(&node)?.memory
+    }
+
+    /// As the node last said.
+    pub(crate) fn retention(&self, node: NodeId) -> Option<Micros> {
+        self.0.get(&node)?.retention
     }
 
     /// As much of a span on this node's clock as some peer's clock bears out.

@@ -83,6 +83,7 @@ impl ShardThread {
             let flush = self.log.queue().latency(context.now);
             let pong = Pong {
                 memory_mebibytes: (context.memory >> 20).try_into().unwrap_or(u32::MAX),
+                retention: context.settings.retention,
                 boot: ping.boot,
                 sent: ping.sent,
                 flush,

@@ -44,7 +44,7 @@ pub struct Aging {
     /// The key from which the pass under way goes on, and the age at which the next may begin.
     pub cursor: Bytes,
     pub next_pass: Micros,
-    /// The last retention that an operator gave any of its leaders, or zero.
+    /// The retention that an operator gave its replicas, or the longest if they differ, or zero.
     pub given_retention: Micros,
 }
 
@@ -54,9 +54,9 @@ impl Aging {
     /// That, and what may have passed since the leader's last tick.
     pub const MOST_UNLOGGED: Micros = SECOND;
 
-    /// A machine that is new, or has lost its folder, does not know what the others were once told.
+    /// A machine that is new, has lost its folder or has an old file does not know what the others were told.
     pub fn retention(&self, settings: &Settings) -> Micros {
-        if settings.is_retention_given { settings.retention } else { settings.retention.max(self.given_retention) }
+        settings.retention.max(self.given_retention)
     }
 }
 

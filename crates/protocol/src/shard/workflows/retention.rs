@@ -49,7 +49,7 @@ impl Retention {
     /// For a new leader. The retention that it was given goes into the log ahead of any ending that it promises to keep.
     pub fn take_over(executor: &mut Executor, context: &mut Context) -> Retention {
         let (aging, given_retention) = (&executor.head().aging, context.settings.retention);
-        if context.settings.is_retention_given && given_retention != aging.given_retention {
+        if context.settings.is_retention_given && given_retention > aging.given_retention {
             executor.log(Item::Aged { aging: Aging { given_retention, ..aging.clone() }, expired: vec![] }, context);
         }
         Retention::new(&executor.head().aging, context)
@@ -75,10 +75,26 @@ impl Retention {
         retention.saturating_sub(self.age(env).saturating_sub(ended)) >= LONG.max(retention / 2)
     }
 
+    /// What the shard should keep to, if that has changed. Any one voter can lengthen it. What a shorter one lets expire
+    /// is gone for good, and one machine's file may be old, so that takes them all.
+    fn agreed_change(&self, head: &Head, env: &Environment) -> Option<Micros> {
+        let others = head.members.voters.iter().filter(|&&voter| voter != env.id);
+        let mut said = others.map(|&voter| env.health.retention(voter));
+        let longest = said.clone().flatten().fold(env.settings.retention, Micros::max);
+        let kept = self.aging.retention(&env.settings);
+        let may_shorten = env.settings.is_retention_given && said.all(|it| it.is_some());
+        (longest > kept || (longest < kept && may_shorten)).then_some(longest)
+    }
+
     /// The age is counted whether or not it `may_log`. `started` is the serial of the next run.
     pub fn expire_endings(&mut self, started: u64, may_log: bool, executor: &mut Executor, context: &mut Context) {
         let new_runs = started - std::mem::replace(&mut self.runs_started, started);
         let age = self.tick(context);
+        let may_log = may_log && executor.state_machine().is_serving(&context.layout);
+        if let Some(retention) = self.agreed_change(executor.head(), context).filter(|_| may_log) {
+            self.aging.given_retention = retention;
+            executor.log(Item::Aged { aging: self.aging.clone(), expired: vec![] }, context);
+        }
         let horizon = age.checked_sub(self.aging.retention(&context.settings)).filter(|_| age >= self.aging.next_pass);
         let service = context.layout.service_of(executor.shard());
         if !*self.keeps_endings.get_or_insert_with(|| context.application.runs_workflows(&service.name)) {
@@ -86,7 +102,7 @@ impl Retention {
         }
         executor.age = age;
         let is_log_due = context.now >= self.next_log;
-        if !(horizon.is_some() || is_log_due) || !may_log || !executor.state_machine().is_serving(&context.layout) {
+        if !(horizon.is_some() || is_log_due) || !may_log {
             return;
         }
         self.aging.age = age;

@@ -311,3 +311,39 @@ fn an_overload_of_heavy_steps_costs_only_refusals_and_ends_with_its_cause() {
     assert!(overload.goodput > can_do * 70 / 100, "{overload:?}");
     assert!(after.p99_millis < 25 && after.refused == 0, "{after:?}");
 }
+
+/// Its stock can do 1,000 steps a second, and twice as many clients come. The outside has just held every call for so long.
+fn overloaded_after_an_outage(millis: u64) -> Crowd {
+    let mut crowd = Crowd::at(1);
+    crowd.cluster.set_throttle(Throttle { shards: crowd.stock(), step_time: MILLISECOND, distance: 0 });
+    crowd.come(500, 1);
+    crowd.come(2_000, 3);
+    let nodes = crowd.cluster.nodes();
+    nodes.iter().for_each(|&node| crowd.cluster.hold_outside_calls(node));
+    crowd.come_for(2_000, millis * MILLISECOND);
+    nodes.iter().for_each(|&node| crowd.cluster.release_outside_calls(node));
+    crowd
+}
+
+#[test]
+fn refusals_end_with_an_overload_in_which_the_outside_had_an_outage() {
+    let mut crowd = overloaded_after_an_outage(5_000);
+    crowd.come(2_000, 6);
+    crowd.come(500, 4);
+    let calm = crowd.come(500, 2);
+
+    assert_eq!(crowd.figures(&calm, &crowd.stock()).refused, 0);
+}
+
+#[test]
+#[should_panic(expected = "it let a flood in")] // Known issue: journal/bug-flood-after-outage.md
+fn such_an_outage_lets_no_flood_in_afterwards() {
+    for millis in [3_000, 2_700, 3_300] {
+        let mut crowd = overloaded_after_an_outage(millis);
+        crowd.come(2_000, 4);
+        let later = crowd.come(2_000, 3);
+
+        let later = crowd.figures(&later, &crowd.stock());
+        assert!(later.goodput >= 700, "it let a flood in: {later:?}");
+    }
+}

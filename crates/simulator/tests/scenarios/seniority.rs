@@ -1,6 +1,8 @@
 //! Who gets in at a saturated home. Its ingresses knock for most of those who come, and send only the invited.
 
-use tidewater_protocol::{IdDigest, MILLISECOND, Micros, Request, SECOND, ShardRequest, Unavailable, Until};
+use tidewater_protocol::{
+    Growth, HandlerId, IdDigest, MILLISECOND, Micros, Request, SECOND, ShardRequest, Unavailable, Until,
+};
 use tidewater_simulator::{Response, Throttle, Ticket, generated::WORKFLOW};
 
 use crate::stage::*;
@@ -102,4 +104,28 @@ fn a_home_with_room_invites_everyone() {
     let newcomers = knock(&mut stage, &["one", "two", "three"]);
     stage.run_for(A_MOMENT);
     assert_eq!(invited(&stage, newcomers), [0, 1, 2]);
+}
+
+#[test]
+fn a_knock_is_answered_through_a_split_of_its_home_and_the_death_of_its_leader() {
+    for millis in [0, 20, 60, 150, 400] {
+        let mut stage = Stage::on_shared_nodes(3, 1, Default::default());
+        let (leader, mut knocks) = (stage.leader_of(HOME), vec![]);
+        stage.ingress = stage.followers(HOME)[0];
+        let growth = Growth { shards: [("home".into(), 2)].into(), ..Growth::default() };
+        stage.grow(&growth, leader).unwrap();
+        for now in (0..1_000).step_by(10) {
+            if now == millis {
+                stage.kill(leader);
+            } else if now == 600 {
+                stage.restart(leader);
+            }
+            let ids = vec![IdDigest::of(HandlerId(1), "any")];
+            knocks.push(stage.ask(Request::Shard(HOME, ShardRequest::Knock { slot: (now * 13) as u8, ids })));
+            stage.run_for(10 * MILLISECOND);
+        }
+        stage.run_for(5 * SECOND);
+        knocks.into_iter().for_each(|knock| assert_eq!(invited(&stage, knock), [0]));
+        stage.heal_and_check_every_promise();
+    }
 }

@@ -31,6 +31,21 @@ host for one machine.
 
 The tests of [the identity file](bug-unreadable-identity.md) and of [the limit on open files](bug-too-few-files.md) fail when their fixes are taken out.
 
+## A second attack, on the guards themselves
+
+Someone else then tried to get past those fixes, and to have them halt a sound cluster. Three things succeeded, and are mended:
+[lost data taken for new](bug-lost-data-taken-for-new.md), [one machine's old file cutting the retention](bug-retention-in-stale-file.md), and
+[healed damage halting a new shard](bug-healed-damage-halts-new-shard.md). These did not, on real processes:
+
+| attack | how much |
+|---|---|
+| A first start on 3 to 6 machines killed up to four times (`up` alone, or all), with flushes of 0 to 150 ms, and then perhaps one node's data removed. After that three nodes in turn had theirs removed, emptied or made old, with more kills. | 123 clusters. Each became ready, and kept its row. |
+| A first start from a cluster file, killed up to three times. Then one machine got a file whose day was past, and perhaps lost its folder. | 20 clusters |
+| A restore from such a file, killed on every machine and run again. Then its first start was killed, and one machine perhaps lost its folder. | 20 clusters |
+
+Kills leave the page cache, so real power cuts were only reasoned about. Only read, with no finding: the two refusals of an override, a lost plan,
+the folders that are made again, and whether a first entry that never committed can keep the coordinator from being founded.
+
 ## What still loses work
 
 - Two or three *old* disks of one shard, within one incarnation, as the guarantees say. Deleting only the newest files of their logs makes such disks.

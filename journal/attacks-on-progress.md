@@ -16,7 +16,7 @@ Someone who wrote none of [the batches from the ingress](bug-seniority.md), [the
 | Batches during a split of their home and the death of its leader (`scenarios/seniority.rs`) | 500, each answered |
 | Refusals that outlast an overload in which the outside was down for 1 to 20 s | None, 3 s after the load fell |
 | The independent check's `overload-alone`, `overload-faults`, `short`, `silences`, and `peak-backlog` at 1,000 a second | Each passed, once. |
-| Its `overload-six` | It passed twice, and failed once with a goodput of 66% in the flood, where 70% is asked. The host was noisy in all three. The build before these changes passed too. |
+| Its `overload-six` | It passed twice, and failed once with a goodput of 66% in the flood, where 70% is asked. The host was noisy in all three. The build before these changes passed twice. |
 | Its `overload-room` | Once, on a noisy host. No promise was broken, but it failed because the clients could not send one of the bursts. |
 | `checks/stories/run get_in_first`, on two cores | Four times. Seniors got in on all 274 tries. |
 

@@ -14,7 +14,7 @@ use super::{Capture, Part, Terms};
 use crate::{
     ChangedRows, HandlerId, Incarnation, Layout, Micros, Settings, ShardId, Slot, StoreChange, codec,
     log::{EntryId, Members},
-    state_machine::{DedupRecord, Doubt, Ending, Head, Presence, Start, Write, labelled},
+    state_machine::{DedupRecord, Doubt, EndedRun, Ending, Head, Presence, Start, Write, labelled},
 };
 
 /// A restored cluster starts in one of this many ranges of terms, each of this many terms.
@@ -174,7 +174,7 @@ impl ShardRestoration {
     }
 
     /// A mark that an earlier restore has left is made anew, so that it lasts as long as the others and has all their terms.
-    /// An ending is given back with a new stamp: its id may have expired since the backup, and have called again.
+    /// An ending is given back with a new stamp, and as listed: its id may have expired since the backup, and have called again.
     fn meet(&mut self, key: &[u8], row: &[u8]) -> Result<Option<Bytes>, RestoreError> {
         let Some((_, terms)) = self.in_doubt.get_mut(key) else { return Ok(None) };
         if let Some(earlier) = Ending::doubt_in(row) {
@@ -186,7 +186,10 @@ impl ShardRestoration {
             Some(age) => age,
             None => *self.age.insert(codec::decode::<Head>(&self.head)?.aging.age),
         };
-        Ok(Some(Ending::stamped_from(row, age).into()))
+        let mut label = row;
+        let mut ended: EndedRun = codec::take(&mut label)?;
+        ended.listed.get_or_insert_default().add(terms);
+        Ok(Some([&Ending::stamped_from(&codec::encode(&ended), age), label].concat().into()))
     }
 
     fn finish(&mut self) -> Result<Vec<StoreChange>, RestoreError> {
@@ -223,7 +226,10 @@ impl Head {
 fn doubt_live_runs(head: &mut Head, listed: &Listed) {
     let doubt = |start: &mut Start| {
         start.doubt = start.doubt.max(Doubt::Continued);
-        listed.get(&start.key).into_iter().for_each(|(_, terms)| start.terms.add(terms));
+        if let Some((_, terms)) = listed.get(&start.key) {
+            start.is_listed = true;
+            start.terms.add(terms);
+        }
     };
     // The cluster went on after its backup, and may have made those calls under later intents.
     head.never_called.clear();

@@ -246,6 +246,8 @@ pub struct Start {
     pub doubt: Doubt,
     /// Of the calls that were listed for it, or for a run that it descends from.
     pub terms: Terms,
+    /// A restore listed its id while it ran. That may have been for a later run under the same id.
+    pub is_listed: bool,
 }
 
 /// Whether the cluster that this one was restored from may have made a run's outside calls already.
@@ -331,7 +333,7 @@ impl Ending {
 }
 
 /// The row that is kept of a workflow that has ended.
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct EndedRun {
     /// It comes first, so that it can be decoded alone.
     pub ending: Ending,
@@ -340,12 +342,14 @@ pub struct EndedRun {
     pub body: Option<BodyDigest>,
     pub parent: Option<StepId>,
     pub parent_key: Bytes,
+    /// What a restore has listed for its id. It holds for a child that takes this one's place before it has expired.
+    pub listed: Option<Terms>,
 }
 
 impl EndedRun {
     /// From the encoded ending, and the start that the log has already, so that no input is logged twice.
     pub fn row(ending: &[u8], start: &Start) -> Vec<u8> {
-        let rest = (&start.input, start.body, start.parent, &start.parent_key);
+        let rest = (&start.input, start.body, start.parent, &start.parent_key, start.is_listed.then_some(&start.terms));
         let mut row = Vec::with_capacity(ending.len() + codec::size(&rest));
         row.extend_from_slice(ending);
         codec::append(&rest, &mut row);

@@ -38,11 +38,15 @@ impl Executor {
         self.wait(tag, false, Then::Scan { client, table, after }, context);
     }
 
-    /// How the workflow with this key ended, or else what a restore has listed if it put the id in doubt.
+    /// How the workflow with this key ended, and what a restore has listed if it put the id in doubt.
     pub fn past_of(&self, key: &[u8], store: &mut StoreReader) -> (Option<EndedRun>, Option<Terms>) {
         let row = self.state_machine.rows.get_once(key, store);
         match row.as_deref().and_then(Ending::doubt_in) {
-            None => (row.and_then(|row| store.decoded(self.shard, codec::decode(&row))), None),
+            None => {
+                let ended: Option<EndedRun> = row.and_then(|row| store.decoded(self.shard, codec::decode(&row)));
+                let listed = ended.as_ref().and_then(|ended| ended.listed.clone());
+                (ended, listed)
+            }
             listed => (None, listed),
         }
     }

@@ -62,6 +62,7 @@ impl Workflows {
                     tier: 0,
                     doubt: Doubt::of_new_run(listed.is_some()),
                     terms: listed.unwrap_or_default(),
+                    is_listed: false,
                 });
             }
             (None, _) => executor.vouch(client, Response::NotFound, context),

@@ -81,6 +81,7 @@ fn list_endings(first: &[u8], state_machine: &StateMachine, context: &mut Contex
                 tier: 0,
                 doubt: Doubt::None,
                 terms: Default::default(),
+                is_listed: false,
             },
             state,
             ending.rollbacks,

@@ -1,0 +1,94 @@
+//! What a restore's list says of one run must reach the others of its family.
+
+use tidewater_protocol::{
+    Application, Effect, Failure, Flow, Outside, Response, Restoration, SECOND, Settings, Signal, Unclear, Workflow,
+};
+use tidewater_simulator::{Backup, Blueprint, Cluster, Conditions, narration};
+
+use crate::stage::{self, Role};
+
+/// Its input says how the payment is handed down: `c` to a child that is awaited, and `s` to one that is spawned.
+static ORDER: Workflow<String, String> = Workflow::new("orders", "order");
+static AGENT: Workflow<String, String> = Workflow::new("agents", "agent");
+static PRICE: Signal<u32> = Signal::new("price");
+static PAY: Effect<u32, String, String> = Effect::new("bank", "pay", |_, _, receipt| Ok(receipt));
+
+struct Bank;
+
+impl Outside<u32, String> for Bank {
+    async fn call(&self, _: u32) -> Result<String, Unclear> {
+        Ok("called".into())
+    }
+
+    async fn resolve(&self, _: u32) -> Result<String, Unclear> {
+        Ok("resolved".into())
+    }
+}
+
+async fn hand_down(flow: Flow, plan: String) -> Result<String, Failure> {
+    let child = format!("{}+", flow.id());
+    match plan.split_at_checked(1) {
+        Some(("c", rest)) => flow.child(&AGENT, &child, &rest.into()).await,
+        Some((_, rest)) => flow.spawn(&AGENT, &child, &rest.into()).await.map(|()| "spawned".into()),
+        None => flow.call(&PAY, "key", &flow.signal(&PRICE).await?).await,
+    }
+}
+
+fn shop() -> Application {
+    Application::new().workflow(&ORDER, hand_down).workflow(&AGENT, hand_down).effect(&PAY, Bank)
+}
+
+fn pay(cluster: &mut Cluster, agent: &'static str, price: u32) -> Result<String, Failure> {
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.insist(&AGENT.signal(cluster.layout(), agent, &PRICE, "1", &price)), Ok(Response::Done));
+    Role(AGENT, agent).result(cluster)
+}
+
+/// The list says that each of these has paid 100.
+fn restore(old: &Cluster, backup: &Backup, listed: &[(&str, &str)]) -> Cluster {
+    let mut restoration = Restoration::new(old.layout(), backup.iter().map(|(capture, _)| capture.clone()), "new");
+    listed.iter().for_each(|&run| restoration.doubt_call(run, "bank/pay", &100.into()).unwrap());
+    let (layout, settings) = (old.layout().clone(), old.settings().clone());
+    let (application, conditions) = (shop().into(), Conditions::default());
+    let blueprint = Blueprint { seed: 2, layout, application, settings, conditions, narration: narration() };
+    Cluster::restore(blueprint, backup, &restoration)
+}
+
+/// An order's id expires and is used again, so its agent runs a second time. The bank knows only the agent's id.
+fn use_an_id_again_around_a_restore(is_agent_live_in_the_backup: bool) {
+    let order = |cluster: &mut Cluster, price| {
+        assert_eq!(Role(ORDER, "a").poll(cluster), Response::NotFound);
+        Role(ORDER, "a").start(cluster, &"s".into());
+        pay(cluster, "a+", price)
+    };
+    let mut old = stage::start(shop(), Settings { retention: 60 * SECOND, ..Settings::default() });
+    Role(ORDER, "a").start(&mut old, &"s".into());
+    old.run_for(50 * SECOND);
+    let early = is_agent_live_in_the_backup.then(|| old.back_up(|_| ()).unwrap());
+    pay(&mut old, "a+", 100).unwrap();
+    let backup = early.unwrap_or_else(|| old.back_up(|_| ()).unwrap());
+    old.run_for(30 * SECOND);
+    assert_eq!(order(&mut old, 100).unwrap(), "called");
+
+    for price in [100, 4_500_000] {
+        let mut new = restore(&old, &backup, &[("agents/agent", "a+")]);
+        if is_agent_live_in_the_backup {
+            assert_eq!(pay(&mut new, "a+", 100).unwrap(), "resolved");
+        }
+        new.run_for(45 * SECOND);
+        match order(&mut new, price) {
+            Ok(receipt) => assert_eq!((receipt.as_str(), price), ("resolved", 100), "a listed id called again"),
+            Err(failure) => assert!(failure.is_in_doubt() && price != 100, "{failure}"),
+        }
+    }
+}
+
+#[test]
+fn a_listed_child_that_had_ended_in_the_backup_is_in_doubt_when_its_parents_id_is_used_again() {
+    use_an_id_again_around_a_restore(false);
+}
+
+#[test]
+fn so_is_one_that_was_running_in_the_backup() {
+    use_an_id_again_around_a_restore(true);
+}

@@ -4,9 +4,11 @@
 //! machine and goes on. So whatever a capture shows of another shard was sent before any capture was made, and is in
 //! that shard's capture too. Together they are what a power loss could have left, and [`restore`] treats them as such.
 
+mod ancestry;
 mod restore;
 mod terms;
 
+pub use ancestry::Ancestry;
 use bytes::Bytes;
 pub use restore::{Restoration, RestoreError, ShardRestoration};
 use serde::{Deserialize, Serialize};

@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 
-use super::{Capture, Part, Terms};
+use super::{Ancestry, Capture, Part, Terms};
 use crate::{
     ChangedRows, HandlerId, Incarnation, Layout, Micros, Settings, ShardId, Slot, StoreChange, codec,
     log::{EntryId, Members},
@@ -126,9 +126,15 @@ impl Restoration {
         self.captures.values().flat_map(names).cloned().collect::<BTreeSet<_>>().into_iter().collect()
     }
 
+    /// Ask once all is listed, and give it the whole backup before any shard is restored.
+    pub fn ancestry(&self) -> Ancestry {
+        Ancestry::new(self.in_doubt.values().flatten().map(|(key, (_, terms))| (&key[..], terms)))
+    }
+
     /// For one of the shard's founders, whose store must be given [`StoreChange::BeginInstall`] first.
-    pub fn shard(&self, shard: ShardId) -> ShardRestoration {
+    pub fn shard<'a>(&self, shard: ShardId, ancestry: &'a Ancestry) -> ShardRestoration<'a> {
         ShardRestoration {
+            ancestry,
             members: Members::founding(&self.layout, shard),
             term: self.term,
             in_doubt: self.in_doubt.get(&shard).cloned().unwrap_or_default(),
@@ -140,7 +146,8 @@ impl Restoration {
     }
 }
 
-pub struct ShardRestoration {
+pub struct ShardRestoration<'a> {
+    ancestry: &'a Ancestry,
     members: Members,
     term: Incarnation,
     in_doubt: Listed,
@@ -152,7 +159,7 @@ pub struct ShardRestoration {
     unsaved: ChangedRows,
 }
 
-impl ShardRestoration {
+impl ShardRestoration<'_> {
     /// Takes the capture's next part, and gives the changes to make to the store.
     pub fn take(&mut self, part: &[u8]) -> Result<Vec<StoreChange>, RestoreError> {
         match codec::decode(part)? {
@@ -201,7 +208,7 @@ impl ShardRestoration {
         for (key, (slot, terms)) in self.in_doubt.iter().filter(|(key, _)| !self.ended.contains(*key)) {
             rows.insert(key, Some(&labelled(&Ending::doubt(head.aging.age, terms), *slot)));
         }
-        doubt_live_runs(&mut head, &self.in_doubt);
+        doubt_live_runs(&mut head, &self.in_doubt, self.ancestry);
         // The captured incarnation ends here. Its undecided actions stay, for the other shards' cuts to decide.
         head.cuts.push((head.last.term, head.last.index));
         head.last = EntryId { term: self.term, index: head.last.index + 1 };
@@ -223,9 +230,10 @@ impl Head {
     }
 }
 
-fn doubt_live_runs(head: &mut Head, listed: &Listed) {
+fn doubt_live_runs(head: &mut Head, listed: &Listed, ancestry: &Ancestry) {
     let doubt = |start: &mut Start| {
         start.doubt = start.doubt.max(Doubt::Continued);
+        ancestry.hand_down_to(start);
         if let Some((_, terms)) = listed.get(&start.key) {
             start.is_listed = true;
             start.terms.add(terms);

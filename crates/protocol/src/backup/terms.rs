@@ -3,6 +3,8 @@
 //! `resolve` names a call by an id, and the outside may say no more than that it took one. That answer must not pass for
 //! the answer to another input, such as a dearer order that is sent under the same id after the restore.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -25,6 +27,15 @@ impl Terms {
             if !self.0.contains(call) {
                 self.0.push(call.clone());
             }
+        }
+    }
+
+    /// A line of ancestors may be of any length. Past the bound, no input of their effects is allowed.
+    pub fn inherit(&mut self, ancestors: &Terms) {
+        self.add(ancestors);
+        if self.bytes() > Self::MOST_BYTES {
+            let effects: BTreeSet<_> = self.0.iter().map(|&(effect, _)| effect).collect();
+            self.0 = effects.into_iter().map(|effect| (effect, String::new())).collect();
         }
     }
 
@@ -66,5 +77,16 @@ mod tests {
 
         terms.add(&Terms::of(PAY, &json!({"amount": 200})));
         assert!(!terms.allow(PAY, br#"{"to":{"name":"ada"},"amount":100}"#));
+    }
+
+    #[test]
+    fn a_long_line_of_ancestors_leaves_terms_that_are_short_and_no_laxer() {
+        let mut terms = Terms::default();
+        for month in 0..5_000 {
+            terms.inherit(&Terms::of(PAY, &json!({"month": month})));
+            assert!(terms.bytes() <= Terms::MOST_BYTES);
+            assert_eq!(terms.allow(PAY, format!(r#"{{"month":{month}}}"#).as_bytes()), month == 0);
+        }
+        assert!(terms.allow(HandlerId::of("post", "send"), b"7"));
     }
 }

@@ -54,6 +54,23 @@ fn restore(old: &Cluster, backup: &Backup, listed: &[(&str, &str)]) -> Cluster {
     Cluster::restore(blueprint, backup, &restoration)
 }
 
+#[test]
+fn a_descendant_that_was_in_the_backup_is_held_to_the_terms_that_are_listed_for_its_ancestor() {
+    for plan in ["c", "s", "ccc", "sss", "csc"] {
+        let mut old = stage::start(shop(), Settings::default());
+        ["same", "dearer", "unlisted"].into_iter().for_each(|id| drop(Role(ORDER, id).start(&mut old, &plan.into())));
+        old.run_for(3 * SECOND);
+        let backup = old.back_up(|_| ()).unwrap();
+
+        let mut new = restore(&old, &backup, &[("orders/order", "same"), ("orders/order", "dearer")]);
+        let agent = |id| format!("{id}{}", "+".repeat(plan.len())).leak();
+        assert_eq!(pay(&mut new, agent("same"), 100).unwrap(), "resolved");
+        assert_eq!(pay(&mut new, agent("unlisted"), 7).unwrap(), "resolved");
+        let failure = pay(&mut new, agent("dearer"), 4_500_000).expect_err("it passed for paid");
+        assert!(failure.is_in_doubt() && failure.reason().contains("another input"), "{plan}: {failure}");
+    }
+}
+
 /// An order's id expires and is used again, so its agent runs a second time. The bank knows only the agent's id.
 fn use_an_id_again_around_a_restore(is_agent_live_in_the_backup: bool) {
     let order = |cluster: &mut Cluster, price| {

@@ -18,6 +18,8 @@ pub(super) struct Tuple {
     pub shape: u64,
     /// How many arrays end before it does.
     pub place: usize,
+    /// How many begin before it does.
+    pub opening: usize,
     /// It is written as any tuple is, so its reader may be one that takes a list of any length.
     pub is_untagged: bool,
 }
@@ -50,12 +52,40 @@ fn has_room<T: Value>(value: &T, again: &T, tuple: &Tuple) -> bool {
             Ok(longer) if length(&longer) == length(again) => return read_with(&[item; 64].join(",")).is_err(),
             Err(why) if why.contains("trailing characters") || why.contains("invalid length") => return false,
             Err(why) if !tuple.is_untagged && STRANGERS.contains(&item) && why.contains(item.trim_matches('"')) => {
-                return true;
+                return !is_read_as_a_list(value, tuple);
             }
             _ => {}
         }
     }
     false
+}
+
+/// As with `try_from = "Vec<_>"`. Such a reader always has room, and names itself when it is offered an object.
+fn is_read_as_a_list<T: Value>(value: &T, tuple: &Tuple) -> bool {
+    let (mut text, boxed) = (vec![], Boxed { opening: Some(tuple.opening), place: Some(tuple.place) });
+    let reading = value.serialize(&mut Serializer::with_formatter(&mut text, boxed)).and_then(|()| read::<T>(&text));
+    reading.is_err_and(|why| why.to_string().contains("invalid type: map, expected a sequence"))
+}
+
+/// Counts an array off, and says whether it is the one that is sought.
+fn is_next(countdown: &mut Option<usize>) -> bool {
+    std::mem::replace(countdown, countdown.and_then(|left| left.checked_sub(1))) == Some(0)
+}
+
+/// Puts one array in an object.
+struct Boxed {
+    opening: Option<usize>,
+    place: Option<usize>,
+}
+
+impl Formatter for Boxed {
+    fn begin_array<W: ?Sized + io::Write>(&mut self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(if is_next(&mut self.opening) { b"{\"\":[" } else { b"[" })
+    }
+
+    fn end_array<W: ?Sized + io::Write>(&mut self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(if is_next(&mut self.place) { b"]}" } else { b"]" })
+    }
 }
 
 /// Adds items to one array, which is not empty.
@@ -66,10 +96,9 @@ struct Longer<'a> {
 
 impl Formatter for Longer<'_> {
     fn end_array<W: ?Sized + io::Write>(&mut self, writer: &mut W) -> io::Result<()> {
-        if self.place == Some(0) {
+        if is_next(&mut self.place) {
             write!(writer, ",{}", self.items)?;
         }
-        self.place = self.place.and_then(|place| place.checked_sub(1));
         CompactFormatter.end_array(writer)
     }
 }

@@ -86,6 +86,7 @@ struct Survey {
     depth: usize,
     deepest: usize,
     wrappers: usize,
+    arrays_begun: usize,
     arrays_ended: usize,
     /// The type that was last asked to serialize itself.
     holder: &'static str,
@@ -112,12 +113,13 @@ impl Survey {
         self.doubts.fields += fields;
         let shape = names.into_iter().chain([self.holder]).fold(0, mix);
         let is_untagged = names[0].is_empty() && !self.holder.contains("AdjacentlyTagged");
-        let tuple = (fields > 0).then_some(Tuple { shape, place: 0, is_untagged });
+        let tuple = (fields > 0).then_some(Tuple { shape, place: 0, opening: self.arrays_begun, is_untagged });
         Ok(Collection { tuple, ..self.open_array(levels)? })
     }
 
     #[inline]
     fn open_array(&mut self, levels: usize) -> Result<Collection<'_>> {
+        self.arrays_begun += 1;
         Ok(Collection { is_array: true, ..self.open(levels)? })
     }
 

@@ -113,3 +113,22 @@ fn a_tuple_that_skips_nothing_is_not_refused_because_a_longer_one_would_be_read_
     }
     comes_back((Size([3, 4]), Box::new((1, 2))));
 }
+
+#[test]
+fn nor_because_it_is_read_through_a_list() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(try_from = "Vec<T>")]
+    struct Pair<T>(T, T);
+    impl<T> TryFrom<Vec<T>> for Pair<T> {
+        type Error = &'static str;
+
+        fn try_from(items: Vec<T>) -> std::result::Result<Pair<T>, Self::Error> {
+            <[T; 2]>::try_from(items).map(|[first, second]| Pair(first, second)).map_err(|_| "two are needed")
+        }
+    }
+    comes_back(Pair(0.5, 1.5));
+    comes_back(Pair("north".to_string(), "a,\"]".to_string()));
+    comes_back(vec![Pair(Point(1, 2), Point(3, 4))]);
+    comes_back(Pair(Speed::Usual, Speed::Fast));
+    is_refused(vec![Pair(Range(Some(1), Some(2)), Range(None, Some(7)))], WHY);
+}

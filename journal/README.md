@@ -95,4 +95,5 @@ the [first](promise-check-1.md) and [second](promise-check-2.md) checks of the p
 | [model-checks](model-checks.md) | Exhaustive searches of two small models |
 | [independent-check](independent-check.md) | Every promise, checked from outside |
 | [stalls-on-a-crowded-host](stalls-on-a-crowded-host.md) | Why one of its scenarios needs room |
+| attacks on [saved work](attacks-on-saved-work.md), [answers](attacks-on-answers.md), [nodes](attacks-on-nodes.md) and [progress](attacks-on-progress.md) | What fresh readers tried against the fixes, and what held |
 | [test-changes](test-changes.md) | Each change to a fault test, and who checked it |

@@ -7,6 +7,8 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 
 | kind | bug |
 |---|---|
+| Hang | [In a shortage of memory, runs that race two children can wait for ever](bug-race-in-a-shortage.md) |
+| Broken promise | [In an overload, an outage of the outside of about 3 s lets a flood in afterwards](bug-flood-after-outage.md) |
 | Broken promise | [Services cannot run as programs of their own, and `skylark up` has no `--workers`](bug-no-workers-flag.md) |
 | Broken promise | [With one replica down and a second restarted, a shard waits for an operator](bug-second-restart-waits.md) |
 | Broken promise | [After a power cut the coordinator waits for an operator if two machines are silent](bug-two-silent-machines.md) |
@@ -22,11 +24,14 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Security | [A peer that has the cluster's secret can speak in another node's name](bug-named-sender.md) |
 | Crash | [A small node with many shards that all move the largest values can still run out of memory](bug-limits-add-up.md) |
 | Crash | [An endless handler, a stack overflow or a double panic stopped every service](bug-poisonous-run.md) |
+| Crash | [Runs that were let in while they were small could grow past a node's memory](bug-runs-that-grow.md) |
 | Broken promise | [A killed run's card was charged ten minutes after the kill](bug-call-after-kill.md) |
 | Broken promise | [A cold start is refused with room to spare, if the outside takes seconds to answer](bug-cold-start-refused.md) |
 | Broken promise | [Crashes can fail more than one checkout in a hundred as `payment_unresolved`](bug-crashes-leave-many-unresolved.md) |
+| Broken promise | [A leader whose steps were sometimes slow never gave way, however unwell its node](bug-excused-for-everything.md) |
 | Broken promise | [An outside that takes only so many calls a second is flooded in an overload](bug-narrow-outside.md) |
 | Broken promise | [Near its highest rate, a cluster goes on refusing after an overload has ended](bug-refusals-outlast-cause.md) |
+| Broken promise | [In an overload, a client that had been trying for long got in no sooner than a new one](bug-seniority.md) |
 
 ## Mended
 
@@ -42,6 +47,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Lost data | [Three founders without their disks founded their shards anew, beside machines that had served](bug-founded-beside-survivors.md) |
 | Lost data | [A learner counted towards the quorum of an override](bug-learner-in-override.md) |
 | Lost data | [Replicas whose log files had been deleted restarted from their tables, and said nothing](bug-log-files-deleted.md) |
+| Lost data | [A node that had lost its data could still be taken for new](bug-lost-data-taken-for-new.md) |
 | Lost data | [An override began an empty cluster, although no replica that answered held anything](bug-override-begins-empty.md) |
 | Lost data | [An override let former members restart a shard, and its sound replicas then wiped themselves](bug-override-former-members.md) |
 | Lost data | [A folder from an earlier life still replaced two sound replicas, if that life had seen an override](bug-override-from-earlier-life.md) |
@@ -50,6 +56,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Lost data | [A restore that missed some machines, or was cut short, served empty shards](bug-partial-restore.md) |
 | Lost data | [`up` on a folder without its plan replaced the secret, and advised emptying the data](bug-plan-missing.md) |
 | Lost data | [A resumed or restored cluster cut its retention to a week, without a word](bug-retention-forgotten.md) |
+| Lost data | [One machine with an old cluster file cut the retention of the shards that it led](bug-retention-in-stale-file.md) |
 | Lost data | [A machine that was replaced or added cut the retention of the shards that it led to a week](bug-retention-on-new-machine.md) |
 | Lost data | [A shard restarted without confirmed work, although its two bad disks could be seen](bug-two-bad-disks.md) |
 | Lost data | [An `identity` file that failed its checksum, or was missing, emptied the whole data folder](bug-unreadable-identity.md) |
@@ -68,6 +75,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [A checkout that an operator had killed answered 422 for ever, though it was charged and booked](bug-killed-checkout-422.md) |
 | Wrong answer | [One leap in a thread's processor time could convict innocent code](bug-leap-in-processor-time.md) |
 | Wrong answer | [A run far past its journal's limit left seats held, and did not say so](bug-limit-strands-steps.md) |
+| Wrong answer | [After a restore, a listed child called again when its parent's id was used again](bug-listed-child-calls-again.md) |
 | Wrong answer | [A body in another order joined, if its type made something else of that order](bug-order-taken-for-default.md) |
 | Wrong answer | [A machine whose cluster file told of another growth was let in](bug-other-growth.md) |
 | Wrong answer | [A run that had joined a child, and was paused for long, ran the child again](bug-paused-joiner-reruns-child.md) |
@@ -80,6 +88,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [A shard went on answering after a replica had shown that it lacked confirmed work](bug-serves-after-divergence.md) |
 | Wrong answer | [A signal was acknowledged and dropped, if one of another name had had its id](bug-signal-id-across-names.md) |
 | Wrong answer | [A price change that was sent again and confirmed came back later, and undid a newer price](bug-stale-price.md) |
+| Wrong answer | [After a restore, a child that was already running was not held to its ancestor's terms](bug-terms-miss-live-children.md) |
 | Wrong answer | [In a list of enums with both a tuple and a set, different inputs joined and equal ones conflicted](bug-tuple-beside-set.md) |
 | Wrong answer | [A machine's old host came back beside its new one, and both voted](bug-two-hosts.md) |
 | Wrong answer | [A refund overtook its charge, and the customer stayed charged](bug-undo-overtakes-step.md) |
@@ -90,13 +99,15 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Security | [The checkout ids `.` and `..` went into the gateway's path as they were](bug-dot-checkout-ids.md) |
 | Security | [A peer that had the cluster's secret could crash nodes with forged log entries](bug-forged-entries.md) |
 | Security | [A client's bidirectional and invisible characters reached the operator's terminal](bug-invisible-characters.md) |
+| Security | [A stranger's poisonous request had the requests of clients with a token refused](bug-stranger-gets-clients-refused.md) |
 | Security | [A stranger could take gigabytes of a node's memory](bug-stranger-memory.md) |
+| Crash | [A fault that the application had dealt with restarted the node and failed the step](bug-handled-fault.md) |
 | Crash | [A timer that outlived its run committed an entry that no replica could apply](bug-leaked-wait.md) |
 | Crash | [A node's logs could take more memory than it had](bug-logs-outgrow-memory.md) |
 | Crash | [After an override that lost work, another shard's new leader panicked](bug-orphan-after-override.md) |
 | Crash | [While one shard was stopped, a well node kept every copy of the steps that waited for it](bug-parked-copies.md) |
 | Crash | [A client could make a node run out of memory with requests that it never finished](bug-request-memory.md) |
-| Crash | [Runs that were let in while they were small could grow past a node's memory](bug-runs-that-grow.md) |
+| Crash | [A route that printed while the log hung was blamed, and its node restarted](bug-route-blamed-for-log.md) |
 | Crash | [Signals ignored the shard's bound, so nodes ran out of memory again after every restart](bug-signal-memory.md) |
 | Crash | [A node whose store fell behind grew without bound](bug-store-falls-behind.md) |
 | Crash | [A limit on open files that was too low for the layout had all nodes step down, again and again](bug-too-few-files.md) |
@@ -111,12 +122,16 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A new shard with a dead founder never started, and then no backup could be made](bug-dead-founder.md) |
 | Hang | [A machine that died while a replica moved to it blocked the operator's commands for ever](bug-dead-learner.md) |
 | Hang | [One dead outside got workflows refused that did not need it](bug-dead-outside-refuses-others.md) |
+| Hang | [A replica that was heard and could not hear kept two slow ones from electing a leader](bug-deaf-rival-hurries-elections.md) |
 | Hang | [In the middle of a move, a leader that could not commit even its first entry kept the lead](bug-elected-with-two-of-four.md) |
 | Hang | [A leader whose handovers failed did nothing else](bug-failed-handovers.md) |
 | Hang | [Where machines were far apart, every leader stopped and went, and clients timed out with nothing wrong](bug-far-leader-stops-and-goes.md) |
+| Hang | [A stuck first HTTP thread kept the other threads' clients waiting for their refusals](bug-first-thread-holds-refusals.md) |
 | Hang | [A full inbox kept out the signal that its run was waiting for](bug-full-inbox.md) |
 | Hang | [A slow gateway used up the nodes' open files, and the cluster stayed down after it was mended](bug-gateway-uses-up-files.md) |
 | Hang | [`grow`, run on the new machine, stood still and grew nothing](bug-grow-on-new-machine.md) |
+| Hang | [Code that hung while it held the lock of the log was never blamed](bug-hang-with-the-log-locked.md) |
+| Hang | [Disks that had been emptied and had caught up halted a shard that was added later](bug-healed-damage-halts-new-shard.md) |
 | Hang | [A leader whose disk hung did not always give way](bug-hung-disk-leader.md) |
 | Hang | [A move to a node whose disk hung never ended](bug-hung-learner.md) |
 | Hang | [A large pool of connections made an ingress refuse every request, for as long as its clients kept trying](bug-idle-connections-shut-out.md) |
@@ -160,7 +175,6 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [Ctrl-C on a machine's `up` was a crash, and failed checkouts](bug-ctrl-c.md) |
 | Broken promise | [A request of 200 bytes was acknowledged and never ended](bug-deep-undo.md) |
 | Broken promise | [A child with an empty id could not be shown](bug-empty-child-id.md) |
-| Broken promise | [A leader whose steps were sometimes slow never gave way, however unwell its node](bug-excused-for-everything.md) |
 | Broken promise | [A leader that was voted out amid a backlog closed 1.7% of a run's payments](bug-failover-into-backlog.md) |
 | Broken promise | [A new cluster of six machines served while one of them had never been started](bug-founded-without-a-machine.md) |
 | Broken promise | [After a restore, a listed id could expire early and call again](bug-listed-id-expires.md) |
@@ -172,11 +186,13 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [A restart ran the old build again if the program's path went through a link](bug-restart-keeps-old-build.md) |
 | Broken promise | [A rolling restart passed over a running node, and reported success](bug-restart-skips-node.md) |
 | Broken promise | [After a restore, ids that the operator had listed called outside again](bug-restore-calls-again.md) |
-| Broken promise | [In an overload, a client that had been trying for long got in no sooner than a new one](bug-seniority.md) |
 | Broken promise | [A replica whose shard's folder was lost started over without end](bug-shard-folder-lost.md) |
+| Broken promise | [With a slow flush and no speculation, a planned restart closed the calls that were still on their way](bug-slow-inquiry-closes-calls.md) |
 | Broken promise | [Stopping every machine failed checkouts as `payment_unresolved`](bug-stop-all-closes-calls.md) |
 | Broken promise | [A node that was told to stop during slow code skipped its handover](bug-stop-during-slow-code.md) |
 | Broken promise | [A shard with three empty or damaged disks waited without saying why](bug-three-bad-disks-say-nothing.md) |
+| Broken promise | [A replica said that it had caught up one flush before its disk stopped counting as bad](bug-trusted-said-too-soon.md) |
+| Broken promise | [A tuple struct that is read through a list was refused, though it skipped nothing](bug-tuple-read-as-list.md) |
 | Unsteady test | [The test of hundreds of links failed on a busy machine](bug-unsteady-handshake-test.md) |
 | Unsteady test | [A test failed now and then because another had taken its stopped cluster's ports](bug-unsteady-ports.md) |
 | Unsteady test | [The sweep of splits failed after one protocol change in seven](bug-unsteady-split-sweep.md) |

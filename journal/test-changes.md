@@ -816,6 +816,7 @@ that were added in the range and changed later. It found no easing that is not r
 | The model of rejoining has pledges and joint quorums, and that of calls two more flaws | **As strict.** The older searches keep their bounds and properties. |
 | The crowd's retries and the outside's queue can be set. The shop has one more workflow. Clusters begin their search for ports in different places | **As strict.** No older test sets them, or demands anything else. |
 | `a_backlog_of_clients_who_never_give_up…` was first written at 95% of the capacity, and is at 90% | **It hides nothing.** It is expected to fail at either. |
+| From there to `c1bef02`: a sweep of a moving shard, a move backwards in the model, more stunts and plans, and a restore that traces ancestors | **As strict.** They only add. The older sweeps draw as they did, and the older searches have neither new step. |
 | The new story of an outside's large answers has one call answered before the rest begin | **It steps round what is left of [its bug](bug-runs-that-grow.md),** which is now an expected failure. |
 
 Three more pages said *Mended* and admitted a remainder. [A panic's message](bug-invisible-characters.md) is now mended too. [Seniority](bug-seniority.md) and

@@ -1,6 +1,6 @@
 # After a restore, a child that was already running was not held to its ancestor's terms
 
-**Mended.** Wrong answer.
+**Partly mended.** Wrong answer.
 
 ## How it showed
 
@@ -17,7 +17,13 @@ Before any shard is restored, all are read for who started whom: live runs, unde
 ancestors, through those that have ended too. Terms only ever turn an answer into a failure in doubt, so an id that has had two parents counts as the child of both.
 Inherited terms had no bound, though they travel with every chain. Past 16 KiB they now allow no input of their effects.
 
-A line is followed as far as the backup remembers it, and one step more. Beyond an ending that had expired, nothing says who that run's parent was, and `docs/backup.md` says to list the run's own id.
+## What is left
+
+A line is followed as far as the backup remembers it, and one step more. Beyond an ending that had expired, nothing says who that run's parent was.
+It needs a call that is listed under the id of a grandparent or an earlier ancestor, a run between that had ended a whole retention before the backup, and another input after the restore.
+List the run under its own id. The test is `and_also_if_the_runs_between_them_had_expired`, marked as expected to fail.
+
+No fix has been tried. Each run could carry the key of the first of its line, which is the id that an outside is likely to know.
 
 ## Test
 

@@ -21,6 +21,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [Three founders that were installed afresh began a second, empty cluster](bug-second-founding.md) |
 | Wrong answer | [Some values came back changed, and were not refused](bug-skipped-field-comes-back.md) |
 | Wrong answer | [A split doubled a stock that several keys shared](bug-split-doubles-shared-stock.md) |
+| Wrong answer | [After a restore, a child that was already running was not held to its ancestor's terms](bug-terms-miss-live-children.md) |
 | Security | [A peer that has the cluster's secret can speak in another node's name](bug-named-sender.md) |
 | Crash | [A small node with many shards that all move the largest values can still run out of memory](bug-limits-add-up.md) |
 | Crash | [An endless handler, a stack overflow or a double panic stopped every service](bug-poisonous-run.md) |
@@ -88,7 +89,6 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [A shard went on answering after a replica had shown that it lacked confirmed work](bug-serves-after-divergence.md) |
 | Wrong answer | [A signal was acknowledged and dropped, if one of another name had had its id](bug-signal-id-across-names.md) |
 | Wrong answer | [A price change that was sent again and confirmed came back later, and undid a newer price](bug-stale-price.md) |
-| Wrong answer | [After a restore, a child that was already running was not held to its ancestor's terms](bug-terms-miss-live-children.md) |
 | Wrong answer | [In a list of enums with both a tuple and a set, different inputs joined and equal ones conflicted](bug-tuple-beside-set.md) |
 | Wrong answer | [A machine's old host came back beside its new one, and both voted](bug-two-hosts.md) |
 | Wrong answer | [A refund overtook its charge, and the customer stayed charged](bug-undo-overtakes-step.md) |

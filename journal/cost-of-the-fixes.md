@@ -1,6 +1,6 @@
 # What the fixes cost
 
-Each [bug's page](bugs.md) has its own cost. This one has what they come to together, at `e36a1ec` against `a0c8ccc`. Nothing was tuned.
+Each [bug's page](bugs.md) has its own cost. This one has what they come to together, at `c1bef02` against `a0c8ccc`. Nothing was tuned.
 
 ## Speed
 
@@ -8,23 +8,23 @@ Skylark at 30,000 a second for 30 s, in its default layout, by `scripts/measure-
 
 | round | build | processor time lost to neighbours, s | p50 to the gateway, ms | p99, ms | CPU a checkout, ms | memory, MB |
 |--:|---|--:|--:|--:|--:|--:|
-| 1 | before | 191 | 22.0 | 1.6% refused | 0.503 | 3,990 |
-| | after | 198 | 27.3 | 64 | 0.512 | 2,867 |
-| 2 | before | 177 | 18.8 | 142 | 0.496 | 3,088 |
-| | after | 168 | 20.4 | 62 | 0.533 | 2,867 |
-| 3 | before | 59 | 11.7 | 17.1 | 0.564 | 2,512 |
-| | after | 81 | 13.2 | 20.7 | 0.574 | 2,739 |
+| 1 | before | 7.0 | 10.6 | 14.1 | 0.579 | 2,672 |
+| | after | 2.0 | 11.0 | 14.9 | 0.590 | 2,806 |
+| 2 | before | 0.9 | 10.5 | 13.2 | 0.569 | 2,511 |
+| | after | 0.2 | 10.9 | 13.4 | 0.587 | 2,710 |
+| 3 | before | 0.6 | 10.4 | 12.6 | 0.568 | 2,512 |
+| | after | 0.6 | 11.0 | 13.5 | 0.589 | 2,742 |
 
-Every answer was right in all six. The host's neighbours took so much that the waits say little, and none of these runs is a quiet one. In each round
-the fixes took 2 to 7% more CPU and had a higher median. In the quietest they took 9% more memory. The README's figures are from before the fixes.
+Every answer was right in all six, and none was refused. The fixes take 2 to 4% more CPU and 5 to 9% more memory. They add about 0.5 ms to the median, and 0.2 to 0.9 ms to the p99.
+The README's figures are from before them. An earlier comparison, at `e36a1ec`, was on a host whose neighbours took up to 198 s. It showed 2 to 7% more CPU, and nothing about the waits.
 
 ## Formats
 
 | what | before | after | so |
 |---|--:|--:|---|
-| messages between nodes | 18 | 19 | The two builds do not link, and there is no rolling restart from one to the other. |
-| the data folder | 10 | 11 | An earlier folder is refused, and left as it is. |
-| backups | 9 | 10 | Likewise. |
+| messages between nodes | 18 | 20 | The two builds do not link, and there is no rolling restart from one to the other. |
+| the data folder | 10 | 12 | An earlier folder is refused, and left as it is. |
+| backups | 9 | 11 | Likewise. |
 | `plan.json` | 3 | 4 | Likewise. |
 
 Nothing converts one to the other. A cluster of the earlier build cannot be carried over: let its runs end, and begin a new one.
@@ -38,3 +38,7 @@ Clients see booking codes that are eight characters longer, incarnations that be
 - A first start waits for every node, and from a cluster file it takes 1.5 s longer.
 - A node refuses to start with too few open files for its layout, and refuses work past a share of its memory.
 - Code that keeps its thread for 15 s fails, or is paused.
+- A cluster whose nodes have all lost their data halts, and so does a first start from a file over a week old. An override may need `--even-in-doubt`.
+- Runs wait when their results would outgrow the memory, and a rolling restart waits until tables have been checked.
+- A step that has waited for over 4 s makes no outside call while its home is down. After a restore, a listed id makes no idempotent call unless its outside allows it.
+- A tuple that skips fields is refused as a value, and so is the use of a row that a split gave to the other side.

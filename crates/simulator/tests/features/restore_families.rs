@@ -71,6 +71,18 @@ fn a_descendant_that_was_in_the_backup_is_held_to_the_terms_that_are_listed_for_
     }
 }
 
+#[test]
+#[should_panic(expected = "it passed for paid")] // Known issue: journal/bug-terms-miss-live-children.md
+fn and_also_if_the_runs_between_them_had_expired() {
+    let mut old = stage::start(shop(), Settings { retention: 20 * SECOND, ..Settings::default() });
+    Role(ORDER, "dearer").start(&mut old, &"sss".into());
+    old.run_for(90 * SECOND);
+    let backup = old.back_up(|_| ()).unwrap();
+
+    let mut new = restore(&old, &backup, &[("orders/order", "dearer")]);
+    assert!(pay(&mut new, "dearer+++", 4_500_000).expect_err("it passed for paid").is_in_doubt());
+}
+
 /// An order's id expires and is used again, so its agent runs a second time. The bank knows only the agent's id.
 fn use_an_id_again_around_a_restore(is_agent_live_in_the_backup: bool) {
     let order = |cluster: &mut Cluster, price| {

@@ -25,8 +25,8 @@ What a former member passes on is dropped, and its sender sends it again.
 
 ## What is left
 
-A follower can still name any node to its own leader, and any node can pose as a relay. Raft's own messages and pings are never taken from a
-relay, but those of a recovery election are. It needs the secret, and with TLS a machine's certificate. Guard those, and after such an attack restore a
+A follower can still name any node to its own leader, and any node can pose as a relay. Raft's appends and pings are never taken from a
+relay, but [its votes can be](bug-best-log-behind-a-cut.md), and so are the messages of a recovery election. It needs the secret, and with TLS a machine's certificate. Guard those, and after such an attack restore a
 backup with a new secret.
 
 A relay is needed just when two nodes cannot reach each other, so they can agree on no key of their own, and the one that they share is the liar's too.

@@ -112,6 +112,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Crash | [A node whose store fell behind grew without bound](bug-store-falls-behind.md) |
 | Crash | [A limit on open files that was too low for the layout had all nodes step down, again and again](bug-too-few-files.md) |
 | Crash | [A stack overflow often ended its process after all, or was forgotten, and no log named the code](bug-verdict-dies-with-node.md) |
+| Hang | [With one of four voters dead and one link cut, a shard could not elect a leader](bug-best-log-behind-a-cut.md) |
 | Hang | [One blocking call in an `Outside` stopped every effect of its node, while `status` said that all was well](bug-blocked-call-thread.md) |
 | Hang | [A step that read a busy counter never ran](bug-busy-counter-starves-reader.md) |
 | Hang | [A node never came back if `hosts/`, `logs/` or `run/` was removed while it ran](bug-cleared-folders.md) |

@@ -53,6 +53,8 @@ pub enum ReplicaMessage {
     },
     /// From the leader's host: the process is alive, and is busy with this shard's slow code.
     Excuse,
+    /// A request for a vote, or its answer, that may go by a relay.
+    Ballot(RaftMessage),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -182,6 +184,10 @@ impl ReplicaMessage {
             ReplicaMessage::Report(Report { members, term, last, .. })
             | ReplicaMessage::RecoveryElection(RecoveryElection { members, term, last, .. }) => {
                 members.fits(layout) && *term < EntryId::LIMIT && last.is_plausible()
+            }
+            ReplicaMessage::Ballot(message) => {
+                use RaftKind::*;
+                matches!(message.kind, PreVote | PreVoteResponse | Vote | VoteResponse) && message.fits(layout)
             }
             ReplicaMessage::Offer { term, .. } => (1..EntryId::LIMIT).contains(term),
             ReplicaMessage::Granted(grant) => grant.last.is_plausible(),

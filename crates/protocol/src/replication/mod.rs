@@ -21,6 +21,7 @@
 //!   and a [`commit_probe`] of all nodes stands in for that in the coordinator's own shard.
 
 mod backlog;
+mod ballots;
 mod checkpoint;
 mod chunks;
 mod commit_history;
@@ -103,6 +104,7 @@ pub struct Replica {
     excused: Option<(NodeId, Micros)>,
     /// Until when that code may make this node's answers and flushes seem slow.
     seems_slow_until: Micros,
+    ballots: ballots::Ballots,
     rejoin: Rejoin,
     recovery_elections: RecoveryElections,
     overriding: Overriding,
@@ -153,6 +155,7 @@ impl Replica {
             heard_leader: context.now,
             excused: None,
             seems_slow_until: 0,
+            ballots: Default::default(),
             stop: None,
             rejoin: Rejoin::new(is_blank),
             recovery_elections: RecoveryElections::default(),
@@ -202,10 +205,12 @@ impl Replica {
     }
 
     fn send(&self, to: NodeId, message: ReplicaMessage, context: &mut Context) {
+        let message = self.as_ballot_if_needed(to, message, context);
         context.send(to, Message::ForReplica { shard: self.shard, message });
     }
 
-    pub fn receive(&mut self, from: NodeId, mut message: ReplicaMessage, context: &mut Context) {
+    pub fn receive(&mut self, from: NodeId, message: ReplicaMessage, context: &mut Context) {
+        let mut message = self.open_ballot(from, message, context.now);
         if self.is_dormant() && !matches!(message, ReplicaMessage::Inquire { .. }) {
             return self.revive_if_wanted(&message, context);
         }
@@ -257,6 +262,7 @@ impl Replica {
             }
             ReplicaMessage::StillPulling { transfer } => self.snapshots.keep_sending(from, transfer, context.now),
             ReplicaMessage::Chunk(chunk) => self.take_chunk(from, chunk, context),
+            ReplicaMessage::Ballot(_) => unreachable!("it has been opened"),
             ReplicaMessage::Excuse => self.take_excuse(from, context),
             ReplicaMessage::Inquire { intent, asker } => self.testify(from, intent, asker, context),
             ReplicaMessage::Retire(members, descriptor) => {

@@ -193,7 +193,7 @@ impl Replica {
         }
     }
 
-    /// No relay carries Raft's messages, so only another leader can promote a learner that this one is cut off from.
+    /// No relay carries Raft's entries, so only another leader can promote a learner that this one is cut off from.
     fn hand_over_if_learner_is_lost(&mut self, context: &Context) {
         let lost = self.consensus.members().joining.filter(|&learner| context.health.is_unreachable(learner));
         let known = self.moves.lost_learner.filter(|&(learner, _)| Some(learner) == lost);

@@ -156,7 +156,7 @@ impl Replica {
         self.recovery_elections.open = Some(OpenElection { term, span, closes, is_override, voters });
     }
 
-    /// Reports may have come by a relay, which carries no votes. Pings come straight.
+    /// Reports may have come by a relay, which as a rule carries no votes. Pings come straight.
     pub(super) fn reaches_quorum(&self, context: &Context) -> bool {
         let (members, elections) = (self.consensus.members(), &self.recovery_elections);
         let may_vote = |node: NodeId| {

@@ -3,7 +3,7 @@
 use tidewater_protocol::{
     Event, MILLISECOND, Message, NodeId, Request, SECOND, ShardId, ShardRequest, ThreadId, message::ReplicaMessage,
 };
-use tidewater_simulator::{Conditions, DiskCopy, Link, generated::Operation::*};
+use tidewater_simulator::{Conditions, DiskCopy, Flaw, Link, generated::Operation::*};
 
 use crate::{
     stage::*,
@@ -122,5 +122,20 @@ fn no_other_two_of_four_voters_commit_anything() {
         stage.set_links_between(&halves[0], &halves[1], Link::Open);
         assert!(serves(&mut stage), "the story cannot go on");
     }
+    stage.heal_and_check_every_promise();
+}
+
+/// Only `middle` can reach a quorum, and the old leader refuses it for its shorter log.
+#[test]
+fn three_of_four_voters_elect_a_leader_although_the_best_log_is_at_one_end_of_a_cut_link() {
+    let mut stage = Stage::with(never_replacing());
+    let ([dead, far, middle], leader) = (stop_a_move_at_four_voters(&mut stage, ALPHA), stage.leader_of(ALPHA));
+    stage.crash(dead);
+    stage.set_flaw_between(leader, far, Some(Flaw::Cut));
+    stage.set_flaw(leader, middle, Some(Flaw::Cut));
+    stage.start("only-the-leader-has-this", [step(ALPHA, [Put(1)])]);
+    stage.run_for(5 * SECOND);
+    stage.set_flaw(leader, middle, None);
+    assert!(serves(&mut stage), "three of four are up, and wait for the fourth: {:?}", stage.status(ALPHA));
     stage.heal_and_check_every_promise();
 }

@@ -124,7 +124,7 @@ impl Detector {
         let (usual, limit) = (2 * others.unwrap_or(0), self.slowness_limit(from));
         let Some(peer) = self.peers.get_mut(&from).filter(|_| pong.boot == self.boot) else { return };
         peer.memory = Some((pong.memory_mebibytes as usize) << 20);
-        peer.retention = Some(pong.retention);
+        (peer.retention, peer.is_retention_given) = (Some(pong.retention), pong.is_retention_given);
         if let Some(wait) = peer.take_pong(pong, self.interval, now) {
             // Less than an interval is what a few long turns and an uneven network add.
             let lost = if wait > usual + self.interval { (wait - usual).min(limit * 2 / 3) } else { 0 };
@@ -147,6 +147,7 @@ impl Detector {
             ailment: peer.ailment,
             memory: peer.memory,
             retention: peer.retention,
+            is_retention_given: peer.is_retention_given,
             pace: peer.clock.pace(self.last_round),
             complaint: peer.grievance().filter(|_| !peer.is_unreachable()),
         };

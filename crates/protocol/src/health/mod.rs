@@ -106,4 +106,5 @@ pub struct Pong {
     pub memory_mebibytes: u32,
     /// The answering node's, since no leader may shorten a retention by itself.
     pub retention: Micros,
+    pub is_retention_given: bool,
 }

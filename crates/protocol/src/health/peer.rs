@@ -44,6 +44,7 @@ pub struct Peer {
     pub is_stopping: bool,
     pub memory: Option<usize>,
     pub retention: Option<Micros>,
+    pub is_retention_given: bool,
     pub has_blocked_call: bool,
     pub clock: PaceMeter,
     is_behind: bool,

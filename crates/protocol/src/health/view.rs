@@ -15,6 +15,7 @@ pub struct PeerHealth {
     pub complaint: Option<Ailment>,
     pub memory: Option<usize>,
     pub retention: Option<Micros>,
+    pub is_retention_given: bool,
     pub pace: Option<Pace>,
 }
 
@@ -31,6 +32,11 @@ impl Health {
     /// As the node last said.
     pub(crate) fn retention(&self, node: NodeId) -> Option<Micros> {
         self.0.get(&node)?.retention
+    }
+
+    /// Whether an operator gave it that, as against the default or what it last had.
+    pub(crate) fn was_given_retention(&self, node: NodeId) -> bool {
+        self.0.get(&node).is_some_and(|peer| peer.is_retention_given)
     }
 
     /// As much of a span on this node's clock as some peer's clock bears out.

@@ -84,6 +84,7 @@ impl ShardThread {
             let pong = Pong {
                 memory_mebibytes: (context.memory >> 20).try_into().unwrap_or(u32::MAX),
                 retention: context.settings.retention,
+                is_retention_given: context.settings.is_retention_given,
                 boot: ping.boot,
                 sent: ping.sent,
                 flush,

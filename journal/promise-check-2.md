@@ -170,3 +170,18 @@ run: count it as broken. † marks a scenario of failure 3.
 | 102 | Memory and restart time follow the work in flight. | **broken** (known, not rerun): [runs-that-grow](bug-runs-that-grow.md), [store-falls-behind](bug-store-falls-behind.md). Held for one slow store |
 | 103 | A node with a stuck thread loses its leaders, and can be restarted. | held: stuck shard and call threads |
 | 104 | A client with a token cannot stop the cluster. | held against costly input and poisonous runs. But see [runs-that-grow](bug-runs-that-grow.md), [poisonous-run](bug-poisonous-run.md) |
+
+## After the last fixes
+
+These ran at 19b1b25, on a host with little else to do. They are a part of the check, and not all of it.
+
+| run | result |
+|---|---|
+| `peak-crashes` at 30,000 a second | Passed: 593,532 checkouts through seven faults, one of them a kill of everything. 1,073 payments (0.2%) were unresolved. |
+| `bad-link-six`, `overload-six` and `overload-room` | Passed, once each. Each had failed once on a crowded host since A. Those failures were not traced. |
+| The 20 original reproductions of lost data and wrong answers | 16 passed. **Four could not be set up.** |
+
+Those four begin by emptying every node's data folder, and expect a new cluster. That [now halts](bug-own-folders-away.md). With `had-data/` removed too, three of them
+passed. The fourth, of an unreadable sector, was cut off by a time limit before its end. The stories that were made from all four pass.
+
+At c1bef02, seed 505 of the sweep of lasting faults on grown clusters failed. That was [a hang](bug-best-log-behind-a-cut.md), and is mended.

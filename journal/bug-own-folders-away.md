@@ -23,4 +23,4 @@ One such node catches up, and two or three halt their shards and say why. This r
 ## Cost
 
 Emptying every node's folder no longer begins a cluster again. Removing `DIR` does. A node whose folder was emptied logs an error.
-That holds even if the cluster never served a request, and so had nothing to lose: a script that runs `up` only to prepare a folder must remove `had-data/` too.
+At first that held [even for a cluster with nothing to lose](bug-unused-cluster-halts.md).

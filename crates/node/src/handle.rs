@@ -1,7 +1,7 @@
 //! The way into a running node, from any thread.
 
 use std::{
-    sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
+    sync::{Arc, LazyLock, OnceLock, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -50,7 +50,11 @@ pub(crate) struct Shared {
     pub quarantine: Arc<Quarantine>,
     /// Of the threads that have run the application's routes.
     pub route_posts: Mutex<Vec<Post>>,
+    before_first_change: OnceLock<Chore>,
 }
+
+/// Done once, by whoever comes first, while any others wait.
+type Chore = LazyLock<(), Box<dyn FnOnce() + Send>>;
 
 impl Handle {
     pub(crate) fn new(node: NodeId, shape: Shape, threads: usize) -> Handle {
@@ -68,12 +72,24 @@ impl Handle {
             clock: Clock::start(),
             quarantine,
             route_posts,
+            before_first_change: OnceLock::new(),
         }))
+    }
+
+    /// Has this done before the first request that gives the cluster something to remember. It should be quick.
+    pub fn before_first_change(&self, chore: impl FnOnce() + Send + 'static) {
+        self.0.before_first_change.get_or_init(|| Chore::new(Box::new(chore)));
     }
 
     /// Answers in bounded time.
     pub async fn request(&self, request: Request) -> Response {
-        let Request::Shard(root, ShardRequest::Start { workflow, ref id, .. }) = request else {
+        use ShardRequest::{Decommission, Drain, Grow, Start};
+        if let Some(chore) = self.0.before_first_change.get()
+            && matches!(request, Request::Shard(_, Start { .. } | Grow { .. } | Drain { .. } | Decommission { .. }))
+        {
+            LazyLock::force(chore);
+        }
+        let Request::Shard(root, Start { workflow, ref id, .. }) = request else {
             return self.counted(self.pass_on(request).await);
         };
         let (came, home) = (Instant::now(), self.home_of(root, id));

@@ -75,7 +75,8 @@ pub fn run_node<R: Routes>(
     telemetry::start_logging();
 
     let (data, has_had_data) = (folder.data(&args.name), folder.has_had_data(&args.name));
-    if has_had_data {
+    let is_unused = folder.is_unused();
+    if has_had_data && !is_unused {
         tidewater_storage::take_for_lost_if_empty(&data).map_err(Error::file(&data))?;
     }
 
@@ -106,11 +107,25 @@ pub fn run_node<R: Routes>(
     stopping::on_signal(stop, host.signs_of_life()).map_err(Error::System)?;
     let token = Token::new(&secret.operator_token(), &secret.client_token());
     let checker = token.clone();
-    host.serve_http(move |headers| checker.caller(headers).is_ok(), |handle| answerer(handle, token, routes))?;
+    host.serve_http(
+        move |headers| checker.caller(headers).is_ok(),
+        |handle| {
+            if is_unused {
+                handle.before_first_change(move || note_use(&folder));
+            }
+            answerer(handle, token, routes)
+        },
+    )?;
     Err(Error::System(match host.run() {
         Departure::Restart => rerun.with_note(&[]),
         Departure::Stop => stopping::end(),
     }))
+}
+
+fn note_use(folder: &Folder) {
+    if let Err(error) = folder.note_use() {
+        tracing::error!(%error, "the cluster has work now. Remove `unused`, or it would begin again if all its data were away");
+    }
 }
 
 /// A disk that fails at the first start is tried again while the process runs, so its data may come later.

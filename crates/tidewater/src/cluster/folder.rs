@@ -12,12 +12,14 @@
 //! logs/NAME.log
 //! nodes/NAME/     all that a node saves
 //! had-data/NAME   says that this node is not new, from outside its data, which may be moved or unmounted
+//! unused          on one host, until the cluster is first given work: it has nothing to lose, and may begin again
 //! .nodes.draft/   there from the start of a restore until it becomes `nodes`
 //! ```
 
 use std::{
     fs, io,
     path::{Path, PathBuf},
+    thread,
 };
 
 use serde::Serialize;
@@ -26,6 +28,7 @@ use super::{Certificates, ClusterInfo, Plan, Secret, Shape, private_file};
 use crate::Error;
 
 const HAD_DATA: &str = "had-data";
+const UNUSED: &str = "unused";
 
 #[derive(Clone)]
 pub struct Folder(PathBuf);
@@ -74,6 +77,22 @@ impl Folder {
         private_file::create_folder(&marks)?;
         private_file::replace(&marks, node, b"")?;
         private_file::sync_path(&self.0).map_err(Error::file(&self.0))
+    }
+
+    pub fn is_unused(&self) -> bool {
+        self.0.join(UNUSED).exists()
+    }
+
+    /// Only for a new cluster that has all its ingresses in this folder, since others could be given work unseen.
+    pub fn note_unused(&self) -> Result<(), Error> {
+        private_file::replace(&self.0, UNUSED, b"")
+    }
+
+    /// It needs no room on the disk, and does not wait for a sync.
+    pub fn note_use(&self) -> Result<(), Error> {
+        self.remove(UNUSED)?;
+        let folder = self.0.clone();
+        thread::Builder::new().spawn(move || private_file::sync_path(&folder)).map(drop).map_err(Error::System)
     }
 
     pub fn restore_draft(&self) -> PathBuf {
@@ -148,7 +167,11 @@ impl Folder {
 
     /// Removes `cluster.json`, so that nobody takes an old one for a sign of life, or signals the pids in it.
     pub fn unpublish(&self) -> Result<(), Error> {
-        let path = self.0.join(ClusterInfo::FILE_NAME);
+        self.remove(ClusterInfo::FILE_NAME)
+    }
+
+    fn remove(&self, name: &str) -> Result<(), Error> {
+        let path = self.0.join(name);
         match fs::remove_file(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             removed => removed.map_err(Error::file(&path)),

@@ -40,6 +40,7 @@ pub struct Up {
     secret: Secret,
     program: String,
     restarts: bool,
+    is_new_on_one_host: bool,
     node_arguments: Vec<String>,
     companions: Vec<Child>,
     published: serde_json::Map<String, serde_json::Value>,
@@ -84,6 +85,7 @@ impl Up {
             secret,
             program: own_path()?.display().to_string(),
             restarts: !args.no_restart,
+            is_new_on_one_host: is_new && args.config.is_none(),
             node_arguments: vec![],
             companions: vec![],
             published: Default::default(),
@@ -127,6 +129,9 @@ impl Up {
     /// Starts everything, and looks after it until SIGINT or SIGTERM. Call it outside any async runtime.
     pub fn run(self) -> Result<(), Error> {
         self.folder.save(&self.plan, &self.secret)?;
+        if self.is_new_on_one_host {
+            self.folder.note_unused()?;
+        }
         if self.plan.tls {
             encryption::keep_warning_of_expiry(&self.plan, &self.folder);
         }

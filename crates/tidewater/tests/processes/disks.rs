@@ -55,6 +55,22 @@ pub fn nodes_that_start_while_each_ones_own_folder_is_away_found_no_cluster() {
     assert_eq!(ask(&info, "GET", "/taken"), r#"["first"]"#);
 }
 
+pub fn a_cluster_that_has_never_had_work_begins_again_from_empty_folders_and_is_guarded_from_then_on() {
+    let site = Site::new();
+    let (up, info) = site.up("--shards 1");
+    let stop_and_empty = |up: Process| {
+        up.stop(SIGTERM);
+        info.nodes.iter().for_each(|node| fs::remove_dir_all(&node.data).unwrap());
+    };
+    stop_and_empty(up);
+    let (up, info) = site.up("");
+    ask(&info, "PUT", "/orders/first");
+
+    stop_and_empty(up);
+    let _up = site.run("up");
+    wait_until_halted(&site);
+}
+
 pub fn a_node_whose_disk_failed_at_first_is_known_to_have_had_data_all_the_same() {
     let site = Site::new();
     // A link to itself cannot be read, and that is an error which may pass.

@@ -21,8 +21,9 @@ so there is no gap. `/v1/cluster` lists such replicas as `unchecked`, and `resta
 
 ## Test
 
-One for each link: `a_shard_is_unchecked_from_the_start_until_its_tables_are_found_sound_or_replaced` in `crates/storage/tests/disk`,
-`a_replica_that_has_caught_up_but_may_yet_find_rot_is_named` in the simulator, and `no_other_replica_is_restarted_while_one_may_yet_find_rot`.
+One for each link: `a_shard_is_unchecked_from_the_start_until_its_tables_are_found_sound_or_replaced` and the next in `crates/storage/tests/disk`,
+`a_replica_that_has_caught_up_but_may_yet_find_rot_is_named` in the simulator, `a_report_names_the_replicas_that_may_yet_find_rot`, and
+`no_other_replica_is_restarted_while_one_may_yet_find_rot`.
 
 ## Cost
 

@@ -7,7 +7,7 @@ use tidewater_protocol::{
     message::{LeaderMessage, Order, Payload, ReplicaMessage},
 };
 
-use crate::specimens::{LAYOUT, TinyCluster, worker};
+use crate::specimens::{LAYOUT, NEXT_READ_PANICS, TinyCluster, worker};
 
 const SHARD: ShardId = ShardId(1);
 
@@ -83,6 +83,19 @@ fn an_action_that_only_a_leader_would_read_stops_that_leader_for_a_moment_and_no
         cluster.specimens.stops.iter().any(|(node, why)| *node == follower && why.starts_with("its leader panicked"))
     );
     assert!(status(&mut cluster).iter().all(|shard| shard.caught_up || shard.shard == SHARD));
+    assert_eq!(cluster.specimens.wipes, 0);
+}
+
+/// Forged entries trip a leader as it takes over, so this one is tripped by other means.
+#[test]
+fn a_leader_that_panics_in_the_middle_of_its_work_rests_and_its_shard_goes_on() {
+    let mut cluster = busy_cluster();
+    NEXT_READ_PANICS.set(true);
+    (0..1_000).for_each(|_| cluster.step());
+
+    let stops = &cluster.specimens.stops;
+    assert!(matches!(&stops[..], [(_, why)] if why.starts_with("its leader panicked")), "{stops:?}");
+    assert!(status(&mut cluster).iter().all(|shard| shard.caught_up && shard.stopped.is_empty()));
     assert_eq!(cluster.specimens.wipes, 0);
 }
 

@@ -132,10 +132,18 @@ impl Specimens {
     }
 }
 
+#[cfg(test)]
+thread_local! {
+    /// It stands for a bug in the code that reads the next row.
+    pub static NEXT_READ_PANICS: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
+}
+
 struct EmptyStore;
 
 impl Store for EmptyStore {
     fn get(&self, _: ShardId, _: &[u8]) -> Result<Option<Bytes>, StoreError> {
+        #[cfg(test)]
+        assert!(!NEXT_READ_PANICS.take(), "a bug");
         Ok(None)
     }
 

@@ -237,6 +237,28 @@ fn a_shard_is_unchecked_from_the_start_until_its_tables_are_found_sound_or_repla
     assert!(!host.disk.reader().is_unchecked(SHARD));
 }
 
+/// Shards are read one after another, so in one of the two rounds the sound one's end shows that the other's has come.
+#[test]
+fn a_shard_with_rot_is_still_unchecked_when_the_reading_has_gone_past_it() {
+    for (rotten, sound) in [(SHARD, ShardId(8)), (ShardId(8), SHARD)] {
+        let folder = tempdir().unwrap();
+        let mut host = Host::start(folder.path());
+        for shard in [SHARD, ShardId(8)] {
+            let rows = (0..30_000).map(|index| (format!("{index:07}").into(), "v".into()));
+            host.change(shard, StoreChange::BeginInstall);
+            host.change(shard, StoreChange::InstallRows(rows.collect()));
+            host.change(shard, StoreChange::FinishInstall { head: bytes("installed") });
+        }
+        drop(host);
+
+        flip_byte(&numbered_files(&folder.path().join(format!("settled-store/{}", rotten.0))).remove(0), 40);
+        let mut host = Host::start(folder.path());
+        host.disk.inspect_tables().unwrap();
+        eventually("the sound shard is found so", || !host.disk.reader().is_unchecked(sound));
+        assert!(host.disk.reader().is_unchecked(rotten));
+    }
+}
+
 fn start_over(host: &mut Host) {
     host.change(SHARD, StoreChange::SetAside { why: "a verdict".into(), log: bytes("entries") });
     host.change(SHARD, StoreChange::BeginInstall);

@@ -185,3 +185,19 @@ impl RecoveryReport {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `restart` knows only what the report tells it.
+    #[test]
+    fn a_report_names_the_replicas_that_may_yet_find_rot() {
+        let layout = Layout::plan(&["a", "b", "c"].map(String::from), &[]).unwrap();
+        let status = r#"{"shard": 0, "incarnation": 1, "replicas": [0, 1, 2], "caught_up": true, "waiting_for": [],
+            "unchecked": [1], "diverged": [], "stopped": [], "unwell": [], "unsaved_entries": 0, "undecided_actions": 0,
+            "waiting_for_memory": 0, "shared_tables": []}"#;
+        let report = ShardReport::new(&layout, &serde_json::from_str(status).unwrap());
+        assert_eq!(report.unchecked, [report.replicas[1].clone()]);
+    }
+}

@@ -240,6 +240,10 @@ pub fn slow_code_ends_on_a_node_with_one_thread() {
         let (site, _up, info) = start();
         begin(&info, order);
         assert!(ending(&info).contains("succeeded"));
+        // With no excuses it ends too, by luck, after a dozen leaders have been deposed in it. With them it is done again
+        // only if the run's home was led from the same thread. A third time is left for a crowded host.
+        let times = logged(&site, &info, "the stunt begins");
+        assert!(times <= 3, "`{order}` was begun {times} times");
         assert!(logged(&site, &info, "has kept its thread for a second") > 0);
         assert_eq!(logged(&site, &info, "must restart"), 0);
     }

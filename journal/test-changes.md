@@ -832,3 +832,18 @@ Three more pages said *Mended* and admitted a remainder. [A panic's message](bug
 | `operating.md` | An override may need `--even-in-doubt`, and emptied data folders begin no new cluster. | Those are the fixes. |
 | `workflows.md` | A parent whose child was put off asks again after up to 45 s. | Nothing promised less, but it is a warning and no mend. |
 | `README.md`, `workflows.md`, `tutorial.md`, `operating.md` | A timer needs a leader, a crash can close a call, and a restart waits for the coordinator. | Each sentence now has a condition that another document already gave. |
+
+## Tests that went by the host's clock, and tests that passed without their fixes
+
+| change | verdict |
+|---|---|
+| [The test of a full link](bug-unsteady-lobby-tests.md) turns off the kernel's limit of 2 s on that link | to be read |
+| The test of a burst of dials holds the lobbies' work and their waits for budget to 2 s in all, where each handshake had 2 s of real time. A new wait of any other kind would have the test's 20 s | to be read |
+| The test of requests with a closed window waits up to 30 s in all for its five hang-ups, where it waited 3 s for each of seven. It still allows two to stay | to be read |
+| [The test of floods](bug-unsteady-flood-test.md) begins once the leaders are in place | to be read |
+| `slow_code_ends_on_a_node_with_one_thread` also counts how often the code began. With no excuses it passed, after 17 tries | to be read |
+
+Each fix of [a node that was taken for new](bug-lost-data-taken-for-new.md), [a restart past rot](bug-restart-past-unread-rot.md), [forged entries](bug-forged-entries.md),
+[a named sender](bug-named-sender.md), [short tuples](bug-skipped-field-comes-back.md) and [tuples read as lists](bug-tuple-read-as-list.md) was taken out, a part at a time.
+Their tests failed for ten parts of thirteen. The other three now have tests too: that a shard with rot stays unchecked, that `/v1/cluster` passes this on, and the guard
+round a leader that has already taken over.

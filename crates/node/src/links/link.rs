@@ -81,6 +81,13 @@ impl Link {
         self.unsent.len()
     }
 
+    /// The kernel goes by the real time too, and ends a link whose peer has taken nothing for two seconds.
+    #[cfg(test)]
+    pub fn stop_the_clock(&self) {
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&self.stream).set_tcp_user_timeout(None).unwrap();
+    }
+
     /// Whether the socket has refused some of the last write, and will report when it has room.
     pub fn is_full(&self) -> bool {
         !self.unsent.is_empty()

@@ -18,6 +18,9 @@ thread_local! {
     /// The thread's CPU time at the end of the last turn. What passes between turns, such as closing sockets, is charged
     /// to the next.
     static CHARGED_UNTIL: Cell<Duration> = Cell::new(cpu_time());
+    /// For how long the thread's budgets have held work back.
+    #[cfg(test)]
+    static WITHHELD: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
 pub struct Budget {
@@ -42,6 +45,8 @@ impl Budget {
             tokio::task::yield_now().await;
             if let Some(until) = self.spent_until() {
                 self.ran_out.notify_waiters();
+                #[cfg(test)]
+                WITHHELD.set(WITHHELD.get() + (until - Instant::now()));
                 sleep_until(until).await;
             }
             let began = CHARGED_UNTIL.get();
@@ -81,6 +86,12 @@ impl Budget {
 /// Not the wall's, or a busy host would use up the budget.
 pub fn cpu_time() -> Duration {
     ClockId::CLOCK_THREAD_CPUTIME_ID.now().expect("every thread has a clock").into()
+}
+
+/// How long this thread's work would have taken so far on a core of its own.
+#[cfg(test)]
+pub fn time_taken() -> Duration {
+    cpu_time() + WITHHELD.get()
 }
 
 /// The work has been given this task's waker already.

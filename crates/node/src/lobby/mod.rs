@@ -47,6 +47,12 @@ impl Lobby {
     pub fn runtime(&self) -> &runtime::Handle {
         &self.runtime
     }
+
+    /// What it has worked, and waited for its budgets. Waits for a core do not count.
+    #[cfg(test)]
+    pub fn time_taken(&self) -> Duration {
+        self.runtime.block_on(self.runtime.spawn(async { budget::time_taken() })).unwrap()
+    }
 }
 
 impl Drop for Lobby {

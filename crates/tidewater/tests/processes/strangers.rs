@@ -52,9 +52,18 @@ fn leaders(info: &ClusterInfo) -> Vec<(Option<String>, u64)> {
     })
 }
 
+/// A node that was late to start leads nothing at first, and is then given its shards, flood or no flood.
+fn wait_until_leaders_are_in_place(info: &ClusterInfo) {
+    eventually("every shard is led by its first replica", || {
+        let ClusterReport { shards, .. } = serde_json::from_str(&ask(info, "GET", "/v1/cluster")).unwrap();
+        shards.iter().all(|shard| shard.leader.as_ref() == shard.replicas.first()).then_some(())
+    });
+}
+
 pub fn floods_on_both_ports_move_no_leader_take_little_memory_and_keep_no_restarted_node_out() {
     let site = Site::new();
     let (up, mut info) = site.up("");
+    wait_until_leaders_are_in_place(&info);
     let attacked: SocketAddr = info.ingress.remove(0).trim_start_matches("http://").parse().unwrap();
     let victim = &info.nodes[0];
     let (before, megabytes, is_over) = (leaders(&info), resident_megabytes(victim), &AtomicBool::new(false));

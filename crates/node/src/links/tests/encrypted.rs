@@ -159,16 +159,17 @@ fn a_long_chain_is_refused_at_either_end_even_if_a_path_through_it_is_good() {
 /// Two hundred machines share this one's cores, so none is held to the time that a handshake takes on its own.
 #[test]
 fn hundreds_of_links_open_at_the_first_dial_and_hundreds_of_refusals_are_all_losses() {
-    dial_all_at_once::<201>(|end| end.links.reception.stop_the_clock());
+    dial_all_at_once::<201>();
 }
 
 #[test]
 fn a_burst_of_dials_is_not_held_up_past_the_time_for_a_handshake() {
-    dial_all_at_once::<21>(|_| ());
+    let taken: Duration = dial_all_at_once::<21>().iter().map(|end| end.links.reception.lobby.time_taken()).sum();
+    assert!(taken < Duration::from_micros(link::TIMEOUT), "on one core the lobbies would have taken {taken:?}");
 }
 
 /// The first end dials all the others, and as many that are dead.
-fn dial_all_at_once<const ENDS: usize>(prepare: impl Fn(&End)) {
+fn dial_all_at_once<const ENDS: usize>() -> [End; ENDS] {
     let peers = ENDS as u16 - 1;
     crate::make_room_for_files().unwrap();
     let key = Authority::new().member();
@@ -179,7 +180,7 @@ fn dial_all_at_once<const ENDS: usize>(prepare: impl Fn(&End)) {
     let mut ends: [End; ENDS] = Vec::from_iter((0..=peers).zip(listeners).map(start)).try_into().ok().unwrap();
     ends.iter_mut().for_each(End::turn);
 
-    ends.iter().for_each(prepare);
+    ends.iter().for_each(|end| end.links.reception.stop_the_clock());
     // The links' clock stands still, so a dial that failed would never be made again.
     (1..=2 * peers).for_each(|node| ends[0].say(NodeId(node), "hello"));
     run_until(&mut ends, |ends| {
@@ -188,4 +189,5 @@ fn dial_all_at_once<const ENDS: usize>(prepare: impl Fn(&End)) {
     });
     let mut news = (peers + 1..=2 * peers).map(NodeId).flat_map(|dead| [Heard::Lost(dead), Heard::Gone(dead)]);
     assert!(news.all(|it| ends[0].heard.contains(&it)));
+    ends
 }

@@ -153,6 +153,7 @@ fn a_peer_that_stops_reading_costs_bounded_memory() {
 fn on_a_full_link_a_ping_passes_everything_and_a_chain_passes_a_followers_backlog() {
     let mut ends = linked_pair();
     let [ann, _] = &mut ends;
+    ann.links.links[0].stop_the_clock();
     while ann.counters.messages_dropped == 0 {
         ann.links.send_by(0, Class::Log, BOB, &vec![0; 64 << 10].into(), &mut ann.counters);
         ann.turn();

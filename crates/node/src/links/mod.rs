@@ -200,9 +200,14 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
     }
 
     /// Writes a value to every peer that has an open link, for a thread other than the one that serves them. It dials
-    /// nobody, and leaves the time as that thread last told it.
-    pub fn tell_all_now(&mut self, value: &T) {
+    /// nobody, and leaves the time of each last write as that thread told it.
+    pub fn tell_all_now(&mut self, now: Micros, value: &T) {
         let uncounted = &mut Counters::default();
+        // While that thread reads nothing, a busy peer fills its link, gives it up, and dials again.
+        while let Some(opened) = self.reception.next_caller() {
+            // A refusal goes unlogged, since the log may be what has stuck.
+            self.add(now, opened, uncounted).ok();
+        }
         for place in 0..self.peers.len() {
             let (node, peer) = (NodeId(place as u16), &self.peers[place]);
             if let Some(now) = peer.sending_on.map(|_| peer.last_write) {

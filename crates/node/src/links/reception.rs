@@ -5,6 +5,7 @@
 //! flood takes neither places nor time from a peer. Dials to a machine have a room of their own, which no flood can enter.
 
 use std::{
+    collections::VecDeque,
     io,
     net::IpAddr,
     sync::{Arc, mpsc},
@@ -49,6 +50,8 @@ pub struct Reception<T> {
     listener: Option<TcpListener>,
     desk: Arc<Desk<T>>,
     arrivals: mpsc::Receiver<Arrival<T>>,
+    /// The ends of dials that came before a caller.
+    passed_over: VecDeque<Arrival<T>>,
 }
 
 /// What the lobby's thread works from.
@@ -81,7 +84,7 @@ impl<T: DeserializeOwned + Send + 'static> Reception<T> {
             next_warning: Mutex::new(Instant::now()),
             handshake_time: Mutex::new(Duration::from_micros(TIMEOUT)),
         };
-        Ok(Reception { lobby, listener: Some(listener), desk: Arc::new(desk), arrivals })
+        Ok(Reception { lobby, listener: Some(listener), desk: Arc::new(desk), arrivals, passed_over: VecDeque::new() })
     }
 
     /// Handshakes that begin from now on go by this.
@@ -110,7 +113,17 @@ impl<T: DeserializeOwned + Send + 'static> Reception<T> {
             let accepting = self.desk.clone().accept_all(listener);
             self.lobby.runtime().spawn(async { Budget::new().run(accepting, &mut Duration::default()).await });
         }
-        self.arrivals.try_recv().ok()
+        self.passed_over.pop_front().or_else(|| self.arrivals.try_recv().ok())
+    }
+
+    /// The next link that a peer has dialled. It opens no door, and leaves all else for [`Reception::next_arrival`].
+    pub fn next_caller(&mut self) -> Option<Opened<T>> {
+        loop {
+            match self.arrivals.try_recv().ok()? {
+                Arrival { dialled: None, outcome: Ok(opened), .. } => return Some(opened),
+                other => self.passed_over.push_back(other),
+            }
+        }
     }
 }
 

@@ -201,7 +201,7 @@ impl Watchdog {
     fn tell_peers(&self, message: Message) {
         let Some(links) = self.links.upgrade() else { return };
         if let Some(mut links) = links.try_lock_for(Duration::from_micros(BETWEEN_LOOKS)) {
-            links.tell_all_now(&Frame::Message(message));
+            links.tell_all_now(self.clock.now(), &Frame::Message(message));
         }
     }
 

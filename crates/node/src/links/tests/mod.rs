@@ -167,6 +167,26 @@ fn on_a_full_link_a_ping_passes_everything_and_a_chain_passes_a_followers_backlo
     assert!(place_of("ping") < place_of("chain") && place_of("chain") < 32, "of 500 or more: {}", place_of("chain"));
 }
 
+/// It takes the two seconds for which the kernel bears with a peer that reads nothing.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_node_that_has_stopped_reading_can_still_speak_once_its_peer_has_given_up_the_full_link_and_dialled_again() {
+    let [mut ann, mut stuck_bob] = linked_pair();
+    (0..30).for_each(|_| ann.say(BOB, vec![0; 1 << 20]));
+    let mut alone = [ann];
+    run_until(&mut alone, |[ann]| ann.links.peers[1].sending_on.is_none());
+
+    let ([mut ann], began) = (alone, Instant::now());
+    ann.now += 2 * SECOND;
+    ann.say(BOB, "ping");
+    while !ann.heard.contains(&from(BOB, "excuse")) {
+        assert!(began.elapsed() < Duration::from_secs(20), "it was never heard again");
+        stuck_bob.links.tell_all_now(ann.now, &"excuse".into());
+        ann.turn();
+    }
+    run_until(&mut [ann, stuck_bob], |[_, bob]| bob.heard.contains(&from(ANN, "ping")));
+}
+
 #[test]
 fn last_words_are_heard_before_the_loss_and_a_restarted_peer_is_reached_without_waiting() {
     let [ann, mut bob] = linked_pair();

@@ -37,6 +37,21 @@ Reading the handlers as an attacker found three more faults, each of which now h
 followed came back into the handler without end. A SIGABRT that another thread sent to the whole process blamed whatever it landed on. And a forked child
 that aborted would have become a second node. The lists and the note for `execve` were found sound.
 
+### Deaths after which nothing runs
+
+A second attempt took on four more ways to die. A record of whatever was running at each death was turned down again: it cannot tell a `kill -9`
+from the code's own act, and fault tests kill a node many times in a row. Each way has a sign of its own instead, which no kill gives.
+
+- **`_exit`.** The program defines that function itself, so it is caught as `exit` is, from a C library too. Not inside a signal's handler.
+- **A response's stream.** Each poll of the body is a visit of its route.
+- **Memory.** When one visit has been slow, and the process has grown by 128 MiB during it, the watchdog leaves its peers a *will*: the verdict that holds if
+  they lose their link with it. It is revoked when the visit ends. A plain verdict would not do, since it would refuse others while innocent code runs.
+  The will holds the finished verdict, so two peers don't count one death twice.
+- **Another thread or task.** The thread that crashes is held back for a quarter of a second. A visit that lasts all that time is taken to wait for it, and
+  goes in the will. Failing that, so does an outside call, if it is the only one to stay open. Then the process ends as it would have.
+
+The last two get a second try, so one unlucky kill costs greedy code four seconds. A checkout is never in a will: it is neither slow nor greedy, and a kill holds back no thread.
+
 ## Test
 
 `processes/poison.rs`, `quarantine.rs`, and three stories in `application_code.py`. With the watchdog or the note taken out, each test of theirs
@@ -47,14 +62,19 @@ fails, but for the one that demands that nobody be blamed. That fails once a sig
 Code that really needs more than 15 s at a stretch fails or is paused. An endless step stalls its shard for that long, and twice if it sleeps. Each new poisonous input costs a
 restart, and each paused run one more after all nodes have been stopped at once. For a minute, a shard refuses the same handler the same input.
 An innocent request that looks like a poisonous one gets a 503 for that minute. A route that blocks for 15 s restarts its node. A new message, and a field in pings.
+A will is a new frame. Greedy code that is killed from outside twice in ten minutes, on the same input, is blamed. A crash outside the application's code ends the process a quarter of a second later.
+Each response takes one more allocation.
 
 ## What is left
 
-Code that has the system kill the process for its memory, or calls `_exit`, still takes down each leader in turn, since nothing runs
-afterwards and it looks like a kill from outside. So does a crash on a thread or task that the code has started, or in the stream of a response's body,
-which no visit covers. It needs such a defect in the application. Mend the code and start the nodes with the new build.
+Some deaths still give no sign, and take down each leader in turn. Each needs such a defect in the application. Mend the code and start the nodes with the new build.
+
+- Code that ends its process by a bare system call, or sends it SIGKILL. That is a `kill -9` to everyone else.
+- Code that fills the memory over many short visits, or fills what little is left within two looks of the watchdog.
+- A crash on a thread that no visit waits for: one that a workflow has left running, that a route awaits, or that one of several slow outside calls awaits.
+  Only the thread's origin would tell, and a pool's threads have none.
 
 A client that has found a poisonous input can vary it, and each variant costs one node a restart. If a machine is down when a verdict restarts another
 node, their shards have no quorum until it is back.
 
-`a_step_that_ends_its_process_without_a_trace_ends_one_node_at_most`, in `processes/poison.rs`, shows the first.
+`a_step_that_ends_its_process_by_a_bare_system_call_ends_one_node_at_most`, in `processes/poison.rs`, shows the first.

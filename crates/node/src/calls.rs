@@ -19,14 +19,17 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tidewater_protocol::{Application, Failure, Input, Offence, OutsideCall, ThreadId, visit::Errand};
+use tidewater_protocol::{
+    Application, Failure, Input, Offence, OutsideCall, ThreadId,
+    visit::{Errand, Glimpse},
+};
 use tokio::{runtime, time::timeout};
 
 use crate::{
     async_side,
     files::Files,
     mailbox::{Envelope, Mailboxes},
-    watchdog::Post,
+    watchdog::{Activity, Post},
 };
 
 /// Of the watchdog. A thread that has gone on with no call and taken no probe in so many is blocked.
@@ -66,6 +69,7 @@ struct CallThread {
 
 struct Call {
     id: u64,
+    errand: Errand,
     /// It is apart from the future, which a blocked thread keeps locked.
     owed: Mutex<Option<OwedAnswer>>,
     attempt: Mutex<Option<Pin<Box<dyn Future<Output = Answer> + Send>>>>,
@@ -79,6 +83,7 @@ pub struct Findings {
     /// The calls' thread is blocked, and no other can be had.
     pub is_exhausted: bool,
     pub abort: Option<(Errand, Offence)>,
+    pub visits: Vec<(Glimpse, Activity)>,
 }
 
 impl CallThread {
@@ -112,11 +117,16 @@ impl Calls {
 
     pub fn begin(self: &Arc<Self>, batch: impl Iterator<Item = (OwedAnswer, OutsideCall)>) {
         let mut state = self.state.lock();
-        let open = |(owed, call)| {
-            let (id, deadline) = (state.next_id, Arc::default());
+        let open = |(owed, call): (_, OutsideCall)| {
+            let (id, errand, deadline) = (state.next_id, call.errand, Arc::default());
             let attempt = Box::pin(self.clone().attempt(call, Instant::now(), Arc::clone(&deadline)));
-            let call =
-                Arc::new(Call { id, owed: Mutex::new(Some(owed)), attempt: Mutex::new(Some(attempt)), deadline });
+            let call = Arc::new(Call {
+                id,
+                errand,
+                owed: Mutex::new(Some(owed)),
+                attempt: Mutex::new(Some(attempt)),
+                deadline,
+            });
             state.next_id += 1;
             state.open.insert(id, call.clone());
             call
@@ -180,6 +190,11 @@ impl Calls {
         }
     }
 
+    /// Of those that are open.
+    pub fn errands(&self) -> Vec<Errand> {
+        self.state.lock().open.values().map(|call| call.errand).collect()
+    }
+
     /// For the watchdog, at each of its looks.
     pub fn look(self: &Arc<Self>) -> Findings {
         let (state, mut findings) = (&mut *self.state.lock(), Findings::default());
@@ -188,6 +203,7 @@ impl Calls {
             findings.is_any_blocked |= thread.is_blocked();
             let abort = |post: &Post| Some((post.doorway.glimpse()?.errand, post.take_abort()?));
             findings.abort = findings.abort.or_else(|| abort(thread.post.get()?));
+            findings.visits.extend(thread.post.get().and_then(Post::look));
         }
         if state.threads[state.current].is_blocked() {
             let count = state.threads.len();

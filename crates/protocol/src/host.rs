@@ -103,7 +103,8 @@ pub struct OutsideCall {
     pub(crate) digest: u64,
     /// Its run is in doubt since a restore, so whatever was called before may have had another input.
     pub(crate) is_restored: bool,
-    pub(crate) errand: Errand,
+    /// Whom to blame if it ends the process.
+    pub errand: Errand,
     /// After so long, the host drops the call and answers that it is unclear.
     pub time_limit: Duration,
     /// What is left of its deadline. A host that cannot begin it so soon does not, and answers likewise.

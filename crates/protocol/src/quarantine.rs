@@ -45,6 +45,10 @@ pub enum Offence {
     Exit,
     /// Other code may have spoilt the memory that it used.
     Fault,
+    /// Its node may have been killed from outside all the same.
+    Greed,
+    /// The thread that crashed may be another's.
+    Stray,
 }
 
 /// Why an errand must not be run now.
@@ -71,6 +75,8 @@ impl std::fmt::Display for Offence {
             Offence::Abort => formatter.write_str("aborted the process, or ran out of memory"),
             Offence::Exit => formatter.write_str("called `exit`"),
             Offence::Fault => formatter.write_str("caused a fault, such as a bad access to memory"),
+            Offence::Greed => formatter.write_str("was taking ever more memory when its process was killed"),
+            Offence::Stray => formatter.write_str("was waiting for a thread or task that crashed"),
         }
     }
 }
@@ -137,10 +143,21 @@ impl Quarantine {
     }
 
     pub fn convict(&self, errand: Errand, offence: Offence, now: Micros) {
+        self.decide(errand, self.standing_after(errand, offence, now), now);
+    }
+
+    /// It changes nothing here. However many peers learn these, they count as one offence each.
+    pub fn verdicts_if_convicted(&self, accused: &[(Errand, Offence)], now: Micros) -> Verdicts {
+        let version = self.next_version();
+        let verdict = |errand, offence| Verdict { version, standing: self.standing_after(errand, offence, now) };
+        Verdicts(accused.iter().map(|&(errand, offence)| (errand.subject, verdict(errand, offence), 0)).collect())
+    }
+
+    fn standing_after(&self, errand: Errand, offence: Offence, now: Micros) -> Standing {
         let is_repeated = self.entries().get(&errand.subject).is_some_and(|earlier| earlier.age(now) < SUSPECTED_FOR);
         let is_certain =
             is_repeated || matches!(offence, Offence::Endless | Offence::StackOverflow | Offence::DoublePanic);
-        self.decide(errand, if is_certain { Standing::Guilty(offence) } else { Standing::Suspected(offence) }, now);
+        if is_certain { Standing::Guilty(offence) } else { Standing::Suspected(offence) }
     }
 
     pub(crate) fn release(&self, errand: Errand, now: Micros) {
@@ -148,8 +165,11 @@ impl Quarantine {
     }
 
     fn decide(&self, errand: Errand, standing: Standing, now: Micros) {
-        let newest = self.entries().values().map(|entry| entry.verdict.version).max().unwrap_or(0);
-        self.learn(Verdicts(vec![(errand.subject, Verdict { version: newest.saturating_add(1), standing }, 0)]), now);
+        self.learn(Verdicts(vec![(errand.subject, Verdict { version: self.next_version(), standing }, 0)]), now);
+    }
+
+    fn next_version(&self) -> u64 {
+        self.entries().values().map(|entry| entry.verdict.version).max().unwrap_or(0).saturating_add(1)
     }
 
     pub(crate) fn digest(&self) -> u64 {

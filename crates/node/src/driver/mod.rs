@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
     Boot, Detours, Input, Message, Micros, Node, NodeId, Output, Recovered, StoreError, ThreadId, codec,
-    message::LONGEST_WAIT,
+    message::{LONGEST_WAIT, Verdicts},
 };
 use tidewater_storage::{Disk, DiskError};
 
@@ -28,7 +28,7 @@ use crate::{
     resting::Rests,
     shards::Shards,
     warming::{Warming, keep_memory_small, keep_memory_warm},
-    watchdog::{NewPosts, Watchdog},
+    watchdog::{NewPosts, Watchdog, Wills},
 };
 
 /// How soon the protocol hears that the wall clock has been set.
@@ -47,6 +47,8 @@ pub enum Frame {
         started: u64,
     },
     Tenancies(Tenancies),
+    /// What holds if the sender's process ends now.
+    Will(Option<Verdicts>),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -73,6 +75,7 @@ pub struct Driver<'host> {
     /// The watchdog needs them too, so they are never held while the application's code runs.
     links: Arc<Mutex<Links<Frame>>>,
     detours: Detours,
+    wills: Wills,
     delayed: DelayLine<Message>,
     census: Option<Census>,
     rests: Rests,
@@ -124,6 +127,7 @@ impl<'host> Driver<'host> {
             node: config.id,
             boot_id: host.boot_id(),
             clock: host.clock,
+            memory: host.memory,
             handle: host.handle.clone(),
             application: config.application.clone(),
             quarantine: host.handle.0.quarantine.clone(),
@@ -153,6 +157,7 @@ impl<'host> Driver<'host> {
             knocking: Knocking::new(host.config.id, host.clock.now()),
             host,
             links,
+            wills: Wills::default(),
             delayed: DelayLine::new(),
             census: None,
             rests: Rests::new(cores.has_spare),
@@ -259,7 +264,11 @@ impl<'host> Driver<'host> {
                     self.give(now, input);
                 }
                 Heard::Gone(peer) => self.give(now, Input::Gone(peer)),
-                Heard::Lost(peer) => self.give(now, Input::LinkLost(peer)),
+                Heard::Lost(peer) => {
+                    self.wills.carry_out(peer, &self.host.handle.0.quarantine, now);
+                    self.give(now, Input::LinkLost(peer));
+                }
+                Heard::From(from, Frame::Will(will)) => self.wills.keep(from, will, now),
                 Heard::From(_, Frame::Shape(shape)) | Heard::Herald(Frame::Shape(shape)) => self.adopt(now, *shape)?,
                 Heard::From(_, Frame::Tenancies(heard)) => self.take_tenancies(now, &heard)?,
                 Heard::From(_, Frame::Hello) | Heard::Herald(_) => {}

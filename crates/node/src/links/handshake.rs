@@ -17,7 +17,7 @@ use tidewater_protocol::{Layout, NodeId};
 use crate::{ClusterKey, Tenancies, tenancy::Claim};
 
 /// Raise it whenever the handshake, the frames or any message changes its encoding.
-const WIRE_VERSION: u16 = 20;
+const WIRE_VERSION: u16 = 21;
 const MAGIC: &[u8; 4] = b"TIDE";
 const CHALLENGE_BYTES: usize = 16;
 const GREETING_BYTES: usize = MAGIC.len()

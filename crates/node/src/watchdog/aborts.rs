@@ -2,8 +2,10 @@
 //! tell the node's peers whose fault it was.
 //!
 //! A stack overflow and a double panic both end in `abort`. That and a fault raise a signal on the thread that caused
-//! them, and `exit` runs its hooks on the thread that called it. No other way of dying passes through here, so whatever
-//! ran when the process was killed from outside is never blamed.
+//! them, `exit` runs its hooks on the thread that called it, and `_exit` is defined here. No other way of dying passes
+//! through here, so whatever ran when the process was killed from outside is never blamed.
+//!
+//! A thread that is in no visit is held back too, as a [`Stray`], while the watchdog looks for code that waits for it.
 
 use std::{
     cell::Cell,
@@ -12,7 +14,7 @@ use std::{
     sync::{
         OnceLock,
         atomic::{
-            AtomicU8,
+            AtomicBool, AtomicU8,
             Ordering::{Acquire, Release},
         },
     },
@@ -21,7 +23,7 @@ use std::{
 };
 
 use nix::{
-    libc::{SI_TKILL, SS_ONSTACK, atexit, getpid, sigaltstack, siginfo_t, stack_t},
+    libc::{SI_TKILL, SS_ONSTACK, SYS_exit_group, atexit, getpid, sigaltstack, siginfo_t, stack_t, syscall},
     sys::signal::{
         SaFlags, SigAction, SigHandler, SigSet,
         Signal::{self, SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV},
@@ -61,6 +63,28 @@ pub struct Aborted(AtomicU8);
 impl Aborted {
     pub fn take(&self) -> Option<Offence> {
         Some(OFFENCES[usize::from(self.0.swap(0, Acquire).checked_sub(1)?)])
+    }
+}
+
+static HAS_STRAYED: AtomicBool = AtomicBool::new(false);
+static MAY_GO: AtomicBool = AtomicBool::new(false);
+
+/// It ends the process as it would have, only a little later.
+pub struct Stray(());
+
+impl Stray {
+    pub fn held() -> Option<Stray> {
+        HAS_STRAYED.load(Acquire).then_some(Stray(()))
+    }
+
+    pub fn let_go(&self) {
+        MAY_GO.store(true, Release);
+    }
+
+    fn hold_this_thread() {
+        HAS_STRAYED.store(true, Release);
+        (0..100).take_while(|_| !MAY_GO.load(Acquire)).for_each(|_| thread::sleep(HELD_FOR / 100));
+        MAY_GO.store(true, Release);
     }
 }
 
@@ -113,7 +137,7 @@ fn fault_action() -> SigAction {
 
 extern "C" fn on_fault(number: c_int, info: *mut siginfo_t, context: *mut c_void) {
     let Ok(signal) = Signal::try_from(number) else { return };
-    if Doorway::of_this_thread().and_then(Doorway::glimpse).is_none() || !is_own_doing(info) {
+    if !is_own_doing(info) {
         return pass_on(signal, info);
     }
     if !earlier_action(signal).is_some_and(|earlier| recovers(earlier, signal, info, context)) {
@@ -142,6 +166,26 @@ extern "C" fn on_exit() {
     hold_back(Offence::Exit);
 }
 
+/// The C library's has no hook, so the program is linked with this one in its place.
+// SAFETY: it does what that does, and may likewise be called in a signal's handler or a forked child.
+#[unsafe(no_mangle)]
+extern "C" fn _exit(status: c_int) -> ! {
+    // A signal's handler has its signal blocked, and has nothing to do with the code that it has interrupted.
+    if SigSet::thread_get_mask().is_ok_and(|blocked| blocked.iter().next().is_none()) {
+        hold_back(Offence::Exit);
+    }
+    loop {
+        // SAFETY: it touches no memory.
+        unsafe { syscall(SYS_exit_group, status) };
+    }
+}
+
+// SAFETY: it is another name for the same.
+#[unsafe(export_name = "_Exit")]
+extern "C" fn exit_at_once(status: c_int) -> ! {
+    _exit(status)
+}
+
 /// Whether the processor raised the signal on this thread, or the thread itself did. One that is sent to the whole
 /// process, even from inside, lands on any thread.
 fn is_own_doing(info: *mut siginfo_t) -> bool {
@@ -158,7 +202,7 @@ fn is_from_processor(info: *mut siginfo_t) -> bool {
 fn hold_back(offence: Offence) {
     // A child that the code has forked must not become a second node.
     let Some(caught) = CAUGHT.get().filter(|caught| caught.process == std::process::id()) else { return };
-    let Some(visit) = Doorway::of_this_thread().and_then(Doorway::glimpse) else { return };
+    let Some(visit) = Doorway::of_this_thread().and_then(Doorway::glimpse) else { return Stray::hold_this_thread() };
     // It is taken, since a restart that fails aborts, and so comes here again.
     let Some(aborted) = ABORTED.take() else { return };
     aborted.0.store(OFFENCES.iter().position(|&it| it == offence).map_or(0, |place| place as u8 + 1), Release);

@@ -2,7 +2,8 @@
 //!
 //! Slow code is *excused*: the followers of its shard are told to wait, since a new leader would only begin it again. A
 //! process that is paused or dead says nothing, and so is replaced as soon as ever. Code that never returns, or that
-//! [`aborts`], is put in the [`Quarantine`]. The peers are told, and then the process starts anew.
+//! [`aborts`], is put in the [`Quarantine`]. The peers are told, and then the process starts anew. For a death that gives no such chance, they are
+//! left a [`will`].
 //!
 //! Each thread has a [`post`], and each visit a [`stopwatch`]. The watchdog also looks after the [`Calls`], and after the
 //! clients of a thread that has stalled, for whatever reason.
@@ -12,6 +13,7 @@ mod log;
 mod note;
 mod post;
 mod stopwatch;
+mod will;
 
 use std::{
     io,
@@ -23,15 +25,17 @@ use std::{
 use parking_lot::Mutex;
 use tidewater_protocol::{
     Application, Input, LONGEST_VISIT, MILLISECOND, Message, Micros, NodeId, Offence, Pulse, Quarantine, SECOND,
-    ShardId, ThreadId, codec, door, visit::Errand,
+    ShardId, ThreadId, codec, door,
+    visit::{Errand, Glimpse},
 };
 
 pub use self::{
     aborts::catch as catch_aborts,
     note::Note,
-    post::{NewPosts, Post},
+    post::{Activity, NewPosts, Post},
+    will::Wills,
 };
-use self::{log::Log, stopwatch::Stopwatch};
+use self::{log::Log, stopwatch::Stopwatch, will::Testator};
 use crate::{
     Handle,
     calls::{Calls, Findings},
@@ -62,6 +66,8 @@ pub struct Watchdog {
     pub node: NodeId,
     pub boot_id: u64,
     pub clock: Clock,
+    /// The node's, in bytes.
+    pub memory: usize,
     pub handle: Handle,
     pub application: Arc<Application>,
     pub quarantine: Arc<Quarantine>,
@@ -92,7 +98,7 @@ impl Watchdog {
 
     fn run(self, mut log: Log) {
         let (mut threads, mut looks_since_verdict) = (vec![], None);
-        let mut route_stopwatches = vec![];
+        let (mut route_stopwatches, mut testator) = (vec![], Testator::new(self.memory));
         let mut next_look = self.clock.now();
         while self.links.strong_count() > 0 {
             let new =
@@ -107,6 +113,8 @@ impl Watchdog {
             lost.extend(
                 posts.iter().zip(&mut route_stopwatches).filter_map(|(post, it)| look_at_routes(post, it, &mut log)),
             );
+            let visits = threads.iter().map(|it| &it.post).chain(&*posts).filter_map(Post::look);
+            let visits = visits.chain(calls.visits).collect();
             drop(posts);
             for (errand, offence) in lost {
                 self.quarantine.convict(errand, offence, self.clock.now());
@@ -120,6 +128,8 @@ impl Watchdog {
                 });
                 looks_since_verdict = Some(0);
             }
+            // One death must not count as two offences.
+            self.mind_will(&mut testator, if looks_since_verdict.is_none() { visits } else { vec![] }, &mut log);
             if let Some(looks) = &mut looks_since_verdict {
                 self.tell_peers(Message::Verdicts(self.quarantine.verdicts(self.clock.now())));
                 *looks += 1;
@@ -146,6 +156,20 @@ impl Watchdog {
             });
         }
         findings
+    }
+
+    fn mind_will(&self, testator: &mut Testator, visits: Vec<(Glimpse, Activity)>, log: &mut Log) {
+        let accused = testator.look(visits, || self.calls.errands(), (&self.quarantine, self.clock.now()));
+        testator.news().into_iter().for_each(|will| self.send_to_peers(&Frame::Will(will)));
+        for (errand, offence) in accused {
+            let (shard, code) = self.names(errand);
+            log.write(move || match offence {
+                Offence::Greed => {
+                    tracing::warn!(shard, "{code} takes much memory, and is blamed if this node is killed")
+                }
+                _ => tracing::error!(shard, "{code} {offence}, which ends this node"),
+            });
+        }
     }
 
     /// Even an idle thread has a turn at every tick.
@@ -197,11 +221,15 @@ impl Watchdog {
         Some((errand, offence.or(has_just_passed(LONGEST_VISIT).then_some(seen.1.overrun()))?))
     }
 
-    /// The main thread has the links only for moments, unless it has been stopped in one.
     fn tell_peers(&self, message: Message) {
+        self.send_to_peers(&Frame::Message(message));
+    }
+
+    /// The main thread has the links only for moments, unless it has been stopped in one.
+    fn send_to_peers(&self, frame: &Frame) {
         let Some(links) = self.links.upgrade() else { return };
         if let Some(mut links) = links.try_lock_for(Duration::from_micros(BETWEEN_LOOKS)) {
-            links.tell_all_now(self.clock.now(), &Frame::Message(message));
+            links.tell_all_now(self.clock.now(), frame);
         }
     }
 

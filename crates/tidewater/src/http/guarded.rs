@@ -2,16 +2,20 @@
 
 use std::{
     future::poll_fn,
-    pin::pin,
+    pin::{Pin, pin},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
+    task::{Context, Poll},
 };
 
-use axum::response::IntoResponse;
-use hyper::header::{AUTHORIZATION, CONTENT_LENGTH};
+use axum::{body::Bytes, response::IntoResponse};
+use hyper::{
+    body::{Frame, SizeHint},
+    header::{AUTHORIZATION, CONTENT_LENGTH},
+};
 use tidewater_node::Handle;
 use tidewater_protocol::{door::Guarded, visit::Errand};
 
-use super::{Problem, Request, Response, Routes, StatusCode};
+use super::{Body, Problem, Request, Response, Routes, StatusCode};
 
 /// A client may send it again and again.
 static LAST_LOGGED: AtomicU64 = AtomicU64::new(0);
@@ -30,10 +34,36 @@ pub async fn answer(routes: &impl Routes, node: &Handle, request: Request) -> Re
         let _visit = node.visit(errand);
         answering.as_mut().poll(context)
     });
-    visit.await.unwrap_or_else(|panic| {
+    let watch = |response: Response| response.map(|body| Body::new(Watched { body, node: node.clone(), errand }));
+    visit.await.map(watch).unwrap_or_else(|panic| {
         let detail = format!("the route {panic}; what it had asked of the cluster may have been done");
         Problem::new(StatusCode::INTERNAL_SERVER_ERROR, detail).into_response()
     })
+}
+
+/// A response's body may be a stream, which is the route's code too.
+struct Watched {
+    body: Body,
+    node: Handle,
+    errand: Errand,
+}
+
+impl hyper::body::Body for Watched {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        let _visit = self.node.visit(self.errand);
+        Pin::new(&mut self.body).poll_frame(context)
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
 }
 
 /// The body is for the route to read, so only its length counts. So does the token, or a stranger could have those who

@@ -97,7 +97,10 @@ struct Phone;
 
 impl Idempotent<String, ()> for Phone {
     async fn call(&self, _: String, stunt: String) -> Result<(), Unclear> {
-        perform(&stunt);
+        match stunt.strip_prefix("awaits a task that ").map(String::from) {
+            Some(stunt) => tokio::spawn(async move { perform(&stunt) }).await.unwrap(),
+            None => perform(&stunt),
+        }
         Ok(())
     }
 }
@@ -126,6 +129,9 @@ fn perform(stunt: &str) {
         return;
     }
     let only_once = || std::fs::write(std::path::Path::new(&folder).join(MENDED), "").unwrap();
+    if let Some(stunt) = stunt.strip_prefix("joins a thread that ") {
+        return thread::scope(|scope| drop(scope.spawn(|| perform(stunt))));
+    }
     eprintln!("the stunt begins");
     match stunt {
         "dawdles" => thread::sleep(Duration::from_secs(4)),
@@ -142,6 +148,8 @@ fn perform(stunt: &str) {
         }
         // SAFETY: it touches no memory.
         "vanishes" => unsafe { libc::_exit(7) },
+        // SAFETY: likewise.
+        "vanishes by a system call" => _ = unsafe { libc::syscall(libc::SYS_exit_group, 7) },
         "exits" => std::process::exit(7),
         // SAFETY: it is not, but nothing is mapped there, so the write never happens.
         "scribbles" => unsafe { black_box(std::ptr::dangling_mut::<u64>()).write_volatile(1) },
@@ -162,12 +170,34 @@ fn perform(stunt: &str) {
             let _lock = io::stderr().lock();
             thread::sleep(Duration::MAX);
         }
+        "devours" => {
+            let _eaten = feast();
+            // As the system would.
+            raise(Signal::SIGKILL).unwrap();
+        }
+        "feasts and is unlucky" => {
+            let _eaten = feast();
+            only_once();
+            raise(Signal::SIGKILL).unwrap();
+        }
         "hoards" => _ = black_box(Vec::<u8>::with_capacity(black_box(1 << 62))),
         _ => {
             let _grudge = Grudge;
             panic!("it went wrong");
         }
     }
+}
+
+/// Takes more and more memory, until the node's log tells of that.
+fn feast() -> Vec<Vec<u8>> {
+    let mut eaten = vec![];
+    let warnings = || std::fs::read_to_string("/proc/self/fd/2").unwrap().matches("takes much memory").count();
+    let before = warnings();
+    while warnings() == before && eaten.len() < 100 {
+        eaten.push(black_box(vec![1; 8 << 20]));
+        thread::sleep(Duration::from_millis(10));
+    }
+    eaten
 }
 
 /// Gives the signal that ended the child.
@@ -301,8 +331,12 @@ pub fn a_step_that_calls_exit_ends_one_node_at_most() {
 }
 
 pub fn a_step_that_ends_its_process_without_a_trace_ends_one_node_at_most() {
+    end_the_process_in_a_step(r#""handler vanishes""#);
+}
+
+pub fn a_step_that_ends_its_process_by_a_bare_system_call_ends_one_node_at_most() {
     // Known issue: journal/bug-poisonous-run.md
-    should_panic("a second node has ended", || end_the_process_in_a_step(r#""handler vanishes""#));
+    should_panic("a second node has ended", || end_the_process_in_a_step(r#""handler vanishes by a system call""#));
 }
 
 fn end_the_process_in_a_step(order: &str) {
@@ -313,6 +347,45 @@ fn end_the_process_in_a_step(order: &str) {
         (has_ended || up.output().matches("exit status: 7").count() > 1).then_some(!has_ended)
     });
     assert!(!has_spread, "a second node has ended");
+}
+
+/// Nothing runs after such a death, so `up` must start each node again.
+fn ends_after_a_death(order: &str, how: &str) {
+    let site = Site::new();
+    let (_up, info) = site.up("--threads 1");
+    begin(&info, order);
+    let ending = ending(&info);
+    assert!(ending.contains(how), "{ending}");
+    the_rest_goes_on(&site, &info);
+}
+
+pub fn a_step_that_has_its_process_killed_for_its_memory_fails_by_name() {
+    ends_after_a_death("handler devours", "`stock/perform` was taking ever more memory");
+}
+
+pub fn a_step_that_was_taking_much_memory_at_one_kill_is_tried_again() {
+    ends_after_a_death("handler feasts and is unlucky", "succeeded");
+}
+
+pub fn a_step_whose_own_thread_crashes_fails_by_name() {
+    ends_after_a_death("handler joins a thread that recurses", "`stock/perform` was waiting for a thread or task");
+}
+
+pub fn an_outside_whose_own_task_crashes_pauses_its_run_alone() {
+    let (site, why) = (Site::new(), "its outside was waiting for a thread or task that crashed");
+    let (_up, info) = site.up("--threads 1");
+    begin(&info, "outside awaits a task that scribbles");
+    wait_until_paused(&site, why);
+    the_rest_goes_on(&site, &info);
+}
+
+pub fn a_request_whose_answer_crashes_as_it_is_streamed_is_refused_and_ends_no_node() {
+    let (site, _up, info) = start();
+    let send = || http_with_body("PUT", &format!("{}/stream", info.ingress[0]), &info.token, r#""recurses""#);
+    // The head may have come before the crash, and then reading the body panics.
+    let is_refused = || std::panic::catch_unwind(send).is_ok_and(|it| it.1.contains("its route overflowed its stack"));
+    eventually("it is refused", || is_refused().then_some(()));
+    the_rest_goes_on(&site, &info);
 }
 
 pub fn a_workflow_that_never_returns_is_paused_and_can_be_killed() {

@@ -11,7 +11,7 @@ use clap::Parser;
 use tidewater::{
     Application, Client, Counter, Effect, Failure, Flow, Handler, NodeArgs, OperatorCommand, Outside, Progress, Table,
     Unclear, Until, Up, UpArgs, Workflow,
-    http::{Api, Ingress, Problem},
+    http::{Api, Body, Ingress, Problem},
     run_node,
 };
 
@@ -67,12 +67,20 @@ fn routes(ingress: Ingress) -> Router {
         .signal(&WISH, &AMEND)
         .routes(ingress.clone());
     let own = Router::new().route("/orders/{id}", put(place)).route("/taken", get(taken)).route("/open", put(open));
-    own.with_state(ingress.client).merge(wishes)
+    own.route("/stream", put(stream)).with_state(ingress.client).merge(wishes)
 }
 
 /// It reads the body of whoever asks.
 async fn open(body: String) {
     _ = serde_json::from_str::<poison::Touchy>(&body);
+}
+
+/// It does so only as its answer is sent.
+async fn stream(body: String) -> Body {
+    Body::from_stream(futures_util::stream::once(async {
+        open(body).await;
+        Ok::<_, std::io::Error>("done")
+    }))
 }
 
 async fn place(With(client): With<Client>, Path(id): Path<String>) -> Result<String, Problem> {

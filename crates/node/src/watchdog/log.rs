@@ -14,42 +14,67 @@ use std::{
 
 use nix::libc::{POLLOUT, STDERR_FILENO, poll, pollfd, write};
 
-type Line = Box<dyn FnOnce() + Send>;
-
 pub struct Log {
-    lines: mpsc::Sender<Line>,
-    /// A line has a copy until it is written. It is set while the file would take that line, but for the lock.
-    token: Arc<AtomicBool>,
+    writer: Worker,
+    /// Finds out whether standard error takes anything. No line waits for that, since the log may be elsewhere.
+    prober: Worker,
+    is_waiting_for_lock: Arc<AtomicBool>,
 }
 
 impl Log {
     pub fn start() -> io::Result<Log> {
-        let (lines, to_write) = mpsc::channel::<Line>();
-        thread::Builder::new().name("watchdog-log".into()).spawn(|| to_write.into_iter().for_each(|line| line()))?;
-        Ok(Log { lines, token: Arc::default() })
+        let (writer, prober) = (Worker::start("watchdog-log")?, Worker::start("watchdog-probe")?);
+        Ok(Log { writer, prober, is_waiting_for_lock: Arc::default() })
     }
 
     pub fn write(&mut self, line: impl FnOnce() + Send + 'static) {
-        if !self.is_stuck() {
+        let is_waiting = self.is_waiting_for_lock.clone();
+        self.prober.give_unless_busy(wait_for_the_file);
+        self.writer.give_unless_busy(move || {
+            is_waiting.store(true, Relaxed);
+            drop(io::stderr().lock());
+            is_waiting.store(false, Relaxed);
+            line();
+        });
+    }
+
+    pub fn is_stuck(&self) -> bool {
+        self.writer.is_busy()
+    }
+
+    /// Whether it is stuck through no fault of code that keeps its lock.
+    pub fn hangs(&self) -> bool {
+        self.is_stuck() && (self.prober.is_busy() || !self.is_waiting_for_lock.load(Relaxed))
+    }
+}
+
+type Job = Box<dyn FnOnce() + Send>;
+
+struct Worker {
+    jobs: mpsc::Sender<Job>,
+    /// A job has a copy until it is done.
+    token: Arc<()>,
+}
+
+impl Worker {
+    fn start(name: &str) -> io::Result<Worker> {
+        let (jobs, to_do) = mpsc::channel::<Job>();
+        thread::Builder::new().name(name.into()).spawn(|| to_do.into_iter().for_each(|job| job()))?;
+        Ok(Worker { jobs, token: Arc::default() })
+    }
+
+    fn give_unless_busy(&mut self, job: impl FnOnce() + Send + 'static) {
+        if !self.is_busy() {
             let token = self.token.clone();
-            _ = self.lines.send(Box::new(move || {
-                wait_for_the_file();
-                token.store(true, Relaxed);
-                drop(io::stderr().lock());
-                token.store(false, Relaxed);
-                line();
+            _ = self.jobs.send(Box::new(move || {
+                job();
                 drop(token);
             }));
         }
     }
 
-    pub fn is_stuck(&self) -> bool {
+    fn is_busy(&self) -> bool {
         Arc::strong_count(&self.token) > 1
-    }
-
-    /// Whether it is stuck through no fault of code that keeps its lock.
-    pub fn hangs(&self) -> bool {
-        self.is_stuck() && !self.token.load(Relaxed)
     }
 }
 

@@ -50,6 +50,8 @@ impl From<String> for Touchy {
 const MENDED: &str = "mended";
 /// A stunt may wait for this one.
 const CUE: &str = "cue";
+/// With this one beside the folder, the application has a logger of its own.
+const LOGS_TO_STDOUT: &str = "logs-to-stdout";
 
 /// It stands for an allocator that has been left locked, by a stack that overflowed inside it.
 struct Lockable(AtomicBool);
@@ -79,6 +81,9 @@ extern "C" fn recover(_: libc::c_int) {}
 pub fn add_to(application: Application) -> Application {
     // SAFETY: the handler does nothing.
     unsafe { nix::sys::signal::signal(Signal::SIGILL, SigHandler::Handler(recover)) }.unwrap();
+    if folder().is_some_and(|folder| folder.with_file_name(LOGS_TO_STDOUT).exists()) {
+        tracing_subscriber::fmt().init();
+    }
     let application = application.workflow(&STUNT, stunt).handler(&PERFORM).idempotent_effect(&PHONE, Phone);
     application.workflow(&WELCOME, |_, _| async { Ok(()) }).idempotent_effect(&WRITE, Phone)
 }
@@ -123,12 +128,16 @@ fn descend(depth: u64) -> u64 {
     if black_box(depth) == u64::MAX { 0 } else { black_box(descend(depth + 1)) + 1 }
 }
 
+fn folder() -> Option<std::path::PathBuf> {
+    std::env::args().skip_while(|word| word != "--dir").nth(1).map(Into::into)
+}
+
 fn perform(stunt: &str) {
-    let folder = std::env::args().skip_while(|word| word != "--dir").nth(1).expect("a node has a folder");
-    if std::path::Path::new(&folder).join(MENDED).exists() {
+    let folder = folder().expect("a node has a folder");
+    if folder.join(MENDED).exists() {
         return;
     }
-    let only_once = || std::fs::write(std::path::Path::new(&folder).join(MENDED), "").unwrap();
+    let only_once = || std::fs::write(folder.join(MENDED), "").unwrap();
     if let Some(stunt) = stunt.strip_prefix("joins a thread that ") {
         return thread::scope(|scope| drop(scope.spawn(|| perform(stunt))));
     }
@@ -139,7 +148,7 @@ fn perform(stunt: &str) {
         "hangs" => thread::sleep(Duration::MAX),
         "recurses" => _ = descend(0),
         "recurses on cue" => {
-            eventually("the cue", || std::path::Path::new(&folder).join(CUE).exists().then_some(()));
+            eventually("the cue", || folder.join(CUE).exists().then_some(()));
             descend(0);
         }
         "recurses into the allocator" => {
@@ -179,6 +188,16 @@ fn perform(stunt: &str) {
             let _eaten = feast();
             only_once();
             raise(Signal::SIGKILL).unwrap();
+        }
+        "hangs while nobody reads stderr" => {
+            let (reader, mut writer) = io::pipe().unwrap();
+            // SAFETY: both are open.
+            let room = unsafe {
+                libc::dup2(writer.as_raw_fd(), libc::STDERR_FILENO);
+                libc::fcntl(reader.as_raw_fd(), libc::F_GETPIPE_SZ)
+            };
+            io::Write::write_all(&mut writer, &vec![0; room as usize]).unwrap();
+            thread::sleep(Duration::MAX);
         }
         "hoards" => _ = black_box(Vec::<u8>::with_capacity(black_box(1 << 62))),
         _ => {
@@ -510,6 +529,18 @@ pub fn a_step_that_hangs_with_the_lock_of_the_log_is_blamed() {
         (logged(&site, &info, "the stunt begins") > 0).then_some(())
     });
     eventually("the node restarts", || (logged(&site, &info, "booting") > boots).then_some(()));
+}
+
+pub fn a_step_that_hangs_is_blamed_though_nobody_reads_stderr_if_the_log_is_elsewhere() {
+    let site = Site::new();
+    std::fs::write(site.beside(LOGS_TO_STDOUT), "").unwrap();
+    let (_up, info) = site.up("--threads 1 --no-restart");
+    let url = format!("{}{RUN}?wait=false", info.ingress[0]);
+    eventually("the step runs", || {
+        http_with_body("PUT", &url, &info.token, r#""handler hangs while nobody reads stderr""#);
+        (logged(&site, &info, "the stunt begins") > 0).then_some(())
+    });
+    eventually("it is blamed", || (logged(&site, &info, "15 s, so this node must restart") > 0).then_some(()));
 }
 
 pub fn a_strangers_poisonous_request_shuts_out_no_client_that_has_a_token() {

@@ -26,4 +26,4 @@ Relaying every vote would let a replica that is heard but cannot hear win electi
 
 ## Cost
 
-A new message. A relay is believed about these votes, as it already was about the grants of a recovery election: see [named-sender](bug-named-sender.md).
+A new message. A relay could make these votes up, until they were [signed](bug-relay-forges-votes.md).

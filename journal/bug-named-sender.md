@@ -25,12 +25,10 @@ What a former member passes on is dropped, and its sender sends it again.
 
 ## What is left
 
-A follower can still name any node to its own leader, and any node can pose as a relay. Raft's appends and pings are never taken from a
-relay, but [its votes can be](bug-best-log-behind-a-cut.md), and so are the messages of a recovery election. It needs the secret, and with TLS a machine's certificate. Guard those, and after such an attack restore a
-backup with a new secret.
+A follower can still name any node to its own leader, and any node can pose as a relay, but only for work: with TLS, [votes and entries are signed](bug-relay-forges-votes.md).
+It needs the secret, and with TLS a machine's certificate. Guard those, and after such an attack restore a backup with a new secret.
 
-A relay is needed just when two nodes cannot reach each other, so they can agree on no key of their own, and the one that they share is the liar's too.
-Each message would have to be signed with its machine's key. That would take nothing from a liar, which can forge gossip, orders and, as a leader,
+Work could be signed in the same way, but that would take a core for each ten thousand messages a second across a bad link. It would take nothing from a liar, which can forge gossip, orders and, as a leader,
 any entry under its own name. The guarantees assume honest nodes.
 
 `a_relay_cannot_make_up_a_message_from_another_node`, in the same file, is expected to fail.

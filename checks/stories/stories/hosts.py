@@ -27,6 +27,24 @@ def a_machine_whose_clock_says_1970_rejoins(is_control):
     demand(within(60, all_are_led), "60 s after the power came back, shards have no leader")
 
 
+@story(seconds=15, needs=["nft"])
+def a_cluster_with_tls_restarts_across_a_cut_link(is_control):
+    """The power comes back with one link cut, so each recovery election needs a relay. Control: the link is sound."""
+    shop = Machines(3).start(0, 1, 2, flags=["--tls"])
+    need("the cluster to start", (shop.folder(0) / "cluster.json").exists)
+    shop.kill()
+    if not is_control:
+        cut([shop.hosts[0]], [shop.hosts[1]])
+    shop.start(0, 1, 2, flags=["--tls"])
+
+    def all_are_led():
+        time.sleep(1)
+        status = shop.command("status", via=2, must=False)
+        return status.returncode in (0, 3) and "NO LEADER" not in status.stdout
+
+    demand(within(40, all_are_led), "40 s after the power came back, shards have no leader")
+
+
 @story(seconds=20, needs=["faketime"])
 def a_machine_whose_first_clock_was_ahead_can_be_given_a_new_host(is_control):
     """m2 first started a year ahead. Its new host is refused, and the operator follows the guide. Control: its clock was right."""

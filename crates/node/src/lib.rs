@@ -38,6 +38,7 @@ mod poller;
 mod refusals;
 mod reply;
 mod resting;
+mod seals;
 mod shape;
 mod shards;
 mod short_chains;

@@ -14,7 +14,10 @@ use rustls::{
     version::TLS13,
 };
 
-use crate::short_chains::{ShortChains, check_length};
+use crate::{
+    seals::Signet,
+    short_chains::{ShortChains, check_length},
+};
 
 #[derive(Debug, thiserror::Error)]
 pub enum TlsError {
@@ -43,6 +46,7 @@ pub struct Tls {
     pub(crate) accepting: Arc<ServerConfig>,
     /// Demands none: clients show a token instead.
     pub(crate) ingress: Arc<ServerConfig>,
+    pub(crate) signet: Arc<Signet>,
 }
 
 impl Tls {
@@ -59,10 +63,12 @@ impl Tls {
         let roots = Arc::new(roots);
 
         let verifier = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+        let verifier = Arc::new(ShortChains(verifier));
+        let signet = Signet::new(&provider, (&chain, key.clone_key()), verifier.clone())?.into();
         let mut dialling = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])?
             .dangerous()
-            .with_custom_certificate_verifier(Arc::new(ShortChains(verifier)))
+            .with_custom_certificate_verifier(verifier)
             .with_client_auth_cert(chain.clone(), key.clone_key())?;
         let server = || ServerConfig::builder_with_provider(provider.clone()).with_protocol_versions(&[&TLS13]);
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
@@ -73,7 +79,7 @@ impl Tls {
         (dialling.resumption, accepting.send_tls13_tickets) = (Resumption::disabled(), 0);
         let mut ingress = server()?.with_no_client_auth().with_single_cert(chain, key)?;
         ingress.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-        Ok(Tls { dialling: dialling.into(), accepting: accepting.into(), ingress: ingress.into() })
+        Ok(Tls { dialling: dialling.into(), accepting: accepting.into(), ingress: ingress.into(), signet })
     }
 }
 

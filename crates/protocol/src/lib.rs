@@ -67,7 +67,7 @@ pub use application::{
 };
 pub use backup::*;
 pub use changed_rows::ChangedRows;
-pub use detour::Detours;
+pub use detour::{Detours, Seals};
 pub use event::*;
 pub use health::{Ailment, Pulse};
 pub use host::*;

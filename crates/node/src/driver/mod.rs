@@ -26,6 +26,7 @@ use crate::{
     poller::Ready,
     reply,
     resting::Rests,
+    seals::seals_for,
     shards::Shards,
     warming::{Warming, keep_memory_small, keep_memory_warm},
     watchdog::{NewPosts, Watchdog, Wills},
@@ -151,9 +152,12 @@ impl<'host> Driver<'host> {
                 Rests::new(cores.has_spare),
             )?;
         }
+        let handle = host.handle.clone();
+        let seals =
+            seals_for(&config.key, move |node| Some(handle.shape().places.get(usize::from(node.0))?.listen.ip()));
         Ok(Driver {
             shards: Shards::start(part, [disk.reader(), disk.reader()], host.wiring(main, &posts))?,
-            detours: Detours::new(host.config.id, &host.config.settings),
+            detours: Detours::new(host.config.id, &host.config.settings).sealed_with(seals),
             knocking: Knocking::new(host.config.id, host.clock.now()),
             host,
             links,

@@ -3,7 +3,8 @@
 //! The host passes every message through its node's [`Detours`], on the way out and on the way in. They have no timer:
 //! a [`route`] is probed only as it is used, so a node with nothing to send sleeps.
 //!
-//! Nothing here bears on safety. A change of route loses or reorders a few messages, as any link may.
+//! Nothing here bears on safety. A change of route loses or reorders a few messages, as any link may. Where the host has
+//! [`Seals`], a relay can do no more than that to what replicas tell each other, or deliver it again.
 
 mod route;
 
@@ -35,12 +36,22 @@ enum Content {
     Probe(Probe),
     /// It goes back the way that its probe came.
     Echo(Probe),
+    /// A message with its seal.
+    Sealed(Class, Bytes, Bytes),
+}
+
+/// A host's means of proving where a message began. The two ends are its origin and its receiver.
+pub trait Seals {
+    /// The origin is this node.
+    fn seal(&self, ends: (NodeId, NodeId), content: &[u8]) -> Bytes;
+    /// The origin may not exist.
+    fn is_genuine(&mut self, ends: (NodeId, NodeId), content: &[u8], seal: &[u8]) -> bool;
 }
 
 impl Parcel {
     /// Probes pass work, so that they time the link and not its queue.
     pub(crate) fn class(&self) -> Class {
-        if let Content::Message(class, _) = self.content { class } else { Class::Urgent }
+        if let Content::Message(class, _) | Content::Sealed(class, ..) = self.content { class } else { Class::Urgent }
     }
 }
 
@@ -50,11 +61,23 @@ pub struct Detours {
     patience: Micros,
     routes: FxHashMap<NodeId, Route>,
     outputs: VecDeque<Output>,
+    seals: Option<Box<dyn Seals>>,
 }
 
 impl Detours {
     pub fn new(id: NodeId, settings: &Settings) -> Detours {
-        Detours { id, patience: settings.ping_interval(), routes: FxHashMap::default(), outputs: VecDeque::new() }
+        Detours {
+            id,
+            patience: settings.ping_interval(),
+            routes: FxHashMap::default(),
+            outputs: VecDeque::new(),
+            seals: None,
+        }
+    }
+
+    /// All nodes must have them, or none.
+    pub fn sealed_with(self, seals: Option<Box<dyn Seals>>) -> Detours {
+        Detours { seals, ..self }
     }
 
     /// Gives the link on which to send the message, and what to send there.
@@ -72,7 +95,7 @@ impl Detours {
         probe.into_iter().for_each(|probe| self.send_probes(to, probe, layout));
         match via {
             None => (to, message),
-            Some(relay) => (relay, self.wrap(to, Content::Message(message.class(), codec::encode(&message)), false)),
+            Some(relay) => (relay, self.wrap(to, self.pack(to, &message), false)),
         }
     }
 
@@ -87,6 +110,12 @@ impl Detours {
         }
         match parcel.content {
             Content::Message(_, bytes) => {
+                let is_believed =
+                    |message: &Message| may_go_round(message) && !(self.seals.is_some() && needs_seal(message));
+                Some(Input::Message { from, message: codec::decode(&bytes).ok().filter(is_believed)? })
+            }
+            Content::Sealed(_, bytes, seal) => {
+                self.seals.as_mut()?.is_genuine((from, to), &bytes, &seal).then_some(())?;
                 Some(Input::Message { from, message: codec::decode(&bytes).ok().filter(may_go_round)? })
             }
             Content::Probe(probe) => {
@@ -137,6 +166,14 @@ impl Detours {
         self.outputs.push_back(Output::Send { to: via.unwrap_or(to), message: self.wrap(to, content, may_wait) });
     }
 
+    fn pack(&self, to: NodeId, message: &Message) -> Content {
+        let (class, bytes) = (message.class(), codec::encode(message));
+        match self.seals.as_ref().filter(|_| needs_seal(message)) {
+            Some(seals) => Content::Sealed(class, bytes.clone(), seals.seal((self.id, to), &bytes)),
+            None => Content::Message(class, bytes),
+        }
+    }
+
     fn wrap(&self, to: NodeId, content: Content, may_wait: bool) -> Message {
         Message::Parcel(Box::new(Parcel { from: self.id, to, content, may_wait }))
     }
@@ -150,4 +187,9 @@ impl Detours {
 fn may_go_round(message: &Message) -> bool {
     let is_raft = matches!(message, Message::ForReplica { message: ReplicaMessage::Raft(_), .. });
     !is_raft && !matches!(message, Message::Ping(_) | Message::Pong(_) | Message::Parcel(_))
+}
+
+/// Votes, grants and the entries for a replica that rejoins are among these. Work is too plentiful to be signed.
+fn needs_seal(message: &Message) -> bool {
+    matches!(message, Message::ForReplica { .. })
 }

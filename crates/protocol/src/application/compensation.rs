@@ -1,12 +1,12 @@
 //! Undoing what a workflow has done, when it fails or is cancelled.
 //!
 //! An undo never overtakes its step. A chain's own are owed only once the chain is back. One that is named apart may be
-//! for any step, so it waits for all that are under way.
+//! for any step, so it waits for all that are under way, or are waiting for their turn.
 
 use std::{future::poll_fn, task::Poll};
 
 use super::{
-    Failure, Flow, Retry, Step,
+    Awaitable, Failure, Flow, Retry, Step,
     debts::Undos,
     flow::{Exchange, KeptWaker},
     route::InputType,
@@ -71,6 +71,7 @@ impl Flow {
             (exchange.debts.named, exchange.debts.first_naming(), exchange.next_position)
         };
         if let Some(first) = first_naming {
+            self.wait_for_queued_chains().await;
             self.wait_for_each(|exchange| exchange.last_under_way(first, horizon)).await;
         }
         self.wait_for_each(Exchange::settle_abandoned).await;
@@ -80,6 +81,18 @@ impl Flow {
             self.exchange().debts.note_sent(position, debt);
         }
         self.wait_for_each(|exchange| exchange.debts.last_sent()).await;
+    }
+
+    /// These have no positions yet. Any that the code has set aside never get one, and are not waited for.
+    async fn wait_for_queued_chains(&self) {
+        let mut are_any_left = self.exchange().usage.queued > 0;
+        while are_any_left {
+            // The time comes in an action of its own. By then each chain that was woken has left, or is waiting again.
+            _ = self.shielded().wait_in_inbox(Awaitable::Time, |_, granted| granted).await;
+            let horizon = self.exchange().next_position;
+            are_any_left = self.exchange().usage.is_crowded();
+            self.wait_for_each(|exchange| exchange.usage.under_way().filter(|&it| it < horizon).max()).await;
+        }
     }
 
     /// Waits until `next` gives no further position that is under way. It takes no result: others may wait for those.

@@ -67,6 +67,8 @@ pub(crate) struct Usage {
     /// The position and length of each chain that is not back yet.
     under_way: SmallVec<[(u32, u32); 2]>,
     waiting_for_turn: Vec<KeptWaker>,
+    /// How many chains have been asked for and not sent, whether or not they have been woken.
+    pub(super) queued: usize,
     breach: Option<Failure>,
     is_code_gone: bool,
 }
@@ -98,6 +100,11 @@ impl Usage {
     /// The positions of the chains that are not back yet.
     pub(super) fn under_way(&self) -> impl Iterator<Item = u32> {
         self.under_way.iter().map(|&(position, _)| position)
+    }
+
+    /// Whether some chain has yet to be told that it is its turn.
+    pub(super) fn is_crowded(&self) -> bool {
+        !self.waiting_for_turn.is_empty()
     }
 
     /// Says whether the code may go on.
@@ -187,6 +194,15 @@ impl Wake for Woken {
     }
 }
 
+/// Counts a chain as queued, until it is dropped.
+struct Queued<'a>(&'a Flow);
+
+impl Drop for Queued<'_> {
+    fn drop(&mut self) {
+        self.0.exchange().usage.queued -= 1;
+    }
+}
+
 impl Flow {
     /// Runs a workflow's code until it returns, or has gone past a limit.
     pub(super) async fn within_limits<T>(&self, code: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
@@ -239,6 +255,8 @@ impl Flow {
 
     /// Waits until a chain may be sent, which after a breach is never.
     pub(super) async fn admit_chain(&self, steps: usize, undos: usize, input_bytes: usize) {
+        self.exchange().usage.queued += 1;
+        let queued = Queued(self);
         poll_fn(|context| {
             let usage = &mut self.exchange().usage;
             if usage.steps_under_way() < STEPS_UNDER_WAY {
@@ -250,6 +268,7 @@ impl Flow {
             Poll::Pending
         })
         .await;
+        drop(queued);
         if steps > CHAIN_STEPS {
             self.exchange().usage.exceed(format!("a chain may have {CHAIN_STEPS} steps"));
         }

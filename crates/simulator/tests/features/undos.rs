@@ -101,6 +101,42 @@ fn nor_what_another_branch_still_waits_for() {
 }
 
 #[test]
+fn nor_a_step_that_waits_for_its_turn() {
+    let cluster = begin(|flow, ()| async move {
+        flow.undo_with(&RELEASE, "", &0);
+        let steps = (0..400).map(|_| &NOTHING).chain([&HOLD]);
+        flow.join(flow.join_all(steps.map(|step| flow.call(step, "", &()))), flow.compensate()).await.1
+    });
+    assert_eq!(end(cluster), (Ok(()), false));
+}
+
+#[test]
+fn nor_one_whose_turn_comes_just_as_the_undo_is_asked_for() {
+    let cluster = begin(|flow, ()| async move {
+        flow.undo_with(&RELEASE, "", &0);
+        let chain = |length| (0..length).fold(flow.chain(&()), |chain, _| chain.then(&NOTHING, ""));
+        let compensate = async {
+            chain(100).await?;
+            flow.compensate().await
+        };
+        let others = flow.join_all([chain(30), chain(50).then(&HOLD, "")]);
+        flow.join(compensate, others).await.0
+    });
+    assert_eq!(end(cluster), (Ok(()), false));
+}
+
+#[test]
+fn but_it_does_not_wait_for_steps_that_the_code_has_set_aside() {
+    let cluster = begin(|flow, ()| async move {
+        let mut crowd = Box::pin(flow.join_all((0..400).map(|_| flow.call(&NOTHING, "", &()))));
+        flow.race(&mut crowd, flow.now()).await;
+        flow.undo_with(&RELEASE, "", &0);
+        flow.compensate().await
+    });
+    assert_eq!(end(cluster), (Ok(()), false));
+}
+
+#[test]
 fn but_it_does_not_wait_for_a_child_that_is_older_than_itself() {
     let cluster = begin(|flow, ()| async move {
         let work = async {

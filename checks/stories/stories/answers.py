@@ -27,6 +27,26 @@ def a_signal_that_is_answered_404_changes_nothing(is_control):
     demand(not wrong, f"{wrong} of 5 transfers were approved by a signal that was answered 404")
 
 
+@story(seconds=30)
+def nor_does_an_earlier_try_whose_client_has_hung_up(is_control):
+    """That try waits in a frozen machine, which wakes once the transfer has begun. Control: there is no earlier try."""
+    bank, wrong = OneHost("transfers"), 0
+    for account, deposit in (("ada", 10**6), ("bob", 0)):
+        need("an account", lambda: bank.ask("PUT", f"/v1/workflows/bank/open/{account}", deposit)[0] == 200)
+    for number in range(6):
+        path, frozen, other = f"/v1/workflows/bank/transfer/t{number}", number % 3, (number + 1) % 3
+        bank.send(signal.SIGSTOP, frozen)
+        if not is_control:
+            bank.ask("PUT", f"{path}/signals/approval/once", True, via=frozen, timeout=0.5)
+        need("a refusal", lambda: bank.ask("PUT", f"{path}/signals/approval/once", True, via=other)[0] == 404)
+        bank.insist("PUT", f"{path}?wait=false", {"from": "ada", "to": "bob", "amount": 5000}, via=other)
+        bank.send(signal.SIGCONT, frozen)
+        time.sleep(2)
+        wrong += bank.insist("GET", path, via=other)[1].get("status") == "succeeded"
+        need("every shard to catch up", bank.is_well)
+    demand(not wrong, f"{wrong} of 6 transfers were approved by a signal that was answered 404")
+
+
 @story(seconds=10)
 def an_order_that_fails_leaves_nothing_charged(is_control):
     """It names its refund and then charges, and times out or is cancelled meanwhile. Control: the charge comes back first."""

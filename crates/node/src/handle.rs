@@ -32,6 +32,9 @@ use crate::{
 /// About as long as the thread itself would have let a request wait.
 const PATIENCE_WITH_A_STALL: Duration = Duration::from_secs(5);
 
+/// An order needs a new aim whenever its run is replayed just before it arrives.
+const MOST_AIMS: usize = 3;
+
 #[derive(Clone)]
 pub struct Handle(pub(crate) Arc<Shared>);
 
@@ -89,6 +92,9 @@ impl Handle {
         {
             LazyLock::force(chore);
         }
+        if matches!(request, Request::Shard(_, ShardRequest::Order { .. })) {
+            return self.counted(Box::pin(self.give_order(request)).await);
+        }
         let Request::Shard(root, Start { workflow, ref id, .. }) = request else {
             return self.counted(self.pass_on(request).await);
         };
@@ -110,6 +116,17 @@ impl Handle {
             Box::pin(tokio::time::sleep_until((came + hold).into())).await;
         }
         response
+    }
+
+    /// It is aimed here, in the future that is dropped when its client hangs up. Without an aim it can never act.
+    async fn give_order(&self, mut order: Request) -> Response {
+        for _ in 0..=MOST_AIMS {
+            match self.pass_on(order.clone()).await {
+                Response::TakeAim(aim) => order = order.aimed(aim),
+                response => return response,
+            }
+        }
+        Response::Unavailable(Unavailable::TimedOut)
     }
 
     fn counted(&self, response: Response) -> Response {
@@ -263,6 +280,26 @@ mod tests {
         assert_eq!([newcomer, senior], [REFUSED, Response::Running]);
 
         assert_eq!(buy(&handle, "unheard").await, REFUSED);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_order_is_aimed_only_while_its_client_waits() {
+        let handle = ingress_of_a_saturated_home();
+        handle.0.mailboxes.open_for(Some(1));
+        let aim = tidewater_protocol::codec::decode(&[0; 32]).unwrap();
+        let cancel = || handle.request(BUY.cancel(&handle.shape().layout, "id"));
+        let home = async {
+            next_request(&handle).await.1.send(Response::TakeAim(aim));
+            let (ShardRequest::Order { aim: taken, .. }, reply) = next_request(&handle).await else { unreachable!() };
+            assert_eq!(taken, Some(aim));
+            reply.send(Response::Done);
+        };
+        assert_eq!(tokio::join!(cancel(), home).0, Response::Done);
+
+        let patience = Duration::from_secs(1);
+        assert!(tokio::time::timeout(patience, cancel()).await.is_err());
+        next_request(&handle).await.1.send(Response::TakeAim(aim));
+        assert!(tokio::time::timeout(patience, next_request(&handle)).await.is_err());
     }
 
     #[test]

@@ -81,6 +81,16 @@ impl IdDigest {
     }
 }
 
+impl Request {
+    /// The same order, for when it has been answered [`Response::TakeAim`].
+    pub fn aimed(mut self, taken: Aim) -> Request {
+        if let Request::Shard(_, ShardRequest::Order { aim, .. }) = &mut self {
+            *aim = Some(taken);
+        }
+        self
+    }
+}
+
 impl ShardRequest {
     /// The workflow that it is about, and its id.
     pub(crate) fn subject(&self) -> Option<(HandlerId, &str)> {
@@ -239,7 +249,8 @@ pub enum Response {
     Done,
     /// The outcome is not known. The same request may be sent again.
     Unavailable(Unavailable),
-    /// Only for the ingress: the order has done nothing yet, and must come again with this aim.
+    /// Only for the host: the order has done nothing yet. It must be [aimed](Request::aimed) and asked again, but only if
+    /// its client is still waiting. One that has left may since have been refused elsewhere.
     TakeAim(Aim),
     /// Only for the ingress: a conflict with a run that ended so long ago that the id may soon be free.
     PassingConflict,

@@ -63,8 +63,8 @@ impl Clients {
     }
 
     pub fn answer(&mut self, client: ClientId, response: Response, context: &mut Context) {
-        let pending = self.pending.get_mut(&client.ticket).filter(|_| client.boot == context.boot);
-        if let Some(response) = pending.and_then(|pending| pending.hear(client.ticket, response, context)) {
+        let pending = self.pending.get(&client.ticket).filter(|_| client.boot == context.boot);
+        if let Some(response) = pending.and_then(|pending| pending.hear(response)) {
             self.pending.remove(&client.ticket);
             self.budget.answered(false);
             context.emit(Output::Respond { ticket: client.ticket, response });
@@ -122,17 +122,13 @@ fn time_limit(context: &Context) -> (Micros, Unavailable) {
 impl Pending {
     /// Gives what the client is told, if anything yet. A response speaks for one copy alone, so a refusal is passed
     /// on only if no other copy can act.
-    fn hear(&mut self, ticket: u64, response: Response, context: &mut Context) -> Option<Response> {
+    fn hear(&self, response: Response) -> Option<Response> {
         let unknown = Response::Unavailable(Unavailable::TimedOut);
-        match (response, &mut self.request) {
-            (Response::TakeAim(taken), request) => {
-                if let ShardRequest::Order { aim, .. } = request
-                    && aim.replace(taken) != Some(taken)
-                {
-                    self.send(ticket, context);
-                }
-                None
+        match (response, &self.request) {
+            (Response::TakeAim(given), ShardRequest::Order { aim, .. }) if *aim != Some(given) => {
+                Some(Response::TakeAim(given))
             }
+            (Response::TakeAim(_), _) => None,
             (Response::NotFound | Response::Answer(Err(_)), ShardRequest::Order { aim: Some(_), .. }) => Some(unknown),
             (Response::PassingConflict, _) => Some(if self.copies == 1 { Response::Conflict } else { unknown }),
             (response, _) => Some(response),

@@ -20,6 +20,9 @@ impl Cluster {
         let ticket = self.responses.len() as u64;
         self.responses.push(None);
         self.observe(node, Observation::Asked { ticket: Ticket(ticket), request: request.clone() });
+        if matches!(request, Request::Shard(_, ShardRequest::Order { .. })) {
+            self.awaited_orders.insert(ticket, request.clone());
+        }
         match &mut self.host_mut(node).process {
             Some(process) => {
                 process.open_tickets.push(ticket);
@@ -28,6 +31,11 @@ impl Cluster {
             None => self.respond(node, ticket, Response::Unavailable(Unavailable::NodeDown)),
         }
         Ticket(ticket)
+    }
+
+    /// The client stops waiting, and its node knows. The request still gets a response here.
+    pub fn hang_up(&mut self, ticket: Ticket) {
+        self.awaited_orders.remove(&ticket.0);
     }
 
     /// `None` until the request has been answered.
@@ -100,6 +108,14 @@ impl Cluster {
     }
 
     pub(super) fn respond(&mut self, node: NodeId, ticket: u64, response: Response) {
+        let response = match (response, self.awaited_orders.get(&ticket)) {
+            (Response::TakeAim(aim), Some(order)) => {
+                return self.give(node, Input::Request { ticket, request: order.clone().aimed(aim) });
+            }
+            (Response::TakeAim(_), None) => Response::Unavailable(Unavailable::TimedOut),
+            (response, _) => response,
+        };
+        self.awaited_orders.remove(&ticket);
         if let Some(process) = &mut self.host_mut(node).process {
             process.open_tickets.retain(|open| *open != ticket);
         }

@@ -23,11 +23,12 @@ mod store;
 mod throttle;
 mod work;
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use rustc_hash::FxHashMap;
 use tidewater_protocol::{
-    Application, Class, Incarnation, Input, Layout, Message, Micros, NodeId, Response, Settings, ShardId, ThreadId,
+    Application, Class, Incarnation, Input, Layout, Message, Micros, NodeId, Request, Response, Settings, ShardId,
+    ThreadId,
 };
 
 pub(crate) use self::{agenda::Agenda, clients::TIMEOUT};
@@ -89,6 +90,8 @@ pub struct Cluster {
     throttled: Throttled,
     /// By ticket.
     responses: Vec<Option<Response>>,
+    /// By ticket. Each is asked again once it has an aim.
+    awaited_orders: BTreeMap<u64, Request>,
     /// The newest incarnation of each shard that has served, and where.
     leaders: Vec<Option<(Incarnation, NodeId)>>,
     /// Each shard's voters, and the index of the entry that made them so.
@@ -130,6 +133,7 @@ impl Cluster {
             history: History::default(),
             coverage: Coverage::default(),
             responses: vec![],
+            awaited_orders: BTreeMap::new(),
             digest: (narration == Narration::Digest).then(|| Digest::new(seed)),
             is_lost: |_| false,
             throttled: Throttled::default(),

@@ -74,6 +74,28 @@ fn a_try_that_timed_out_does_not_act_after_the_next_was_refused() {
 }
 
 #[test]
+fn nor_does_one_whose_client_has_hung_up() {
+    for order in [approval(), RunOrder::Cancel, RunOrder::Kill] {
+        let mut cluster = bank(Settings::default());
+        let (leader, ingress) = (cluster.leader(BANK).unwrap(), outsider(&cluster));
+        let order = TRANSFER.order(cluster.layout(), "one", order);
+        cluster.pause(ingress);
+        let first = cluster.submit(ingress, order.clone());
+        cluster.run_for(SECOND / 2);
+        cluster.hang_up(first);
+
+        let second = cluster.submit(leader, order);
+        cluster.run_for(SECOND / 2);
+        assert_eq!(cluster.response(second), Some(&Response::NotFound));
+        cluster.submit(leader, TRANSFER.start(cluster.layout(), "one", &1, Until::Accepted));
+        cluster.run_for(SECOND / 2);
+        cluster.resume(ingress);
+        cluster.run_for(2 * SECOND);
+        assert_eq!(Role(TRANSFER, "one").poll(&mut cluster), Response::Running);
+    }
+}
+
+#[test]
 fn a_signal_that_a_run_has_taken_is_not_refused_when_it_is_sent_again_during_a_pause() {
     async fn broken(flow: Flow, _: u32) -> Result<(), Failure> {
         flow.signal(&APPROVAL).await?;

@@ -1,0 +1,33 @@
+# A signal that was answered 404 took effect through an earlier try, whose client had hung up
+
+**Mended.** Wrong answer.
+
+## How it showed
+
+An approval went to a frozen machine. Its client hung up after half a second, tried another, and got 404. The transfer was then
+started, the machine woke, and the money moved: four times out of six. A cancellation or a kill could do the same, and so could a try
+that had got its 503 from a node whose thread was stuck.
+
+## Cause
+
+An order [acts only with an aim](bug-refused-order-acts.md), and an earlier try is harmless if it got its aim before the next was sent. That held for
+a try that the protocol itself had answered. But the protocol never hears that a client has left, or has been answered by
+the HTTP side. It went on, fetched an aim at the new run, and used it.
+
+## Fix
+
+The protocol no longer uses an aim. It gives it to the host as the response, and the future that serves the client sends the order again with it.
+That future is dropped when the client hangs up, and returns when it answers. So an aim is used only if the try was still open after the aim was made, and
+the execution that it names then existed before any later try was sent. The earlier argument goes on from there.
+
+No ingress can know of a hang-up that has not reached it, as when the client's own network is cut, or a proxy keeps the try open. Such a try
+differs in nothing from a new request, which must be carried out. [The guide](../docs/workflows.md#over-http) now says so.
+
+## Test
+
+`nor_does_one_whose_client_has_hung_up` in `features/refusals.rs`, for which the simulator's clients can now hang up;
+`an_order_is_aimed_only_while_its_client_waits` in `crates/node`; and the story `nor_does_an_earlier_try_whose_client_has_hung_up`.
+
+## Cost
+
+Two more hops between the threads of an ingress, for each signal, cancellation or kill. Its time limit starts again with the aim. No message has changed.

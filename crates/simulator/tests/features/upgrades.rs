@@ -235,6 +235,19 @@ fn a_step_waits_for_a_build_that_has_its_handler() {
 }
 
 #[test]
+fn an_operator_who_resumes_such_a_run_is_not_told_that_it_is_running() {
+    let mut cluster = stage::start(Application::new().workflow(&ORDER, old).handler(&POST), Settings::default());
+    cluster.run_for(3 * SECOND);
+    cluster.deploy(build(patched));
+    restart(&mut cluster, ORDERS);
+    let order = Role(ORDER, "one");
+    order.start(&mut cluster, &());
+    cluster.run_for(10 * SECOND);
+    let answer = order.order(&mut cluster, RunOrder::Resume);
+    assert!(matches!(&answer, Response::Answer(Err(why)) if why.reason().contains("lacks")), "{answer:?}");
+}
+
+#[test]
 fn a_call_begun_at_most_once_is_not_repeated_by_a_build_that_takes_it_for_idempotent() {
     static CALLS: AtomicUsize = AtomicUsize::new(0);
     static PAY: Effect<(), (), String> = Effect::new("depot", "pay", |_, (), ()| Ok("paid".into()));

@@ -125,7 +125,10 @@ fn needs_no_change(order: &RunOrder, progress: &Progress) -> Option<Response> {
         }
         RunOrder::Signal { name, id, value } => refuse_signal(name, name.len() + id.len() + value.len(), progress),
         RunOrder::Cancel if !progress.can_be_cancelled() => Some(Response::Done),
-        RunOrder::Resume if progress.paused.is_none() => Some(Response::Done),
+        // No replay helps a run that waits for another shard's build.
+        RunOrder::Resume if progress.paused.is_none() => Some(progress.why_paused().map_or(Response::Done, |why| {
+            refuse(&format!("it is still paused, and goes on by itself once this is mended: {why}"))
+        })),
         _ => None,
     }
 }

@@ -20,14 +20,21 @@ The protocol no longer uses an aim. It gives it to the host as the response, and
 That future is dropped when the client hangs up, and returns when it answers. So an aim is used only if the try was still open after the aim was made, and
 the execution that it names then existed before any later try was sent. The earlier argument goes on from there.
 
-No ingress can know of a hang-up that has not reached it, as when the client's own network is cut, or a proxy keeps the try open. Such a try
+That left two gaps:
+
+- Behind a body that is left unread, the HTTP server looks for no hang-up. So the routes that cancel, resume and kill read
+  theirs, and an application's own must too.
+- On a crowded machine the aim could come before the HTTP thread had asked the system about its sockets, about one time in ten. So the order
+  first waits for a timer of that thread, which fires only after it has asked.
+
+No ingress can know of a hang-up that has not reached it, as when the client's own network is cut, a proxy keeps the try open, or a pipelined request stands before it. Such a try
 differs in nothing from a new request, which must be carried out. [The guide](../docs/workflows.md#over-http) now says so.
 
 ## Test
 
 `nor_does_one_whose_client_has_hung_up` in `features/refusals.rs`, for which the simulator's clients can now hang up;
-`an_order_is_aimed_only_while_its_client_waits` in `crates/node`; and the story `nor_does_an_earlier_try_whose_client_has_hung_up`.
+`an_order_is_aimed_only_while_its_client_waits` and the next in `crates/node`; and the story `nor_does_an_earlier_try_whose_client_has_hung_up`, with the one after it.
 
 ## Cost
 
-Two more hops between the threads of an ingress, for each signal, cancellation or kill. Its time limit starts again with the aim. No message has changed.
+A signal, cancellation or kill takes one or two milliseconds more. Its time limit starts again with the aim. No message has changed.

@@ -48,6 +48,20 @@ def nor_does_an_earlier_try_whose_client_has_hung_up(is_control):
 
 
 @story(seconds=10)
+def nor_if_that_try_had_a_body_which_no_route_needs(is_control):
+    """The same with a cancellation. Behind an unread body, the server would miss the hang-up. Control: it has none."""
+    bank, path = OneHost("transfers"), "/v1/workflows/bank/transfer/t"
+    need("an account", lambda: bank.ask("PUT", "/v1/workflows/bank/open/ada", 10**6)[0] == 200)
+    bank.send(signal.SIGSTOP, 0)
+    bank.ask("POST", f"{path}/cancel", None if is_control else " " * 40_000, timeout=0.5)
+    need("a refusal", lambda: bank.ask("POST", f"{path}/cancel", via=1)[0] == 404)
+    bank.insist("PUT", f"{path}?wait=false", {"from": "ada", "to": "bob", "amount": 5000}, via=1)
+    bank.send(signal.SIGCONT, 0)
+    is_cancelled = lambda: bank.insist("GET", path, via=1)[1].get("status") == "cancelled"
+    demand(not within(3, is_cancelled), "the transfer was cancelled by a request that was answered 404")
+
+
+@story(seconds=10)
 def an_order_that_fails_leaves_nothing_charged(is_control):
     """It names its refund and then charges, and times out or is cancelled meanwhile. Control: the charge comes back first."""
     shop = OneHost("examples/awkward")

@@ -2,12 +2,14 @@
 //!
 //! Each has a runtime of its own, so a connection's work stays on one thread, and none is woken to look for work.
 
-use std::{cell::Cell, future::pending, io, sync::Arc, thread};
+use std::{cell::Cell, future::pending, io, sync::Arc, thread, time::Duration};
 
 use tidewater_protocol::{Application, OutsideCall, Response};
 use tokio::{
     runtime,
     sync::{mpsc, oneshot},
+    task::yield_now,
+    time::sleep,
 };
 
 use crate::{
@@ -19,12 +21,25 @@ use crate::{
 };
 
 thread_local! {
-    static THIS_THREAD: Cell<usize> = const { Cell::new(0) };
+    static THIS_THREAD: Cell<Option<usize>> = const { Cell::new(None) };
 }
 
 /// Its number, or zero for a thread that is not one of these.
 pub fn this_thread() -> usize {
-    THIS_THREAD.get()
+    THIS_THREAD.get().unwrap_or(0)
+}
+
+/// A request whose client had hung up before this began is dropped before it returns. A runtime learns of that only when
+/// it next asks about its sockets, which it does before it fires a timer.
+pub async fn look_for_a_hang_up() {
+    // A connection that has only just shown its token leaves the lobby here.
+    yield_now().await;
+    // An application's own threads may have no timers.
+    if THIS_THREAD.get().is_some() {
+        sleep(Duration::from_millis(1)).await;
+    }
+    // A stream of HTTP/2 is asked about its reset only after its future has been found pending.
+    yield_now().await;
 }
 
 /// Where a response is awaited.
@@ -36,7 +51,7 @@ pub struct Reply {
 impl Reply {
     pub fn new() -> (Reply, oneshot::Receiver<Response>) {
         let (sender, receiver) = reply::channel();
-        (Reply { thread: THIS_THREAD.get(), sender }, receiver)
+        (Reply { thread: this_thread(), sender }, receiver)
     }
 
     #[cfg(test)]
@@ -68,7 +83,7 @@ pub fn start_thread(number: usize) -> io::Result<runtime::Handle> {
         runtime::Builder::new_current_thread().enable_all().on_thread_park(crowd::let_a_batch_form).build()?;
     let handle = runtime.handle().clone();
     thread::Builder::new().name(format!("async-{number}")).spawn(move || {
-        THIS_THREAD.set(number);
+        THIS_THREAD.set(Some(number));
         crowd::watch_on_this_thread();
         cores::ask_for_short_slices();
         runtime.block_on(pending::<()>())

@@ -15,7 +15,7 @@ use tokio::{runtime, sync::oneshot};
 
 use crate::{
     Counters, Shape,
-    async_side::{Reply, this_thread},
+    async_side::{Reply, look_for_a_hang_up, this_thread},
     clock::Clock,
     mailbox::{Envelope, ForMain, Mailboxes},
     overload::{
@@ -125,6 +125,7 @@ impl Handle {
                 Response::TakeAim(aim) => order = order.aimed(aim),
                 response => return response,
             }
+            look_for_a_hang_up().await;
         }
         Response::Unavailable(Unavailable::TimedOut)
     }
@@ -231,6 +232,7 @@ impl Handle {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
     use tidewater_protocol::{Layout, ServicePlan, Until, Workflow};
 
     use super::*;
@@ -300,6 +302,31 @@ mod tests {
         assert!(tokio::time::timeout(patience, cancel()).await.is_err());
         next_request(&handle).await.1.send(Response::TakeAim(aim));
         assert!(tokio::time::timeout(patience, next_request(&handle)).await.is_err());
+    }
+
+    #[test]
+    fn nor_if_the_aim_comes_before_its_thread_has_heard_of_the_hang_up() {
+        let (handle, (told, heard)) = (ingress_of_a_saturated_home(), std::sync::mpsc::channel());
+        handle.0.mailboxes.open_for(Some(1));
+        start_thread(0).unwrap().spawn(async move {
+            let take_mail = || {
+                let mut mail = Mail::default();
+                assert!(handle.0.mailboxes.of(ThreadId::MAIN).collect(1, [], &mut mail));
+                mail.next(|| true)
+            };
+            let mut order = Box::pin(handle.request(BUY.cancel(&handle.shape().layout, "id")));
+            assert!((&mut order).now_or_never().is_none());
+            let Some(Envelope::Request(_, reply)) = take_mail() else { unreachable!() };
+            reply.send(Response::TakeAim(tidewater_protocol::codec::decode(&[0; 32]).unwrap()));
+            let (connection, _) = tokio::net::UnixStream::pair().unwrap();
+            tokio::select! {
+                biased;
+                _ = connection.readable() => {}
+                _ = order => {}
+            }
+            told.send(take_mail().is_none())
+        });
+        assert_eq!(heard.recv_timeout(Duration::from_secs(10)), Ok(true));
     }
 
     #[test]

@@ -25,6 +25,7 @@
 mod api;
 mod deadline;
 pub(crate) mod guarded;
+mod no_body;
 pub(crate) mod operator;
 mod problem;
 pub mod reports;

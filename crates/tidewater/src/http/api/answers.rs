@@ -17,7 +17,10 @@ use tidewater_protocol::{
 };
 
 use super::Json;
-use crate::{Client, ClientError, Delivery, Handler, Progress, Signal, Unavailable, Until, Workflow, http::Problem};
+use crate::{
+    Client, ClientError, Delivery, Handler, Progress, Signal, Unavailable, Until, Workflow,
+    http::{Problem, no_body::NoBody},
+};
 
 /// Ids often become keys, or parts of keys, which have a limit of their own.
 pub const LONGEST_ID: usize = 200;
@@ -91,6 +94,7 @@ pub async fn cancel<Input: Json, Output: Json>(
     workflow: Workflow<Input, Output>,
     State(client): State<Client>,
     id: Segments<String>,
+    _: NoBody,
 ) -> Answer {
     let delivery = client.cancel(&workflow, &checked(id?.0)?).await?;
     Ok(axum::Json(Receipt { delivery }).into_response())

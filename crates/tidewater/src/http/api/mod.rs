@@ -40,7 +40,7 @@ impl Api {
         let path = path_of(&workflow);
         let start = move |client, id, wait, body| answers::start(workflow, client, id, wait, body);
         let look = move |client, id, wait| answers::look(workflow, client, id, wait);
-        let cancel = move |client, id| answers::cancel(workflow, client, id);
+        let cancel = move |client, id, body| answers::cancel(workflow, client, id, body);
         self.document.add_workflow::<Input, Output>(&path);
         self.router = self.router.route(&path, put(start).get(look)).route(&format!("{path}/cancel"), post(cancel));
         self

@@ -16,7 +16,7 @@ use tidewater_protocol::{
 use super::Operator;
 use crate::{
     Client, ClientError, Delivery,
-    http::{Ingress, Problem},
+    http::{Ingress, Problem, no_body::NoBody},
 };
 
 /// `GET /v1/runs?ended=BOOL&from=NEXT`
@@ -104,7 +104,7 @@ async fn show_unnamed(
     report_after(RunOrder::Describe, client, path).await
 }
 
-async fn kill(Operator(client): Operator, path: RunPath) -> Result<Json<WorkflowReport>, Problem> {
+async fn kill(Operator(client): Operator, path: RunPath, _: NoBody) -> Result<Json<WorkflowReport>, Problem> {
     report_after(RunOrder::Kill, client, path).await
 }
 
@@ -124,6 +124,7 @@ async fn report_after(order: RunOrder, client: Client, path: RunPath) -> Result<
 async fn give_order(
     Operator(client): Operator,
     path: Result<Path<(String, String, String, String)>, PathRejection>,
+    _: NoBody,
 ) -> Result<Json<OrderReport>, Problem> {
     let Path((service, name, id, order)) = path?;
     let order = match order.as_str() {

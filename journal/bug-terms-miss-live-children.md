@@ -1,6 +1,6 @@
 # After a restore, a child that was already running was not held to its ancestor's terms
 
-**Partly mended.** Wrong answer.
+**Mended.** Wrong answer.
 
 ## How it showed
 
@@ -13,22 +13,18 @@ Terms passed from a parent to a child as that was started. A run in the backup w
 
 ## Fix
 
-Before any shard is restored, all are read for who started whom: live runs, undecided starts and endings each name their parent. Every live run then gets the terms of its
-ancestors, through those that have ended too. Terms only ever turn an answer into a failure in doubt, so an id that has had two parents counts as the child of both.
+Each child carries its line of ancestors from its start: the workflow of each, and a hash of its id. A restore gives every live run the terms that are listed for
+any of them. The first fix traced the line through the backup's runs and endings instead, and lost it at an ending that had expired. Ids tell nothing, as applications choose them.
+
+A workflow may spawn its successor for ever, so a line names its first run and the latest 31. Of those between it keeps the workflows, and the run
+gets the terms of every listed id of those. Terms only ever turn an answer into a failure in doubt, so too many give no wrong answer.
 Inherited terms had no bound, though they travel with every chain. Past 16 KiB they now allow no input of their effects.
-
-## What is left
-
-A line is followed as far as the backup remembers it, and one step more. Beyond an ending that had expired, nothing says who that run's parent was.
-It needs a call that is listed under the id of a grandparent or an earlier ancestor, a run between that had ended a whole retention before the backup, and another input after the restore.
-List the run under its own id. The test is `and_also_if_the_runs_between_them_had_expired`, marked as expected to fail.
-
-No fix has been tried. Each run could carry the key of the first of its line, which is the id that an outside is likely to know.
 
 ## Test
 
-`a_descendant_that_was_in_the_backup_is_held_to_the_terms_that_are_listed_for_its_ancestor`, in the simulator's `features/restore_families.rs`.
+`a_descendant_that_was_in_the_backup_is_held_to_the_terms_that_are_listed_for_its_ancestor` and the three after it, in the simulator's `features/restore_families.rs`.
 
 ## Cost
 
-A restore reads the backup once more. If its lists have terms, it holds about 30 bytes for each child in the backup.
+A live child holds 16 bytes for each ancestor, up to about 512, and other runs and chains one byte. So the wire's, the store's and the backup's formats change.
+After a restore, a run with over 32 ancestors may fail a step in doubt because of a stranger's terms.

@@ -6,7 +6,9 @@ use smallvec::SmallVec;
 
 use crate::{
     Failure, HandlerId, Layout, Micros, NodeId, Point, Response, RunId, ShardId, ShardRequest, Slot, StepId, ThreadId,
-    backup::Terms, codec, state_machine::Doubt,
+    backup::{Ancestors, Terms},
+    codec,
+    state_machine::Doubt,
 };
 pub use crate::{
     coordinator::{Status, StatusReply},
@@ -250,6 +252,8 @@ pub struct Trail {
     /// Whether the run is in doubt since a restore, so that its effects may only be resolved.
     pub doubt: Doubt,
     pub terms: Terms,
+    /// Those of the child that the step would start. Empty for any other step.
+    pub ancestors: Ancestors,
     /// Goes up whenever the workflow hears of a cut that may have touched it.
     pub attempt: u8,
     /// One bit for each attempt of which some service has discarded work.

@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// Covers every file in the folder, and the protocol's records inside them.
-const FORMAT: u32 = 12;
+const FORMAT: u32 = 13;
 
 const IDENTITY: &str = "identity";
 // These two may be moved, so they have names that no folder given by mistake would hold.

@@ -1,78 +1,68 @@
-//! Who started whom, as far as a backup remembers.
+//! Whom a run descends from, and what a restore's lists say about those.
 //!
 //! A run hands its terms to the children that it starts. Those that it had started before the backup are on any shard,
-//! and the runs between may have ended. So all shards are read for this before any is restored.
+//! and the runs between may have ended and been forgotten. So each child carries its own line of ancestors.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Part, RestoreError, Terms};
-use crate::{
-    codec,
-    state_machine::{EndedRun, Ending, Head, Start, Write},
-};
+use super::Terms;
+use crate::{HandlerId, state_machine::Start};
 
-/// Runs go by the hashes of their keys, as there may be millions. Two that collide only have more compared.
-pub struct Ancestry {
-    listed: BTreeMap<u64, Terms>,
-    /// Each child with its parent. An id that has been used again may have several.
-    parents: BTreeSet<(u64, u64)>,
-    head: Vec<u8>,
+/// A workflow may spawn its successor for ever, so a line names only the first of its runs and the latest.
+const MOST_NAMED: usize = 32;
+
+/// A workflow and the hash of an id. Two ids that collide only have more compared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Ancestor(HandlerId, u64);
+
+impl Ancestor {
+    /// Stands for every id of its workflow.
+    const ANY: u64 = 0;
+
+    fn new(workflow: HandlerId, id: &str) -> Ancestor {
+        Ancestor(workflow, xxh3_64(id.as_bytes()))
+    }
+
+    fn without_id(self) -> Ancestor {
+        Ancestor(self.0, Self::ANY)
+    }
 }
 
-impl Ancestry {
-    pub(super) fn new<'a>(calls: impl Iterator<Item = (&'a [u8], &'a Terms)>) -> Ancestry {
-        let mut listed = BTreeMap::<_, Terms>::new();
-        for (key, terms) in calls.filter(|(_, terms)| terms.bytes() > 0) {
-            listed.entry(xxh3_64(key)).or_default().add(terms);
-        }
-        Ancestry { listed, parents: BTreeSet::new(), head: vec![] }
-    }
+/// A run's ancestors, oldest first. Of those that it has no room to name, it keeps the workflows.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Ancestors(Box<[Ancestor]>);
 
-    /// Takes every part of every capture, one capture after another.
-    pub fn take(&mut self, part: &[u8]) -> Result<(), RestoreError> {
-        match codec::decode(part)? {
-            _ if self.listed.is_empty() => {}
-            Part::Head(bytes) => self.head.extend_from_slice(&bytes),
-            Part::Unsaved(rows) => {
-                rows.iter().try_for_each(|(key, row)| row.iter().try_for_each(|row| self.take_row(key, row)))?
-            }
-            Part::Stored(rows) => rows.iter().try_for_each(|(key, row)| self.take_row(key, row))?,
-            Part::End => {
-                let head: Head = codec::decode(&std::mem::take(&mut self.head))?;
-                head.runs.values().for_each(|run| self.note(&run.start.key, &run.start.parent_key));
-                for action in head.undecided.values() {
-                    if let Some(Write::Start(start)) = action.record().writes.first() {
-                        self.note(&start.key, &start.parent_key);
-                    }
-                }
+impl Ancestors {
+    pub(crate) fn of_children_of(parent: &Start) -> Ancestors {
+        let mut line = [&parent.ancestors.0[..], &[Ancestor::new(parent.workflow(), parent.id())]].concat();
+        let mut named = (0..line.len()).filter(|&place| line[place].1 != Ancestor::ANY);
+        if named.clone().count() > MOST_NAMED
+            && let Some(second) = named.nth(1)
+        {
+            let unnamed = line.remove(second).without_id();
+            if !line.contains(&unnamed) {
+                line.insert(second, unnamed);
             }
         }
-        Ok(())
+        Ancestors(line.into())
+    }
+}
+
+/// The listed terms, as a descendant looks them up.
+#[derive(Default)]
+pub(super) struct Legacies(BTreeMap<Ancestor, Terms>);
+
+impl Legacies {
+    pub fn add(&mut self, workflow: HandlerId, id: &str, terms: &Terms) {
+        let listed = Ancestor::new(workflow, id);
+        [listed, listed.without_id()].into_iter().for_each(|it| self.0.entry(it).or_default().inherit(terms));
     }
 
-    fn take_row(&mut self, key: &[u8], row: &[u8]) -> Result<(), RestoreError> {
-        if key.starts_with(Start::KEYS) && Ending::doubt_in(row).is_none() {
-            self.note(key, &codec::decode::<EndedRun>(row)?.parent_key);
-        }
-        Ok(())
-    }
-
-    fn note(&mut self, key: &[u8], parent_key: &[u8]) {
-        if !parent_key.is_empty() {
-            self.parents.insert((xxh3_64(key), xxh3_64(parent_key)));
-        }
-    }
-
-    /// Gives the run the terms that are listed for any of its ancestors.
-    pub(super) fn hand_down_to(&self, start: &mut Start) {
-        let (mut next, mut seen) = (vec![xxh3_64(&start.parent_key)], BTreeSet::new());
-        while let Some(run) = next.pop() {
-            if seen.insert(run) {
-                self.listed.get(&run).into_iter().for_each(|terms| start.terms.inherit(terms));
-                next.extend(self.parents.range((run, 0)..=(run, u64::MAX)).map(|&(_, parent)| parent));
-            }
-        }
+    /// Gives the run the terms of all that are its ancestors, or may be.
+    pub fn hand_down_to(&self, start: &mut Start) {
+        start.ancestors.0.iter().filter_map(|it| self.0.get(it)).for_each(|terms| start.terms.inherit(terms));
     }
 }

@@ -8,7 +8,7 @@ mod ancestry;
 mod restore;
 mod terms;
 
-pub use ancestry::Ancestry;
+pub use ancestry::Ancestors;
 use bytes::Bytes;
 pub use restore::{Restoration, RestoreError, ShardRestoration};
 use serde::{Deserialize, Serialize};

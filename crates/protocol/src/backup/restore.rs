@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 
-use super::{Ancestry, Capture, Part, Terms};
+use super::{Capture, Part, Terms, ancestry::Legacies};
 use crate::{
     ChangedRows, HandlerId, Incarnation, Layout, Micros, Settings, ShardId, Slot, StoreChange, codec,
     log::{EntryId, Members},
@@ -38,6 +38,7 @@ pub struct Restoration {
     captures: BTreeMap<ShardId, Capture>,
     term: Incarnation,
     in_doubt: BTreeMap<ShardId, Listed>,
+    legacies: Legacies,
 }
 
 /// The keys of the workflows that may have called outside after the backup.
@@ -51,7 +52,7 @@ impl Restoration {
         let highest = captures.values().map(|capture| capture.incarnation).max().unwrap_or(0);
         let range = 1 + xxhash_rust::xxh3::xxh3_64(cluster.as_bytes()) % TERM_RANGE;
         let term = highest + range * TERM_RANGE;
-        Restoration { layout: layout.clone(), captures, term, in_doubt: BTreeMap::new() }
+        Restoration { layout: layout.clone(), captures, term, in_doubt: BTreeMap::new(), legacies: Legacies::default() }
     }
 
     /// If a workflow is ever started under one of these ids, it is in doubt. Ids that had ended keep their endings.
@@ -98,6 +99,9 @@ impl Restoration {
                 shard = heir;
             }
             mark(shard, slot)?;
+            if terms.bytes() > 0 {
+                self.legacies.add(handler, id, terms);
+            }
         }
         Ok(())
     }
@@ -126,15 +130,10 @@ impl Restoration {
         self.captures.values().flat_map(names).cloned().collect::<BTreeSet<_>>().into_iter().collect()
     }
 
-    /// Ask once all is listed, and give it the whole backup before any shard is restored.
-    pub fn ancestry(&self) -> Ancestry {
-        Ancestry::new(self.in_doubt.values().flatten().map(|(key, (_, terms))| (&key[..], terms)))
-    }
-
     /// For one of the shard's founders, whose store must be given [`StoreChange::BeginInstall`] first.
-    pub fn shard<'a>(&self, shard: ShardId, ancestry: &'a Ancestry) -> ShardRestoration<'a> {
+    pub fn shard(&self, shard: ShardId) -> ShardRestoration<'_> {
         ShardRestoration {
-            ancestry,
+            legacies: &self.legacies,
             members: Members::founding(&self.layout, shard),
             term: self.term,
             in_doubt: self.in_doubt.get(&shard).cloned().unwrap_or_default(),
@@ -147,7 +146,7 @@ impl Restoration {
 }
 
 pub struct ShardRestoration<'a> {
-    ancestry: &'a Ancestry,
+    legacies: &'a Legacies,
     members: Members,
     term: Incarnation,
     in_doubt: Listed,
@@ -208,7 +207,7 @@ impl ShardRestoration<'_> {
         for (key, (slot, terms)) in self.in_doubt.iter().filter(|(key, _)| !self.ended.contains(*key)) {
             rows.insert(key, Some(&labelled(&Ending::doubt(head.aging.age, terms), *slot)));
         }
-        doubt_live_runs(&mut head, &self.in_doubt, self.ancestry);
+        doubt_live_runs(&mut head, &self.in_doubt, self.legacies);
         // The captured incarnation ends here. Its undecided actions stay, for the other shards' cuts to decide.
         head.cuts.push((head.last.term, head.last.index));
         head.last = EntryId { term: self.term, index: head.last.index + 1 };
@@ -230,10 +229,10 @@ impl Head {
     }
 }
 
-fn doubt_live_runs(head: &mut Head, listed: &Listed, ancestry: &Ancestry) {
+fn doubt_live_runs(head: &mut Head, listed: &Listed, legacies: &Legacies) {
     let doubt = |start: &mut Start| {
         start.doubt = start.doubt.max(Doubt::Continued);
-        ancestry.hand_down_to(start);
+        legacies.hand_down_to(start);
         if let Some((_, terms)) = listed.get(&start.key) {
             start.is_listed = true;
             start.terms.add(terms);

@@ -24,7 +24,8 @@ impl Terms {
 
     pub fn add(&mut self, more: &Terms) {
         for call in &more.0 {
-            if !self.0.contains(call) {
+            let is_barred = |(effect, input): &(HandlerId, String)| *effect == call.0 && input.is_empty();
+            if !self.0.iter().any(|had| had == call || is_barred(had)) {
                 self.0.push(call.clone());
             }
         }

@@ -8,7 +8,7 @@ use super::{LowWatermark, ShareChange, StepDigest};
 use crate::{
     Failure, HandlerId, Micros, NodeId, Occurrence, Outcome, Point, RunId, SECOND, Settings, ShardId, Slot, StepId,
     application::StepKind,
-    backup::Terms,
+    backup::{Ancestors, Terms},
     codec,
     message::{ChainResult, IntentId},
     speculation::Tag,
@@ -241,6 +241,7 @@ pub struct Start {
     pub parent: Option<StepId>,
     /// The key of that step's run. Empty for a client's.
     pub parent_key: Bytes,
+    pub ancestors: Ancestors,
     /// Which part of a crowded shard's room it was let into. A client's run has the first, zero.
     pub tier: u8,
     pub doubt: Doubt,

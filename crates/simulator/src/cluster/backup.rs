@@ -57,11 +57,9 @@ impl Cluster {
     pub fn restore_node(&mut self, node: NodeId, backup: &Backup, restoration: &Restoration) {
         self.crash(node);
         self.replace_disk(node, DiskCopy::default());
-        let mut ancestry = restoration.ancestry();
-        backup.iter().flat_map(|(_, parts)| parts).for_each(|part| ancestry.take(part).expect("this build made it"));
         let (layout, store) = (&self.layout, &self.host(node).disk.store);
         for (capture, parts) in backup.iter().filter(|(it, _)| layout.shard(it.shard).founders.contains(&node)) {
-            let mut restoring = restoration.shard(capture.shard, &ancestry);
+            let mut restoring = restoration.shard(capture.shard);
             let changes = parts.iter().flat_map(|part| restoring.take(part).expect("this build made it"));
             for change in [StoreChange::BeginInstall].into_iter().chain(changes) {
                 store.enqueue(capture.shard, change);

@@ -72,7 +72,6 @@ fn a_descendant_that_was_in_the_backup_is_held_to_the_terms_that_are_listed_for_
 }
 
 #[test]
-#[should_panic(expected = "it passed for paid")] // Known issue: journal/bug-terms-miss-live-children.md
 fn and_also_if_the_runs_between_them_had_expired() {
     let mut old = stage::start(shop(), Settings { retention: 20 * SECOND, ..Settings::default() });
     Role(ORDER, "dearer").start(&mut old, &"sss".into());
@@ -81,6 +80,31 @@ fn and_also_if_the_runs_between_them_had_expired() {
 
     let mut new = restore(&old, &backup, &[("orders/order", "dearer")]);
     assert!(pay(&mut new, "dearer+++", 4_500_000).expect_err("it passed for paid").is_in_doubt());
+}
+
+/// Gives the outcomes of the last agent's payment of 7, where the list has one ancestor or stranger that paid 100.
+fn pay_at_the_end_of_a_line(length: usize, listed: &[(&str, &str)]) -> Vec<Result<String, Failure>> {
+    let mut old = stage::start(shop(), Settings { retention: 20 * SECOND, ..Settings::default() });
+    Role(ORDER, "a").start(&mut old, &"s".repeat(length));
+    old.run_for(90 * SECOND);
+    assert_eq!(Role(AGENT, "a++").poll(&mut old), Response::NotFound);
+    let (backup, last) = (old.back_up(|_| ()).unwrap(), &*format!("a{}", "+".repeat(length)).leak());
+    listed.iter().map(|&run| pay(&mut restore(&old, &backup, &[run]), last, 7)).collect()
+}
+
+#[test]
+fn and_if_the_listed_ancestor_is_one_of_those_between() {
+    let outcomes = pay_at_the_end_of_a_line(5, &[("agents/agent", "a++"), ("agents/agent", "stranger")]);
+    assert!(outcomes[0].as_ref().expect_err("it passed for paid").is_in_doubt());
+    assert_eq!(outcomes[1].as_deref(), Ok("resolved"));
+}
+
+#[test]
+fn a_line_that_is_too_long_to_name_is_held_to_the_terms_of_all_who_may_be_in_it() {
+    let listed = [("orders/order", "stranger"), ("orders/order", "a"), ("agents/agent", "a+"), ("agents/agent", "a++")];
+    let outcomes = pay_at_the_end_of_a_line(40, &listed);
+    assert_eq!(outcomes[0].as_deref(), Ok("resolved"));
+    assert!(outcomes[1..].iter().all(|it| it.as_ref().expect_err("it passed for paid").is_in_doubt()));
 }
 
 /// An order's id expires and is used again, so its agent runs a second time. The bank knows only the agent's id.

@@ -104,8 +104,9 @@ impl Workflows {
             let doubt = Doubt::of_new_run(listed.is_some() || chain.trail.doubt.is_some());
             let mut terms = listed.unwrap_or_default();
             terms.inherit(&chain.trail.terms);
-            let parent = Some(asker);
-            let start = Start { key, input, body: None, parent, parent_key, tier, doubt, terms, is_listed: false };
+            let (parent, ancestors) = (Some(asker), chain.trail.ancestors.clone());
+            let start =
+                Start { key, input, body: None, parent, parent_key, ancestors, tier, doubt, terms, is_listed: false };
             let run = self.start_run(start, Some(&chain), executor, context);
             self.serve_parent(run, chain, purpose, executor, context);
         }

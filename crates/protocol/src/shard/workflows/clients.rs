@@ -59,6 +59,7 @@ impl Workflows {
                     body,
                     parent: None,
                     parent_key: Bytes::new(),
+                    ancestors: Default::default(),
                     tier: 0,
                     doubt: Doubt::of_new_run(listed.is_some()),
                     terms: listed.unwrap_or_default(),

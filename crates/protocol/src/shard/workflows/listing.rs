@@ -78,6 +78,7 @@ fn list_endings(first: &[u8], state_machine: &StateMachine, context: &mut Contex
                 body: None,
                 parent: None,
                 parent_key: Bytes::new(),
+                ancestors: Default::default(),
                 tier: 0,
                 doubt: Doubt::None,
                 terms: Default::default(),

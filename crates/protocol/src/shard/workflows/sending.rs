@@ -8,6 +8,7 @@ use super::{
 };
 use crate::{
     MILLISECOND, Micros, RunId, ShardId,
+    backup::Ancestors,
     context::{Context, Environment},
     message::{Handoff, Hops, LeaderMessage, Trail},
     resend_budget::ResendBudget,
@@ -92,6 +93,7 @@ impl Workflows {
                 goes_first: sent.went_first,
                 doubt: start.doubt,
                 terms: start.terms.clone(),
+                ancestors: if sent.is_child(context) { Ancestors::of_children_of(start) } else { Ancestors::default() },
                 attempt,
                 discarded: 0,
                 sent_at: context.now as u32,

@@ -19,7 +19,7 @@ use crate::{
     cluster::{Shape, private_file},
 };
 
-const FORMAT: u32 = 11;
+const FORMAT: u32 = 12;
 const MANIFEST: &str = "manifest.json";
 const WRONG_CHECKSUM: &str = "its checksum is wrong";
 

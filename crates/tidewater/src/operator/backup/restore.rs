@@ -7,9 +7,7 @@ use std::{
     time::Duration,
 };
 
-use tidewater_protocol::{
-    Ancestry, Application, NodeId, Restoration, SECOND, ServicePlan, ShardId, StoreChange, codec,
-};
+use tidewater_protocol::{Application, NodeId, Restoration, SECOND, ServicePlan, ShardId, StoreChange, codec};
 use tidewater_storage::{Disk, DiskConfig};
 
 use super::{
@@ -24,9 +22,6 @@ use crate::{
 
 /// Workflows, each with the text of its list of ids.
 type Lists = Vec<(String, String)>;
-
-/// What the lists and the backup together say about every shard.
-type Doubts = (Restoration, Ancestry);
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(group = clap::ArgGroup::new("doubt").required(true).args(["in_doubt", "nothing_in_doubt"]))]
@@ -70,13 +65,13 @@ impl RestoreArgs {
         fs::create_dir_all(folder.path()).map_err(Error::file(folder.path()))?;
         private_file::create_folder(&draft)?;
         let take_back = |_: &Error| made.iter().for_each(|path| _ = fs::remove_dir(path));
-        let (manifest, plan, doubts) = self.rehearse(services).inspect_err(take_back)?;
+        let (manifest, plan, restoration) = self.rehearse(services).inspect_err(take_back)?;
         let _running = claim_empty(&folder).inspect_err(take_back)?;
 
         for entry in fs::read_dir(&draft).map_err(Error::file(&draft))? {
             entry.and_then(|entry| fs::remove_dir_all(entry.path())).map_err(Error::file(&draft))?;
         }
-        plan.local_nodes().try_for_each(|(node, _)| self.fill_node(&draft, node, &plan, &manifest, &doubts))?;
+        plan.local_nodes().try_for_each(|(node, _)| self.fill_node(&draft, node, &plan, &manifest, &restoration))?;
         let secret =
             self.config.as_ref().map_or_else(|| Ok(Secret::generate()), |it| ClusterFile::read(it)?.secret())?;
         folder.save(&plan, &secret)?;
@@ -88,7 +83,7 @@ impl RestoreArgs {
     }
 
     /// It covers other machines' shards too, so that a bad backup is refused everywhere and changes nothing.
-    fn rehearse(&self, services: &[ServicePlan]) -> Result<(Manifest, Plan, Doubts), Error> {
+    fn rehearse(&self, services: &[ServicePlan]) -> Result<(Manifest, Plan, Restoration), Error> {
         let (manifest, lists) = (Manifest::read(&self.from)?, self.read_lists()?);
         let mut plan = match self.config.as_ref().zip(self.machine.as_ref()) {
             Some((config, machine)) => plan_machine(config, machine, services, &manifest, &lists)?,
@@ -113,11 +108,8 @@ impl RestoreArgs {
                 restoration.doubt_call((workflow, &call.id), &call.effect, &call.input)?;
             }
         }
-        let mut ancestry = restoration.ancestry();
-        manifest.shards.iter().try_for_each(|saved| saved.each_part(&self.from, |part| Ok(ancestry.take(part)?)))?;
-        let doubts = (restoration, ancestry);
-        manifest.shards.iter().try_for_each(|saved| self.each_change(saved, &doubts, |_| Ok(())))?;
-        Ok((manifest, plan, doubts))
+        manifest.shards.iter().try_for_each(|saved| self.each_change(saved, &restoration, |_| Ok(())))?;
+        Ok((manifest, plan, restoration))
     }
 
     fn read_lists(&self) -> Result<Lists, Error> {
@@ -134,11 +126,11 @@ impl RestoreArgs {
         node: NodeId,
         plan: &Plan,
         manifest: &Manifest,
-        doubts: &Doubts,
+        restoration: &Restoration,
     ) -> Result<(), Error> {
         let mut store = NewStore::open(draft, &plan.cluster, &plan.layout.node(node).name)?;
         for saved in manifest.shards.iter().filter(|it| plan.layout.shard(it.capture.shard).founders.contains(&node)) {
-            self.each_change(saved, doubts, |change| store.change(saved.capture.shard, change))?;
+            self.each_change(saved, restoration, |change| store.change(saved.capture.shard, change))?;
         }
         Ok(())
     }
@@ -146,10 +138,10 @@ impl RestoreArgs {
     fn each_change(
         &self,
         saved: &SavedShard,
-        (restoration, ancestry): &Doubts,
+        restoration: &Restoration,
         mut make: impl FnMut(StoreChange) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let mut restoring = restoration.shard(saved.capture.shard, ancestry);
+        let mut restoring = restoration.shard(saved.capture.shard);
         make(StoreChange::BeginInstall)?;
         saved.each_part(&self.from, |part| restoring.take(part)?.into_iter().try_for_each(&mut make))
     }

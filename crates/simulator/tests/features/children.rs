@@ -115,3 +115,12 @@ fn a_family_that_multiplies_without_end_fills_only_so_much_and_can_be_cancelled(
     cluster.run_for(600 * SECOND);
     assert!(Role(FAMILY, "first").result(&mut cluster).unwrap_err().is_cancelled());
 }
+
+#[test]
+fn and_its_cancellations_do_not_wait_as_long_for_another_try_as_a_slow_child_does() {
+    let mut cluster = crowded_by(&[30; 50]);
+    cluster.run_for(60 * SECOND);
+    Role(FAMILY, "first").order(&mut cluster, RunOrder::Cancel);
+    cluster.run_for(120 * SECOND);
+    assert_ne!(Role(FAMILY, "first").poll(&mut cluster), Response::Running);
+}

@@ -66,8 +66,8 @@ impl Workflows {
             sent.due = if std::mem::take(&mut sent.is_put_off) { 0 } else { sent.due };
             sent.went_first = goes_first && (!sent.is_child(context) || favoured_child == Some(sent.position));
             sent.obstacle.take_if(|obstacle| obstacle.note_resend());
-            // A child may take days, and answers unasked when it ends.
-            let is_long_child = sent.resends > 3 && sent.is_child(context);
+            // A child may take days, and answers unasked when it ends. Its cancellation is answered as soon as there is room.
+            let is_long_child = sent.resends > 3 && sent.is_child(context) && sent.command.cancels().is_none();
             let pause = context.settings.resend_after() << sent.resends.min(if is_long_child { 7 } else { 3 });
             sent.first_sent = if sent.due == 0 { context.now } else { sent.first_sent };
             sent.due = context.now + resend_delay + context.random.u64(pause..pause + pause / 4);

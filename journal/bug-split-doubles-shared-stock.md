@@ -33,19 +33,27 @@ leaves the name of each that went. Such a name is stored as a value with no labe
 later splits hand it on. A handler that has touched one fails as a defect, with the table's name, and writes nothing. So does one that touches a
 row which is still to be purged.
 
+**A row that a staying key makes during the copy** was missed, since only the moving keys' changes were copied again. Now each round also sends the names that the
+others have written, and so does the freeze, up to 4,096 of them.
+
 ## What is left
 
-A row that is made when its users are already on different shards: after the split, or by a key that stays while the split is copying, or in a service that
+A row that is made when its users are already on different shards: after the split, or by a key that stays once the others have frozen for it, or in a service that
 began with several shards. That includes a row whose deletions were all forgotten, by their number or with a leader. Each shard then has its own.
 Send every step that uses a row to one key. The test is `nor_one_that_is_first_shared_after_the_split`, in `careless/state.rs`.
 
 No fix keeps the guarantees. Cut two shards off from each other, and let Ada make the row on one and Bob on the other. Ada's shard sees just what it would if
 Bob had never come, as with every new record of a sound service, and must then answer: only workflows that need a stopped shard wait for it. So must Bob's.
-To refuse either, every step that makes a row would have to wait for some other shard.
+To refuse either, every step that makes a row would have to wait for some other shard. What else was weighed:
+
+- **Refusing by a row's name,** where that is not the step's key, needs no other shard. But sound services name rows so: Skylark's record of a hold has its checkout's name and its flight's key.
+- **Comparing the shards' names afterwards** would find the row only once both guests had their answers.
+- **Freezing the keys that stay too** would cover the split's last few flushes, and move the same row to just after them.
+- **Remembering every deletion** grows without bound for a queue. It would refuse some more splits, and do nothing for a name that is new.
 
 ## Test
 
-`careless::state` in the simulator's `features`, and `grow_refuses_to_split_a_shard_whose_keys_share_a_row_and_changes_nothing`
+`careless::state` in the simulator's `features`, of which `so_is_one_that_was_made_while_the_split_was_copying` is for the copy, and `grow_refuses_to_split_a_shard_whose_keys_share_a_row_and_changes_nothing`
 on real processes.
 
 ## Cost
@@ -53,4 +61,4 @@ on real processes.
 A write to a key that was not read now looks for its row: for a new key, one Bloom filter for each of the store's files. The
 head, the log and the wire have new fields. A service that shares rows can no longer be given more shards, even if its keys only take turns at a name.
 
-A split copies the names of the rows that stay, and each side keeps the other's names for good. So it frees the space of values, and not of names.
+A split copies the names of the rows that stay, again when they are written meanwhile, and each side keeps the other's names for good. So it frees the space of values, and not of names.

@@ -227,4 +227,8 @@ impl Executor {
     pub fn take_changed_keys(&mut self) -> impl Iterator<Item = Bytes> + use<> {
         self.state_machine.rows.take_watched_changes()
     }
+
+    pub fn take_staying_keys(&mut self) -> impl Iterator<Item = Bytes> + use<> {
+        self.state_machine.rows.take_staying_changes()
+    }
 }

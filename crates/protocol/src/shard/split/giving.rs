@@ -213,7 +213,7 @@ impl Split {
     fn end_round(&mut self, giving: &mut Giving, executor: &mut Executor, context: &mut Context) {
         let few = context.settings.chunk_bytes / 512;
         if executor.state_machine().rows.watched_changes() > few && giving.rounds < MOST_ROUNDS {
-            giving.stage = Stage::Copying(executor.take_changed_keys().collect());
+            giving.stage = Stage::Copying(executor.take_changed_keys().chain(executor.take_staying_keys()).collect());
             giving.rounds += u32::from(context.now >= giving.deadline);
         } else if context.now >= giving.deadline {
             self.open = context.layout.slots(self.shard, executor.head().share.depth + 1);

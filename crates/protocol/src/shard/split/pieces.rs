@@ -12,6 +12,9 @@ use crate::{
     state_machine::{AWAY, Head, Piece, Rows, Start, Walk, is_in},
 };
 
+/// The slots that stay go on writing through a freeze, however long. Their names must not keep it from ending.
+const MOST_LAST_NAMES: usize = 4_096;
+
 /// Of the application's rows that stay, the child gets the keys, so that it does not take them for absent.
 pub fn next_rows(walk: &mut Walk, moving: Slots, limit: usize, rows: &Rows, store: &mut StoreReader) -> Vec<Piece> {
     let piece = |(key, value): (Bytes, Option<Bytes>)| match value {
@@ -45,7 +48,8 @@ pub fn last_pieces(
     executor: &mut Executor,
     context: &mut Context,
 ) -> VecDeque<Piece> {
-    let mut changed: Walk = executor.take_changed_keys().collect();
+    let staying = executor.take_staying_keys().take(MOST_LAST_NAMES);
+    let mut changed: Walk = executor.take_changed_keys().chain(staying).collect();
     let mut pieces =
         VecDeque::from(next_rows(&mut changed, moving, usize::MAX, &executor.state_machine().rows, &mut context.store));
     let head = executor.head();

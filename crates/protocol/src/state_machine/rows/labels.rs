@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashSet;
 
 use super::{DecodedPool, Rows, key_after};
-use crate::{Slot, Slots, codec, context::StoreReader};
+use crate::{Slot, Slots, codec, context::StoreReader, state_machine::Start};
 
 /// Stands for a row that a split has left on the other side. It has no label, so it is in no shard's scans.
 pub const AWAY: Bytes = Bytes::new();
@@ -34,6 +34,8 @@ pub fn is_in(slots: Slots, labelled: &[u8]) -> bool {
 pub(super) struct Watch {
     slots: Slots,
     changed: FxHashSet<Bytes>,
+    /// The application's rows that other slots have changed. Some may be new, and their names are copied too.
+    staying: FxHashSet<Bytes>,
     /// About how much any slot has written meanwhile. A walk through the store meets all of that.
     bytes: usize,
 }
@@ -125,7 +127,8 @@ impl Rows {
 
     /// Starts or stops noting which keys these slots change.
     pub fn watch(&mut self, slots: Option<Slots>) {
-        self.watch = slots.map(|slots| Watch { slots, changed: FxHashSet::default(), bytes: 0 });
+        self.watch =
+            slots.map(|slots| Watch { slots, changed: FxHashSet::default(), staying: FxHashSet::default(), bytes: 0 });
     }
 
     pub(super) fn note_change(&mut self, key: &[u8], bytes: usize, slot: Slot) {
@@ -133,6 +136,8 @@ impl Rows {
         watch.bytes += key.len() + bytes;
         if watch.slots.contains(slot) {
             watch.changed.insert(Bytes::copy_from_slice(key));
+        } else if !key.starts_with(Start::KEYS) {
+            watch.staying.insert(Bytes::copy_from_slice(key));
         }
     }
 
@@ -141,10 +146,14 @@ impl Rows {
     }
 
     pub fn watched_changes(&self) -> usize {
-        self.watch.as_ref().map_or(0, |watch| watch.changed.len())
+        self.watch.as_ref().map_or(0, |watch| watch.changed.len() + watch.staying.len())
     }
 
     pub fn take_watched_changes(&mut self) -> impl Iterator<Item = Bytes> + use<> {
         self.watch.as_mut().map(|watch| std::mem::take(&mut watch.changed)).into_iter().flatten()
+    }
+
+    pub fn take_staying_changes(&mut self) -> impl Iterator<Item = Bytes> + use<> {
+        self.watch.as_mut().map(|watch| std::mem::take(&mut watch.staying)).into_iter().flatten()
     }
 }

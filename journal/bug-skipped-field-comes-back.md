@@ -24,16 +24,23 @@ so its array is read with one item more. A full one fails on the count. One with
 An untagged enum hides its variants' errors. There the item is a null, an empty value, zero or false, and room shows if that is taken and then
 skipped again. An untagged variant is written as a plain tuple, and was not checked at all. Now it is, as is an adjacently tagged one.
 
+Such a variant may also skip a default of its own choosing, such as `Speed::Usual`, which no guess finds. If it writes one item, none is needed. A variant of one
+field is no tuple, so it has more, and if an empty array in its place comes back as an empty tuple, it can skip the first. It is then refused.
+
 ## What is left
 
 Two kinds of value are still changed. Name such fields, and do not flatten an `Option` of something that can write nothing.
 
-A flattened `None` comes back as `Some` if that writes no field either. No fix is possible: neither makes any call on a serializer, and its reader takes
+A flattened `None` comes back as `Some` if that writes no field either. Neither makes any call on a serializer, and its reader takes
 nothing. So a struct with such a field is, in all that serde shows, the same struct without it, and could be refused only with every type that flattens.
-Values need not have `PartialEq` or `Debug`. The test is `a_flattened_none_of_a_struct_with_no_fields_stays_none`.
+The test is `a_flattened_none_of_a_struct_with_no_fields_stays_none`.
 
-Inside an untagged enum, a tuple may skip a default of its own choosing, such as `Speed::Usual`. Unless that very value is guessed, it reads and writes just as an
-ordinary untagged enum with a variant for each length does. The test is `and_in_an_untagged_variant_that_skips_a_value_of_its_own_choosing`.
+An untagged variant may skip a default of its own choosing, and still write two items or more. What it writes, and what it reads unless that very value is guessed, a sound untagged enum
+with a variant for each length does too. So any rule that refuses the one refuses the other, such as points of two, three or four numbers. The test is `and_in_one_that_still_writes_two_fields`.
+
+No fix is possible through serde, and a `Value` offers nothing else. Comparing the value with its second reading would mend both, but needs `PartialEq` or `Debug` of every value: applications
+that lack them would stop compiling, and a `#[serde(skip)]` field would be refused. Their memory cannot be compared, for padding and pointers. Nor do the addresses of a variant's
+fields tell which was written, as in a list serde is given only a reference to a reference.
 
 ## Test
 
@@ -42,4 +49,4 @@ ordinary untagged enum with a variant for each length does. The test is `and_in_
 ## Cost
 
 A value with a tuple struct or a tuple variant of two or more fields is read once as it is written, and once more for each such type in it: up to
-eight times inside an untagged enum. One that skips only its last field was sound, and is now refused. What is stored of it can still be read.
+nine times inside an untagged enum. One that skips only its last field was sound, and is now refused. What is stored of it can still be read.

@@ -51,6 +51,8 @@ pub(super) struct Doubts {
     /// Of every kind of struct. If more come back than were written, one that was skipped has been given a value.
     fields: usize,
     pub tuples: Vec<Tuple>,
+    /// Tuple structs and variants that wrote no field.
+    pub empty_tuples: usize,
 }
 
 impl Doubts {
@@ -111,9 +113,10 @@ impl Survey {
     fn open_unnamed(&mut self, names: [&str; 2], fields: usize, levels: usize) -> Result<Collection<'_>> {
         self.doubts.may_have_skipped = true;
         self.doubts.fields += fields;
+        self.doubts.empty_tuples += usize::from(fields == 0);
         let shape = names.into_iter().chain([self.holder]).fold(0, mix);
         let is_untagged = names[0].is_empty() && !self.holder.contains("AdjacentlyTagged");
-        let tuple = (fields > 0).then_some(Tuple { shape, place: 0, opening: self.arrays_begun, is_untagged });
+        let tuple = (fields > 0).then_some(Tuple { shape, fields, place: 0, opening: self.arrays_begun, is_untagged });
         Ok(Collection { tuple, ..self.open_array(levels)? })
     }
 

@@ -78,11 +78,41 @@ fn so_is_one_in_a_variant_however_that_is_tagged() {
 }
 
 #[test]
-#[should_panic(expected = "it came back as")] // Known issue: journal/bug-skipped-field-comes-back.md
 fn and_in_an_untagged_variant_that_skips_a_value_of_its_own_choosing() {
     let Ok(text) = encode(&Untagged::Legs(Speed::Usual, Speed::Fast)) else { return };
     let back: Untagged = decode(&text).unwrap();
     assert!(back == Untagged::Legs(Speed::Usual, Speed::Fast), "it came back as {back:?}");
+}
+
+#[test]
+#[should_panic(expected = "it came back as")] // Known issue: journal/bug-skipped-field-comes-back.md
+fn and_in_one_that_still_writes_two_fields() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Trip {
+        Legs(
+            u8,
+            #[serde(default, skip_serializing_if = "is_usual")] Speed,
+            #[serde(default, skip_serializing_if = "is_usual")] Speed,
+        ),
+    }
+    let Ok(text) = encode(&Trip::Legs(1, Speed::Usual, Speed::Fast)) else { return };
+    let back: Trip = decode(&text).unwrap();
+    assert!(back == Trip::Legs(1, Speed::Usual, Speed::Fast), "it came back as {back:?}");
+}
+
+#[test]
+fn a_single_item_is_refused_only_if_its_variant_could_have_skipped_it() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Sizes {
+        One([u8; 1]),
+        Cached(String, #[serde(skip)] u8),
+        Many(Vec<u8>),
+    }
+    comes_back(vec![Sizes::One([1]), Sizes::Cached("big".into(), 0), Sizes::Many(vec![]), Sizes::Many(vec![1, 2])]);
+    comes_back((Untagged::Stops(vec![], vec![]), Untagged::Legs(Speed::Fast, Speed::Fast), Box::new((1,))));
+    is_refused(vec![Untagged::Stops(vec![], vec![]), Untagged::Legs(Speed::Usual, Speed::Fast)], WHY);
 }
 
 #[test]

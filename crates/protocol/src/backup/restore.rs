@@ -63,13 +63,8 @@ impl Restoration {
     }
 
     /// Puts the id in doubt, and says that it has called this effect, such as `payment/charge`, with an input that had
-    /// these fields. The outside's answer is then not used for an input that lacks them.
-    pub fn doubt_call(
-        &mut self,
-        (workflow, id): (&str, &str),
-        effect: &str,
-        input: &serde_json::Value,
-    ) -> Result<(), RestoreError> {
+    /// the fields of this JSON. The outside's answer is then not used for an input that lacks them.
+    pub fn doubt_call(&mut self, (workflow, id): (&str, &str), effect: &str, input: &str) -> Result<(), RestoreError> {
         let (service, name) = effect.split_once('/').ok_or_else(|| self.no_such_effect(effect))?;
         self.list(workflow, [id].into_iter(), &Terms::of(HandlerId::of(service, name), input))
     }
@@ -99,7 +94,7 @@ impl Restoration {
                 shard = heir;
             }
             mark(shard, slot)?;
-            if terms.bytes() > 0 {
+            if !terms.is_empty() {
                 self.legacies.add(handler, id, terms);
             }
         }

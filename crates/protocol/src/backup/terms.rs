@@ -6,9 +6,8 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 
-use crate::HandlerId;
+use crate::{HandlerId, value};
 
 /// Effects, each with as much of an input as the operator has listed, in JSON.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,8 +17,9 @@ impl Terms {
     /// They travel with each of the run's chains.
     pub(super) const MOST_BYTES: usize = 16 << 10;
 
-    pub(super) fn of(effect: HandlerId, input: &Value) -> Terms {
-        Terms(vec![(effect, input.to_string())])
+    /// An input that is not JSON agrees with none.
+    pub(super) fn of(effect: HandlerId, input: &str) -> Terms {
+        Terms(vec![(effect, value::compact(input).unwrap_or_default())])
     }
 
     pub fn add(&mut self, more: &Terms) {
@@ -40,22 +40,17 @@ impl Terms {
         }
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub(super) fn bytes(&self) -> usize {
         self.0.iter().map(|(_, input)| input.len()).sum()
     }
 
     /// Every listed call of the effect must agree, since the outside does not say which of them its answer is to.
     pub fn allow(&self, effect: HandlerId, input: &[u8]) -> bool {
-        let read = |json: &[u8]| serde_json::from_slice::<Value>(json).ok();
-        let mut listed = self.0.iter().filter(|(it, _)| *it == effect);
-        listed.all(|(_, part)| read(part.as_bytes()).zip(read(input)).is_some_and(|(part, all)| is_part(&part, &all)))
-    }
-}
-
-fn is_part(part: &Value, whole: &Value) -> bool {
-    match part {
-        Value::Object(fields) if whole.is_object() => fields.iter().all(|(name, field)| is_part(field, &whole[name])),
-        _ => part == whole,
+        self.0.iter().filter(|(it, _)| *it == effect).all(|(_, part)| value::is_part(part.as_bytes(), input))
     }
 }
 
@@ -69,22 +64,35 @@ mod tests {
 
     #[test]
     fn an_input_must_have_every_field_of_every_listed_call_of_its_effect() {
-        let mut terms = Terms::of(PAY, &json!({"amount": 100, "to": {"name": "ada"}, "note": null}));
+        let mut terms = Terms::of(PAY, &json!({"amount": 100, "to": {"name": "ada"}, "note": null}).to_string());
         assert!(terms.allow(PAY, br#"{"to":{"name":"ada","town":"x"},"seats":[2],"amount":100}"#));
         for other in [r#"{"to":{"name":"bob"},"amount":100}"#, r#"{"to":{"name":"ada"}}"#, "100", "{"] {
             assert!(!terms.allow(PAY, other.as_bytes()), "{other}");
         }
         assert!(terms.allow(HandlerId::of("post", "send"), b"7"));
 
-        terms.add(&Terms::of(PAY, &json!({"amount": 200})));
+        terms.add(&Terms::of(PAY, &json!({"amount": 200}).to_string()));
         assert!(!terms.allow(PAY, br#"{"to":{"name":"ada"},"amount":100}"#));
+    }
+
+    #[test]
+    fn numbers_that_would_round_to_one_float_are_not_the_same() {
+        for (listed, other) in [
+            ("100000000000000000000", "100000000000000000001"),
+            ("[-9223372036854775809]", "[-9223372036854775810]"),
+            (r#"{"ether":1.000000000000000001}"#, r#"{"ether":1.000000000000000002}"#),
+        ] {
+            let terms = Terms::of(PAY, listed);
+            assert!(terms.allow(PAY, listed.as_bytes()));
+            assert!(!terms.allow(PAY, other.as_bytes()), "{other} passed for {listed}");
+        }
     }
 
     #[test]
     fn a_long_line_of_ancestors_leaves_terms_that_are_short_and_no_laxer() {
         let mut terms = Terms::default();
         for month in 0..5_000 {
-            terms.inherit(&Terms::of(PAY, &json!({"month": month})));
+            terms.inherit(&Terms::of(PAY, &json!({"month": month}).to_string()));
             assert!(terms.bytes() <= Terms::MOST_BYTES);
             assert_eq!(terms.allow(PAY, format!(r#"{{"month":{month}}}"#).as_bytes()), month == 0);
         }

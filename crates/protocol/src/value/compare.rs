@@ -63,6 +63,22 @@ pub fn same(left: &[u8], right: &[u8]) -> bool {
     left == right || BodyDigest::of(left).zip(BodyDigest::of(right)).is_some_and(|(one, other)| one.has_parts_of(other))
 }
 
+/// The JSON in one spelling, with no spaces. `None` if it is not JSON.
+pub(crate) fn compact(text: &str) -> Option<String> {
+    Json::parse(text.as_bytes()).map(|json| json.to_string())
+}
+
+/// Whether `whole` has every field of `part`, in nested objects too. A field that it lacks counts as null.
+pub(crate) fn is_part(part: &[u8], whole: &[u8]) -> bool {
+    fn is_in(part: &Json, whole: &Json) -> bool {
+        let (Json::Object(fields, _), Json::Object(all, _)) = (part, whole) else {
+            return part.to_string() == whole.to_string();
+        };
+        fields.iter().all(|(name, field)| is_in(field, all.get(name).unwrap_or(&Json::Scalar("null".into()))))
+    }
+    Json::parse(part).zip(Json::parse(whole)).is_some_and(|(part, whole)| is_in(&part, &whole))
+}
+
 /// What is known of the requests that two inputs were made from.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Bodies {

@@ -136,8 +136,7 @@ fn take_value(text: &mut &str, levels: usize) -> Option<Json> {
         let word;
         (word, *text) = text.split_at(text.find([' ', '\t', '\r', '\n', ',', ']', '}']).unwrap_or(text.len()));
         let is_float = !first.is_ascii_lowercase() && word.contains(['.', 'e', 'E']);
-        let float = is_float.then(|| word.parse::<f64>().ok().filter(|number| number.is_finite())).flatten();
-        return Some(Json::Scalar(float.map_or_else(|| word.into(), |number| format!("{number:?}"))));
+        return Some(Json::Scalar(is_float.then(|| one_spelling(word)).flatten().unwrap_or_else(|| word.into())));
     }
     let (levels, mut items, mut entries) = (levels.checked_sub(1)?, vec![], BTreeMap::new());
     *text = &text[1..];
@@ -150,6 +149,27 @@ fn take_value(text: &mut &str, levels: usize) -> Option<Json> {
     }
     *text = &text[1..];
     Some(if first == b'[' { Json::Array(items, None) } else { Json::Object(entries, None) })
+}
+
+/// That of a float, if it is written as one would be. Any other number keeps all its digits, since its type may.
+fn one_spelling(number: &str) -> Option<String> {
+    let exact = digits_and_exponent(number)?;
+    let float = number.parse::<f64>().ok().filter(|float| float.is_finite()).map(|float| format!("{float:?}"));
+    Some(float.filter(|float| digits_and_exponent(float).as_ref() == Some(&exact)).unwrap_or(exact))
+}
+
+fn digits_and_exponent(number: &str) -> Option<String> {
+    let (sign, number) = number.split_at(usize::from(number.starts_with('-')));
+    let (mantissa, exponent) = number.split_once(['e', 'E']).unwrap_or((number, "0"));
+    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let all = format!("{whole}{fraction}");
+    let kept = all.trim_end_matches('0');
+    let exponent =
+        exponent.parse::<i64>().ok()?.checked_add((all.len() - kept.len()) as i64 - fraction.len() as i64)?;
+    Some(match kept.trim_start_matches('0') {
+        "" => format!("{sign}0e0"),
+        digits => format!("{sign}{digits}e{exponent}"),
+    })
 }
 
 fn take_string(text: &mut &str) -> Option<String> {

@@ -15,7 +15,7 @@ mod tests;
 use std::{any::type_name, cell::Cell};
 
 use bytes::Bytes;
-pub(crate) use compare::Bodies;
+pub(crate) use compare::{Bodies, compact, is_part};
 pub use compare::{BodyDigest, same};
 pub(crate) use meaning::Reader;
 use serde::ser::Error as _;

@@ -47,7 +47,7 @@ fn pay(cluster: &mut Cluster, agent: &'static str, price: u32) -> Result<String,
 /// The list says that each of these has paid 100.
 fn restore(old: &Cluster, backup: &Backup, listed: &[(&str, &str)]) -> Cluster {
     let mut restoration = Restoration::new(old.layout(), backup.iter().map(|(capture, _)| capture.clone()), "new");
-    listed.iter().for_each(|&run| restoration.doubt_call(run, "bank/pay", &100.into()).unwrap());
+    listed.iter().for_each(|&run| restoration.doubt_call(run, "bank/pay", "100").unwrap());
     let (layout, settings) = (old.layout().clone(), old.settings().clone());
     let (application, conditions) = (shop().into(), Conditions::default());
     let blueprint = Blueprint { seed: 2, layout, application, settings, conditions, narration: narration() };

@@ -45,7 +45,7 @@ fn lose_and_restore(mut old: Cluster, workflow: &str, ids: &[&str]) -> Cluster {
     let backup = old.back_up(|_| ()).unwrap();
     let mut restoration = Restoration::new(old.layout(), backup.iter().map(|(capture, _)| capture.clone()), "new");
     assert!(restoration.check_effect("bank/pay").is_ok() && restoration.check_effect("bank/pya").is_err());
-    ids.iter().for_each(|id| restoration.doubt_call((workflow, id), "bank/pay", &100.into()).unwrap());
+    ids.iter().for_each(|id| restoration.doubt_call((workflow, id), "bank/pay", "100").unwrap());
 
     let (layout, settings) = (old.layout().clone(), old.settings().clone());
     let (application, conditions) = (shop().into(), Conditions::default());

@@ -33,6 +33,19 @@ fn order_counts_in_lists_and_tuples_but_not_in_sets_and_maps() {
 }
 
 #[test]
+fn every_digit_counts_in_a_type_that_keeps_it() {
+    type Exact = Box<serde_json::value::RawValue>;
+    for (one, other) in [("1.000000000000000001", "1.0"), ("1e-400", "0.0"), ("9007199254740993.0", "9007199254740992")]
+    {
+        assert_eq!(compare::<Exact>(one, other), OTHER, "{one} passed for {other}");
+        assert!(!is_same::<Exact>(one, other) && !crate::value::same(one.as_bytes(), other.as_bytes()));
+    }
+    assert_eq!(compare::<Exact>("1.000000000000000001", "0.10000000000000000010e1"), SAME);
+    assert_eq!(compare::<Exact>("1e2", "100.00"), SAME);
+    assert!(is_same::<f64>("0.1", "0.10000000000000001"));
+}
+
+#[test]
 fn a_set_that_refuses_repeats_is_still_a_set() {
     #[derive(Serialize, Deserialize)]
     #[serde(try_from = "Vec<u8>")]

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::Deserialize;
+use serde_json::value::RawValue;
 
 /// A line that also says what its id has called, and with what.
 #[derive(Debug, Deserialize)]
@@ -10,7 +11,8 @@ use serde::Deserialize;
 pub struct ListedCall {
     pub id: String,
     pub effect: String,
-    pub input: serde_json::Value,
+    /// As it is written, since a `Value` would round a long number.
+    pub input: Box<RawValue>,
 }
 
 fn call_in(line: &str) -> Option<&str> {
@@ -48,6 +50,12 @@ mod tests {
         let ids = ids_in("\u{feff}first\r\n padded \n\"two\\nlines\"\nreturn\r\n\nlast");
         assert!(["first", "padded", " padded ", "two\nlines", "return\r", "last"].iter().all(|id| ids.contains(*id)));
         assert_eq!(ids_in("plain\n").len(), 1);
+    }
+
+    #[test]
+    fn a_listed_number_keeps_every_digit() {
+        let line = r#"{"id": "ada", "effect": "bank/pay", "input": 100000000000000000001}"#;
+        assert_eq!(calls_in(line).next().unwrap().unwrap().input.to_string(), "100000000000000000001");
     }
 
     #[test]

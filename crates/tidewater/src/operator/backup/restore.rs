@@ -105,7 +105,7 @@ impl RestoreArgs {
                 if !self.new_workflows {
                     restoration.check_effect(&call.effect)?;
                 }
-                restoration.doubt_call((workflow, &call.id), &call.effect, &call.input)?;
+                restoration.doubt_call((workflow, &call.id), &call.effect, call.input.get())?;
             }
         }
         manifest.shards.iter().try_for_each(|saved| self.each_change(saved, &restoration, |_| Ok(())))?;

@@ -1,8 +1,10 @@
 """What a client was told stays true."""
 
+import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from harness import *
 
@@ -121,3 +123,25 @@ def a_price_that_was_sent_twice_does_not_undo_a_later_one(is_control):
         shown = shop.insist("GET", "/v1/flights/x", via=other)[1]["price"]
         charged = book(shop, f"k{turn}", via=other, flight="x", hotel="x", car="x")["amount"]
         demand(shown == charged == new, f"the last confirmed price is {new}, but {shown} is shown and {charged} was charged")
+
+
+@story(seconds=5)
+def nor_does_it_on_a_crowded_machine_with_quick_disks(is_control):
+    """The HTTP threads get a core last, so the try's turn is back before they have seen the hang-up. Control: there is no such try."""
+    shop, stale = OneHost("skylark", "--flush-ms", "0"), 0
+    for thread in [it for node in range(3) for it in Path(f"/proc/{shop.pid(node)}/task").iterdir()]:
+        if (thread / "comm").read_text().startswith("async-"):
+            os.sched_setscheduler(int(thread.name), os.SCHED_IDLE, os.sched_param(0))
+    for number in range(2):
+        spawn(f"spinner-{number}", "sh", "-c", "while :; do :; done")
+    for turn in range(3):
+        frozen, other, hotels = turn, (turn + 1) % 3, [f"hotels/h{turn}-{it}" for it in range(4)]
+        shop.send(signal.SIGSTOP, frozen)
+        for hotel in [] if is_control else hotels:
+            shop.ask("PUT", f"/v1/{hotel}", {"capacity": 5, "price": 1}, via=frozen, timeout=0.05)
+        for hotel in hotels:
+            stock(shop, hotel, capacity=5, price=2, via=other)
+        shop.send(signal.SIGCONT, frozen)
+        time.sleep(0.5)
+        stale += sum(shop.insist("GET", f"/v1/{hotel}", via=other)[1]["price"] != 2 for hotel in hotels)
+    demand(not stale, f"{stale} of 12 confirmed prices were undone by a try whose client had hung up")

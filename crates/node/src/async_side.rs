@@ -29,12 +29,12 @@ pub fn this_thread() -> usize {
     THIS_THREAD.get().unwrap_or(0)
 }
 
-/// A request whose client had hung up before this began is dropped before it returns. A runtime learns of that only when
-/// it next asks about its sockets, which it does before it fires a timer.
+/// For a route that must not go on if its client has left. If the hang-up has reached this machine, and the request's
+/// body has been read, the route is dropped before this returns. It takes a millisecond or two.
 pub async fn look_for_a_hang_up() {
     // A connection that has only just shown its token leaves the lobby here.
     yield_now().await;
-    // An application's own threads may have no timers.
+    // A runtime asks about its sockets before it fires a timer. An application's own threads may have neither.
     if THIS_THREAD.get().is_some() {
         sleep(Duration::from_millis(1)).await;
     }

@@ -50,6 +50,7 @@ mod warming;
 mod watchdog;
 
 pub use answers::Answers;
+pub use async_side::look_for_a_hang_up;
 pub use config::{ClusterKey, Membership, NodeConfig};
 pub use counters::Counters;
 pub use driver::Departure;

@@ -35,7 +35,7 @@ mod token;
 pub use api::{Api, Json};
 pub use axum::{body::Body, http::StatusCode, response::Response};
 pub use problem::Problem;
-pub use tidewater_node::vouch_for;
+pub use tidewater_node::{look_for_a_hang_up, vouch_for};
 pub use token::{Caller, Token};
 use tower_service::Service;
 

@@ -3,7 +3,7 @@
 use hyper::{HeaderMap, body::Incoming};
 use tidewater::{
     Client, ClientError, Progress, Unavailable, Until,
-    http::{Problem, StatusCode},
+    http::{Problem, StatusCode, look_for_a_hang_up},
 };
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -24,6 +24,7 @@ pub async fn put(client: &Client, kind: Kind, id: Id, headers: &HeaderMap, body:
     let keyed = key.map(|key| format!("stock:{kind:?}:{id}:{:032x}", xxh3_128(key.as_bytes())));
     let change = StockChange { kind, id, stock };
     let turn = result(client.start(&TAKE_TURN, keyed.as_ref().unwrap_or(&this_try), &change, Until::Ended).await)?;
+    look_for_a_hang_up().await;
     result(client.start(&PUT_IN_TURN, &this_try, &(change, turn), Until::Ended).await)?;
     Ok(body::reply(StatusCode::OK, &stock))
 }

@@ -1,25 +1,41 @@
-# In a shortage of memory, runs that race two children can wait for ever
+# In a shortage of memory, runs that race two children could wait for ever
 
-**Open.** Hang.
+**Mended.** Hang.
 
 ## How it showed
 
 In the simulator, among random plans with too little memory. Three hundred runs each race a child that waits for a signal against one that needs nobody. With room, all end.
-In a [shortage](bug-runs-that-grow.md), none does. If the first child only sleeps for ten seconds, they end one to each such sleep.
+In a [shortage](bug-runs-that-grow.md), none did. If the first child only slept for ten seconds, they ended one to each such sleep.
+
+Likewise, one run that went first and then waited for a signal held up hundreds that needed nobody.
 
 ## Cause
 
-One run goes first, and passes that on to one child at a time. It is the one that sleeps, so the child that would win waits for memory, behind its own parent.
+One run went first, and passed that on to one child at a time. That was the one that slept, so the child that would win waited for memory, behind its own parent.
+The sleeper could also be chosen in its own right, on another home, where nothing is known of its rival. And whoever was chosen kept the place until it ended.
 
-## What is left
+## Fix
 
-It needs live runs that hold all the large results that there is memory for, and children that depend on each other, as in a race. Nothing is lost. `status` shows `SHORT OF MEMORY`, and the runs say
-behind which one they wait. Cancel that one, or give the nodes more memory.
+The rules are in `shard/workflows/precedence.rs`.
 
-No fix has been built. Two were thought through:
+- **A parent waits with its child.** The child's home tells it, with the message that a service uses. So the top of the family stands in a line, and is chosen in its turn.
+- **Awaited children have a first of their own,** so a sleeping child never has the place that its parent needs.
+- **Rivals go first together.** Each command knows the sides of the races that it was made in. A run favours its first awaited child, and each further one that is a rival of all the favoured.
+  Children that are only joined must all end anyway, and still go one at a time. So the first family gets all that it needs to end, whatever other homes have chosen.
+- **One that has not ended in ten seconds stands aside,** and its children lose their precedence with it. It waits like any other when it next needs memory. At most eight of a kind stand aside, and
+  none more once they hold half a room.
 
-- Let every awaited child go first. A run may have thousands, so the bound would be gone, and a node that runs out cannot start again.
-- Let only the branches of a race go first together. But the child that sleeps can also be chosen in its own right, on another home than its parent's, and then holds up its rival
-  just the same. Precedence would have to travel from a child to its parent and down again, which takes a new message.
+No rule can both keep a bound and always go on. Whether a run will sleep is known only once it has been given its result, and then it keeps that. So if more than those few sleep in
+their turn, the memory is full of runs that wait for the world, and the rest wait with them, as [the documents say](../docs/operating.md#memory). A large signal still gets 503 from a home that is full.
+A workflow's own combinators are not known as races, nor are more than sixteen rivals: such children get on only as sleepers stand aside.
 
-`runs_that_race_a_child_which_sleeps_against_one_which_does_not_end_unaided`, in `crates/simulator/tests/features/shortage.rs`, shows it.
+Letting every awaited child go first would have lost the bound, since a run may have thousands.
+
+## Test
+
+In `crates/simulator/tests/features/shortage.rs`: `runs_that_race_a_child_which_sleeps_against_one_which_does_not_end_unaided`, `races_within_races_end_though_the_children_have_other_homes_and_leaders_change`,
+`a_run_that_goes_first_and_sleeps_stands_aside_for_those_that_can_end`, and for the bound `only_a_few_stand_aside_however_long_they_all_sleep`.
+
+## Cost
+
+In a shortage a home may hold half a room and a few runs more. A child that is put off costs a message, and `status` counts its parent as waiting too. A race takes two allocations. No format changed.

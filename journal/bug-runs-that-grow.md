@@ -21,8 +21,8 @@ A chain may be lost at any point, and is then sent again. So putting one off nee
 - **An effect** sets aside, before its intent, as much as its answers have lately had.
 - **A home** takes no large result once its runs have gathered two rooms, and no small one and no timer at three. With the inputs it may hold one more.
 - **One run goes first** on each home, and is refused nothing until it ends. Otherwise all would be half done, and none could make room.
-  It passes that on to one awaited child at a time. It keeps its place while it sleeps, or the next would grow and sleep too, without end.
-  Cancelled runs have a first of their own.
+  It passes that on to one awaited child at a time, and [to that child's rivals](bug-race-in-a-shortage.md). Only a few that sleep stand aside, or the next would grow and sleep too, without end.
+  Cancelled runs have a first of their own, and so have awaited children.
 - The others try again a few at a time, and twice as many whenever none was put off. They hold no place in admission meanwhile.
 
 Setting a run's allowance aside at its start would have let in a few dozen runs. Failing the step would lose work to a passing shortage.

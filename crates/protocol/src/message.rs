@@ -100,7 +100,7 @@ pub enum LeaderMessage {
     },
     /// To a workflow whose step the sender's build cannot carry out.
     Unsupported(Unsupported),
-    /// To a workflow whose step has not happened, since the sender has no room for its result.
+    /// To a workflow whose step has not happened, since the sender has no room for its result, or whose child waits for memory.
     NoMemory {
         run: RunId,
         /// Of the chain's first step.

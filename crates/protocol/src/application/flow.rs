@@ -15,6 +15,7 @@ use smallvec::SmallVec;
 
 use super::{
     Application, Chain, ChildStep, Failure, Occurrence, Step, Value,
+    branch::Branch,
     child::Children,
     debts::Debts,
     failure::encode,
@@ -59,6 +60,9 @@ pub(super) struct Exchange {
     wakers: BTreeMap<u32, KeptWaker>,
     /// Of those who wait for a position to be over, and leave its result to others.
     pub watchers: BTreeMap<u32, Vec<KeptWaker>>,
+    /// That of the code which is being polled, and how many races have begun.
+    pub branch: Branch,
+    pub races: u64,
     pub children: Children,
     pub debts: Debts,
     pub inbox: Inbox,
@@ -75,6 +79,7 @@ pub(crate) struct Command {
     pub digest: u64,
     pub input: Bytes,
     input_type: InputType,
+    pub branch: Branch,
 }
 
 impl Command {
@@ -140,7 +145,8 @@ impl Flow {
         let mut exchange = self.exchange();
         let position = exchange.next_position;
         exchange.next_position += hops.len() as u32;
-        exchange.commands.push((position, Command { hops, digest, input, input_type }));
+        let branch = exchange.branch.clone();
+        exchange.commands.push((position, Command { hops, digest, input, input_type, branch }));
         position
     }
 

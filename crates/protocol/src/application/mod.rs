@@ -1,5 +1,6 @@
 //! What an application is written with: handlers, effects, workflows and state. None of it shows a tag.
 
+mod branch;
 mod call_queue;
 mod chain;
 mod child;

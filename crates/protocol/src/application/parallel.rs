@@ -7,7 +7,7 @@ use std::{future::poll_fn, pin::pin, task::Poll, time::Duration};
 pub use futures_util::future::Either;
 use futures_util::{FutureExt, StreamExt, future, stream::FuturesOrdered};
 
-use super::{Failure, Flow};
+use super::{Failure, Flow, branch::Branch};
 use crate::door::{self, Guarded};
 
 impl Flow {
@@ -33,11 +33,12 @@ impl Flow {
         let (mut left, mut right) = (pin!(branch(left)), pin!(branch(right)));
         self.begin_wait().await;
         let (mut left_doubts, mut right_doubts) = (vec![], vec![]);
+        let [on_left, on_right] = self.fork();
         let winner = poll_fn(|context| {
-            if let Poll::Ready(winner) = self.noting_doubts(&mut left_doubts, || left.as_mut().poll(context)) {
+            if let Poll::Ready(winner) = self.poll_side(&on_left, &mut left_doubts, || left.as_mut().poll(context)) {
                 return Poll::Ready(Either::Left(winner));
             }
-            self.noting_doubts(&mut right_doubts, || right.as_mut().poll(context)).map(Either::Right)
+            self.poll_side(&on_right, &mut right_doubts, || right.as_mut().poll(context)).map(Either::Right)
         });
         let (winner, dropped) = match winner.await {
             Either::Left(winner) => (Either::Left(hand_back(winner)), right_doubts),
@@ -47,10 +48,18 @@ impl Flow {
         winner
     }
 
+    fn fork(&self) -> [Branch; 2] {
+        let mut exchange = self.exchange();
+        exchange.races += 1;
+        exchange.branch.fork(exchange.races)
+    }
+
     /// Adds the positions of the results in doubt that a branch takes. If it loses, nobody else has heard of them.
-    fn noting_doubts<T>(&self, doubts: &mut Vec<u32>, poll: impl FnOnce() -> T) -> T {
+    fn poll_side<T>(&self, side: &Branch, doubts: &mut Vec<u32>, poll: impl FnOnce() -> T) -> T {
         let before = self.exchange().leftovers.taken.len();
+        let outer = std::mem::replace(&mut self.exchange().branch, side.clone());
         let polled = poll();
+        self.exchange().branch = outer;
         doubts.extend(&self.exchange().leftovers.taken[before..]);
         polled
     }

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use smallvec::smallvec;
 
-use super::{Workflows, clients::is_same_input};
+use super::{Workflows, clients::is_same_input, shortage::tell_of_shortage};
 use crate::{
     Action, Failure, Outcome, RunId, ShardId, StepId,
     application::{ChildStep, KEY_BYTES, Occurrence, Purpose},
@@ -161,13 +161,21 @@ impl Workflows {
         }
         if purpose != Purpose::AwaitEnd {
             return self.answer_parent(id, chain, Ok(Bytes::new()), executor, context);
-        } else if chain.trail.goes_first && self.shortages.heirs.insert(id) {
-            self.lead_the_way(id, executor, context);
+        }
+        let is_waiting = self.shortages.line_of(id).is_some();
+        if is_waiting && !chain.trail.goes_first {
+            tell_of_shortage(&chain.trail, self.shard, context);
         }
         let parents = &mut self.run(id).parents;
+        let was_awaited = !parents.is_empty();
         parents.retain(|earlier| earlier.step() != chain.step());
-        if parents.len() < MOST_PARENTS {
+        if parents.len() < MOST_PARENTS || chain.trail.goes_first {
             parents.push(*chain);
+        }
+        self.inherit_precedence(id, executor, context);
+        if is_waiting && !was_awaited {
+            // It stands in a line for another kind of run.
+            self.try_again(id, executor, context);
         }
         self.tell_parents(id, executor, context);
     }

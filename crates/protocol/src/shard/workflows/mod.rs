@@ -7,7 +7,7 @@
 //! - [`alarms`], [`children`] and [`orders`] bring them time, other workflows, and signals. [`killing`] ends them by
 //!   force.
 //! - [`clients`] start and await them, while there is [`room`], and [`listing`] shows them to operators.
-//!   In a [`shortage`] of memory, most of them wait.
+//!   In a [`shortage`] of memory, most of them wait, and a few have [`precedence`].
 //! - [`unsupported`] steps pause them, [`retention`] forgets them, and [`tracing`] describes them to the simulator.
 
 mod alarms;
@@ -19,6 +19,7 @@ mod inputs;
 mod killing;
 mod listing;
 mod orders;
+mod precedence;
 mod progress;
 mod quarantined;
 mod replay;
@@ -41,6 +42,7 @@ use smallvec::SmallVec;
 pub use self::unsupported::{Unsupported, refuse_unsupported, report_defect};
 use self::{
     child_room::ChildRoom,
+    precedence::Precedence,
     progress::Progress,
     retention::Retention,
     room::{BYTES_OF_A_LINE, Room},
@@ -74,6 +76,7 @@ pub struct Workflows {
     extra_places: usize,
     room: Room,
     shortages: Shortages,
+    precedence: Precedence,
     /// The runs that wait to be replayed, or for the rest of their replay.
     backlog: BTreeMap<RunId, backlog::Pending>,
     /// Those that are paused until their code's second try.
@@ -164,6 +167,7 @@ impl Workflows {
             extra_places: 0,
             room: Room::new(executor.shard(), context),
             shortages: Shortages::default(),
+            precedence: Precedence::default(),
             backlog: BTreeMap::new(),
             suspects: BTreeSet::new(),
             slice: Slice::default(),
@@ -252,7 +256,8 @@ impl Workflows {
         let mut run = self.live.remove(&id)?;
         self.by_key.remove(&run.start.key);
         self.backlog.remove(&id);
-        self.shortages.forget(id);
+        self.shortages.leave_lines(id);
+        self.precedence.forget(id);
         self.extra_places -= run.extra_places;
         self.room.leave(run.start.input.len(), run.start.tier, run.gathered);
         run.place.take().into_iter().for_each(|place| self.admission.leave(place, now));

@@ -74,7 +74,7 @@ impl Workflows {
         let most = shares * env.settings.live_runs;
         // However full the memory is, each run has a little left for its last signals.
         let has_memory = self.room.places_taken(env) < most
-            || self.shortages.goes_first(id)
+            || self.precedence.goes_first(id)
             || (shares == 3
                 && run.gathered + bytes <= *run.gathered_when_full.get_or_insert(run.gathered) + SMALL_SIGNAL_BYTES);
         has_memory && (!adds_a_place || self.extra_places < most)

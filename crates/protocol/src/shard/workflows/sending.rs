@@ -55,7 +55,7 @@ impl Workflows {
         let (action_count, resend_delay) = (executor.action_count(), self.resending.delay(context));
         let under_way = self.run(id).progress.sent.len();
         self.slice.spend(under_way / LOOKS_OF_A_UNIT, context);
-        let (goes_first, favoured_child) = (self.shortages.goes_first(id), self.favoured_child(id, context));
+        let (goes_first, favoured) = (self.precedence.goes_first(id), self.favoured_children(id, context));
         for which in 0..under_way {
             let Run { start, attempt, progress, .. } = self.run(id);
             let sent = &mut progress.sent[which];
@@ -64,7 +64,7 @@ impl Workflows {
             }
             // The wait for memory says nothing of how the shards answer.
             sent.due = if std::mem::take(&mut sent.is_put_off) { 0 } else { sent.due };
-            sent.went_first = goes_first && (!sent.is_child(context) || favoured_child == Some(sent.position));
+            sent.went_first = goes_first && (!sent.is_child(context) || favoured.contains(&sent.position));
             sent.obstacle.take_if(|obstacle| obstacle.note_resend());
             // A child may take days, and answers unasked when it ends. Its cancellation is answered as soon as there is room.
             let is_long_child = sent.resends > 3 && sent.is_child(context) && sent.command.cancels().is_none();

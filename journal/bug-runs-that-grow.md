@@ -18,7 +18,8 @@ A chain may be lost at any point, and is then sent again. So putting one off nee
 
 - **A service** runs the handler, sees the size, and logs nothing if the result has over 1 KiB and its node's leaders remember a thirty-second of
   its memory in such results. It tells the home. Holding chains back at the home would not do: thousands of runs wake together, before any result is back.
-- **An effect** sets aside, before its intent, as much as its answers have lately had.
+- **An effect** sets aside, before its intent, as much as its answers have lately had. Until a leader has had one, it makes only one call for each 64 MiB of its memory, and
+  then four a second. Results of a fixed size are exempt, and so are those that the application declares small, as Skylark does: a slow gateway would have had its first checkouts refused.
 - **A home** takes no large result once its runs have gathered two rooms, and no small one and no timer at three. With the inputs it may hold one more.
 - **One run goes first** on each home, and is refused nothing until it ends. Otherwise all would be half done, and none could make room.
   It passes that on to one awaited child at a time, and [to that child's rivals](bug-race-in-a-shortage.md). Only a few that sleep stand aside, or the next would grow and sleep too, without end.
@@ -34,11 +35,13 @@ The bounds are not exact. Each new leader may choose another first. A service co
 
 ## What is left
 
-Until an effect has had a large answer, nothing is set aside for its calls, of which a thousand may be open on each shard. So many runs that wake together, and all get
-a large answer from one outside, can take several times their room: seven times in the simulator, and a gigabyte for each copy with answers of 1 MiB.
-Have such an effect keep its answer in a row and return the key, or leave memory for a thousand answers.
+An effect whose answers have been small has nothing set aside for its calls, of which a thousand may be open on each shard. If they all turn large in one moment, they
+take several times their room: a gigabyte for each copy with answers of 1 MiB. Have such an effect keep its answer in a row and return the key, or leave memory for a thousand answers.
 
-The test is `an_outsides_answers_stop_though_none_has_come_before`, in `shortage.rs`. It is marked as expected to fail.
+An answer cannot be put off once the call is made. To drop it and ask again would lose a clear answer, which may never be given again, and to hold it unlogged would still take its memory.
+So only a bound on open calls would do, for good: 32 on a node of 2 GiB, which a slow outside could not live with.
+
+The test is `an_outsides_answers_stop_though_those_before_were_small`, in `shortage.rs`. It is marked as expected to fail.
 
 ## Test
 
@@ -47,5 +50,5 @@ The test is `an_outsides_answers_stop_though_none_has_come_before`, in `shortage
 ## Cost
 
 None while there is room, or for a service whose results have 1 KiB at most. In a shortage runs end about twenty a second on each home, or as fast as room
-is made. If the first sleeps, those behind it wait until others end, or an operator cancels runs or adds memory. A handler that is put off runs again.
-A chain and a replica's status have one more field each, and there is one more kind of message.
+is made. If many sleep in their turn, those behind them wait until others end, or an operator cancels runs or adds memory. A handler that is put off runs again.
+After a change of leader, the calls of an effect that is not exempt may wait for as long as its outside takes to answer once. A chain and a replica's status have one more field each, and there is one more kind of message.

@@ -17,6 +17,7 @@ pub struct Effect<Input, Answer, Output> {
     pub(crate) service: &'static str,
     pub(crate) name: &'static str,
     pub(crate) record: fn(&mut State, Input, Answer) -> Result<Output, Failure>,
+    pub(crate) has_small_results: bool,
 }
 
 impl<Input: Value, Answer: Value, Output: Value> Effect<Input, Answer, Output> {
@@ -26,7 +27,15 @@ impl<Input: Value, Answer: Value, Output: Value> Effect<Input, Answer, Output> {
         name: &'static str,
         record: fn(&mut State, Input, Answer) -> Result<Output, Failure>,
     ) -> Self {
-        Effect { id: HandlerId::of(service, name), service, name, record }
+        // A type that owns nothing elsewhere is no larger than it looks.
+        let has_small_results = !std::mem::needs_drop::<Output>() && size_of::<Output>() <= 256;
+        Effect { id: HandlerId::of(service, name), service, name, record, has_small_results }
+    }
+
+    /// Says that its results have a few KiB at most. Otherwise, if their type could hold more, a new leader makes only
+    /// as many calls as it has memory for the largest results, until the first answer has come.
+    pub const fn with_small_results(self) -> Self {
+        Effect { has_small_results: true, ..self }
     }
 
     /// What messages and logs call it. It follows from the service and the name.

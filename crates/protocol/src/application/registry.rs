@@ -67,6 +67,7 @@ pub struct Application {
     /// Of the at-most-once effects. The others lose nothing in a crash.
     call_queues: FxHashMap<HandlerId, CallQueue>,
     answers_to_other_terms: FxHashMap<HandlerId, Bytes>,
+    with_small_results: Vec<HandlerId>,
 }
 
 impl Application {
@@ -121,7 +122,7 @@ impl Application {
     }
 
     fn register_effect<Input: Value + Send, Answer: Value, Output: Value, Calling>(
-        self,
+        mut self,
         effect: &Effect<Input, Answer, Output>,
         kind: StepKind,
         outside: impl Fn(OutsideCall, Input) -> Calling + Send + Sync + 'static,
@@ -129,6 +130,7 @@ impl Application {
     where
         Calling: Future<Output = Result<Answer, Unclear>> + Send + 'static,
     {
+        self.with_small_results.extend(effect.has_small_results.then_some(effect.id));
         let record = effect.record;
         let run: RunStep = Box::new(move |state, input, answer| {
             let (input, answer) = (Guarded::new(decode(input)?), decode_answer(answer)?);
@@ -255,6 +257,10 @@ impl Application {
 
     pub(crate) fn has_long_queue(&self, effect: HandlerId) -> bool {
         self.call_queues.get(&effect).is_some_and(CallQueue::is_long)
+    }
+
+    pub(crate) fn has_small_results(&self, effect: HandlerId) -> bool {
+        self.with_small_results.contains(&effect)
     }
 
     pub(crate) fn call_limits(&self, effect: HandlerId) -> CallLimits {

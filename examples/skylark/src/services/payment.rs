@@ -17,7 +17,7 @@ pub const SERVICE: &str = "payment";
 /// The first charge with each id is kept under the bare id, so that a later one can find it.
 pub const RECORDS: Table<PaymentRecord> = Table::new("records");
 
-pub const CHARGE: Effect<Charge, Answer, Paid> = Effect::new(SERVICE, "charge", record);
+pub const CHARGE: Effect<Charge, Answer, Paid> = Effect::new(SERVICE, "charge", record).with_small_results();
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Answer {

@@ -133,7 +133,7 @@ fn lateness(chain: &Handoff, env: &Environment) -> Option<Failure> {
 }
 
 impl Effects {
-    fn begin(&mut self, chain: Box<Handoff>, intent: Option<Intent>, digest: u64) {
+    fn begin(&mut self, chain: Box<Handoff>, intent: Option<Intent>, digest: u64, env: &Environment) {
         let call = Call {
             is_restored: chain.trail.doubt.is_some(),
             chain,
@@ -146,7 +146,7 @@ impl Effects {
             attempted: 0,
             longest_attempt: 0,
         };
-        self.rooms.enter(next_hop(&call.chain).handler, call.is_dependent());
+        self.rooms.enter(next_hop(&call.chain).handler, call.is_dependent(), env);
         // After a rollback, the step's earlier call may not have left the barrier yet.
         if let Some(earlier) = self.open.insert(call.chain.step(), call) {
             self.rooms.leave(next_hop(&earlier.chain).handler, earlier.is_dependent(), earlier.called.is_some());
@@ -234,7 +234,7 @@ impl Effects {
         let tag = std::mem::take(&mut chain.trail.tag);
         let intent = Self::log_intent(&chain, tag, (kind, digest), executor, context);
         chain.trail.announced = true;
-        self.begin(chain, Some(intent), digest);
+        self.begin(chain, Some(intent), digest, context);
     }
 
     /// Its call is made once it is durable, and all of `tag` too.

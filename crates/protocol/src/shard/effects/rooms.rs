@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
     HandlerId, MILLISECOND, Micros, RunId,
+    application::VALUE_BYTES,
     context::Environment,
     message::Handoff,
     shard::{chain::next_hop, queue::Queue},
@@ -21,6 +22,11 @@ const SLOW_ANSWER: Micros = 50 * MILLISECOND;
 const FIRST_WINDOW: usize = 128;
 /// So slow a growth that a backlog is gone before the window is much wider, and only a lasting rate widens it.
 const CALLS_TO_WIDEN: usize = 16;
+/// Until an effect has had an answer, each may be of the largest size. So many calls are made as fit in this part of the
+/// memory, and then one now and again, since those may be the very ones that are never answered.
+const BLIND_PART_OF_MEMORY: usize = 64;
+const LEAST_BLIND_CALLS: usize = 8;
+const BLIND_CALL_EVERY: Micros = 250 * MILLISECOND;
 
 #[derive(Default)]
 pub struct Rooms(BTreeMap<HandlerId, Room>);
@@ -35,6 +41,9 @@ struct Room {
     usual_answer: Micros,
     /// Calls made while the window for intents was in use, less those made while it was not.
     busy_calls: usize,
+    /// The calls that have begun, and when the last did, until it is known how large their results are.
+    blind_calls: (usize, Micros),
+    knows_sizes: bool,
     /// Steps that found it full. Nothing of them is logged yet.
     backlog: Queue<Box<Handoff>>,
 }
@@ -56,12 +65,19 @@ impl Room {
         (first_window(env) + self.busy_calls / CALLS_TO_WIDEN).min(least_room(env))
     }
 
+    fn waits_for_an_answer(&self, env: &Environment) -> bool {
+        let ((calls, last), most) = (self.blind_calls, env.memory / BLIND_PART_OF_MEMORY / VALUE_BYTES);
+        !self.knows_sizes && calls >= most.max(LEAST_BLIND_CALLS) && env.now < last + BLIND_CALL_EVERY
+    }
+
     fn is_full(&self, env: &Environment) -> bool {
         let slow_by = (self.usual_answer.saturating_sub(SLOW_ANSWER) / MILLISECOND) as usize;
         let earned = (EARNED_BY_A_MILLISECOND * slow_by).min(MOST_EARNED);
         // A window that shrinks must not leave all its places to intents that wait for a stopped shard.
         let excess = self.dependent.saturating_sub(self.window(env) * 3 / 4);
-        self.intents - excess >= self.window(env) || self.open_calls - excess >= least_room(env) + earned
+        self.intents - excess >= self.window(env)
+            || self.open_calls - excess >= least_room(env) + earned
+            || self.waits_for_an_answer(env)
     }
 }
 
@@ -75,8 +91,12 @@ impl Rooms {
         self.0.get(&effect).is_some_and(|room| room.intents >= room.window(env) * 3 / 4)
     }
 
-    pub fn enter(&mut self, effect: HandlerId, is_dependent: bool) {
+    pub fn enter(&mut self, effect: HandlerId, is_dependent: bool, env: &Environment) {
         let room = self.0.entry(effect).or_default();
+        if !room.knows_sizes {
+            room.knows_sizes = env.application.has_small_results(effect);
+            room.blind_calls = (room.blind_calls.0 + 1, env.now);
+        }
         (room.open_calls, room.intents) = (room.open_calls + 1, room.intents + 1);
         room.dependent += usize::from(is_dependent);
     }
@@ -96,6 +116,7 @@ impl Rooms {
     /// A call got a clear answer after so long.
     pub fn answered(&mut self, effect: HandlerId, took: Micros) {
         let room = self.of(effect);
+        room.knows_sizes = true;
         room.usual_answer = (31 * room.usual_answer + took) / 32;
     }
 

@@ -92,7 +92,7 @@ impl Effects {
             let chain =
                 if kind == StepKind::Idempotent { self.if_cleared(chain, executor, context) } else { Some(chain) };
             let Some(chain) = chain else { return };
-            self.begin(chain, None, digest);
+            self.begin(chain, None, digest, context);
             self.open.entry(step).and_modify(|call| call.is_restored = caller.is_restored);
             return self.call_outside(step, OutsideKind::Resolve, executor, context);
         }
@@ -144,16 +144,16 @@ impl Effects {
             Finding::NeverCalled => {
                 let intent =
                     Self::log_intent(&chain, Tag::default(), (StepKind::AtMostOnce, digest), executor, context);
-                self.begin(chain, Some(intent), digest);
+                self.begin(chain, Some(intent), digest, context);
             }
             Finding::Answered(answer) if fits(executor.shard(), next_hop(&chain).handler, &answer, context) => {
-                self.begin(chain, None, digest);
+                self.begin(chain, None, digest, context);
                 self.note_attempt(step, context);
                 executor.wait(Tag::default(), true, Then::Record { step, answer }, context);
             }
             // Another build's answer may be of another type. Its call has ended, so asking again closes nothing.
             Finding::Answered(_) | Finding::InDoubt => {
-                self.begin(chain, None, digest);
+                self.begin(chain, None, digest, context);
                 self.call_outside(step, OutsideKind::Resolve, executor, context);
             }
         }

@@ -1,6 +1,6 @@
-# A small node with many shards that all move the largest values can still run out of memory
+# A small node with many shards that all moved the largest values could run out of memory
 
-**Partly mended.** Crash.
+**Mended.** Crash.
 
 ## How it showed
 
@@ -9,24 +9,35 @@ While they [waited for memory](bug-runs-that-grow.md), a node had 1.1 GB. Once t
 
 ## Cause
 
-Each limit held: a node's heads stayed at about 250 MB. But it took seven or eight times that, where the limits reckon with five. Probably the rest is
-logs, changed rows, queues and links, whose limits are mostly for one shard, and what the allocator keeps. That has not been measured.
+Each limit held, but a node took seven or eight times what its heads held, where the limits reckon with five. `heaptrack` found this at the peak, of about 1.8 GB:
+
+| | MB |
+|---|--:|
+| encoded heads: the last checkpoint's and the next one's, each in a buffer that had grown by doubling | 600 |
+| holes in the C library's heap, which had learned to carve blocks of up to 32 MiB from it | 400 |
+| logs | 320 |
+| the heads themselves, and the runs' code | 230 |
+| changed rows | 50 |
+| the store's copy of the head that it writes, and all else | 200 |
+
+The holes kept growing. Queues held next to nothing there, but each could take 64 MiB on each shard, as when a disk stalls.
 
 ## Fix
 
-Results stop a room sooner, one run goes first on each home, and [logs go by the node's memory](bug-logs-outgrow-memory.md). Deaths became rarer,
-and the nodes start again and go on with their runs, but they still come within a few percent of their limit.
+- A large encoding gives back the room that it has not used.
+- Once a process has had a quarter of its memory, the C library maps each block of 256 KiB or more by itself, and so gives it back when it is freed (`crates/node/src/thrift.rs`).
+  A program that brings its own allocator, as Skylark does, is not affected.
+- A leader's queue takes large messages only up to an eighth of the memory, divided by the node's replicas: 4 MiB at least, and 64 as before at most. Small ones go by their number alone.
 
-## What is left
+With these the same load stays between 0.9 and 1.45 GB, over two minutes. Earlier, results were made to stop a room sooner, and [logs to go by the node's memory](bug-logs-outgrow-memory.md).
 
-It needs a node of about 2 GiB with many shards, all busy with values near the limit of 1 MiB. Give such nodes more memory, or fewer shards.
-To mend it, measure what holds the rest, and count changed rows and queues for the whole node. The test is
-`checks/stories/run all_move_the_largest`, which shows it only by chance.
+This is a measured margin and no proof. The limits are still reckoned one by one, and clients that also fill [their quarter](../docs/operating.md#memory) would use up the margin.
 
 ## Test
 
-The one above.
+`checks/stories/run all_move_the_largest`, `a_large_encoding_keeps_no_unused_room`, and `full_queues` in `crates/simulator/tests/features`.
 
 ## Cost
 
-None beyond that of the two fixes.
+On a node that has used a quarter of its memory, each large block costs page faults: about a quarter fewer of these runs ended in the first minute. With less than 512 MiB for each replica, a shard that
+is behind drops large steps and refuses large requests sooner. They are sent again.

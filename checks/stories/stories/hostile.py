@@ -72,7 +72,6 @@ def runs_that_wake_together_and_fetch_much_fit_in_memory(is_control):
     demand(not within(20, has_died), "a node ran out of memory")
 
 
-@known_issue("journal/bug-limits-add-up.md", "a node ran out of memory", by_chance=True)
 @story(seconds=75, cores=3)
 def many_shards_that_all_move_the_largest_values_fit_in_memory(is_control):
     """Each node may have 2 GiB, and 3,000 runs on 8 homes send, fetch and file 900 KB, twice. Control: 900 bytes."""

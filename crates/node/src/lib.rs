@@ -44,6 +44,7 @@ mod shards;
 mod short_chains;
 mod socket;
 mod tenancy;
+mod thrift;
 mod tls;
 mod utilization;
 mod warming;

@@ -11,6 +11,10 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
     with_small(value, Bytes::copy_from_slice).unwrap_or_else(|| {
         let mut bytes = Vec::with_capacity(1 << 10);
         append(value, &mut bytes);
+        // A head is kept for seconds, and up to half of its room would be unused.
+        if bytes.capacity() > 64 << 10 {
+            bytes.shrink_to_fit();
+        }
         bytes.into()
     })
 }
@@ -71,4 +75,13 @@ pub fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, DecodeErr
 /// Decodes values that were appended one after another, stopping after the first error.
 pub fn decode_all<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iterator<Item = Result<T, DecodeError>> {
     std::iter::from_fn(move || (!bytes.is_empty()).then(|| take(&mut bytes)))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_large_encoding_keeps_no_unused_room() {
+        let encoded = Vec::from(super::encode(&vec![vec![0u8; 1_000]; 1_100]));
+        assert_eq!(encoded.capacity(), encoded.len());
+    }
 }

@@ -28,6 +28,7 @@ use crate::{
     resting::Rests,
     seals::seals_for,
     shards::Shards,
+    thrift::Thrift,
     warming::{Warming, keep_memory_small, keep_memory_warm},
     watchdog::{NewPosts, Watchdog, Wills},
 };
@@ -81,6 +82,7 @@ pub struct Driver<'host> {
     census: Option<Census>,
     rests: Rests,
     warming: Warming,
+    thrift: Thrift,
     knocking: Knocking,
     leaving: Option<Leaving>,
     node: Node,
@@ -166,6 +168,7 @@ impl<'host> Driver<'host> {
             census: None,
             rests: Rests::new(cores.has_spare),
             warming: Warming::default(),
+            thrift: Thrift::default(),
             leaving: None,
             node,
             disk,
@@ -200,6 +203,7 @@ impl<'host> Driver<'host> {
             self.inputs.push(Input::WallClock { ahead: clock::wall_time().wrapping_sub(clock.now()) });
         }
         self.warming.watch(now, self.host.counters.bytes_flushed, self.host.cores);
+        self.thrift.watch(now, self.host.memory);
         self.disk.take_done(&mut self.inputs)?;
         for input in self.inputs.drain(..) {
             self.node.route(now, input, |thread, input| self.shards.deliver(thread, input));

@@ -24,6 +24,8 @@ pub struct Environment {
     pub cores: f32,
     /// Likewise of its memory, in bytes.
     pub memory: usize,
+    /// How many share that memory, on all the node's threads, as of the last tick.
+    pub replicas: usize,
     /// What this node and its peers think of each other.
     pub health: Arc<Health>,
     /// To the other nodes, on average. It is measured by messages that wait behind no work, so it is distance alone.
@@ -54,6 +56,7 @@ impl Environment {
             settings,
             cores,
             memory,
+            replicas: 0,
             health: Arc::default(),
             round_trip: 0,
             flush_takes: 0,

@@ -63,6 +63,10 @@ impl Context {
         self.env.round_trip = time;
     }
 
+    pub fn set_replicas(&mut self, replicas: usize) {
+        self.env.replicas = replicas;
+    }
+
     pub fn set_flush_takes(&mut self, time: Micros) {
         self.env.flush_takes = time.min(crate::SECOND);
     }

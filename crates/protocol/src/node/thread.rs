@@ -177,6 +177,7 @@ impl ShardThread {
         }
         let sizes = self.replicas.iter().map(|(_, replica)| replica.log_bytes());
         let (replicas, bytes) = self.log.share_log_sizes(sizes.clone().count(), sizes.sum());
+        context.set_replicas(replicas);
         let for_logs = context.memory / LOGS_PART_OF_MEMORY;
         context.most_log_bytes = if bytes > for_logs { for_logs / replicas } else { usize::MAX };
         let flush_takes = self.log.queue().latency(context.now);

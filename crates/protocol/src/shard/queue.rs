@@ -2,9 +2,21 @@
 
 use std::collections::VecDeque;
 
+use crate::context::Environment;
+
 /// Messages in one [`Queue`], or steps parked at the barrier, beyond which more are dropped. Senders send again.
 pub const MOST_WAITING: usize = 50_000;
 pub const MOST_BYTES: usize = 64 << 20;
+/// Each of a node's replicas may come to lead, and to fill a queue.
+const PART_OF_MEMORY: usize = 8;
+const LEAST_BYTES: usize = 4 << 20;
+
+/// Whether a queue that holds so much takes one more. Small ones are bounded by their number, so that large ones cannot
+/// crowd them out.
+pub fn has_bytes_for(bytes: usize, held: usize, env: &Environment) -> bool {
+    let share = env.memory / PART_OF_MEMORY / env.replicas.max(1);
+    bytes <= MOST_BYTES / MOST_WAITING || held < share.clamp(LEAST_BYTES, MOST_BYTES)
+}
 
 pub struct Queue<T> {
     /// Each with its size.
@@ -27,8 +39,8 @@ impl<T> Queue<T> {
         self.items.iter().map(|(_, item)| item)
     }
 
-    pub fn has_room(&self) -> bool {
-        self.items.len() < MOST_WAITING && self.bytes < MOST_BYTES
+    pub fn has_room_for(&self, bytes: usize, env: &Environment) -> bool {
+        self.items.len() < MOST_WAITING && has_bytes_for(bytes, self.bytes, env)
     }
 
     pub fn push(&mut self, bytes: usize, item: T) {

@@ -109,9 +109,9 @@ impl Clearances {
     }
 
     /// If a kill is rolled back, the run sends its step again.
-    pub fn hold(&mut self, chain: Box<Handoff>) {
+    pub fn hold(&mut self, chain: Box<Handoff>, env: &Environment) {
         let Home { held, unsettled, .. } = self.0.entry(chain.trail.run.home).or_default();
-        if held.has_room() && !unsettled.contains(&chain.trail.run) {
+        if held.has_room_for(chain.input.len(), env) && !unsettled.contains(&chain.trail.run) {
             held.push(chain.input.len(), chain);
         }
     }

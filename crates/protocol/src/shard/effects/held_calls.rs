@@ -24,7 +24,7 @@ impl Effects {
         if self.clearances.allow(&chain, Need::Intent, context) {
             return Some(chain);
         }
-        self.clearances.hold(chain);
+        self.clearances.hold(chain, context);
         None
     }
 

@@ -201,7 +201,7 @@ impl Effects {
             let why = format!("`{effect}` may have been called before the restore, under a key that is lost");
             return executor.refuse_step(chain, Failure::in_doubt(why), context);
         } else if self.rooms.is_full(handler, context) {
-            return self.rooms.queue(chain);
+            return self.rooms.queue(chain, context);
         } else if !trail.tag.points().is_empty() && self.rooms.is_crowded(handler, context) {
             // Intents that wait for one slow shard must not take the last places from those that need not.
             let unsaved = trail.tag.clone();

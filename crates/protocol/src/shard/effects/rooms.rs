@@ -130,9 +130,9 @@ impl Rooms {
         self.0.get_mut(&effect).expect("the call has entered")
     }
 
-    pub fn queue(&mut self, chain: Box<Handoff>) {
+    pub fn queue(&mut self, chain: Box<Handoff>, env: &Environment) {
         let backlog = &mut self.0.entry(next_hop(&chain).handler).or_default().backlog;
-        if backlog.has_room() {
+        if backlog.has_room_for(chain.input.len(), env) {
             backlog.push(chain.input.len(), chain);
         }
     }

@@ -3,11 +3,7 @@
 
 use rustc_hash::FxHashSet;
 
-use crate::{
-    StepId,
-    message::Handoff,
-    shard::queue::{MOST_BYTES, MOST_WAITING},
-};
+use crate::{StepId, context::Environment, message::Handoff, shard::queue::has_bytes_for};
 
 #[derive(Default)]
 pub struct Parked {
@@ -17,10 +13,8 @@ pub struct Parked {
 }
 
 impl Parked {
-    /// Small steps are bounded by their number alone, so that large ones cannot crowd them out.
-    pub fn has_room_for(&self, chain: &Handoff) -> bool {
-        (self.bytes < MOST_BYTES || chain.input.len() <= MOST_BYTES / MOST_WAITING)
-            && !self.steps.contains(&(chain.step(), chain.trail.attempt))
+    pub fn has_room_for(&self, chain: &Handoff, env: &Environment) -> bool {
+        has_bytes_for(chain.input.len(), self.bytes, env) && !self.steps.contains(&(chain.step(), chain.trail.attempt))
     }
 
     pub fn add(&mut self, chain: &Handoff) {

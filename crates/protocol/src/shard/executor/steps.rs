@@ -179,7 +179,7 @@ impl Executor {
     }
 
     pub fn park(&mut self, chain: Box<Handoff>, until_decided: Tag, context: &mut Context) {
-        if self.barrier.waiting() < MOST_WAITING && self.parked.has_room_for(&chain) {
+        if self.barrier.waiting() < MOST_WAITING && self.parked.has_room_for(&chain, context) {
             self.wait(until_decided, false, Then::Step(chain), context);
         }
     }

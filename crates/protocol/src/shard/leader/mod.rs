@@ -97,7 +97,8 @@ impl Leader {
                 backup.answer(client, step, executor, context);
             }
             work if held.is_empty() && takes_work => self.work_on(work, context),
-            work if held.has_room() => held.push(work.size(), work),
+            work if held.has_room_for(work.size(), context) => held.push(work.size(), work),
+            LeaderMessage::Return(back) => workflows.note_dropped_result(&back.trail, context),
             LeaderMessage::Request { client, .. } => {
                 context.respond(client, Response::Unavailable(Unavailable::Overloaded));
             }

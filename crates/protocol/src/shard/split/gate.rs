@@ -61,7 +61,7 @@ impl Split {
 
     fn keep_waiting(&mut self, work: LeaderMessage, context: &mut Context) {
         match work {
-            work if self.waiting.has_room() => self.waiting.push(work.size(), work),
+            work if self.waiting.has_room_for(work.size(), context) => self.waiting.push(work.size(), work),
             LeaderMessage::Request { client, .. } => {
                 context.respond(client, Response::Unavailable(Unavailable::Overloaded));
             }

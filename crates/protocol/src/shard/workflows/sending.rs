@@ -17,6 +17,8 @@ use crate::{
 
 /// A chain that took longer was held up by an outage, which says nothing about the next.
 const LONGEST_COUNTED: Micros = 1_500 * MILLISECOND;
+/// How often the pause before a step is sent again doubles.
+const SHORT_PAUSES: u8 = 3;
 
 /// How soon, and how many, chains are sent again after a silence.
 #[derive(Default)]
@@ -67,8 +69,10 @@ impl Workflows {
             sent.went_first = goes_first && (!sent.is_child(context) || favoured.contains(&sent.position));
             sent.obstacle.take_if(|obstacle| obstacle.note_resend());
             // A child may take days, and answers unasked when it ends. Its cancellation is answered as soon as there is room.
-            let is_long_child = sent.resends > 3 && sent.is_child(context) && sent.command.cancels().is_none();
-            let pause = context.settings.resend_after() << sent.resends.min(if is_long_child { 7 } else { 3 });
+            let is_long_child =
+                sent.resends > SHORT_PAUSES && sent.is_child(context) && sent.command.cancels().is_none();
+            let pause =
+                context.settings.resend_after() << sent.resends.min(if is_long_child { 7 } else { SHORT_PAUSES });
             sent.first_sent = if sent.due == 0 { context.now } else { sent.first_sent };
             sent.due = context.now + resend_delay + context.random.u64(pause..pause + pause / 4);
             context.fates.prune(&mut sent.tag);
@@ -120,6 +124,17 @@ impl Workflows {
             }
             own.into_iter().for_each(|index| executor.announce(index, listener, context));
             executor.pass_on(first, LeaderMessage::Chain(Box::new(chain)), resends, context);
+        }
+    }
+
+    /// A child tells of its end only once, and one that took long is seldom asked. Its pauses begin again as a step's.
+    pub fn note_dropped_result(&mut self, trail: &Trail, context: &mut Context) {
+        let Some(sent) = self.sent_at(trail.run, trail.position) else { return };
+        if sent.is_child(context) && sent.resends > SHORT_PAUSES {
+            let pause = context.settings.resend_after() << SHORT_PAUSES;
+            let due = context.now + context.random.u64(pause / 2..pause);
+            (sent.resends, sent.due) = (SHORT_PAUSES - 1, due);
+            self.agenda.insert((due, trail.run));
         }
     }
 

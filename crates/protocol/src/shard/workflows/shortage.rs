@@ -119,7 +119,7 @@ impl Workflows {
         }
     }
 
-    fn sent_at(&mut self, id: RunId, position: u32) -> Option<&mut Sent> {
+    pub(super) fn sent_at(&mut self, id: RunId, position: u32) -> Option<&mut Sent> {
         let chains = &mut self.live.get_mut(&id)?.progress.sent;
         let found = chains.binary_search_by_key(&position, |sent| sent.position).ok()?;
         Some(&mut chains[found])

@@ -1,0 +1,69 @@
+//! Work waits in a queue while its shard takes none, as far as the node has memory for it.
+
+use std::time::Duration;
+
+use tidewater_protocol::{
+    Application, BackupStep, Failure, Flow, Handler, Layout, MILLISECOND, Request, Response, SECOND, ServicePlan,
+    Settings, ShardRequest, Unavailable, Workflow,
+};
+use tidewater_simulator::{Blueprint, Cluster, Conditions, narration};
+
+use crate::stage::Role;
+
+const MEMORY: usize = 256 << 20;
+const LARGE: usize = 500_000;
+
+static MEASURE: Handler<String, usize> = Handler::new("desk", "measure", |_, text| Ok(text.len()));
+static ORDER: Workflow<(), ()> = Workflow::new("desk", "order");
+static BREW: Workflow<(), String> = Workflow::new("cellar", "brew");
+
+async fn brew(flow: Flow, (): ()) -> Result<String, Failure> {
+    flow.sleep(Duration::from_secs(45)).await?;
+    Ok("z".repeat(2_000))
+}
+
+fn start() -> Cluster {
+    let application = Application::new().handler(&MEASURE).workflow(&BREW, brew);
+    let application =
+        application.workflow(&ORDER, |flow, ()| async move { flow.child(&BREW, "beer", &()).await.map(drop) });
+    let plan = |(name, shards): (&str, _)| ServicePlan { name: name.into(), shards, nodes: 0, beside: None };
+    let layout = Layout::plan(&["a", "b", "c"].map(String::from), &[("desk", 1), ("cellar", 6)].map(plan)).unwrap();
+    let (settings, conditions) = (Settings::default(), Conditions { memory: MEMORY, ..Conditions::default() });
+    let (layout, application) = (layout.into(), application.into());
+    let mut cluster =
+        Cluster::start(Blueprint { seed: 1, layout, application, settings, conditions, narration: narration() });
+    cluster.run_for(3 * SECOND);
+    cluster
+}
+
+/// Has the desk take no work for half a second, and asks it much meanwhile. Gives the bytes that it keeps.
+fn flood(cluster: &mut Cluster) -> usize {
+    let question = MEASURE.query(cluster.layout(), "key", &"z".repeat(LARGE));
+    let Request::Shard(desk, _) = question else { panic!() };
+    cluster.insist(&Request::Shard(desk, ShardRequest::Backup(BackupStep::Hold { backup: 1 }))).unwrap();
+    let leader = cluster.leader(desk).unwrap();
+    let tickets: Vec<_> = (0..40).map(|_| cluster.submit(leader, question.clone())).collect();
+    cluster.run_for(100 * MILLISECOND);
+    let refused = Response::Unavailable(Unavailable::Overloaded);
+    LARGE * tickets.into_iter().filter(|&ticket| cluster.response(ticket) != Some(&refused)).count()
+}
+
+#[test]
+fn a_node_with_eight_replicas_could_fill_a_queue_for_each() {
+    let kept = flood(&mut start());
+    assert!((MEMORY / 16..MEMORY / 6).contains(&(8 * kept)), "{kept}");
+}
+
+#[test]
+fn a_parent_soon_asks_again_for_a_result_that_its_home_had_to_drop() {
+    let (mut cluster, order) = (start(), Role(ORDER, "order"));
+    let due = cluster.now() + 45 * SECOND;
+    order.start(&mut cluster, &());
+    cluster.run_for(due - 200 * MILLISECOND - cluster.now());
+    flood(&mut cluster);
+    cluster.run_for(SECOND / 2);
+    assert_eq!(Role(BREW, "beer").result(&mut cluster).map(drop), Ok(()));
+    assert_eq!(order.poll(&mut cluster), Response::Running, "the result was not dropped");
+    cluster.run_for(3 * SECOND);
+    assert!(matches!(order.poll(&mut cluster), Response::Ended { .. }), "it still waits for a child that has ended");
+}

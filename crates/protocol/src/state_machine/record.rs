@@ -44,7 +44,7 @@ pub struct Aging {
     /// The key from which the pass under way goes on, and the age at which the next may begin.
     pub cursor: Bytes,
     pub next_pass: Micros,
-    /// The retention that an operator gave its replicas, or the longest if they differ, or zero.
+    /// The retention that its replicas were given, by an operator or by default, or the longest if they differ.
     pub given_retention: Micros,
 }
 

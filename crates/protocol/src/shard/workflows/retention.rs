@@ -46,10 +46,11 @@ impl Retention {
         Retention { counted: aging.age, ticked, aging: aging.clone(), next_log, runs_started: 0, keeps_endings: None }
     }
 
-    /// For a new leader. The retention that it was given goes into the log ahead of any ending that it promises to keep.
+    /// For a new leader. Its retention goes into the log ahead of any ending that it promises to keep. Even the default
+    /// does, or a later leader with a shorter one could act on that before it had heard from any other voter.
     pub fn take_over(executor: &mut Executor, context: &mut Context) -> Retention {
         let (aging, given_retention) = (&executor.head().aging, context.settings.retention);
-        if context.settings.is_retention_given && given_retention > aging.given_retention {
+        if given_retention > aging.given_retention {
             executor.log(Item::Aged { aging: Aging { given_retention, ..aging.clone() }, expired: vec![] }, context);
         }
         Retention::new(&executor.head().aging, context)

@@ -123,7 +123,7 @@ pub struct Report {
     pub has_leader: bool,
     /// It is trusted, and has working links to enough trusted voters for an ordinary election.
     pub reaches_quorum: bool,
-    /// It began this boot with nothing, or has dropped what it had, and has been given no term since.
+    /// It began this boot with nothing or as a restore left it, or has dropped what it had, and has been given no term since.
     pub is_blank: bool,
     /// It has stopped, because a leader lacked its commits.
     pub has_diverged: bool,

@@ -136,9 +136,10 @@ impl Replica {
         let has_dropped_rows = head.last.index == 0 && head.presence != Presence::Member;
         let stranded = recovered.stranded_beyond(head.last, shard).filter(|_| !has_dropped_rows);
         let has_dropped_log = has_dropped_rows && (recovered.log.base().index > 0 || recovered.log.last().index == 0);
-        let is_blank = has_dropped_log || (recovered.term == 0 && head.last.index == 0);
+        let is_as_begun = head.last.index == 0 || head.is_as_restored(shard, &context.settings);
+        let is_blank = has_dropped_log || (is_as_begun && recovered.term <= head.last.term);
         // A replica's last record is never trimmed, since it has the term.
-        let has_lost_log = recovered.term == 0 && head.last.index > 0 && !head.is_as_restored(shard, &context.settings);
+        let has_lost_log = recovered.term == 0 && !is_as_begun;
         let mut replica = Replica {
             shard,
             boot: context.random.u64(..),

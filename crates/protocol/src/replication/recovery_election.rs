@@ -140,7 +140,7 @@ impl Replica {
             Some(_) => highest + context.random.u64(OVERRIDE_TERMS),
             None => highest + 1 + context.random.u64(TERMS_SKIPPED),
         };
-        self.rejoin.is_blank &= own.last.index > 0;
+        self.rejoin.is_blank = false;
         self.consensus.vote_in(term, context.id);
         for (&voter, voter_boot) in voters.iter().zip(boots) {
             let members = own.members.clone();
@@ -301,7 +301,9 @@ impl Replica {
         let has_served = own.last.index > 0 && (known.incarnation > 0 || self.shard == ShardId::COORDINATOR);
         let present = voters.iter().map(|&voter| (voter, &reports[&voter].0)).chain([(context.id, own)]);
         let is_founded = has_served || (own.last.index > 0 && present.clone().any(|(_, it)| it.is_damaged));
-        let bad = present.filter(|(_, it)| it.is_damaged || (is_founded && it.is_blank));
+        // Every voter saved a term before the first entry that followed a restore.
+        let has_had_more = |blank: &Report| if blank.last.index == 0 { is_founded } else { blank.last < own.last };
+        let bad = present.filter(|(_, it)| it.is_damaged || (it.is_blank && has_had_more(it)));
         let is_quorum_bad =
             |members: &Members| members.is_quorum(&context.layout, |voter| bad.clone().any(|(node, _)| node == voter));
         (is_quorum_bad(&own.members) || is_quorum_bad(self.consensus.members())).then_some(Loss::BadDisks)
@@ -317,7 +319,7 @@ impl Replica {
             let (voters, reached) = (recovery_election.members.voters, self.consensus.last_committed().term);
             self.recovery_elections.pledges.retain(|pledge| pledge.voters != voters && pledge.term > reached);
             self.recovery_elections.pledges.push(Pledge { term: recovery_election.term, voters });
-            self.rejoin.is_blank &= recovery_election.last.index > 0;
+            self.rejoin.is_blank &= recovery_election.last > self.consensus.last();
             self.remember_blank_disk();
             let RecoveryElection { boot: candidate_boot, term, .. } = recovery_election;
             let grant = Grant { candidate_boot, voter_boot: self.boot, term, last: self.consensus.last() };

@@ -136,6 +136,28 @@ fn a_shard_that_the_restore_missed_waits_until_its_nodes_are_restored() {
     assert_eq!(order.result(&mut new).unwrap(), "called");
 }
 
+/// As by an operator who was told to restore the machines that were missed, and takes the wrong ones.
+#[test]
+fn a_shard_waits_if_two_of_its_nodes_are_restored_again_after_it_has_served() {
+    for restored_again in [1, 2] {
+        let (mut old, order) = (start(), Role(ORDER, "saved"));
+        let backup = old.back_up(|_| ()).unwrap();
+        let (mut new, nodes) = (restore(&old, &backup), old.layout().shard(ORDERS).founders.clone());
+        new.run_for(3 * SECOND);
+        new.kill(nodes[2]);
+        order.start(&mut new, &());
+        order.result(&mut new).unwrap();
+
+        let restoration = Restoration::new(old.layout(), backup.iter().map(|(capture, _)| capture.clone()), "new");
+        nodes[..restored_again].iter().for_each(|&node| new.restore_node(node, &backup, &restoration));
+        new.restart(nodes[2]);
+        new.run_for(5 * SECOND);
+        let answer = new.insist(&ORDER.look(new.layout(), "saved", Until::Accepted));
+        assert!(!matches!(answer, Ok(Response::NotFound)), "it answers without a confirmed order");
+        assert_eq!(answer.is_ok(), restored_again == 1);
+    }
+}
+
 #[test]
 fn a_call_keeps_its_idempotency_key_across_a_restore_and_no_other_call_gets_it() {
     let (mut old, run) = (start(), Role(DELIVER, "parcel"));

@@ -21,7 +21,7 @@ record, or one that does not meet its rows.
 Only a restore leaves a checkpoint with no log, and its head is told by its term. A snapshot can reach the store before the first record does, but
 that replica has no vote yet, and loses the mark when it gets one. The rule only takes elections away.
 
-If just the newest files are removed, what remains is the folder as it once was. That is an old disk.
+Removing just the newest files was [a bug of its own](bug-newest-log-files-deleted.md).
 
 ## Test
 

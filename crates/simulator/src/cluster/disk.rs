@@ -119,7 +119,8 @@ impl Cluster {
         }
         if let Some(number) = last {
             disk.promised = number + 1;
-            disk.log.iter_mut().for_each(|log| log.note_ended(number));
+            let first = disk.log.as_mut().and_then(|log| log.note_ended(number));
+            first.into_iter().for_each(|first| disk.files.note_ended(first).expect(SOUND));
             self.observe_on_disk(node, points);
             self.give(node, Input::Flushed { number });
         }

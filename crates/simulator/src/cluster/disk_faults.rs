@@ -75,11 +75,20 @@ impl Cluster {
         self.host(node).disk.store.lose(shard);
     }
 
-    /// Removes every segment of the log of a node that is down, and nothing else.
+    /// Removes every segment of the log of a node that is down, and every sign that it had any.
     pub fn lose_log(&mut self, node: NodeId) {
         assert!(!self.is_up(node), "a log is lost only while its node is down");
         let disk = &mut self.host_mut(node).disk;
         disk.files.list().into_iter().flatten().for_each(|segment| _ = disk.files.remove(segment));
+        disk.files.forget_ended();
+        disk.promised = 0;
+    }
+
+    /// Removes the newest segment of the log of a node that is down, and nothing else.
+    pub fn lose_newest_segment(&mut self, node: NodeId) {
+        assert!(!self.is_up(node), "a log is lost only while its node is down");
+        let disk = &mut self.host_mut(node).disk;
+        disk.files.list().into_iter().flatten().last().into_iter().for_each(|segment| _ = disk.files.remove(segment));
         disk.promised = 0;
     }
 

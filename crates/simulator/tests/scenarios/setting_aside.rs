@@ -115,6 +115,23 @@ fn a_shard_waits_if_its_replicas_have_lost_the_logs_that_follow_their_rows() {
     }
 }
 
+/// A start begins a segment, so what is left is the log as it was before the power cut.
+#[test]
+fn or_only_the_newest_files_of_those_logs() {
+    for (count, expected) in [(1, Some(2)), (3, None)] {
+        let mut stage = Stage::with(Settings { checkpoint_interval: 3600 * SECOND, ..Settings::default() });
+        save(&mut stage, "older", 0);
+        stage.cut_power(ALPHA);
+        stage.await_new_leader(ALPHA);
+        save(&mut stage, "newer", 1);
+        let members = stage.members(ALPHA);
+        members.iter().for_each(|&node| stage.kill(node));
+        members.iter().take(count).for_each(|&node| stage.lose_newest_segment(node));
+        members.iter().for_each(|&node| stage.restart(node));
+        assert_eq!(rows(&mut stage), expected);
+    }
+}
+
 #[test]
 fn when_all_three_replicas_are_wrongly_found_damaged_what_they_set_aside_brings_everything_back() {
     let mut stage = never_replacing();

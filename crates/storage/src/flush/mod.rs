@@ -1,6 +1,7 @@
 //! The node's one flush queue: each flush is the configured delay, then a real write and sync.
 
 mod appender;
+mod ended;
 pub mod mark;
 mod queue;
 mod segments;
@@ -21,7 +22,12 @@ use segments::{SEGMENT_BYTES, SegmentFolder};
 use tidewater_protocol::{Input, Recovered};
 use writer::Writer;
 
-use crate::{DiskConfig, DiskError, Wake, folder::DataFolder, log::Log, system::is_in_memory};
+use crate::{
+    DiskConfig, DiskError, Wake,
+    folder::DataFolder,
+    log::{Log, LogFiles},
+    system::is_in_memory,
+};
 
 pub struct Flusher {
     log: Log,
@@ -35,9 +41,10 @@ pub struct Flusher {
     threads: Vec<JoinHandle<()>>,
 }
 
-/// Work on segments that no flush should wait for. There are at most two for each segment.
+/// Work on segments that no flush should wait for. There are at most three for each segment.
 enum Chore {
     Prepare(u64),
+    NoteEnded(u64),
     Retire(u64),
     Stop,
 }
@@ -83,7 +90,9 @@ impl Flusher {
         let flushed = self.writer.flushed()?;
         if flushed != self.reported {
             self.reported = flushed;
-            flushed.into_iter().for_each(|number| self.log.note_ended(number));
+            if let Some(first) = flushed.and_then(|number| self.log.note_ended(number)) {
+                self.assign(Chore::NoteEnded(first));
+            }
             inputs.extend(flushed.map(|number| Input::Flushed { number }));
         }
         Ok(())
@@ -115,6 +124,7 @@ fn do_chores(writer: &Writer, chores: Receiver<Chore>) {
     for chore in chores {
         let result = match chore {
             Chore::Prepare(segment) => writer.files.prepare(segment),
+            Chore::NoteEnded(flush) => writer.files.note_ended(flush),
             Chore::Retire(segment) => writer.files.retire(segment),
             Chore::Stop => return,
         };

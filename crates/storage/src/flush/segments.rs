@@ -15,7 +15,7 @@ use std::{
 
 use bytes::Bytes;
 
-use super::{appender::Appender, locked, mark};
+use super::{appender::Appender, ended, locked, mark};
 use crate::{
     folder::DataFolder,
     log::{LogFiles, Mark},
@@ -161,10 +161,20 @@ impl LogFiles for SegmentFolder {
         self.folder.set_aside.keep("log", &why, |place| {
             self.list()?.into_iter().try_for_each(|segment| copy_durably(&self.path_of(segment), place))
         })?;
-        mark::write(&self.path, Some(damaged_at))
+        mark::write(&self.path, Some(damaged_at))?;
+        ended::forget(&self.path)
     }
 
     fn mark(&self) -> io::Result<Mark> {
         mark::read(&self.path)
+    }
+
+    fn note_ended(&self, flush: u64) -> io::Result<()> {
+        self.folder.check_in_place()?;
+        ended::write(&self.path, flush)
+    }
+
+    fn noted_as_ended(&self) -> io::Result<Option<u64>> {
+        ended::read(&self.path)
     }
 }

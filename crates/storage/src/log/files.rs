@@ -32,7 +32,14 @@ pub trait LogFiles {
     fn remove(&self, segment: u64) -> io::Result<()>;
 
     /// Keeps a copy of every segment elsewhere, and then marks the log as having gone on from this flush. Both durably.
+    /// What was [noted as ended](Self::note_ended) is forgotten, since those numbers will be used again.
     fn set_aside(&self, damaged_at: u64) -> io::Result<()>;
 
     fn mark(&self) -> io::Result<Mark>;
+
+    /// Notes beside the segments that this flush has ended. Nothing in them would show that the newest are gone.
+    fn note_ended(&self, flush: u64) -> io::Result<()>;
+
+    /// The last flush that was so noted.
+    fn noted_as_ended(&self) -> io::Result<Option<u64>>;
 }

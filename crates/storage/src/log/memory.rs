@@ -15,6 +15,7 @@ use super::{LogFiles, Mark};
 pub struct MemoryFiles {
     segments: RefCell<BTreeMap<u64, Segment>>,
     mark: Cell<Mark>,
+    ended: Cell<Option<u64>>,
     times_set_aside: Cell<usize>,
 }
 
@@ -60,6 +61,10 @@ impl MemoryFiles {
     /// Changes a segment's durable bytes behind the log's back.
     pub fn damage(&self, segment: u64, change: impl FnOnce(&mut Vec<u8>)) {
         change(&mut self.segments.borrow_mut().entry(segment).or_default().durable);
+    }
+
+    pub fn forget_ended(&self) {
+        self.ended.set(None);
     }
 
     pub fn times_set_aside(&self) -> usize {
@@ -111,10 +116,20 @@ impl LogFiles for MemoryFiles {
     fn set_aside(&self, damaged_at: u64) -> io::Result<()> {
         self.times_set_aside.set(self.times_set_aside() + 1);
         self.mark.set(Mark::DamagedAt(damaged_at));
+        self.forget_ended();
         Ok(())
     }
 
     fn mark(&self) -> io::Result<Mark> {
         Ok(self.mark.get())
+    }
+
+    fn note_ended(&self, flush: u64) -> io::Result<()> {
+        self.ended.set(Some(flush));
+        Ok(())
+    }
+
+    fn noted_as_ended(&self) -> io::Result<Option<u64>> {
+        Ok(self.ended.get())
     }
 }

@@ -61,9 +61,11 @@ impl Log {
         write
     }
 
-    /// This flush and all before it are on disk.
-    pub fn note_ended(&mut self, number: u64) {
-        self.ended_below = number + 1;
+    /// This flush and all before it are on disk. If a segment begins among those that had not ended yet, gives its first
+    /// flush, which is then to be [noted](LogFiles::note_ended).
+    pub fn note_ended(&mut self, number: u64) -> Option<u64> {
+        let before = std::mem::replace(&mut self.ended_below, number + 1);
+        self.begun.iter().rev().map(|&(_, first)| first).find(|&first| first <= number).filter(|&first| first >= before)
     }
 
     /// The segments that hold only flushes below `before`. Remove them in this order: recovery stops at a gap.

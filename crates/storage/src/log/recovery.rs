@@ -51,6 +51,9 @@ impl Log {
         if last.is_none() && beyond.first().is_some_and(|&oldest| oldest > 0) {
             return Ok(true);
         }
+        if files.noted_as_ended()? >= Some(self.next_flush) {
+            return Ok(true);
+        }
         let (mut lives, mut unbegun) = (Vec::new(), 0);
         for found in last.map(Ok).into_iter().chain(beyond.iter().map(|&it| files.read(it).map(|bytes| (it, bytes)))) {
             let (segment, content) = found?;

@@ -158,6 +158,20 @@ fn a_log_with_a_flipped_bit_is_kept_whole_and_a_log_that_was_removed_is_missed()
 }
 
 #[test]
+fn the_newest_file_of_a_log_is_missed_once_if_it_is_removed_or_emptied() {
+    let slips: [fn(&Path); 2] = [|file| fs::remove_file(file).unwrap(), |file| fs::write(file, "").unwrap()];
+    for slip in slips {
+        let folder = used_folder();
+        Host::start(folder.path()).flush(1, b"later");
+        slip(&numbered_files(&folder.path().join("flush-log"))[1]);
+        for _ in 0..2 {
+            assert_eq!(Host::start(folder.path()).recovered.damaged_at, Some(1));
+            assert_eq!(fs::read_dir(folder.path().join("set-aside")).unwrap().count(), 1);
+        }
+    }
+}
+
+#[test]
 fn a_shard_that_cannot_be_trusted_starts_empty_and_the_others_and_the_log_are_kept() {
     let damages: [fn(&Path); 4] = [
         |shard| flip_byte(&shard.join("manifest"), 2),

@@ -18,7 +18,9 @@ impl Replica {
     /// A replica with reason to doubt its commits rejoins, as if it had restarted, so that they are looked at.
     pub(super) fn distrust_if_in_doubt(&mut self, leader: NodeId, message: &ReplicaMessage, context: &mut Context) {
         let Some(term) = message.leaders_term().filter(|_| self.rejoin.is_trusted) else { return };
-        if self.may_have_missed_override(term)
+        let was_plainly_elected =
+            self.overriding.plain_candidate == Some((leader, term)) && !self.has_missed_override();
+        if (self.may_have_missed_override(term) && !was_plainly_elected)
             || matches!(message, ReplicaMessage::Raft(append) if self.is_contradicted_by(append))
         {
             let heartbeat = RaftMessage::new(RaftKind::Heartbeat, term, Default::default());

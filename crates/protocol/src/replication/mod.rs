@@ -227,7 +227,8 @@ impl Replica {
                 self.consensus.wake();
             }
             // A leader that is heard but cannot hear would otherwise keep this replica from voting.
-            ReplicaMessage::Raft(RaftMessage { kind: RaftKind::PreVote | RaftKind::Vote, .. }) => {
+            ReplicaMessage::Raft(request @ RaftMessage { kind: RaftKind::PreVote | RaftKind::Vote, .. }) => {
+                self.note_candidate(from, request);
                 self.abandon_leader_if_unreachable(context);
             }
             _ => {}

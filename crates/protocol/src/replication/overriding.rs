@@ -9,8 +9,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::Replica;
-use crate::{Incarnation, Micros, SECOND, context::Context, log::EntryId};
+use super::{RaftKind, RaftMessage, Replica};
+use crate::{Incarnation, Micros, NodeId, SECOND, context::Context, log::EntryId};
 
 /// How far an override's term lies above all known ones, to be clear of any that a missing replica may have used.
 pub const OVERRIDE_TERMS: Range<Incarnation> = 1 << 20..1 << 24;
@@ -39,6 +39,8 @@ pub struct Overriding {
     pub heard_of: Incarnation,
     /// The end of the log that was last set aside, for a leader to overwrite.
     pub set_aside_up_to: Option<EntryId>,
+    /// The last candidate, and its term, that asked for an ordinary vote with a log that shows no leap from this one.
+    pub plain_candidate: Option<(NodeId, Incarnation)>,
 }
 
 impl Replica {
@@ -73,6 +75,13 @@ impl Replica {
     /// A leap in terms only hints at one. That is reason to take care, and never to give anything up.
     pub(super) fn may_have_missed_override(&self, leaders_term: Incarnation) -> bool {
         self.has_missed_override() || leaders_term >= self.consensus.last().term + OVERRIDE_TERMS.start
+    }
+
+    /// An override that failed leaves the leap in the terms, but in no log.
+    pub(super) fn note_candidate(&mut self, from: NodeId, request: &RaftMessage) {
+        if request.kind == RaftKind::Vote && !self.may_have_missed_override(request.at.term) {
+            self.overriding.plain_candidate = Some((from, request.term));
+        }
     }
 
     /// Whether a leader has told of an override that came after the end of this replica's log.

@@ -5,7 +5,10 @@ use tidewater_protocol::{
 };
 use tidewater_simulator::{DiskCopy, Link, generated::Operation::*};
 
-use crate::stage::*;
+use crate::{
+    stage::*,
+    stalls::{never_replacing, serves},
+};
 
 fn save(stage: &mut Stage, id: &str) {
     let saved = stage.start(id, [step(ALPHA, [Put(1)])]);
@@ -177,4 +180,24 @@ fn an_operator_who_accepts_the_doubt_restarts_such_a_shard_and_the_step_is_set_a
     stage.await_new_leader(ALPHA);
     stage.run_for(2 * SECOND);
     assert_eq!(stage.times_set_aside(b, ALPHA), 1);
+}
+
+/// A was only cut off, and B never restarted. B's grant leaves it with a term that has leapt, and nothing else.
+#[test]
+fn two_replicas_that_never_restarted_do_without_the_caller_of_an_override_that_died_as_it_was_granted() {
+    let mut stage = Stage::with(never_replacing());
+    let (c, followers, everyone) = (stage.leader_of(ALPHA), stage.followers(ALPHA), stage.nodes());
+    let a = followers[0];
+    save(&mut stage, "saved");
+    stage.set_links_between(&[a], &everyone, Link::Cut);
+    stage.kill(c);
+    stage.restart(c);
+    stage.run_for(5 * SECOND);
+
+    stage.submit(c, Request::Override(ALPHA));
+    stage.await_mark("vote in a recovery election");
+    stage.crash(c);
+    stage.set_links_between(&[a], &everyone, Link::Open);
+    assert!(serves(&mut stage), "two are well, and wait for the third: {:?}", stage.status(ALPHA));
+    stage.heal_and_check_every_promise();
 }

@@ -18,7 +18,7 @@ A shard of which the disk holds nothing is spared, if the node has other replica
 
 **The argument.** Every replica writes a record as it starts, damaged or not, and another has got over it only some flushes and round trips later. So a
 shard with no record by then was not there at the damage. If its thread was stuck all that time, it starts blank, and blank disks count as bad in any
-shard that is known to have served. No rule of voting changes.
+shard that is known to have served. No rule of voting changes. A model showed that a shard could serve without being known to, which is [now ruled out](bug-serves-before-registered.md).
 
 ## Test
 

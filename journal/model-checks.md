@@ -1,6 +1,6 @@
 # Model checks
 
-Random simulation seldom delays one message across two restarts. `crates/models` searches every execution of three small
+Random simulation seldom delays one message across two restarts. `crates/models` searches every execution of four small
 models instead, with stateright. They are written by hand from `crates/protocol` and share no code with it.
 
     cargo test -p tidewater-models -- --nocapture                             # 49 s on two cores
@@ -12,6 +12,11 @@ One step's call, through three leaders, with every message kept for ever, and a 
 6,725,374 states with two restarts, and 13,656,697 with three (ignored by default). Twelve [tempting variants](doubt.md#testimony) make it twice.
 Changes of members, splits and restores are left out:
 the followers are not asked after the first two, and nobody after the third.
+
+## Founding
+
+A new shard's three disks, their marks of damage, and the register. Any disks may be emptied, five times in all, and no restart is without confirmed work: 122,858 states.
+Nor does healed damage halt a shard that is added later. It found [one hole](bug-serves-before-registered.md). Three variants must fail, and do. Terms, moves and old disks are left to the next model.
 
 ## Rejoining
 

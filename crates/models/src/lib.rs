@@ -1,6 +1,7 @@
 //! Small models of the parts of the protocol that no library gives us, searched exhaustively.
 //!
 //! - [`calls`]: how an outside call passes from one leader to the next.
+//! - [`founding`]: how empty disks found a new shard, and no other.
 //! - [`rejoin`]: how a replica with a disk that may be old or empty earns back its vote.
 //! - [`rollback`]: how shards decide speculative actions while leaders crash.
 //!
@@ -8,6 +9,7 @@
 //! change there needs a change here. `journal/model-checks.md` has the bounds, the findings and the omissions.
 
 pub mod calls;
+pub mod founding;
 pub mod rejoin;
 pub mod rollback;
 mod search;

@@ -55,6 +55,9 @@ impl Replica {
         if !self.is_leading() {
             return;
         }
+        if !self.does_log_show_registration() {
+            self.append_empty_entry();
+        }
         // Before any work, so that no answer is given by a shard that could yet forget its override.
         if self.has_override_to_record() {
             self.tend_moves(context);
@@ -90,11 +93,14 @@ impl Replica {
         (tally.kept, tally.took, tally.ended) = (Some(head.next_number), seen.map(|(_, ago)| ago), Some(now));
     }
 
+    pub(super) fn own_descriptor(&self, cuts: Vec<(Incarnation, u64)>, context: &Context) -> ShardDescriptor {
+        let (incarnation, members) = (self.consensus.term(), self.consensus.members().clone());
+        ShardDescriptor { shard: self.shard, incarnation, leader: context.id, members, cuts, depth: 0 }
+    }
+
     /// Tells the workflows' nodes and the coordinators. Everyone else hears from them, with their next message.
     pub(super) fn proclaim(&mut self, cuts: Vec<(Incarnation, u64)>, context: &mut Context) {
-        let members = self.consensus.members().clone();
-        let descriptor =
-            ShardDescriptor { shard: self.shard, incarnation: self.led, leader: context.id, members, cuts, depth: 0 };
+        let descriptor = ShardDescriptor { incarnation: self.led, ..self.own_descriptor(cuts, context) };
         let is_expected = descriptor.is_expected();
         context.fates.learn_descriptor(descriptor);
         let voters = |shard: ShardId| context.fates.descriptor(shard).members.voters.clone();

@@ -64,11 +64,18 @@ impl Stage {
     }
 
     pub fn laid_out(machines: usize, nodes: usize, conditions: Conditions, settings: Settings) -> Stage {
+        let mut stage = Stage::just_started(machines, nodes, conditions, settings);
+        stage.run_for(2 * SECOND);
+        stage
+    }
+
+    /// No shard has been founded yet.
+    pub fn just_started(machines: usize, nodes: usize, conditions: Conditions, settings: Settings) -> Stage {
         let machines: Vec<String> = (0..machines).map(|number| format!("m{number}")).collect();
         let services = SERVICES.map(|name| ServicePlan { name: name.into(), shards: 1, nodes, beside: None });
         let (layout, outside) = (Layout::plan(&machines, &services).unwrap(), Witness::default());
         let ingress = layout.node_ids().max_by_key(|node| !layout.shard(GAMMA).founders.contains(node)).unwrap();
-        let mut cluster = Cluster::start(Blueprint {
+        let cluster = Cluster::start(Blueprint {
             seed: 1,
             layout: Arc::new(layout),
             application: Arc::new(generated::application(SERVICES.len(), outside.clone())),
@@ -76,7 +83,6 @@ impl Stage {
             narration: narration(),
             settings,
         });
-        cluster.run_for(2 * SECOND);
         Stage { cluster, outside, ingress }
     }
 

@@ -1,0 +1,99 @@
+//! The coordinator dies just after it has let a shard be founded. Whatever that shard confirms must not go with its disks.
+
+use tidewater_protocol::{Event, Growth, NodeId, SECOND, ShardId};
+use tidewater_simulator::{
+    Conditions, DiskCopy, Link, Response,
+    generated::{Operation::*, Task, VALUES},
+};
+
+use crate::{stage::*, stalls::never_replacing};
+
+fn crash_the_coordinator_at_the_founding_of(stage: &mut Stage, founded: ShardId) {
+    stage.await_event(|event| *event == Event::Trusted { shard: founded });
+    stage.members(ShardId::COORDINATOR).into_iter().for_each(|node| stage.crash(node));
+    stage.run_for(2 * SECOND);
+}
+
+/// Says how many were confirmed.
+fn try_to_save_rows(stage: &mut Stage) -> usize {
+    let task = |route| Task { route, has_own_keys: true, ..step(ALPHA, [Put(1)]) };
+    let tickets: Vec<_> = (0..8).map(|route| stage.start(&format!("row-{route}"), [task(route)])).collect();
+    stage.run_for(SECOND);
+    tickets.into_iter().filter(|&it| matches!(stage.response(it), Some(Response::Ended { .. }))).count()
+}
+
+fn cut_the_power_and_empty(stage: &mut Stage, emptied: &[NodeId]) {
+    let nodes = stage.nodes();
+    nodes.iter().for_each(|&node| stage.crash(node));
+    emptied.iter().for_each(|&node| stage.replace_disk(node, DiskCopy::default()));
+    nodes.iter().for_each(|&node| stage.restart(node));
+    stage.run_for(5 * SECOND);
+}
+
+fn it_has_these_rows_or_does_not_answer(stage: &mut Stage, confirmed: usize) {
+    if let Ok(rows) = stage.table("alpha", &VALUES) {
+        assert!(rows.len() >= confirmed, "it answers with {} of {confirmed} confirmed rows", rows.len());
+    }
+}
+
+fn found_alpha_as_the_coordinator_dies() -> Stage {
+    let mut stage = Stage::just_started(6, 6, Conditions::default(), never_replacing());
+    let founders = stage.members(ALPHA);
+    stage.set_links_between(&founders[..1], &founders[1..], Link::Cut);
+    stage.run_for(2 * SECOND);
+    stage.set_links_between(&founders[..1], &founders[1..], Link::Open);
+    crash_the_coordinator_at_the_founding_of(&mut stage, ALPHA);
+    stage
+}
+
+#[test]
+fn a_shard_that_has_confirmed_work_is_not_founded_again_on_three_empty_disks() {
+    let mut stage = found_alpha_as_the_coordinator_dies();
+    let (confirmed, founders) = (try_to_save_rows(&mut stage), stage.members(ALPHA));
+    cut_the_power_and_empty(&mut stage, &founders);
+    it_has_these_rows_or_does_not_answer(&mut stage, confirmed);
+}
+
+#[test]
+fn nor_restarted_from_a_disk_that_was_behind_beside_two_empty_ones() {
+    let mut stage = found_alpha_as_the_coordinator_dies();
+    let founders = stage.members(ALPHA);
+    stage.crash(founders[2]);
+    let confirmed = try_to_save_rows(&mut stage);
+    cut_the_power_and_empty(&mut stage, &founders[..2]);
+    it_has_these_rows_or_does_not_answer(&mut stage, confirmed);
+}
+
+#[test]
+fn nor_does_a_shard_that_was_split_off_serve_without_the_rows_that_its_parent_gave_it() {
+    let mut stage = Stage::with(never_replacing());
+    assert_eq!(try_to_save_rows(&mut stage), 8);
+    stage.grow(&Growth { shards: [("alpha".into(), 2)].into(), ..Growth::default() }, NodeId(0)).unwrap();
+    let child = stage.layout().shard_ids().last().unwrap();
+    crash_the_coordinator_at_the_founding_of(&mut stage, child);
+
+    let founders = stage.members(child);
+    assert!(founders.iter().all(|it| !stage.members(ALPHA).contains(it)));
+    cut_the_power_and_empty(&mut stage, &founders);
+    it_has_these_rows_or_does_not_answer(&mut stage, 8);
+}
+
+#[test]
+fn a_shard_that_waited_for_the_coordinator_serves_once_that_is_back_and_then_does_without_it() {
+    let mut stage = found_alpha_as_the_coordinator_dies();
+    let (coordinators, founders) = (stage.members(ShardId::COORDINATOR), stage.members(ALPHA));
+    for &node in &founders[1..] {
+        stage.kill(node);
+        stage.restart(node);
+    }
+    stage.run_for(2 * SECOND);
+    coordinators.iter().for_each(|&node| stage.restart(node));
+    stage.run_for(5 * SECOND);
+
+    coordinators.iter().for_each(|&node| stage.crash(node));
+    let leader = stage.leader_of(ALPHA);
+    stage.kill(leader);
+    stage.await_new_leader(ALPHA);
+    assert_eq!(try_to_save_rows(&mut stage), 8);
+    stage.heal_and_check_every_promise();
+}

@@ -1,9 +1,11 @@
 //! Faults that strike in the middle of a move, while a shard has four voters.
 
+use std::env;
+
 use tidewater_protocol::{
     Event, MILLISECOND, Message, NodeId, Request, SECOND, ShardId, ShardRequest, ThreadId, message::ReplicaMessage,
 };
-use tidewater_simulator::{Conditions, DiskCopy, Flaw, Link, generated::Operation::*};
+use tidewater_simulator::{Conditions, Dice, DiskCopy, Flaw, Link, generated::Operation::*};
 
 use crate::{
     stage::*,
@@ -138,4 +140,40 @@ fn three_of_four_voters_elect_a_leader_although_the_best_log_is_at_one_end_of_a_
     stage.set_flaw(leader, middle, None);
     assert!(serves(&mut stage), "three of four are up, and wait for the fourth: {:?}", stage.status(ALPHA));
     stage.heal_and_check_every_promise();
+}
+
+/// Any one of the four dies, any link among the rest is cut, and the logs differ. Messages come late and twice. In half
+/// the runs that lasts, and the shard must serve. In the others voters restart and the move goes on, which must be safe.
+fn vote_round_a_cut(seed: u64) {
+    let mut dice = Dice::new(seed);
+    let mut stage = Stage::with(never_replacing());
+    let mut voters = stop_a_move_at_four_voters(&mut stage, ALPHA).to_vec();
+    voters.push(stage.leader_of(ALPHA));
+    let [dead, near, far, middle] = [4, 3, 2, 1].map(|left| voters.remove(dice.below(left)));
+    (stage.conditions.repeats, stage.conditions.stragglers) = (dice.pick(&[0.0, 0.3]), dice.pick(&[0.0, 0.05]));
+    let is_stormy = dice.chance(0.5);
+    stage.crash(dead);
+    stage.set_flaw_between(near, far, Some(Flaw::Cut));
+    for round in 0..dice.within(1..=6) {
+        let (end, other) = (dice.pick(&[near, far]), dice.pick(&[dead, near, far, middle]));
+        stage.set_flaw(end, middle, Some(dice.pick(&[Flaw::Cut, Flaw::Cut, Flaw::Delay(SECOND)])));
+        stage.start(&format!("row-{round}"), [step(ALPHA, [Put(1)])]);
+        stage.run_for(dice.magnitude(10 * MILLISECOND..=6 * SECOND));
+        stage.set_flaw(end, middle, None);
+        stage.run_for(dice.magnitude(MILLISECOND..=3 * SECOND));
+        if is_stormy {
+            stage.crash(other);
+            stage.restart(other);
+            stage.lose_messages(|_| false);
+        }
+    }
+    stage.conditions = stage.conditions.healed();
+    assert!(is_stormy || serves(&mut stage), "seed {seed}: three of four wait: {:?}", stage.status(ALPHA));
+    stage.heal_and_check_every_promise();
+}
+
+/// `TIDEWATER_CUTS` gives another number of seeds.
+#[test]
+fn so_they_do_wherever_the_cut_and_the_best_log_are() {
+    (0..env::var("TIDEWATER_CUTS").map_or(3, |count| count.parse().unwrap())).for_each(vote_round_a_cut);
 }

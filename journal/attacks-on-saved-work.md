@@ -46,9 +46,29 @@ Someone else then tried to get past those fixes, and to have them halt a sound c
 Kills leave the page cache, so real power cuts were only reasoned about. Only read, with no finding: the two refusals of an override, a lost plan,
 the folders that are made again, and whether a first entry that never committed can keep the coordinator from being founded.
 
+## A third attack
+
+A third person, who had written none of the fixes, took the latest ones first, and **lost confirmed work in four ways**. Each took one slip, and is mended:
+
+- [One machine's short retention, acted on before any peer had answered](bug-retention-before-first-answer.md). It needed only a restart of all nodes.
+- [The newest file of each log deleted](bug-newest-log-files-deleted.md), on real processes. It had been taken for an old disk.
+- [Two machines restored a second time](bug-restored-again.md), while the third replica was behind.
+- [A new shard's disks emptied, after its coordinator had died at its founding](bug-serves-before-registered.md).
+
+[An override whose caller died](bug-failed-override-costs-votes.md) lost nothing, but stalled two sound replicas. These were in vain:
+
+| attack | how much |
+|---|---|
+| Votes by a relay among four voters: any one dead, any link cut, uneven logs, late and repeated messages, restarts, and the move going on (`scenarios/four_voters.rs`) | 600 seeds |
+| A pledge across two moves, in [the model](model-checks.md#rejoining) | 5 and 7 million states, of a narrowed search |
+| Sparing a new shard its node's mark of damage, in [a model of its own](model-checks.md#founding), since the fix that this led to | any five disks emptied |
+
+Only read, with no finding: a backup aimed at a folder that exists; one node's tables copied to another; the files of one shard's tables deleted; the oldest or a middle file of a log deleted.
+The four fixes have been attacked only by their author.
+
 ## What still loses work
 
-- Two or three *old* disks of one shard, within one incarnation, as the guarantees say. Deleting only the newest files of their logs makes such disks.
+- Two or three *old* disks of one shard, within one incarnation, as the guarantees say. Cutting the newest files of their logs short makes such disks, and so does putting old copies of `flush-log/` back.
 - Founders without their whole folders, in the cluster file's first week, if no machine with data can be reached.
 
 Not tried: TLS during a change of host, and shards of gigabytes.

@@ -22,7 +22,7 @@ Relaying every vote would let a replica that is heard but cannot hear win electi
 
 ## Test
 
-`three_of_four_voters_elect_a_leader_although_the_best_log_is_at_one_end_of_a_cut_link`, in `scenarios/four_voters.rs`, and that seed.
+`three_of_four_voters_elect_a_leader_although_the_best_log_is_at_one_end_of_a_cut_link`, in `scenarios/four_voters.rs`, and that seed. The test after it draws the dead voter, the cut and the logs at random.
 
 ## Cost
 

@@ -4,8 +4,8 @@
 
 ## How it showed
 
-With the nodes killed, the newest file in use was removed from every `flush-log/`, or emptied, as by someone who makes room on a full disk. The cluster started
-without the work that was in those files, and was `ok`. This had been [put down as an old disk](bug-log-files-deleted.md), which no node can tell from a sound one.
+With the nodes killed, the newest file in use was removed from every `flush-log/`, as by someone who makes room on a full disk. The cluster started and served.
+Visit 20 had been confirmed, and the next was answered as 1. This had been [put down as an old disk](bug-log-files-deleted.md), which no node can tell from a sound one.
 
 ## Cause
 

@@ -75,12 +75,16 @@ taken never to forget. The two ignored rows with no witness were searched before
 Those counts are from before grants kept a vote. With that came a search of a removal over three terms, which begins once the promotion is
 confirmed (ignored; 18,126,846 states), and the same searches with [joint quorums](bug-two-voters-in-one-domain.md).
 
+Two moves in a row, with five replicas, have too many executions: the search had passed 21 million states at a depth of 18. So it is narrowed to the order that a pledge guards against.
+An election begins in term 3, one of its voters loses its disk, and a recovery election is called in term 2, each at any point from the first move's confirmation to the second move's end.
+An untrusted replica copies whole logs, and none retires. That passes in 5,178,824 states, and in 6,631,917 with joint quorums (ignored). Without the pledge it loses a commit.
+
 A replica may also lose its trust without a restart, when it doubts its commits or hears of a dispute. It keeps its boot id, and so its admission
 and its votes, which a restart would void. The model covers that as a trusted replica that stays silent: all that an untrusted one may do, a trusted one may too.
 
 The override was [added later](bug-override-former-members.md).
 
-Left out: founding, snapshots, handovers, pre-votes, a second replacement, torn writes, and the Raft
+Left out: founding, snapshots, handovers, pre-votes, any other executions of a second replacement, torn writes, and the Raft
 library itself. There are no timers, so the model shows that a ballot can restart a group, not that one will be called.
 
 ## Rollback

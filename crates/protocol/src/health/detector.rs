@@ -1,9 +1,13 @@
 //! Pinging the peers, and judging each against the others. What all of them do alike is nobody's fault.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use super::{
     Ailment, Health, Ping, Pong,
+    own_disk::OwnDisk,
     peer::{Peer, fade},
     view::PeerHealth,
 };
@@ -35,6 +39,7 @@ pub struct Detector {
     next_round: Micros,
     /// The longest that this node has lately been kept from running.
     own_stall: Micros,
+    own_disk: OwnDisk,
     has_work: bool,
     is_busy: bool,
 }
@@ -50,6 +55,7 @@ impl Detector {
             last_round: now,
             next_round: now,
             own_stall: 0,
+            own_disk: OwnDisk::default(),
             has_work: false,
             is_busy: false,
         }
@@ -64,11 +70,16 @@ impl Detector {
         self.next_round
     }
 
-    /// Judges the peers, and gives the pings to send. `own_flush` is as in a [`Pong`].
+    /// Judges the peers, and gives the pings to send. `own_flush` is as in a [`Pong`], and `in_flight` has the flushes' numbers.
     ///
     /// A node that `is_busy` finds nobody slow. Its peers are probably as busy, and it could not take over their work.
     /// If one of them does hold up the cluster, this node will soon have time.
-    pub fn round(&mut self, own_flush: Micros, is_busy: bool, now: Micros) -> Vec<(NodeId, Ping)> {
+    pub fn round(
+        &mut self,
+        (own_flush, in_flight): (Micros, Range<u64>),
+        is_busy: bool,
+        now: Micros,
+    ) -> Vec<(NodeId, Ping)> {
         // Time for which this node did not run is not counted against its peers, whose answers may be waiting to be read.
         let stall = now.saturating_sub(self.next_round);
         let time = now - self.last_round - stall;
@@ -79,8 +90,13 @@ impl Detector {
             self.own_stall = 0;
             self.peers.values_mut().for_each(|peer| peer.longest = 0);
         }
+        // Slow code can hold a flush back for one round, and the news of its end for another.
+        let own_wait = self.own_disk.waited(in_flight, time).saturating_sub(2 * self.interval);
         for peer in self.peers.values_mut() {
             peer.pass(time);
+            if peer.flush > 0 && own_wait > 4 * peer.flush + self.interval {
+                peer.own_disk_lost = (peer.own_disk_lost + time).min(DISK_PATIENCE * 3 / 2);
+            }
             if is_busy && peer.ailment.is_none_or(|it| it == Ailment::Recovering) {
                 peer.answers_lost = 0;
             }
@@ -145,6 +161,7 @@ impl Detector {
         let known = self.peers.iter().filter(|(_, peer)| peer.answered.is_some() || peer.ailment.is_some());
         let health = |peer: &Peer| PeerHealth {
             ailment: peer.ailment,
+            has_quicker_disk: peer.own_disk_lost >= DISK_PATIENCE,
             memory: peer.memory,
             retention: peer.retention,
             is_retention_given: peer.is_retention_given,

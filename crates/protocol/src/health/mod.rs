@@ -7,13 +7,14 @@
 //!
 //! - [`peer`] is what the pings to one node have shown, and [`detector`] compares the peers with each other.
 //! - [`pulse`] is what an answer says of the other threads.
-//! - [`pace`] compares their clocks.
+//! - [`pace`] compares their clocks, and [`own_disk`] times this node's flushes apart from its slow code.
 //! - [`view`] is the verdict, which the replicas on every thread act on.
 //!
 //! One node's opinion moves nothing: an election needs both followers, and so does a leader before it gives way.
 //! Nothing here bears on safety. A wrong verdict costs a change of leader.
 
 mod detector;
+mod own_disk;
 mod pace;
 mod peer;
 mod pulse;

@@ -39,6 +39,8 @@ pub struct Peer {
     /// Leaky buckets: the time that its answers, and its disk, have lost against those of others.
     pub answers_lost: Micros,
     pub disk_lost: Micros,
+    /// Likewise what this node's own disk has lost against that one.
+    pub own_disk_lost: Micros,
     /// As in its last answer.
     pub flush: Micros,
     pub is_stopping: bool,
@@ -116,6 +118,7 @@ impl Peer {
         self.silence += if self.is_awaited() { time } else { 0 };
         self.answers_lost = self.answers_lost.saturating_sub(time / TOLERATED_SHARE);
         self.disk_lost = self.disk_lost.saturating_sub(time / TOLERATED_SHARE);
+        self.own_disk_lost = self.own_disk_lost.saturating_sub(time / TOLERATED_SHARE);
         self.longest = fade(self.longest, time);
     }
 

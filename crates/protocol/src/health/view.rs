@@ -13,6 +13,7 @@ pub struct Health(pub(super) BTreeMap<NodeId, PeerHealth>);
 pub struct PeerHealth {
     pub ailment: Option<Ailment>,
     pub complaint: Option<Ailment>,
+    pub has_quicker_disk: bool,
     pub memory: Option<usize>,
     pub retention: Option<Micros>,
     pub is_retention_given: bool,
@@ -60,6 +61,11 @@ impl Health {
 
     pub fn is_isolated(&self) -> bool {
         !self.0.is_empty() && self.0.keys().all(|&node| self.is_unreachable(node))
+    }
+
+    /// Whether this node's flushes have long taken much longer than that one's, and not because of slow code.
+    pub(crate) fn has_quicker_disk(&self, node: NodeId) -> bool {
+        self.0.get(&node).is_some_and(|peer| peer.has_quicker_disk)
     }
 
     /// Why the node finds this one too unwell to lead, if it does.

@@ -50,7 +50,8 @@ impl ShardThread {
         let Some(pinger) = self.pinger.as_mut().filter(|it| context.now >= it.detector.next_round()) else { return };
         pinger.find_peers(context);
         let own_flush = self.log.queue().latency(context.now);
-        for (peer, ping) in pinger.detector.round(own_flush, context.is_busy(), context.now) {
+        let in_flight = self.log.queue().in_flight();
+        for (peer, ping) in pinger.detector.round((own_flush, in_flight), context.is_busy(), context.now) {
             context.send(peer, Message::Ping(Ping { verdicts: context.quarantine.digest(), ..ping }));
         }
         let health = pinger.detector.health();

@@ -116,13 +116,15 @@ impl Replica {
     /// Both followers must say so. If only one link is bad, the shard commits over the other.
     pub(super) fn is_unfit_to_lead(&self, context: &Context) -> bool {
         let members = self.consensus.members();
-        let is_earned_by_code = |complaint| match complaint {
+        let is_earned_by_code = |voter, complaint| match complaint {
+            _ if context.health.has_quicker_disk(voter) => false,
             Ailment::BlockedCall => false,
             Ailment::Recovering => self.is_excused(context.id, context.now),
             _ => context.now < self.seems_slow_until,
         };
-        let complaints = members.voters.iter().filter_map(|&voter| context.health.complaint(voter));
-        self.is_leading() && complaints.filter(|&it| !is_earned_by_code(it)).count() >= members.majority()
+        let complains =
+            |&&voter: &&NodeId| context.health.complaint(voter).is_some_and(|it| !is_earned_by_code(voter, it));
+        self.is_leading() && members.voters.iter().filter(complains).count() >= members.majority()
     }
 
     /// Who should lead in place of `leader`, best first. The preferred leader saves a second handover later.

@@ -151,6 +151,11 @@ impl FlushQueue {
         self.next_number - self.in_flight.len() as u64
     }
 
+    /// The numbers of those that have begun and not ended.
+    pub fn in_flight(&self) -> std::ops::Range<u64> {
+        self.ended_below()..self.next_number
+    }
+
     fn has_waiting(&self) -> bool {
         !self.waiting.is_empty()
     }

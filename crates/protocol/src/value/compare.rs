@@ -84,6 +84,8 @@ pub(crate) fn is_part(part: &[u8], whole: &[u8]) -> bool {
 pub(crate) enum Bodies {
     /// They differ only in the order of arrays.
     Reordered,
+    /// They differ in more, so the second is no plain retry.
+    Different,
     Unknown,
 }
 
@@ -103,8 +105,10 @@ impl Reader {
             let (written, read) = (paths.contents(written), paths.contents(value));
             if written != read {
                 unknown.extend(written.keys().chain(read.keys()).filter(|path| written.get(path) != read.get(path)));
-                // That build may have lacked a field which this one skips while it is empty.
-                unknown.extend(paths.fields.iter().filter(|field| !read.contains_key(field)));
+                // That build may have lacked a field which this one skips while it is empty. It may as well have had it.
+                if bodies != Bodies::Different {
+                    unknown.extend(paths.fields.iter().filter(|field| !read.contains_key(field)));
+                }
             }
             if bodies == Bodies::Reordered {
                 unknown.extend(paths.with_scalars_of_its_own(value, other));

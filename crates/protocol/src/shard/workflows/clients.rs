@@ -158,7 +158,8 @@ fn is_retry(
     let bodies = match sent.body.zip(body) {
         Some((sent, first)) if sent.is_same_as(first) => return Some(true),
         Some((sent, first)) if sent.has_parts_of(first) => Bodies::Reordered,
-        _ => Bodies::Unknown,
+        Some(_) => Bodies::Different,
+        None => Bodies::Unknown,
     };
     sent.value.map_or(Some(false), |value| is_same_input((home, workflow), [&value, input], bodies, context))
 }

@@ -1,0 +1,68 @@
+//! After an upgrade, a body that differs from the first is not taken for it.
+
+use serde::{Deserialize, Serialize};
+use tidewater_protocol::{Application, Response, Settings, StartInput, Until, Value, Workflow};
+use tidewater_simulator::{
+    Cluster,
+    value::{self, BodyDigest},
+};
+
+use crate::stage;
+
+#[derive(Serialize, Deserialize)]
+struct Old {
+    item: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    coupon: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct New {
+    item: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    coupon: Option<String>,
+    #[serde(default)]
+    is_gift: bool,
+}
+
+fn order<Input: Value>() -> Workflow<Input, ()> {
+    Workflow::new("shop", "order")
+}
+
+fn build<Input: Value>() -> Application {
+    Application::new().workflow(&order::<Input>(), |_, _| async { Ok(()) })
+}
+
+/// As a generated route of that build would.
+fn joins<Input: Value>(cluster: &mut Cluster, id: &str, body: &str) -> bool {
+    let value = value::encode(&value::decode::<Input>(body.as_bytes()).unwrap()).unwrap();
+    let input = StartInput { body: BodyDigest::of_read(body.as_bytes(), &value), value: Some(value) };
+    let answer = cluster.insist(&order::<Input>().start_encoded(cluster.layout(), id, input, Until::Ended));
+    matches!(answer.unwrap(), Response::Ended { .. })
+}
+
+#[test]
+fn a_new_field_does_not_hide_an_old_one_that_is_skipped_while_it_is_empty() {
+    let (plain, with_coupon) = (r#"{"item": "kite"}"#, r#"{"item": "kite", "coupon": "half"}"#);
+    let mut cluster = stage::start(build::<Old>(), Settings::default());
+    assert!(joins::<Old>(&mut cluster, "one", plain));
+    assert!(!joins::<Old>(&mut cluster, "one", with_coupon));
+
+    cluster.deploy(build::<New>());
+    stage::cut_power(&mut cluster);
+    assert!(joins::<New>(&mut cluster, "one", plain));
+    assert!(joins::<New>(&mut cluster, "one", r#"{"item": "kite", "coupon": null, "is_gift": false}"#));
+    assert!(!joins::<New>(&mut cluster, "one", with_coupon), "an order with a coupon was told that it had succeeded");
+}
+
+#[test]
+#[should_panic(expected = "was told that it had succeeded")] // Known issue: journal/bug-skipped-field-joins.md
+fn nor_in_a_start_that_has_no_body() {
+    let mut cluster = stage::start(build::<Old>(), Settings::default());
+    stage::Role(order(), "one").start(&mut cluster, &Old { item: "kite".into(), coupon: None });
+    cluster.deploy(build::<New>());
+    stage::cut_power(&mut cluster);
+    let with_coupon = New { item: "kite".into(), coupon: Some("half".into()), is_gift: false };
+    let answer = stage::Role(order(), "one").start(&mut cluster, &with_coupon);
+    assert!(!matches!(answer, Response::Ended { .. }), "an order with a coupon was told that it had succeeded");
+}

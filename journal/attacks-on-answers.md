@@ -18,3 +18,25 @@ Someone who wrote none of the runtime made new applications from the documents a
 | 25 values with tuple structs and variants, under each kind of tagging | written and read | Each comes back or is refused, but for an untagged enum that takes its first variant that fits, as documented. |
 
 Only read, and not run: the wait for word of a kill, the pace of a shard's age, and the names that a split leaves behind when a rule is broken. Nothing here used real processes, or changed a type between builds.
+
+## A second attack
+
+Someone else, who wrote none of the fixes either, read the documents and the source, and then built new applications and judges. Wrong answers came out.
+
+- [An undo overtook a step that was waiting for its turn](bug-undo-overtakes-queued-step.md): suspected from the source, and met by the seeds.
+- [An order that was answered 404 acted through a try whose client had hung up](bug-hung-up-order-acts.md), on real processes. The first fix had two gaps, which starved threads and odd requests showed.
+- [A price whose client had hung up undid a later one](bug-hung-up-price.md), by the same race.
+- [A different input joined after an upgrade](bug-skipped-field-joins.md), found from the source.
+- [`resume` called a paused run running](bug-resume-reports-running.md), found from the source.
+
+All that follows held, but for that undo. Only the notary's simulation was kept, as `features/notary`.
+
+| application | how it was tried | what the books demanded |
+|---|---|---|
+| A notary: workflows nested at random from joins, races, timeouts, shields, patches, signals, children, spawns, `compensate`, both kinds of undo and both kinds of effect. One build panics where the next does not. | 3,000 seeds with one build and 2,000 with two, half of each with splits and short turns; with cancellations, kills and resumes | No step or call happens twice, and none after its undo. A failure leaves nothing that it does not name. Signals come once, in order, and never if refused. Time never goes back. One build never pauses. |
+| The notary on real processes, through the generated routes, with impatient clients | 4 clusters of about 4,000 runs each, through kills of one node and of all, freezes, two growths with a kill in each, a rolling upgrade and a backup. Each was then restored from a list of root ids, and sent every start again. | The same. No answer changes, and after the restore no at-most-once call is made again. |
+| Families three deep, on eight ids that are used again and again, with own, shared and conflicting children, and a retention of 0.2 to 3 s | 2,500 seeds with every fault, 1,000 of them with splits | No child serves two lives of its parent, and none runs for nobody. |
+| Skylark, with prices whose digits tell which change was charged, keyed and plain changes, old keys sent again, and scarce seats, rooms and points | 4 clusters and 34,000 checkouts, chained and awaited, with flushes of 0 and 8 ms, through kills, freezes, growths, a rolling restart and a faulty gateway | Every price that is read or charged was in force meanwhile. Repeats agree, and other bodies conflict. Stock, points, the nine listings and the gateway's log all balance. |
+| Orders left in a frozen machine: HTTP/2, HTTP/1.0, `Connection: close`, chunked and long bodies | 192 after the fix, half of them with the HTTP threads or the lobby starved | None acts. |
+
+Only read, and not run: counters and pools, the encoding of values, and the operator's commands for growth. Retention was not tried on real processes, nor anything with TLS.

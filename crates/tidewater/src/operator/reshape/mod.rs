@@ -70,7 +70,7 @@ pub enum ReshapeCommand {
 pub struct Watch {
     #[command(flatten)]
     target: Target,
-    /// Stop waiting when nothing has changed for this long
+    /// Stop waiting when nothing new has happened for this long
     #[arg(long, default_value_t = 120)]
     patience_s: u64,
 }
@@ -146,19 +146,20 @@ impl Session {
         }
     }
 
-    /// The way out, if a shard that was added has never started.
-    fn advice(&self) -> Option<String> {
+    /// What may be in the way: a node that is unwell, or a shard that was added and has never started.
+    fn advice(&self) -> Vec<String> {
+        let Ok(ClusterReport { shards, unwell }) = self.remote.get("/v1/cluster") else { return vec![] };
         let is_unfounded = |it: &ShardReport| it.split_from.is_some() && it.leader.is_none() && it.incarnation == 0;
-        let names: Vec<_> = self
-            .shards()
-            .ok()?
+        let names: Vec<_> = shards
             .into_iter()
             .skip(1 + restored::shards_in(&self.cluster))
             .filter(is_unfounded)
             .map(|shard| shard.name)
             .collect();
         let way_out = "if one of a new shard's three nodes is gone for good, `override` starts it on the other two";
-        (!names.is_empty()).then(|| format!("never started: {}; {way_out}", names.join(", ")))
+        let unfounded = (!names.is_empty()).then(|| format!("never started: {}; {way_out}", names.join(", ")));
+        let unwell = unwell.iter().map(|it| format!("{} is unwell, and so leads nothing: {}", it.node, it.why));
+        unwell.chain(unfounded).collect()
     }
 
     fn drained(&self) -> Result<Vec<NodeId>, Error> {

@@ -39,15 +39,19 @@ This only puts calls off, so none is made twice. But a crash closes a call that 
 - The shard asks once the word is 2 s old, also while an intent is at the barrier. So a home that is well holds up no such call.
 - If the home is silent, a call that has waited a second is [withdrawn](bug-planned-stop-closes-calls.md), and the leader hands over.
 
+**The kill's reply waits out the word.** The home notes which shards have an effect of the run's open chains, and when each last had word of it. It replies once each
+has saved the news, or that word is 8 s old. So a run that has long been stuck is answered at once, as is one whose shards are well. For a paused run, and for
+kills that an earlier leader has left untold, all shards count, from that moment. The run's outcome can be read before this, and lists the steps as in doubt.
+
 ## What is left
 
-A call can begin up to 8 s after a kill, if the news is kept from its shard for that long. And a call that has passed this check can wait in its
-process, which may be stopped, or have a queue for a slow outside. The kill lists the step as in doubt, so wait until `status` shows the
-shard well, and ten seconds more, before you mend it by hand. The test is `nor_after_a_stop_of_a_few_seconds`.
-
-A shorter limit would narrow this, and have more calls wait for their homes. Nothing closes it. A process that is stopped between its last check
+A call that has passed its check can wait in its process, which may be stopped, or have a queue for a slow outside. Nothing closes that. A process that is stopped between its last check
 and its write cannot know, and the home cannot tell it from one that is dead. So either a kill waits for ever for a dead process, or that write can follow it.
-Only an outside that is told to refuse the call could.
+The step is listed as in doubt, so wait until `status` shows the shard well, and ten seconds more, before you mend it by hand.
+
+Two more cases are left by choice. A leader that was replaced unawares, with a durable intent, can call within its 8 s although its successor has heard. To cover it, every kill
+of a run with a fresh call would take 8 s, on a cluster that is well. And a shard that has doubled its limit for a slow home may call for that much longer, up to half an hour, which no reply should wait for.
+The test is `nor_by_a_leader_that_was_stopped_and_replaced`.
 
 ## Test
 
@@ -57,3 +61,4 @@ Only an outside that is told to refuse the call could.
 
 One entry in every shard for a kill, or for a second's kills. Four new messages, two new items in the log, a new field in the head, and four bytes
 in each chain. A step that was first sent over 4 s ago waits for a round trip and a flush, and makes no call while its home is stopped.
+A kill is answered a flush or two later, and up to 8 s later if a shard that could call is stopped. That takes a second try, which the command makes.

@@ -847,3 +847,9 @@ Each fix of [a node that was taken for new](bug-lost-data-taken-for-new.md), [a 
 [a named sender](bug-named-sender.md), [short tuples](bug-skipped-field-comes-back.md) and [tuples read as lists](bug-tuple-read-as-list.md) was taken out, a part at a time.
 Their tests failed for ten parts of thirteen. The other three now have tests too: that a shard with rot stays unchecked, that `/v1/cluster` passes this on, and the guard
 round a leader that has already taken over.
+
+## Tests whose staging a fix has changed
+
+| change | verdict |
+|---|---|
+| `calls_after_a_kill_that_seems_unsettled` learns that the kill is durable from the run's own client, since [the kill's reply now waits](bug-call-after-kill.md). The moment, the faults and the demand are the same | to be read |

@@ -53,8 +53,18 @@ impl Kills {
         }
     }
 
-    pub fn note_heard(&mut self, round: Round, by: ShardId, executor: &mut Executor, context: &mut Context) {
-        if round == self.round && self.unheard.remove(&by) && self.unheard.is_empty() {
+    pub fn note_heard(
+        &mut self,
+        (round, by): (Round, ShardId),
+        workflows: &mut Workflows,
+        executor: &mut Executor,
+        context: &mut Context,
+    ) {
+        if round != self.round || !self.unheard.remove(&by) {
+            return;
+        }
+        workflows.kill_replies.note_heard(by, &self.runs, context);
+        if self.unheard.is_empty() {
             executor.log(Item::KillsHeard(std::mem::take(&mut self.runs)), context);
             self.due = 0;
         }
@@ -67,7 +77,8 @@ fn untold(workflows: &Workflows, executor: &Executor) -> Vec<RunId> {
 }
 
 /// The answer waits for an entry to be saved, or a leader that has been replaced would miss its successor's kills.
-pub fn answer(question: Question, workflows: &Workflows, executor: &mut Executor, context: &mut Context) {
+pub fn answer(question: Question, workflows: &mut Workflows, executor: &mut Executor, context: &mut Context) {
+    workflows.kill_replies.note_vouched(question.asker, context);
     let kills = untold(workflows, executor).last().map(|&last| workflows.watermark_through(last));
     let unsettled = executor.head().killed.iter().copied().filter(|&run| workflows.is_ending(run)).collect();
     let answer = KillsAnswer { home: executor.shard(), question, kills, unsettled };

@@ -22,6 +22,7 @@ mod batch;
 mod chain;
 mod effects;
 mod executor;
+mod kill_replies;
 mod kills;
 mod leader;
 mod queue;

@@ -61,7 +61,8 @@ struct Home {
     held: Queue<Box<Handoff>>,
 }
 
-fn first_limit(env: &Environment) -> Micros {
+/// For how long word that a run lives is good for a call, unless its home has been slow to answer.
+pub fn word_lasts(env: &Environment) -> Micros {
     8 * SECOND + 16 * env.settings.flush
 }
 
@@ -72,7 +73,7 @@ pub fn stamp(at: Micros, env: &Environment) -> u32 {
 
 impl Home {
     fn limit(&self, env: &Environment) -> Micros {
-        first_limit(env) << self.doublings
+        word_lasts(env) << self.doublings
     }
 
     fn has_vouched(&self, need: Need, env: &Environment) -> bool {
@@ -96,7 +97,7 @@ impl Clearances {
         // A stamp from the future is as doubtful as an old one, so wall clocks that disagree cost only a question.
         let age = Micros::from((stamp(env.now, env).wrapping_sub(chain.sent) as i32).unsigned_abs()) * MILLISECOND;
         let run = chain.trail.run;
-        age <= first_limit(env) / need as u64
+        age <= word_lasts(env) / need as u64
             || self.0.get(&run.home).is_some_and(|home| home.has_vouched(need, env) && !home.unsettled.contains(&run))
     }
 
@@ -122,7 +123,7 @@ impl Clearances {
 
     pub fn tend(&mut self, asker: (ShardId, Incarnation), context: &mut Context) {
         for (&shard, home) in self.0.iter_mut().filter(|(_, home)| !home.held.is_empty()) {
-            if home.unanswered_since.take_if(|since| context.now - *since > 4 * first_limit(context)).is_some() {
+            if home.unanswered_since.take_if(|since| context.now - *since > 4 * word_lasts(context)).is_some() {
                 // It will send them again.
                 home.held = Queue::default();
             } else if !home.has_vouched(Need::NoQuestion, context) {
@@ -147,7 +148,7 @@ impl Clearances {
         } else if took > home.limit(env) / Need::Intent as u64 {
             (home.doublings, home.doubled, home.vouched) = ((home.doublings + 1).min(8), env.now, None);
             return;
-        } else if took <= first_limit(env) / Need::NoQuestion as u64 {
+        } else if took <= word_lasts(env) / Need::NoQuestion as u64 {
             home.doublings = 0;
         }
         if home.vouched < Some(at) {

@@ -26,7 +26,7 @@ use self::{
     rooms::Rooms,
 };
 pub use self::{
-    clearance::{KillsAnswer, Question, stamp},
+    clearance::{KillsAnswer, Question, stamp, word_lasts},
     past::PastCalls,
     testimony::{IntentId, Testimony},
 };

@@ -2,7 +2,7 @@
 
 use super::Leader;
 use crate::{
-    HandlerId, Response, ShardRequest, StartInput, Until,
+    HandlerId, Response, RunOrder, ShardRequest, StartInput, Until,
     application::StepKind,
     context::Context,
     message::{ClientId, Handoff, LeaderMessage},
@@ -143,6 +143,9 @@ impl Leader {
             (Then::PassOn { to, message }, true) => context.send_to_leader(to, without_tag(message)),
             (Then::Call { step, intent }, _) => effects.make_call(step, intent, is_durable, executor, context),
             (Then::Finish { run, end }, true) => workflows.finish(run, end, executor, context),
+            (Then::Respond { client, response, request: Some(request) }, true) if is_kill(&request) => {
+                workflows.kill_replies.send(client, response, context);
+            }
             (Then::Respond { client, response, .. }, true) => context.respond(client, response),
             (Then::Respond { client, request: Some(request), .. }, false) => {
                 self.pass_barrier(Then::Ask { client, request }, false, context);
@@ -159,4 +162,8 @@ impl Leader {
             (_, false) => {}
         }
     }
+}
+
+fn is_kill(request: &ShardRequest) -> bool {
+    matches!(request, ShardRequest::Order { order: RunOrder::Kill, .. })
 }

@@ -85,7 +85,7 @@ impl Leader {
                 if backup.is_holding() => {}
             LeaderMessage::LowWatermark(watermark) => watermarks.note(watermark),
             LeaderMessage::Kills(news) => kills::hear(*news, executor, context),
-            LeaderMessage::KillsHeard { round, by } => kills.note_heard(round, by, executor, context),
+            LeaderMessage::KillsHeard { round, by } => kills.note_heard((round, by), workflows, executor, context),
             LeaderMessage::AskKills(question) => kills::answer(question, workflows, executor, context),
             LeaderMessage::KillsAnswered(answer) => effects.hear_of_kills(*answer, executor, context),
             LeaderMessage::Split(_) if !takes_work => {}

@@ -9,9 +9,9 @@ use std::collections::BTreeMap;
 use super::{Workflows, backlog::journal_of, progress::Sent};
 use crate::{
     Application, Failure, HandlerId, RunId,
-    application::{ChildStep, Debts, Purpose, list},
+    application::{ChildStep, Debts, Purpose, StepKind, list},
     codec,
-    context::Context,
+    context::{Context, Environment},
     message::ChainResult,
     shard::executor::Executor,
     state_machine::{Head, Item, LowWatermark, Write},
@@ -27,12 +27,30 @@ impl Workflows {
         };
         let reason = format!("`{:.100}` was killed by an operator.{left}", run.start.id());
         self.slice.spend(run.progress.lines as usize, context);
+        self.note_callers(id, context);
         let progress = &mut self.run(id).progress;
         (progress.execution, progress.returned) = (None, Some(Err(Failure::killed(reason))));
         progress.sent.clear();
         let origin = self.own_origin(id);
         executor.log(Item::Killed(id), context);
         self.advance(origin, None, executor, context);
+    }
+
+    /// Any shard of an effect's service may have the step, since a split may have moved it.
+    fn note_callers(&mut self, id: RunId, env: &Environment) {
+        let progress = &self.live[&id].progress;
+        if progress.execution.is_none() {
+            return self.kill_replies.note_any_caller(id, env);
+        }
+        let is_effect =
+            |handler| matches!(env.application.kind_of(handler), Some(StepKind::AtMostOnce | StepKind::Idempotent));
+        for sent in &progress.sent {
+            // An earlier leader may have sent one that this one has not.
+            let at = if sent.due == 0 { env.now } else { sent.first_sent };
+            let effects = sent.command.hops.iter().filter(|hop| is_effect(hop.handler));
+            let shards = effects.flat_map(|hop| &env.layout.service_of(hop.shard).shards);
+            shards.for_each(|&shard| self.kill_replies.note_caller(shard, id, at, env));
+        }
     }
 
     pub fn is_live(&self, id: RunId) -> bool {

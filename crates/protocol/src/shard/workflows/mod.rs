@@ -50,6 +50,7 @@ use self::{
     shortage::Shortages,
     slice::Slice,
 };
+use super::kill_replies::KillReplies;
 use super::{
     admission::{Admission, Place, Waiter},
     executor::Executor,
@@ -96,6 +97,7 @@ pub struct Workflows {
     retention: Retention,
     admission: Admission,
     resending: Resending,
+    pub kill_replies: KillReplies,
 }
 
 pub struct Run {
@@ -181,7 +183,9 @@ impl Workflows {
             retention: Retention::take_over(executor, context),
             admission: Admission::new(executor.shard(), context),
             resending: Resending::default(),
+            kill_replies: KillReplies::default(),
         };
+        executor.head().killed.iter().for_each(|&run| workflows.kill_replies.note_any_caller(run, context));
         // Replaying the rewound runs ahead of the rest would send chains whose low watermark passes runs not yet
         // listed.
         workflows.decide(executor, context);
@@ -197,6 +201,7 @@ impl Workflows {
         self.room.follow_layout(self.shard, context);
         self.alarms_rung = 0;
         self.child_room.warn_if_due(self.shard, context);
+        self.kill_replies.send_if_due(context);
     }
 
     pub fn begin_turn(&mut self, env: &Environment) {

@@ -30,20 +30,30 @@ cluster of three machines of which none has mounted its `DIR`.
 
 Founders that *are* heard, but had never handed the coordinator on, were [a bug of their own](bug-founded-beside-survivors.md).
 
+A machine that has lost only its folder can tell at any time. A founder's `up` that hears of a growth leaves `MACHINE.grown` beside the cluster file, with the cluster's id, and
+that counts as the date does. A cluster that has never grown leaves none, so it can still be wiped and begun again with its file.
+
 ## What is left, and why no node can tell
 
-The three may start in that first week, or with a file that has no such day, while every later machine is off, or cut off from them. Compare that with the cluster's true first start.
-Each of the three has the same file, secret and certificate, and an empty folder, and hears only the other two. Whatever a node
-does, it does in both, and in a first start it must found a cluster, since `up` with the file is all that the operator runs. A longer
-wait only moves the line. Only something that the operator gives could differ, and the newest file is just that: with it the
-probe asks the later machines, and waits for them. [The guide](../docs/growing.md) now asks for it on any empty folder.
+The three may start in that first week, or with a file that has no such day, while every later machine is off, or cut off from them. And they lack the note: they were installed
+afresh, or may not write beside the file, or were down from before the growth. Compare that with the cluster's true first start.
+Each of the three has the same file, secret and certificate, nothing else on any disk, and hears only the other two. Whatever a node
+does, it does in both, and in a first start it must found a cluster, since `up` with the file is all that the operator runs.
+
+- A longer wait or an earlier date only moves the line, and the date would then stop first starts.
+- A token that the first start uses up comes back with the file.
+- A flag or command for the first start would tell, but the operator's interface is fixed without one.
+
+Only the newest file differs: with it the
+probe asks the later machines, and waits for them. [The guide](../docs/growing.md) asks for it on any empty folder.
 
 ## Test
 
 `processes/membership.rs`: `founders_that_are_installed_afresh_with_their_old_file_join_the_cluster_that_has_left_them`.
-Also `a_second_cluster_that_was_begun_while_the_first_was_off_does_it_no_harm`, and in `processes/disks.rs`
+Also `founders_that_have_lost_only_their_folders_…`, `a_second_cluster_that_was_begun_while_the_first_was_off_does_it_no_harm`, and in `processes/disks.rs`
 `machines_without_their_whole_folders_found_no_cluster_once_the_first_start_is_long_past`. What is left is shown by `checks/stories/run afresh_and_cut_off`, which is expected to fail.
 
 ## Cost
 
 A first start from a cluster file takes 1.5 s longer, and one from a file that is over a week old needs its date moved. A grown cluster sends twelve small frames or dials a second from each node.
+Its founders write one small file outside their folders, which must be deleted before a cluster with the same id is begun there again.

@@ -853,3 +853,4 @@ round a leader that has already taken over.
 | change | verdict |
 |---|---|
 | `calls_after_a_kill_that_seems_unsettled` learns that the kill is durable from the run's own client, since [the kill's reply now waits](bug-call-after-kill.md). The moment, the faults and the demand are the same | to be read |
+| `a_second_cluster_that_was_begun_…` and the stories of founders that are installed afresh also delete [the notes of growth](bug-second-founding.md), as an installation does. With the notes no second cluster would begin, and they would test nothing | to be read |

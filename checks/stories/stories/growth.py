@@ -45,6 +45,7 @@ def install_the_founders_afresh(with_newest_file, is_cut_off):
     shop.kill(0, 1, 2)
     for it in (0, 1, 2):
         shutil.rmtree(shop.folder(it))
+        Path(f"m{it}.grown").unlink(missing_ok=True)
     if is_cut_off:
         cut(shop.hosts[:3], shop.hosts[3:6])
     shop.start(0, 1, 2, file=None if with_newest_file else first_file)

@@ -1,27 +1,67 @@
-//! Founders in empty folders cannot tell a first start from a loss of all that they had. The cluster file's date can.
+//! Founders in empty folders cannot tell a first start from a loss of all that they had. The cluster file's date can,
+//! and so can a note beside that file.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use tidewater_protocol::ShardId;
 
 use super::{UpArgs, say};
 use crate::{
     Error,
-    cluster::{ClusterFile, Folder, Plan},
+    cluster::{ClusterFile, Folder, Plan, private_file},
 };
 
 /// For a folder with no plan yet. One such founder still catches up, so one wrong clock stops no first start.
 ///
 /// Other machines are left alone: they may have been added just now, and found nothing without the coordinator.
 pub fn rule_out_if_too_late(args: &UpArgs, plan: &Plan, folder: &Folder) -> Result<(), Error> {
-    let file = args.config.as_deref().map(ClusterFile::read).transpose()?;
-    let Some(last_day) = file.and_then(|file| file.missed_first_start()) else { return Ok(()) };
-    let founders = &plan.layout.shard(ShardId::COORDINATOR).founders;
-    for (node, _) in plan.local_nodes().filter(|(node, _)| founders.contains(node)) {
-        let name = &plan.layout.node(node).name;
+    let Some(file) = args.config.as_deref() else { return Ok(()) };
+    let note = note_of_growth(file, plan);
+    let (why, remedy) = match ClusterFile::read(file)?.missed_first_start() {
+        Some(last_day) => {
+            (format!("the cluster's first start was due by {last_day}"), "move `first_start_by` in its file".into())
+        }
+        None if names_cluster(&note, plan) => {
+            ("this machine has seen the cluster grow".into(), format!("delete {}", note.display()))
+        }
+        None => return Ok(()),
+    };
+    for name in local_founders(plan) {
         say(format_args!(
-            "this folder is new, and the cluster's first start was due by {last_day}, so {name} will only catch up. If \
-             the cluster has never started, move `first_start_by` in its file, and start each machine in a new folder"
+            "this folder is new, and {why}, so {name} will only catch up. If the cluster is to begin now, {remedy}, \
+             and start each machine in a new folder"
         ));
         folder.note_data(name)?;
     }
     Ok(())
+}
+
+/// A grown cluster can outlive all its founders' folders, so they note the growth elsewhere too, if they may.
+pub fn note_growth(file: &Path, plan: &Plan) {
+    let note = note_of_growth(file, plan);
+    if plan.layout.version > 0
+        && !plan.is_unconfirmed
+        && local_founders(plan).next().is_some()
+        && !names_cluster(&note, plan)
+        && let Some((beside, name)) = note.parent().zip(note.file_name())
+        && let Err(error) = private_file::replace(beside, &name.to_string_lossy(), plan.cluster.as_bytes())
+    {
+        say(format_args!("cannot note the growth ({error}); give this machine the newest file if it loses its folder"));
+    }
+}
+
+fn note_of_growth(file: &Path, plan: &Plan) -> PathBuf {
+    Path::new(".").join(file).with_file_name(format!("{}.grown", plan.machine.as_deref().unwrap_or_default()))
+}
+
+fn names_cluster(note: &Path, plan: &Plan) -> bool {
+    fs::read(note).is_ok_and(|cluster| cluster == plan.cluster.as_bytes())
+}
+
+fn local_founders(plan: &Plan) -> impl Iterator<Item = &str> {
+    let founders = &plan.layout.shard(ShardId::COORDINATOR).founders;
+    plan.local_nodes().filter(|(node, _)| founders.contains(node)).map(|(node, _)| plan.layout.node(node).name.as_str())
 }

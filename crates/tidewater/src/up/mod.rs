@@ -15,7 +15,7 @@ use std::{
     fmt,
     io::Write,
     net::{Ipv4Addr, SocketAddr},
-    path::Path,
+    path::{Path, PathBuf},
     time::Duration,
 };
 
@@ -36,6 +36,7 @@ use crate::{
 /// A cluster that is ready to start. Its folder is locked until this is dropped.
 pub struct Up {
     folder: Folder,
+    cluster_file: Option<PathBuf>,
     plan: Plan,
     secret: Secret,
     program: String,
@@ -81,6 +82,7 @@ impl Up {
         }
         Ok(Up {
             folder,
+            cluster_file: args.config.clone(),
             plan,
             secret,
             program: own_path()?.display().to_string(),
@@ -156,7 +158,14 @@ impl Up {
             info.nodes.len(),
             self.folder.path().display()
         ));
-        let supervisor = Supervisor { folder: self.folder, roster, children, info, restarts: self.restarts };
+        let supervisor = Supervisor {
+            folder: self.folder,
+            cluster_file: self.cluster_file,
+            roster,
+            children,
+            info,
+            restarts: self.restarts,
+        };
         #[cfg(target_os = "linux")]
         disk_core::guard();
         supervisor.run(move || readiness::wait(&self.plan, &remote, awaited))

@@ -1,6 +1,7 @@
 //! Keeps a cluster's processes running, and `cluster.json` true, until told to stop.
 
 use std::{
+    path::PathBuf,
     sync::mpsc::{self, Receiver, SyncSender},
     thread,
     time::{Duration, Instant},
@@ -14,6 +15,7 @@ use signal_hook::{
 
 use super::{
     child::Child,
+    first_start,
     roster::{Roster, watch_plan},
     say,
 };
@@ -37,6 +39,7 @@ enum Event {
 /// Dropping it stops every child.
 pub struct Supervisor {
     pub folder: Folder,
+    pub cluster_file: Option<PathBuf>,
     pub roster: Roster,
     /// The nodes come first, in the order of `info`.
     pub children: Vec<Child>,
@@ -85,6 +88,7 @@ impl Supervisor {
 
     /// Says whether the cluster has grown in a way that `cluster.json` should show.
     fn follow(&mut self, plan: &Plan) -> bool {
+        self.cluster_file.iter().for_each(|file| first_start::note_growth(file, plan));
         let known = self.info.nodes.len();
         self.roster.reclaim_ports(plan, known);
         for node in self.roster.nodes(plan, known) {

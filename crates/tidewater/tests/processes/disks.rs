@@ -12,7 +12,7 @@ use crate::{
     membership::Machines,
 };
 
-fn wait_until_halted(site: &Site) {
+pub fn wait_until_halted(site: &Site) {
     eventually("the cluster halts", || {
         let mut status = site.run("status");
         status.wait();

@@ -79,6 +79,7 @@ fn main() -> ExitCode {
         membership::a_list_of_hosts_that_is_lost_while_its_node_runs_is_saved_again,
         membership::a_machine_whose_file_is_ahead_of_a_cluster_that_needs_it_is_told_the_way_in,
         membership::a_plan_from_before_a_growth_is_brought_up_to_the_data,
+        membership::founders_that_have_lost_only_their_folders_begin_no_second_cluster_while_the_first_is_off,
         membership::a_second_cluster_that_was_begun_while_the_first_was_off_does_it_no_harm,
         membership::grow_refuses_a_stale_file_and_works_from_the_new_machine,
         membership::grow_gives_no_new_shard_to_a_machine_that_has_died_and_been_replaced,

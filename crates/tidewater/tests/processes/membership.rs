@@ -180,6 +180,26 @@ pub fn a_new_shard_whose_founder_has_only_just_died_is_started_as_the_command_ad
     assert_eq!(ask(&info, "GET", "/taken"), r#"["first"]"#);
 }
 
+fn note_of_growth(machines: &Machines, number: usize) -> std::path::PathBuf {
+    std::path::Path::new(&machines.first_file).with_file_name(format!("m{number}.grown"))
+}
+
+pub fn founders_that_have_lost_only_their_folders_begin_no_second_cluster_while_the_first_is_off() {
+    let (machines, founders, info) = Machines::found(6);
+    ask(&info, "PUT", "/orders/first");
+    let grown = machines.file("grown.toml", &[(&[3, 4, 5], r#"without = ["m0", "m1", "m2"]"#)]);
+    let others = [3, 4, 5].map(|number| machines.start(number, &grown));
+    machines.sites[0].run(&format!("grow --config {grown}")).ends_with(0, "");
+    eventually("all have noted it", || (0..3).all(|number| note_of_growth(&machines, number).exists()).then_some(()));
+    founders.into_iter().chain(others).for_each(|up| up.stop(Signal::SIGTERM));
+
+    (0..3).for_each(|number| fs::remove_dir_all(machines.sites[number].dir()).unwrap());
+    let mut founders = [0, 1, 2].map(|number| machines.start(number, &machines.first_file));
+    crate::disks::wait_until_halted(&machines.sites[0]);
+    let _others = [3, 4, 5].map(|number| machines.start(number, &grown));
+    assert_eq!(ask(&machines.sites[0].ready(&mut founders[0]), "GET", "/taken"), r#"["first"]"#);
+}
+
 pub fn a_second_cluster_that_was_begun_while_the_first_was_off_does_it_no_harm() {
     let (machines, founders, info) = Machines::found(6);
     ask(&info, "PUT", "/orders/first");
@@ -190,6 +210,7 @@ pub fn a_second_cluster_that_was_begun_while_the_first_was_off_does_it_no_harm()
     founders.into_iter().chain(others).for_each(|up| up.stop(Signal::SIGTERM));
 
     (0..3).for_each(|number| fs::remove_dir_all(machines.sites[number].dir()).unwrap());
+    (0..3).for_each(|number| _ = fs::remove_file(note_of_growth(&machines, number)));
     let mut founders = [0, 1, 2].map(|number| machines.start(number, &machines.first_file));
     ask(&machines.sites[0].ready(&mut founders[0]), "PUT", "/orders/second");
     let mut others = [3, 4, 5].map(|number| machines.start(number, &grown));

@@ -37,9 +37,14 @@ listed id with a failure would do the same.
 
 A list of bare ids, together with a gateway that does not compare. An order is then still confirmed on another's charge, so list the terms.
 
-No fix is possible there. Take two lost clusters with one backup: in one Ada paid 100, and in the other 4,500,000 for the very order that
-she now sends. The backup, the list, her request and every answer of the gateway are the same bytes in both, so the restored cluster
-does the same in both. To confirm is wrong in the first. To fail her is wrong in the second, which is the usual case, and was the first form of this fix.
+Nothing can tell the two orders apart there. Take two lost clusters with one backup: in one Ada paid 100, and in the other 4,500,000 for the very order that
+she now sends. The backup, the list, her request and every answer of the gateway are the same bytes in both, since a resolve names only the checkout and a second charge is forbidden. So the restored cluster
+does the same in both, and has three choices:
+
+- **Confirm.** That is wrong in the first, and needs a client that breaks the rule of one body for one id, or a price that has changed.
+- **Say that it does not know.** That is no wrong answer, and it was tried: the first form of this fix. It left 8,649 of 8,650 honest travelers charged, with their seats
+  given back. `a_checkout_in_doubt_is_booked_on_its_charge_though_the_gateway_does_not_compare` and the control of the test below now forbid it. Pausing them instead would hold every one for an operator who knows no more.
+- **Refuse bare ids at the restore.** An operator who has the terms can already give them. One whose outside reports only ids would be left with `--nothing-in-doubt`, which charges again.
 
 ## Test
 

@@ -18,7 +18,7 @@ A new leader logs its retention whenever that is longer than the shard's, given 
 
 ## Test
 
-`features/time.rs`: `nor_in_the_moment_before_it_has_heard_from_them`.
+`features/time.rs`: `nor_in_the_moment_before_it_has_heard_from_them`. `nor_do_two_that_go_on_without_the_third_after_an_override` shows the same loss where the third voter is never heard at all.
 
 ## Cost
 

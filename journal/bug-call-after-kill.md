@@ -31,7 +31,7 @@ Two kinds of word were fresh and yet wrong, and each let a call be made a minute
   lists the runs whose kills are unsettled, and vouches for all but those.
 
 Noticing a stop would not do: the step may have lain in a socket, or in another shard. A wrong wall clock makes a stamp look old, which
-costs a question. It hides an old one only if it is wrong by that very delay. For a home whose answers are slow, the limit doubles.
+costs a question. It hides an old one only if it is wrong by that very delay. For a home whose answers are slow, [the limit doubles](bug-slow-home-hands-over.md).
 
 This only puts calls off, so none is made twice. But a crash closes a call that waits with a durable intent, so that wait is kept rare and short:
 

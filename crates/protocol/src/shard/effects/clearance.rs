@@ -48,8 +48,8 @@ pub struct Clearances(BTreeMap<ShardId, Home>);
 
 #[derive(Default)]
 struct Home {
-    /// When the newest question that has been answered was asked.
-    vouched: Option<Micros>,
+    /// When the newest question that has been answered was asked, and the limit as it was then.
+    vouched: Option<(Micros, Micros)>,
     /// As that answer had them.
     unsettled: Vec<RunId>,
     unanswered_since: Option<Micros>,
@@ -72,12 +72,8 @@ pub fn stamp(at: Micros, env: &Environment) -> u32 {
 }
 
 impl Home {
-    fn limit(&self, env: &Environment) -> Micros {
-        word_lasts(env) << self.doublings
-    }
-
     fn has_vouched(&self, need: Need, env: &Environment) -> bool {
-        self.vouched.is_some_and(|at| env.now - at <= self.limit(env) / need as u64)
+        self.vouched.is_some_and(|(at, limit)| env.now - at <= limit / need as u64)
     }
 
     fn ask_if_due(&mut self, home: ShardId, (asker, incarnation): (ShardId, Incarnation), context: &mut Context) {
@@ -142,17 +138,16 @@ impl Clearances {
     ) {
         let Some((home, took)) = self.0.get_mut(&by).zip(env.now.checked_sub(at)) else { return };
         home.unanswered_since = None;
-        // Answers that have piled up during a stop double the limit once, and do not gain by it themselves.
-        if at < home.doubled {
-            return;
-        } else if took > home.limit(env) / Need::Intent as u64 {
-            (home.doublings, home.doubled, home.vouched) = ((home.doublings + 1).min(8), env.now, None);
-            return;
-        } else if took <= word_lasts(env) / Need::NoQuestion as u64 {
+        // Answers that have piled up during a stop double the limit once, and do not gain by it themselves. But they
+        // still count by the old one, or the calls at the barrier would be withdrawn before any newer answer had come.
+        let limit = word_lasts(env) << home.doublings.saturating_sub(u32::from(at < home.doubled));
+        if at >= home.doubled && took > limit / Need::Intent as u64 {
+            (home.doublings, home.doubled) = ((home.doublings + 1).min(8), env.now);
+        } else if at >= home.doubled && took <= word_lasts(env) / Need::NoQuestion as u64 {
             home.doublings = 0;
         }
-        if home.vouched < Some(at) {
-            (home.vouched, home.unsettled) = (Some(at), unsettled);
+        if home.vouched.is_none_or(|(before, _)| before < at) {
+            (home.vouched, home.unsettled) = (Some((at, limit.min(word_lasts(env) << home.doublings))), unsettled);
         }
     }
 }

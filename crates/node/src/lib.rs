@@ -59,6 +59,7 @@ pub use expiry::Expiry;
 pub use handle::Handle;
 pub use host::{Host, StartError};
 pub use ingress::vouch_for;
+pub use overload::crowd::is_facing_a_crowd;
 pub use refusals::Refused;
 pub use shape::{Place, Shape};
 pub use socket::make_room_for_files;

@@ -5,7 +5,9 @@
 
 use std::{cell::Cell, thread, time::Duration};
 
-/// From this share on, the thread works in batches, as a busy network driver polls instead of taking interrupts.
+/// From this share on, refusals are no accident.
+const SOME: f32 = 1.0 / 16.0;
+/// From this one on, the thread works in batches, as a busy network driver polls instead of taking interrupts.
 const MANY: f32 = 0.5;
 const BETWEEN_BATCHES: Duration = Duration::from_millis(20);
 /// From this one on it keeps its refusals back, which is the only way to slow clients who ignore `Retry-After`.
@@ -37,6 +39,11 @@ pub fn count(is_refused: bool) -> Option<Duration> {
     let refused = refused + (f32::from(is_refused) - refused) / MEMORY;
     CROWD.set(Some(Crowd { refused, should_pause: refused > MANY }));
     (is_refused && refused > TOO_MANY).then_some(HOLD)
+}
+
+/// Whether this HTTP thread has lately refused a fair share of its workflows for want of capacity.
+pub fn is_facing_a_crowd() -> bool {
+    CROWD.get().is_some_and(|crowd| crowd.refused > SOME)
 }
 
 /// For a thread that has run out of work.

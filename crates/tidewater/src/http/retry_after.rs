@@ -4,10 +4,19 @@
 //! those takes the processor from the admitted, so the backlog would only grow. Instead each thread books its refused
 //! clients into the first second that has room.
 
-use std::{cell::Cell, time::Instant};
+use std::{
+    cell::Cell,
+    time::{Duration, Instant},
+};
+
+use tidewater_node::is_facing_a_crowd;
 
 /// A thread refuses so many in about a tenth of a second, and would be busy with as many workflows.
 const BOOKED_A_SECOND: u32 = 2_500;
+/// That tenth may be all that the cluster has to spare, and then the backlog never goes. So once it has been saturated
+/// for a while, fewer are booked. After an outage alone there may be room for all, so they are not kept away.
+const BOOKED_IN_A_LASTING_OVERLOAD: u32 = BOOKED_A_SECOND / 4;
+const LASTING: Duration = Duration::from_secs(4);
 /// In seconds. A home remembers for about this long who has been trying.
 const LONGEST: usize = 10;
 
@@ -18,7 +27,7 @@ thread_local! {
 /// Books one more client, and gives its pause in seconds.
 pub fn book() -> u32 {
     let mut calendar = CALENDAR.get();
-    let pause = calendar.book(Instant::now());
+    let pause = calendar.book(Instant::now(), is_facing_a_crowd());
     CALENDAR.set(calendar);
     pause
 }
@@ -27,22 +36,26 @@ pub fn book() -> u32 {
 struct Calendar {
     opened: Instant,
     second: u64,
+    saturated_since: Option<Instant>,
     /// How many are due in each of the seconds after this one.
     due: [u32; LONGEST],
 }
 
 impl Calendar {
     fn new(now: Instant) -> Calendar {
-        Calendar { opened: now, second: 0, due: [0; LONGEST] }
+        Calendar { opened: now, second: 0, saturated_since: None, due: [0; LONGEST] }
     }
 
-    fn book(&mut self, now: Instant) -> u32 {
+    fn book(&mut self, now: Instant, is_saturated: bool) -> u32 {
+        self.saturated_since = is_saturated.then(|| self.saturated_since.unwrap_or(now));
+        let has_lasted = self.saturated_since.is_some_and(|since| now - since >= LASTING);
+        let room = if has_lasted { BOOKED_IN_A_LASTING_OVERLOAD } else { BOOKED_A_SECOND };
         let second = (now - self.opened).as_secs();
         let passed = (second - std::mem::replace(&mut self.second, second)).min(LONGEST as u64) as usize;
         self.due.rotate_left(passed);
         self.due[LONGEST - passed..].fill(0);
         // When all are full, the emptiest is overbooked.
-        let emptiest = (0..LONGEST).min_by_key(|&ahead| self.due[ahead] / BOOKED_A_SECOND).expect("there are seconds");
+        let emptiest = (0..LONGEST).min_by_key(|&ahead| self.due[ahead] / room).expect("there are seconds");
         self.due[emptiest] += 1;
         emptiest as u32 + 1
     }
@@ -50,8 +63,6 @@ impl Calendar {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[test]
@@ -59,7 +70,7 @@ mod tests {
         let start = Instant::now();
         let mut calendar = Calendar::new(start);
         let mut longest_pause = |clients: u32, after| {
-            (0..clients).map(|_| calendar.book(start + Duration::from_secs(after))).max().expect("some came")
+            (0..clients).map(|_| calendar.book(start + Duration::from_secs(after), false)).max().expect("some came")
         };
 
         assert_eq!(longest_pause(BOOKED_A_SECOND, 0), 1);
@@ -67,5 +78,36 @@ mod tests {
         assert_eq!(longest_pause(1, 2), 3);
         assert_eq!(longest_pause(100 * BOOKED_A_SECOND, 2), 10);
         assert_eq!(longest_pause(1, 12), 1);
+    }
+
+    /// A thread can serve 2,200 a second, and a refusal costs it a tenth of that. Gives when it last refused anyone.
+    fn seconds_to_work_off(backlog: u32, usual_load: u32) -> usize {
+        let (start, mut last_refusal) = (Instant::now(), 0);
+        let (mut calendar, mut coming) = (Calendar::new(start), [usual_load; 300 + LONGEST]);
+        coming[..3].iter_mut().for_each(|clients| *clients += backlog / 3);
+        for second in 0..300 {
+            let refused = (coming[second].saturating_sub(2_200) * 10 / 9).min(coming[second]);
+            let is_saturated = refused > coming[second] / 16;
+            for _ in 0..refused {
+                coming[second + calendar.book(start + Duration::from_secs(second as u64), is_saturated) as usize] += 1;
+                last_refusal = second;
+            }
+        }
+        last_refusal
+    }
+
+    /// If refusals were free, it would take 25 s.
+    #[test]
+    fn a_backlog_is_worked_off_at_seven_eighths_of_the_capacity() {
+        let seconds = seconds_to_work_off(6_900, 1_925);
+        assert!(seconds < 50, "it still refused after {seconds} s");
+    }
+
+    #[test]
+    fn a_long_outage_that_saturates_nothing_keeps_nobody_away_for_long() {
+        let start = Instant::now();
+        let mut calendar = Calendar::new(start);
+        let book = |millis| calendar.book(start + Duration::from_millis(millis), false);
+        assert_eq!((0..20_000).map(book).max(), Some(1));
     }
 }

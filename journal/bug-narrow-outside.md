@@ -19,9 +19,13 @@ A window spends its last 3 s at twice its usual size. If even the quickest runs 
 and it gets another 20 s at its old size and with its old base. A wrong window holds back no queue, so doubling it lengthens no
 wait, and it goes as before. When one goes, the home also forgets how long calls take, or its slow start would not be slow.
 
+**After a sudden rush** a window opened behind 6 s of the outside's work. Those runs became overdue and left it, so it seemed to get nothing
+done, and went as a wrong one. The next opened later, behind more. An overdue run that ends now counts as work done for the home's window.
+Of 50 calls a second, 49 are then answered in time over a minute, where 21 were.
+
 ## Test
 
-`a_narrow_outside_is_not_flooded_when_its_window_grows_old`, in `crates/simulator/tests/features/overload.rs`, for which the
+`a_narrow_outside_is_not_flooded_when_its_window_grows_old` and `nor_is_it_by_a_sudden_rush`, in `crates/simulator/tests/features/overload.rs`, for which the
 simulator's outside can now take calls in turn. `checks/stories/run get_in_first` needs it too.
 
 ## Cost
@@ -30,9 +34,14 @@ In a lasting overload behind one queue, those admitted wait twice as long for 3 
 
 ## What is left
 
-It needs an outside that queues calls, and a rush so sudden that several seconds of its work are let in before a window opens: in
-the simulator, ten times its 50 calls a second, at a node of eight cores. Those runs become overdue and leave the window, which
-then measures nothing true. The outside stays busy and every run ends, but few clients hear of it in time. Several homes that share
-the outside fare worse, since doubling one window lengthens the queue too little. Limit arrivals in front of the cluster.
+It needs an outside that queues calls, and either of these. Both are from the simulator, with 50 calls a second and nodes of eight cores.
 
-The test is `nor_is_it_by_a_sudden_rush`, in the same file. Marked as expected to fail.
+- **A rush that lets in 20 s of its work before a window opens:** twenty times its rate. The window's life is over before the backlog is.
+- **Several homes that share it.** Each sees so few answers that the wait is seconds long before its rise is believed. Then no window opens, and nobody is refused for a long time.
+
+The outside stays busy and every run ends, but few clients hear of it in time. Limit arrivals in front of the cluster.
+
+One remedy was tried: an overdue run that ends gives its time to the home's lane, unless a shard on its way was silent. With three homes
+and with ten, some were then refused, but no more were answered in time. Nor were they after the larger rush.
+
+The test is `nor_is_it_by_a_rush_at_three_homes`, in the same file. Marked as expected to fail.

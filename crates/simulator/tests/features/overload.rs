@@ -288,10 +288,21 @@ fn a_narrow_outside_is_not_flooded_when_its_window_grows_old() {
 }
 
 #[test]
-#[should_panic(expected = "it was flooded")] // Known issue: journal/bug-narrow-outside.md
 fn nor_is_it_by_a_sudden_rush() {
     let mut crowd = behind_a_narrow_outside();
     let overload = crowd.come(500, 40);
+
+    let overload = crowd.figures(&overload, &crowd.stock());
+    assert!(overload.goodput >= 45, "it was flooded: {overload:?}");
+}
+
+#[test]
+#[should_panic(expected = "it was flooded")] // Known issue: journal/bug-narrow-outside.md
+fn nor_is_it_by_a_rush_at_three_homes() {
+    let mut crowd = Crowd::at(3);
+    crowd.cluster.throttle_outside(SECOND / 50);
+    trickle(&mut crowd, 20, 2);
+    let overload = crowd.come(500, 15);
 
     let overload = crowd.figures(&overload, &crowd.stock());
     assert!(overload.goodput >= 45, "it was flooded: {overload:?}");
@@ -314,7 +325,10 @@ fn an_overload_of_heavy_steps_costs_only_refusals_and_ends_with_its_cause() {
 
 /// Its stock can do 1,000 steps a second, and twice as many clients come. The outside has just held every call for so long.
 fn overloaded_after_an_outage(millis: u64) -> Crowd {
-    let mut crowd = Crowd::at(1);
+    overload_and_hold_calls(Crowd::at(1), millis)
+}
+
+fn overload_and_hold_calls(mut crowd: Crowd, millis: u64) -> Crowd {
     crowd.cluster.set_throttle(Throttle { shards: crowd.stock(), step_time: MILLISECOND, distance: 0 });
     crowd.come(500, 1);
     crowd.come(2_000, 3);
@@ -336,7 +350,6 @@ fn refusals_end_with_an_overload_in_which_the_outside_had_an_outage() {
 }
 
 #[test]
-#[should_panic(expected = "it let a flood in")] // Known issue: journal/bug-flood-after-outage.md
 fn such_an_outage_lets_no_flood_in_afterwards() {
     for millis in [3_000, 2_700, 3_300] {
         let mut crowd = overloaded_after_an_outage(millis);
@@ -346,4 +359,15 @@ fn such_an_outage_lets_no_flood_in_afterwards() {
         let later = crowd.figures(&later, &crowd.stock());
         assert!(later.goodput >= 700, "it let a flood in: {later:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "it was left a backlog")] // Known issue: journal/bug-flood-after-outage.md
+fn nor_does_it_leave_three_homes_a_backlog() {
+    let mut crowd = overload_and_hold_calls(Crowd::at(3), 3_000);
+    crowd.come(2_000, 2);
+    let later = crowd.come(2_000, 1);
+
+    let later = crowd.figures(&later, &crowd.stock());
+    assert!(later.goodput >= 700, "it was left a backlog: {later:?}");
 }

@@ -104,6 +104,18 @@ impl Lane {
         self.window.as_ref().map_or(usize::MAX, |window| window.free_beside(self.under_way))
     }
 
+    /// In an outage every run is stranded, and so leaves the window. But the crowd that it kept back has not gone.
+    pub fn note_stranded(&mut self, runs: usize, now: Micros) {
+        if self.window.as_ref().is_some_and(|window| window.is_filled_by(runs)) {
+            self.last_full = now;
+        }
+    }
+
+    /// A window opens behind a backlog. If that is long, its runs are stranded, and few others get done until it is gone.
+    pub fn count_stranded_end(&mut self) {
+        self.window.iter_mut().for_each(Window::count_stranded_end);
+    }
+
     pub fn has_window(&self) -> bool {
         self.window.is_some()
     }

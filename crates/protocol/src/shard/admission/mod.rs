@@ -245,6 +245,9 @@ impl Admission {
     /// The run has done what it set out to do.
     pub fn leave(&mut self, mut place: Place, now: Micros) {
         *if place.is_stranded { &mut self.stranded } else { &mut self.places } -= 1;
+        if place.is_stranded {
+            self.lanes.of(self.home).count_stranded_end();
+        }
         self.leave_lanes(&mut place, now);
     }
 
@@ -336,6 +339,7 @@ impl Admission {
             self.refuse(shard, waiter, context);
         }
         let own = self.lanes.of(self.home);
+        own.note_stranded(self.stranded, context.now);
         if own.has_window() && own.open_if_unused(context.now) && own.since_refusal(context.now).is_some() {
             self.bound.start_slowly(own.under_way);
         }

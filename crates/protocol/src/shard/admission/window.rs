@@ -86,6 +86,11 @@ impl Window {
         self.shortfall > self.full_rate * LEEWAY + LEEWAY_IN_RUNS
     }
 
+    /// No round has that run, but it is work done all the same.
+    pub fn count_stranded_end(&mut self) {
+        self.shortfall -= 1.0;
+    }
+
     /// A wrong one is dropped sooner, and a burst is gone.
     pub fn has_lasted(&self, now: Micros) -> bool {
         now - self.opened >= LASTING

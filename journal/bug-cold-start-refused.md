@@ -36,5 +36,12 @@ When an outside turns slow, a home may have up to twice as many runs under way f
 It needs a home's bound to fill well before most of the first answers come: in the simulator, 5,000 a second for each home at
 1.5 s a call, or 3,000 at 3 s. Until then a slow outside looks like a dead one, and [those must not fill a home](bug-dead-outside-refuses-others.md).
 The refusals can be retried, and end within ten seconds. Raise the load over a few seconds, or let clients retry.
+On a small node far less is enough: see [an outside that turns slow](bug-slow-outside-refused.md).
+
+Two more remedies were tried, for one home and calls of 3 s, and neither was kept.
+
+- **What a run has earned fades too fast,** over a usual trip's time, which a full bound does not learn anew. Raising that with the calls' time took the refusals
+  from 28,424 to 6,920 at 3,000 a second, and from 3,034 to none at 2,500. But with other random draws the latter were 2,324, and with shorter calls it changed little.
+- **More trust:** a run earned its part of a place against 125 or 60 ms, in place of 250. That gave about 28,500 and 19,500, and the second second was as before.
 
 The test is `nor_is_it_if_the_bound_has_long_been_full_when_the_first_answers_come`, in the same file. Marked as expected to fail.

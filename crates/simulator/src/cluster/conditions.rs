@@ -13,6 +13,8 @@ pub struct Conditions {
     pub busy: Micros,
     /// The fewest and the most threads that a node runs, drawn anew at each start.
     pub threads: (u64, u64),
+    /// The cores that a node is told it has for each four threads, when it starts.
+    pub cores: f32,
     /// The bytes of memory that a node is told it has, when it starts.
     pub memory: usize,
     /// The longest that one change to the settled store takes.
@@ -38,6 +40,7 @@ impl Default for Conditions {
             jitter: 100,
             busy: 20,
             threads: (1, 1),
+            cores: 8.0,
             memory: 64 << 30,
             store_time: 2 * MILLISECOND,
             outside_time: MILLISECOND,

@@ -99,7 +99,7 @@ impl Cluster {
         let (least, most) = self.conditions.threads;
         let threads = if least < most { self.dice.within(least..=most) } else { least };
         let router = Arc::new(Router::new(&layout, id, threads as usize));
-        let cores = 8.0 * router.threads().len().div_ceil(4) as f32;
+        let cores = self.conditions.cores * router.threads().len().div_ceil(4) as f32;
         let (memory, seed) = (self.conditions.memory, self.dice.seed());
         let boot = Boot { id, layout, router: router.clone(), application, settings, cores, memory, seed };
         self.observe(id, Observation::Started);

@@ -22,6 +22,7 @@ pub(super) struct Throttled {
     free_at: Micros,
     call_time: Micros,
     outside_free_at: Micros,
+    outside_delay: Micros,
 }
 
 impl Cluster {
@@ -40,11 +41,16 @@ impl Cluster {
         self.throttled.call_time = call_time;
     }
 
+    /// Has the outside take this much longer over every call, however many it is given at once.
+    pub fn delay_outside(&mut self, delay: Micros) {
+        self.throttled.outside_delay = delay;
+    }
+
     /// When the outside is done with a call that comes now.
     pub(super) fn outside_done_at(&mut self) -> Micros {
-        let Throttled { call_time, outside_free_at, .. } = &mut self.throttled;
+        let Throttled { call_time, outside_free_at, outside_delay, .. } = &mut self.throttled;
         *outside_free_at = self.now.max(*outside_free_at) + *call_time;
-        *outside_free_at
+        *outside_free_at + *outside_delay
     }
 
     /// How long the throttle keeps this message.

@@ -83,6 +83,15 @@ impl Crowd {
     }
 
     pub fn configured(homes: usize, more: Application, settings: Settings) -> Crowd {
+        Crowd::under(Conditions::default(), homes, more, settings)
+    }
+
+    /// One home, on a node that shares two cores with two others.
+    pub fn at_a_small_home() -> Crowd {
+        Crowd::under(Conditions { cores: 0.7, ..Conditions::default() }, 1, Application::new(), Settings::default())
+    }
+
+    fn under(conditions: Conditions, homes: usize, more: Application, settings: Settings) -> Crowd {
         let machines: Vec<String> = (0..6).map(|number| format!("m{number}")).collect();
         let plan =
             |(name, shards): (&str, usize)| ServicePlan { name: name.into(), shards, nodes: shards, beside: None };
@@ -93,7 +102,7 @@ impl Crowd {
             layout: Arc::new(Layout::plan(&machines, &services).unwrap()),
             application: Arc::new(application),
             settings,
-            conditions: Conditions::default(),
+            conditions,
             narration: narration(),
         });
         cluster.run_for(7 * SECOND);

@@ -101,6 +101,21 @@ fn nor_is_it_if_the_bound_has_long_been_full_when_the_first_answers_come() {
     assert_eq!(crowd.figures(&span, &crowd.stock()).refused, 0);
 }
 
+/// Until its first answer, nobody can know that it is not dead.
+#[test]
+#[should_panic(expected = "it was refused with room")] // Known issue: journal/bug-slow-outside-refused.md
+fn a_small_home_refuses_nobody_once_an_outside_that_has_turned_slow_has_answered() {
+    let mut crowd = Crowd::at_a_small_home();
+    crowd.retries = (u8::MAX, SECOND);
+    crowd.come(500, 1);
+    crowd.cluster.delay_outside(4 * SECOND);
+    crowd.come(500, 5);
+    let (answering, settled) = (crowd.come(500, 9), crowd.come(500, 2));
+
+    assert_eq!(crowd.figures(&settled, &crowd.stock()).refused, 0);
+    assert_eq!(crowd.figures(&answering, &crowd.stock()).refused, 0, "it was refused with room");
+}
+
 #[test]
 fn long_trips_let_no_overload_run_away() {
     for mut crowd in [with_a_slow_flush(), far_apart()] {

@@ -1,6 +1,6 @@
-# A small node with many shards that all moved the largest values could run out of memory
+# A small node with very many shards that all move the largest values can still run out of memory
 
-**Mended.** Crash.
+**Partly mended.** Crash.
 
 ## How it showed
 
@@ -31,7 +31,15 @@ The holes kept growing. Queues held next to nothing there, but each could take 6
 
 With these the same load stays between 0.9 and 1.45 GB, over two minutes. Earlier, results were made to stop a room sooner, and [logs to go by the node's memory](bug-logs-outgrow-memory.md).
 
-This is a measured margin and no proof. The limits are still reckoned one by one, and clients that also fill [their quarter](../docs/operating.md#memory) would use up the margin.
+## What is left
+
+With 24 shards of each service in place of 8, the same load took a node of 2 GiB to 1.95 GB, and with 32 one died. Give such nodes more memory, or fewer shards.
+
+Probably the cause is what each home may hold beyond its room, which does not shrink with their number: the run that goes first, one that has stood aside, and the last result that was let in.
+That has not been measured. To mend it, those would have to be counted for the whole node, while a home's leader knows only its own.
+And the limits are still reckoned one by one, so clients that also fill [their quarter](../docs/operating.md#memory) would use up the margin.
+
+The test is `checks/stories/run a_hundred_shards_on_a_small_node`, which shows it by chance.
 
 ## Test
 

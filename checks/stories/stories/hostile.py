@@ -72,16 +72,27 @@ def runs_that_wake_together_and_fetch_much_fit_in_memory(is_control):
     demand(not within(20, has_died), "a node ran out of memory")
 
 
-@story(seconds=75, cores=3)
-def many_shards_that_all_move_the_largest_values_fit_in_memory(is_control):
-    """Each node may have 2 GiB, and 3,000 runs on 8 homes send, fetch and file 900 KB, twice. Control: 900 bytes."""
-    shop = OneHost("examples/awkward", "--shards", "8", limits=[f"--data={2 << 30}"])
+def move_the_largest_values(shards, is_control):
+    shop = OneHost("examples/awkward", "--shards", str(shards), limits=[f"--data={2 << 30}"])
     path, until = "/v1/workflows/home/hoard", time.monotonic() + 60
     each(lambda run: shop.insist("PUT", f"{path}/{run}?wait=false", ["zsmfsmfw", 900 if is_control else 900_000]), range(3000), at_once=32)
     time.sleep(10)
     each(lambda run: time.monotonic() < until and shop.insist("PUT", f"{path}/{run}/signals/approve/1", seconds=1), range(3000), at_once=32)
     has_died = lambda: any("memory allocation of" in shop.log(it) for it in range(3))
     demand(not within(max(0, until - time.monotonic()), has_died), "a node ran out of memory")
+
+
+@story(seconds=75, cores=3)
+def many_shards_that_all_move_the_largest_values_fit_in_memory(is_control):
+    """Each node may have 2 GiB, and 3,000 runs on 8 homes send, fetch and file 900 KB, twice. Control: 900 bytes."""
+    move_the_largest_values(8, is_control)
+
+
+@known_issue("journal/bug-limits-add-up.md", "a node ran out of memory", by_chance=True)
+@story(seconds=75, cores=3)
+def a_hundred_shards_on_a_small_node_fit_in_memory(is_control):
+    """The same with 32 shards for each of the three services."""
+    move_the_largest_values(32, is_control)
 
 
 @story(seconds=25)

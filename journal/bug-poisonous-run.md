@@ -46,9 +46,9 @@ from the code's own act, and fault tests kill a node many times in a row. Each w
 - **A response's stream.** Each poll of the body is a visit of its route.
 - **Memory.** When one visit has been slow, and the process has grown by 128 MiB during it, the watchdog leaves its peers a *will*: the verdict that holds if
   they lose their link with it. It is revoked when the visit ends. A plain verdict would not do, since it would refuse others while innocent code runs.
-  The will holds the finished verdict, so two peers don't count one death twice.
+  The will holds the finished verdict, so two peers don't count one death twice. A process that has outlived it [takes it back](bug-will-of-the-living.md).
 - **Another thread or task.** The thread that crashes is held back for a quarter of a second. A visit that lasts all that time is taken to wait for it, and
-  goes in the will. Failing that, so does an outside call, if it is the only one to stay open. Then the process ends as it would have.
+  goes in the will. Failing that, so does an outside call, if it is the only one to stay open and [the thread is from the calls](bug-call-blamed-for-any-crash.md). Then the process ends as it would have.
 
 The last two get a second try, so one unlucky kill costs greedy code four seconds. A checkout is never in a will: it is neither slow nor greedy, and a kill holds back no thread.
 
@@ -72,6 +72,7 @@ Some deaths still give no sign, and take down each leader in turn. Each needs su
 - Code that ends its process by a bare system call, or sends it SIGKILL. That is a `kill -9` to everyone else.
 - Code that fills the memory over many short visits, or fills what little is left within two looks of the watchdog.
 - A crash on a thread that no visit waits for: one that a workflow has left running, that a route awaits, or that one of several slow outside calls awaits.
+  Likewise one that a lone call awaits, if it was started elsewhere or has a name of its own.
   Only the thread's origin would tell, and a pool's threads have none.
 
 A client that has found a poisonous input can vary it, and each variant costs one node a restart. If a machine is down when a verdict restarts another

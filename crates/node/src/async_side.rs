@@ -77,12 +77,12 @@ pub struct Jobs {
     calls: Vec<(OwedAnswer, OutsideCall)>,
 }
 
-/// It runs for as long as the process.
-pub fn start_thread(number: usize) -> io::Result<runtime::Handle> {
-    let runtime =
-        runtime::Builder::new_current_thread().enable_all().on_thread_park(crowd::let_a_batch_form).build()?;
+/// It runs for as long as the process. The threads for its blocking tasks have its name too.
+pub fn start_thread(kind: &str, number: usize) -> io::Result<runtime::Handle> {
+    let (mut builder, name) = (runtime::Builder::new_current_thread(), format!("{kind}-{number}"));
+    let runtime = builder.enable_all().thread_name(&name).on_thread_park(crowd::let_a_batch_form).build()?;
     let handle = runtime.handle().clone();
-    thread::Builder::new().name(format!("async-{number}")).spawn(move || {
+    thread::Builder::new().name(name).spawn(move || {
         THIS_THREAD.set(Some(number));
         crowd::watch_on_this_thread();
         cores::ask_for_short_slices();
@@ -96,7 +96,7 @@ impl AsyncSide {
     /// the ingress with it.
     pub fn start(threads: usize, application: &Arc<Application>, files: &Arc<Files>) -> io::Result<AsyncSide> {
         let start = |number| {
-            let (runtime, (batches, arriving)) = (start_thread(number)?, mpsc::unbounded_channel());
+            let (runtime, (batches, arriving)) = (start_thread("async", number)?, mpsc::unbounded_channel());
             runtime.spawn(respond(arriving));
             Ok((runtime, batches))
         };

@@ -32,6 +32,8 @@ use crate::{
     watchdog::{Activity, Post},
 };
 
+/// How their threads' names begin.
+pub const THREAD_NAME: &str = "calls";
 /// Of the watchdog. A thread that has gone on with no call and taken no probe in so many is blocked.
 const BLOCKED_AFTER_LOOKS: u32 = 100;
 const LOOKS_BETWEEN_PROBES: u32 = 10;
@@ -89,7 +91,7 @@ pub struct Findings {
 impl CallThread {
     fn start(number: usize) -> io::Result<CallThread> {
         let post = Arc::new(OnceLock::new());
-        let (runtime, own) = (async_side::start_thread(number)?, post.clone());
+        let (runtime, own) = (async_side::start_thread(THREAD_NAME, number)?, post.clone());
         runtime.spawn(async move { _ = own.set(Post::of_this_thread()) });
         Ok(CallThread { runtime, post, signs_of_life: Arc::default(), quiet_looks: 0 })
     }

@@ -308,7 +308,7 @@ mod tests {
     fn nor_if_the_aim_comes_before_its_thread_has_heard_of_the_hang_up() {
         let (handle, (told, heard)) = (ingress_of_a_saturated_home(), std::sync::mpsc::channel());
         handle.0.mailboxes.open_for(Some(1));
-        start_thread(0).unwrap().spawn(async move {
+        start_thread("async", 0).unwrap().spawn(async move {
             let take_mail = || {
                 let mut mail = Mail::default();
                 assert!(handle.0.mailboxes.of(ThreadId::MAIN).collect(1, [], &mut mail));
@@ -333,7 +333,7 @@ mod tests {
     fn a_stuck_thread_holds_up_no_other_threads_refusals() {
         let handle = ingress_of_a_saturated_home();
         let stuck = runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        let (sound, (told, heard)) = (start_thread(1).unwrap(), std::sync::mpsc::channel());
+        let (sound, (told, heard)) = (start_thread("async", 1).unwrap(), std::sync::mpsc::channel());
         handle.0.runtimes.get_or_init(|| vec![stuck.handle().clone(), sound.clone()]);
         sound.spawn(async move { told.send(buy(&handle, "newcomer").await) });
         assert_eq!(heard.recv_timeout(Duration::from_secs(10)), Ok(Response::Unavailable(Unavailable::Saturated)));

@@ -143,7 +143,7 @@ impl Quarantine {
     }
 
     pub fn convict(&self, errand: Errand, offence: Offence, now: Micros) {
-        self.decide(errand, self.standing_after(errand, offence, now), now);
+        self.decide(errand.subject, self.standing_after(errand, offence, now), now);
     }
 
     /// It changes nothing here. However many peers learn these, they count as one offence each.
@@ -153,19 +153,34 @@ impl Quarantine {
         Verdicts(accused.iter().map(|&(errand, offence)| (errand.subject, verdict(errand, offence), 0)).collect())
     }
 
+    /// For a node that has outlived such verdicts: releases those that have come to hold, and counts them.
+    pub fn take_back(&self, verdicts: &Verdicts, now: Micros) -> usize {
+        let holds = |(subject, verdict, _): &&(u64, Verdict, Micros)| {
+            self.digest() != 0 && self.entries().get(subject).is_some_and(|entry| entry.verdict == *verdict)
+        };
+        let holding: Vec<_> = verdicts.0.iter().filter(holds).collect();
+        holding.iter().for_each(|(subject, ..)| self.decide(*subject, Standing::Released, now));
+        holding.len()
+    }
+
     fn standing_after(&self, errand: Errand, offence: Offence, now: Micros) -> Standing {
-        let is_repeated = self.entries().get(&errand.subject).is_some_and(|earlier| earlier.age(now) < SUSPECTED_FOR);
+        // What was released may have been taken back, and then it was no offence.
+        let counts = |earlier: &Entry| offence != Offence::Greed || earlier.verdict.standing != Standing::Released;
+        let is_repeated = self
+            .entries()
+            .get(&errand.subject)
+            .is_some_and(|earlier| earlier.age(now) < SUSPECTED_FOR && counts(earlier));
         let is_certain =
             is_repeated || matches!(offence, Offence::Endless | Offence::StackOverflow | Offence::DoublePanic);
         if is_certain { Standing::Guilty(offence) } else { Standing::Suspected(offence) }
     }
 
     pub(crate) fn release(&self, errand: Errand, now: Micros) {
-        self.decide(errand, Standing::Released, now);
+        self.decide(errand.subject, Standing::Released, now);
     }
 
-    fn decide(&self, errand: Errand, standing: Standing, now: Micros) {
-        self.learn(Verdicts(vec![(errand.subject, Verdict { version: self.next_version(), standing }, 0)]), now);
+    fn decide(&self, subject: u64, standing: Standing, now: Micros) {
+        self.learn(Verdicts(vec![(subject, Verdict { version: self.next_version(), standing }, 0)]), now);
     }
 
     fn next_version(&self) -> u64 {

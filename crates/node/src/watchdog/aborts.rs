@@ -23,7 +23,10 @@ use std::{
 };
 
 use nix::{
-    libc::{SI_TKILL, SS_ONSTACK, SYS_exit_group, atexit, getpid, sigaltstack, siginfo_t, stack_t, syscall},
+    libc::{
+        PR_GET_NAME, SI_TKILL, SS_ONSTACK, SYS_exit_group, atexit, getpid, prctl, sigaltstack, siginfo_t, stack_t,
+        syscall,
+    },
     sys::signal::{
         SaFlags, SigAction, SigHandler, SigSet,
         Signal::{self, SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV},
@@ -33,6 +36,7 @@ use nix::{
 use tidewater_protocol::{Offence, codec, visit::Doorway};
 
 use super::{Note, Restart};
+use crate::calls;
 
 /// The thread may hold a lock that the watchdog needs. After an overflow that is often the allocator's. Then the thread
 /// restarts the process by itself, and the peers hear of it from the next.
@@ -67,6 +71,7 @@ impl Aborted {
 }
 
 static HAS_STRAYED: AtomicBool = AtomicBool::new(false);
+static IS_FROM_CALLS: AtomicBool = AtomicBool::new(false);
 static MAY_GO: AtomicBool = AtomicBool::new(false);
 
 /// It ends the process as it would have, only a little later.
@@ -77,11 +82,21 @@ impl Stray {
         HAS_STRAYED.load(Acquire).then_some(Stray(()))
     }
 
+    /// Whether it is the thread of the outside calls, or was started from there. Its name tells, since a thread that is
+    /// given none has that of the one that started it.
+    pub fn is_from_calls(&self) -> bool {
+        IS_FROM_CALLS.load(Acquire)
+    }
+
     pub fn let_go(&self) {
         MAY_GO.store(true, Release);
     }
 
     fn hold_this_thread() {
+        let mut name = [0_u8; 16];
+        // SAFETY: no name is longer.
+        unsafe { prctl(PR_GET_NAME, name.as_mut_ptr()) };
+        IS_FROM_CALLS.fetch_or(name.starts_with(calls::THREAD_NAME.as_bytes()), Release);
         HAS_STRAYED.store(true, Release);
         (0..100).take_while(|_| !MAY_GO.load(Acquire)).for_each(|_| thread::sleep(HELD_FOR / 100));
         MAY_GO.store(true, Release);

@@ -2,9 +2,10 @@
 //!
 //! Nobody can tell a kill for want of memory from a `kill -9`, nor whose thread it is that has crashed. So the watchdog
 //! looks for signs beforehand, and tells the peers whom to blame. They do so when they lose their link with it. Without
-//! such a sign there is no will, and a kill blames nobody.
+//! such a sign there is no will, and a kill blames nobody. A link may also be lost while the process lives. Then that hears
+//! of its own will as a verdict, and takes it back.
 
-use std::{fs::File, os::unix::fs::FileExt};
+use std::{collections::VecDeque, fs::File, os::unix::fs::FileExt};
 
 use nix::libc::{_SC_PAGESIZE, sysconf};
 use tidewater_protocol::{
@@ -23,6 +24,7 @@ const LOOKS_AFTER_A_CRASH: u32 = 10;
 const LOOKS_TO_REVOKE: u32 = 25;
 /// A machine may thrash for long before it kills a process.
 const WILL_HOLDS_FOR: Micros = 60 * SECOND;
+const REMEMBERED_WILLS: usize = 64;
 
 /// The watchdog's side.
 pub struct Testator {
@@ -33,6 +35,8 @@ pub struct Testator {
     crash: Option<Crash>,
     accused: Vec<(Errand, Offence)>,
     will: Option<Verdicts>,
+    /// All its latest, newest first.
+    made: VecDeque<Verdicts>,
     looks_to_revoke: u32,
 }
 
@@ -57,7 +61,16 @@ fn is_same(one: &Glimpse, other: &Glimpse) -> bool {
 impl Testator {
     pub fn new(memory: usize) -> Testator {
         let (statm, greedy_bytes) = (File::open("/proc/self/statm").ok(), GREEDY_BYTES.min(memory / 8));
-        Testator { statm, greedy_bytes, visits: vec![], crash: None, accused: vec![], will: None, looks_to_revoke: 0 }
+        Testator {
+            statm,
+            greedy_bytes,
+            visits: vec![],
+            crash: None,
+            accused: vec![],
+            will: None,
+            made: VecDeque::new(),
+            looks_to_revoke: 0,
+        }
     }
 
     /// Takes every visit that is under way. Gives those whom this look has added to the will.
@@ -71,8 +84,12 @@ impl Testator {
         self.follow(seen, resident);
         let accused = self.accuse_of_crash(open_calls).unwrap_or_else(|| self.accuse_of_greed(resident));
         let added = accused.iter().copied().filter(|it| !self.accused.contains(it)).collect();
-        if accused != self.accused {
+        // A release outranks the will that it undoes, so whoever is still accused needs a new one.
+        let released: usize = self.made.iter().map(|will| quarantine.take_back(will, now)).sum();
+        if accused != self.accused || released > 0 {
             self.will = (!accused.is_empty()).then(|| quarantine.verdicts_if_convicted(&accused, now));
+            self.will.iter().for_each(|will| self.made.push_front(will.clone()));
+            self.made.truncate(REMEMBERED_WILLS);
             (self.accused, self.looks_to_revoke) = (accused, LOOKS_TO_REVOKE);
         }
         added
@@ -117,7 +134,7 @@ impl Testator {
         }
         let accused = match (&crash.visits[..], &crash.calls[..]) {
             // A call waits between its visits. But so do all that have a slow outside, so one counts only if it is alone.
-            ([], [call]) => vec![*call],
+            ([], [call]) if crash.stray.is_from_calls() => vec![*call],
             (visits, _) => visits.iter().map(|visit| visit.errand).collect(),
         };
         // The will goes out twice before the process ends.

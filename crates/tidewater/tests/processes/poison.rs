@@ -4,7 +4,8 @@ use std::{
     alloc::{GlobalAlloc, Layout, System},
     hint::black_box,
     io,
-    os::fd::{AsFd, AsRawFd, BorrowedFd},
+    net::{Shutdown, TcpStream},
+    os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd},
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread,
     time::Duration,
@@ -104,9 +105,22 @@ impl Idempotent<String, ()> for Phone {
     async fn call(&self, _: String, stunt: String) -> Result<(), Unclear> {
         match stunt.strip_prefix("awaits a task that ").map(String::from) {
             Some(stunt) => tokio::spawn(async move { perform(&stunt) }).await.unwrap(),
+            None if stunt == "awaits a thread that scribbles" => {
+                thread::spawn(|| perform("scribbles"));
+                std::future::pending().await
+            }
+            None if stunt == "is slow as another thread crashes" => be_slow_as_another_thread_crashes().await,
             None => perform(&stunt),
         }
         Ok(())
+    }
+}
+
+/// That happens at its first attempt. The thread stands for one of the node's, or one that a step has left running.
+async fn be_slow_as_another_thread_crashes() {
+    if is_first_time("crash") {
+        thread::Builder::new().name("another".into()).spawn(|| perform("scribbles")).unwrap();
+        std::future::pending().await
     }
 }
 
@@ -130,6 +144,11 @@ fn descend(depth: u64) -> u64 {
 
 fn folder() -> Option<std::path::PathBuf> {
     std::env::args().skip_while(|word| word != "--dir").nth(1).map(Into::into)
+}
+
+/// On any node.
+fn is_first_time(what: &str) -> bool {
+    std::fs::File::create_new(folder().expect("a node has a folder").join(what)).is_ok()
 }
 
 fn perform(stunt: &str) {
@@ -189,6 +208,13 @@ fn perform(stunt: &str) {
             only_once();
             raise(Signal::SIGKILL).unwrap();
         }
+        "feasts and loses its links twice" => {
+            let _eaten = feast();
+            if !is_first_time("cut") {
+                only_once();
+            }
+            end_all_connections();
+        }
         "hangs while nobody reads stderr" => {
             let (reader, mut writer) = io::pipe().unwrap();
             // SAFETY: both are open.
@@ -217,6 +243,15 @@ fn feast() -> Vec<Vec<u8>> {
         thread::sleep(Duration::from_millis(10));
     }
     eaten
+}
+
+/// As a firewall might.
+fn end_all_connections() {
+    for file in 3..1024 {
+        // SAFETY: it is never closed here, and one that is no connection of TCP's is left alone.
+        let connection = std::mem::ManuallyDrop::new(unsafe { TcpStream::from_raw_fd(file) });
+        _ = connection.peer_addr().and_then(|_| connection.shutdown(Shutdown::Both));
+    }
 }
 
 /// Gives the signal that ended the child.
@@ -391,11 +426,41 @@ pub fn a_step_whose_own_thread_crashes_fails_by_name() {
 }
 
 pub fn an_outside_whose_own_task_crashes_pauses_its_run_alone() {
+    pauses_its_run_alone("outside awaits a task that scribbles");
+}
+
+pub fn an_outside_whose_own_thread_crashes_pauses_its_run_alone() {
+    pauses_its_run_alone("outside awaits a thread that scribbles");
+}
+
+fn pauses_its_run_alone(order: &str) {
     let (site, why) = (Site::new(), "its outside was waiting for a thread or task that crashed");
     let (_up, info) = site.up("--threads 1");
-    begin(&info, "outside awaits a task that scribbles");
+    begin(&info, order);
     wait_until_paused(&site, why);
     the_rest_goes_on(&site, &info);
+}
+
+pub fn a_slow_outside_call_is_not_blamed_for_crashes_on_a_thread_that_is_not_for_calls() {
+    let site = Site::new();
+    let (_up, info) = site.up("--threads 1");
+    begin(&info, "outside is slow as another thread crashes");
+    let is_blamed = || logged(&site, &info, "was waiting for a thread or task") > 0;
+    let has_ended = || info.ingress.iter().any(|url| http("GET", &format!("{url}{RUN}"), &info.token).0 == 200);
+    eventually("the run ends", || (is_blamed() || has_ended()).then_some(()));
+    assert!(!is_blamed(), "the call was blamed");
+}
+
+pub fn a_step_that_takes_much_memory_is_not_blamed_for_links_that_are_lost() {
+    let (_site, _up, info) = start();
+    // The step has the same input in each.
+    for run in 0..3 {
+        let mut urls = info.ingress.iter().cycle().map(|ingress| format!("{ingress}{RUN}-{run}"));
+        let order = r#""handler feasts and loses its links twice""#;
+        let mut send = || Some(http_with_body("PUT", &urls.next()?, &info.token, order));
+        let (_, ending) = eventually("the run ends", || send().filter(|(status, _)| *status == 200));
+        assert!(ending.contains("succeeded"), "{ending}");
+    }
 }
 
 pub fn a_request_whose_answer_crashes_as_it_is_streamed_is_refused_and_ends_no_node() {

@@ -26,3 +26,27 @@ Someone who wrote none of the fixes tried as a stranger, as a client and as a ca
 
 Only read, and not staged: sealing, flushing, withdrawing calls and making a checkpoint are outside [the guard](bug-forged-entries.md) round a leader. They run none of the
 application's code, and no way was found to make them panic. If one did, the node would end before its turn's outputs had left, as in any crash.
+
+## A second attack
+
+It came after wills, signed parcels and the leader's timing of its own disk, and again from someone who wrote none of them. All of it ran on real processes, on a crowded machine.
+
+**No node was stopped by a stranger or a client. One careless application did stop the cluster:** [a step that ended its own thread](bug-step-ends-its-thread.md), which is mended.
+[A step that ends its process by a bare system call](bug-poisonous-run.md#what-is-left) still does. The innocent were blamed in two ways, both mended:
+[a step for lost links](bug-will-of-the-living.md), and [an outside call for any thread's crash](bug-call-blamed-for-any-crash.md).
+
+| as | the attempt | what happened |
+|---|---|---|
+| a stranger, a client | 30,000 connections that were reset or half closed: garbled greetings, changed bytes, twenty requests in a row, endless chunks, starts, signals, cancellations and kills | no restart or panic, and 30 MiB at most. Leaders handed over a few times for want of a core |
+| a client | every pair of 18 odd bodies as request and retry: exponents at the ends of 64 bits, 60,000 digits, 5,000 floats reversed, repeated keys | each was answered within 0.2 s |
+| an application | `_exit` and `exit` in forked children, programs that cannot be started, `_exit` in a signal's handler, `exit` on an idle thread, sixteen threads that crash or exit at once, an abort on the watchdog's own thread | nobody was blamed, nothing hung, and a process that should end did, with its own status |
+| | `pthread_exit` in a step | it failed by name |
+| | a step that takes much memory and then sleeps for 7 s, beside sixteen clients with large inputs | it succeeded |
+| | linking statically with glibc; a release build, with Skylark's allocator | both link. The first catches `_exit`, and the second exports it |
+| a fault test | 28 kills, pauses, stops, aborts and faults from outside, under 1,500 checkouts a second with a slow gateway, on nodes of 600 MiB | no will was made, and every answer was right |
+| slow code | steps of 0.2 to 3 s for most of 25 s, with none, one, two or all disks slow, on one thread and two | every step ended. A leader gave way once if its disk alone was slow, and otherwise never |
+| a cut link, with TLS | a restart with RSA keys under an intermediate authority; a renewed certificate; clocks in 1970 and 2090; a machine at a new address; an emptied disk | every shard had a leader within 2 s of each restart, and the emptied node rejoined as it does without TLS |
+
+Only read, and not staged: a relay that repeats a signed parcel or floods a node with bad ones, which takes a member's keys; a certificate that expires while its node runs; musl.
+
+Also by reading: slow code on another thread of the same node goes in a will beside the guilty, since nothing tells them apart. If that happens to it twice, it fails too.

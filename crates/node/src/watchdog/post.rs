@@ -32,6 +32,14 @@ pub struct Activity {
 }
 
 impl Activity {
+    fn from_stat(text: &str) -> Option<Activity> {
+        let mut fields = text.rsplit_once(") ")?.1.split(' ');
+        // A main thread that has ended is a zombie while the others live. Any other has no state to read.
+        let is_asleep = matches!(fields.next()?, "S" | "Z");
+        let jiffies: Option<u64> = fields.skip(10).take(2).map(|field| field.parse::<u64>().ok()).sum();
+        Some(Activity { is_asleep, has_run: jiffies? * JIFFY })
+    }
+
     /// For a visit that has taken too long.
     pub fn overrun(self) -> Offence {
         if self.is_asleep { Offence::Hang } else { Offence::Endless }
@@ -59,10 +67,18 @@ impl Post {
     fn activity(&self) -> Option<Activity> {
         let mut text = [0; 512];
         let length = self.stat.as_ref()?.read_at(&mut text, 0).ok()?;
-        let text = String::from_utf8_lossy(&text[..length]);
-        let mut fields = text.rsplit_once(") ")?.1.split(' ');
-        let is_asleep = fields.next()? == "S";
-        let jiffies: Option<u64> = fields.skip(10).take(2).map(|field| field.parse::<u64>().ok()).sum();
-        Some(Activity { is_asleep, has_run: jiffies? * JIFFY })
+        Activity::from_stat(&String::from_utf8_lossy(&text[..length]))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_main_thread_that_has_ended_alone_counts_as_asleep() {
+        let in_state = |state| Activity::from_stat(&format!("7 (shop) {state} 1 7 7 0 -1 0 0 0 0 0 3 2 0 0")).unwrap();
+        assert_eq!(in_state("Z"), Activity { is_asleep: true, has_run: 5 * JIFFY });
+        assert_eq!(["S", "R", "D", "T"].map(|state| in_state(state).is_asleep), [true, false, false, false]);
     }
 }

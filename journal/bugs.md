@@ -7,10 +7,10 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 
 | kind | bug |
 |---|---|
-| Hang | [In a shortage of memory, runs that race two children can wait for ever](bug-race-in-a-shortage.md) |
-| Broken promise | [In an overload, an outage of the outside of about 3 s lets a flood in afterwards](bug-flood-after-outage.md) |
+| Hang | [One dead gateway of several holds up the checkouts that go to the others](bug-one-gateway-of-several.md) |
 | Broken promise | [Services cannot run as programs of their own, and `skylark up` has no `--workers`](bug-no-workers-flag.md) |
 | Broken promise | [With one replica down and a second restarted, a shard waits for an operator](bug-second-restart-waits.md) |
+| Broken promise | [When the outside turns slow by seconds, a small cluster refuses with room for a quarter of a minute](bug-slow-outside-refused.md) |
 | Broken promise | [After a power cut the coordinator waits for an operator if two machines are silent](bug-two-silent-machines.md) |
 
 ## Partly mended
@@ -20,16 +20,17 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [After a restore, a checkout was confirmed on another order's charge](bug-restore-other-charge.md) |
 | Wrong answer | [Three founders that were installed afresh began a second, empty cluster](bug-second-founding.md) |
 | Wrong answer | [Some values came back changed, and were not refused](bug-skipped-field-comes-back.md) |
+| Wrong answer | [After an upgrade, a start that differed in a field which is skipped while empty joined the first](bug-skipped-field-joins.md) |
 | Wrong answer | [A split doubled a stock that several keys shared](bug-split-doubles-shared-stock.md) |
-| Wrong answer | [After a restore, a child that was already running was not held to its ancestor's terms](bug-terms-miss-live-children.md) |
 | Security | [A peer that has the cluster's secret can speak in another node's name](bug-named-sender.md) |
-| Crash | [A small node with many shards that all move the largest values can still run out of memory](bug-limits-add-up.md) |
+| Crash | [A small node with very many shards that all move the largest values can still run out of memory](bug-limits-add-up.md) |
 | Crash | [An endless handler, a stack overflow or a double panic stopped every service](bug-poisonous-run.md) |
 | Crash | [Runs that were let in while they were small could grow past a node's memory](bug-runs-that-grow.md) |
 | Broken promise | [A killed run's card was charged ten minutes after the kill](bug-call-after-kill.md) |
 | Broken promise | [A cold start is refused with room to spare, if the outside takes seconds to answer](bug-cold-start-refused.md) |
 | Broken promise | [Crashes can fail more than one checkout in a hundred as `payment_unresolved`](bug-crashes-leave-many-unresolved.md) |
 | Broken promise | [A leader whose steps were sometimes slow never gave way, however unwell its node](bug-excused-for-everything.md) |
+| Broken promise | [In an overload, an outage of the outside of about 3 s let a flood in afterwards](bug-flood-after-outage.md) |
 | Broken promise | [An outside that takes only so many calls a second is flooded in an overload](bug-narrow-outside.md) |
 | Broken promise | [Near its highest rate, a cluster goes on refusing after an overload has ended](bug-refusals-outlast-cause.md) |
 | Broken promise | [In an overload, a client that had been trying for long got in no sooner than a new one](bug-seniority.md) |
@@ -49,6 +50,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Lost data | [A learner counted towards the quorum of an override](bug-learner-in-override.md) |
 | Lost data | [Replicas whose log files had been deleted restarted from their tables, and said nothing](bug-log-files-deleted.md) |
 | Lost data | [A node that had lost its data could still be taken for new](bug-lost-data-taken-for-new.md) |
+| Lost data | [Replicas whose newest log files had been deleted restarted from the older ones, and said nothing](bug-newest-log-files-deleted.md) |
 | Lost data | [An override began an empty cluster, although no replica that answered held anything](bug-override-begins-empty.md) |
 | Lost data | [An override let former members restart a shard, and its sound replicas then wiped themselves](bug-override-former-members.md) |
 | Lost data | [A folder from an earlier life still replaced two sound replicas, if that life had seen an override](bug-override-from-earlier-life.md) |
@@ -56,9 +58,12 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Lost data | [Nodes whose own folders had been moved away founded an empty cluster](bug-own-folders-away.md) |
 | Lost data | [A restore that missed some machines, or was cut short, served empty shards](bug-partial-restore.md) |
 | Lost data | [`up` on a folder without its plan replaced the secret, and advised emptying the data](bug-plan-missing.md) |
+| Lost data | [A shard restarted without confirmed work after two of its machines were restored a second time](bug-restored-again.md) |
+| Lost data | [One machine with a short retention still cut that of a cluster which had only ever had the default](bug-retention-before-first-answer.md) |
 | Lost data | [A resumed or restored cluster cut its retention to a week, without a word](bug-retention-forgotten.md) |
 | Lost data | [One machine with an old cluster file cut the retention of the shards that it led](bug-retention-in-stale-file.md) |
 | Lost data | [A machine that was replaced or added cut the retention of the shards that it led to a week](bug-retention-on-new-machine.md) |
+| Lost data | [A new shard whose coordinator died at its founding could be founded again, without its confirmed work](bug-serves-before-registered.md) |
 | Lost data | [A shard restarted without confirmed work, although its two bad disks could be seen](bug-two-bad-disks.md) |
 | Lost data | [An `identity` file that failed its checksum, or was missing, emptied the whole data folder](bug-unreadable-identity.md) |
 | Lost data | [A replica that was found damaged, retired or overridden deleted what could be the only copy](bug-verdicts-delete-data.md) |
@@ -69,6 +74,8 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [An undo that failed was dropped, and its failure hid the run's own](bug-failed-undo-dropped.md) |
 | Wrong answer | [A leader whose clock ran fast forgot ids early, and they ran again](bug-fast-clock-frees-ids.md) |
 | Wrong answer | [`grow` with a stale file reported success, and grew nothing](bug-grow-stale-file.md) |
+| Wrong answer | [A signal that was answered 404 took effect through an earlier try, whose client had hung up](bug-hung-up-order-acts.md) |
+| Wrong answer | [With quick disks, a price change whose client had hung up undid a later one](bug-hung-up-price.md) |
 | Wrong answer | [After a restore, a listed id's idempotent call was made again under a new key](bug-idempotent-call-after-restore.md) |
 | Wrong answer | [After a restore, run ids and booking codes were given out again](bug-ids-after-restore.md) |
 | Wrong answer | [In a rolling upgrade, a charge that was made was reported failed if the effect's answer had a new type](bug-inherited-answer.md) |
@@ -77,11 +84,13 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [One leap in a thread's processor time could convict innocent code](bug-leap-in-processor-time.md) |
 | Wrong answer | [A run far past its journal's limit left seats held, and did not say so](bug-limit-strands-steps.md) |
 | Wrong answer | [After a restore, a listed child called again when its parent's id was used again](bug-listed-child-calls-again.md) |
+| Wrong answer | [Two long numbers passed for the same if they rounded to one float](bug-long-numbers-pass-for-same.md) |
 | Wrong answer | [A body in another order joined, if its type made something else of that order](bug-order-taken-for-default.md) |
 | Wrong answer | [A machine whose cluster file told of another growth was let in](bug-other-growth.md) |
 | Wrong answer | [A run that had joined a child, and was paused for long, ran the child again](bug-paused-joiner-reruns-child.md) |
 | Wrong answer | [A child that was refused as a conflict ran all the same](bug-refused-child-runs.md) |
 | Wrong answer | [A signal, cancellation or kill that was answered 404 took effect all the same](bug-refused-order-acts.md) |
+| Wrong answer | [`workflows resume` said "It is running" of a run that stayed paused](bug-resume-reports-running.md) |
 | Wrong answer | [An outcome could expire before anyone had been able to see it](bug-retention-counts-outage.md) |
 | Wrong answer | [After the retention, a checkout with an old id gave away that booking's room and points](bug-reused-checkout-id.md) |
 | Wrong answer | [An id that was used again took over its old child's result, and shipped without a charge](bug-reused-id-adopts-child.md) |
@@ -89,8 +98,10 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [A shard went on answering after a replica had shown that it lacked confirmed work](bug-serves-after-divergence.md) |
 | Wrong answer | [A signal was acknowledged and dropped, if one of another name had had its id](bug-signal-id-across-names.md) |
 | Wrong answer | [A price change that was sent again and confirmed came back later, and undid a newer price](bug-stale-price.md) |
+| Wrong answer | [After a restore, a child that was already running was not held to its ancestor's terms](bug-terms-miss-live-children.md) |
 | Wrong answer | [In a list of enums with both a tuple and a set, different inputs joined and equal ones conflicted](bug-tuple-beside-set.md) |
 | Wrong answer | [A machine's old host came back beside its new one, and both voted](bug-two-hosts.md) |
+| Wrong answer | [An undo overtook a step that was waiting for its turn, and the step stayed done](bug-undo-overtakes-queued-step.md) |
 | Wrong answer | [A refund overtook its charge, and the customer stayed charged](bug-undo-overtakes-step.md) |
 | Wrong answer | [A charge whose result the workflow could not read passed for a refusal](bug-unreadable-result.md) |
 | Wrong answer | [A signal that was acknowledged was dropped, if a later build could not read it](bug-unreadable-signal.md) |
@@ -99,6 +110,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Security | [The checkout ids `.` and `..` went into the gateway's path as they were](bug-dot-checkout-ids.md) |
 | Security | [A peer that had the cluster's secret could crash nodes with forged log entries](bug-forged-entries.md) |
 | Security | [A client's bidirectional and invisible characters reached the operator's terminal](bug-invisible-characters.md) |
+| Security | [A fallen machine could forge another's votes and log entries, by posing as a relay](bug-relay-forges-votes.md) |
 | Security | [A stranger's poisonous request had the requests of clients with a token refused](bug-stranger-gets-clients-refused.md) |
 | Security | [A stranger could take gigabytes of a node's memory](bug-stranger-memory.md) |
 | Crash | [A fault that the application had dealt with restarted the node and failed the step](bug-handled-fault.md) |
@@ -117,6 +129,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A step that read a busy counter never ran](bug-busy-counter-starves-reader.md) |
 | Hang | [A node never came back if `hosts/`, `logs/` or `run/` was removed while it ran](bug-cleared-folders.md) |
 | Hang | [With TLS, a machine whose clock said 1970 was locked out](bug-clock-1970.md) |
+| Hang | [Beside a slow machine, `grow`, `rebalance` and `restart` neither ended nor gave up](bug-command-never-gives-up.md) |
 | Hang | [A slow store sent the lead to and fro, and no replica was rebuilt meanwhile](bug-copy-restarts-with-each-leader.md) |
 | Hang | [A few requests of 64 KB stalled every node for minutes](bug-costly-input.md) |
 | Hang | [One cut link and one restart stopped a shard, with all three replicas up](bug-cut-link-and-restart.md) |
@@ -124,8 +137,11 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A machine that died while a replica moved to it blocked the operator's commands for ever](bug-dead-learner.md) |
 | Hang | [One dead outside got workflows refused that did not need it](bug-dead-outside-refuses-others.md) |
 | Hang | [A replica that was heard and could not hear kept two slow ones from electing a leader](bug-deaf-rival-hurries-elections.md) |
+| Hang | [A parent waited up to 45 s for a child's result that its own home had dropped](bug-dropped-result-of-a-child.md) |
 | Hang | [In the middle of a move, a leader that could not commit even its first entry kept the lead](bug-elected-with-two-of-four.md) |
+| Hang | [Under load, slow code lost its excuse after two seconds, and was begun on one node after another](bug-excuse-without-a-link.md) |
 | Hang | [A leader whose handovers failed did nothing else](bug-failed-handovers.md) |
+| Hang | [Two replicas that never restarted waited for the caller of an override that had died](bug-failed-override-costs-votes.md) |
 | Hang | [Where machines were far apart, every leader stopped and went, and clients timed out with nothing wrong](bug-far-leader-stops-and-goes.md) |
 | Hang | [A stuck first HTTP thread kept the other threads' clients waiting for their refusals](bug-first-thread-holds-refusals.md) |
 | Hang | [A full inbox kept out the signal that its run was waiting for](bug-full-inbox.md) |
@@ -147,6 +163,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [One step with very many items of a pool stalled every service](bug-many-items.md) |
 | Hang | [Catching up from the log flooded a narrow link](bug-narrow-link-log.md) |
 | Hang | [A snapshot never arrived over a narrow link](bug-narrow-link-snapshot.md) |
+| Hang | [In a shortage of memory, runs that race two children could wait for ever](bug-race-in-a-shortage.md) |
 | Hang | [A large, busy shard's replica was never rebuilt](bug-rebuild-under-load.md) |
 | Hang | [Recovery elections that could not end kept two sound replicas from electing a leader](bug-recovery-elections-starve-ordinary.md) |
 | Hang | [A rolling restart went on past a replica that had yet to find its rot](bug-restart-past-unread-rot.md) |
@@ -154,6 +171,8 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [One flipped bit in a machine's list of hosts shut a sound machine out, and stopped the cluster](bug-rotten-hosts-file.md) |
 | Hang | [One shard's saved state was taken for another's](bug-rows-of-another-shard.md) |
 | Hang | [After a slow spell of the outside, a home let in one workflow at a time](bug-shut-window.md) |
+| Hang | [Cancelling a family that had filled its shard could take a quarter of an hour](bug-slow-cancel-of-crowded-family.md) |
+| Hang | [Behind a very slow home, a shard that makes calls handed over its lead again and again](bug-slow-home-hands-over.md) |
 | Hang | [One step that took a second never committed, and kept its shard down for everyone](bug-slow-step.md) |
 | Hang | [A replica whose store took over five seconds for a write was never rebuilt](bug-slow-store-restarts-snapshot.md) |
 | Hang | [A slow store was taken for a narrow link, and its replica was rebuilt 8 KiB at a time](bug-slow-store-small-chunks.md) |
@@ -161,10 +180,13 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [One call that never got a clear answer stopped a split for ever](bug-split-behind-unclear-call.md) |
 | Hang | [A busy shard was never split while its load lasted](bug-split-falls-behind.md) |
 | Hang | [With a `plan.json` from before a growth, a node rebooted for ever](bug-stale-plan.md) |
+| Hang | [A step that ended its own thread was never blamed](bug-step-ends-its-thread.md) |
 | Hang | [One stopped shard held up every call of an effect, even those that did not need it](bug-stopped-shard-holds-up-calls.md) |
 | Hang | [With a shard thread stuck, its node's ingress held requests for ever, and `restart` refused the node](bug-stuck-shard-thread.md) |
 | Hang | [Two replicas that never restarted waited for a third that came back only for a moment](bug-trust-given-up.md) |
 | Hang | [During a move, one machine can hold two of a shard's four voters](bug-two-voters-in-one-domain.md) |
+| Hang | [With a standard error that nobody read, code that slept for ever was never blamed](bug-unread-stderr.md) |
+| Hang | [A cluster that had never had work halted once all its data was emptied](bug-unused-cluster-halts.md) |
 | Hang | [Runs whose ends waited for a stopped shard got everyone else refused](bug-waiting-ends-fill-bound.md) |
 | Hang | [One stall could cut a home's bound to zero, and an idle cluster then refused everyone](bug-zero-bound.md) |
 | Broken promise | [Two refusals came with a remedy that could not work](bug-advice-that-fails.md) |
@@ -172,6 +194,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [No backup could be made once one row passed 10 MiB](bug-backup-of-large-row.md) |
 | Broken promise | [The checks of a bad link missed their time limits on a crowded host](bug-bad-link-on-a-crowded-host.md) |
 | Broken promise | [One unreadable sector in a table restarted the whole node for ever](bug-bad-sector.md) |
+| Broken promise | [A slow outside call was blamed for a crash on any thread of its node](bug-call-blamed-for-any-crash.md) |
 | Broken promise | [The simulator failed an upgrade that added a field to a step's input](bug-checkers-refuse-new-field.md) |
 | Broken promise | [Ctrl-C on a machine's `up` was a crash, and failed checkouts](bug-ctrl-c.md) |
 | Broken promise | [A request of 200 bytes was acknowledged and never ended](bug-deep-undo.md) |
@@ -194,6 +217,9 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [A shard with three empty or damaged disks waited without saying why](bug-three-bad-disks-say-nothing.md) |
 | Broken promise | [A replica said that it had caught up one flush before its disk stopped counting as bad](bug-trusted-said-too-soon.md) |
 | Broken promise | [A tuple struct that is read through a list was refused, though it skipped nothing](bug-tuple-read-as-list.md) |
+| Broken promise | [A step that took much memory failed as the cause of a kill, when only links had been lost](bug-will-of-the-living.md) |
+| Unsteady test | [The test of floods blamed them for a handover that was due anyway](bug-unsteady-flood-test.md) |
 | Unsteady test | [The test of hundreds of links failed on a busy machine](bug-unsteady-handshake-test.md) |
+| Unsteady test | [Three tests of links and of the ingress failed on a crowded host](bug-unsteady-lobby-tests.md) |
 | Unsteady test | [A test failed now and then because another had taken its stopped cluster's ports](bug-unsteady-ports.md) |
 | Unsteady test | [The sweep of splits failed after one protocol change in seven](bug-unsteady-split-sweep.md) |

@@ -26,3 +26,4 @@ every five seconds, in turn.
 ## Cost
 
 In a grown cluster a node has up to twelve more links open, all but idle.
+A caller that a node has never heard of is held to no address until it has told of the growth. It needs the secret and, with TLS, a certificate, with which it could tell the same as a member.

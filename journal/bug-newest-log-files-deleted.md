@@ -28,4 +28,4 @@ last file is cut short in the middle.
 
 ## Cost
 
-A rename and a sync of the folder for each 4 MiB of log, in the background. One more file in the data folder, which older builds ignore.
+A rename and a sync of the folder for each 4 MiB of log, in the background. One more file in the data folder.

@@ -7,10 +7,6 @@
 Skylark's outside interface was drawn up with `up --workers`, which was to run the workflow and its services as separate programs,
 some in other languages. The command refuses that flag as an unexpected argument.
 
-## What to do about it
-
-Leave the flag out, and write services in Rust, linked into the node's program.
-
 ## Cause
 
 It was never built.
@@ -18,6 +14,10 @@ It was never built.
 ## Fix
 
 There is none yet. It takes a protocol for workers and a library for each language. That is a feature, and none is planned.
+
+## What is left
+
+All of it. Leave the flag out, and write services in Rust, linked into the node's program.
 
 ## Test
 

@@ -33,7 +33,7 @@ Founders that *are* heard, but had never handed the coordinator on, were [a bug 
 A machine that has lost only its folder can tell at any time. A founder's `up` that hears of a growth leaves `MACHINE.grown` beside the cluster file, with the cluster's id, and
 that counts as the date does. A cluster that has never grown leaves none, so it can still be wiped and begun again with its file.
 
-## What is left, and why no node can tell
+## What is left
 
 The three may start in that first week, or with a file that has no such day, while every later machine is off, or cut off from them. And they lack the note: they were installed
 afresh, or may not write beside the file, or were down from before the growth. Compare that with the cluster's true first start.

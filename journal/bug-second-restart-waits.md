@@ -28,7 +28,11 @@ surviving an old disk. Only the operator can know that the disks are sound, and 
 
 ## Fix
 
-None. The way out was [made safe](bug-override-former-members.md), and is one command for any number of shards:
+None. The way out was [made safe](bug-override-former-members.md), and is one command for any number of shards.
+
+## What is left
+
+All of it. It needs one replica down and a second restarted. Bring the first back, or run
 `override --all --accept-data-loss`. With sound disks it loses nothing. Starting the dead machine's successor on an empty folder also works.
 
 ## Test

@@ -35,3 +35,4 @@ one address to two hosts, and [the guide](../docs/growing.md#a-new-host) has a s
 ## Cost
 
 A new greeting and frame, and a `hosts` folder. At a cluster's first start each node saves that once for each peer, at most.
+The guarantees now say what they had always assumed: that two hosts never run one machine at the same address.

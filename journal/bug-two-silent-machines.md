@@ -24,7 +24,11 @@ any machine that stays away would bar one that is only being repaired, and a way
 
 ## Fix
 
-None. Decommission machines that are gone for good, and this never happens. Otherwise `status` and the log name the silent, and
+None.
+
+## What is left
+
+All of it. It needs a restart of the coordinator's replicas while two machines are silent. Decommission machines that are gone for good, and this never happens. Otherwise `status` and the log name the silent, and
 `override --all` ends the wait. It loses nothing if the coordinator's replicas are sound, and [is refused](bug-override-former-members.md) if a better log is up.
 
 ## Test

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-Four reproductions run `up` only to prepare a folder. They stop it, empty each node's `data`, and start the nodes by their commands. Since
+Five reproductions run `up` only to prepare a folder. They stop it, empty each node's `data`, and start the nodes by their commands. Since
 [the guard against missing folders](bug-own-folders-away.md), every shard then halted, although nothing had ever been saved.
 
 ## Cause

@@ -42,3 +42,23 @@ Clients see booking codes that are eight characters longer, incarnations that be
 - Runs wait when their results would outgrow the memory, and a rolling restart waits until tables have been checked.
 - A step that has waited for over 4 s makes no outside call while its home is down. After a restore, a listed id makes no idempotent call unless its outside allows it.
 - A tuple that skips fields is refused as a value, and so is the use of a row that a split gave to the other side.
+
+## Promises that are narrower
+
+Each of these sentences promises less than it did at `a0c8ccc`. [The changes to tests](test-changes.md) have the smaller ones.
+
+| what the documents now say | why |
+|---|---|
+| A client that has a token and waits for an answer can be cut off, once clients hold a third of the memory. One client can use up the room of all. | The cost of [a bound on requests](bug-request-memory.md#cost). Before, the node died. |
+| A caller that a node has never heard of may tell it of a growth, from any address. | The cost of [letting a machine come back](bug-left-behind.md#cost). |
+| A replica that turns up with lost work stops its shard, and not only itself. | The cost of [not answering without that work](bug-serves-after-divergence.md#cost). |
+| Two empty or damaged disks wait for an operator, even if the third holds everything. So do two that were restored again. | The cost of [not guessing](bug-two-bad-disks.md#cost), and [likewise](bug-restored-again.md#cost). |
+| A new shard waits for a coordinator that dies at its founding. | The cost of [never founding it twice](bug-serves-before-registered.md#cost). |
+| A call waits for its workflow's shard if its step is 4 s late, or two wall clocks are 4 s apart. A kill's reply can wait 8 s for a stopped shard. | The cost of [making no call long after a kill](bug-call-after-kill.md#cost). |
+| Runs that have begun can wait for memory, and for as long as more than a few ahead of them sleep. | The cost of [a bound on results](bug-runs-that-grow.md#cost). Before, the node died. |
+| Until an effect's first answer a new leader makes few calls, unless its results are known to be small. | The same. |
+| A home refuses everything when its memory is full, also short of 50,000 runs. | The cost of [a bound on inputs and signals](bug-signal-memory.md#cost). |
+| Once a window has lasted 3 s, a request may be refused with no wait. | The cost of [a short line](bug-overload-by-luck.md#cost). |
+| A machine in an empty folder must have the newest cluster file, or be reachable. | No cost, but [a known issue](bug-second-founding.md). |
+| Two hosts must never run one machine at the same address. | No cost. It was always so: [no peer can tell them apart](bug-two-hosts.md). It has no test. |
+| The README says that any crashes lose nothing, and no longer that it survives them. After a power loss, shards also wait for the coordinator. | No cost. The guarantees always said so, and the waits are known issues: [a second restart](bug-second-restart-waits.md) and [two silent machines](bug-two-silent-machines.md). |

@@ -837,11 +837,11 @@ Three more pages said *Mended* and admitted a remainder. [A panic's message](bug
 
 | change | verdict |
 |---|---|
-| [The test of a full link](bug-unsteady-lobby-tests.md) turns off the kernel's limit of 2 s on that link | to be read |
-| The test of a burst of dials holds the lobbies' work and their waits for budget to 2 s in all, where each handshake had 2 s of real time. A new wait of any other kind would have the test's 20 s | to be read |
-| The test of requests with a closed window waits up to 30 s in all for its five hang-ups, where it waited 3 s for each of seven. It still allows two to stay | to be read |
-| [The test of floods](bug-unsteady-flood-test.md) begins once the leaders are in place | to be read |
-| `slow_code_ends_on_a_node_with_one_thread` also counts how often the code began. With no excuses it passed, after 17 tries | to be read |
+| [The test of a full link](bug-unsteady-lobby-tests.md) turns off the kernel's limit of 2 s on that link | **As strict.** It demands an order on a full link, and no time. The load, the order and the 20 s are the same. What follows the kernel's limit now has a test of its own. |
+| The test of a burst of dials holds the lobbies' work and their waits for budget to 2 s in all, where each handshake had 2 s of real time. A new wait of any other kind would have the test's 20 s | **Eased.** It is stricter on work and on the budget, since it adds up all 21. But a sleep or a missed wake-up of 2 to 20 s now passes, and no test holds a burst to the product's 2 s. To restore it, let the handshakes' clock run, or hold the real time, less the waits for a core, to those 2 s. |
+| The test of requests with a closed window waits up to 30 s in all for its five hang-ups, where it waited 3 s for each of seven. It still allows two to stay | **Eased.** At the very most the old test gave the first hang-up 9 s and the fifth 21 s. It still tells a want of room from the idle limit, but a lobby that is several times slower could pass. To restore it, give each connection 3 s again, less the lobby's waits for a core. |
+| [The test of floods](bug-unsteady-flood-test.md) begins once the leaders are in place | **As strict.** The floods, their length and the demands are the same. The flooded node now always leads something. |
+| `slow_code_ends_on_a_node_with_one_thread` also counts how often the code began. With no excuses it passed, after 17 tries | **Stricter.** It only adds a demand. |
 
 Each fix of [a node that was taken for new](bug-lost-data-taken-for-new.md), [a restart past rot](bug-restart-past-unread-rot.md), [forged entries](bug-forged-entries.md),
 [a named sender](bug-named-sender.md), [short tuples](bug-skipped-field-comes-back.md) and [tuples read as lists](bug-tuple-read-as-list.md) was taken out, a part at a time.
@@ -852,5 +852,47 @@ round a leader that has already taken over.
 
 | change | verdict |
 |---|---|
-| `calls_after_a_kill_that_seems_unsettled` learns that the kill is durable from the run's own client, since [the kill's reply now waits](bug-call-after-kill.md). The moment, the faults and the demand are the same | to be read |
-| `a_second_cluster_that_was_begun_…` and the stories of founders that are installed afresh also delete [the notes of growth](bug-second-founding.md), as an installation does. With the notes no second cluster would begin, and they would test nothing | to be read |
+| `calls_after_a_kill_that_seems_unsettled` learns that the kill is durable from the run's own client, since [the kill's reply now waits](bug-call-after-kill.md). The moment, the faults and the demand are the same | **As strict.** That answer waits at the barrier for the same ending. Waiting for the kill's reply would have put the crashes 8 s later. |
+| `a_second_cluster_that_was_begun_…` and the stories of founders that are installed afresh also delete [the notes of growth](bug-second-founding.md), as an installation does. With the notes no second cluster would begin, and they would test nothing | **As strict.** The knocks and the refusal between two clusters are tested as before, and the expected failure still shows what is left. The old staging, with only the folders gone, has a new test. |
+
+## Every change since `70a113a`
+
+Someone who made none of them read the changes to tests, harnesses, models and CI, and gave the verdicts of the last two tables. Nothing was run for this. No test was deleted,
+and no checker or sweep was changed. These had no entry:
+
+| change | verdict |
+|---|---|
+| `.ci/run` makes the release build beside the lints | **As strict.** It runs the same commands, waits for that build before any test, and fails with it. |
+| The marks are off the tests of a short stop after a kill, a sudden rush, a flood after an outage, expired ancestors, an outside's first answers, a race in a shortage, a slow disk beside slow steps, an untagged pair, a patient client, `_exit` and eight shards on a small node | **As strict.** No load, limit or seed differs. The pair passes by a refusal, which its body always allowed. The short stop passes because the kill's reply comes later, so that stop now lasts about 10 s. All but the ancestors and the race have a harder successor that is expected to fail. |
+| The simulator's clients send an order again with its aim | **As strict.** It is what a real ingress now does. Only one story hangs up, so no random seed meets that fault. |
+| `lose_log` also removes the note of the last flush that ended | **As strict.** Otherwise the new rule would have hidden a break of the one that the older story guards. |
+| The model of rejoining has a fifth replica, a narrowed search and five bits for an entry | **As strict.** The narrowing and the copying of whole logs apply only to the new search. With one move, each step is offered just as before. |
+| A restore's terms are given as text, and it traces no ancestors. `Calendar::book` and one mutation have one more argument | **As strict.** They follow the code, with the same values and demands. |
+| `a_flood_of_strangers_takes_bounded_room` allows 100,000 ids in a new set | **Looser, rightly.** Its old demand stands, but the whole may now be half as large again. That is [the fix's cost](bug-seniority.md#cost). |
+| A simulated node's cores and an outside's delay can be set. The shop has another route and more stunts, and `shortage.rs` another effect | **As strict.** The older tests get the old values, and use none of these. |
+| The new tests of a step that takes much memory go on taking it until the node has noticed | **They step round a quicker death,** which [the page](bug-poisonous-run.md#what-is-left) lists as left. Only the bare system call has an expected failure. |
+| The new tests of races in a shortage use `flow.race`, with a few rivals | **They step round** a workflow's own combinators, and more than sixteen rivals. [The page](bug-race-in-a-shortage.md) admits both, and no test shows either. |
+| The new story of an order with a body uses a generated route | **It steps round** a route of the application's own that leaves its body unread. [The page](bug-hung-up-order-acts.md) admits that, and no test shows it. |
+| `a_backlog_of_clients_who_never_give_up…` is unchanged, though `Retry-After` is not | **It hides nothing, but could not show a fix.** Its clients come back in a bunch, so it fails even if refusals are free. Only a model in `retry_after.rs` tests the new rule. |
+
+### Documents that promise less since `70a113a`
+
+| where | what | does a fix justify it? |
+|---|---|---|
+| `guarantees.md` | A new shard serves only once it is in the register. | Yes: [lost data](bug-serves-before-registered.md). |
+| `backup.md`, `operating.md` | A machine that is restored again is a bad disk, and two halt their shards. | Yes: [lost data](bug-restored-again.md). |
+| `backup.md` | Every digit of a listed number counts. A run with over 32 ancestors is held to strangers' terms. | Yes: wrong answers, [one](bug-long-numbers-pass-for-same.md) and [the other](bug-terms-miss-live-children.md). |
+| `operating.md` | A cluster that has never had work begins again if all its data is gone. | Yes: [it halted](bug-unused-cluster-halts.md) with nothing to lose. |
+| `growing.md` | A command gives up if nothing moves *forward*. | Yes: [it never ended](bug-command-never-gives-up.md). |
+| `design.md` | In a lasting overload, `Retry-After` grows sooner. | Yes: [the backlog](bug-refusals-outlast-cause.md). It is still 10 s at most. |
+| `workflows.md` | A kill's reply may wait 8 s, or longer among other kills, and get a retryable error first. | Yes: [calls after a kill](bug-call-after-kill.md). Those that can still follow are a known issue. |
+| `workflows.md` | A new leader makes few calls until an effect's first answer. | Yes: [a crash](bug-runs-that-grow.md). |
+| `workflows.md` | A kill from outside can now be laid to code that was taking much memory. | Yes: [such code took down each leader](bug-poisonous-run.md). |
+| `workflows.md` | An earlier try of a refused order can act until an ingress has seen its hang-up. | No, but nothing can tell such a try from a new request. [The fix](bug-hung-up-order-acts.md) does all else. |
+| `workflows.md` | In a route of your own, it can also act if the body was left unread. | **No. It is a warning,** and no known issue. |
+| `workflows.md` | A parent may wait 45 s if word of its child's end is lost, at each level. | **No. It is a warning,** though no time was promised. [One cause](bug-dropped-result-of-a-child.md) is mended. |
+| `operating.md` | Only `flow.race` lets rivals go first together, and only sixteen. Large signals wait in a shortage. | It promises more than before, and the signals' wait was [a recorded cost](bug-signal-memory.md#cost). Other races can still wait for ever, which is no known issue. |
+| `values.md` | Without a body, a skipped field is taken for one that an earlier build lacked. | No. It is [a known issue](bug-skipped-field-joins.md). |
+| `drivers.md` | One load generator that is away holds up the others' charges. | No. It is [a known issue](bug-one-gateway-of-several.md). |
+| `design.md` | Only Raft's appends always go directly, and not all replication. | It catches up with [an earlier fix](bug-cut-link-and-restart.md). What is relayed is now signed. |
+| `tutorial.md` | The request after the crash is retried. | It was untrue: a node that is down refuses connections. No guarantee changes. |

@@ -5,6 +5,8 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
+
 use super::effects::word_lasts;
 use crate::{
     Micros, Response, RunId, ShardId, Unavailable,
@@ -14,13 +16,22 @@ use crate::{
 
 const MOST_WAITING: usize = 1_024;
 
+/// A killed run, with its key, which is all that a kill that is sent again has. Earlier leaders' kills have left no key.
+pub type Killed = (RunId, Option<Bytes>);
+
+/// Until when a shard may call for a killed run, unless it hears. They go by the run's key.
+type Callers = BTreeMap<Option<Bytes>, BTreeMap<(ShardId, RunId), Micros>>;
+
+fn may_call(callers: &Callers, key: &Bytes, now: Micros) -> bool {
+    [None, Some(key.clone())].iter().filter_map(|key| callers.get(key)).flatten().any(|(_, &until)| now <= until)
+}
+
 #[derive(Default)]
 pub struct KillReplies {
     /// When each shard was last told which runs live.
     vouched: BTreeMap<ShardId, Micros>,
-    /// Until when a shard may call for a killed run, unless it hears.
-    callers: BTreeMap<(ShardId, RunId), Micros>,
-    waiting: Vec<(ClientId, Response)>,
+    callers: Callers,
+    waiting: Vec<(ClientId, Bytes, Response)>,
 }
 
 impl KillReplies {
@@ -29,38 +40,43 @@ impl KillReplies {
     }
 
     /// A chain of this killed run, which was first `sent` then, may make a call from this shard.
-    pub fn note_caller(&mut self, shard: ShardId, run: RunId, sent: Micros, env: &Environment) {
+    pub fn note_caller(&mut self, shard: ShardId, (run, key): &Killed, sent: Micros, env: &Environment) {
         let word = self.vouched.get(&shard).map_or(sent, |&vouched| vouched.max(sent));
-        let until = self.callers.entry((shard, run)).or_default();
+        let until = self.callers.entry(key.clone()).or_default().entry((shard, *run)).or_default();
         *until = (word + word_lasts(env)).max(*until);
     }
 
     /// For a run of which it is not known what it has sent, or when.
-    pub fn note_any_caller(&mut self, run: RunId, env: &Environment) {
+    pub fn note_any_caller(&mut self, killed: &Killed, env: &Environment) {
         let shards = env.layout.shard_ids().filter(|&shard| shard != ShardId::COORDINATOR);
-        shards.for_each(|shard| self.note_caller(shard, run, env.now, env));
+        shards.for_each(|shard| self.note_caller(shard, killed, env.now, env));
     }
 
+    /// The runs are in order.
     pub fn note_heard(&mut self, by: ShardId, runs: &[RunId], context: &mut Context) {
-        runs.iter().for_each(|&run| _ = self.callers.remove(&(by, run)));
-        self.send_if_due(context);
-    }
-
-    /// It waits for all of the home's kills, since an ending does not say which run it was.
-    pub fn send(&mut self, client: ClientId, response: Response, context: &mut Context) {
-        self.waiting.retain(|(other, _)| *other != client);
-        if self.waiting.len() < MOST_WAITING {
-            self.waiting.push((client, response));
-        } else {
-            context.respond(client, Response::Unavailable(Unavailable::Overloaded));
+        for callers in self.callers.values_mut() {
+            callers.retain(|(shard, run), _| *shard != by || runs.binary_search(run).is_err());
         }
         self.send_if_due(context);
     }
 
+    /// It waits for no other run that this leader has killed, or a stream of kills would keep them all waiting.
+    pub fn send(&mut self, client: ClientId, key: Bytes, response: Response, context: &mut Context) {
+        self.waiting.retain(|(other, ..)| *other != client);
+        if !may_call(&self.callers, &key, context.now) {
+            context.respond(client, response);
+        } else if self.waiting.len() < MOST_WAITING {
+            self.waiting.push((client, key, response));
+        } else {
+            context.respond(client, Response::Unavailable(Unavailable::Overloaded));
+        }
+    }
+
     pub fn send_if_due(&mut self, context: &mut Context) {
-        if !self.callers.values().any(|&until| context.now <= until) {
-            self.callers.clear();
-            self.waiting.drain(..).for_each(|(client, response)| context.respond(client, response));
+        let now = context.now;
+        self.callers.retain(|_, callers| callers.values().any(|&until| now <= until));
+        for (client, _, response) in self.waiting.extract_if(.., |(_, key, _)| !may_call(&self.callers, key, now)) {
+            context.respond(client, response);
         }
     }
 }

@@ -13,6 +13,7 @@ use crate::{
     },
     speculation::Fate,
     state_machine::DedupRecord,
+    state_machine::Start,
 };
 
 impl Leader {
@@ -143,8 +144,15 @@ impl Leader {
             (Then::PassOn { to, message }, true) => context.send_to_leader(to, without_tag(message)),
             (Then::Call { step, intent }, _) => effects.make_call(step, intent, is_durable, executor, context),
             (Then::Finish { run, end }, true) => workflows.finish(run, end, executor, context),
-            (Then::Respond { client, response, request: Some(request) }, true) if is_kill(&request) => {
-                workflows.kill_replies.send(client, response, context);
+            (
+                Then::Respond {
+                    client,
+                    response,
+                    request: Some(ShardRequest::Order { workflow, id, order: RunOrder::Kill, .. }),
+                },
+                true,
+            ) => {
+                workflows.kill_replies.send(client, Start::key(workflow, &id), response, context);
             }
             (Then::Respond { client, response, .. }, true) => context.respond(client, response),
             (Then::Respond { client, request: Some(request), .. }, false) => {
@@ -162,8 +170,4 @@ impl Leader {
             (_, false) => {}
         }
     }
-}
-
-fn is_kill(request: &ShardRequest) -> bool {
-    matches!(request, ShardRequest::Order { order: RunOrder::Kill, .. })
 }

@@ -38,9 +38,9 @@ impl Workflows {
 
     /// Any shard of an effect's service may have the step, since a split may have moved it.
     fn note_callers(&mut self, id: RunId, env: &Environment) {
-        let progress = &self.live[&id].progress;
+        let (progress, killed) = (&self.live[&id].progress, (id, Some(self.live[&id].start.key.clone())));
         if progress.execution.is_none() {
-            return self.kill_replies.note_any_caller(id, env);
+            return self.kill_replies.note_any_caller(&killed, env);
         }
         let is_effect =
             |handler| matches!(env.application.kind_of(handler), Some(StepKind::AtMostOnce | StepKind::Idempotent));
@@ -49,7 +49,7 @@ impl Workflows {
             let at = if sent.due == 0 { env.now } else { sent.first_sent };
             let effects = sent.command.hops.iter().filter(|hop| is_effect(hop.handler));
             let shards = effects.flat_map(|hop| &env.layout.service_of(hop.shard).shards);
-            shards.for_each(|&shard| self.kill_replies.note_caller(shard, id, at, env));
+            shards.for_each(|&shard| self.kill_replies.note_caller(shard, &killed, at, env));
         }
     }
 

@@ -185,7 +185,7 @@ impl Workflows {
             resending: Resending::default(),
             kill_replies: KillReplies::default(),
         };
-        executor.head().killed.iter().for_each(|&run| workflows.kill_replies.note_any_caller(run, context));
+        executor.head().killed.iter().for_each(|&run| workflows.kill_replies.note_any_caller(&(run, None), context));
         // Replaying the rewound runs ahead of the rest would send chains whose low watermark passes runs not yet
         // listed.
         workflows.decide(executor, context);

@@ -47,7 +47,7 @@ impl Replica {
         self.led = self.consensus.term();
         self.rejoin.acknowledged.lead(self.led);
         self.commit_history = Default::default();
-        self.moves.begin_leading(&state_machine.head, context.now);
+        self.moves.begin_leading(&state_machine.head, context.fates.descriptor(self.shard).incarnation, context.now);
         context.report(Event::Leading { shard: self.shard, incarnation: self.led });
         self.tally_recovery(&state_machine.head, context);
         self.proclaim(state_machine.head.cuts.clone(), context);

@@ -75,9 +75,13 @@ impl Moves {
     }
 
     /// If nobody else has served since this replica handed over, the handover has failed.
-    pub fn begin_leading(&mut self, head: &Head, now: Micros) {
+    ///
+    /// The log alone does not show that: a successor that won, and could commit nothing, may have left its first entry.
+    /// But it `proclaimed` nothing.
+    pub fn begin_leading(&mut self, head: &Head, proclaimed: Incarnation, now: Micros) {
         self.lost_learner = None;
-        if self.handed_over.take().is_some_and(|ended| head.cuts.last().is_some_and(|&(last, _)| last == ended)) {
+        let is_last = |ended| proclaimed == ended || head.cuts.last().is_some_and(|&(last, _)| last == ended);
+        if self.handed_over.take().is_some_and(is_last) {
             self.next_handover = now + (PAUSE_AFTER_FAILED_HANDOVER << self.failed_handovers.min(MOST_DOUBLINGS));
             self.failed_handovers += 1;
         } else {

@@ -18,7 +18,7 @@ A chain may be lost at any point, and is then sent again. So putting one off nee
 
 - **A service** runs the handler, sees the size, and logs nothing if the result has over 1 KiB and its node's leaders remember a thirty-second of
   its memory in such results. It tells the home. Holding chains back at the home would not do: thousands of runs wake together, before any result is back.
-- **An effect** sets aside, before its intent, as much as its answers have lately had. Until a leader has had one, it makes only one call for each 64 MiB of its memory, and
+- **An effect** sets aside, before its intent, as much as its answers have lately had. Until a leader has had one, [clear or not](bug-first-calls-hold-up-the-rest.md), it makes only one call for each 64 MiB of its memory, and
   then four a second. Results of a fixed size are exempt, and so are those that the application declares small, as Skylark does: a slow gateway would have had its first checkouts refused.
 - **A home** takes no large result once its runs have gathered two rooms, and no small one and no timer at three. With the inputs it may hold one more.
 - **One run goes first** on each home, and is refused nothing until it ends. Otherwise all would be half done, and none could make room.
@@ -35,7 +35,7 @@ The bounds are not exact. Each new leader may choose another first. A service co
 
 ## What is left
 
-An effect whose answers have been small has nothing set aside for its calls, of which a thousand may be open on each shard. If they all turn large in one moment, they
+An effect whose answers have been small, or unclear, has nothing set aside for its calls, of which a thousand may be open on each shard. If they all turn large in one moment, they
 take several times their room: a gigabyte for each copy with answers of 1 MiB. Have such an effect keep its answer in a row and return the key, or leave memory for a thousand answers.
 
 An answer cannot be put off once the call is made. To drop it and ask again would lose a clear answer, which may never be given again, and to hold it unlogged would still take its memory.

@@ -225,3 +225,28 @@ fn chains_that_were_lost_are_soon_sent_again_though_thousands_of_others_wait_for
     cluster.run_for(3 * SECOND);
     assert_eq!(ended(&mut cluster), 200);
 }
+
+/// Nothing is known of the size of such a result, so a new leader makes few calls at first.
+#[test]
+fn payments_that_get_no_answer_do_not_hold_up_the_rest_for_having_come_first() {
+    static CHARGE: Effect<bool, (), String> = Effect::new("desk", "charge", |_, _, ()| Ok("a receipt".into()));
+    static BILL: Workflow<bool, String> = Workflow::new("home", "bill");
+    let application = Application::new().effect(&CHARGE, Bank);
+    let application =
+        application.workflow(&BILL, |flow, answers| async move { flow.call(&CHARGE, "key", &answers).await });
+    let mut cluster = stage::start(application, Settings::default());
+    cluster.conditions.memory = 2 << 30;
+    stage::cut_power(&mut cluster);
+    cluster.run_for(2 * SECOND);
+    let start = |number: usize| BILL.start(cluster.layout(), &number.to_string(), &false, Until::Accepted);
+    let starts: Vec<_> = (0..150).map(start).collect();
+    cluster.ask_all(&starts);
+
+    let sound = Role(BILL, "sound");
+    sound.start(&mut cluster, &true);
+    cluster.run_for(SECOND);
+    assert!(
+        matches!(sound.poll(&mut cluster), Response::Ended { .. }),
+        "it waits behind calls that are never answered"
+    );
+}

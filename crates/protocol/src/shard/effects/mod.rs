@@ -354,6 +354,7 @@ impl Effects {
             call.is_answered = true;
             return Some(Then::Record { step, answer });
         }
+        self.rooms.got_no_answer(next_hop(&call.chain).handler);
         call.defect = answer.err().filter(|_| call.unclear_answers > 0);
         let pause = (20 * MILLISECOND) << call.unclear_answers.min(6);
         call.unclear_answers += 1;

@@ -41,9 +41,9 @@ struct Room {
     usual_answer: Micros,
     /// Calls made while the window for intents was in use, less those made while it was not.
     busy_calls: usize,
-    /// The calls that have begun, and when the last did, until it is known how large their results are.
+    /// The calls that have begun, and when the last did, while it waits to see how large their results are.
     blind_calls: (usize, Micros),
-    knows_sizes: bool,
+    is_done_waiting: bool,
     /// Steps that found it full. Nothing of them is logged yet.
     backlog: Queue<Box<Handoff>>,
 }
@@ -67,7 +67,7 @@ impl Room {
 
     fn waits_for_an_answer(&self, env: &Environment) -> bool {
         let ((calls, last), most) = (self.blind_calls, env.memory / BLIND_PART_OF_MEMORY / VALUE_BYTES);
-        !self.knows_sizes && calls >= most.max(LEAST_BLIND_CALLS) && env.now < last + BLIND_CALL_EVERY
+        !self.is_done_waiting && calls >= most.max(LEAST_BLIND_CALLS) && env.now < last + BLIND_CALL_EVERY
     }
 
     fn is_full(&self, env: &Environment) -> bool {
@@ -93,8 +93,8 @@ impl Rooms {
 
     pub fn enter(&mut self, effect: HandlerId, is_dependent: bool, env: &Environment) {
         let room = self.0.entry(effect).or_default();
-        if !room.knows_sizes {
-            room.knows_sizes = env.application.has_small_results(effect);
+        if !room.is_done_waiting {
+            room.is_done_waiting = env.application.has_small_results(effect);
             room.blind_calls = (room.blind_calls.0 + 1, env.now);
         }
         (room.open_calls, room.intents) = (room.open_calls + 1, room.intents + 1);
@@ -116,8 +116,13 @@ impl Rooms {
     /// A call got a clear answer after so long.
     pub fn answered(&mut self, effect: HandlerId, took: Micros) {
         let room = self.of(effect);
-        room.knows_sizes = true;
+        room.is_done_waiting = true;
         room.usual_answer = (31 * room.usual_answer + took) / 32;
+    }
+
+    /// The first calls may be ones that never get an answer, and the rest must not wait for them for ever.
+    pub fn got_no_answer(&mut self, effect: HandlerId) {
+        self.of(effect).is_done_waiting = true;
     }
 
     pub fn leave(&mut self, effect: HandlerId, is_dependent: bool, was_called: bool) {

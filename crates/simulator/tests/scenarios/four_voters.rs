@@ -177,3 +177,23 @@ fn vote_round_a_cut(seed: u64) {
 fn so_they_do_wherever_the_cut_and_the_best_log_are() {
     (0..env::var("TIDEWATER_CUTS").map_or(3, |count| count.parse().unwrap())).for_each(vote_round_a_cut);
 }
+
+/// The links that are left form a line. Each of its inner two reaches a quorum, but one of them has restarted.
+#[test]
+#[should_panic(expected = "none serves")] // Known issue: journal/bug-four-voters-in-a-line.md
+fn four_voters_in_a_line_serve_although_one_has_restarted() {
+    let mut stage = Stage::with(never_replacing());
+    let (followers, leader) = (stop_a_move_at_four_voters(&mut stage, ALPHA), stage.leader_of(ALPHA));
+    let [restarted, far, near] = followers;
+    stage.kill(restarted);
+    for (one, other) in [(leader, restarted), (leader, far), (near, far)] {
+        stage.set_flaw_between(one, other, Some(Flaw::Cut));
+    }
+    stage.start("stuck", [step(ALPHA, [Put(1)])]);
+    stage.restart(restarted);
+    stage.lose_messages(|_| false);
+    let has_served = serves(&mut stage);
+    stage.set_flaw_between(leader, far, None);
+    assert!(serves(&mut stage), "one more link is not enough: {:?}", stage.status(ALPHA));
+    assert!(has_served, "all four are up, and none serves");
+}

@@ -1,6 +1,6 @@
 //! Damage that the cluster can see: one such disk heals, two make the shard wait, and no verdict deletes the only copy.
 
-use tidewater_protocol::{Growth, NodeId, Request, SECOND, Settings};
+use tidewater_protocol::{Growth, Message, NodeId, Request, SECOND, Settings, message::ReplicaMessage};
 use tidewater_simulator::{DiskCopy, generated::Operation::*};
 
 use crate::stage::*;
@@ -76,6 +76,34 @@ fn damage_that_has_healed_does_not_halt_a_shard_that_is_added_just_before_a_powe
     let added = stage.layout().shard_ids().last().unwrap();
     assert_eq!(stage.status(added).halted, None);
     stage.leader_of(added);
+}
+
+/// Each disk's other replicas catch up before the next is damaged. The new shard's cannot, as it has no leader yet.
+#[test]
+#[should_panic(expected = "it has nothing to lose")] // Known issue: journal/bug-unfounded-shard-halts.md
+fn nor_does_damage_to_a_shard_that_has_never_served() {
+    let mut stage =
+        Stage::on_shared_nodes(3, 1, Settings { checkpoint_interval: 3600 * SECOND, ..Settings::default() });
+    let nodes = stage.nodes();
+    (0..).zip(["first-row", "second-row", "third-row"]).for_each(|(key, id)| save(&mut stage, id, key));
+    stage.lose_messages(|it| matches!(it, Message::ForReplica { message: ReplicaMessage::RecoveryElection(_), .. }));
+    stage.grow(&Growth { shards: [("alpha".into(), 2)].into(), ..Growth::default() }, nodes[0]).unwrap();
+    for &node in &nodes[1..] {
+        stage.run_for(SECOND);
+        stage.kill(node);
+        flip_a_bit(&mut stage, node);
+        stage.restart(node);
+        assert_eq!(rows(&mut stage), Some(3));
+    }
+    stage.lose_messages(|_| false);
+    stage.run_for(10 * SECOND);
+    let added = stage.layout().shard_ids().last().unwrap();
+    let halted = stage.status(added).halted;
+    if halted.is_some() {
+        assert_eq!(stage.try_override(added), Ok(()));
+        stage.await_new_leader(added);
+    }
+    assert_eq!(halted, None, "it has nothing to lose, and needed an override");
 }
 
 #[test]

@@ -24,7 +24,7 @@ committed, so no crash halts a sound shard. No rule of voting changes.
 
 `crates/models/src/founding.rs` empties five disks at any moments, with and without marks. It holds in 122,858 states. Without the wait it loses work, even if no mark is ever lost.
 
-A restored shard does not wait, since its log has entries. It is never founded empty in any case.
+At first a restored shard did not wait, which was [a bug of its own](bug-restored-shard-unregistered.md).
 
 ## Test
 

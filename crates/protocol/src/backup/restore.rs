@@ -217,10 +217,15 @@ impl ShardRestoration<'_> {
 impl Head {
     /// Whether it is as a restore left it. No other head comes without a log, or before its cluster has had a coordinator.
     pub(crate) fn is_as_restored(&self, shard: ShardId, settings: &Settings) -> bool {
-        let is_just_before = |&(term, index): &(Incarnation, u64)| {
-            index + 1 == self.last.index && term.saturating_add(TERM_RANGE) <= self.last.term
-        };
-        settings.is_restored(shard) && self.cuts.last().is_some_and(is_just_before)
+        let cut = self.cuts.last().map(|&(term, index)| EntryId { term, index });
+        settings.is_restored(shard) && cut.is_some_and(|cut| self.last.is_a_restore_after(cut))
+    }
+}
+
+impl EntryId {
+    /// Given the ends of two terms in a row. A restore leaps to a term of its own, which has one entry.
+    pub(crate) fn is_a_restore_after(self, before: EntryId) -> bool {
+        before.index + 1 == self.index && before.term.saturating_add(TERM_RANGE) <= self.term
     }
 }
 

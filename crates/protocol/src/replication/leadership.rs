@@ -55,7 +55,7 @@ impl Replica {
         if !self.is_leading() {
             return;
         }
-        if !self.does_log_show_registration() {
+        if !self.does_log_show_registration(context) {
             self.append_empty_entry();
         }
         // Before any work, so that no answer is given by a shard that could yet forget its override.

@@ -394,7 +394,7 @@ impl Replica {
             // Only now are all earlier incarnations cut, and all that survived them in the state machine.
             let is_applied = follower.given() == self.consensus.last().index && !context.store.has_rejected(self.shard);
             if self.consensus.term() > self.led && is_applied {
-                if self.is_registered() { self.lead(context) } else { self.register_first_leader(context) }
+                if self.is_registered(context) { self.lead(context) } else { self.register_first_leader(context) }
             }
         } else if context.now >= follower.next_batch() {
             self.apply_as_follower(context);

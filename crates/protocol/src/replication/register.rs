@@ -5,9 +5,9 @@
 //! register has been read during the very boots that will vote. Then those boots were all members at one moment, and
 //! only one of them can have had a bad disk.
 //!
-//! The register also tells a new shard from one whose disks have been emptied. So a shard does no work until it is in the
-//! register: before that, its log gets no entry but each leader's first. Any other entry is then proof to later leaders,
-//! which need no coordinator.
+//! The register also tells a new or restored shard from one whose disks have been emptied, or restored again. So a shard
+//! does no work until it is in the register: before that, its log gets no entry but each leader's first. Any other entry
+//! is then proof to later leaders, which need no coordinator.
 //!
 //! The coordinator's own shard has no register, and relies on a [`commit_probe`](super::commit_probe).
 
@@ -54,13 +54,19 @@ impl Replica {
         false
     }
 
-    pub(super) fn is_registered(&self) -> bool {
-        self.register.knows_of_leader || self.does_log_show_registration()
+    pub(super) fn is_registered(&self, context: &Context) -> bool {
+        self.register.knows_of_leader || self.does_log_show_registration(context)
     }
 
-    pub(super) fn does_log_show_registration(&self) -> bool {
+    pub(super) fn does_log_show_registration(&self, context: &Context) -> bool {
         let ends = self.consensus.lineage().0;
-        self.shard == ShardId::COORDINATOR || ends.last().is_some_and(|last| last.index > ends.len() as u64)
+        // What came before a restore was known to another cluster's register.
+        let restore = ends.windows(2).rposition(|pair| pair[1].is_a_restore_after(pair[0]));
+        let (begun, led) = match restore.filter(|_| context.settings.is_restored(self.shard)) {
+            Some(before) => (ends[before + 1].index, &ends[before + 2..]),
+            None => (0, &ends[..]),
+        };
+        self.shard == ShardId::COORDINATOR || led.last().is_some_and(|last| last.index > begun + led.len() as u64)
     }
 
     /// For a winner whose first entry has committed. Nobody else is told yet, since what they sent would be dropped.

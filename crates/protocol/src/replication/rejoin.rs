@@ -145,7 +145,7 @@ impl Replica {
         let known = self.rejoin.admissions.get(&from).filter(|it| it.boot == report.boot && it.entry.term == term);
         let (entry, has_voted, mut portions) = match known {
             Some(admission) => (admission.entry, admission.has_voted, admission.portions),
-            None if !self.is_registered() => return,
+            None if !self.is_registered(context) => return,
             None => (self.append_empty_entry(), false, Portions::default()),
         };
         let append = self.entries_for(&report, &mut portions, context);

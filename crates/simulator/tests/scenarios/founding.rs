@@ -1,6 +1,6 @@
 //! The coordinator dies just after it has let a shard be founded. Whatever that shard confirms must not go with its disks.
 
-use tidewater_protocol::{Event, Growth, NodeId, SECOND, ShardId};
+use tidewater_protocol::{Event, Growth, NodeId, Restoration, SECOND, ShardId};
 use tidewater_simulator::{
     Conditions, DiskCopy, Link, Response,
     generated::{Operation::*, Task, VALUES},
@@ -38,12 +38,16 @@ fn it_has_these_rows_or_does_not_answer(stage: &mut Stage, confirmed: usize) {
 
 fn found_alpha_as_the_coordinator_dies() -> Stage {
     let mut stage = Stage::just_started(6, 6, Conditions::default(), never_replacing());
+    crash_the_coordinator_at_the_late_start_of_alpha(&mut stage);
+    stage
+}
+
+fn crash_the_coordinator_at_the_late_start_of_alpha(stage: &mut Stage) {
     let founders = stage.members(ALPHA);
     stage.set_links_between(&founders[..1], &founders[1..], Link::Cut);
     stage.run_for(2 * SECOND);
     stage.set_links_between(&founders[..1], &founders[1..], Link::Open);
-    crash_the_coordinator_at_the_founding_of(&mut stage, ALPHA);
-    stage
+    crash_the_coordinator_at_the_founding_of(stage, ALPHA);
 }
 
 #[test]
@@ -96,4 +100,24 @@ fn a_shard_that_waited_for_the_coordinator_serves_once_that_is_back_and_then_doe
     stage.await_new_leader(ALPHA);
     assert_eq!(try_to_save_rows(&mut stage), 8);
     stage.heal_and_check_every_promise();
+}
+
+/// The power fails in the first moments of a restored cluster, and then the operator goes round the machines once more.
+#[test]
+fn nor_does_a_restored_shard_go_back_to_its_backup() {
+    for (emptied, restored_again) in [(2, 0), (0, 3)] {
+        let mut stage = Stage::with(never_replacing());
+        let backup = stage.back_up(|_| ()).unwrap();
+        let restoration = Restoration::new(stage.layout(), backup.iter().map(|(capture, _)| capture.clone()), "new");
+        stage.restore_from(&backup, &restoration, never_replacing());
+        crash_the_coordinator_at_the_late_start_of_alpha(&mut stage);
+        let founders = stage.members(ALPHA);
+        stage.crash(founders[2]);
+        let confirmed = try_to_save_rows(&mut stage);
+
+        stage.nodes().into_iter().for_each(|node| stage.crash(node));
+        founders[..restored_again].iter().for_each(|&node| stage.restore_node(node, &backup, &restoration));
+        cut_the_power_and_empty(&mut stage, &founders[..emptied]);
+        it_has_these_rows_or_does_not_answer(&mut stage, confirmed);
+    }
 }

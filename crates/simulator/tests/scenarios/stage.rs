@@ -6,11 +6,11 @@ use std::{
 };
 
 use tidewater_protocol::{
-    Action, Event, Layout, MILLISECOND, Micros, NodeId, NotOverridden, Outcome, Point, Request, SECOND, ServicePlan,
-    Settings, ShardId, ShardRequest, ShardStatus, Trace, Until,
+    Action, Event, Layout, MILLISECOND, Micros, NodeId, NotOverridden, Outcome, Point, Request, Restoration, SECOND,
+    ServicePlan, Settings, ShardId, ShardRequest, ShardStatus, Trace, Until,
 };
 use tidewater_simulator::{
-    Blueprint, Cluster, Conditions, Link, Response, Ticket, check,
+    Backup, Blueprint, Cluster, Conditions, Link, Response, Ticket, check,
     generated::{self, Operation, SERVICES, Task, WORKFLOW, Witness},
     narration,
 };
@@ -84,6 +84,14 @@ impl Stage {
             settings,
         });
         Stage { cluster, outside, ingress }
+    }
+
+    /// Goes on with a new cluster of the same layout. No shard has a leader yet.
+    pub fn restore_from(&mut self, backup: &Backup, restoration: &Restoration, settings: Settings) {
+        let application = Arc::new(generated::application(SERVICES.len(), self.outside.clone()));
+        let (layout, conditions) = (self.layout().clone(), Conditions::default());
+        let blueprint = Blueprint { seed: 2, layout, application, conditions, narration: narration(), settings };
+        self.cluster = Cluster::restore(blueprint, backup, restoration);
     }
 
     /// Starts a workflow of one chain. Time stands still.

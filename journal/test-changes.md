@@ -766,6 +766,13 @@ Both have since been put back. The wait of 45 s passes. The bound does not, so i
 
 **As strict.** Without that line no second life begins, and the story could not reach its bug. The halt has a test of its own.
 
+A second reader was asked whether the reproduction that it was made from [could fairly pass as written](bug-unused-cluster-halts.md). **It could not.** It deletes every node's `data` after 410
+confirmed visits, and needs a cluster that is well. What it leaves in `DIR` is just what moving those folders away leaves. So a build that began again there would also do so for a missing mount, which is
+[lost data](bug-own-folders-away.md). With `had-data/` removed too, and no other change, the reproduction shows its bug in the build before the fixes, and none now.
+
+**The story was as strict, and is now stricter.** It has the same steps and had the same demand. But both took silence for a pass, whatever its cause, and on a crowded machine the story passed so in one
+of four runs of the build with the bug. After silence it now empties the stranger's folder, and demands the 61st visit.
+
 ## The operator of the random seeds
 
 An override [now stops](bug-override-former-members.md) at entries that may or may not have committed, unless it is told to go on. The operator in

@@ -146,7 +146,10 @@ def a_folder_from_an_earlier_life_replaces_no_sound_replica(is_control):
     visit(hello, "Ada", 1, 60)
     restart(put_the_copy_back, may_stop=True)
     next_visit = greet(hello, "Ada-again", seconds=10)
-    demand(next_visit in (None, 61), f"Ada's 61st visit was answered as number {next_visit}")
+    if next_visit is None:
+        restart(lambda: shutil.rmtree(hello.data(2)))
+        next_visit = greet(hello, "Ada-again")
+    demand(next_visit == 61, f"Ada's 61st visit was answered as number {next_visit}")
 
 
 @story(seconds=90, cores=5)

@@ -64,11 +64,29 @@ A third person, who had written none of the fixes, took the latest ones first, a
 | Sparing a new shard its node's mark of damage, in [a model of its own](model-checks.md#founding), since the fix that this led to | any five disks emptied |
 
 Only read, with no finding: a backup aimed at a folder that exists; one node's tables copied to another; the files of one shard's tables deleted; the oldest or a middle file of a log deleted.
-The four fixes have been attacked only by their author.
+
+## A fourth attack
+
+A fourth person took those fixes, [the file `unused`](bug-unused-cluster-halts.md) and [the note of growth](bug-second-founding.md), and **lost confirmed work in one way**, in the simulator:
+[a restored shard did not wait for the register](bug-restored-shard-unregistered.md). It is mended, and that fix has been attacked only by its author. These were in vain:
+
+| attack | how much |
+|---|---|
+| Crashes in the first moments of a new or restored cluster, and then up to three of a shard's disks emptied, restored again, or robbed of their logs or newest files | 6,000 seeds after that fix, and one disk never stalled a shard. Seven lost work, all by taking every node's log and its `ended-` file while sparing its mark: see the old disks below. |
+| A copy of `data` made under load, put back or laid over the folder; an emptied folder; the last files of a log deleted. Half the time all nodes were killed too, some again as they started. | 60 rounds on real processes. Each healed unaided, and no copy that was put back whole was taken for damage. |
+| Power cuts of all three nodes under load (ext4, `data=writeback`, shut down with no flush), some during the start after another | 67 rounds. Nothing was lost, or set aside. |
+| One to three disks filled under load, and all nodes restarted while they were full | 34 rounds. The same. |
+| A power cut just after a cluster's very first answer, at each ingress, and then all `data` or all log files deleted | 18 clusters. `unused` never came back, and none began again. |
+| A growth with the cluster file in a read-only folder; one file for three machines; one founder's folder lost; a restore beside old notes | real processes. The first only warns, and the note is written at a later start. A new cluster from a grown one's file waits until the notes are deleted, and says so. |
+
+The test of the note of growth fails when its fix is taken out. Two clusters with files in one folder overwrote each other's notes, which is mended. Under our systemd unit no note can be written.
+
+Only read, with no finding: the logged retention, and the trust that is kept after a failed override.
 
 ## What still loses work
 
-- Two or three *old* disks of one shard, within one incarnation, as the guarantees say. Cutting the newest files of their logs short makes such disks, and so does putting old copies of `flush-log/` back.
-- Founders without their whole folders, in the cluster file's first week, if no machine with data can be reached.
+- Two or three *old* disks of one shard, within one incarnation, as the guarantees say. Cutting the newest files of their logs short makes such disks, and so does putting old copies of `flush-log/` back, or deleting those files together with `ended-`.
+- Founders without their whole folders, in the cluster file's first week, if no machine with data can be reached and no note of growth is left.
+- In principle, all `data` gone after a power cut that came before the removal of `unused` was synced.
 
 Not tried: TLS during a change of host, and shards of gigabytes.

@@ -25,3 +25,42 @@ Those two failures are not explained by more than the noise, so run both scenari
 Only read, with no finding: what a hostile client can make a home remember (200,000 digests and 50,000 invitations, which lapse), and whether an idle
 cluster can go on refusing (shedding ends a second after the last refusal, and a window two seconds after it was last full). A client with a token can
 repeat one senior id to use up the invitations of its batches, but that is no worse than its flood.
+
+## A second attack
+
+Someone who wrote none of them attacked the later fixes: [precedence in a shortage](bug-race-in-a-shortage.md), [few calls until a first answer](bug-runs-that-grow.md),
+[the node's bounds](bug-limits-add-up.md), [the wait for the register](bug-serves-before-registered.md), [names in a split](bug-split-doubles-shared-stock.md) and [the reply to a kill](bug-call-after-kill.md).
+
+**It did wedge the simulated cluster, in five ways.** It wedged no real one. Three are mended, and the first two of those had come with these fixes.
+
+- [In a stream of kills, none was answered](bug-kills-wait-for-each-other.md).
+- [Calls that came first and were never answered held up the rest](bug-first-calls-hold-up-the-rest.md).
+- [A leader handed over for ever to a successor that could not serve](bug-successor-wins-and-cannot-serve.md).
+- [Four voters stop if half of their links are cut and one restarts](bug-four-voters-in-a-line.md). It is open.
+- [A shard that has never served halts for two damaged logs](bug-unfounded-shard-halts.md). It is open.
+
+| attack | result |
+|---|---|
+| Seeds 1,500 to 8,000: plain, with overrides, and with lasting faults | All held. |
+| The same seeds with growth and lasting faults | Four failed: the last three above, and seed 6057. |
+| Seeds 1,500 to 2,500 of a shard that is always on the move | All held. |
+| Up to eight crashes, pauses, cuts, hung disks and lost registrations just after a founding, in a new cluster or a split, and then mended | 1,500, and each served. |
+| One lasting fault of a founder or a coordinator, within 26 ms of a split's founding | 423 of 432 splits ended. In the rest the winner was dead, or cut off from both others, before its first entry left. |
+| 300 runs of random plans with races, children and large answers, in 32 MiB, with power cuts and splits | 130, and all runs ended in each. |
+| A split while up to 100,000 small rows a second are made, mostly by a key that stays | 15, each within 2 s and with one freeze. |
+| An effect's leader is killed every 3 or 9 s, behind up to 500 calls that get no answer | Every sound call was made within 5 s. |
+| Skylark on two cores with 2 GiB, grown 16 times under load, with a node killed in each, mostly the coordinator's leader | 15 ended. One gave up at a patience of 30 s, waiting to hand over to a node that had been killed again and again. |
+| The same, calm, with 100 clients for 10 s | No refusal, and within 1% of the checkouts of the build before these fixes. |
+| A machine killed as soon as Skylark is up, nine times | It served within a second. |
+
+A founding needs all three founders, so those nine splits waited by design. An override started seven. It was refused for the two whose founder was up and heard nobody.
+
+In seed 6057 the sweep asks too much. Two of three voters had restarted, and the best log held the promotion of a fourth, whose disk hung. A recovery election needs that one too, but the sweep counts only
+committed members. `status` does not name the hung node there. Neither has been changed.
+
+Only read:
+
+- A queue counts small messages towards the bytes at which it drops large ones. On a node with little memory for each replica, a lasting backlog of some thousand small steps would keep out those over 1.3 KB.
+- An effect's first few intents may all wait for a stopped shard. Its other calls then go four a second until one is answered.
+- `compensate` [waits for queued chains](bug-undo-overtakes-queued-step.md) for as long as other branches keep over 128 steps asked for. Branches that do so until it returns would run into the run's limits.
+- [The trust under a plain election](bug-failed-override-costs-votes.md), [repeated cancellations](bug-slow-cancel-of-crowded-family.md) and [a command's patience](bug-command-never-gives-up.md) gave no finding. Restores were not attacked.

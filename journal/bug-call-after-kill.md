@@ -63,4 +63,4 @@ One entry in every shard for a kill, or for a second's kills. Four new messages,
 in each chain. A step that was first sent over 4 s ago waits for a round trip and a flush, and makes no call while its home is stopped.
 So does every step, if the wall clocks of its two machines are that far apart.
 A kill is answered a flush or two later, and up to 8 s later if a shard that could call is stopped. That takes a second try, which the command makes.
-A reply waits for all of its home's kills, so while that shard stays stopped, later kills can put it off further.
+At first it also [waited for other kills](bug-kills-wait-for-each-other.md).

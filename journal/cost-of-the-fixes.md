@@ -53,7 +53,7 @@ Each of these sentences promises less than it did at `a0c8ccc`. [The changes to 
 | A caller that a node has never heard of may tell it of a growth, from any address. | The cost of [letting a machine come back](bug-left-behind.md#cost). |
 | A replica that turns up with lost work stops its shard, and not only itself. | The cost of [not answering without that work](bug-serves-after-divergence.md#cost). |
 | Two empty or damaged disks wait for an operator, even if the third holds everything. So do two that were restored again. | The cost of [not guessing](bug-two-bad-disks.md#cost), and [likewise](bug-restored-again.md#cost). |
-| A new shard waits for a coordinator that dies at its founding. | The cost of [never founding it twice](bug-serves-before-registered.md#cost). |
+| A new or restored shard waits for a coordinator that dies at its first election. | The cost of [never founding it twice](bug-serves-before-registered.md#cost). |
 | A call waits for its workflow's shard if its step is 4 s late, or two wall clocks are 4 s apart. A kill's reply can wait 8 s for a stopped shard. | The cost of [making no call long after a kill](bug-call-after-kill.md#cost). |
 | Runs that have begun can wait for memory, and for as long as more than a few ahead of them sleep. | The cost of [a bound on results](bug-runs-that-grow.md#cost). Before, the node died. |
 | Until an effect's first answer a new leader makes few calls, unless its results are known to be small. | The same. |

@@ -877,6 +877,8 @@ and no checker or sweep was changed. These had no entry:
 | A restore's terms are given as text, and it traces no ancestors. `Calendar::book` and one mutation have one more argument | **As strict.** They follow the code, with the same values and demands. |
 | `a_flood_of_strangers_takes_bounded_room` allows 100,000 ids in a new set | **Looser, rightly.** Its old demand stands, but the whole may now be half as large again. That is [the fix's cost](bug-seniority.md#cost). |
 | A simulated node's cores and an outside's delay can be set. The shop has another route and more stunts, and `shortage.rs` another effect | **As strict.** The older tests get the old values, and use none of these. |
+| The story of an earlier life no longer takes silence for a pass | **Stricter.** Whatever failed before still fails. |
+| The stories of a founding share their staging with a restored shard's | **As strict.** The same steps come in the same order. |
 | The new tests of a step that takes much memory go on taking it until the node has noticed | **They step round a quicker death,** which [the page](bug-poisonous-run.md#what-is-left) lists as left. Only the bare system call has an expected failure. |
 | The new tests of races in a shortage use `flow.race`, with a few rivals | **They step round** a workflow's own combinators, and more than sixteen rivals. [The page](bug-race-in-a-shortage.md) admits both, and no test shows either. |
 | The new story of an order with a body uses a generated route | **It steps round** a route of the application's own that leaves its body unread. [The page](bug-hung-up-order-acts.md) admits that, and no test shows it. |
@@ -886,13 +888,13 @@ and no checker or sweep was changed. These had no entry:
 
 | where | what | does a fix justify it? |
 |---|---|---|
-| `guarantees.md` | A new shard serves only once it is in the register. | Yes: [lost data](bug-serves-before-registered.md). |
+| `guarantees.md` | A new or restored shard serves only once it is in the register. | Yes: lost data, [of the one](bug-serves-before-registered.md) and [of the other](bug-restored-shard-unregistered.md). |
 | `backup.md`, `operating.md` | A machine that is restored again is a bad disk, and two halt their shards. | Yes: [lost data](bug-restored-again.md). |
 | `backup.md` | Every digit of a listed number counts. A run with over 32 ancestors is held to strangers' terms. | Yes: wrong answers, [one](bug-long-numbers-pass-for-same.md) and [the other](bug-terms-miss-live-children.md). |
 | `operating.md` | A cluster that has never had work begins again if all its data is gone. | Yes: [it halted](bug-unused-cluster-halts.md) with nothing to lose. |
 | `growing.md` | A command gives up if nothing moves *forward*. | Yes: [it never ended](bug-command-never-gives-up.md). |
 | `design.md` | In a lasting overload, `Retry-After` grows sooner. | Yes: [the backlog](bug-refusals-outlast-cause.md). It is still 10 s at most. |
-| `workflows.md` | A kill's reply may wait 8 s, or longer among other kills, and get a retryable error first. | Yes: [calls after a kill](bug-call-after-kill.md). Those that can still follow are a known issue. |
+| `workflows.md` | A kill's reply may wait 8 s, and get a retryable error first. | Yes: [calls after a kill](bug-call-after-kill.md). Those that can still follow are a known issue. |
 | `workflows.md` | A new leader makes few calls until an effect's first answer. | Yes: [a crash](bug-runs-that-grow.md). |
 | `workflows.md` | A kill from outside can now be laid to code that was taking much memory. | Yes: [such code took down each leader](bug-poisonous-run.md). |
 | `workflows.md` | An earlier try of a refused order can act until an ingress has seen its hang-up. | No, but nothing can tell such a try from a new request. [The fix](bug-hung-up-order-acts.md) does all else. |

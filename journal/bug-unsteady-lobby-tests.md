@@ -23,8 +23,8 @@ Each went by a real clock that it had no wish to test.
 ## Fix
 
 - The first stops the kernel's clock for its link.
-- The second adds up what all 21 lobbies worked and what they waited for their budgets, and holds that sum to the same 2 s.
-- The third waits until five of the seven have gone. It gives up at 30 s, before anything but a want of room could end a connection.
+- The second adds up what all 21 lobbies worked and what they waited for their budgets, and holds that sum to the same 2 s. So it does the real time, less the waits for a core.
+- The third still gives each connection 3 s, but does not count the lobby's waits for a core.
 
 The first cause is in real nodes too, where it [cost slow code its excuse](bug-excuse-without-a-link.md).
 

@@ -53,6 +53,18 @@ impl Lobby {
     pub fn time_taken(&self) -> Duration {
         self.runtime.block_on(self.runtime.spawn(async { budget::time_taken() })).unwrap()
     }
+
+    #[cfg(test)]
+    pub fn waits_for_a_core(&self) -> Duration {
+        self.runtime.block_on(self.runtime.spawn(async { waits_for_a_core() })).unwrap()
+    }
+}
+
+/// This thread's so far, or none if the system does not say.
+#[cfg(test)]
+pub fn waits_for_a_core() -> Duration {
+    let figures = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+    Duration::from_nanos(figures.split(' ').nth(1).and_then(|it| it.parse().ok()).unwrap_or(0))
 }
 
 impl Drop for Lobby {

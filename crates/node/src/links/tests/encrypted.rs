@@ -164,12 +164,14 @@ fn hundreds_of_links_open_at_the_first_dial_and_hundreds_of_refusals_are_all_los
 
 #[test]
 fn a_burst_of_dials_is_not_held_up_past_the_time_for_a_handshake() {
-    let taken: Duration = dial_all_at_once::<21>().iter().map(|end| end.links.reception.lobby.time_taken()).sum();
+    let (ends, real_time) = dial_all_at_once::<21>();
+    assert!(real_time < Duration::from_micros(link::TIMEOUT), "it took {real_time:?}, besides the waits for a core");
+    let taken: Duration = ends.iter().map(|end| end.links.reception.lobby.time_taken()).sum();
     assert!(taken < Duration::from_micros(link::TIMEOUT), "on one core the lobbies would have taken {taken:?}");
 }
 
-/// The first end dials all the others, and as many that are dead.
-fn dial_all_at_once<const ENDS: usize>() -> [End; ENDS] {
+/// The first end dials all the others, and as many that are dead. Gives how long that took, less all waits for a core.
+fn dial_all_at_once<const ENDS: usize>() -> ([End; ENDS], Duration) {
     let peers = ENDS as u16 - 1;
     crate::make_room_for_files().unwrap();
     let key = Authority::new().member();
@@ -181,13 +183,21 @@ fn dial_all_at_once<const ENDS: usize>() -> [End; ENDS] {
     ends.iter_mut().for_each(End::turn);
 
     ends.iter().for_each(|end| end.links.reception.stop_the_clock());
+    let waits = |ends: &[End]| -> Duration {
+        ends.iter()
+            .map(|end| end.links.reception.lobby.waits_for_a_core())
+            .chain([crate::lobby::waits_for_a_core()])
+            .sum()
+    };
+    let (waited_before, began) = (waits(&ends), std::time::Instant::now());
     // The links' clock stands still, so a dial that failed would never be made again.
     (1..=2 * peers).for_each(|node| ends[0].say(NodeId(node), "hello"));
     run_until(&mut ends, |ends| {
         let (ann, peers) = (&ends[0], &ends[1..]);
         ann.heard.len() == 2 * peers.len() && peers.iter().all(|peer| peer.heard == [from(ANN, "hello")])
     });
+    let real_time = began.elapsed().saturating_sub(waits(&ends) - waited_before);
     let mut news = (peers + 1..=2 * peers).map(NodeId).flat_map(|dead| [Heard::Lost(dead), Heard::Gone(dead)]);
     assert!(news.all(|it| ends[0].heard.contains(&it)));
-    ends
+    (ends, real_time)
 }

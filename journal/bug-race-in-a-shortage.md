@@ -1,6 +1,6 @@
 # In a shortage of memory, runs that race two children could wait for ever
 
-**Mended.** Hang.
+**Partly mended.** Hang.
 
 ## How it showed
 
@@ -27,9 +27,15 @@ The rules are in `shard/workflows/precedence.rs`.
 
 No rule can both keep a bound and always go on. Whether a run will sleep is known only once it has been given its result, and then it keeps that. So if more than those few sleep in
 their turn, the memory is full of runs that wait for the world, and the rest wait with them, as [the documents say](../docs/operating.md#memory). A large signal still gets 503 from a home that is full.
-A workflow's own combinators are not known as races, nor are more than sixteen rivals: such children get on only as sleepers stand aside.
 
 Letting every awaited child go first would have lost the bound, since a run may have thousands.
+
+## What is left
+
+A workflow's own combinators are not known as races, nor are more than sixteen rivals. Such children get on only as sleepers stand aside, and then wait for ever as before. It needs a shortage,
+which `status` shows. Use `flow.race`, cancel the run that the others name, or add memory.
+
+One remedy has not been tried: to take children for rivals unless `flow.join` says that they are not. The test is `so_do_runs_that_race_them_with_a_combinator_of_their_own`.
 
 ## Test
 

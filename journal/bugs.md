@@ -7,7 +7,9 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 
 | kind | bug |
 |---|---|
+| Hang | [In the middle of a move, a shard stops if half of its links are cut and a voter restarts](bug-four-voters-in-a-line.md) |
 | Hang | [One dead gateway of several holds up the checkouts that go to the others](bug-one-gateway-of-several.md) |
+| Hang | [A new shard that has never served halts if two of its founders' logs are damaged first](bug-unfounded-shard-halts.md) |
 | Broken promise | [Services cannot run as programs of their own, and `skylark up` has no `--workers`](bug-no-workers-flag.md) |
 | Broken promise | [With one replica down and a second restarted, a shard waits for an operator](bug-second-restart-waits.md) |
 | Broken promise | [When the outside turns slow by seconds, a small cluster refuses with room for a quarter of a minute](bug-slow-outside-refused.md) |
@@ -26,6 +28,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Crash | [A small node with very many shards that all move the largest values can still run out of memory](bug-limits-add-up.md) |
 | Crash | [An endless handler, a stack overflow or a double panic stopped every service](bug-poisonous-run.md) |
 | Crash | [Runs that were let in while they were small could grow past a node's memory](bug-runs-that-grow.md) |
+| Hang | [In a shortage of memory, runs that race two children could wait for ever](bug-race-in-a-shortage.md) |
 | Broken promise | [A killed run's card was charged ten minutes after the kill](bug-call-after-kill.md) |
 | Broken promise | [A cold start is refused with room to spare, if the outside takes seconds to answer](bug-cold-start-refused.md) |
 | Broken promise | [Crashes can fail more than one checkout in a hundred as `payment_unresolved`](bug-crashes-leave-many-unresolved.md) |
@@ -59,6 +62,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Lost data | [A restore that missed some machines, or was cut short, served empty shards](bug-partial-restore.md) |
 | Lost data | [`up` on a folder without its plan replaced the secret, and advised emptying the data](bug-plan-missing.md) |
 | Lost data | [A shard restarted without confirmed work after two of its machines were restored a second time](bug-restored-again.md) |
+| Lost data | [A restored shard whose coordinator died at its first election could go back to its backup](bug-restored-shard-unregistered.md) |
 | Lost data | [One machine with a short retention still cut that of a cluster which had only ever had the default](bug-retention-before-first-answer.md) |
 | Lost data | [A resumed or restored cluster cut its retention to a week, without a word](bug-retention-forgotten.md) |
 | Lost data | [One machine with an old cluster file cut the retention of the shards that it led](bug-retention-in-stale-file.md) |
@@ -143,6 +147,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A leader whose handovers failed did nothing else](bug-failed-handovers.md) |
 | Hang | [Two replicas that never restarted waited for the caller of an override that had died](bug-failed-override-costs-votes.md) |
 | Hang | [Where machines were far apart, every leader stopped and went, and clients timed out with nothing wrong](bug-far-leader-stops-and-goes.md) |
+| Hang | [Calls that came first and were never answered held up all others of their effect](bug-first-calls-hold-up-the-rest.md) |
 | Hang | [A stuck first HTTP thread kept the other threads' clients waiting for their refusals](bug-first-thread-holds-refusals.md) |
 | Hang | [A full inbox kept out the signal that its run was waiting for](bug-full-inbox.md) |
 | Hang | [A slow gateway used up the nodes' open files, and the cluster stayed down after it was mended](bug-gateway-uses-up-files.md) |
@@ -153,6 +158,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A move to a node whose disk hung never ended](bug-hung-learner.md) |
 | Hang | [A large pool of connections made an ingress refuse every request, for as long as its clients kept trying](bug-idle-connections-shut-out.md) |
 | Hang | [Near the limit on open files, an outside's idle connections kept its own calls from beginning](bug-idle-pool-stalls-calls.md) |
+| Hang | [In a stream of kills, none was answered](bug-kills-wait-for-each-other.md) |
 | Hang | [Runs that filled a shard's memory waited for good for children that had no room](bug-large-child-fills-tiers.md) |
 | Hang | [A late report could cost a sound replica its vote, and stop its shard](bug-late-report-costs-vote.md) |
 | Hang | [In the middle of a move, a leader that could not commit kept the lead from one that could](bug-leader-with-two-of-four.md) |
@@ -163,7 +169,6 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [One step with very many items of a pool stalled every service](bug-many-items.md) |
 | Hang | [Catching up from the log flooded a narrow link](bug-narrow-link-log.md) |
 | Hang | [A snapshot never arrived over a narrow link](bug-narrow-link-snapshot.md) |
-| Hang | [In a shortage of memory, runs that race two children could wait for ever](bug-race-in-a-shortage.md) |
 | Hang | [A large, busy shard's replica was never rebuilt](bug-rebuild-under-load.md) |
 | Hang | [Recovery elections that could not end kept two sound replicas from electing a leader](bug-recovery-elections-starve-ordinary.md) |
 | Hang | [A rolling restart went on past a replica that had yet to find its rot](bug-restart-past-unread-rot.md) |
@@ -183,6 +188,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A step that ended its own thread was never blamed](bug-step-ends-its-thread.md) |
 | Hang | [One stopped shard held up every call of an effect, even those that did not need it](bug-stopped-shard-holds-up-calls.md) |
 | Hang | [With a shard thread stuck, its node's ingress held requests for ever, and `restart` refused the node](bug-stuck-shard-thread.md) |
+| Hang | [A leader handed over for ever to a successor that won each election and could not serve](bug-successor-wins-and-cannot-serve.md) |
 | Hang | [Two replicas that never restarted waited for a third that came back only for a moment](bug-trust-given-up.md) |
 | Hang | [During a move, one machine can hold two of a shard's four voters](bug-two-voters-in-one-domain.md) |
 | Hang | [With a standard error that nobody read, code that slept for ever was never blamed](bug-unread-stderr.md) |

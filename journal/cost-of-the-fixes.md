@@ -22,9 +22,9 @@ The README's figures are from before them. An earlier comparison, at `e36a1ec`, 
 
 | what | before | after | so |
 |---|--:|--:|---|
-| messages between nodes | 18 | 20 | The two builds do not link, and there is no rolling restart from one to the other. |
-| the data folder | 10 | 12 | An earlier folder is refused, and left as it is. |
-| backups | 9 | 11 | Likewise. |
+| messages between nodes | 18 | 21 | The two builds do not link, and there is no rolling restart from one to the other. |
+| the data folder | 10 | 13 | An earlier folder is refused, and left as it is. |
+| backups | 9 | 12 | Likewise. |
 | `plan.json` | 3 | 4 | Likewise. |
 
 Nothing converts one to the other. A cluster of the earlier build cannot be carried over: let its runs end, and begin a new one.

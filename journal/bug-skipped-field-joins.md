@@ -1,6 +1,6 @@
 # After an upgrade, a start that differed in a field which is skipped while empty joined the first
 
-**Partly mended.** Wrong answer.
+**Mended.** Wrong answer.
 
 ## How it showed
 
@@ -17,16 +17,19 @@ Once a stored input is seen to come from another build, a field that it lacks do
 The allowance is there so that a retry joins. The generated routes know a retry by its body. So where both bodies are known, and differ in more than their order,
 such a field now counts.
 
-## What is left
-
-It needs a child or `Client::start`, an id that is sent with two inputs, an upgrade of the type in between, and a difference only in fields that were skipped the first time.
-These starts have no body. The two values are then byte for byte those of a true retry whose field is new, so no rule on them can be right for both. Answering "unsure"
-would give that retry a 503 for good. Use no `skip_serializing_if` in a workflow's input. The test is `nor_in_a_start_that_has_no_body`.
+A child or `Client::start` has no body, and its JSON is byte for byte that of a true retry whose field is new. So the writer now says more. Serde tells it each field that
+it skips, and a hash of each name follows the input, spelled in tabs and spaces. Every reader of JSON passes over those, and they go wherever the input goes: to another shard, an ending
+or a backup. A missing field is excused only if the present build names it as skipped, and the writer neither named it nor had a flattened struct, of which serde tells nothing.
+So this only ever turns a join into a conflict. A `Serialize` that is written by hand, and leaves a field out without `skip_field`, is never excused.
+Should a later build replace it by one that names the field, and change the type too, the earlier build is taken at its word that it had no such field.
 
 ## Test
 
-`a_new_field_does_not_hide_an_old_one_that_is_skipped_while_it_is_empty` in `features/other_bodies.rs`.
+The three in `features/other_bodies.rs`, and `a_field_that_an_earlier_build_skipped_counts_and_one_that_it_lacked_does_not` in `value/meaning/tests.rs`.
 
 ## Cost
 
-A body that is changed, and also fills a skipped field that the first build did lack, now gets 409 where it joined.
+A workflow's input, or a signal, is 16 bytes longer for each name that it skips. Skylark's checkouts skip none.
+
+A start that fills a skipped field which the first build did lack gets a conflict, where it joined, if its body has changed, or the input has a flattened struct, or two names
+have one hash of 16 bits. It always did if the type had changed in nothing else. The first run never saw that field's value.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Failure, Flow, Value, Workflow,
-    failure::{decode_result, encode},
+    failure::{decode_result, encode_for_child},
     route::{InputType, Target},
 };
 use crate::{Outcome, codec, state_machine::Start, value::Reader};
@@ -60,7 +60,7 @@ impl Flow {
         self.begin_wait().await;
         self.check_cancelled()?;
         let target = self.child_target(workflow, id);
-        let step = self.child_step(id, encode(input)?, Purpose::AwaitEnd);
+        let step = self.child_step(id, encode_for_child(input)?, Purpose::AwaitEnd);
         self.admit_child(id, &step.input).await;
         let position = self.send(target, codec::encode(&step));
         let cancel = ChildStep { purpose: Purpose::Cancel, awaited_at: Some(position), ..step };
@@ -86,7 +86,7 @@ impl Flow {
     ) -> Result<(), Failure> {
         self.begin_wait().await;
         self.check_cancelled()?;
-        let step = self.child_step(id, encode(input)?, Purpose::Start);
+        let step = self.child_step(id, encode_for_child(input)?, Purpose::Start);
         self.admit_child(id, &step.input).await;
         let position = self.send(self.child_target(workflow, id), codec::encode(&step));
         self.exchange().children.insert(position, None);

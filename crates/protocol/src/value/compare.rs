@@ -8,6 +8,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed as hash;
 use super::{
     Reader,
     json::{Json, mix},
+    skips::{Name, Skips, name_of},
 };
 
 /// Names the JSON that a client sent, before any type has read it. So it is the same under every build, whatever that
@@ -96,18 +97,22 @@ impl Reader {
         if left == right {
             return Some(true);
         }
+        let (left_text, right_text) = (left, right);
         let readings = |text| Json::parse(text).zip(self.read(text));
         let ((left_written, left), (right_written, right)) = (readings(left)?, readings(right)?);
         let paths = Paths::of([&left, &right]);
 
         let mut unknown = BTreeSet::new();
-        for (written, value, other) in [(&left_written, &left, &right), (&right_written, &right, &left)] {
+        let sides = [(left_text, &left_written, &left, &right), (right_text, &right_written, &right, &left)];
+        for (text, written, value, other) in sides {
             let (written, read) = (paths.contents(written), paths.contents(value));
             if written != read {
                 unknown.extend(written.keys().chain(read.keys()).filter(|path| written.get(path) != read.get(path)));
-                // That build may have lacked a field which this one skips while it is empty. It may as well have had it.
+                // That build may have lacked a field which this one skips while it is empty. If it had it, it has said so.
                 if bodies != Bodies::Different {
-                    unknown.extend(paths.fields.iter().filter(|field| !read.contains_key(field)));
+                    let (then, now) = (Skips::written_after(text), self.skips(text));
+                    let new = paths.fields.iter().filter(|(_, name)| now.has(**name) && !then.may_have(**name));
+                    unknown.extend(new.map(|(field, _)| field).filter(|field| !read.contains_key(field)));
                 }
             }
             if bodies == Bodies::Reordered {
@@ -123,7 +128,7 @@ impl Reader {
 #[derive(Default)]
 struct Paths {
     tuples: BTreeSet<u64>,
-    fields: BTreeSet<u64>,
+    fields: BTreeMap<u64, Name>,
 }
 
 impl Paths {
@@ -138,8 +143,10 @@ impl Paths {
             paths.tuples.extend(arrays(true).difference(&arrays(false)));
             for (path, value) in std::mem::take(&mut level) {
                 let parts = paths.parts(value, path);
-                if matches!(value, Json::Object(_, Some(_))) {
-                    paths.fields.extend(parts.iter().map(|(path, _)| path));
+                if let Json::Object(entries, Some(_)) = value {
+                    paths
+                        .fields
+                        .extend(parts.iter().map(|(path, _)| *path).zip(entries.keys().map(|key| name_of(key))));
                 }
                 level.extend(parts);
             }

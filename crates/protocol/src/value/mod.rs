@@ -8,6 +8,7 @@ mod json;
 mod meaning;
 mod outline;
 mod short_tuples;
+mod skips;
 mod survey;
 #[cfg(test)]
 mod tests;
@@ -44,16 +45,20 @@ thread_local! {
 const DEEPEST_FROM_A_CLIENT: usize = 64;
 
 pub fn encode<T: Value>(value: &T) -> Result<Bytes, Error> {
-    encode_within(value, survey::DEEPEST)
+    encode_within(value, survey::DEEPEST, false)
+}
+
+pub(crate) fn encode_for_child<T: Value>(input: &T) -> Result<Bytes, Error> {
+    encode_within(input, survey::DEEPEST, true)
 }
 
 /// For a workflow's input or a signal.
 pub fn encode_from_client<T: Value>(value: &T) -> Result<Bytes, Error> {
-    encode_within(value, DEEPEST_FROM_A_CLIENT)
+    encode_within(value, DEEPEST_FROM_A_CLIENT, true)
 }
 
-fn encode_within<T: Value>(value: &T, deepest: usize) -> Result<Bytes, Error> {
-    write(value, deepest)
+fn encode_within<T: Value>(value: &T, deepest: usize, notes_skips: bool) -> Result<Bytes, Error> {
+    write(value, deepest, notes_skips)
         .map_err(|why| Error(format!("a value of type {} cannot be encoded: {why}", type_name::<T>()).into()))
 }
 
@@ -61,10 +66,13 @@ pub fn decode<T: Value>(bytes: &[u8]) -> Result<T, Error> {
     read(bytes).map_err(|why| Error(format!("not a value of type {}: {why}", type_name::<T>()).into()))
 }
 
-fn write<T: Value>(value: &T, deepest: usize) -> serde_json::Result<Bytes> {
+fn write<T: Value>(value: &T, deepest: usize, notes_skips: bool) -> serde_json::Result<Bytes> {
     let doubts = survey::doubts_about(value, deepest)?;
     let mut buffer = SPARE.take();
     serde_json::to_writer(&mut buffer, value)?;
+    if notes_skips {
+        doubts.skips.write_after(&mut buffer);
+    }
     // One allocation of the exact size is the cheapest kind of `Bytes` to keep.
     let text = Bytes::copy_from_slice(&buffer);
     buffer.clear();

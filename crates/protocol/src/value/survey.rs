@@ -10,7 +10,7 @@ use serde_json::{Error, Result};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::short_tuples::Tuple;
+use super::{short_tuples::Tuple, skips::Skips};
 
 /// `serde_json::Value` reads an object with this key as the JSON that its string holds.
 const RESERVED_KEY: &str = "$serde_json::private::RawValue";
@@ -50,6 +50,7 @@ pub(super) struct Doubts {
     may_have_skipped: bool,
     /// Of every kind of struct. If more come back than were written, one that was skipped has been given a value.
     fields: usize,
+    pub skips: Skips,
     pub tuples: Vec<Tuple>,
     /// Tuple structs and variants that wrote no field.
     pub empty_tuples: usize,
@@ -203,7 +204,10 @@ impl<'a> Serializer for &'a mut Survey {
     }
 
     fn serialize_map(self, length: Option<usize>) -> Result<Collection<'a>> {
-        self.doubts.may_have_skipped |= length.is_none();
+        if length.is_none() {
+            self.doubts.may_have_skipped = true;
+            self.doubts.skips.add(None);
+        }
         self.open(1)
     }
 
@@ -332,7 +336,8 @@ macro_rules! fields {
             self.item(field)
         }
 
-        fn skip_field(&mut self, _: &'static str) -> Result<()> {
+        fn skip_field(&mut self, name: &'static str) -> Result<()> {
+            self.survey.doubts.skips.add(Some(name));
             self.survey.doubt(Doubt::SkippedField).map(drop)
         }
     };

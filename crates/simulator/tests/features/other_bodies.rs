@@ -56,7 +56,6 @@ fn a_new_field_does_not_hide_an_old_one_that_is_skipped_while_it_is_empty() {
 }
 
 #[test]
-#[should_panic(expected = "was told that it had succeeded")] // Known issue: journal/bug-skipped-field-joins.md
 fn nor_in_a_start_that_has_no_body() {
     let mut cluster = stage::start(build::<Old>(), Settings::default());
     stage::Role(order(), "one").start(&mut cluster, &Old { item: "kite".into(), coupon: None });
@@ -65,4 +64,26 @@ fn nor_in_a_start_that_has_no_body() {
     let with_coupon = New { item: "kite".into(), coupon: Some("half".into()), is_gift: false };
     let answer = stage::Role(order(), "one").start(&mut cluster, &with_coupon);
     assert!(!matches!(answer, Response::Ended { .. }), "an order with a coupon was told that it had succeeded");
+}
+
+#[test]
+fn nor_in_a_childs() {
+    const PARENT: Workflow<(), ()> = Workflow::new("shop", "parent");
+    let old = build::<Old>().workflow(&PARENT, |flow, ()| async move {
+        flow.child(&order(), "one", &Old { item: "kite".into(), coupon: None }).await
+    });
+    let mut cluster = stage::start(old, Settings::default());
+    let has_succeeded = |cluster: &mut Cluster, id| {
+        let answer = cluster.insist(&PARENT.start(cluster.layout(), id, &(), Until::Ended));
+        matches!(answer.unwrap(), Response::Ended { outcome: Ok(_), .. })
+    };
+    assert!(has_succeeded(&mut cluster, "first"));
+
+    cluster.deploy(build::<New>().workflow(&PARENT, |flow, ()| async move {
+        let coupon = (flow.id() == "with-coupon").then(|| "half".into());
+        flow.child(&order(), "one", &New { item: "kite".into(), coupon, is_gift: false }).await
+    }));
+    stage::cut_power(&mut cluster);
+    assert!(has_succeeded(&mut cluster, "plain"));
+    assert!(!has_succeeded(&mut cluster, "with-coupon"), "an order with a coupon was told that it had succeeded");
 }

@@ -11,16 +11,35 @@ use std::collections::BTreeSet;
 use xxhash_rust::xxh3::xxh3_64_with_seed as hash;
 
 use self::{defaults::without_defaults, sets::Sets};
-use super::{Value, decode, json::Json, outline::outline};
+use super::{
+    Value, decode,
+    json::Json,
+    outline::outline,
+    skips::Skips,
+    survey::{DEEPEST, doubts_about},
+};
 use crate::door::{self, Guarded};
 
 /// A type, erased. It gives a value as this build would write it, unless it cannot read it.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Reader(fn(&[u8]) -> Option<Json>);
+pub(crate) struct Reader(&'static Readings);
+
+#[derive(Debug)]
+struct Readings {
+    outline: fn(&[u8]) -> Option<Json>,
+    skips: fn(&[u8]) -> Option<Skips>,
+}
+
+fn look_at<T: Value, R>(bytes: &[u8], look: impl FnOnce(&T) -> serde_json::Result<R>) -> Option<R> {
+    Guarded::new(door::enter(|| decode::<T>(bytes)).ok()?.ok()?).with(look).ok()?.ok()
+}
 
 impl Reader {
     pub fn of<T: Value>() -> Reader {
-        Reader(|bytes| Guarded::new(door::enter(|| decode::<T>(bytes)).ok()?.ok()?).with(outline).ok()?.ok())
+        Reader(&Readings {
+            outline: |bytes| look_at::<T, _>(bytes, outline),
+            skips: |bytes| look_at::<T, _>(bytes, |value| Ok(doubts_about(value, DEEPEST)?.skips)),
+        })
     }
 
     /// The same for any order of maps and sets, and with or without fields that are at an empty default.
@@ -66,7 +85,12 @@ impl Reader {
     }
 
     pub(super) fn read(self, value: &[u8]) -> Option<Json> {
-        self.0(value)
+        (self.0.outline)(value)
+    }
+
+    /// The fields that this build would skip in the value.
+    pub(super) fn skips(self, value: &[u8]) -> Skips {
+        (self.0.skips)(value).unwrap_or_default()
     }
 
     fn read_again(self, value: &Json) -> Option<Json> {

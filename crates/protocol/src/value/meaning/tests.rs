@@ -6,7 +6,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use super::{Reader, Value};
-use crate::value::{Bodies, encode, tests::same_as};
+use crate::value::{Bodies, encode, encode_from_client, tests::same_as};
 
 /// Whether a replay would let it through, and whether its idempotency key would stay.
 fn compare<T: Value>(earlier: &str, now: &str) -> (bool, bool) {
@@ -286,4 +286,39 @@ fn a_body_with_its_sets_in_another_order_joins_though_a_default_has_changed() {
         |now: &str| Reader::of::<Stamped>().may_be_one_request(b"[[1,2],[3,4],100]", now.as_ref(), Bodies::Reordered);
     assert!(joins("[[2,1],[3,4],101]"));
     assert!(!joins("[[2,1],[4,3],101]"));
+}
+
+#[test]
+fn a_field_that_an_earlier_build_skipped_counts_and_one_that_it_lacked_does_not() {
+    #[derive(Default, Serialize, Deserialize)]
+    struct Old {
+        #[serde(skip_serializing_if = "Option::is_none")]
+        coupon: Option<u8>,
+    }
+    #[derive(Default, Serialize, Deserialize)]
+    struct Flattened {
+        #[serde(flatten)]
+        old: Old,
+    }
+    #[derive(Default, Serialize, Deserialize)]
+    struct New {
+        #[serde(skip_serializing_if = "Option::is_none")]
+        coupon: Option<u8>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        ribbon: Option<u8>,
+        #[serde(default)]
+        is_gift: bool,
+    }
+    let joins = |first: &[u8], coupon, ribbon| {
+        let second = encode_from_client(&New { coupon, ribbon, is_gift: false }).unwrap();
+        let compare = |left, right| Reader::of::<New>().is_one_request(left, right, Bodies::Unknown).unwrap();
+        assert_eq!(compare(first, &second), compare(&second, first));
+        compare(first, &second)
+    };
+    let first = encode_from_client(&Old::default()).unwrap();
+    assert!(joins(&first, None, None) && joins(&first, None, Some(1)));
+    assert!(!joins(&first, Some(1), None) && !joins(&first, Some(1), Some(1)));
+
+    let first = encode_from_client(&Flattened::default()).unwrap();
+    assert!(joins(&first, None, None) && !joins(&first, Some(1), None));
 }

@@ -23,11 +23,13 @@ the execution that it names then existed before any later try was sent. The earl
 That left two gaps:
 
 - Behind a body that is left unread, the HTTP server looks for no hang-up. So the routes that cancel, resume and kill read
-  theirs, and an application's own must too.
+  theirs.
 - On a crowded machine the aim could come before the HTTP thread had asked the system about its sockets, about one time in ten. So the order
   first waits for a timer of that thread, which fires only after it has asked.
 
-No ingress can know of a hang-up that has not reached it, as when the client's own network is cut, a proxy keeps the try open, or a pipelined request stands before it. Such a try
+A third was [found later](bug-hang-up-behind-bytes.md).
+
+No ingress can know of a hang-up that has not reached it, as when the client's own network is cut, or a proxy keeps the try open. Such a try
 differs in nothing from a new request, which must be carried out. [The guide](../docs/workflows.md#over-http) now says so.
 
 ## Test

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -56,6 +57,22 @@ def nor_if_that_try_had_a_body_which_no_route_needs(is_control):
     need("an account", lambda: bank.ask("PUT", "/v1/workflows/bank/open/ada", 10**6)[0] == 200)
     bank.send(signal.SIGSTOP, 0)
     bank.ask("POST", f"{path}/cancel", None if is_control else " " * 40_000, timeout=0.5)
+    need("a refusal", lambda: bank.ask("POST", f"{path}/cancel", via=1)[0] == 404)
+    bank.insist("PUT", f"{path}?wait=false", {"from": "ada", "to": "bob", "amount": 5000}, via=1)
+    bank.send(signal.SIGCONT, 0)
+    is_cancelled = lambda: bank.insist("GET", path, via=1)[1].get("status") == "cancelled"
+    demand(not within(3, is_cancelled), "the transfer was cancelled by a request that was answered 404")
+
+
+@story(seconds=10)
+def nor_if_an_empty_line_followed_it(is_control):
+    """Some clients end a request so, and the server would miss the hang-up behind it. Control: there is no such line."""
+    bank, path = OneHost("transfers"), "/v1/workflows/bank/transfer/t"
+    need("an account", lambda: bank.ask("PUT", "/v1/workflows/bank/open/ada", 10**6)[0] == 200)
+    bank.send(signal.SIGSTOP, 0)
+    with socket.create_connection(tuple(bank.ingress(0).removeprefix("http://").split(":"))) as client:
+        lines = [f"POST {path}/cancel HTTP/1.1", f"Authorization: Bearer {bank.token}", ""] + [""] * (not is_control)
+        client.sendall("".join(f"{it}\r\n" for it in lines).encode())
     need("a refusal", lambda: bank.ask("POST", f"{path}/cancel", via=1)[0] == 404)
     bank.insist("PUT", f"{path}?wait=false", {"from": "ada", "to": "bob", "amount": 5000}, via=1)
     bank.send(signal.SIGCONT, 0)

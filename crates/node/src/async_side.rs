@@ -16,6 +16,7 @@ use crate::{
     calls::{Calls, OwedAnswer},
     cores,
     files::Files,
+    ingress::line::Line,
     overload::{crowd, run_queue},
     reply,
 };
@@ -29,13 +30,15 @@ pub fn this_thread() -> usize {
     THIS_THREAD.get().unwrap_or(0)
 }
 
-/// For a route that must not go on if its client has left. If the hang-up has reached this machine, and the request's
-/// body has been read, the route is dropped before this returns. It takes a millisecond or two.
+/// For a route that must not go on if its client has left. If the hang-up has reached this machine, the route is
+/// dropped before this returns. It takes a millisecond or two.
 pub async fn look_for_a_hang_up() {
     // A connection that has only just shown its token leaves the lobby here.
     yield_now().await;
-    // A runtime asks about its sockets before it fires a timer. An application's own threads may have neither.
-    if THIS_THREAD.get().is_some() {
+    if let Some(line) = Line::of_this_route() {
+        line.look().await;
+    } else if THIS_THREAD.get().is_some() {
+        // A runtime asks about its sockets before it fires a timer. An application's own threads may have neither.
         sleep(Duration::from_millis(1)).await;
     }
     // A stream of HTTP/2 is asked about its reset only after its future has been found pending.

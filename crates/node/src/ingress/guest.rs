@@ -9,7 +9,7 @@ use std::{
     io::{self, IoSlice},
     pin::Pin,
     sync::{
-        Arc, OnceLock,
+        Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     task::{Context, Poll, ready},
@@ -23,6 +23,7 @@ use tokio::{
     runtime,
 };
 
+use super::line::Line;
 use crate::lobby::{SLICE_BYTES, Visit};
 
 /// There is no telling how much of what an HTTP/2 connection has sent is still in memory, so all of it counts. One that
@@ -48,20 +49,19 @@ pub struct Guest {
     received: AtomicUsize,
     /// What may still be read in this turn.
     ration: AtomicUsize,
-    /// Read off the first byte that hyper writes, since a stranger chooses those that it reads. HTTP/2 sends its settings
-    /// before it takes in a frame. Until then, and in HTTP/1.1, there is one request at a time, which a place bounds.
-    is_http2: OnceLock<bool>,
+    line: Arc<Line>,
     should_reconnect: AtomicBool,
 }
 
 impl Guest {
     pub fn new(visit: Visit, credentials: Credentials, home: runtime::Handle) -> Arc<Guest> {
-        let (received, ration, is_http2, should_reconnect) = Default::default();
-        Arc::new(Guest { visit, credentials, home, received, ration, is_http2, should_reconnect })
+        let (received, ration, line, should_reconnect) = Default::default();
+        Arc::new(Guest { visit, credentials, home, received, ration, line, should_reconnect })
     }
 
     /// Runs the connection, or one of its streams, wherever the guest belongs.
     pub fn spawn(self: &Arc<Self>, work: impl Future<Output = ()> + Send + 'static) {
+        let work = self.line.clone().carry(work);
         if self.visit.is_proved() {
             self.home.spawn(work);
             return;
@@ -106,7 +106,7 @@ impl Guest {
     }
 
     fn is_http2(&self) -> bool {
-        self.is_http2.get() == Some(&true)
+        self.line.is_http2.get() == Some(&true)
     }
 
     fn count(&self, read: usize) {
@@ -119,7 +119,7 @@ impl Guest {
 
     fn note_write(&self, first: u8) {
         // Every answer in HTTP/1.1 begins with the protocol's name.
-        if self.is_http2.set(first != b'H').is_ok() {
+        if self.line.is_http2.set(first != b'H').is_ok() {
             self.count(0);
         }
     }
@@ -132,11 +132,12 @@ pub struct Rationed<Stream> {
     socket: fn(&mut Stream) -> &mut TcpStream,
     /// Until the socket has moved.
     guest: Option<Arc<Guest>>,
+    line: Arc<Line>,
 }
 
 impl<Stream: Unpin> Rationed<Stream> {
     pub fn new(stream: Stream, socket: fn(&mut Stream) -> &mut TcpStream, guest: Arc<Guest>) -> Rationed<Stream> {
-        Rationed { stream, socket, guest: Some(guest) }
+        Rationed { stream, socket, line: guest.line.clone(), guest: Some(guest) }
     }
 
     fn note_write<'a>(&self, mut bytes: impl Iterator<Item = &'a u8>) {
@@ -155,10 +156,18 @@ impl<Stream: Unpin> Rationed<Stream> {
     }
 }
 
+impl<Stream: AsyncRead + Unpin> Rationed<Stream> {
+    fn read(&mut self, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let read = self.stream()?.poll_read(context, buffer);
+        self.line.note_read(read.is_pending());
+        read
+    }
+}
+
 impl<Stream: AsyncRead + Unpin> AsyncRead for Rationed<Stream> {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         let Some(stranger) = self.guest.as_ref().filter(|guest| !guest.visit.is_proved()) else {
-            return self.stream()?.poll_read(context, buffer);
+            return self.read(context, buffer);
         };
         let left = stranger.ration.load(Relaxed);
         if left == 0 {
@@ -166,7 +175,7 @@ impl<Stream: AsyncRead + Unpin> AsyncRead for Rationed<Stream> {
             return Poll::Pending;
         }
         let mut slice = ReadBuf::new(buffer.initialize_unfilled_to(left.min(buffer.remaining())));
-        ready!(self.stream()?.poll_read(context, &mut slice))?;
+        ready!(self.read(context, &mut slice))?;
         let count = slice.filled().len();
         self.guest.iter().for_each(|guest| guest.count(count));
         buffer.advance(count);
@@ -194,6 +203,8 @@ impl<Stream: AsyncWrite + Unpin> AsyncWrite for Rationed<Stream> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        let Rationed { stream, socket, line, .. } = &mut *self;
+        line.check(socket(stream))?;
         self.stream()?.poll_flush(context)
     }
 

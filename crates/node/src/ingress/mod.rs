@@ -4,6 +4,7 @@ mod answer;
 pub mod budget;
 pub mod connection;
 mod guest;
+pub mod line;
 #[cfg(test)]
 mod tests;
 mod watchdog;

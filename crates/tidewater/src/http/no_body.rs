@@ -7,7 +7,7 @@ use axum::{
 
 use super::Problem;
 
-/// Behind an unread body the server would not see that the client has hung up, and an order that it gave up could act.
+/// A client's hang-up cannot arrive behind a long body that is left unread, and an order that it gave up could then act.
 pub struct NoBody;
 
 impl<State: Send + Sync> FromRequest<State> for NoBody {

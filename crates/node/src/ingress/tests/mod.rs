@@ -1,5 +1,6 @@
 //! Slow clients, on connections in memory and in virtual time.
 
+mod hang_ups;
 mod memory;
 mod strangers;
 

@@ -89,6 +89,14 @@ mod tests {
     }
 
     #[test]
+    fn a_whole_number_is_the_same_with_or_without_its_point() {
+        let terms = Terms::of(PAY, r#"{"amount":100,"parts":[60.0,40],"note":"1.0"}"#);
+        assert!(terms.allow(PAY, br#"{"amount":100.0,"parts":[60,4e1],"note":"1.0"}"#));
+        assert!(!terms.allow(PAY, br#"{"amount":100.5,"parts":[60,40],"note":"1.0"}"#));
+        assert!(!terms.allow(PAY, br#"{"amount":100,"parts":[60,40],"note":"1"}"#));
+    }
+
+    #[test]
     fn a_long_line_of_ancestors_leaves_terms_that_are_short_and_no_laxer() {
         let mut terms = Terms::default();
         for month in 0..5_000 {

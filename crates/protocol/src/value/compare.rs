@@ -77,7 +77,13 @@ pub(crate) fn is_part(part: &[u8], whole: &[u8]) -> bool {
         };
         fields.iter().all(|(name, field)| is_in(field, all.get(name).unwrap_or(&Json::Scalar("null".into()))))
     }
-    Json::parse(part).zip(Json::parse(whole)).is_some_and(|(part, whole)| is_in(&part, &whole))
+    // Many tools write the float 100.0 as 100.
+    let drop_point = |value: &mut Json| match value {
+        Json::Scalar(text) if text.ends_with(".0") => text.truncate(text.len() - 2),
+        _ => {}
+    };
+    let read = |text| Json::parse(text).map(|json| json.changed(&drop_point));
+    read(part).zip(read(whole)).is_some_and(|(part, whole)| is_in(&part, &whole))
 }
 
 /// What is known of the requests that two inputs were made from.

@@ -40,3 +40,21 @@ All that follows held, but for that undo. Only the notary's simulation was kept,
 | Orders left in a frozen machine: HTTP/2, HTTP/1.0, `Connection: close`, chunked and long bodies | 192 after the fix, half of them with the HTTP threads or the lobby starved | None acts. |
 
 Only read, and not run: counters and pools, the encoding of values, and the operator's commands for growth. Retention was not tried on real processes, nor anything with TLS.
+
+## A third attack
+
+A third person tried to break the fixes that the second attack led to. **Wrong answers came out**, and the first three below are mended.
+
+- [A hang-up was missed behind an empty line, a pipelined request or a backlog of frames](bug-hang-up-behind-bytes.md), on real processes: a refused cancellation acted, and an old price came back.
+- [A different input still joined after an upgrade if its start had no body](bug-skipped-field-joins.md). That had been thought beyond repair.
+- [A listed 100 did not agree with 100.0](bug-listed-whole-number.md).
+- [`compensate` can now wait for ever behind a crowd](bug-undo-waits-behind-a-crowd.md), and [an odd untagged enum is now refused](bug-skipped-field-comes-back.md#cost). Both fail loudly, so their fixes stay.
+
+| what | how it was tried | what came of it |
+|---|---|---|
+| A cancellation, in plain and with TLS, and a price change, each left in a frozen machine | 14 ways to leave, on new and on used connections, three times each: a close, a half-close, a reset, bytes before and behind, and in HTTP/2 a reset of the stream, a `GOAWAY` and a backlog | 70 of 252 acted. After the fix, none. |
+| Two `compensate`s, 700 queued steps and a branch that keeps asking the time | 40 runs in the simulator, half of them with a power cut at some point of their first 60 ms | No undo overtook its step. |
+| Numbers | 200,000 random pairs of floats, against their neighbours and another spelling; exponents beyond 64 bits | No neighbour joins. Every other spelling joins, replays and keeps its key. |
+
+Only read, and not run: the lines of ancestors, the names that a split copies, the reply to a kill, `resume`, the age of a home's word, and orders from a `Client` on an application's own thread.
+No way was seen to have a call made twice, or after a kill, beyond [those that are known](bug-call-after-kill.md).

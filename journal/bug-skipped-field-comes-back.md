@@ -50,3 +50,6 @@ fields tell which was written, as in a list serde is given only a reference to a
 
 A value with a tuple struct or a tuple variant of two or more fields is read once as it is written, and once more for each such type in it: up to
 nine times inside an untagged enum. One that skips only its last field was sound, and is now refused. What is stored of it can still be read.
+
+So is an untagged variant that writes one item, such as `[u8; 1]`, beside a tuple variant that reads `[]` and writes no field, such as `Nothing()`. Serde shows those two just as it shows
+one pair that skips both its fields.

@@ -27,4 +27,4 @@ By then each chain that was woken has left, or is waiting again, or has been set
 
 ## Cost
 
-Such a `compensate` adds a line to the journal for each 64 steps or so that were queued. No other run changes.
+Such a `compensate` adds a line to the journal for each 64 steps or so that were queued. No other run changes, but one whose queue [never empties](bug-undo-waits-behind-a-crowd.md).

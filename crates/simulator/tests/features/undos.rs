@@ -137,6 +137,18 @@ fn but_it_does_not_wait_for_steps_that_the_code_has_set_aside() {
 }
 
 #[test]
+#[should_panic(expected = "a run may have 10000 chains")] // Known issue: journal/bug-undo-waits-behind-a-crowd.md
+fn nor_for_ever_behind_a_crowd_that_never_rests() {
+    let cluster = begin(|flow, ()| async move {
+        flow.undo_with(&RELEASE, "", &0);
+        let work = |_| async { while flow.call(&NOTHING, "", &()).await.is_ok() {} };
+        flow.race(flow.join_all((0..200).map(work)), flow.compensate()).await;
+        Ok(())
+    });
+    assert_eq!(end(cluster), (Ok(()), false));
+}
+
+#[test]
 fn but_it_does_not_wait_for_a_child_that_is_older_than_itself() {
     let cluster = begin(|flow, ()| async move {
         let work = async {

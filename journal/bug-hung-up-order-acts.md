@@ -1,6 +1,6 @@
 # A signal that was answered 404 took effect through an earlier try, whose client had hung up
 
-**Mended.** Wrong answer.
+**Partly mended.** Wrong answer.
 
 ## How it showed
 
@@ -31,6 +31,13 @@ A third was [found later](bug-hang-up-behind-bytes.md).
 
 No ingress can know of a hang-up that has not reached it, as when the client's own network is cut, or a proxy keeps the try open. Such a try
 differs in nothing from a new request, which must be carried out. [The guide](../docs/workflows.md#over-http) now says so.
+
+## What is left
+
+It needs a route of the application's own that gives an order without reading its body, HTTP/1.1, and more unread bytes than the node's socket takes in, which is
+some 64 KiB or more. The hang-up then waits behind them on the client's machine. Asking the socket was tried, and finds it open.
+Reading what a route drops was not built: a route may also keep its body, and hyper's type for that cannot be wrapped without changing `Routes`.
+Read such a body, or refuse it, as the library's routes do. The test is `and_behind_more_than_the_socket_takes_in`.
 
 ## Test
 

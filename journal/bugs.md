@@ -9,6 +9,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 |---|---|
 | Hang | [In the middle of a move, a shard stops if half of its links are cut and a voter restarts](bug-four-voters-in-a-line.md) |
 | Hang | [One dead gateway of several holds up the checkouts that go to the others](bug-one-gateway-of-several.md) |
+| Hang | [`compensate` does not return while over 128 other branches send steps without a pause](bug-undo-waits-behind-a-crowd.md) |
 | Hang | [A new shard that has never served halts if two of its founders' logs are damaged first](bug-unfounded-shard-halts.md) |
 | Broken promise | [Services cannot run as programs of their own, and `skylark up` has no `--workers`](bug-no-workers-flag.md) |
 | Broken promise | [With one replica down and a second restarted, a shard waits for an operator](bug-second-restart-waits.md) |
@@ -19,10 +20,10 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 
 | kind | bug |
 |---|---|
+| Wrong answer | [A signal that was answered 404 took effect through an earlier try, whose client had hung up](bug-hung-up-order-acts.md) |
 | Wrong answer | [After a restore, a checkout was confirmed on another order's charge](bug-restore-other-charge.md) |
 | Wrong answer | [Three founders that were installed afresh began a second, empty cluster](bug-second-founding.md) |
 | Wrong answer | [Some values came back changed, and were not refused](bug-skipped-field-comes-back.md) |
-| Wrong answer | [After an upgrade, a start that differed in a field which is skipped while empty joined the first](bug-skipped-field-joins.md) |
 | Wrong answer | [A split doubled a stock that several keys shared](bug-split-doubles-shared-stock.md) |
 | Security | [A peer that has the cluster's secret can speak in another node's name](bug-named-sender.md) |
 | Crash | [A small node with very many shards that all move the largest values can still run out of memory](bug-limits-add-up.md) |
@@ -78,7 +79,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [An undo that failed was dropped, and its failure hid the run's own](bug-failed-undo-dropped.md) |
 | Wrong answer | [A leader whose clock ran fast forgot ids early, and they ran again](bug-fast-clock-frees-ids.md) |
 | Wrong answer | [`grow` with a stale file reported success, and grew nothing](bug-grow-stale-file.md) |
-| Wrong answer | [A signal that was answered 404 took effect through an earlier try, whose client had hung up](bug-hung-up-order-acts.md) |
+| Wrong answer | [A hang-up was missed behind further bytes, so a refused order acted and an old price came back](bug-hang-up-behind-bytes.md) |
 | Wrong answer | [With quick disks, a price change whose client had hung up undid a later one](bug-hung-up-price.md) |
 | Wrong answer | [After a restore, a listed id's idempotent call was made again under a new key](bug-idempotent-call-after-restore.md) |
 | Wrong answer | [After a restore, run ids and booking codes were given out again](bug-ids-after-restore.md) |
@@ -88,6 +89,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [One leap in a thread's processor time could convict innocent code](bug-leap-in-processor-time.md) |
 | Wrong answer | [A run far past its journal's limit left seats held, and did not say so](bug-limit-strands-steps.md) |
 | Wrong answer | [After a restore, a listed child called again when its parent's id was used again](bug-listed-child-calls-again.md) |
+| Wrong answer | [After a restore, a call that was listed with 100 did not agree with an input of 100.0](bug-listed-whole-number.md) |
 | Wrong answer | [Two long numbers passed for the same if they rounded to one float](bug-long-numbers-pass-for-same.md) |
 | Wrong answer | [A body in another order joined, if its type made something else of that order](bug-order-taken-for-default.md) |
 | Wrong answer | [A machine whose cluster file told of another growth was let in](bug-other-growth.md) |
@@ -101,6 +103,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [An id that was used again took a child's ending from a run that had joined it](bug-reused-id-replaces-joined-child.md) |
 | Wrong answer | [A shard went on answering after a replica had shown that it lacked confirmed work](bug-serves-after-divergence.md) |
 | Wrong answer | [A signal was acknowledged and dropped, if one of another name had had its id](bug-signal-id-across-names.md) |
+| Wrong answer | [After an upgrade, a start that differed in a field which is skipped while empty joined the first](bug-skipped-field-joins.md) |
 | Wrong answer | [A price change that was sent again and confirmed came back later, and undid a newer price](bug-stale-price.md) |
 | Wrong answer | [After a restore, a child that was already running was not held to its ancestor's terms](bug-terms-miss-live-children.md) |
 | Wrong answer | [In a list of enums with both a tuple and a set, different inputs joined and equal ones conflicted](bug-tuple-beside-set.md) |

@@ -3,6 +3,7 @@
 mod hang_ups;
 mod memory;
 mod strangers;
+mod unread_bodies;
 
 use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
 

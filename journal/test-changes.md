@@ -845,8 +845,8 @@ Three more pages said *Mended* and admitted a remainder. [A panic's message](bug
 | change | verdict |
 |---|---|
 | [The test of a full link](bug-unsteady-lobby-tests.md) turns off the kernel's limit of 2 s on that link | **As strict.** It demands an order on a full link, and no time. The load, the order and the 20 s are the same. What follows the kernel's limit now has a test of its own. |
-| The test of a burst of dials holds the lobbies' work and their waits for budget to 2 s in all, where each handshake had 2 s of real time. A new wait of any other kind would have the test's 20 s | **Eased.** It is stricter on work and on the budget, since it adds up all 21. But a sleep or a missed wake-up of 2 to 20 s now passes, and no test holds a burst to the product's 2 s. To restore it, let the handshakes' clock run, or hold the real time, less the waits for a core, to those 2 s. |
-| The test of requests with a closed window waits up to 30 s in all for its five hang-ups, where it waited 3 s for each of seven. It still allows two to stay | **Eased.** At the very most the old test gave the first hang-up 9 s and the fifth 21 s. It still tells a want of room from the idle limit, but a lobby that is several times slower could pass. To restore it, give each connection 3 s again, less the lobby's waits for a core. |
+| The test of a burst of dials holds the lobbies' work and their waits for budget to 2 s in all, where each handshake had 2 s of real time. A new wait of any other kind would have the test's 20 s | **Eased, and put back.** A sleep or a missed wake-up of 2 to 20 s would have passed. It now also holds the real time to 2 s, less the waits for a core. That is as strict on a quiet host. On a crowded one the waits of 22 threads overlap, so more is excused, but never their work or their budgets. |
+| The test of requests with a closed window waits up to 30 s in all for its five hang-ups, where it waited 3 s for each of seven. It still allows two to stay | **Eased, and put back.** At the very most the old test gave the first hang-up 9 s and the fifth 21 s. Each connection has its 3 s again, less only the lobby's waits for a core. |
 | [The test of floods](bug-unsteady-flood-test.md) begins once the leaders are in place | **As strict.** The floods, their length and the demands are the same. The flooded node now always leads something. |
 | `slow_code_ends_on_a_node_with_one_thread` also counts how often the code began. With no excuses it passed, after 17 tries | **Stricter.** It only adds a demand. |
 
@@ -877,11 +877,12 @@ and no checker or sweep was changed. These had no entry:
 | A restore's terms are given as text, and it traces no ancestors. `Calendar::book` and one mutation have one more argument | **As strict.** They follow the code, with the same values and demands. |
 | `a_flood_of_strangers_takes_bounded_room` allows 100,000 ids in a new set | **Looser, rightly.** Its old demand stands, but the whole may now be half as large again. That is [the fix's cost](bug-seniority.md#cost). |
 | A simulated node's cores and an outside's delay can be set. The shop has another route and more stunts, and `shortage.rs` another effect | **As strict.** The older tests get the old values, and use none of these. |
+| The mark is off `nor_in_a_start_that_has_no_body` | **As strict.** Nothing else in it differs. |
 | The story of an earlier life no longer takes silence for a pass | **Stricter.** Whatever failed before still fails. |
 | The stories of a founding share their staging with a restored shard's | **As strict.** The same steps come in the same order. |
 | The new tests of a step that takes much memory go on taking it until the node has noticed | **They step round a quicker death,** which [the page](bug-poisonous-run.md#what-is-left) lists as left. Only the bare system call has an expected failure. |
-| The new tests of races in a shortage use `flow.race`, with a few rivals | **They step round** a workflow's own combinators, and more than sixteen rivals. [The page](bug-race-in-a-shortage.md) admits both, and no test shows either. |
-| The new story of an order with a body uses a generated route | **It steps round** a route of the application's own that leaves its body unread. [The page](bug-hung-up-order-acts.md) admits that, and no test shows it. |
+| The new tests of races in a shortage use `flow.race`, with a few rivals | **They step round** a workflow's own combinators, and more than sixteen rivals. [The first](bug-race-in-a-shortage.md#what-is-left) is now an expected failure, and the older race is as it was. |
+| The new story of an order with a body uses a generated route | **It steps round** a route of the application's own that leaves its body unread. That is [now mended](bug-hang-up-behind-bytes.md), but for a long body, which is an expected failure. |
 | `a_backlog_of_clients_who_never_give_up…` is unchanged, though `Retry-After` is not | **It hides nothing, but could not show a fix.** Its clients come back in a bunch, so it fails even if refusals are free. Only a model in `retry_after.rs` tests the new rule. |
 
 ### Documents that promise less since `70a113a`
@@ -898,10 +899,10 @@ and no checker or sweep was changed. These had no entry:
 | `workflows.md` | A new leader makes few calls until an effect's first answer. | Yes: [a crash](bug-runs-that-grow.md). |
 | `workflows.md` | A kill from outside can now be laid to code that was taking much memory. | Yes: [such code took down each leader](bug-poisonous-run.md). |
 | `workflows.md` | An earlier try of a refused order can act until an ingress has seen its hang-up. | No, but nothing can tell such a try from a new request. [The fix](bug-hung-up-order-acts.md) does all else. |
-| `workflows.md` | In a route of your own, it can also act if the body was left unread. | **No. It is a warning,** and no known issue. |
+| `workflows.md` | In a route of your own, it can also act if a long body was left unread. | No. It is [a known issue](bug-hung-up-order-acts.md#what-is-left). |
 | `workflows.md` | A parent may wait 45 s if word of its child's end is lost, at each level. | **No. It is a warning,** though no time was promised. [One cause](bug-dropped-result-of-a-child.md) is mended. |
-| `operating.md` | Only `flow.race` lets rivals go first together, and only sixteen. Large signals wait in a shortage. | It promises more than before, and the signals' wait was [a recorded cost](bug-signal-memory.md#cost). Other races can still wait for ever, which is no known issue. |
-| `values.md` | Without a body, a skipped field is taken for one that an earlier build lacked. | No. It is [a known issue](bug-skipped-field-joins.md). |
+| `operating.md` | Only `flow.race` lets rivals go first together, and only sixteen. Large signals wait in a shortage. | It promises more than before, and the signals' wait was [a recorded cost](bug-signal-memory.md#cost). Other races can still wait for ever, which is [a known issue](bug-race-in-a-shortage.md#what-is-left). |
+| `values.md` | In an input with a flattened struct, a new field that is skipped while empty counts, so a retry that fills it conflicts. | Yes: [a different input joined](bug-skipped-field-joins.md). |
 | `drivers.md` | One load generator that is away holds up the others' charges. | No. It is [a known issue](bug-one-gateway-of-several.md). |
 | `design.md` | Only Raft's appends always go directly, and not all replication. | It catches up with [an earlier fix](bug-cut-link-and-restart.md). What is relayed is now signed. |
 | `tutorial.md` | The request after the crash is retried. | It was untrue: a node that is down refuses connections. No guarantee changes. |

@@ -30,3 +30,5 @@ Only a route that looks has its connection ended. So a client that pipelines oth
 
 Each read takes a lock that nobody contends for, and each stream of HTTP/2 a reference. An order waits for its connection's backlog. A client that has shut down its sending side gets
 no answer to a pipelined order, as it got none to a lone one.
+
+That wait has no bound. By a reading, it lasts for as long as one connection of HTTP/2 sends faster than its thread reads, and so may a change of Skylark's stock. It has not been seen.

@@ -33,3 +33,6 @@ A workflow's input, or a signal, is 16 bytes longer for each name that it skips.
 
 A start that fills a skipped field which the first build did lack gets a conflict, where it joined, if its body has changed, or the input has a flattened struct, or two names
 have one hash of 16 bits. It always did if the type had changed in nothing else. The first run never saw that field's value.
+
+Names are matched without their paths, so the same holds if the first build skipped a field of that name in another struct. And a step that is given such an input unchanged now has it
+journaled again, since the two differ in that white space.

@@ -1,6 +1,6 @@
 # What the fixes cost
 
-Each [bug's page](bugs.md) has its own cost. This one has what they come to together, at `c1bef02` against `a0c8ccc`. Nothing was tuned.
+Each [bug's page](bugs.md) has its own cost. This one has what they come to together, at `bd28d58` against `a0c8ccc`. Nothing was tuned.
 
 ## Speed
 
@@ -8,14 +8,15 @@ Skylark at 30,000 a second for 30 s, in its default layout, by `scripts/measure-
 
 | round | build | processor time lost to neighbours, s | p50 to the gateway, ms | p99, ms | CPU a checkout, ms | memory, MB |
 |--:|---|--:|--:|--:|--:|--:|
-| 1 | before | 7.0 | 10.6 | 14.1 | 0.579 | 2,672 |
-| | after | 2.0 | 11.0 | 14.9 | 0.590 | 2,806 |
-| 2 | before | 0.9 | 10.5 | 13.2 | 0.569 | 2,511 |
-| | after | 0.2 | 10.9 | 13.4 | 0.587 | 2,710 |
-| 3 | before | 0.6 | 10.4 | 12.6 | 0.568 | 2,512 |
-| | after | 0.6 | 11.0 | 13.5 | 0.589 | 2,742 |
+| 1 | before | 10.3 | 10.9 | 14.8 | 0.592 | 2,800 |
+| | after | 1.0 | 11.1 | 14.2 | 0.594 | 2,774 |
+| 2 | before | 4.2 | 10.6 | 14.2 | 0.574 | 2,480 |
+| | after | 4.7 | 11.3 | 15.0 | 0.592 | 2,710 |
+| 3 | before | 1.1 | 10.5 | 12.9 | 0.573 | 2,607 |
+| | after | 0.8 | 11.1 | 13.9 | 0.593 | 2,774 |
 
-Every answer was right in all six, and none was refused. The fixes take 2 to 4% more CPU and 5 to 9% more memory. They add about 0.5 ms to the median, and 0.2 to 0.9 ms to the p99.
+Every answer was right in all six, and none was refused. In the last two rounds the neighbours took about as much from both builds. There the fixes take 3% more CPU and 6 to 9% more memory,
+and add about 0.7 ms to the median and 0.8 to 1 ms to the p99. At `c1bef02` it was much the same.
 The README's figures are from before them. An earlier comparison, at `e36a1ec`, was on a host whose neighbours took up to 198 s. It showed 2 to 7% more CPU, and nothing about the waits.
 
 ## Formats

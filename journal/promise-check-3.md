@@ -167,3 +167,16 @@ run: count it as broken. "The stranger" is the new driver.
 | 102 | Memory and restart time follow the work in flight. | **broken** (known, not rerun): [runs-that-grow](bug-runs-that-grow.md), [limits-add-up](bug-limits-add-up.md). Held for one slow store, in a copy of its script (failure 2) |
 | 103 | A node with a stuck thread loses its leaders, and can be restarted. | held: stuck shard and call threads |
 | 104 | A client with a token cannot stop the cluster. | held against costly input and poisonous runs. But see [runs-that-grow](bug-runs-that-grow.md), [poisonous-run](bug-poisonous-run.md) |
+
+## After the last fixes
+
+These ran at bd28d58, on a host with little else to do. They are a part of the check, and not all of it.
+
+| run | result |
+|---|---|
+| `peak-crashes` at 30,000 a second | Passed: 621,656 checkouts through seven faults, one of them a kill of everything. 1,030 payments (0.2%) were unresolved. |
+| The 20 original reproductions of lost data and wrong answers | 19 passed as written. That of an earlier life [cannot be set up](bug-unused-cluster-halts.md), and its story passes. |
+| `overload-room`, at 7a194ef | Passed six times of six, and 70a113a beside it three of three. |
+
+`overload-room` had failed three times in five with the first of the changes to admission, at a load of 50 to 107, where 70a113a passed three of three. It refused with room in its steady phase.
+Those failures were not traced, so a crowded host may show a real difference.

@@ -14,6 +14,8 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [Services cannot run as programs of their own, and `skylark up` has no `--workers`](bug-no-workers-flag.md) |
 | Broken promise | [With one replica down and a second restarted, a shard waits for an operator](bug-second-restart-waits.md) |
 | Broken promise | [When the outside turns slow by seconds, a small cluster refuses with room for a quarter of a minute](bug-slow-outside-refused.md) |
+| Broken promise | [A node that is told to stop can take longer than 4 s](bug-stop-outlasts-its-limit.md) |
+| Broken promise | [With two of its disks emptied at once, a shard waits for an operator](bug-two-empty-disks-wait.md) |
 | Broken promise | [After a power cut the coordinator waits for an operator if two machines are silent](bug-two-silent-machines.md) |
 
 ## Partly mended

@@ -1,6 +1,9 @@
 //! Checkouts against a gateway that misbehaves.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use futures_util::future::join_all;
 use nix::{
@@ -87,8 +90,8 @@ async fn a_checkout_that_is_killed_after_its_charge_is_in_doubt_and_not_refused(
     assert_eq!(api.checkout("k", &order(json!({}))).await, outcome);
 }
 
-#[tokio::test]
-async fn a_stop_waits_for_a_charge_that_is_under_way() {
+/// Returns how long the stop took.
+async fn stop_while_a_charge_is_under_way() -> Duration {
     let socket = tokio::net::TcpSocket::new_v4().unwrap();
     socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
     let flags = ["--gateway", &format!("http://{}", socket.local_addr().unwrap())];
@@ -100,14 +103,30 @@ async fn a_stop_waits_for_a_charge_that_is_under_way() {
     })
     .await;
 
+    let began = Instant::now();
     // On a thread of its own, since stopping blocks this one. It comes later than a node with nothing to do would stop.
     std::thread::spawn(move || {
         std::thread::sleep(Duration::from_secs(6));
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         runtime.block_on(async { Arc::new(FakeGateway::in_memory()).serve(socket.listen(16).unwrap()).await });
     });
+    cluster.stop();
+    let took = began.elapsed();
     cluster.resume(&flags).await;
     assert_eq!(cluster.api.outcome("k").await["status"], "confirmed");
+    took
+}
+
+#[tokio::test]
+async fn a_stop_waits_for_a_charge_that_is_under_way() {
+    stop_while_a_charge_is_under_way().await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the stop took")] // Known issue: journal/bug-stop-outlasts-its-limit.md
+async fn and_still_ends_within_four_seconds() {
+    let took = stop_while_a_charge_is_under_way().await;
+    assert!(took <= Duration::from_secs(4), "the stop took {took:?}");
 }
 
 #[tokio::test]

@@ -15,7 +15,7 @@ The watchdog's own warning could not be written, so it took the log for hung, an
 
 Before each line, the watchdog's writer first waits for the file without the lock, and then for the lock alone. While it waits for the lock, the file is well, and so sleep counts.
 An application's own logger that hangs is still taken for a hung log, since nothing more is known of it.
-By reading, so is a standard error that is a full pipe, even if the application logs elsewhere: code that then sleeps for good is not blamed. That has not been staged.
+So was a standard error that nobody read, which is [mended](bug-unread-stderr.md).
 
 If the file hangs just between those two waits, innocent code is suspected, and gets its second try on another node.
 

@@ -96,7 +96,7 @@ pub struct NodeLayout {
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant is described by its message")]
 pub enum LayoutError {
-    #[error("a cluster needs at least {REPLICAS} machines, one for each replica of a shard; got {0}")]
+    #[error("a cluster needs at least {REPLICAS} machines in different failure domains, one for each replica; got {0}")]
     TooFewMachines(usize),
     #[error("service `{0}` needs at least one shard")]
     NoShards(String),

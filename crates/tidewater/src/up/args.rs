@@ -28,7 +28,8 @@ pub struct UpArgs {
     /// Flushes that a node may have in flight at once [default: 16]
     #[arg(long, value_parser = value_parser!(u64).range(Tuning::FLUSH_DEPTH))]
     pub flush_depth: Option<u64>,
-    /// The silence after which followers replace their leader [default: 300]
+    /// How long a replica with no leader waits before it stands. A node that is silent for two fifths of it loses its
+    /// leaders [default: 300]
     #[arg(long, value_parser = value_parser!(u64).range(Tuning::ELECTION_MS))]
     pub election_ms: Option<u64>,
     /// How long a node stays dead before its replicas are rebuilt elsewhere [default: 30]

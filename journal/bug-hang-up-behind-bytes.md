@@ -24,11 +24,12 @@ Only a route that looks has its connection ended. So a client that pipelines oth
 
 ## Test
 
-`ingress/tests/hang_ups.rs` in `crates/node`, and the story `nor_if_an_empty_line_followed_it`.
+`ingress/tests/hang_ups.rs` in `crates/node`, and the story `nor_if_an_empty_line_followed_it`. Without the fix, a reset that is 30 KB behind is missed only
+in two runs of three, so another lies further back than one turn reads. That was missed in 30 of 30.
 
 ## Cost
 
 Each read takes a lock that nobody contends for, and each stream of HTTP/2 a reference. An order waits for its connection's backlog. A client that has shut down its sending side gets
 no answer to a pipelined order, as it got none to a lone one.
 
-That wait has no bound. By a reading, it lasts for as long as one connection of HTTP/2 sends faster than its thread reads, and so may a change of Skylark's stock. It has not been seen.
+At first that wait [had no bound](bug-look-never-catches-up.md).

@@ -1,6 +1,6 @@
 # A signal that was answered 404 took effect through an earlier try, whose client had hung up
 
-**Partly mended.** Wrong answer.
+**Mended.** Wrong answer.
 
 ## How it showed
 
@@ -29,21 +29,23 @@ That left two gaps:
 
 A third was [found later](bug-hang-up-behind-bytes.md).
 
+The last was a hang-up that the node itself kept out. In HTTP/1.1, once a body that a route leaves unread, or further requests, have filled the socket, the
+end of the stream waits behind the rest on the client's machine. But that machine answers data for a closed socket with a reset. So where 32 KiB or more are unread, the
+look sends `100 Continue`, and goes on once that is acknowledged. The socket was then still open after the aim was made, which is all that the argument needs. It is written only between hyper's
+own writes, and before the answer has begun. Reading ahead would have needed a bound, and refusing would have refused clients that wait.
+
 No ingress can know of a hang-up that has not reached it, as when the client's own network is cut, or a proxy keeps the try open. Such a try
 differs in nothing from a new request, which must be carried out. [The guide](../docs/workflows.md#over-http) now says so.
-
-## What is left
-
-It needs a route of the application's own that gives an order without reading its body, HTTP/1.1, and more unread bytes than the node's socket takes in, which is
-some 64 KiB or more. The hang-up then waits behind them on the client's machine. Asking the socket was tried, and finds it open.
-Reading what a route drops was not built: a route may also keep its body, and hyper's type for that cannot be wrapped without changing `Routes`.
-Read such a body, or refuse it, as the library's routes do. The test is `and_behind_more_than_the_socket_takes_in`.
 
 ## Test
 
 `nor_does_one_whose_client_has_hung_up` in `features/refusals.rs`, for which the simulator's clients can now hang up;
-`an_order_is_aimed_only_while_its_client_waits` and the next in `crates/node`; and the story `nor_does_an_earlier_try_whose_client_has_hung_up`, with the one after it.
+`an_order_is_aimed_only_while_its_client_waits` and the next in `crates/node`; and the story `nor_does_an_earlier_try_whose_client_has_hung_up`, with the one after it. For a full socket, `ingress/tests/unread_bodies.rs`.
 
 ## Cost
 
 A signal, cancellation or kill takes one or two milliseconds more. Its time limit starts again with the aim. No message has changed.
+
+With 32 KiB unread behind it, an order also waits for a round trip and the client's delayed acknowledgement, some 40 ms, and the client gets an interim response that it did not ask for.
+Its connection is ended, with the order not given, if that is not acknowledged in 10 s, as when a client reads nothing of thousands of them. So it is if none can be sent: in HTTP/1.0,
+once the answer has begun, or on another system than Linux. Reading the body first avoids all that.

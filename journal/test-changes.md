@@ -906,3 +906,10 @@ and no checker or sweep was changed. These had no entry:
 | `drivers.md` | One load generator that is away holds up the others' charges. | No. It is [a known issue](bug-one-gateway-of-several.md). |
 | `design.md` | Only Raft's appends always go directly, and not all replication. | It catches up with [an earlier fix](bug-cut-link-and-restart.md). What is relayed is now signed. |
 | `tutorial.md` | The request after the crash is retried. | It was untrue: a node that is down refuses connections. No guarantee changes. |
+
+## Hang-ups behind a full socket
+
+| change | verdict |
+|---|---|
+| The mark is off `and_behind_more_than_the_socket_takes_in`. Its helper takes any request, and reads the answer of a client that stays | To be read. |
+| The helper of `hang_ups.rs` gives the socket a larger buffer, and waits until all has arrived. The older tests send the same bytes | To be read. |

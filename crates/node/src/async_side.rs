@@ -31,7 +31,8 @@ pub fn this_thread() -> usize {
 }
 
 /// For a route that must not go on if its client has left. If the hang-up has reached this machine, the route is
-/// dropped before this returns. It takes a millisecond or two.
+/// dropped before this returns. It takes a millisecond or two, and a round trip to the client if much of what that sent
+/// is unread.
 pub async fn look_for_a_hang_up() {
     // A connection that has only just shown its token leaves the lobby here.
     yield_now().await;

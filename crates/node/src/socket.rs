@@ -3,10 +3,12 @@
 use std::{
     io,
     net::{IpAddr, SocketAddr, TcpListener, TcpStream},
+    os::fd::AsRawFd,
     time::Duration,
 };
 
 use nix::{
+    errno::Errno,
     fcntl::{FcntlArg, fcntl},
     sys::resource::{Resource, getrlimit, setrlimit},
 };
@@ -55,8 +57,6 @@ pub fn tune_link(socket: SockRef) -> io::Result<()> {
 /// When the last packet of a few is lost, TCP waits 200 ms beyond the round trip. Kernels before 6.15 insist on that.
 #[cfg(target_os = "linux")]
 fn resend_sooner(socket: &Socket) {
-    use std::os::fd::AsRawFd;
-
     use nix::libc::{IPPROTO_TCP, c_int, setsockopt};
     const TCP_RTO_MIN_US: c_int = 45;
     let micros: c_int = 20_000;
@@ -72,6 +72,23 @@ pub fn tune_client(socket: SockRef) -> io::Result<()> {
     #[cfg(target_os = "linux")]
     socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
     socket.set_tcp_nodelay(true)
+}
+
+/// The bytes that have arrived, and wait to be read.
+pub fn unread(socket: &impl AsRawFd) -> io::Result<u64> {
+    queued(socket, nix::libc::FIONREAD as _)
+}
+
+/// The bytes that were written, and that the peer's machine has not acknowledged. Only Linux answers.
+pub fn unacknowledged(socket: &impl AsRawFd) -> io::Result<u64> {
+    queued(socket, nix::libc::TIOCOUTQ as _)
+}
+
+fn queued(socket: &impl AsRawFd, question: u64) -> io::Result<u64> {
+    let mut bytes: nix::libc::c_int = 0;
+    // SAFETY: both questions are answered with an `int`, which outlives the call.
+    Errno::result(unsafe { nix::libc::ioctl(socket.as_raw_fd(), question as _, &raw mut bytes) })?;
+    Ok(bytes as u64)
 }
 
 /// Raises the limit on open files as far as it goes, and returns it. Call it before any other thread starts.

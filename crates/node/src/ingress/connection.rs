@@ -60,7 +60,10 @@ pub async fn serve<S, B>(
         if !has_room {
             return Either::Left(Answer::refusal(request.into_body(), charge).map(Ok::<_, Infallible>));
         }
+        let line = examiner.as_ref().map(|guest| guest.line.clone());
+        line.iter().for_each(|line| line.note_request(request.version()));
         Either::Right(service.call(request).map(move |response| {
+            line.inspect(|line| line.note_answer());
             stranger.inspect(|guest| guest.note_answer());
             drop(unanswered);
             response.map(|response| Answer::given(response, charge))

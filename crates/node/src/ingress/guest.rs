@@ -49,7 +49,7 @@ pub struct Guest {
     received: AtomicUsize,
     /// What may still be read in this turn.
     ration: AtomicUsize,
-    line: Arc<Line>,
+    pub line: Arc<Line>,
     should_reconnect: AtomicBool,
 }
 
@@ -158,8 +158,10 @@ impl<Stream: Unpin> Rationed<Stream> {
 
 impl<Stream: AsyncRead + Unpin> Rationed<Stream> {
     fn read(&mut self, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let before = buffer.filled().len();
         let read = self.stream()?.poll_read(context, buffer);
-        self.line.note_read(read.is_pending());
+        let count = if read.is_ready() { Poll::Ready(buffer.filled().len() - before) } else { Poll::Pending };
+        self.line.note_read(count, (self.socket)(&mut self.stream));
         read
     }
 }
@@ -204,7 +206,7 @@ impl<Stream: AsyncWrite + Unpin> AsyncWrite for Rationed<Stream> {
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
         let Rationed { stream, socket, line, .. } = &mut *self;
-        line.check(socket(stream))?;
+        line.check(stream, *socket, context)?;
         self.stream()?.poll_flush(context)
     }
 

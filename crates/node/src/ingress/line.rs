@@ -1,7 +1,8 @@
 //! Seeing a hang-up that lies behind bytes which hyper has not come to.
 //!
 //! In HTTP/1.1 it looks for the end of the stream only if nothing follows the request in hand, not even an empty line. So
-//! the socket itself is asked. In HTTP/2 a reset is a frame like any other, so the connection must catch up first.
+//! the socket itself is asked, and the client's machine too if the socket may be full. In HTTP/2 a reset is a frame like
+//! any other, so the connection must catch up first.
 
 use std::{
     io,
@@ -9,13 +10,29 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    task::{Context, Poll},
     thread::{self, ThreadId},
     time::Duration,
 };
 
 use futures_util::FutureExt;
 use parking_lot::Mutex;
-use tokio::{io::Interest, net::TcpStream, task::yield_now, time::sleep};
+use tokio::{
+    io::{AsyncWrite, Interest},
+    net::TcpStream,
+    task::yield_now,
+    time::sleep,
+};
+
+use super::probe::Probe;
+use crate::socket;
+
+/// Half of what a new socket takes in. With less unread, nothing is held back on the client's machine.
+const NEARLY_FULL: u64 = 32 << 10;
+/// For what a client's machine may hold, which is 4 MiB on Linux, and for the buffers above the socket.
+const BYTES_ELSEWHERE: u64 = 5 << 20;
+/// A connection that is behind asks its socket by how much, each time that it has read this many bytes.
+const MEASURE_EVERY: u64 = 64 << 10;
 
 tokio::task_local! {
     static LINE: Arc<Line>;
@@ -27,9 +44,21 @@ pub struct Line {
     /// Read off the first byte that hyper writes, since a stranger chooses those that it reads. HTTP/2 sends its settings
     /// before it takes in a frame. Until then, and in HTTP/1.1, there is one request at a time, which a place bounds.
     pub(super) is_http2: OnceLock<bool>,
-    /// Where the last read was, if it found nothing. In the lobby that says little of a socket that has moved.
-    found_empty_on: Mutex<Option<ThreadId>>,
+    reads: Mutex<Reads>,
+    /// Whether a request of HTTP/1.1 is open, whose answer has not begun.
+    takes_a_probe: AtomicBool,
     is_in_question: AtomicBool,
+    probe: Mutex<Option<Probe>>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Reads {
+    /// Where the last read was, if it found nothing. In the lobby that says little of a socket that has moved.
+    found_empty_on: Option<ThreadId>,
+    bytes: u64,
+    bytes_since_empty: u64,
+    /// The most that was ever seen waiting in the socket.
+    most_unread: u64,
 }
 
 impl Line {
@@ -44,32 +73,98 @@ impl Line {
 
     /// If the client has left, the route is dropped by the end of its next turn.
     pub async fn look(&self) {
-        let is_behind =
-            || self.is_http2.get() == Some(&true) && *self.found_empty_on.lock() != Some(thread::current().id());
+        let began = self.reads.lock().bytes;
         loop {
             // A socket that has just moved seems empty until its runtime has asked, which it does before it fires a timer.
-            let was_behind = is_behind();
+            let was_behind = self.is_behind(began);
             sleep(Duration::from_millis(1)).await;
             yield_now().await;
-            if !was_behind && !is_behind() {
-                return self.is_in_question.store(true, Relaxed);
+            if !was_behind && !self.is_behind(began) {
+                break;
             }
+        }
+        self.is_in_question.store(true, Relaxed);
+        yield_now().await;
+        // Each of these turns ends with a check.
+        while self.probe.lock().is_some() {
+            sleep(Duration::from_millis(1)).await;
         }
     }
 
-    pub(super) fn note_read(&self, is_empty: bool) {
-        *self.found_empty_on.lock() = is_empty.then(|| thread::current().id());
+    /// Whether HTTP/2 may have frames to read that were sent before it had read so many bytes. A busy connection may never
+    /// find its socket empty.
+    fn is_behind(&self, began: u64) -> bool {
+        let reads = *self.reads.lock();
+        self.is_http2.get() == Some(&true)
+            && reads.found_empty_on != Some(thread::current().id())
+            && reads.bytes - began < reads.most_unread + BYTES_ELSEWHERE
     }
 
-    /// For each flush, with which a connection ends its turn. Until a route asks, a client that has only stopped sending
-    /// is still answered.
-    pub(super) fn check(&self, socket: &TcpStream) -> io::Result<()> {
-        if self.is_in_question.load(Relaxed) {
+    pub(super) fn note_read(&self, read: Poll<usize>, socket: &TcpStream) {
+        let mut reads = self.reads.lock();
+        let Poll::Ready(bytes) = read else {
+            return (reads.found_empty_on, reads.bytes_since_empty) = (Some(thread::current().id()), 0);
+        };
+        let before = reads.bytes_since_empty;
+        reads.found_empty_on = None;
+        reads.bytes += bytes as u64;
+        reads.bytes_since_empty += bytes as u64;
+        if before / MEASURE_EVERY < reads.bytes_since_empty / MEASURE_EVERY {
+            reads.most_unread = reads.most_unread.max(socket::unread(socket).unwrap_or(0));
+        }
+    }
+
+    pub(super) fn note_request(&self, version: hyper::Version) {
+        self.takes_a_probe.store(version == hyper::Version::HTTP_11, Relaxed);
+    }
+
+    /// A look that the route gave up is forgotten.
+    pub(super) fn note_answer(&self) {
+        if self.takes_a_probe.swap(false, Relaxed) {
             self.is_in_question.store(false, Relaxed);
-            if socket.ready(Interest::READABLE).now_or_never().transpose()?.is_some_and(|it| it.is_read_closed()) {
-                return Err(io::ErrorKind::ConnectionAborted.into());
-            }
+            *self.probe.lock() = None;
+        }
+    }
+
+    /// For each flush, with which a connection ends its turn, and before which it has written all that it had. Until a route
+    /// asks, a client that has only stopped sending is still answered.
+    pub(super) fn check<Stream: AsyncWrite + Unpin>(
+        &self,
+        stream: &mut Stream,
+        socket: fn(&mut Stream) -> &mut TcpStream,
+        context: &mut Context,
+    ) -> io::Result<()> {
+        let mut probe = self.probe.lock();
+        if let Some(sent) = &mut *probe
+            && sent.is_answered(stream, socket, context)?
+        {
+            *probe = None;
+        }
+        // One that is under way is older than a new question, and no answer to it.
+        if probe.is_none() && self.is_in_question.load(Relaxed) {
+            self.is_in_question.store(false, Relaxed);
+            *probe = self.ask(socket(stream))?;
         }
         Ok(())
+    }
+
+    /// Gives a probe if the socket cannot tell.
+    fn ask(&self, socket: &TcpStream) -> io::Result<Option<Probe>> {
+        if socket.ready(Interest::READABLE).now_or_never().transpose()?.is_some_and(|it| it.is_read_closed()) {
+            return Err(io::ErrorKind::ConnectionAborted.into());
+        }
+        // What hyper has just taken out of a full socket may not have been replaced yet.
+        let just_read = self.reads.lock().bytes_since_empty;
+        if self.is_http2.get() == Some(&true) || just_read + socket::unread(socket)? < NEARLY_FULL {
+            Ok(None)
+        } else if self.takes_a_probe.load(Relaxed) {
+            Ok(Some(Probe::new()))
+        } else {
+            tracing::warn!(
+                "a route was dropped, since its client may have hung up behind much that is unread; have it read its body \
+                 before it gives an order"
+            );
+            Err(io::ErrorKind::ConnectionAborted.into())
+        }
     }
 }

@@ -5,6 +5,7 @@ pub mod budget;
 pub mod connection;
 mod guest;
 pub mod line;
+mod probe;
 #[cfg(test)]
 mod tests;
 mod watchdog;

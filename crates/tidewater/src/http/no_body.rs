@@ -7,7 +7,7 @@ use axum::{
 
 use super::Problem;
 
-/// A client's hang-up cannot arrive behind a long body that is left unread, and an order that it gave up could then act.
+/// A client's hang-up cannot arrive behind a long body that is left unread, so an order would have to ask after it.
 pub struct NoBody;
 
 impl<State: Send + Sync> FromRequest<State> for NoBody {

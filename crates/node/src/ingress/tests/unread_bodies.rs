@@ -1,6 +1,10 @@
 //! A route that has no use for its body looks for a hang-up, as it does when it gives an order.
 
-use std::{io::Write, net::TcpStream, sync::mpsc};
+use std::{
+    io::{Read, Write},
+    net::TcpStream,
+    sync::mpsc,
+};
 
 use tokio::sync::Notify;
 
@@ -13,11 +17,19 @@ use crate::{
 
 const PATIENCE: Duration = Duration::from_secs(30);
 
-/// `/keep` holds on to its body, and any other route drops it. The client sends as much as the sockets take.
+fn post(path: &str, version: &str, length: usize) -> String {
+    format!("POST {path} HTTP/{version}\r\ncontent-length: {length}\r\n\r\n{}", " ".repeat(length))
+}
+
 fn goes_on(path: &str, length: usize, hangs_up: bool) -> bool {
+    send(&post(path, "1.1", length), hangs_up).0
+}
+
+/// `/keep` holds on to its body, and any other route drops it. The client sends as much as the sockets take.
+/// Gives whether the first route went on, and what a client that stayed has heard by the end of an answer's head.
+fn send(request: &str, hangs_up: bool) -> (bool, String) {
     let listener = socket::listen(([127, 0, 0, 1], 0).into()).unwrap();
     let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-    let request = format!("POST {path} HTTP/1.1\r\ncontent-length: {length}\r\n\r\n{}", " ".repeat(length));
     client.set_nonblocking(true).unwrap();
     _ = client.write_all(request.as_bytes());
 
@@ -41,11 +53,19 @@ fn goes_on(path: &str, length: usize, hangs_up: bool) -> bool {
     let _ingress = Ingress::open(listener, door, service).unwrap();
 
     let acts = beginnings.recv_timeout(PATIENCE).unwrap();
-    let _waiting = (!hangs_up).then_some(client);
+    let waiting = (!hangs_up).then_some(client);
     aim.notify_one();
     let outcome = acts.recv_timeout(PATIENCE);
     assert_ne!(outcome, Err(mpsc::RecvTimeoutError::Timeout));
-    outcome.is_ok()
+    let mut heard = vec![];
+    if let Some(mut client) = waiting {
+        client.set_nonblocking(false).unwrap();
+        let mut byte = [0];
+        while !heard.ends_with(b"GMT\r\n\r\n") && client.read_exact(&mut byte).is_ok() {
+            heard.extend(byte);
+        }
+    }
+    (outcome.is_ok(), String::from_utf8(heard).unwrap())
 }
 
 #[test]
@@ -56,7 +76,32 @@ fn a_hang_up_is_seen_behind_a_body_that_is_dropped_or_kept_unread() {
 }
 
 #[test]
-#[should_panic(expected = "the route went on")] // Known issue: journal/bug-hung-up-order-acts.md
 fn and_behind_more_than_the_socket_takes_in() {
     assert!(!goes_on("/keep", 16 << 20, true), "the route went on");
+}
+
+#[test]
+fn be_that_a_dropped_body_or_further_requests() {
+    assert!(!goes_on("/drop", 16 << 20, true));
+    assert!(!send(&(post("/", "1.1", 0) + &post("/", "1.1", 16 << 20)), true).0);
+}
+
+#[test]
+fn a_client_that_is_still_there_is_answered_however_much_it_has_yet_to_send() {
+    let pipelined = post("/", "1.1", 0) + &post("/", "1.1", 16 << 20);
+    for request in [post("/keep", "1.1", 16 << 20), post("/drop", "1.1", 16 << 20), pipelined] {
+        let (went_on, heard) = send(&request, false);
+        assert!(went_on && heard.starts_with("HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200 OK\r\n"), "{heard}");
+    }
+}
+
+#[test]
+fn and_hears_nothing_else_unless_much_is_unread() {
+    assert!(send(&post("/keep", "1.1", 20_000), false).1.starts_with("HTTP/1.1 200 OK\r\n"));
+}
+
+#[test]
+fn http_1_0_has_no_way_to_ask_so_the_route_is_dropped() {
+    assert_eq!(send(&post("/keep", "1.0", 16 << 20), false), (false, String::new()));
+    assert!(send(&post("/keep", "1.0", 20_000), false).0);
 }

@@ -83,6 +83,12 @@ pub(crate) struct Command {
 }
 
 impl Command {
+    #[cfg(test)]
+    pub fn of_input<Input: crate::Value>(input: &Input) -> Command {
+        let (input, input_type) = (encode(input).unwrap(), InputType::Step(Reader::of::<Input>()));
+        Command { hops: Hops::default(), digest: 0, input, input_type, branch: Branch::default() }
+    }
+
     /// The application's own value in the input, and the type that reads it.
     pub fn value(&self) -> (Bytes, Reader) {
         match self.input_type {

@@ -1,7 +1,7 @@
 //! After an upgrade, a body that differs from the first is not taken for it.
 
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{Application, Response, Settings, StartInput, Until, Value, Workflow};
+use tidewater_protocol::{Application, Response, Settings, Signal, StartInput, Until, Value, Workflow};
 use tidewater_simulator::{
     Cluster,
     value::{self, BodyDigest},
@@ -86,4 +86,18 @@ fn nor_in_a_childs() {
     stage::cut_power(&mut cluster);
     assert!(has_succeeded(&mut cluster, "plain"));
     assert!(!has_succeeded(&mut cluster, "with-coupon"), "an order with a coupon was told that it had succeeded");
+}
+
+#[test]
+fn what_a_signal_says_of_skipped_fields_does_not_count_towards_its_size() {
+    const NOTE: Signal<Old> = Signal::new("note");
+    let application =
+        Application::new().workflow(&order(), |flow, ()| async move { flow.signal(&NOTE).await.map(drop) });
+    let mut cluster = stage::start(application, Settings::default());
+    stage::Role(order(), "one").start(&mut cluster, &());
+    let mut is_taken = |bytes: usize| {
+        let note = Old { item: "z".repeat(bytes - "note".len() - "id".len() - r#"{"item":""}"#.len()), coupon: None };
+        cluster.insist(&order::<()>().signal(cluster.layout(), "one", &NOTE, "id", &note)).unwrap() == Response::Done
+    };
+    assert!(!is_taken((64 << 10) + 1) && is_taken(64 << 10));
 }

@@ -34,10 +34,15 @@ impl Inputs {
         Inputs { started_with, ..Inputs::default() }
     }
 
+    /// A workflow's input may be followed by white space, which a step's is not.
+    fn is_as_started(&self, value: &[u8]) -> bool {
+        value.trim_ascii_end() == self.started_with.trim_ascii_end()
+    }
+
     /// The journal's line for a chain that is about to be sent for the first time.
     pub fn record(&mut self, command: &Command) -> Write {
         let (value, reader) = command.value();
-        let input = if value == self.started_with {
+        let input = if self.is_as_started(&value) {
             GivenInput::AsStarted
         } else if self.whole_bytes + value.len() <= WHOLE_BYTES {
             self.whole_bytes += value.len();
@@ -64,7 +69,7 @@ impl Inputs {
         let Some(expected) = self.expected.pop_front() else { return Ok(()) };
         let (value, reader) = command.value();
         let is_unchanged = match &expected {
-            GivenInput::AsStarted => value == self.started_with,
+            GivenInput::AsStarted => self.is_as_started(&value),
             GivenInput::Whole(earlier) => value == *earlier,
             GivenInput::Digest { bytes, .. } => xxh3_64(&value) == *bytes,
         };
@@ -82,5 +87,30 @@ impl Inputs {
 
     pub fn take_work(&mut self) -> usize {
         std::mem::take(&mut self.read_bytes) / READ_BYTES_OF_A_UNIT
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde::{Deserialize, Serialize};
+
+    use super::*;
+    use crate::value::encode_from_client;
+
+    #[test]
+    fn an_input_that_skips_a_field_and_is_passed_on_is_neither_journaled_nor_read_again() {
+        #[derive(Serialize, Deserialize)]
+        struct Order {
+            item: String,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            coupon: Option<u8>,
+        }
+        let order = Order { item: "kite".into(), coupon: None };
+        let (mut inputs, step) = (Inputs::new(encode_from_client(&order).unwrap()), Command::of_input(&order));
+        let line = inputs.record(&step);
+        assert!(matches!(line, Write::Chain { input: GivenInput::AsStarted, .. }));
+
+        inputs.expect([line].iter());
+        assert_eq!((inputs.compare(&step), inputs.take_work()), (Ok(()), 0));
     }
 }

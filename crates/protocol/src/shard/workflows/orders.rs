@@ -126,7 +126,7 @@ fn needs_no_change(order: &RunOrder, progress: &Progress) -> Option<Response> {
         {
             Some(Response::Done)
         }
-        RunOrder::Signal { name, id, value } => refuse_signal(name, name.len() + id.len() + value.len(), progress),
+        RunOrder::Signal { name, id, value } => refuse_signal(name, name.len() + id.len(), value, progress),
         RunOrder::Cancel if !progress.can_be_cancelled() => Some(Response::Done),
         // No replay helps a run that waits for another shard's build.
         RunOrder::Resume if progress.paused.is_none() => Some(progress.why_paused().map_or(Response::Done, |why| {
@@ -136,13 +136,14 @@ fn needs_no_change(order: &RunOrder, progress: &Progress) -> Option<Response> {
     }
 }
 
-fn refuse_signal(name: &str, bytes: usize, progress: &Progress) -> Option<Response> {
+fn refuse_signal(name: &str, labels: usize, value: &[u8], progress: &Progress) -> Option<Response> {
     let Some(execution) = &progress.execution else {
         return Some(refuse("the workflow is paused, and takes signals again once it is mended"));
     };
-    if bytes > LARGEST_SIGNAL_BYTES {
+    // The white space after it is none of the sender's.
+    if labels + value.trim_ascii_end().len() > LARGEST_SIGNAL_BYTES {
         Some(refuse("a signal may have 64 KiB at most"))
-    } else if !execution.usage().has_room_for_line(bytes) {
+    } else if !execution.usage().has_room_for_line(labels + value.len()) {
         Some(refuse("the workflow's journal is full"))
     } else {
         let inbox = execution.inbox();

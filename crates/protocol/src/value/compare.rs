@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed as hash;
 use super::{
     Reader,
     json::{Json, mix},
-    skips::{Name, Skips, name_of},
+    skips::{Field, Marks, Trail},
 };
 
 /// Names the JSON that a client sent, before any type has read it. So it is the same under every build, whatever that
@@ -110,15 +110,18 @@ impl Reader {
 
         let mut unknown = BTreeSet::new();
         let sides = [(left_text, &left_written, &left, &right), (right_text, &right_written, &right, &left)];
-        for (text, written, value, other) in sides {
-            let (written, read) = (paths.contents(written), paths.contents(value));
+        for (text, as_written, value, other) in sides {
+            let (written, read) = (paths.contents(as_written), paths.contents(value));
             if written != read {
-                unknown.extend(written.keys().chain(read.keys()).filter(|path| written.get(path) != read.get(path)));
+                let (then, now) = (Marks::written_after(text), self.skips(text));
+                let known = paths.skipped_by_one([as_written, value], |field| then.have(field) || now.has(field));
+                let changed = written.keys().chain(read.keys()).filter(|path| written.get(path) != read.get(path));
+                unknown.extend(changed.filter(|path| !known.contains(path)));
                 // That build may have lacked a field which this one skips while it is empty. If it had it, it has said so.
                 if bodies != Bodies::Different {
-                    let (then, now) = (Skips::written_after(text), self.skips(text));
-                    let new = paths.fields.iter().filter(|(_, name)| now.has(**name) && !then.may_have(**name));
-                    unknown.extend(new.map(|(field, _)| field).filter(|field| !read.contains_key(field)));
+                    let new = paths.fields.iter().filter(|(_, field)| now.has(**field) && !then.may_have(**field));
+                    let new = new.map(|(path, _)| path);
+                    unknown.extend(new.filter(|path| !read.contains_key(path) && !written.contains_key(path)));
                 }
             }
             if bodies == Bodies::Reordered {
@@ -134,27 +137,29 @@ impl Reader {
 #[derive(Default)]
 struct Paths {
     tuples: BTreeSet<u64>,
-    fields: BTreeMap<u64, Name>,
+    fields: BTreeMap<u64, Field>,
 }
 
 impl Paths {
     /// One variant may have a tuple where another has a set. Places mean nothing there, since a set's change.
     fn of(values: [&Json; 2]) -> Paths {
-        let (mut paths, mut level) = (Paths::default(), Vec::from(values.map(|value| (0, value))));
+        let (mut paths, mut level) = (Paths::default(), Vec::from(values.map(|value| (0, Trail::default(), value))));
         while !level.is_empty() {
             let arrays = |are_tuples| -> BTreeSet<u64> {
                 let is_wanted = |value: &Json| matches!(value, Json::Array(_, place) if place.is_none() == are_tuples);
-                level.iter().filter(|(_, value)| is_wanted(value)).map(|(path, _)| *path).collect()
+                level.iter().filter(|(.., value)| is_wanted(value)).map(|(path, ..)| *path).collect()
             };
             paths.tuples.extend(arrays(true).difference(&arrays(false)));
-            for (path, value) in std::mem::take(&mut level) {
-                let parts = paths.parts(value, path);
-                if let Json::Object(entries, Some(_)) = value {
-                    paths
-                        .fields
-                        .extend(parts.iter().map(|(path, _)| *path).zip(entries.keys().map(|key| name_of(key))));
+            for (path, trail, value) in std::mem::take(&mut level) {
+                let parts = paths.parts(value, path).into_iter();
+                let Json::Object(entries, place) = value else {
+                    level.extend(parts.map(|(path, part)| (path, trail, part)));
+                    continue;
+                };
+                for ((path, part), key) in parts.zip(entries.keys()) {
+                    paths.fields.extend(place.map(|_| (path, Field::new(trail, key))));
+                    level.push((path, trail.to(key), part));
                 }
-                level.extend(parts);
             }
         }
         paths
@@ -191,6 +196,23 @@ impl Paths {
             });
         }
         sums
+    }
+
+    /// The paths of the fields that one build skips where the other writes them, and of all that is in those. Both builds
+    /// have such a field, so it counts.
+    fn skipped_by_one(&self, versions: [&Json; 2], is_skipped: impl Fn(Field) -> bool) -> BTreeSet<u64> {
+        let (parts, mut surplus) = (versions.map(|value| self.each(value)), BTreeMap::<u64, isize>::new());
+        for (parts, count) in parts.iter().zip([1, -1]) {
+            parts.iter().for_each(|(path, _)| *surplus.entry(*path).or_default() += count);
+        }
+        let is_sought = |path: &u64| surplus[path] != 0 && self.fields.get(path).is_some_and(|it| is_skipped(*it));
+        let (mut found, mut inside) = (BTreeSet::new(), parts.concat());
+        inside.retain(|(path, _)| is_sought(path));
+        while let Some((path, part)) = inside.pop() {
+            found.insert(path);
+            inside.extend(self.parts(part, path).into_iter().filter(|(path, _)| !is_sought(path)));
+        }
+        found
     }
 
     /// The paths that hold something which `other` has nowhere. If both bodies had the same parts, no client sent that:

@@ -10,7 +10,10 @@ use serde_json::{Error, Result};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{short_tuples::Tuple, skips::Skips};
+use super::{
+    short_tuples::Tuple,
+    skips::{Field, Skips, Trail},
+};
 
 /// `serde_json::Value` reads an object with this key as the JSON that its string holds.
 const RESERVED_KEY: &str = "$serde_json::private::RawValue";
@@ -95,6 +98,8 @@ struct Survey {
     holder: &'static str,
     /// Those of every object that is open, outermost first.
     keys: SmallVec<[Cow<'static, str>; 16]>,
+    /// To the part that was last asked to serialize itself.
+    trail: Trail,
 }
 
 /// What a part of a value is written as.
@@ -144,7 +149,14 @@ impl Survey {
         if self.depth > self.deepest {
             return refuse(format_args!("it is nested more than {} levels deep", self.deepest));
         }
-        Ok(Collection { first_key: self.keys.len(), levels, is_array: false, tuple: None, survey: self })
+        Ok(Collection {
+            first_key: self.keys.len(),
+            levels,
+            is_array: false,
+            tuple: None,
+            trail: self.trail,
+            survey: self,
+        })
     }
 }
 
@@ -195,18 +207,20 @@ impl<'a> Serializer for &'a mut Survey {
     }
 
     fn serialize_tuple_variant(self, name: &str, _: u32, variant: &str, fields: usize) -> Result<Collection<'a>> {
+        self.trail = self.trail.to(variant);
         self.open_unnamed([name, variant], fields, 2)
     }
 
     #[inline]
-    fn serialize_struct_variant(self, _: &str, _: u32, _: &str, _: usize) -> Result<Collection<'a>> {
+    fn serialize_struct_variant(self, _: &str, _: u32, variant: &str, _: usize) -> Result<Collection<'a>> {
+        self.trail = self.trail.to(variant);
         self.open(2)
     }
 
     fn serialize_map(self, length: Option<usize>) -> Result<Collection<'a>> {
         if length.is_none() {
             self.doubts.may_have_skipped = true;
-            self.doubts.skips.add(None);
+            self.doubts.skips.add_unnamed();
         }
         self.open(1)
     }
@@ -264,7 +278,14 @@ impl<'a> Serializer for &'a mut Survey {
         self.unwrap(inner)
     }
 
-    fn serialize_newtype_variant<T: Serialize + ?Sized>(self, _: &str, _: u32, _: &str, inner: &T) -> Result<Written> {
+    fn serialize_newtype_variant<T: Serialize + ?Sized>(
+        self,
+        _: &str,
+        _: u32,
+        name: &str,
+        inner: &T,
+    ) -> Result<Written> {
+        self.trail = self.trail.to(name);
         let mut object = self.open(1)?;
         object.item(inner)?;
         object.close()
@@ -278,11 +299,13 @@ struct Collection<'a> {
     levels: usize,
     is_array: bool,
     tuple: Option<Tuple>,
+    trail: Trail,
 }
 
 impl Collection<'_> {
     fn item<T: Serialize + ?Sized>(&mut self, item: &T) -> Result<()> {
         self.survey.holder = type_name::<T>();
+        self.survey.trail = self.survey.keys[self.first_key..].last().map_or(self.trail, |key| self.trail.to(key));
         self.tuple.iter_mut().for_each(|tuple| tuple.shape = mix(tuple.shape, type_name::<T>()));
         item.serialize(&mut *self.survey).map(drop)
     }
@@ -337,7 +360,7 @@ macro_rules! fields {
         }
 
         fn skip_field(&mut self, name: &'static str) -> Result<()> {
-            self.survey.doubts.skips.add(Some(name));
+            self.survey.doubts.skips.add(Field::new(self.trail, name));
             self.survey.doubt(Doubt::SkippedField).map(drop)
         }
     };

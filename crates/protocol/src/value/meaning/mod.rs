@@ -127,4 +127,6 @@ fn remove_fields(value: &mut Json, path: u64, unwanted: &BTreeSet<u64>) {
 }
 
 #[cfg(test)]
+mod skip_tests;
+#[cfg(test)]
 mod tests;

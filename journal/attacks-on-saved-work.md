@@ -83,10 +83,19 @@ The test of the note of growth fails when its fix is taken out. Two clusters wit
 
 Only read, with no finding: the logged retention, and the trust that is kept after a failed override.
 
+## Following the guides
+
+The tutorial and the operator's procedures were followed word for word, on real processes, mostly with a cluster file and TLS: growing, draining, replacing a machine,
+a new secret, an authority of one's own, overrides, both ways out of a divergence, putting back what was set aside, and restores of a grown cluster, twice over and past its `first_start_by`.
+Nothing was lost but what an override was told to give up, and nobody was charged twice. Two procedures were incomplete, and the guides now have the rest:
+
+- Giving a machine a new host under TLS stops its shards until the others have been restarted. Replacing it by a growth does not.
+- A grown cluster does not begin again until its `MACHINE.grown` notes are removed too.
+
 ## What still loses work
 
 - Two or three *old* disks of one shard, within one incarnation, as the guarantees say. Cutting the newest files of their logs short makes such disks, and so does putting old copies of `flush-log/` back, or deleting those files together with `ended-`.
 - Founders without their whole folders, in the cluster file's first week, if no machine with data can be reached and no note of growth is left.
 - In principle, all `data` gone after a power cut that came before the removal of `unused` was synced.
 
-Not tried: TLS during a change of host, and shards of gigabytes.
+Not tried: a change of host under TLS and load, and shards of gigabytes.

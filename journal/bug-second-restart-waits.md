@@ -5,7 +5,7 @@
 ## How it showed
 
 One machine stays down, and a process on another restarts with its disk intact. Their shards stop until the first returns, or until an
-override. A power cut that leaves one machine dead does the same. Promise 8 says that a restart costs only time.
+override. A power cut that leaves one machine dead does the same, and so does a clean stop of them all after which one is missing. Promise 8 says that a restart costs only time.
 
 ## Cause
 

@@ -179,4 +179,6 @@ These ran at bd28d58, on a host with little else to do. They are a part of the c
 | `overload-room`, at 7a194ef | Passed six times of six, and 70a113a beside it three of three. |
 
 `overload-room` had failed three times in five with the first of the changes to admission, at a load of 50 to 107, where 70a113a passed three of three. It refused with room in its steady phase.
-Those failures were not traced, so a crowded host may show a real difference.
+Those failures were not traced, so the two builds were later run alternately, five times each, at a load of 58 to 134. 70a113a refused in its steady phase twice (4% and 2%), and 2077946 once (56%).
+Each also failed once because the clients could not send a burst. So the failure is not new. The scenario finds the highest rate first and then asks for most of it, which is
+no longer there if others have since taken part of the core. Five runs do not show whether the size of the refusals differs.

@@ -19,6 +19,9 @@ use crate::{
 /// Each is a line in a journal that may be full already.
 const MOST_RETRIED_UNDOS: usize = 10_000;
 
+/// A patch of the runtime's own. It reorders a run's steps, which a journal from an earlier build must be spared.
+const TURNS_IN_ORDER: &str = "tidewater: turns in order";
+
 /// Abandons the chain at this position, if it is dropped with one.
 struct UnderWay<'a>(&'a Flow, Option<u32>);
 
@@ -85,12 +88,16 @@ impl Flow {
 
     /// These have no positions yet. Any that the code has set aside never get one, and are not waited for.
     async fn wait_for_queued_chains(&self) {
-        let mut are_any_left = self.exchange().usage.queued > 0;
+        let Some(last) = self.exchange().usage.turns.last_queued() else { return };
+        if self.patched(TURNS_IN_ORDER) {
+            self.exchange().usage.turns.form_line();
+        }
+        let mut are_any_left = true;
         while are_any_left {
             // The time comes in an action of its own. By then each chain that was woken has left, or is waiting again.
             _ = self.shielded().wait_in_inbox(Awaitable::Time, |_, granted| granted).await;
             let horizon = self.exchange().next_position;
-            are_any_left = self.exchange().usage.is_crowded();
+            are_any_left = self.exchange().usage.turns.is_any_waiting_up_to(last);
             self.wait_for_each(|exchange| exchange.usage.under_way().filter(|&it| it < horizon).max()).await;
         }
     }

@@ -20,6 +20,7 @@ use super::{
     Failure, Flow,
     child::Children,
     flow::{Exchange, KeptWaker},
+    turns::Turns,
 };
 use crate::{
     door::{self, Guarded},
@@ -66,9 +67,7 @@ pub(crate) struct Usage {
     sent_bytes: usize,
     /// The position and length of each chain that is not back yet.
     under_way: SmallVec<[(u32, u32); 2]>,
-    waiting_for_turn: Vec<KeptWaker>,
-    /// How many chains have been asked for and not sent, whether or not they have been woken.
-    pub(super) queued: usize,
+    pub(super) turns: Turns,
     breach: Option<Failure>,
     is_code_gone: bool,
 }
@@ -100,11 +99,6 @@ impl Usage {
     /// The positions of the chains that are not back yet.
     pub(super) fn under_way(&self) -> impl Iterator<Item = u32> {
         self.under_way.iter().map(|&(position, _)| position)
-    }
-
-    /// Whether some chain has yet to be told that it is its turn.
-    pub(super) fn is_crowded(&self) -> bool {
-        !self.waiting_for_turn.is_empty()
     }
 
     /// Says whether the code may go on.
@@ -163,12 +157,16 @@ impl Usage {
         self.under_way.iter().map(|&(_, steps)| steps as usize).sum()
     }
 
+    fn has_room_for_chain(&self) -> bool {
+        self.steps_under_way() < STEPS_UNDER_WAY
+    }
+
     /// Gives the wakers of the chains that may go now. Waking them for every result would take quadratic time.
     pub(super) fn chain_returned(&mut self, position: u32, result: &ChainResult) -> Vec<KeptWaker> {
         self.add_line(result.size());
         self.add_sent(result.bytes_handed_on as usize);
         self.under_way.retain(|(other, _)| *other != position);
-        if self.steps_under_way() <= STEPS_UNDER_WAY / 2 { std::mem::take(&mut self.waiting_for_turn) } else { vec![] }
+        if self.steps_under_way() <= STEPS_UNDER_WAY / 2 { self.turns.take_crowd() } else { vec![] }
     }
 
     fn exceed(&mut self, limit: String) {
@@ -195,11 +193,11 @@ impl Wake for Woken {
 }
 
 /// Counts a chain as queued, until it is dropped.
-struct Queued<'a>(&'a Flow);
+struct Queued<'a>(&'a Flow, u64);
 
 impl Drop for Queued<'_> {
     fn drop(&mut self) {
-        self.0.exchange().usage.queued -= 1;
+        self.0.exchange().usage.turns.leave(self.1);
     }
 }
 
@@ -212,7 +210,8 @@ impl Flow {
             let polled = loop {
                 woken.0.store(false, Relaxed);
                 let polled = code.as_mut().poll(&mut Context::from_waker(&waker));
-                let is_over = polled.is_ready() || !(woken.0.load(Relaxed) || self.offer_signal_again());
+                let is_over =
+                    polled.is_ready() || !(woken.0.load(Relaxed) || self.offer_signal_again() || self.offer_turn());
                 if is_over || !self.exchange().usage.add_waits(1) {
                     break polled.map(|ending| ending.unwrap_or_else(door::pass_on));
                 }
@@ -231,7 +230,9 @@ impl Flow {
             Poll::Ready(Err(breach))
         })
         .await;
-        self.exchange().usage.is_code_gone = true;
+        let usage = &mut self.exchange().usage;
+        usage.is_code_gone = true;
+        usage.turns.abandon_line();
         result
     }
 
@@ -239,6 +240,17 @@ impl Flow {
     fn offer_signal_again(&self) -> bool {
         let taker = self.exchange().inbox.next_taker();
         taker.map(|waker| waker.wake().unwrap_or_else(door::pass_on)).is_some()
+    }
+
+    /// Says whether a chain has been woken for its turn.
+    fn offer_turn(&self) -> bool {
+        let wakers = {
+            let usage = &mut self.exchange().usage;
+            usage.turns.offer(usage.has_room_for_chain())
+        };
+        let is_any_woken = !wakers.is_empty();
+        wakers.into_iter().try_for_each(KeptWaker::wake).unwrap_or_else(door::pass_on);
+        is_any_woken
     }
 
     /// Every wait that the code can ask for begins with this. After a breach it gets no further.
@@ -255,17 +267,12 @@ impl Flow {
 
     /// Waits until a chain may be sent, which after a breach is never.
     pub(super) async fn admit_chain(&self, steps: usize, undos: usize, input_bytes: usize) {
-        self.exchange().usage.queued += 1;
-        let queued = Queued(self);
+        let number = self.exchange().usage.turns.ask();
+        let queued = Queued(self, number);
         poll_fn(|context| {
             let usage = &mut self.exchange().usage;
-            if usage.steps_under_way() < STEPS_UNDER_WAY {
-                return Poll::Ready(());
-            }
-            if !usage.waiting_for_turn.last().is_some_and(|last| last.will_wake(context)) {
-                usage.waiting_for_turn.push(KeptWaker::of(context));
-            }
-            Poll::Pending
+            let may_go = usage.turns.try_to_take(number, usage.has_room_for_chain(), context);
+            if may_go { Poll::Ready(()) } else { Poll::Pending }
         })
         .await;
         drop(queued);

@@ -23,6 +23,7 @@ mod state;
 mod time;
 #[allow(missing_docs, reason = "only the simulator reads it")]
 mod transcript;
+mod turns;
 mod workflow;
 
 pub use call_queue::{CallQueue, queued};

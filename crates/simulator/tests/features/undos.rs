@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Application, Effect, Failure, Flow, Handler, Idempotent, RunOrder, SECOND, Settings, Signal, Table, Unclear,
-    Workflow,
+    Application, Effect, Failure, Flow, Handler, Idempotent, MILLISECOND, RunOrder, SECOND, Settings, Signal, Table,
+    Unclear, Workflow,
 };
 use tidewater_simulator::Cluster;
 
@@ -58,12 +58,16 @@ async fn stuck(flow: Flow, (): ()) -> Result<(), Failure> {
     flow.signal(&NEVER).await
 }
 
-fn begin<F: Future<Output = Result<(), Failure>> + 'static>(code: fn(Flow, ()) -> F) -> Cluster {
+fn build<F: Future<Output = Result<(), Failure>> + 'static>(code: fn(Flow, ()) -> F) -> Application {
     let workflows = Application::new().workflow(&BOOK, code).workflow(&SLOW_HOLD, slow_hold).workflow(&STUCK, stuck);
     let workflows = workflows.workflow(&WATCHDOG, |flow, ()| async move { flow.signal(&NEVER).await });
     let workflows = workflows.workflow(&REPORT, |_, ()| async { Ok("x".repeat(1_000_000)) });
     let application = workflows.handler(&HOLD).handler(&RELEASE).handler(&REFUSE).handler(&NOTHING);
-    let mut cluster = stage::start(application.idempotent_effect(&FAX, Dead), Settings::default());
+    application.idempotent_effect(&FAX, Dead)
+}
+
+fn begin<F: Future<Output = Result<(), Failure>> + 'static>(code: fn(Flow, ()) -> F) -> Cluster {
+    let mut cluster = stage::start(build(code), Settings::default());
     Role(BOOK, "one").start(&mut cluster, &());
     cluster
 }
@@ -137,7 +141,6 @@ fn but_it_does_not_wait_for_steps_that_the_code_has_set_aside() {
 }
 
 #[test]
-#[should_panic(expected = "a run may have 10000 chains")] // Known issue: journal/bug-undo-waits-behind-a-crowd.md
 fn nor_for_ever_behind_a_crowd_that_never_rests() {
     let cluster = begin(|flow, ()| async move {
         flow.undo_with(&RELEASE, "", &0);
@@ -146,6 +149,72 @@ fn nor_for_ever_behind_a_crowd_that_never_rests() {
         Ok(())
     });
     assert_eq!(end(cluster), (Ok(()), false));
+}
+
+#[test]
+fn and_the_step_that_such_a_crowd_kept_out_goes_before_its_undo_whenever_the_power_is_cut() {
+    for millis in [0, 2, 5, 12, 30] {
+        let mut cluster = begin(|flow, ()| async move {
+            flow.undo_with(&RELEASE, "", &0);
+            let work = |_| async { while flow.call(&NOTHING, "", &()).await.is_ok() {} };
+            let kept_out = flow.join(flow.join_all((0..400).map(work)), flow.call(&HOLD, "", &()));
+            flow.race(kept_out, flow.compensate()).await;
+            Ok(())
+        });
+        cluster.run_for(millis * MILLISECOND);
+        stage::cut_power(&mut cluster);
+        assert_eq!(Role(BOOK, "one").result(&mut cluster), Ok(()));
+        assert!(!stage::points_of(&cluster, HOLD.id()).is_empty());
+        assert_eq!(end(cluster), (Ok(()), false));
+    }
+}
+
+#[test]
+fn a_wait_for_undos_that_is_set_aside_holds_up_no_step_and_overtakes_none_when_it_is_taken_up_again() {
+    let cluster = begin(|flow, ()| async move {
+        flow.undo_with(&RELEASE, "", &0);
+        let chain = |length| (0..length).fold(flow.chain(&()), |chain, _| chain.then(&NOTHING, ""));
+        let (mut first, mut compensate) = (chain(100).into_future(), Box::pin(flow.compensate()));
+        let mut others = Box::pin(flow.join_all([chain(30), chain(50).then(&HOLD, "")]));
+        flow.race(flow.join(&mut first, &mut others), flow.race(&mut compensate, async {})).await;
+        let compensate = async {
+            first.await?;
+            compensate.await
+        };
+        flow.join(compensate, others).await.0
+    });
+    assert_eq!(end(cluster), (Ok(()), false));
+}
+
+#[test]
+fn a_run_that_waited_behind_a_crowd_under_an_earlier_build_keeps_the_order_that_it_had() {
+    async fn crowded(flow: Flow, (): ()) -> Result<(), Failure> {
+        flow.undo_with(&RELEASE, "", &0);
+        let work = async |number: u32| {
+            flow.call(&NOTHING, &number.to_string(), &()).await?;
+            flow.call(&HOLD, &number.to_string(), &()).await
+        };
+        flow.join(flow.join_all((0..200).map(work)), flow.compensate()).await.1?;
+        flow.sleep(Duration::from_secs(10)).await
+    }
+    // Asking this first keeps the run off the runtime's patch, as a build that lacked it did.
+    let mut cluster = begin(|flow, ()| (flow.was_patched("tidewater: turns in order"), crowded(flow, ())).1);
+    cluster.run_for(SECOND);
+    cluster.deploy(build(crowded));
+    stage::cut_power(&mut cluster);
+    assert_eq!(end(cluster), (Ok(()), false));
+}
+
+#[test]
+fn a_run_that_has_leaked_its_queued_steps_can_still_fail() {
+    let cluster = begin(|flow, ()| async move {
+        flow.undo_with(&RELEASE, "", &0);
+        let mut crowd = Box::pin(flow.join_all((0..400).map(|_| flow.call(&HOLD, "", &()))));
+        flow.race(flow.join(&mut crowd, flow.compensate()), flow.now()).await;
+        std::mem::forget(crowd);
+        Err(Failure::new("sold out"))
+    });
+    assert_eq!(end(cluster), (Err(Failure::new("sold out")), false));
 }
 
 #[test]

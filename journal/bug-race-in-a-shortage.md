@@ -22,6 +22,8 @@ The rules are in `shard/workflows/precedence.rs`.
 - **Awaited children have a first of their own,** so a sleeping child never has the place that its parent needs.
 - **Rivals go first together.** Each command knows the sides of the races that it was made in. A run favours its first awaited child, and each further one that is a rival of all the favoured.
   Children that are only joined must all end anyway, and still go one at a time. So the first family gets all that it needs to end, whatever other homes have chosen.
+- **A combinator of the workflow's own may be a race.** So each command knows its joins too, and up to four children that part at no race or join of `Flow`'s are supposed to be rivals. Only a run that is first in its own right
+  supposes so. If its heirs did too, a tree that is joined by such a combinator would go first whole.
 - **One that has not ended in ten seconds stands aside,** and its children lose their precedence with it. It waits like any other when it next needs memory. At most eight of a kind stand aside, and
   none more once they hold half a room.
 
@@ -32,16 +34,17 @@ Letting every awaited child go first would have lost the bound, since a run may 
 
 ## What is left
 
-A workflow's own combinators are not known as races, nor are more than sixteen rivals. Such children get on only as sleepers stand aside, and then wait for ever as before. It needs a shortage,
+A race of more than sixteen children, or of more than four by a workflow's own combinator, where all of the first so many sleep. So, too, any race by such a combinator in a child that only has its parent's precedence.
+Such children get on only as sleepers stand aside, and may then wait for ever as before. It needs a shortage,
 which `status` shows. Use `flow.race`, cancel the run that the others name, or add memory.
 
-One remedy has not been tried: to take children for rivals unless `flow.join` says that they are not. The test is `so_do_runs_that_race_them_with_a_combinator_of_their_own`.
+Every limit can be exceeded, and a higher one weakens the bound for those who join by a combinator of their own. The test is `and_with_one_that_has_six_sides`.
 
 ## Test
 
 In `crates/simulator/tests/features/shortage.rs`: `runs_that_race_a_child_which_sleeps_against_one_which_does_not_end_unaided`, `races_within_races_end_though_the_children_have_other_homes_and_leaders_change`,
-`a_run_that_goes_first_and_sleeps_stands_aside_for_those_that_can_end`, and for the bound `only_a_few_stand_aside_however_long_they_all_sleep`.
+`so_do_runs_that_race_them_with_a_combinator_of_their_own`, `a_run_that_goes_first_and_sleeps_stands_aside_for_those_that_can_end`, and for the bound `only_a_few_stand_aside_however_long_they_all_sleep` and `a_tree_that_is_joined_…`.
 
 ## Cost
 
-In a shortage a home may hold half a room and a few runs more. A child that is put off costs a message, and `status` counts its parent as waiting too. A race takes two allocations. No format changed.
+In a shortage a home may hold half a room and a few runs more. A child that is put off costs a message, and `status` counts its parent as waiting too. A first run that joins children by a combinator of its own lets four go at once, and not one. A race or a join takes an allocation for each side. No format changed.

@@ -1,52 +1,72 @@
-//! Where among its races a workflow asked for something. In a shortage of memory, rivals must go first together.
+//! Where among its races and joins a workflow asked for something. In a shortage of memory, rivals must go first together.
 
 use std::{iter::successors, rc::Rc};
 
-/// The side of each race that some code is in, from the innermost outwards.
+/// The side of each race or join that some code is in, from the innermost outwards.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Branch(Option<Rc<Fork>>);
 
 #[derive(Debug)]
 struct Fork {
     outer: Branch,
-    race: u64,
-    is_left: bool,
+    number: u64,
+    side: usize,
+    sides_are: Relation,
+}
+
+/// Of two things that are under way at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Relation {
+    Rivals,
+    Joined,
+    /// As when the workflow has a combinator of its own.
+    Unknown,
 }
 
 impl Branch {
-    /// The two sides of a race that begins here.
-    pub(super) fn fork(&self, race: u64) -> [Branch; 2] {
-        [true, false].map(|is_left| Branch(Some(Rc::new(Fork { outer: self.clone(), race, is_left }))))
+    /// The sides of a race or a join that begins here.
+    pub(super) fn fork(&self, number: u64, sides_are: Relation) -> impl Fn(usize) -> Branch + use<> {
+        let outer = self.clone();
+        move |side| Branch(Some(Rc::new(Fork { outer: outer.clone(), number, side, sides_are })))
     }
 
     fn forks(&self) -> impl Iterator<Item = &Fork> {
         successors(self.0.as_deref(), |fork| fork.outer.0.as_deref())
     }
 
-    /// Whether the two are on opposite sides of some race. Inner races begin later, so both lists go down.
-    pub fn is_rival_of(&self, other: &Branch) -> bool {
+    /// That of the fork at which the two part. Inner forks begin later, so both lists go down.
+    pub fn relation_to(&self, other: &Branch) -> Relation {
         let mut others = other.forks().peekable();
-        self.forks().any(|own| {
-            while others.next_if(|other| other.race > own.race).is_some() {}
-            others.peek().is_some_and(|other| other.race == own.race && other.is_left != own.is_left)
-        })
+        let parting = self.forks().find(|own| {
+            while others.next_if(|other| other.number > own.number).is_some() {}
+            others.peek().is_some_and(|other| other.number == own.number && other.side != own.side)
+        });
+        parting.map_or(Relation::Unknown, |fork| fork.sides_are)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use super::{Relation::*, *};
 
     #[test]
     fn only_the_two_sides_of_one_race_are_rivals_however_deep_they_lie() {
+        let race = |branch: &Branch, number| [0, 1].map(branch.fork(number, Rivals));
         let outside = Branch::default();
-        let ([left, right], [other, _]) = (outside.fork(1), outside.fork(2));
-        let ([inner, beside], [deep, _]) = (left.fork(3), right.fork(4));
+        let ([left, right], [other, _]) = (race(&outside, 1), race(&outside, 2));
+        let ([inner, beside], [deep, _]) = (race(&left, 3), race(&right, 4));
         for (one, another) in [(&left, &right), (&inner, &beside), (&inner, &right), (&beside, &deep)] {
-            assert!(one.is_rival_of(another) && another.is_rival_of(one));
+            assert_eq!((one.relation_to(another), another.relation_to(one)), (Rivals, Rivals));
         }
         for (one, another) in [(&left, &left), (&inner, &left), (&right, &other), (&deep, &outside)] {
-            assert!(!one.is_rival_of(another) && !another.is_rival_of(one));
+            assert_eq!((one.relation_to(another), another.relation_to(one)), (Unknown, Unknown));
         }
+    }
+
+    #[test]
+    fn the_sides_of_a_join_are_joined_and_each_is_a_rival_of_what_the_join_races() {
+        let [left, right] = [0, 1].map(Branch::default().fork(1, Rivals));
+        let [first, second] = [0, 1].map(left.fork(2, Joined));
+        assert_eq!((first.relation_to(&second), second.relation_to(&right)), (Joined, Rivals));
     }
 }

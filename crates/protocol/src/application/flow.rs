@@ -60,9 +60,9 @@ pub(super) struct Exchange {
     wakers: BTreeMap<u32, KeptWaker>,
     /// Of those who wait for a position to be over, and leave its result to others.
     pub watchers: BTreeMap<u32, Vec<KeptWaker>>,
-    /// That of the code which is being polled, and how many races have begun.
+    /// That of the code which is being polled, and how many races and joins have begun.
     pub branch: Branch,
-    pub races: u64,
+    pub forks: u64,
     pub children: Children,
     pub debts: Debts,
     pub inbox: Inbox,

@@ -26,6 +26,7 @@ mod transcript;
 mod turns;
 mod workflow;
 
+pub(crate) use branch::Relation;
 pub use call_queue::{CallQueue, queued};
 pub use chain::{Chain, Step};
 pub use child::{ChildStep, Purpose};

@@ -2,18 +2,24 @@
 //!
 //! Results reach the code one at a time, in the journal's order, so a replay picks the same winner of every race.
 
-use std::{future::poll_fn, pin::pin, task::Poll, time::Duration};
+use std::{
+    future::poll_fn,
+    pin::{Pin, pin},
+    task::{Context, Poll},
+    time::Duration,
+};
 
 pub use futures_util::future::Either;
 use futures_util::{FutureExt, StreamExt, future, stream::FuturesOrdered};
 
-use super::{Failure, Flow, branch::Branch};
+use super::{Failure, Flow, Relation, branch::Branch};
 use crate::door::{self, Guarded};
 
 impl Flow {
     /// Runs both at once, and waits for both.
     pub async fn join<A: IntoFuture, B: IntoFuture>(&self, left: A, right: B) -> (A::Output, B::Output) {
-        let both = future::join(branch(left), branch(right));
+        let side = self.fork(Relation::Joined);
+        let both = future::join(joined(self, side(0), left), joined(self, side(1), right));
         self.begin_wait().await;
         let (left, right) = both.await;
         (hand_back(left), hand_back(right))
@@ -21,8 +27,10 @@ impl Flow {
 
     /// Runs all at once, and gives their results in the same order.
     pub async fn join_all<A: IntoFuture>(&self, all: impl IntoIterator<Item = A>) -> Vec<A::Output> {
+        let side = self.fork(Relation::Joined);
         // `future::join_all` polls every member of a short list for each result, and so all of a nest of short lists.
-        let branches: FuturesOrdered<_> = all.into_iter().map(branch).collect();
+        let branches: FuturesOrdered<_> =
+            all.into_iter().enumerate().map(|(number, work)| joined(self, side(number), work)).collect();
         self.begin_wait().await;
         branches.collect::<Vec<_>>().await.into_iter().map(hand_back).collect()
     }
@@ -33,7 +41,7 @@ impl Flow {
         let (mut left, mut right) = (pin!(branch(left)), pin!(branch(right)));
         self.begin_wait().await;
         let (mut left_doubts, mut right_doubts) = (vec![], vec![]);
-        let [on_left, on_right] = self.fork();
+        let [on_left, on_right] = [0, 1].map(self.fork(Relation::Rivals));
         let winner = poll_fn(|context| {
             if let Poll::Ready(winner) = self.poll_side(&on_left, &mut left_doubts, || left.as_mut().poll(context)) {
                 return Poll::Ready(Either::Left(winner));
@@ -48,18 +56,23 @@ impl Flow {
         winner
     }
 
-    fn fork(&self) -> [Branch; 2] {
+    fn fork(&self, sides_are: Relation) -> impl Fn(usize) -> Branch + use<> {
         let mut exchange = self.exchange();
-        exchange.races += 1;
-        exchange.branch.fork(exchange.races)
+        exchange.forks += 1;
+        exchange.branch.fork(exchange.forks, sides_are)
+    }
+
+    fn within<T>(&self, side: &Branch, poll: impl FnOnce() -> T) -> T {
+        let outer = std::mem::replace(&mut self.exchange().branch, side.clone());
+        let polled = poll();
+        self.exchange().branch = outer;
+        polled
     }
 
     /// Adds the positions of the results in doubt that a branch takes. If it loses, nobody else has heard of them.
     fn poll_side<T>(&self, side: &Branch, doubts: &mut Vec<u32>, poll: impl FnOnce() -> T) -> T {
         let before = self.exchange().leftovers.taken.len();
-        let outer = std::mem::replace(&mut self.exchange().branch, side.clone());
-        let polled = poll();
-        self.exchange().branch = outer;
+        let polled = self.within(side, poll);
         doubts.extend(&self.exchange().leftovers.taken[before..]);
         polled
     }
@@ -80,6 +93,29 @@ impl Flow {
 /// Branches are often alike. If each held something that panics when dropped, dropping them together would abort.
 fn branch<A: IntoFuture>(work: A) -> impl Future<Output = Guarded<A::Output>> {
     Guarded::new(work.into_future()).map(|ending| Guarded::new(ending.unwrap_or_else(door::pass_on)))
+}
+
+pin_project_lite::pin_project! {
+    /// An `async` block would hold its work twice, and so double in size with each level of joins.
+    struct OnSide<'a, F> {
+        flow: &'a Flow,
+        side: Branch,
+        #[pin]
+        work: F,
+    }
+}
+
+impl<F: Future> Future for OnSide<'_, F> {
+    type Output = F::Output;
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context) -> Poll<F::Output> {
+        let this = self.project();
+        this.flow.within(this.side, || this.work.poll(context))
+    }
+}
+
+fn joined<A: IntoFuture>(flow: &Flow, side: Branch, work: A) -> impl Future<Output = Guarded<A::Output>> {
+    OnSide { flow, side, work: branch(work) }
 }
 
 fn hand_back<T>(result: Guarded<T>) -> T {

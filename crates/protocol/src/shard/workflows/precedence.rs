@@ -1,7 +1,8 @@
 //! The few runs that are refused nothing in a [shortage](super::shortage), so that they can end and make room.
 //!
 //! One run of each [`Kind`] *goes first* on a home. It passes that on to one child that it waits for, and to that child's
-//! rivals, since any of them may be the one that can win a race.
+//! rivals, since any of them may be the one that can win a race. A workflow's own combinator may be a race too, so a few
+//! children that are not known to be joined count as rivals.
 //!
 //! One that does not end, as when it sleeps, *stands aside* for the next. Only a few may, since each keeps what it has
 //! gathered. Were there always another, there would be no bound.
@@ -16,6 +17,7 @@ use smallvec::SmallVec;
 use super::{Run, Workflows, progress::Sent, shortage::Shortage};
 use crate::{
     Micros, RunId, SECOND,
+    application::Relation,
     context::{Context, Environment},
     shard::executor::Executor,
 };
@@ -24,6 +26,7 @@ const STAND_ASIDE_AFTER: Micros = 10 * SECOND;
 /// Besides their bytes, since what their children hold is not known here.
 const MOST_ASIDE: usize = 8;
 const MOST_RIVALS: usize = 16;
+const MOST_SUPPOSED_RIVALS: usize = 4;
 /// Nothing tells a parent's home that a shortage is over at its children's.
 const OVER_AFTER: Micros = 3_600 * SECOND;
 
@@ -153,8 +156,14 @@ impl Workflows {
     pub(super) fn favoured_children(&self, id: RunId, env: &Environment) -> SmallVec<[u32; 2]> {
         let mut favoured: SmallVec<[&Sent; 2]> = SmallVec::new();
         if self.precedence.goes_first(id) {
+            // Were heirs to suppose too, a tree that is joined by such combinators would go first all at once.
+            let may_suppose = self.precedence.first().any(|first| first == id);
             for child in self.live[&id].progress.sent.iter().filter(|sent| sent.is_child(env)) {
-                let is_rival = |other: &&Sent| child.command.branch.is_rival_of(&other.command.branch);
+                let is_rival = |other: &&Sent| match child.command.branch.relation_to(&other.command.branch) {
+                    Relation::Rivals => true,
+                    Relation::Joined => false,
+                    Relation::Unknown => may_suppose && favoured.len() < MOST_SUPPOSED_RIVALS,
+                };
                 if favoured.len() < MOST_RIVALS && favoured.iter().all(is_rival) {
                     favoured.push(child);
                 }

@@ -79,7 +79,7 @@ A fourth person took those fixes, [the file `unused`](bug-unused-cluster-halts.m
 | A power cut just after a cluster's very first answer, at each ingress, and then all `data` or all log files deleted | 18 clusters. `unused` never came back, and none began again. |
 | A growth with the cluster file in a read-only folder; one file for three machines; one founder's folder lost; a restore beside old notes | real processes. The first only warns, and the note is written at a later start. A new cluster from a grown one's file waits until the notes are deleted, and says so. |
 
-The test of the note of growth fails when its fix is taken out. Two clusters with files in one folder overwrote each other's notes, which is mended. Under our systemd unit no note can be written.
+The test of the note of growth fails when its fix is taken out. Two clusters with files in one folder overwrote each other's notes, which is mended. Under our systemd unit no note could be written, which is [mended too](bug-note-of-growth-missing.md).
 
 Only read, with no finding: the logged retention, and the trust that is kept after a failed override.
 

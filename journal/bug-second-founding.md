@@ -32,13 +32,12 @@ Founders that *are* heard, but had never handed the coordinator on, were [a bug 
 
 A machine that has lost only its folder can tell at any time. A founder's `up` that hears of a growth leaves `MACHINE.grown` beside the cluster file, with the cluster's id, and
 that counts as the date does. A cluster that has never grown leaves none, so it can still be wiped and begun again with its file.
-The note has a line for each cluster, since two whose files shared a folder would otherwise overwrite each other's.
+The note has a line for each cluster, and is [only ever added to](bug-note-of-growth-missing.md), which our systemd unit allows.
 
 ## What is left
 
 The three may start in that first week, or with a file that has no such day, while every later machine is off, or cut off from them. And they lack the note: they were installed
-afresh, or may not write beside the file, or were down from before the growth. Under [our own systemd unit](../deploy/tidewater@.service) they may not: a service that could write
-there could also change its cluster file. Compare that with the cluster's true first start.
+afresh, or may not write it, or were down from before the growth. Compare that with the cluster's true first start.
 Each of the three has the same file, secret and certificate, nothing else on any disk, and hears only the other two. Whatever a node
 does, it does in both, and in a first start it must found a cluster, since `up` with the file is all that the operator runs.
 

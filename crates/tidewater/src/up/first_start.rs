@@ -2,10 +2,13 @@
 //! and so can a note beside that file.
 
 use std::{
-    fs,
+    fs::{self, File},
+    io::Write,
+    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
 };
 
+use nix::libc::O_NOFOLLOW;
 use tidewater_protocol::ShardId;
 
 use super::{UpArgs, say};
@@ -56,18 +59,23 @@ fn note_of_growth(file: &Path, plan: &Plan) -> PathBuf {
 }
 
 fn names_cluster(note: &Path, cluster: &str) -> bool {
-    fs::read_to_string(note).is_ok_and(|clusters| clusters.lines().any(|it| it == cluster))
+    fs::read(note).is_ok_and(|clusters| clusters.split(|&byte| byte == b'\n').any(|it| it == cluster.as_bytes()))
 }
 
-/// Several clusters may keep their files in one folder, and their machines are all named alike.
+/// Several clusters may keep their files in one folder, and their machines are all named alike. So the note is only ever
+/// added to. That also needs no right to its folder, which would be a right to replace the cluster file.
 fn add_cluster(note: &Path, cluster: &str) -> Result<(), Error> {
-    match note.parent().zip(note.file_name()) {
-        Some((beside, name)) if !names_cluster(note, cluster) => {
-            let clusters = format!("{cluster}\n{}", fs::read_to_string(note).unwrap_or_default());
-            private_file::replace(beside, &name.to_string_lossy(), clusters.as_bytes())
-        }
-        _ => Ok(()),
+    if names_cluster(note, cluster) {
+        return Ok(());
     }
+    let append = || {
+        let mut file = File::options().append(true).create(true).mode(0o600).custom_flags(O_NOFOLLOW).open(note)?;
+        // In one write, and clear of any line that a crash has cut short.
+        file.write_all(format!("\n{cluster}\n").as_bytes())?;
+        file.sync_all()?;
+        note.parent().map_or(Ok(()), private_file::sync_path)
+    };
+    append().map_err(Error::file(note))
 }
 
 fn local_founders(plan: &Plan) -> impl Iterator<Item = &str> {
@@ -77,6 +85,8 @@ fn local_founders(plan: &Plan) -> impl Iterator<Item = &str> {
 
 #[cfg(test)]
 mod tests {
+    use std::{sync::Barrier, thread};
+
     use super::*;
 
     #[test]
@@ -85,5 +95,44 @@ mod tests {
         let note = folder.path().join("m0.grown");
         ["live", "staging", "live"].into_iter().for_each(|cluster| add_cluster(&note, cluster).unwrap());
         assert_eq!(["live", "staging", "new"].map(|cluster| names_cluster(&note, cluster)), [true, true, false]);
+    }
+
+    /// As after a power cut, when a host starts all its clusters at once.
+    #[test]
+    fn also_if_they_note_it_at_the_same_moment() {
+        let folder = tempfile::tempdir().unwrap();
+        let (note, clusters) = (folder.path().join("m0.grown"), ["a", "b", "c", "d", "e", "f", "g", "h"]);
+        let together = Barrier::new(clusters.len());
+        thread::scope(|scope| {
+            let (note, together) = (&note, &together);
+            for cluster in clusters {
+                scope.spawn(move || {
+                    together.wait();
+                    add_cluster(note, cluster).unwrap();
+                });
+            }
+        });
+        assert_eq!(clusters.map(|cluster| names_cluster(&note, cluster)), clusters.map(|_| true));
+    }
+
+    /// The systemd unit lets a machine write that one file, and nothing else in its folder.
+    #[test]
+    fn a_note_is_written_in_place_and_one_that_was_cut_short_spoils_no_other() {
+        let folder = tempfile::tempdir().unwrap();
+        let (note, granted) = (folder.path().join("m0.grown"), folder.path().join("granted"));
+        fs::write(&granted, "stag").unwrap();
+        fs::hard_link(&granted, &note).unwrap();
+        add_cluster(&note, "live").unwrap();
+        assert!(names_cluster(&granted, "live"));
+    }
+
+    #[test]
+    fn a_link_in_the_notes_place_is_not_written_through() {
+        let folder = tempfile::tempdir().unwrap();
+        let (note, other) = (folder.path().join("m0.grown"), folder.path().join("other"));
+        fs::write(&other, "").unwrap();
+        std::os::unix::fs::symlink(&other, &note).unwrap();
+        add_cluster(&note, "live").ok();
+        assert_eq!(fs::read_to_string(&other).unwrap(), "");
     }
 }

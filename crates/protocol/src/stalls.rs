@@ -44,6 +44,8 @@ pub enum NotOverridden {
     },
     /// No replica of the coordinator has a log.
     WouldBeginEmpty,
+    /// It is as a restore left it, and there is no coordinator.
+    JustRestored,
 }
 
 impl NotOverridden {
@@ -78,6 +80,10 @@ impl NotOverridden {
                  would begin again with nothing; bring a disk back, or restore a backup; if the cluster has never \
                  started, or to give those shards up, add --even-in-doubt"
                 .into(),
+            Self::JustRestored => {
+                "it has had no leader since its restore, and cannot serve without the coordinator; start that first"
+                    .into()
+            }
             Self::NoRegister => {
                 "it may have moved to the silent machines, and only the coordinator can tell; restart that first".into()
             }

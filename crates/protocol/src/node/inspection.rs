@@ -101,6 +101,7 @@ impl Inspection {
             known,
             descriptor,
             is_register_read: coordinators.clone().any(|it| it.is_serving),
+            is_restored: context.settings.is_restored(shard),
             decommissioned: &decommissioned,
             accepts_doubt,
         };

@@ -26,6 +26,8 @@ pub struct Survey<'a> {
     /// As this node knows it.
     pub descriptor: &'a ShardDescriptor,
     pub is_register_read: bool,
+    /// The shard came from a backup.
+    pub is_restored: bool,
     pub decommissioned: &'a [NodeId],
     /// The operator gives up work of which nobody knows whether it was committed, or whether there was any.
     pub accepts_doubt: bool,
@@ -51,6 +53,9 @@ impl Survey<'_> {
         } else if self.shard == ShardId::COORDINATOR && best.last.index == 0 && !self.accepts_doubt {
             // Only the coordinator knows which shards have begun, and an empty one lets any be founded.
             return Err(NotOverridden::WouldBeginEmpty);
+        } else if self.is_just_restored(best) && !self.is_register_read {
+            // It could not serve, and its first entry would pass for proof that the cluster has lost a coordinator.
+            return Err(NotOverridden::JustRestored);
         }
 
         let status = &self.replicas.iter().find(|(node, _)| *node == caller).expect("it has answered").1;
@@ -80,6 +85,11 @@ impl Survey<'_> {
 
         let highest_term = self.replicas.iter().map(|(_, it)| it.term).fold(self.known.0, Incarnation::max);
         Ok((caller, OverrideOrder { boot: best.boot, last: best.last, committed, seen_at: best.at, highest_term }))
+    }
+
+    fn is_just_restored(&self, log: &Holdings) -> bool {
+        let ends_with_restore = matches!(log.lineage.0[..], [.., before, last] if last.is_a_restore_after(before));
+        self.is_restored && self.known.0 == 0 && ends_with_restore
     }
 
     /// An old disk may hold entries that committed later. The cuts of a later leader then say so.

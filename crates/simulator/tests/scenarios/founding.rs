@@ -1,6 +1,6 @@
 //! The coordinator dies just after it has let a shard be founded. Whatever that shard confirms must not go with its disks.
 
-use tidewater_protocol::{Event, Growth, NodeId, Restoration, SECOND, ShardId};
+use tidewater_protocol::{Event, Growth, NodeId, Request, Restoration, SECOND, ShardId};
 use tidewater_simulator::{
     Conditions, DiskCopy, Link, Response,
     generated::{Operation::*, Task, VALUES},
@@ -100,6 +100,40 @@ fn a_shard_that_waited_for_the_coordinator_serves_once_that_is_back_and_then_doe
     stage.await_new_leader(ALPHA);
     assert_eq!(try_to_save_rows(&mut stage), 8);
     stage.heal_and_check_every_promise();
+}
+
+fn restore_with_one_machine_late() -> Stage {
+    let mut stage = Stage::on_shared_nodes(3, 1, never_replacing());
+    assert_eq!(try_to_save_rows(&mut stage), 8);
+    let backup = stage.back_up(|_| ()).unwrap();
+    let restoration = Restoration::new(stage.layout(), backup.iter().map(|(capture, _)| capture.clone()), "new");
+    stage.restore_from(&backup, &restoration, never_replacing());
+    stage.crash(NodeId(0));
+    stage.run_for(SECOND);
+    stage
+}
+
+#[test]
+fn an_override_before_a_restored_cluster_has_a_coordinator_does_not_keep_it_from_getting_one() {
+    let mut stage = restore_with_one_machine_late();
+    stage.try_override(ALPHA).ok();
+    stage.run_for(SECOND);
+
+    cut_the_power_and_empty(&mut stage, &[]);
+    assert!(stage.leader(ShardId::COORDINATOR).is_some(), "the coordinator is never founded");
+    assert_eq!(stage.table("alpha", &VALUES).unwrap().len(), 8);
+}
+
+#[test]
+fn and_a_restored_cluster_can_still_be_started_without_a_machine_if_its_coordinator_goes_first() {
+    let mut stage = restore_with_one_machine_late();
+    stage.ask(Request::OverrideInDoubt(ShardId::COORDINATOR));
+    stage.await_new_leader(ShardId::COORDINATOR);
+    for shard in [HOME, ALPHA] {
+        stage.try_override(shard).unwrap();
+        stage.await_new_leader(shard);
+    }
+    assert_eq!(stage.table("alpha", &VALUES).unwrap().len(), 8);
 }
 
 /// The power fails in the first moments of a restored cluster, and then the operator goes round the machines once more.

@@ -91,6 +91,23 @@ def an_unreadable_sector_costs_only_its_own_replica(is_control):
         demand(restarts <= 2, f"one unreadable sector has restarted all of a node's replicas {restarts} times")
 
 
+@story(seconds=5, needs=["cc"])
+def a_look_that_fails_is_not_taken_for_missing_data(is_control):
+    """After a power cut, each node's first look at its data gives an error, and all are started again. Control: none does."""
+    library = os.path.abspath("failed_look.so")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("failed_look.c")], check=True)
+    hello = OneHost("hello", "--no-restart")
+    need("a first greeting", lambda: greet(hello, "early"))
+    hello.kill(0, 1, 2)
+    hello.start(0, 1, 2, LD_PRELOAD="" if is_control else library)
+    need("each to start or to give up", lambda: all(hello.by_hand[it].poll() or hello.ask("GET", "/v1/cluster", via=it)[0] for it in range(3)))
+    end(*hello.by_hand.values())
+    hello.start(0, 1, 2)
+    spoiled = sum((hello.data(it) / "set-aside").exists() for it in range(3))
+    demand(not spoiled, f"{spoiled} nodes have set their sound data aside")
+    demand(greet(hello, "later") == 2, "the first greeting is not counted")
+
+
 @story(seconds=30)
 def two_damaged_logs_give_no_wrong_answer(is_control):
     """One bit flips in the middle of two logs, while the third replica is behind. Control: in one log."""

@@ -61,7 +61,7 @@ impl DataFolder {
         } else if is_well_formed(&found) {
             return Err(OpenError::EditedIdentity { folder: folder.path.clone() });
         } else {
-            folder.begin(has_data(&folder.path)).map_err(failed)?;
+            has_data(&folder.path).and_then(|had_identity| folder.begin(had_identity)).map_err(failed)?;
         }
         folder.set_aside.measure();
         Ok(folder)
@@ -98,7 +98,7 @@ impl DataFolder {
         self.check_in_place()?;
         for name in [LOG, STORE] {
             let part = self.path.join(name);
-            if part.exists() && !numbered_entries(&part)?.is_empty() {
+            if part.try_exists()? && !numbered_entries(&part)?.is_empty() {
                 self.set_aside.take(
                     &part,
                     name,
@@ -140,14 +140,14 @@ impl Drop for DataFolder {
 }
 
 /// Whether a node has ever opened this folder, as far as it shows.
-pub fn has_data(folder: &Path) -> bool {
-    folder.join(IDENTITY).exists()
+pub fn has_data(folder: &Path) -> io::Result<bool> {
+    folder.join(IDENTITY).try_exists()
 }
 
 /// For a folder that is known to have had data. If it has none now, it opens as a damaged one and not as a new one, so
 /// that three such do not found a cluster.
 pub fn take_for_lost_if_empty(folder: &Path) -> io::Result<()> {
-    if has_data(folder) {
+    if has_data(folder)? {
         return Ok(());
     }
     tracing::error!(folder = %folder.display(), "this node's data is missing, and it counts as a bad disk. Check the mounts");

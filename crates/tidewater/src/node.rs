@@ -74,7 +74,7 @@ pub fn run_node<R: Routes>(
     running.sign(std::process::id());
     telemetry::start_logging();
 
-    let (data, has_had_data) = (folder.data(&args.name), folder.has_had_data(&args.name));
+    let (data, has_had_data) = (folder.data(&args.name), folder.has_had_data(&args.name)?);
     let is_unused = folder.is_unused();
     if has_had_data && !is_unused {
         tidewater_storage::take_for_lost_if_empty(&data).map_err(Error::file(&data))?;
@@ -131,11 +131,12 @@ fn note_use(folder: &Folder) {
 /// A disk that fails at the first start is tried again while the process runs, so its data may come later.
 fn note_first_data(folder: &Folder, node: &str) -> Result<(), Error> {
     let (folder, node, data) = (folder.clone(), node.to_owned(), folder.data(node));
-    if tidewater_storage::has_data(&data) {
+    let has_data = move || tidewater_storage::has_data(&data).unwrap_or(false);
+    if has_data() {
         return folder.note_data(&node);
     }
     let watch = move || {
-        while !tidewater_storage::has_data(&data) || folder.note_data(&node).is_err() {
+        while !has_data() || folder.note_data(&node).is_err() {
             thread::sleep(LOOK_FOR_DATA_EVERY);
         }
     };

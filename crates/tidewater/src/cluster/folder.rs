@@ -64,12 +64,12 @@ impl Folder {
     }
 
     /// If so and it finds none, it may well have some elsewhere, and so may all the others.
-    pub fn has_had_data(&self, node: &str) -> bool {
-        self.0.join(HAD_DATA).join(node).exists()
+    pub fn has_had_data(&self, node: &str) -> Result<bool, Error> {
+        is_there(&self.0.join(HAD_DATA).join(node))
     }
 
-    pub fn has_any_node_had_data(&self) -> bool {
-        self.0.join(HAD_DATA).exists()
+    pub fn has_any_node_had_data(&self) -> Result<bool, Error> {
+        is_there(&self.0.join(HAD_DATA))
     }
 
     pub fn note_data(&self, node: &str) -> Result<(), Error> {
@@ -97,6 +97,10 @@ impl Folder {
 
     pub fn restore_draft(&self) -> PathBuf {
         self.0.join(".nodes.draft")
+    }
+
+    pub fn has_restore_draft(&self) -> Result<bool, Error> {
+        is_there(&self.restore_draft())
     }
 
     pub fn log(&self, process: &str) -> PathBuf {
@@ -182,4 +186,9 @@ impl Folder {
         let json = serde_json::to_vec_pretty(value).map_err(|error| Error::file(&self.0)(error.into()))?;
         private_file::replace(&self.0, name, &json)
     }
+}
+
+/// For a file whose absence lets something begin from nothing. A look that fails does not show that.
+fn is_there(path: &Path) -> Result<bool, Error> {
+    path.try_exists().map_err(Error::file(path))
 }

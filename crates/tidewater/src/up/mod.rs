@@ -60,13 +60,13 @@ impl Up {
         folder.create()?;
         let what = format!("`up` on {}", folder.path().display());
         let running = PidFile::claim(&folder.up_pid_file(), &what, Duration::from_millis(500))?;
-        if folder.restore_draft().exists() {
+        if folder.has_restore_draft()? {
             return Err(Error::UnfinishedRestore(folder.path().into()));
         }
         running.sign(std::process::id());
 
         let saved = folder.saved_plan()?;
-        if saved.is_none() && args.config.is_none() && folder.has_any_node_had_data() {
+        if saved.is_none() && args.config.is_none() && folder.has_any_node_had_data()? {
             return Err(Error::PlanMissing(folder.path().into()));
         }
         saved.iter().for_each(|saved| requested.follow(saved));

@@ -55,6 +55,19 @@ pub fn nodes_that_start_while_each_ones_own_folder_is_away_found_no_cluster() {
     assert_eq!(ask(&info, "GET", "/taken"), r#"["first"]"#);
 }
 
+pub fn nor_do_they_if_they_cannot_tell_whether_they_have_had_data() {
+    let site = Site::new();
+    let (up, info) = site.up("--shards 1");
+    ask(&info, "PUT", "/orders/first");
+    up.stop(SIGTERM);
+    info.nodes.iter().for_each(|node| fs::remove_dir_all(&node.data).unwrap());
+    let marks = site.dir().join("had-data");
+    fs::rename(&marks, site.beside("marks")).unwrap();
+    symlink(&marks, &marks).unwrap();
+    info.nodes.iter().for_each(|node| Process::start(&node.command).ends_with(1, "had-data"));
+    assert!(!info.nodes.iter().any(|node| node.data.exists()), "they have made folders that will pass for new");
+}
+
 pub fn a_cluster_that_has_never_had_work_begins_again_from_empty_folders_and_is_guarded_from_then_on() {
     let site = Site::new();
     let (up, info) = site.up("--shards 1");

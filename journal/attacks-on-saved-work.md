@@ -92,6 +92,26 @@ Nothing was lost but what an override was told to give up, and nobody was charge
 - Giving a machine a new host under TLS stops its shards until the others have been restarted. Replacing it by a growth does not.
 - A grown cluster does not begin again until its `MACHINE.grown` notes are removed too.
 
+## A fifth attack
+
+A fifth person took the last of those fixes, and found no way to lose work that any disk still held. Four things did succeed, and are mended:
+
+- [A folder with only its plain files left](bug-only-the-plan-left.md) began an empty cluster.
+- [An error from the file system at a node's start](bug-failed-look.md) had it set its sound data aside.
+- [The note of growth](bug-note-of-growth-missing.md) could be lost, or never be written.
+- [An early override in a restored cluster](bug-override-before-first-coordinator.md) halted its coordinator.
+
+These were otherwise in vain:
+
+| attack | how much |
+|---|---|
+| New, restored and twice restored clusters, with crashes, cuts, splits, and overrides in a row while the coordinator was down. Then any of a shard's disks emptied, restored again, or robbed of logs or tables (`scenarios/young_shards.rs`) | 3,000 seeds |
+| One of 31 sets of files, on one, two or all machines, removed, moved away and back, cut to nothing, zeroed or overlaid with old copies. The nodes were running, stopped or killed, under load. | 420 clusters of real processes. Three lost work, all by old copies of two or three logs: see below. |
+| The same after a growth or in the middle of one, with the old cluster file or the new | 170 clusters |
+| The same on one host, also with services on nodes of their own, and after a new beginning while `unused`; or `up` killed on a full disk | 60 clusters |
+| Errors at random from every kind of call on files, syncs among them, on all nodes at once, with kills | 130 clusters |
+| Another application's `node` run on one, two or three of the folders, with checkouts in flight | 6 clusters |
+
 ## What still loses work
 
 - Two or three *old* disks of one shard, within one incarnation, as the guarantees say. Cutting the newest files of their logs short makes such disks, and so does putting old copies of `flush-log/` back, or deleting those files together with `ended-`.

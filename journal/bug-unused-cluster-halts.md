@@ -21,7 +21,7 @@ The removal is synced in the background, so that a slow disk holds up no ingress
 
 A cluster that *has* had work still halts when all its data is gone. No node can tell data that was deleted from data that is not mounted, and beginning again would answer 404
 for confirmed work, and charge for it again. So the reproduction of [an earlier life](bug-earlier-life.md), which empties every folder after 410 visits and expects a second life, is
-stopped at that step. [Its story](test-changes.md#the-story-of-a-folder-from-an-earlier-life) gets past by removing `had-data/` too.
+stopped at that step. [Its story](test-changes.md#the-story-of-a-folder-from-an-earlier-life) gets past by putting `unused` back.
 
 ## Test
 

@@ -773,6 +773,9 @@ confirmed visits, and needs a cluster that is well. What it leaves in `DIR` is j
 **The story was as strict, and is now stricter.** It has the same steps and had the same demand. But both took silence for a pass, whatever its cause, and on a crowded machine the story passed so in one
 of four runs of the build with the bug. After silence it now empties the stranger's folder, and demands the 61st visit.
 
+Since [the plan alone guards a cluster](bug-only-the-plan-left.md), removing `had-data/` no longer begins a second life. The story now also puts the file `unused` back, and so must
+a copy of the reproduction. No other step, and no demand, has changed. Verdict: to be read.
+
 ## The operator of the random seeds
 
 An override [now stops](bug-override-former-members.md) at entries that may or may not have committed, unless it is told to go on. The operator in

@@ -143,6 +143,7 @@ def a_folder_from_an_earlier_life_replaces_no_sound_replica(is_control):
         for node in (0, 1, 2):
             shutil.rmtree(hello.data(node))
         shutil.rmtree(hello.folder() / "had-data", ignore_errors=True)
+        (hello.folder() / "unused").touch()
 
     def keep_a_copy_and_begin_again():
         shutil.copytree(hello.data(2), "copy")

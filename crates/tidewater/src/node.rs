@@ -16,7 +16,7 @@ use hyper::service::{Service, service_fn};
 use tidewater_node::{ClusterKey, Departure, Host, NodeConfig};
 
 use crate::{
-    Application, Client, Error, NodeId,
+    Application, Client, Error, NodeId, ShardId,
     cluster::{Folder, PidFile, Place, Plan, membership},
     http::{Ingress, Request, Routes, Token, guarded, operator},
     own_path::own_path,
@@ -75,8 +75,10 @@ pub fn run_node<R: Routes>(
     telemetry::start_logging();
 
     let (data, has_had_data) = (folder.data(&args.name), folder.has_had_data(&args.name)?);
-    let is_unused = folder.is_unused();
-    if has_had_data && !is_unused {
+    // The mark may have gone with the data. But the plan tells too, and nothing begins without the coordinator.
+    let has_founded = !plan.is_unconfirmed && plan.layout.shard(ShardId::COORDINATOR).founders.contains(&id);
+    let is_unused = plan.machine.is_none() && folder.is_unused();
+    if (has_had_data || has_founded) && !is_unused {
         tidewater_storage::take_for_lost_if_empty(&data).map_err(Error::file(&data))?;
     }
 

@@ -130,10 +130,11 @@ impl Up {
 
     /// Starts everything, and looks after it until SIGINT or SIGTERM. Call it outside any async runtime.
     pub fn run(self) -> Result<(), Error> {
-        self.folder.save(&self.plan, &self.secret)?;
+        // First, since a plan without it is that of a cluster that has had work.
         if self.is_new_on_one_host {
             self.folder.note_unused()?;
         }
+        self.folder.save(&self.plan, &self.secret)?;
         if self.plan.tls {
             encryption::keep_warning_of_expiry(&self.plan, &self.folder);
         }

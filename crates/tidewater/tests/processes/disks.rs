@@ -68,6 +68,31 @@ pub fn nor_do_they_if_they_cannot_tell_whether_they_have_had_data() {
     assert!(!info.nodes.iter().any(|node| node.data.exists()), "they have made folders that will pass for new");
 }
 
+/// What `rm -r */*` leaves, or a copy to another disk that took no subfolder.
+fn keep_only_the_plain_files(site: &Site) {
+    let entries = fs::read_dir(site.dir()).unwrap().map(|entry| entry.unwrap().path());
+    entries.filter(|path| path.is_dir()).for_each(|folder| fs::remove_dir_all(folder).unwrap());
+}
+
+pub fn nor_if_the_plan_is_all_that_is_left() {
+    let site = Site::new();
+    let (up, info) = site.up("--shards 1");
+    ask(&info, "PUT", "/orders/first");
+    up.stop(SIGTERM);
+    keep_only_the_plain_files(&site);
+    let _up = site.run("up");
+    wait_until_halted(&site);
+}
+
+pub fn nor_if_it_is_all_that_is_left_on_each_of_several_machines() {
+    let (machines, ups, info) = Machines::found(3);
+    ask(&info, "PUT", "/orders/first");
+    ups.into_iter().for_each(|up| up.stop(SIGTERM));
+    machines.sites.iter().for_each(keep_only_the_plain_files);
+    let _ups = [0, 1, 2].map(|number| machines.start(number, &machines.first_file));
+    wait_until_halted(&machines.sites[0]);
+}
+
 pub fn a_cluster_that_has_never_had_work_begins_again_from_empty_folders_and_is_guarded_from_then_on() {
     let site = Site::new();
     let (up, info) = site.up("--shards 1");

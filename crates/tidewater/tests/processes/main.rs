@@ -44,6 +44,8 @@ fn main() -> ExitCode {
         disks::nodes_that_start_while_the_folder_of_all_their_data_is_away_found_no_cluster,
         disks::nodes_that_start_while_each_ones_own_folder_is_away_found_no_cluster,
         disks::nor_do_they_if_they_cannot_tell_whether_they_have_had_data,
+        disks::nor_if_the_plan_is_all_that_is_left,
+        disks::nor_if_it_is_all_that_is_left_on_each_of_several_machines,
         disks::a_cluster_that_has_never_had_work_begins_again_from_empty_folders_and_is_guarded_from_then_on,
         disks::a_node_whose_disk_failed_at_first_is_known_to_have_had_data_all_the_same,
         disks::one_machine_that_has_lost_the_folder_of_all_its_data_heals_unaided,

@@ -87,6 +87,13 @@ impl Debts {
         self.pending.push(undos);
     }
 
+    /// For a replayed chain that first left with another input than its code now gives it.
+    pub(super) fn keep_input(&mut self, position: u32, input: &Bytes) {
+        if let Some(undos) = self.pending.iter_mut().rfind(|undos| undos.position == position) {
+            undos.input = input.clone();
+        }
+    }
+
     /// The code is gone, though a future that it leaked may never have been dropped.
     pub(super) fn abandon_all(&mut self) {
         self.abandoned = self.pending.iter().map(|undos| undos.position).collect();

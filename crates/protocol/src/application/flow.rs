@@ -281,6 +281,15 @@ impl Execution {
         Ok(Some(ending?.map_err(|failure| self.flow.exchange().with_leftovers(failure, application))))
     }
 
+    /// Gives a replayed chain the input that it first left with, and its undos too: they must undo what was done, and
+    /// not what this build would have done. A child has no undos, and knows its own input.
+    pub fn keep_first_input(&mut self, position: u32, command: &mut Command, first: Bytes) {
+        if let InputType::Step(_) = command.input_type {
+            self.flow.exchange().debts.keep_input(position, &first);
+            command.input = first;
+        }
+    }
+
     pub fn take_commands(&mut self) -> SmallVec<[(u32, Command); 1]> {
         std::mem::take(&mut self.flow.exchange().commands)
     }

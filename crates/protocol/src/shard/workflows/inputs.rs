@@ -64,9 +64,10 @@ impl Inputs {
         }
     }
 
-    /// Takes the code's next chain. An error says that the journal has another.
-    pub fn compare(&mut self, command: &Command) -> Result<(), &'static str> {
-        let Some(expected) = self.expected.pop_front() else { return Ok(()) };
+    /// Takes the code's next chain. An error says that the journal has another. Gives the journal's input if that
+    /// agrees without being the same bytes.
+    pub fn compare(&mut self, command: &Command) -> Result<Option<Bytes>, &'static str> {
+        let Some(expected) = self.expected.pop_front() else { return Ok(None) };
         let (value, reader) = command.value();
         let is_unchanged = match &expected {
             GivenInput::AsStarted => self.is_as_started(&value),
@@ -74,15 +75,15 @@ impl Inputs {
             GivenInput::Digest { bytes, .. } => xxh3_64(&value) == *bytes,
         };
         if is_unchanged {
-            return Ok(());
+            return Ok(None);
         }
         self.read_bytes += value.len();
-        let agrees = match expected {
-            GivenInput::AsStarted => reader.agrees(&self.started_with, &value),
-            GivenInput::Whole(earlier) => reader.agrees(&earlier, &value),
-            GivenInput::Digest { meaning, .. } => reader.digest(&value) == meaning,
+        let (agrees, first) = match expected {
+            GivenInput::AsStarted => (reader.agrees(&self.started_with, &value), Some(self.started_with.clone())),
+            GivenInput::Whole(earlier) => (reader.agrees(&earlier, &value), Some(earlier)),
+            GivenInput::Digest { meaning, .. } => (reader.digest(&value) == meaning, None),
         };
-        if agrees { Ok(()) } else { Err("its journal has another input there") }
+        if agrees { Ok(first) } else { Err("its journal has another input there") }
     }
 
     pub fn take_work(&mut self) -> usize {
@@ -111,6 +112,6 @@ mod tests {
         assert!(matches!(line, Write::Chain { input: GivenInput::AsStarted, .. }));
 
         inputs.expect([line].iter());
-        assert_eq!((inputs.compare(&step), inputs.take_work()), (Ok(()), 0));
+        assert_eq!((inputs.compare(&step), inputs.take_work()), (Ok(None), 0));
     }
 }

@@ -102,16 +102,19 @@ impl Progress {
         if let Some(outcome) = advanced.map_err(|panic| panic.to_string())? {
             self.returned = Some(outcome);
         }
-        for (position, command) in execution.take_commands() {
+        for (position, mut command) in execution.take_commands() {
             self.step_digest.add(command.hops.len(), command.digest);
-            let misfit = if execution.patches().is_replaying() && self.step_digest.strays_from(self.journaled_digest) {
-                Some("up to there its journal has other steps or keys")
+            let fit = if execution.patches().is_replaying() && self.step_digest.strays_from(self.journaled_digest) {
+                Err("up to there its journal has other steps or keys")
             } else {
-                self.inputs.compare(&command).err()
+                self.inputs.compare(&command)
             };
-            if let Some(misfit) = misfit {
+            let first_input = fit.map_err(|misfit| {
                 let steps: Vec<_> = command.hops.iter().map(|hop| application.name_of(hop.handler)).collect();
-                return Err(format!("its code asks for `{}` at step {position}, but {misfit}", steps.join("`, `")));
+                format!("its code asks for `{}` at step {position}, but {misfit}", steps.join("`, `"))
+            })?;
+            if let Some(first) = first_input {
+                execution.keep_first_input(position, &mut command, first);
             }
             self.sent.push(Box::new(Sent {
                 position,

@@ -98,7 +98,8 @@ pub(crate) enum Bodies {
 
 impl Reader {
     /// A part counts if this build would write it again as it is, in both inputs. If not, another build wrote it, and
-    /// what that one dropped or changed is not known. `None` if this build cannot read one of them at all.
+    /// what that one dropped or changed is not known. `None` if this build cannot read one of them at all, or if
+    /// they differ only in parts that were written, and that it reads otherwise or may be reading by another name.
     pub fn is_one_request(self, left: &[u8], right: &[u8], bodies: Bodies) -> Option<bool> {
         if left == right {
             return Some(true);
@@ -108,7 +109,7 @@ impl Reader {
         let ((left_written, left), (right_written, right)) = (readings(left)?, readings(right)?);
         let paths = Paths::of([&left, &right]);
 
-        let mut unknown = BTreeSet::new();
+        let (mut unknown, mut unsure) = (BTreeSet::new(), BTreeSet::<u64>::new());
         let sides = [(left_text, &left_written, &left, &right), (right_text, &right_written, &right, &left)];
         for (text, as_written, value, other) in sides {
             let (written, read) = (paths.contents(as_written), paths.contents(value));
@@ -116,7 +117,13 @@ impl Reader {
                 let (then, now) = (Marks::written_after(text), self.skips(text));
                 let known = paths.skipped_by_one([as_written, value], |field| then.have(field) || now.has(field));
                 let changed = written.keys().chain(read.keys()).filter(|path| written.get(path) != read.get(path));
-                unknown.extend(changed.filter(|path| !known.contains(path)));
+                // What is read otherwise each time, such as the time, came from no client.
+                let again = paths.contents(&self.read(value.to_string().as_bytes())?);
+                let has_lost_a_field = written.keys().any(|path| !read.contains_key(path) && !known.contains(path));
+                for path in changed.filter(|path| !known.contains(path)) {
+                    let is_new = !written.contains_key(path) && !has_lost_a_field;
+                    if is_new || again.get(path) != read.get(path) { &mut unknown } else { &mut unsure }.insert(*path);
+                }
                 // That build may have lacked a field which this one skips while it is empty. If it had it, it has said so.
                 if bodies != Bodies::Different {
                     let new = paths.fields.iter().filter(|(_, field)| now.has(**field) && !then.may_have(**field));
@@ -128,8 +135,17 @@ impl Reader {
                 unknown.extend(paths.with_scalars_of_its_own(value, other));
             }
         }
-        let [known_left, known_right] = [&left, &right].map(|value| paths.without(value, 0, &unknown));
-        Some(self.only_sets_differ(&left, [&known_left, &known_right]))
+        let agree_without = |left_out: &BTreeSet<u64>| {
+            let [known_left, known_right] = [&left, &right].map(|value| paths.without(value, 0, left_out));
+            self.only_sets_differ(&left, [&known_left, &known_right])
+        };
+        if agree_without(&unknown) {
+            Some(true)
+        } else if unsure.is_empty() || !agree_without(&(&unknown | &unsure)) {
+            Some(false)
+        } else {
+            None
+        }
     }
 }
 

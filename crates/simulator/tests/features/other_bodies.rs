@@ -1,7 +1,11 @@
 //! After an upgrade, a body that differs from the first is not taken for it.
 
-use serde::{Deserialize, Serialize};
-use tidewater_protocol::{Application, Response, Settings, Signal, StartInput, Until, Value, Workflow};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use serde::{Deserialize, Deserializer, Serialize};
+use tidewater_protocol::{
+    Application, Response, SECOND, Settings, ShardId, Signal, StartInput, Until, Value, Workflow,
+};
 use tidewater_simulator::{
     Cluster,
     value::{self, BodyDigest},
@@ -100,4 +104,74 @@ fn what_a_signal_says_of_skipped_fields_does_not_count_towards_its_size() {
         cluster.insist(&order::<()>().signal(cluster.layout(), "one", &NOTE, "id", &note)).unwrap() == Response::Done
     };
     assert!(!is_taken((64 << 10) + 1) && is_taken(64 << 10));
+}
+
+#[derive(Serialize, Deserialize)]
+struct Payment {
+    amount: u32,
+}
+
+/// Pays 100, upgrades, and then sends the same id with the same sum and with another.
+fn pay_again_as<Next: Value>(same: &str, other: &str) {
+    let mut cluster = stage::start(build::<Payment>(), Settings::default());
+    assert!(joins::<Payment>(&mut cluster, "one", r#"{"amount": 100}"#));
+    cluster.deploy(build::<Next>());
+    stage::cut_power(&mut cluster);
+    assert!(joins::<Next>(&mut cluster, "one", same));
+
+    let start = order::<Next>().start(cluster.layout(), "one", &value::decode(other.as_bytes()).unwrap(), Until::Ended);
+    let ticket = cluster.submit(cluster.leader(ShardId(1)).unwrap(), start);
+    cluster.run_for(10 * SECOND);
+    let answer = cluster.response(ticket).unwrap();
+    assert!(matches!(answer, Response::Unavailable(_)), "a payment of 999 was answered with {answer:?}");
+}
+
+#[test]
+fn a_field_that_is_read_under_its_former_name_does_not_let_any_sum_join() {
+    #[derive(Serialize, Deserialize)]
+    struct Renamed {
+        #[serde(alias = "amount")]
+        cents: u32,
+    }
+    pay_again_as::<Renamed>(r#"{"cents": 100}"#, r#"{"cents": 999}"#);
+}
+
+#[test]
+fn nor_does_one_that_is_now_written_as_text() {
+    #[derive(Serialize, Deserialize)]
+    struct Decimal {
+        #[serde(deserialize_with = "as_text")]
+        amount: String,
+    }
+    fn as_text<'de, D: Deserializer<'de>>(from: D) -> Result<String, D::Error> {
+        #[derive(Deserialize)]
+        #[serde(untagged)]
+        enum Sum {
+            Number(u32),
+            Text(String),
+        }
+        Sum::deserialize(from).map(|sum| match sum {
+            Sum::Number(number) => number.to_string(),
+            Sum::Text(text) => text,
+        })
+    }
+    pay_again_as::<Decimal>(r#"{"amount": "100"}"#, r#"{"amount": "999"}"#);
+}
+
+#[test]
+fn but_a_field_that_is_made_anew_at_each_reading_still_does_not_count() {
+    static READINGS: AtomicU32 = AtomicU32::new(0);
+    fn next_reading() -> u32 {
+        READINGS.fetch_add(1, Relaxed)
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Stamped {
+        amount: u32,
+        #[serde(skip_deserializing, default = "next_reading")]
+        stamp: u32,
+    }
+    let mut cluster = stage::start(build::<Stamped>(), Settings::default());
+    assert!(joins::<Stamped>(&mut cluster, "one", r#"{"amount": 100}"#));
+    let mut start = |amount| stage::Role(order(), "one").start(&mut cluster, &Stamped { amount, stamp: u32::MAX });
+    assert!(matches!([start(100), start(999)], [Response::Ended { .. }, Response::Conflict]));
 }

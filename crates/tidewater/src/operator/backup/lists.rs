@@ -16,13 +16,20 @@ pub struct ListedCall {
 }
 
 fn call_in(line: &str) -> Option<&str> {
-    Some(line.trim_start_matches('\u{feff}').trim()).filter(|line| line.starts_with('{'))
+    Some(line.trim_start_matches('\u{feff}').trim()).filter(|line| line.starts_with(['{', '[']))
 }
 
 /// A line that only looks like a call is refused. Taken for an id, it would leave the real one free to call again.
 pub fn calls_in(list: &str) -> impl Iterator<Item = Result<ListedCall, String>> {
     (1..).zip(list.split('\n')).filter_map(|(number, line)| {
-        Some(serde_json::from_str(call_in(line)?).map_err(|why| {
+        let line = call_in(line)?;
+        if line.starts_with('[') {
+            return Some(Err(format!(
+                "line {number} begins a JSON array; give each id or call a line of its own, as `jq -c '.[]'` does, \
+                 and write an id that begins with a bracket as a JSON string"
+            )));
+        }
+        Some(serde_json::from_str(line).map_err(|why| {
             format!(
                 "line {number} is not a whole JSON object with `id`, `effect` and `input` ({why}); \
                  write an id that begins with a brace as a JSON string"
@@ -50,6 +57,17 @@ mod tests {
         let ids = ids_in("\u{feff}first\r\n padded \n\"two\\nlines\"\nreturn\r\n\nlast");
         assert!(["first", "padded", " padded ", "two\nlines", "return\r", "last"].iter().all(|id| ids.contains(*id)));
         assert_eq!(ids_in("plain\n").len(), 1);
+    }
+
+    #[test]
+    fn a_json_array_is_refused_and_not_taken_for_one_id() {
+        for list in
+            [r#"["ada","bob"]"#, r#"[{"id": "ada", "effect": "bank/pay", "input": 7}]"#, "[\n\"ada\",\n\"bob\"\n]"]
+        {
+            assert!(calls_in(list).any(|line| line.is_err()), "{list} was taken for ids");
+        }
+        assert!(calls_in(r#"["ada","bank/pay",7]"#).all(|line| line.is_err()));
+        assert!(ids_in(r#""[odd]""#).contains("[odd]"));
     }
 
     #[test]

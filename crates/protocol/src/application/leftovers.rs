@@ -14,7 +14,7 @@ pub(super) struct Leftovers {
     doubts: Vec<(u32, u32, HandlerId)>,
     /// The positions of those whose results the code has taken, in that order.
     pub taken: Vec<u32>,
-    /// Those among them that went to the loser of a race, and were dropped with it.
+    /// Those among them that went to the loser of a race, and were dropped with it, or that a join may have hidden behind another.
     pub dropped: BTreeSet<u32>,
     /// Those that were under way when a limit stopped the code, which might have named undos for them.
     pub cut_off: BTreeSet<u32>,

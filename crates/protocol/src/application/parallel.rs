@@ -12,16 +12,16 @@ use std::{
 pub use futures_util::future::Either;
 use futures_util::{FutureExt, StreamExt, future, stream::FuturesOrdered};
 
-use super::{Failure, Flow, Relation, branch::Branch};
+use super::{Failure, Flow, Relation, branch::Branch, leftovers::Leftovers};
 use crate::door::{self, Guarded};
 
 impl Flow {
     /// Runs both at once, and waits for both.
     pub async fn join<A: IntoFuture, B: IntoFuture>(&self, left: A, right: B) -> (A::Output, B::Output) {
         let side = self.fork(Relation::Joined);
-        let both = future::join(joined(self, side(0), left), joined(self, side(1), right));
+        let both = pin!(future::join(joined(self, side(0), left), joined(self, side(1), right)));
         self.begin_wait().await;
-        let (left, right) = both.await;
+        let (left, right) = self.gathering(both).await;
         (hand_back(left), hand_back(right))
     }
 
@@ -32,7 +32,18 @@ impl Flow {
         let branches: FuturesOrdered<_> =
             all.into_iter().enumerate().map(|(number, work)| joined(self, side(number), work)).collect();
         self.begin_wait().await;
-        branches.collect::<Vec<_>>().await.into_iter().map(hand_back).collect()
+        self.gathering(pin!(branches.collect::<Vec<_>>())).await.into_iter().map(hand_back).collect()
+    }
+
+    /// Code that is given several failures at once passes on only one, so a run that fails names the doubts among them.
+    fn gathering<F: Future>(&self, mut branches: Pin<&mut F>) -> impl Future<Output = F::Output> {
+        poll_fn(move |context| {
+            let before = self.exchange().leftovers.taken.len();
+            let polled = branches.as_mut().poll(context);
+            let Leftovers { taken, dropped, .. } = &mut self.exchange().leftovers;
+            dropped.extend(&taken[before..]);
+            polled
+        })
     }
 
     /// Runs both at once, until one is done. A losing timer is withdrawn, and a losing child is cancelled. A losing

@@ -303,6 +303,27 @@ fn and_so_is_one_that_was_dropped_with_the_loser_of_a_race() {
 }
 
 #[test]
+fn and_one_that_came_out_of_a_join_behind_a_plain_failure() {
+    let cluster = begin(|flow, ()| async move {
+        let (room, fax) = flow.join(flow.call(&RELEASE, "", &1), flow.call(&FAX, "", &())).await;
+        room?;
+        fax
+    });
+    assert_is_left_in_doubt(cluster, "locked. In doubt (1): step 1 `desk/fax`.");
+}
+
+#[test]
+fn or_behind_a_cancelled_child_whose_sibling_could_not_undo_its_steps() {
+    let mut cluster = begin(|flow, ()| async move {
+        let children = [&WATCHDOG, &STUCK].map(|workflow| flow.child(workflow, "child", &()));
+        flow.join_all(children).await.into_iter().collect()
+    });
+    cluster.run_for(SECOND);
+    Role(BOOK, "one").order(&mut cluster, RunOrder::Cancel);
+    assert_is_left_in_doubt(cluster, "cancelled. In doubt (1): step 1 `home/stuck`.");
+}
+
+#[test]
 fn but_a_doubt_that_the_code_was_told_of_is_its_own_to_report() {
     let cluster = begin(|flow, ()| async move {
         assert!(flow.timeout(Duration::from_secs(5), flow.call(&FAX, "", &())).await.is_err());

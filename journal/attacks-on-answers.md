@@ -58,3 +58,21 @@ A third person tried to break the fixes that the second attack led to. **Wrong a
 
 Only read, and not run: the lines of ancestors, the names that a split copies, the reply to a kill, `resume`, the age of a home's word, and orders from a `Client` on an application's own thread.
 No way was seen to have a call made twice, or after a kill, beyond [those that are known](bug-call-after-kill.md).
+
+## A fourth attack
+
+Another who wrote none of the fixes made new applications from the documents. Those showed the last two of these. The first two were suspected from the source, and then shown by a run. **Wrong answers came out**, none of which needs a fault, and all are mended.
+
+- [An undo gave back more than its step had taken](bug-undo-gets-new-input.md), after an upgrade that filled a new field.
+- [A renamed field let any value join](bug-renamed-field-joins.md).
+- [A join hid a doubt behind another failure](bug-join-hides-doubt.md).
+- [A restore took a JSON array for one id](bug-list-as-json-array.md).
+
+| what held | how it was tried | what the books demanded |
+|---|---|---|
+| Random workflows of steps, chains, both kinds of effect and of undo, children, signals, timers, joins and timeouts, beside a next build that deletes, adds, reverses or joins parts of them | 900 seeds each with patches, without, and without but with splits. Then 150 of each in which the next build also fills a new field. | Nothing happens twice. A success did just what it says, and a failure has undone its steps, each with its own input. |
+| Counters, pools and rows of one name, used several times in one step, with changing limits, repeated items and both kinds of failure | 200 seeds with every fault, half of them with splits | Every answer is a plain model's. |
+| 31 awkward uses of `Flow`: two undos for a step, a child that is asked for again after the retention, the longest timers, signals that are both waiting | each with and without power cuts | What the guide says. It did not say that giving up a wait for a spawned child cancels it, and now does. |
+| The generated routes, on real processes | 15 odd ids, 29 pairs of near bodies, a cluster that is begun again, and 13 spellings of a restore's list | No two requests pass for one unless they hold the same numbers once read, and no idempotency key comes twice. |
+
+Not tried: upgrades, growth or retention on real processes, and restores amid faults.

@@ -31,7 +31,10 @@ pub struct KillReplies {
     /// When each shard was last told which runs live.
     vouched: BTreeMap<ShardId, Micros>,
     callers: Callers,
-    waiting: Vec<(ClientId, Bytes, Response)>,
+    /// Until when there may be calls for runs that were killed on another shard, whose endings a split has brought here.
+    inherited_until: Micros,
+    /// Each with the time before which it is not sent.
+    waiting: Vec<(ClientId, Bytes, Micros, Response)>,
 }
 
 impl KillReplies {
@@ -52,6 +55,11 @@ impl KillReplies {
         shards.for_each(|shard| self.note_caller(shard, killed, env.now, env));
     }
 
+    /// Only the shard that killed a run knows who could call for it, and hears from them.
+    pub fn note_split(&mut self, env: &Environment) {
+        self.inherited_until = env.now + word_lasts(env);
+    }
+
     /// The runs are in order.
     pub fn note_heard(&mut self, by: ShardId, runs: &[RunId], context: &mut Context) {
         for callers in self.callers.values_mut() {
@@ -62,11 +70,21 @@ impl KillReplies {
 
     /// It waits for no other run that this leader has killed, or a stream of kills would keep them all waiting.
     pub fn send(&mut self, client: ClientId, key: Bytes, response: Response, context: &mut Context) {
+        self.send_from(0, client, key, response, context);
+    }
+
+    /// For a kill that finds its run ended, perhaps by an earlier try that went to the shard's parent.
+    pub fn send_again(&mut self, client: ClientId, key: Bytes, response: Response, context: &mut Context) {
+        let was_killed = matches!(&response, Response::Ended { outcome: Err(failure), .. } if failure.is_killed());
+        self.send_from(if was_killed { self.inherited_until } else { 0 }, client, key, response, context);
+    }
+
+    fn send_from(&mut self, from: Micros, client: ClientId, key: Bytes, response: Response, context: &mut Context) {
         self.waiting.retain(|(other, ..)| *other != client);
-        if !may_call(&self.callers, &key, context.now) {
+        if from <= context.now && !may_call(&self.callers, &key, context.now) {
             context.respond(client, response);
         } else if self.waiting.len() < MOST_WAITING {
-            self.waiting.push((client, key, response));
+            self.waiting.push((client, key, from, response));
         } else {
             context.respond(client, Response::Unavailable(Unavailable::Overloaded));
         }
@@ -75,7 +93,8 @@ impl KillReplies {
     pub fn send_if_due(&mut self, context: &mut Context) {
         let now = context.now;
         self.callers.retain(|_, callers| callers.values().any(|&until| now <= until));
-        for (client, _, response) in self.waiting.extract_if(.., |(_, key, _)| !may_call(&self.callers, key, now)) {
+        let due = self.waiting.extract_if(.., |(_, key, from, _)| *from <= now && !may_call(&self.callers, key, now));
+        for (client, .., response) in due {
             context.respond(client, response);
         }
     }

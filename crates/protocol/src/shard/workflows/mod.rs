@@ -186,6 +186,10 @@ impl Workflows {
             kill_replies: KillReplies::default(),
         };
         executor.head().killed.iter().for_each(|&run| workflows.kill_replies.note_any_caller(&(run, None), context));
+        if context.layout.parent(workflows.shard).is_some() {
+            // A new leader cannot tell how long ago its shard was split off.
+            workflows.kill_replies.note_split(context);
+        }
         // Replaying the rewound runs ahead of the rest would send chains whose low watermark passes runs not yet
         // listed.
         workflows.decide(executor, context);

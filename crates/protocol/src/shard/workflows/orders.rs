@@ -33,7 +33,7 @@ impl Workflows {
         let Some(run) = self.unfinished_run(&key, executor, context) else {
             return match executor.past_of(&key, &mut context.store).0 {
                 Some(EndedRun { ending: Ending { outcome, rollbacks, .. }, .. }) if order == RunOrder::Kill => {
-                    self.kill_replies.send(client, key, Response::Ended { outcome, rollbacks }, context);
+                    self.kill_replies.send_again(client, key, Response::Ended { outcome, rollbacks }, context);
                 }
                 Some(EndedRun { ending: Ending { outcome, rollbacks, .. }, .. }) => {
                     context.respond(client, Response::Ended { outcome, rollbacks });

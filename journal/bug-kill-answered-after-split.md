@@ -1,0 +1,25 @@
+# A kill was answered too soon if its run's home was split just then, and a call followed
+
+**Mended.** Broken promise.
+
+## How it showed
+
+In one of 400 simulated clusters whose runs were killed among crashes, stops and splits. An idempotent call was repeated after the operator had been told that its run was killed.
+
+## Cause
+
+A kill's reply [waits](bug-call-after-kill.md) until the shards that could call have heard. Only the home knows which those are. A split moved the run's ending to the new shard,
+which got the kill's next try, and answered it at once.
+
+## Fix
+
+For its first 8 s of serving, a shard that came from a split holds back the reply to a kill that finds its run killed already. The kill came before the split, so by then all word of the run has lapsed.
+A later leader cannot tell how long ago the split was, and does the same.
+
+## Test
+
+`nor_if_the_kill_is_answered_by_a_shard_that_has_just_been_split_from_the_home`, in `scenarios/late_calls.rs`.
+
+## Cost
+
+On such a shard, a second kill of a run takes up to 8 s just after a split or a change of leader. A first kill takes no longer. No format changed.

@@ -1,4 +1,4 @@
-# A kill was answered too soon if its run's home was split just then, and a call followed
+# A kill was answered too soon if a shard was split just then, and a call followed
 
 **Mended.** Broken promise.
 
@@ -11,15 +11,19 @@ In one of 400 simulated clusters whose runs were killed among crashes, stops and
 A kill's reply [waits](bug-call-after-kill.md) until the shards that could call have heard. Only the home knows which those are. A split moved the run's ending to the new shard,
 which got the kill's next try, and answered it at once.
 
+Looking for the like showed a second way. A shard of the effect's service was split after the kill and before it heard. Its word that it had heard released the reply, and the new shard then called.
+
 ## Fix
 
 For its first 8 s of serving, a shard that came from a split holds back the reply to a kill that finds its run killed already. The kill came before the split, so by then all word of the run has lapsed.
 A later leader cannot tell how long ago the split was, and does the same.
 
+And if the cluster has grown since a kill, no shard's word shortens the wait for that reply. It comes when all word of the run has lapsed.
+
 ## Test
 
-`nor_if_the_kill_is_answered_by_a_shard_that_has_just_been_split_from_the_home`, in `scenarios/late_calls.rs`.
+`nor_if_the_kill_is_answered_by_a_shard_that_has_just_been_split_from_the_home` and the one after it, in `scenarios/late_calls.rs`.
 
 ## Cost
 
-On such a shard, a second kill of a run takes up to 8 s just after a split or a change of leader. A first kill takes no longer. No format changed.
+On such a shard, a second kill of a run takes up to 8 s just after a split or a change of leader. So does a kill that is waiting just as the cluster grows. No format changed.

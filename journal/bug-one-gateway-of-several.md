@@ -22,6 +22,8 @@ Not counting the waiting calls was tried, with a build from before they were cou
 
 An effect for each gateway would mend it. But the workflow would then depend on how many there are, and a run could not be replayed with another list.
 
+Both limits act before an intent is logged, when no code of the outside has seen the input. So a mend needs a new way for an outside to say which of its parts a call is for, and a room for each part.
+
 ## Test
 
 `checks/stories/run a_dead_gateway`. Marked as expected to fail.

@@ -19,11 +19,11 @@ const MOST_WAITING: usize = 1_024;
 /// A killed run, with its key, which is all that a kill that is sent again has. Earlier leaders' kills have left no key.
 pub type Killed = (RunId, Option<Bytes>);
 
-/// Until when a shard may call for a killed run, unless it hears. They go by the run's key.
-type Callers = BTreeMap<Option<Bytes>, BTreeMap<(ShardId, RunId), Micros>>;
+/// Until when a shard may call for a killed run, unless it hears, with the layout's version at the kill. They go by the run's key.
+type Callers = BTreeMap<Option<Bytes>, BTreeMap<(ShardId, RunId), (Micros, u32)>>;
 
 fn may_call(callers: &Callers, key: &Bytes, now: Micros) -> bool {
-    [None, Some(key.clone())].iter().filter_map(|key| callers.get(key)).flatten().any(|(_, &until)| now <= until)
+    [None, Some(key.clone())].iter().filter_map(|key| callers.get(key)).flatten().any(|(_, &(until, _))| now <= until)
 }
 
 #[derive(Default)]
@@ -45,7 +45,8 @@ impl KillReplies {
     /// A chain of this killed run, which was first `sent` then, may make a call from this shard.
     pub fn note_caller(&mut self, shard: ShardId, (run, key): &Killed, sent: Micros, env: &Environment) {
         let word = self.vouched.get(&shard).map_or(sent, |&vouched| vouched.max(sent));
-        let until = self.callers.entry(key.clone()).or_default().entry((shard, *run)).or_default();
+        let callers = self.callers.entry(key.clone()).or_default();
+        let (until, _) = callers.entry((shard, *run)).or_insert((0, env.layout.version));
         *until = (word + word_lasts(env)).max(*until);
     }
 
@@ -60,10 +61,12 @@ impl KillReplies {
         self.inherited_until = env.now + word_lasts(env);
     }
 
-    /// The runs are in order.
+    /// The runs are in order. If the cluster has grown since a kill, the shard may have given its step to one that has not heard.
     pub fn note_heard(&mut self, by: ShardId, runs: &[RunId], context: &mut Context) {
         for callers in self.callers.values_mut() {
-            callers.retain(|(shard, run), _| *shard != by || runs.binary_search(run).is_err());
+            callers.retain(|(shard, run), (_, version)| {
+                *shard != by || runs.binary_search(run).is_err() || *version != context.layout.version
+            });
         }
         self.send_if_due(context);
     }
@@ -92,7 +95,7 @@ impl KillReplies {
 
     pub fn send_if_due(&mut self, context: &mut Context) {
         let now = context.now;
-        self.callers.retain(|_, callers| callers.values().any(|&until| now <= until));
+        self.callers.retain(|_, callers| callers.values().any(|&(until, _)| now <= until));
         let due = self.waiting.extract_if(.., |(_, key, from, _)| *from <= now && !may_call(&self.callers, key, now));
         for (client, .., response) in due {
             context.respond(client, response);

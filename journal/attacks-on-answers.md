@@ -87,6 +87,6 @@ Someone who wrote none of them attacked the latest fixes to undos, races, childr
 | Terms that are listed for an ancestor | 3,000 clusters of 16 lines, up to 39 deep, of children that are awaited, spawned or cancelled at once. They were backed up as they grew, and restored once or twice, among crashes and splits. | No answer was taken for another amount, and none was refused for the same. |
 | Undos behind crowds | The notary, with many more wide steps and `compensate`s, and busy branches beside them: 360 seeds, and 150 with splits and two builds. Also 300 as it is, on nodes of 4 MiB. | No wrong answer. In one seed a split outlasted the checker's patience, and was still going on. |
 | Races in a shortage | 1,050 clusters of 100 runs with random plans: races and joins of children, by `Flow`'s combinators and by their own, among crashes and splits | Every run ended. |
-| Kills | Clusters of 20 runs that call without a pause, killed among crashes, stops, stalled disks, lost news and splits | The bug above. |
+| Kills | Over 400 clusters of 20 runs that call without a pause, killed among crashes, stops, stalled disks, lost news and splits | The bug above. |
 
 Nothing here used real processes, or changed a type between builds.

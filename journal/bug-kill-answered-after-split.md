@@ -12,17 +12,18 @@ A kill's reply [waits](bug-call-after-kill.md) until the shards that could call 
 which got the kill's next try, and answered it at once.
 
 Looking for the like showed a second way. A shard of the effect's service was split after the kill and before it heard. Its word that it had heard released the reply, and the new shard then called.
+Nor was that shard ever told, so if it was stopped with the step unread, it called when it came back, however late.
 
 ## Fix
 
 For its first 8 s of serving, a shard that came from a split holds back the reply to a kill that finds its run killed already. The kill came before the split, so by then all word of the run has lapsed.
 A later leader cannot tell how long ago the split was, and does the same.
 
-And if the cluster has grown since a kill, no shard's word shortens the wait for that reply. It comes when all word of the run has lapsed.
+And if the cluster has grown since a kill, no shard's word shortens the wait for that reply. It comes when all word of the run has lapsed. The telling begins again, with the new shards too.
 
 ## Test
 
-`nor_if_the_kill_is_answered_by_a_shard_that_has_just_been_split_from_the_home` and the one after it, in `scenarios/late_calls.rs`.
+`nor_if_the_kill_is_answered_by_a_shard_that_has_just_been_split_from_the_home` and the two after it, in `scenarios/late_calls.rs`.
 
 ## Cost
 

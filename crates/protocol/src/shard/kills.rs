@@ -32,6 +32,8 @@ pub struct Kills {
     round: Round,
     runs: Vec<RunId>,
     unheard: BTreeSet<ShardId>,
+    /// Of the layout whose shards are being told. A shard that is split off meanwhile must hear too.
+    layout_version: u32,
     due: Micros,
 }
 
@@ -42,7 +44,8 @@ impl Kills {
         }
         let runs = untold(workflows, executor);
         let Some(&last) = runs.last() else { return };
-        if runs != self.runs {
+        if runs != self.runs || self.layout_version != context.layout.version {
+            self.layout_version = context.layout.version;
             self.unheard = context.layout.shard_ids().filter(|&shard| shard != ShardId::COORDINATOR).collect();
             (self.round, self.runs) = (Round(executor.incarnation(), self.round.1 + 1), runs);
         }
@@ -60,7 +63,7 @@ impl Kills {
         executor: &mut Executor,
         context: &mut Context,
     ) {
-        if round != self.round || !self.unheard.remove(&by) {
+        if round != self.round || self.layout_version != context.layout.version || !self.unheard.remove(&by) {
             return;
         }
         workflows.kill_replies.note_heard(by, &self.runs, context);

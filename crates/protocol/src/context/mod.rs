@@ -42,6 +42,8 @@ pub struct Context {
     pub result_bytes: ResultBytes,
     /// The node's replicas have logged too much while they wait for their checkpoints.
     pub is_store_behind: bool,
+    /// The coordinator has answered this thread's status, and so told it of every shard, its own included.
+    pub is_briefed: bool,
     /// Each replica's share of the memory for logs. There is no limit while all of them together fit.
     pub most_log_bytes: usize,
     pub random: fastrand::Rng,

@@ -27,6 +27,7 @@ impl Context {
             transfers,
             result_bytes,
             is_store_behind: false,
+            is_briefed: false,
             most_log_bytes: usize::MAX,
             random: fastrand::Rng::with_seed(seed.wrapping_add(thread.0.into())),
             store: StoreReader::new(store),

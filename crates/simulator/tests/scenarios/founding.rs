@@ -1,6 +1,6 @@
 //! The coordinator dies just after it has let a shard be founded. Whatever that shard confirms must not go with its disks.
 
-use tidewater_protocol::{Event, Growth, NodeId, Request, Restoration, SECOND, ShardId};
+use tidewater_protocol::{Event, Growth, Loss, Message, NodeId, Request, Restoration, SECOND, Settings, ShardId};
 use tidewater_simulator::{
     Conditions, DiskCopy, Link, Response,
     generated::{Operation::*, Task, VALUES},
@@ -154,4 +154,68 @@ fn nor_does_a_restored_shard_go_back_to_its_backup() {
         cut_the_power_and_empty(&mut stage, &founders[..emptied]);
         it_has_these_rows_or_does_not_answer(&mut stage, confirmed);
     }
+}
+
+/// The third founder has saved its term and no entry, and the other two have lost their logs and know it.
+#[test]
+fn marks_of_damage_halt_a_shard_that_was_split_off_even_if_an_override_has_made_the_register_forget_it() {
+    for is_forgotten in [false, true] {
+        let mut stage = Stage::with(Settings { checkpoint_interval: 3600 * SECOND, ..never_replacing() });
+        let coordinators = stage.members(ShardId::COORDINATOR);
+        stage.grow(&Growth { shards: [("alpha".into(), 2)].into(), ..Growth::default() }, NodeId(0)).unwrap();
+        let child = stage.layout().shard_ids().last().unwrap();
+        let founders = stage.members(child);
+        stage.await_event(|event| *event == Event::Trusted { shard: child });
+        stage.crash(founders[2]);
+        stage.run_for(2 * SECOND);
+        assert_eq!(try_to_save_rows(&mut stage), 8);
+
+        let nodes = stage.nodes();
+        nodes.iter().for_each(|&node| stage.crash(node));
+        founders[..2].iter().for_each(|&node| stage.corrupt_log_at(node, &[0]));
+        if is_forgotten {
+            coordinators.iter().for_each(|&node| stage.replace_disk(node, DiskCopy::default()));
+        }
+        nodes.iter().for_each(|&node| stage.restart(node));
+        stage.run_for(5 * SECOND);
+        if is_forgotten {
+            stage.ask(Request::OverrideInDoubt(ShardId::COORDINATOR));
+            stage.await_new_leader(ShardId::COORDINATOR);
+            stage.run_for(5 * SECOND);
+        }
+        let status = stage.status(child);
+        assert_eq!((status.leader, status.halted), (None, Some(Loss::BadDisks)));
+    }
+}
+
+/// With an entry in its log, the third founder needs no leave to found the shard, and may read the register first of all.
+#[test]
+fn also_if_its_founders_come_back_when_that_override_is_old_news() {
+    let mut stage = Stage::with(Settings { checkpoint_interval: 3600 * SECOND, ..never_replacing() });
+    stage.grow(&Growth { shards: [("alpha".into(), 2)].into(), ..Growth::default() }, NodeId(0)).unwrap();
+    let child = stage.layout().shard_ids().last().unwrap();
+    let (coordinators, founders) = (stage.members(ShardId::COORDINATOR), stage.members(child));
+    stage.until(|cluster| cluster.history().events(0).any(|it| it == (founders[2], &Event::Trusted { shard: child })));
+    stage.crash(founders[2]);
+    stage.run_for(2 * SECOND);
+    assert_eq!(try_to_save_rows(&mut stage), 8);
+
+    let nodes = stage.nodes();
+    nodes.iter().for_each(|&node| stage.crash(node));
+    founders[..2].iter().for_each(|&node| stage.corrupt_log_at(node, &[0]));
+    coordinators.iter().for_each(|&node| stage.replace_disk(node, DiskCopy::default()));
+    nodes.iter().filter(|&&it| it != founders[2]).for_each(|&node| stage.restart(node));
+    stage.run_for(5 * SECOND);
+    stage.ask(Request::OverrideInDoubt(ShardId::COORDINATOR));
+    stage.await_new_leader(ShardId::COORDINATOR);
+    stage.run_for(10 * SECOND);
+
+    stage.lose_messages(|message| matches!(message, Message::StatusReply(_) | Message::Gossip(_)));
+    founders[..2].iter().for_each(|&node| stage.crash(node));
+    founders.iter().for_each(|&node| stage.restart(node));
+    stage.run_for(SECOND);
+    stage.lose_messages(|_| false);
+    stage.run_for(5 * SECOND);
+    let status = stage.status(child);
+    assert_eq!((status.leader, status.halted), (None, Some(Loss::BadDisks)));
 }

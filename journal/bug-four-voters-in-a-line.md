@@ -1,6 +1,6 @@
-# In the middle of a move, a shard stops if half of its links are cut and a voter restarts
+# In the middle of a move, a shard stopped if half of its links were cut and a voter restarted
 
-**Open.** Hang.
+**Mended.** Hang.
 
 ## How it showed
 
@@ -9,13 +9,23 @@ All four were up, and none served until a link was mended.
 
 ## Cause
 
-Entries are never relayed, so only the inner two reach a quorum, and each needs the other. The one that restarted gets its vote back only by a commit without it, or in a recovery election.
-In that seed none was held. An end of the line went on winning ordinary elections, by votes that went round the cuts, and could commit nothing. Why no recovery election came between them was not found out.
+The one that restarted was the one that was leaving, and its removal was in the log and had not committed. So it still counted, and with one voter out of reach nothing could commit without it.
+Only a recovery election could give it its vote back. But that goes by the newest members in the log, and those three were all trusted, so none of them saw a need for one.
+The leaver itself did, and never stood: among equal logs it comes last. Two cut links are enough for this.
 
-## What is left
+## Fix
 
-It needs all three lasting cuts and the restart within one move. Nothing is lost. Mend a link.
+If the three are trusted, the leaver is not, and an election is overdue, the leaver now stands with a log that is merely as good as theirs. A winner is trusted. If its log is shorter, the best of the three stands first,
+and brings it up to date.
 
-A recovery election would have to be held, and be called by one of the inner two, where now the first of those with the best log calls it. That has not been tried.
+**The argument.** Only the choice of a caller has changed. Who must grant, what a voter checks, the reading of the register and who is then trusted are as they were, and a leaver with a better log has always stood.
+The model of rejoining lets any voter of the newest members or of those before call at any time, so it had covered this. It now also demands that its searches of a move reach this very election.
 
-The test is `four_voters_in_a_line_serve_although_one_has_restarted`, in `crates/simulator/tests/scenarios/four_voters.rs`. It is marked as expected to fail.
+## Test
+
+`four_voters_in_a_line_serve_although_one_has_restarted` and `so_they_do_whether_or_not_the_one_that_restarted_has_heard_of_its_removal`, in `crates/simulator/tests/scenarios/four_voters.rs`.
+The second passed 3,000 seeds, half of them with further cuts, crashes and an emptied disk.
+
+## Cost
+
+None.

@@ -268,7 +268,18 @@ impl Replica {
             (report.last, turn(*node)) < (own.last, turn(context.id)) || (is_overridden && report.last == own.last)
         });
         let is_needed = !is_quorum(|report| report.is_trusted) || election_has_failed;
-        (is_needed && is_best && self.may_start(context) && !self.is_outdated(&own.members))
+        // A voter counts until its removal has committed, and no election among the other three admits it. So it must
+        // win one itself. If its log is too short for that, another winner first brings it up to date.
+        let in_force = self.consensus.members().voters.iter().copied();
+        let leaver = in_force.filter(|it| !own.members.voters.contains(it)).find_map(|it| Some((it, report_of(it)?)));
+        let do_others_all_vote = own.members.voters.iter().all(|&it| report_of(it).is_some_and(|it| it.is_trusted));
+        let stands = match leaver.filter(|(_, report)| !report.is_trusted && do_others_all_vote) {
+            None => is_needed && is_best,
+            Some(_) if !self.is_election_overdue(context) => false,
+            Some((leaver, _)) if leaver == context.id => reports.iter().all(|(_, report)| report.last <= own.last),
+            Some((_, report)) => is_best && report.last < own.last,
+        };
+        (stands && self.may_start(context) && !self.is_outdated(&own.members))
             .then(|| reports.into_iter().map(|(node, _)| node).collect())
     }
 

@@ -180,7 +180,6 @@ fn so_they_do_wherever_the_cut_and_the_best_log_are() {
 
 /// The links that are left form a line. Each of its inner two reaches a quorum, but one of them has restarted.
 #[test]
-#[should_panic(expected = "none serves")] // Known issue: journal/bug-four-voters-in-a-line.md
 fn four_voters_in_a_line_serve_although_one_has_restarted() {
     let mut stage = Stage::with(never_replacing());
     let (followers, leader) = (stop_a_move_at_four_voters(&mut stage, ALPHA), stage.leader_of(ALPHA));
@@ -196,4 +195,52 @@ fn four_voters_in_a_line_serve_although_one_has_restarted() {
     stage.set_flaw_between(leader, far, None);
     assert!(serves(&mut stage), "one more link is not enough: {:?}", stage.status(ALPHA));
     assert!(has_served, "all four are up, and none serves");
+}
+
+/// The leader logs the removal of a voter that has just died, and one that stays is cut off from the other two. The dead
+/// one comes back, before or after the leader has given up. In half the runs more faults follow, which must be safe.
+fn restart_the_voter_that_is_being_removed(seed: u64) {
+    let mut dice = Dice::new(seed);
+    let mut stage = Stage::with(never_replacing());
+    let (followers, leader) = (stop_a_move_at_four_voters(&mut stage, ALPHA), stage.leader_of(ALPHA));
+    let (leaving, mut others) = (followers[0], followers[1..].to_vec());
+    let [far, near] = [2, 1].map(|left| others.remove(dice.below(left)));
+    stage.kill(leaving);
+    [leader, near].into_iter().for_each(|node| stage.set_flaw_between(node, far, Some(Flaw::Cut)));
+    if dice.chance(0.5) {
+        stage.set_flaw_between(leaving, dice.pick(&[leader, near]), Some(Flaw::Cut));
+    }
+    stage.lose_messages(|_| false);
+    stage.start("stuck", [step(ALPHA, [Put(1)])]);
+    stage.run_for(dice.pick(&[MILLISECOND, 5 * SECOND]));
+    stage.restart(leaving);
+    if dice.chance(0.5) {
+        assert!(serves(&mut stage), "seed {seed}: all four are up, and wait: {:?}", stage.status(ALPHA));
+    } else {
+        (stage.conditions.repeats, stage.conditions.stragglers) = (dice.pick(&[0.0, 0.3]), dice.pick(&[0.0, 0.05]));
+        let mut may_empty = true;
+        for round in 0..dice.within(1..=6) {
+            let (one, other) = (dice.pick(&[leader, near, far, leaving]), dice.pick(&[leader, near, far, leaving]));
+            stage.start(&format!("row-{round}"), [step(ALPHA, [Put(1)])]);
+            stage.run_for(dice.magnitude(10 * MILLISECOND..=4 * SECOND));
+            if one != other && dice.chance(0.5) {
+                stage.set_flaw_between(one, other, dice.pick(&[None, Some(Flaw::Cut), Some(Flaw::Delay(SECOND))]));
+                continue;
+            }
+            stage.crash(one);
+            if dice.chance(0.3) && std::mem::take(&mut may_empty) {
+                stage.replace_disk(one, DiskCopy::default());
+            }
+            stage.restart(one);
+        }
+        stage.conditions = stage.conditions.healed();
+    }
+    stage.heal_and_check_every_promise();
+}
+
+/// `TIDEWATER_CUTS` gives another number of seeds.
+#[test]
+fn so_they_do_whether_or_not_the_one_that_restarted_has_heard_of_its_removal() {
+    let seeds = 0..env::var("TIDEWATER_CUTS").map_or(4, |count| count.parse().unwrap());
+    seeds.for_each(restart_the_voter_that_is_being_removed);
 }

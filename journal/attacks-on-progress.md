@@ -36,8 +36,8 @@ Someone who wrote none of them attacked the later fixes: [precedence in a shorta
 - [In a stream of kills, none was answered](bug-kills-wait-for-each-other.md).
 - [Calls that came first and were never answered held up the rest](bug-first-calls-hold-up-the-rest.md).
 - [A leader handed over for ever to a successor that could not serve](bug-successor-wins-and-cannot-serve.md).
-- [Four voters stop if half of their links are cut and one restarts](bug-four-voters-in-a-line.md). It is open.
-- [A shard that has never served halts for two damaged logs](bug-unfounded-shard-halts.md). It is open.
+- [Four voters stop if half of their links are cut and one restarts](bug-four-voters-in-a-line.md). It has been mended since.
+- [A shard that has never served halts for two damaged logs](bug-unfounded-shard-halts.md). So has this.
 
 | attack | result |
 |---|---|
@@ -56,7 +56,7 @@ Someone who wrote none of them attacked the later fixes: [precedence in a shorta
 A founding needs all three founders, so those nine splits waited by design. An override started seven. It was refused for the two whose founder was up and heard nobody.
 
 In seed 6057 the sweep asks too much. Two of three voters had restarted, and the best log held the promotion of a fourth, whose disk hung. A recovery election needs that one too, but the sweep counts only
-committed members. `status` does not name the hung node there. Neither has been changed.
+committed members. `status` does not name the hung node there. [Both have been mended since](bug-hung-voter-unnamed.md).
 
 Only read:
 

@@ -916,3 +916,10 @@ and no checker or sweep was changed. These had no entry:
 |---|---|
 | The mark is off `and_behind_more_than_the_socket_takes_in`. Its helper takes any request, and reads the answer of a client that stays | To be read. |
 | The helper of `hang_ups.rs` gives the socket a larger buffer, and waits until all has arrived. The older tests send the same bytes | To be read. |
+
+## A fourth voter that is only in a log
+
+| change | why | verdict |
+|---|---|---|
+| Where a shard needs a recovery election, the sweep of lasting faults now also mends a dead node or a hung disk of a learner whose promotion is on a voter's disk, and neither committed nor overwritten (`half_promoted`). | It already mended those of the committed voters, since that election needs them all. It needs [this one too](bug-hung-voter-unnamed.md). The sweep still goes by the disks and not by what the cluster says, and a story holds the wait, its report and its remedy. | to be read |
+| In the model of a founding, the coordinator may be overridden, and `WORK_LASTS` is asked only of executions in which it was not. | Those are all that it had before. The new ones have a property of their own, `MARKS_GUARD_WORK`. | to be read |

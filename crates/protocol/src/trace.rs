@@ -3,8 +3,8 @@
 use bytes::Bytes;
 
 use crate::{
-    ChildStep, HandlerId, Occurrence, Outcome, Point, RunId, Slot, StepId, Transcript, codec, message::Hop,
-    replication::DiskRecord,
+    ChildStep, HandlerId, NodeId, Occurrence, Outcome, Point, REPLICAS, RunId, Slot, StepId, Transcript, codec,
+    log::Payload, message::Hop, replication::DiskRecord,
 };
 
 /// A shard numbers its actions in log order, so a lost action's number is used again.
@@ -101,4 +101,17 @@ pub fn points_in_flush(bytes: &[u8]) -> Vec<Point> {
         points.extend(entries.iter().map(|entry| Point { shard, incarnation: entry.id.term, index: entry.id.index }));
     }
     points
+}
+
+/// Those among them that make a learner the fourth voter, each with that node.
+pub fn promotions_in_flush(bytes: &[u8]) -> Vec<(Point, NodeId)> {
+    let mut promotions = vec![];
+    for DiskRecord { shard, entries, .. } in codec::decode_all(bytes).map_while(Result::ok) {
+        for entry in entries.iter() {
+            let Payload::Members(members) = &entry.payload else { continue };
+            let point = Point { shard, incarnation: entry.id.term, index: entry.id.index };
+            promotions.extend(members.voters.get(REPLICAS).map(|&fourth| (point, fourth)));
+        }
+    }
+    promotions
 }

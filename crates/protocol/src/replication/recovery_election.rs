@@ -76,9 +76,14 @@ impl RecoveryElections {
         self.quorum_since = None;
     }
 
-    /// The commits that a report tells of hold the shard up even after its sender has gone, until an override.
+    /// The commits that a report tells of hold the shard up even after its sender has gone, until an override. So does
+    /// an election that waits for that sender's grant, which may stay open for longer than the order lasts.
     pub fn forget_old_reports(&mut self, context: &Context) {
         self.reports.retain(|_, (_, at)| context.now - *at < context.settings.election_span());
+        let has_gone = |(voter, grant): (&NodeId, &Option<Grant>)| grant.is_none() && !self.reports.contains_key(voter);
+        if let Some(open) = self.open.as_mut().filter(|open| open.voters.iter().any(has_gone)) {
+            open.closes = open.closes.min(context.now);
+        }
     }
 
     /// A new recovery election voids the grants that are on their way, so each of a series stays open longer than the
@@ -207,7 +212,21 @@ impl Replica {
         missing.retain(|&voter| {
             voter != context.id && self.recovery_elections.recent_reporters(context).all(|it| it != voter)
         });
-        if missing.is_empty() { self.commit_probe.awaited(&context.layout) } else { missing }
+        if missing.is_empty() {
+            missing = self.commit_probe.awaited(&context.layout);
+        }
+        if missing.is_empty() { self.unsaved_grants(context) } else { missing }
+    }
+
+    /// A voter whose disk hangs goes on reporting, and shows only by this. If it is the caller, nobody has been asked.
+    fn unsaved_grants(&self, context: &Context) -> Vec<NodeId> {
+        let is_current =
+            |open: &&OpenElection| open.term == self.consensus.term() && context.now < open.closes + open.span;
+        match self.recovery_elections.open.as_ref().filter(is_current) {
+            None => vec![],
+            Some(_) if !self.consensus.is_flushed() => vec![context.id],
+            Some(open) => open.voters.iter().filter(|(_, grant)| grant.is_none()).map(|(&voter, _)| voter).collect(),
+        }
     }
 
     /// Why this replica does not restart its shard, whoever answers.

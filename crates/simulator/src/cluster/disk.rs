@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_protocol::{Input, Micros, NodeId, Point, Recovered, ShardId, StoreChange, points_in_flush};
+use tidewater_protocol::{
+    Input, Micros, NodeId, Point, Recovered, ShardId, StoreChange, points_in_flush, promotions_in_flush,
+};
 use tidewater_storage::log::{Log, LogFiles, LogWrite, MemoryFiles, write_and_sync};
 
 use super::{BootId, Cluster, Due, store::MemoryStore};
@@ -86,6 +88,7 @@ impl Cluster {
         let real_disk_time = self.dice.within(20..=300);
         let at = self.now + self.with_hiccups(self.settings.flush + real_disk_time) + self.disk_delay(boot_id.node);
         self.agenda.add(at, Due::FlushEnd(boot_id, number));
+        self.promotions.extend(promotions_in_flush(&bytes));
         let depth = self.settings.flush_depth;
         let disk = &mut self.host_mut(boot_id.node).disk;
         assert!(disk.in_flight.len() < depth, "more than {depth} flushes are in flight");

@@ -27,8 +27,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use rustc_hash::FxHashMap;
 use tidewater_protocol::{
-    Application, Class, Incarnation, Input, Layout, Message, Micros, NodeId, Request, Response, Settings, ShardId,
-    ThreadId,
+    Application, Class, Incarnation, Input, Layout, Message, Micros, NodeId, Point, Request, Response, Settings,
+    ShardId, ThreadId,
 };
 
 pub(crate) use self::{agenda::Agenda, clients::TIMEOUT};
@@ -96,6 +96,8 @@ pub struct Cluster {
     leaders: Vec<Option<(Incarnation, NodeId)>>,
     /// Each shard's voters, and the index of the entry that made them so.
     members: Vec<(u64, Vec<NodeId>)>,
+    /// Each entry that would make a fourth voter, committed or not.
+    promotions: Vec<(Point, NodeId)>,
     /// When the last outside call that nobody waits for will arrive.
     last_late_call: Micros,
     /// Likewise the last message that was delayed or repeated.
@@ -139,6 +141,7 @@ impl Cluster {
             throttled: Throttled::default(),
             last_voted_for: None,
             last_invited: None,
+            promotions: vec![],
             now: 0,
             last_late_call: 0,
             last_straggler: 0,
@@ -190,6 +193,20 @@ impl Cluster {
     /// The voters of the shard's latest committed change.
     pub fn members(&self, shard: ShardId) -> Vec<NodeId> {
         self.members[usize::from(shard.0)].1.clone()
+    }
+
+    /// The learner whose promotion has not committed, and is in the best log on any of the members' disks.
+    pub fn half_promoted(&self, shard: ShardId) -> Option<NodeId> {
+        let (committed, voters) = &self.members[usize::from(shard.0)];
+        let saved =
+            self.history().iter().filter(|it| voters.contains(&it.node)).filter_map(|it| match it.observation {
+                Observation::OnDisk(point) if point.shard == shard => Some(point),
+                _ => None,
+            });
+        let &(promotion, fourth) = self.promotions.iter().filter(|(it, _)| it.shard == shard).max()?;
+        let overwrites = |it: Point| it.incarnation > promotion.incarnation && it.index <= promotion.index;
+        let is_held = saved.clone().any(|it| it.incarnation == promotion.incarnation && it.index >= promotion.index);
+        (promotion.index > *committed && is_held && !saved.clone().any(overwrites)).then_some(fourth)
     }
 
     /// The shard's [members](Self::members) other than its leader.

@@ -43,6 +43,10 @@ impl<W: Workload> Run<W> {
         } else if !voters.iter().all(|&voter| lasting.can_save(voter)) || !can_elect(&voters) {
             return Some(voters);
         }
+        // A recovery election asks every voter that the best log names, since a bad disk could hide a commit.
+        if let Some(fourth) = self.cluster.half_promoted(shard).filter(|&it| !lasting.can_save(it)) {
+            return Some(vec![fourth]);
+        }
         // The coordinator restarts only once all machines but one have answered.
         let dead: Vec<NodeId> = self.cluster.nodes().into_iter().filter(|&node| lasting.is_dead(node)).collect();
         (shard == ShardId::COORDINATOR && dead.iter().any(|it| machine(it) != machine(&dead[0]))).then_some(dead)

@@ -244,3 +244,32 @@ fn so_they_do_whether_or_not_the_one_that_restarted_has_heard_of_its_removal() {
     let seeds = 0..env::var("TIDEWATER_CUTS").map_or(4, |count| count.parse().unwrap());
     seeds.for_each(restart_the_voter_that_is_being_removed);
 }
+
+/// Two of the old three have restarted, and an old disk among them could hide that the promotion has committed.
+#[test]
+fn a_recovery_election_waits_for_a_fourth_voter_whose_promotion_is_only_in_a_log_and_says_so() {
+    let mut stage = Stage::with(never_replacing());
+    let (followers, leader) = (stage.followers(ALPHA), stage.leader_of(ALPHA));
+    stage.ask(Request::Shard(ShardId::COORDINATOR, ShardRequest::Drain { nodes: vec![followers[0]], drained: true }));
+    stage.await_event(|event| *event == Event::Trusted { shard: ALPHA });
+    let (fourth, _) = stage.history().events(0).last().unwrap();
+    followers.iter().for_each(|&it| stage.hold_flushes(it));
+    stage.until(|cluster| cluster.half_promoted(ALPHA).is_some());
+    assert_eq!(stage.half_promoted(ALPHA), Some(fourth));
+    stage.hold_flushes(fourth);
+    for &node in &followers {
+        stage.crash(node);
+        stage.release_flushes(node);
+        stage.restart(node);
+    }
+    stage.run_for(30 * SECOND);
+    let status = stage.status(ALPHA);
+    assert_eq!((status.leader, status.waiting_for), (None, vec![fourth]));
+
+    stage.kill(fourth);
+    stage.run_for(2 * SECOND);
+    assert_eq!(stage.try_override(ALPHA), Ok(()));
+    stage.await_new_leader(ALPHA);
+    assert_eq!(stage.leader_of(ALPHA), leader);
+    stage.heal_and_check_every_promise();
+}

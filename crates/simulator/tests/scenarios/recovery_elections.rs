@@ -207,3 +207,17 @@ fn a_winner_whose_disk_was_bad_says_that_it_has_caught_up_only_once_that_disk_do
     assert_eq!(stage.status(ALPHA).halted, None);
     stage.heal_and_check_every_promise();
 }
+
+#[test]
+fn a_shard_that_cannot_restart_names_the_voter_whose_disk_hangs_whether_or_not_it_is_the_caller() {
+    for place in 0..3 {
+        let mut stage = Stage::new();
+        let hung = stage.members(ALPHA)[place];
+        stage.cut_power(ALPHA);
+        stage.hold_flushes(hung);
+        stage.run_for(10 * SECOND);
+        let status = stage.status(ALPHA);
+        assert_eq!((status.leader, status.waiting_for), (None, vec![hung]));
+        stage.heal_and_check_every_promise();
+    }
+}

@@ -902,7 +902,7 @@ and no checker or sweep was changed. These had no entry:
 | `workflows.md` | A new leader makes few calls until an effect's first answer. | Yes: [a crash](bug-runs-that-grow.md). |
 | `workflows.md` | A kill from outside can now be laid to code that was taking much memory. | Yes: [such code took down each leader](bug-poisonous-run.md). |
 | `workflows.md` | An earlier try of a refused order can act until an ingress has seen its hang-up. | No, but nothing can tell such a try from a new request. [The fix](bug-hung-up-order-acts.md) does all else. |
-| `workflows.md` | In a route of your own, it can also act if a long body was left unread. | No. It is [a known issue](bug-hung-up-order-acts.md#what-is-left). |
+| `workflows.md` | In a route of your own, it can also act if a long body was left unread. | No. It is [a known issue](bug-hung-up-order-acts.md). |
 | `workflows.md` | A parent may wait 45 s if word of its child's end is lost, at each level. | **No. It is a warning,** though no time was promised. [One cause](bug-dropped-result-of-a-child.md) is mended. |
 | `operating.md` | Only `flow.race` lets rivals go first together, and only sixteen. Large signals wait in a shortage. | It promises more than before, and the signals' wait was [a recorded cost](bug-signal-memory.md#cost). Other races can still wait for ever, which is [a known issue](bug-race-in-a-shortage.md#what-is-left). |
 | `values.md` | In an input with a flattened struct, a new field that is skipped while empty counts, so a retry that fills it conflicts. | Yes: [a different input joined](bug-skipped-field-joins.md). |

@@ -42,6 +42,10 @@ No fix is possible through serde, and a `Value` offers nothing else. Comparing t
 that lack them would stop compiling, and a `#[serde(skip)]` field would be refused. Their memory cannot be compared, for padding and pointers. Nor do the addresses of a variant's
 fields tell which was written, as in a list serde is given only a reference to a reference.
 
+The distances between those addresses were tried, since they need no such base. A value was refused if they differed from those of its second reading, while a third agreed with the second.
+That made `and_in_one_that_still_writes_two_fields` pass. But three fields of one size that skip the first still came back changed. And a sound tuple that is written by hand from a `Box` and a `Vec`
+was refused 52 times in 10,000, as the allocator chose, which a replay cannot bear. It was undone.
+
 ## Test
 
 `a_skipped_field_that_would_come_back_with_a_value_is_refused` and the two after it, and `short_tuples.rs`, in `value/tests`.

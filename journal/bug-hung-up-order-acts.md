@@ -34,6 +34,9 @@ end of the stream waits behind the rest on the client's machine. But that machin
 look sends `100 Continue`, and goes on once that is acknowledged. The socket was then still open after the aim was made, which is all that the argument needs. It is written only between hyper's
 own writes, and before the answer has begun. Reading ahead would have needed a bound, and refusing would have refused clients that wait.
 
+That gap was not only one of an application's own routes. On real processes, megabytes of pipelined requests behind a cancellation, or one of Skylark's prices, hid the hang-up
+too, in plain and with TLS. They no longer do.
+
 No ingress can know of a hang-up that has not reached it, as when the client's own network is cut, or a proxy keeps the try open. Such a try
 differs in nothing from a new request, which must be carried out. [The guide](../docs/workflows.md#over-http) now says so.
 

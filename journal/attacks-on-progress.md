@@ -64,3 +64,16 @@ Only read:
 - An effect's first few intents may all wait for a stopped shard. Its other calls then go four a second until one is answered.
 - `compensate` [waits for queued chains](bug-undo-overtakes-queued-step.md) for as long as other branches keep over 128 steps asked for. Branches that do so until it returns would run into the run's limits.
 - [The trust under a plain election](bug-failed-override-costs-votes.md), [repeated cancellations](bug-slow-cancel-of-crowded-family.md) and [a command's patience](bug-command-never-gives-up.md) gave no finding. Restores were not attacked.
+
+## A third attack
+
+The three seeds that were left are mended: [4350](bug-four-voters-in-a-line.md), [5670](bug-unfounded-shard-halts.md) and [6057](bug-hung-voter-unnamed.md). No real cluster was wedged.
+
+| attack | result |
+|---|---|
+| 17,000 new seeds, from 200,000 and from 300,000 on: every kind of sweep, and also overrides with growth, and lasting faults with overrides or short turns. Skylark's and the features' had only 100 each. | One failed: [a voter that a late notice retired](bug-voter-retired-by-late-notice.md). It is mended. |
+| Skylark on five machines under load: 31 of `drain`, `undrain`, `grow`, `rebalance` and `restart`, each with a kill, a wipe, a pause, a cut or a power cut in its first moments | Each ended, one only when run again. The books of 11,205 checkouts were right. |
+| The same, 11 times, with a machine that stays dead, paused, cut off one way, delayed or on a hung disk until it has been drained | Each drain ended, one after the override that it advised. |
+
+A command that places shards reads the drained machines once. If another is drained meanwhile, it waits out its patience for replicas that will not go there, and succeeds when it is run again.
+Not tried in real processes: dedicated nodes, `decommission`, adding machines, and cluster files.

@@ -168,7 +168,7 @@ impl Replica {
         let mut members = self.consensus.members().clone();
         match (members.joining.take(), members.leaving) {
             // A learner leads only if it won a recovery election.
-            (Some(joining), _) if joining == context.id || self.keeps_up(joining, context) => {
+            (Some(joining), _) if joining == context.id || self.is_ready_to_vote(joining, context) => {
                 members.voters.push(joining);
                 self.change_members(members);
             }
@@ -239,6 +239,11 @@ impl Replica {
             return (do_all_hold && are_apart && is_dead).then_some(absent);
         }
         Some(leaving)
+    }
+
+    /// A former member that lacks the entry which took it back would still obey a late notice to retire.
+    fn is_ready_to_vote(&self, learner: NodeId, context: &Context) -> bool {
+        self.keeps_up(learner, context) && self.consensus.matched(learner) >= self.consensus.members().version.index
     }
 
     /// Only a trusted replica answers Raft, so this says that too.

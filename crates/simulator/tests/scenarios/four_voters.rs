@@ -3,7 +3,8 @@
 use std::env;
 
 use tidewater_protocol::{
-    Event, MILLISECOND, Message, NodeId, Request, SECOND, ShardId, ShardRequest, ThreadId, message::ReplicaMessage,
+    Event, MILLISECOND, Message, NodeId, Request, SECOND, Settings, ShardId, ShardRequest, ThreadId,
+    message::ReplicaMessage,
 };
 use tidewater_simulator::{Conditions, Dice, DiskCopy, Flaw, Link, generated::Operation::*};
 
@@ -271,5 +272,43 @@ fn a_recovery_election_waits_for_a_fourth_voter_whose_promotion_is_only_in_a_log
     assert_eq!(stage.try_override(ALPHA), Ok(()));
     stage.await_new_leader(ALPHA);
     assert_eq!(stage.leader_of(ALPHA), leader);
+    stage.heal_and_check_every_promise();
+}
+
+/// Word of its removal may still be on its way, and it would obey that as a voter: an empty disk that nobody spoilt.
+#[test]
+fn a_replica_that_is_taken_back_before_it_has_retired_is_no_voter_until_it_holds_its_invitation() {
+    fn is_notice(message: &Message) -> bool {
+        matches!(message, Message::ForReplica { message: ReplicaMessage::Retire(..), .. })
+    }
+    fn is_invitation(message: &Message) -> bool {
+        matches!(message, Message::ForReplica { shard: ALPHA, message: ReplicaMessage::Raft(append) }
+            if format!("{:?}", append.entries).contains("joining: Some"))
+    }
+    let mut stage = Stage::with(Settings { chunk_bytes: 256, ..never_replacing() });
+    let back = stage.followers(ALPHA)[0];
+    let drain = |drained| Request::Shard(ShardId::COORDINATOR, ShardRequest::Drain { nodes: vec![back], drained });
+    let write = |stage: &mut Stage| {
+        let id = format!("at-{}", stage.now());
+        stage.start(&id, [step(ALPHA, [Put(1)])]);
+        stage.run_for(MILLISECOND);
+    };
+    stage.lose_messages(is_notice);
+    stage.ask(drain(true));
+    stage.until(|cluster| !cluster.members(ALPHA).contains(&back));
+    (0..20).for_each(|_| write(&mut stage));
+    stage.run_for(SECOND);
+
+    stage.ask(drain(false));
+    let (first, is_change) = (stage.history().len(), |it: &Event| matches!(it, Event::MembersChanged { .. }));
+    while !stage.history().events(first).any(|(_, event)| is_change(event)) {
+        write(&mut stage);
+    }
+    stage.lose_messages(|message| is_notice(message) || is_invitation(message));
+    stage.run_for(2 * SECOND);
+    assert!(!stage.members(ALPHA).contains(&back), "it is a voter, and a late notice would still retire it");
+
+    stage.lose_messages(|_| false);
+    stage.until(|cluster| cluster.members(ALPHA).contains(&back));
     stage.heal_and_check_every_promise();
 }

@@ -73,9 +73,11 @@ Some deaths still give no sign, and take down each leader in turn. Each needs su
 - Code that fills the memory over many short visits, or fills what little is left within two looks of the watchdog.
 - A crash on a thread that no visit waits for: one that a workflow has left running, that a route awaits, or that one of several slow outside calls awaits.
   Likewise one that a lone call awaits, if it was started elsewhere or has a name of its own.
-  Only the thread's origin would tell, and a pool's threads have none.
+  Only the thread's origin would tell, and a pool's threads have none. To blame a lone call for every such crash [blames the innocent](bug-call-blamed-for-any-crash.md).
+  To do so only when it recurs would too, since a slow call is made again on each leader while other code ends one after another.
 
 A client that has found a poisonous input can vary it, and each variant costs one node a restart. If a machine is down when a verdict restarts another
 node, their shards have no quorum until it is back.
 
-`a_step_that_ends_its_process_by_a_bare_system_call_ends_one_node_at_most`, in `processes/poison.rs`, shows the first.
+`a_step_that_ends_its_process_by_a_bare_system_call_ends_one_node_at_most`, in `processes/poison.rs`, shows the first, and
+`an_outside_whose_named_thread_crashes_ends_two_nodes_at_most` the last.

@@ -113,6 +113,7 @@ fn main() -> ExitCode {
         poison::an_outside_whose_own_task_crashes_pauses_its_run_alone,
         poison::a_slow_outside_call_is_not_blamed_for_crashes_on_a_thread_that_is_not_for_calls,
         poison::an_outside_whose_own_thread_crashes_pauses_its_run_alone,
+        poison::an_outside_whose_named_thread_crashes_ends_two_nodes_at_most,
         poison::a_step_that_takes_much_memory_is_not_blamed_for_links_that_are_lost,
         poison::a_request_whose_answer_crashes_as_it_is_streamed_is_refused_and_ends_no_node,
         poison::a_step_that_writes_to_no_memory_fails_by_name,

@@ -109,6 +109,10 @@ impl Idempotent<String, ()> for Phone {
                 thread::spawn(|| perform("scribbles"));
                 std::future::pending().await
             }
+            None if stunt == "awaits a pool that scribbles" => {
+                thread::Builder::new().name("pool".into()).spawn(|| perform("scribbles")).unwrap();
+                std::future::pending().await
+            }
             None if stunt == "is slow as another thread crashes" => be_slow_as_another_thread_crashes().await,
             None => perform(&stunt),
         }
@@ -431,6 +435,20 @@ pub fn an_outside_whose_own_task_crashes_pauses_its_run_alone() {
 
 pub fn an_outside_whose_own_thread_crashes_pauses_its_run_alone() {
     pauses_its_run_alone("outside awaits a thread that scribbles");
+}
+
+pub fn an_outside_whose_named_thread_crashes_ends_two_nodes_at_most() {
+    // Known issue: journal/bug-poisonous-run.md
+    should_panic("a third node has ended", || {
+        let site = Site::new();
+        let (up, info) = site.up("--threads 1");
+        begin(&info, "outside awaits a pool that scribbles");
+        let has_spread = eventually("the call is blamed, or three nodes end", || {
+            let is_blamed = logged(&site, &info, "was waiting for a thread or task") > 0;
+            (is_blamed || up.output().matches("SIGSEGV").count() > 2).then_some(!is_blamed)
+        });
+        assert!(!has_spread, "a third node has ended");
+    });
 }
 
 fn pauses_its_run_alone(order: &str) {

@@ -7,14 +7,46 @@ import socket
 import ssl
 import struct
 import subprocess
+import threading
 import time
 
 from harness import *
 
 
+PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0"
+
+
+def frame(kind, flags, stream, payload):
+    return struct.pack(">I", len(payload))[1:] + struct.pack(">BBI", kind, flags, stream) + payload
+
+
+def requests(method, path, token, count, body):
+    """Whole ones, for a new HTTP/2 connection."""
+    remembered = lambda name, value: bytes([0x40 | name, len(value)]) + value.encode()
+    first = remembered(2, method) + b"\x86" + remembered(4, path) + remembered(23, f"Bearer {token}")
+    head = lambda it: frame(1, 4 if body else 5, 2 * it + 1, b"\xc0\x86\xbf\xbe" if it else first)
+    rest = lambda it: b"".join(frame(0, at + 16_000 >= len(body), 2 * it + 1, body[at : at + 16_000]) for at in range(0, len(body), 16_000))
+    return PREFACE + b"".join(head(it) + rest(it) for it in range(count))
+
+
+def connect(cluster, node):
+    host, port = cluster.ingress(node).removeprefix("http://").split(":")
+    return socket.create_connection((host, int(port)), 10)
+
+
+def read_all(client):
+    with contextlib.suppress(OSError):
+        while client.recv(1 << 20):
+            pass
+
+
+def hang_up(client):
+    with contextlib.suppress(OSError):
+        client.shutdown(socket.SHUT_RDWR)
+
+
 def starts_without_bodies(token, count):
     """What a client sends on a new HTTP/2 connection. The first head is remembered, so that each later one takes four bytes."""
-    frame = lambda kind, flags, stream, payload: struct.pack(">I", len(payload))[1:] + struct.pack(">BBI", kind, flags, stream) + payload
     remembered = lambda name, value: bytes([0x40 | name, len(value)]) + value.encode()
     first = remembered(2, "PUT") + b"\x86" + remembered(4, "/v1/workflows/greeter/greet/x") + remembered(23, f"Bearer {token}")
     heads = (frame(1, 4, 2 * number + 1, b"\xc0\x86\xbf\xbe" if number else first) for number in range(count))
@@ -33,6 +65,41 @@ def requests_that_never_end_take_bounded_memory(is_control):
                 held.enter_context(socket.create_connection((host, int(port)), 10)).sendall(flight)
                 time.sleep(0.1)
         demand(not within(1, lambda: "memory allocation of" in hello.log(node)), f"a client made node-{node} run out of memory")
+
+
+@story(seconds=35, cores=3)
+def a_crowd_that_asks_for_one_large_result_takes_bounded_memory(is_control):
+    """Each node may have 1 GiB. The home's, and then another, gets 32,000 polls of a result of 900 KB. Control: 900 bytes."""
+    shop, path = OneHost("examples/awkward", limits=[f"--data={1 << 30}"]), "/v1/workflows/home/report/r"
+    shop.insist("PUT", f"{path}?wait=false", 900 if is_control else 900_000)
+    shop.insist("PUT", f"{path}/signals/approve/1")
+    need("the run to end", lambda: shop.ask("GET", path)[0] == 200)
+    flight = requests("GET", path, shop.info["client_token"], 8000, b"")
+    has_died = lambda: any("memory allocation of" in shop.log(it) for it in range(3))
+    home = shop.leader("home/0")
+    for node in (home, (home + 1) % 3):
+        with contextlib.ExitStack() as held:
+            with contextlib.suppress(OSError):
+                for _ in range(4):
+                    (client := held.enter_context(connect(shop, node))).sendall(flight)
+                    threading.Thread(target=read_all, args=[client], daemon=True).start()
+                    held.callback(hang_up, client)
+            demand(not within(6, has_died), "a node ran out of memory")
+    demand(all(shop.insist("GET", path, via=it)[0] == 200 for it in range(3)), "20 s after the crowd has left, the result cannot be had")
+
+
+@story(seconds=15, cores=3)
+def long_requests_whose_clients_hang_up_take_bounded_memory(is_control):
+    """Each node may have 512 MiB. A client repeats a start of 60 KB, whose run waits, and hangs up. Control: 60 bytes."""
+    shop, path = OneHost("examples/awkward", limits=[f"--data={512 << 20}"]), "/v1/workflows/home/note/n"
+    note = "z" * (60 if is_control else 60_000)
+    shop.insist("PUT", f"{path}?wait=false", note)
+    flight, until = requests("PUT", path, shop.info["client_token"], 100, json.dumps(note).encode()), time.monotonic() + 7
+    while time.monotonic() < until:
+        with contextlib.suppress(OSError), connect(shop, 0) as client:
+            client.sendall(flight)
+            time.sleep(0.02)
+    demand("memory allocation of" not in shop.log(0), "a node ran out of memory")
 
 
 @story(seconds=125, cores=5)

@@ -4,7 +4,7 @@
 
 use std::{cell::Cell, future::pending, io, sync::Arc, thread, time::Duration};
 
-use tidewater_protocol::{Application, OutsideCall, Response};
+use tidewater_protocol::{Application, OutsideCall, Response, Unavailable};
 use tokio::{
     runtime,
     sync::{mpsc, oneshot},
@@ -19,6 +19,7 @@ use crate::{
     ingress::line::Line,
     overload::{crowd, run_queue},
     reply,
+    transit::{Load, Transit},
 };
 
 thread_local! {
@@ -49,28 +50,32 @@ pub async fn look_for_a_hang_up() {
 /// Where a response is awaited.
 pub struct Reply {
     thread: usize,
-    sender: reply::Sender<Response>,
+    sender: reply::Sender<Answer>,
+    _request: Load,
 }
 
+type Answer = (Response, Load);
+
 impl Reply {
-    pub fn new() -> (Reply, oneshot::Receiver<Response>) {
+    pub fn new(request: Load) -> (Reply, oneshot::Receiver<Answer>) {
         let (sender, receiver) = reply::channel();
-        (Reply { thread: this_thread(), sender }, receiver)
+        (Reply { thread: this_thread(), sender, _request: request }, receiver)
     }
 
     #[cfg(test)]
     pub fn send(self, response: Response) {
-        self.sender.send(response);
+        self.sender.send((response, Load::default()));
     }
 }
 
-type Responses = Vec<(reply::Sender<Response>, Response)>;
+type Responses = Vec<(reply::Sender<Answer>, Answer)>;
 
 /// Waking a task from another thread costs a system call, so a turn's jobs cross together. The queues are bounded by
 /// the requests and calls in flight.
 #[derive(Clone)]
 pub struct AsyncSide {
     runtimes: Arc<[(runtime::Handle, mpsc::UnboundedSender<Responses>)]>,
+    answers: Arc<Transit>,
     pub calls: Arc<Calls>,
 }
 
@@ -98,7 +103,12 @@ pub fn start_thread(kind: &str, number: usize) -> io::Result<runtime::Handle> {
 impl AsyncSide {
     /// One of the `threads` is for calls. It has to be one more if there is only one, or a call that blocked would take
     /// the ingress with it.
-    pub fn start(threads: usize, application: &Arc<Application>, files: &Arc<Files>) -> io::Result<AsyncSide> {
+    pub fn start(
+        threads: usize,
+        memory: usize,
+        application: &Arc<Application>,
+        files: &Arc<Files>,
+    ) -> io::Result<AsyncSide> {
         let start = |number| {
             let (runtime, (batches, arriving)) = (start_thread("async", number)?, mpsc::unbounded_channel());
             runtime.spawn(respond(arriving));
@@ -106,7 +116,8 @@ impl AsyncSide {
         };
         let for_http = (threads - 1).max(1);
         let runtimes = (0..for_http).map(start).collect::<io::Result<_>>()?;
-        Ok(AsyncSide { runtimes, calls: Calls::start(for_http, application.clone(), files.clone())? })
+        let calls = Calls::start(for_http, application.clone(), files.clone())?;
+        Ok(AsyncSide { runtimes, answers: Transit::of_answers(memory), calls })
     }
 
     pub fn for_http(&self) -> Vec<runtime::Handle> {
@@ -122,7 +133,11 @@ impl Jobs {
     pub fn respond(&mut self, reply: Reply, response: Response) {
         // An application may ask from a thread of its own, or from another node's in the same process.
         let thread = reply.thread % self.batches.len();
-        self.batches[thread].push((reply.sender, response));
+        let answer = match self.side.answers.take_answer(&response) {
+            Some(load) => (response, load),
+            None => (Response::Unavailable(Unavailable::Overloaded), Load::default()),
+        };
+        self.batches[thread].push((reply.sender, answer));
     }
 
     pub fn call_outside(&mut self, owed: OwedAnswer, call: OutsideCall) {
@@ -145,6 +160,31 @@ async fn respond(mut batches: mpsc::UnboundedReceiver<Responses>) {
         if !batches.is_empty() {
             run_queue::probe();
         }
-        responses.into_iter().for_each(|(reply, response)| reply.send(response));
+        responses.into_iter().for_each(|(reply, answer)| reply.send(answer));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+
+    #[test]
+    fn large_answers_that_their_routes_have_yet_to_take_leave_room_only_for_small_ones() {
+        let application = Arc::new(Application::new());
+        let mut jobs = AsyncSide::start(1, 64 << 20, &application, &Files::new(1_024, &application)).unwrap().jobs();
+        let mut answer = |bytes| {
+            let (reply, waiting) = Reply::new(Load::default());
+            jobs.respond(reply, Response::Answer(Ok(Bytes::from(vec![0; bytes]))));
+            jobs.hand_over();
+            waiting
+        };
+        let is_given = |it: oneshot::Receiver<Answer>| matches!(it.blocking_recv(), Ok((Response::Answer(_), _)));
+
+        let crowd: Vec<_> = (0..20).map(|_| answer(1 << 20)).collect();
+        assert!(is_given(answer(100)));
+        assert_eq!(crowd.into_iter().map(is_given).filter(|&it| it).count(), 5);
+        assert!(is_given(answer(1 << 20)));
     }
 }

@@ -43,7 +43,7 @@ pub fn messages(mut bytes: &[u8]) -> Vec<Message> {
 }
 
 pub fn node_that_is_down(shape: Shape) -> Handle {
-    Handle::new(NodeId(0), shape, 1)
+    Handle::new(NodeId(0), shape, 1, 1 << 30)
 }
 
 pub async fn serve<S, B>(stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static, service: S)

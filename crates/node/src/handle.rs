@@ -26,6 +26,7 @@ use crate::{
     refusals::Refusals,
     reply,
     shape::Shapes,
+    transit::Transit,
     watchdog::Post,
 };
 
@@ -46,6 +47,7 @@ pub(crate) struct Shared {
     pub refusals: Refusals,
     shedding: Shedding,
     porch: Porch,
+    requests: Arc<Transit>,
     /// The HTTP threads', which have timers and outlast any request.
     pub runtimes: OnceLock<Vec<runtime::Handle>>,
     pub clock: Clock,
@@ -60,7 +62,7 @@ pub(crate) struct Shared {
 type Chore = LazyLock<(), Box<dyn FnOnce() + Send>>;
 
 impl Handle {
-    pub(crate) fn new(node: NodeId, shape: Shape, threads: usize) -> Handle {
+    pub(crate) fn new(node: NodeId, shape: Shape, threads: usize, memory: usize) -> Handle {
         let router = Arc::new(Router::new(&shape.layout, node, threads));
         let mailboxes = Mailboxes::new(router.threads().len());
         let (refusals, shedding, porch, runtimes, quarantine, route_posts) = Default::default();
@@ -71,6 +73,7 @@ impl Handle {
             refusals,
             shedding,
             porch,
+            requests: Transit::of_requests(memory),
             runtimes,
             clock: Clock::start(),
             quarantine,
@@ -164,8 +167,12 @@ impl Handle {
     }
 
     async fn pass_on(&self, request: Request) -> Response {
-        let ((reply, response), thread) = (Reply::new(), self.0.router.thread_for(&request));
-        self.exchange(thread, Envelope::Request(request, reply), response).await.unwrap_or_else(Response::Unavailable)
+        let Some(load) = self.0.requests.take_request(&request) else {
+            return Response::Unavailable(Unavailable::Overloaded);
+        };
+        let ((reply, response), thread) = (Reply::new(load), self.0.router.thread_for(&request));
+        let answer = self.exchange(thread, Envelope::Request(request, reply), response).await;
+        answer.map_or_else(Response::Unavailable, |(response, _)| response)
     }
 
     /// It uses no timer, since an application's own threads may have none.
@@ -238,14 +245,21 @@ mod tests {
     use super::*;
     use crate::{async_side::start_thread, mailbox::Mail};
 
+    const MEMORY: usize = 64 << 20;
+
     static BUY: Workflow<(), ()> = Workflow::new("shop", "buy");
+    static FILE: Workflow<String, ()> = Workflow::new("shop", "file");
+
+    fn ingress() -> Handle {
+        let shop = ServicePlan { name: "shop".into(), shards: 1, nodes: 1, beside: None };
+        let layout = Layout::plan(&["a", "b", "c"].map(String::from), &[shop]).unwrap();
+        Handle::new(NodeId(0), Shape { layout, places: vec![] }, 1, MEMORY)
+    }
 
     /// An ingress that sheds every start for the shop's only home.
     fn ingress_of_a_saturated_home() -> Handle {
-        let shop = ServicePlan { name: "shop".into(), shards: 1, nodes: 1, beside: None };
-        let layout = Layout::plan(&["a", "b", "c"].map(String::from), &[shop]).unwrap();
-        let home = layout.shard_of("shop", "id").unwrap();
-        let handle = Handle::new(NodeId(0), Shape { layout, places: vec![] }, 1);
+        let handle = ingress();
+        let home = handle.shape().layout.shard_of("shop", "id").unwrap();
         let stays_saturated = || Instant::now() + Duration::from_secs(60);
         handle.0.shedding.note(home, &Response::Unavailable(Unavailable::Saturated), stays_saturated);
         handle
@@ -330,6 +344,23 @@ mod tests {
     }
 
     #[test]
+    fn large_requests_count_until_they_are_answered_though_their_clients_have_hung_up() {
+        let handle = ingress();
+        handle.0.mailboxes.open_for(Some(1));
+        let send_and_hang_up = |bytes| {
+            let start = FILE.start(&handle.shape().layout, "id", &"z".repeat(bytes), Until::Ended);
+            handle.request(start).now_or_never()
+        };
+        let taken = (0..200).take_while(|_| send_and_hang_up(64 << 10).is_none()).count();
+        assert_eq!(taken, MEMORY / 8 / (64 << 10));
+        assert_eq!(send_and_hang_up(64 << 10), Some(Response::Unavailable(Unavailable::Overloaded)));
+        assert_eq!(send_and_hang_up(100), None, "a small one still gets in");
+
+        assert!(handle.0.mailboxes.of(ThreadId::MAIN).collect(1, [], &mut Mail::default()));
+        assert_eq!(send_and_hang_up(64 << 10), None);
+    }
+
+    #[test]
     fn a_stuck_thread_holds_up_no_other_threads_refusals() {
         let handle = ingress_of_a_saturated_home();
         let stuck = runtime::Builder::new_current_thread().enable_all().build().unwrap();
@@ -344,7 +375,7 @@ mod tests {
         let shop = ServicePlan { name: "shop".into(), shards: 1, nodes: 1, beside: None };
         let layout = Layout::plan(&["a", "b", "c"].map(String::from), &[shop]).unwrap();
         let (request, home) = (BUY.start(&layout, "id", &(), Until::Ended), layout.shard_of("shop", "id").unwrap());
-        let handle = Handle::new(NodeId(0), Shape { layout, places: vec![] }, 1);
+        let handle = Handle::new(NodeId(0), Shape { layout, places: vec![] }, 1, MEMORY);
         crowd::watch_on_this_thread();
         (0..3_000).for_each(|_| _ = crowd::count(true));
         let stays_saturated = || Instant::now() + Duration::from_secs(60);

@@ -94,13 +94,13 @@ impl Host {
         let cores = Cores::of(config.id, &shape, config.threads);
         let memory = memory::share(cores::nodes_on_host_of(config.id, &shape));
         let files = Files::new(file_limit, &config.application);
-        let handle = Handle::new(config.id, shape.clone(), cores.shard_threads);
+        let handle = Handle::new(config.id, shape.clone(), cores.shard_threads, memory);
         let mut host = Host {
             listener: Some(listen(place.listen)?),
             ingress: place.ingress.map(listen).transpose()?,
             clock: handle.0.clock,
             handle,
-            async_side: AsyncSide::start(cores.async_threads, &config.application, &files)?,
+            async_side: AsyncSide::start(cores.async_threads, memory, &config.application, &files)?,
             files,
             cores,
             memory,

@@ -46,6 +46,7 @@ mod socket;
 mod tenancy;
 mod thrift;
 mod tls;
+mod transit;
 mod utilization;
 mod warming;
 mod watchdog;

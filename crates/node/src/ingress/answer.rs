@@ -40,7 +40,11 @@ pub struct Piece {
 
 impl<B: Body> Answer<B> {
     pub fn given(response: Response<B>, request: Charge) -> Response<Answer<B>> {
-        let _unsent = request.another(response.body().size_hint().lower() as usize);
+        let bytes = response.body().size_hint().lower() as usize;
+        if !request.has_room_for_answer(bytes) {
+            return Answer::no_room(request);
+        }
+        let _unsent = request.another(bytes);
         response.map(|body| Answer { content: Content::Given(body), request, _unsent })
     }
 
@@ -48,6 +52,10 @@ impl<B: Body> Answer<B> {
     pub async fn refusal(mut body: Incoming, request: Charge) -> Response<Answer<B>> {
         let discard = async { while let Some(Ok(_)) = poll_fn(|it| Pin::new(&mut body).poll_frame(it)).await {} };
         _ = tokio::time::timeout(DISCARD_TIME, discard).await;
+        Answer::no_room(request)
+    }
+
+    fn no_room(request: Charge) -> Response<Answer<B>> {
         let _unsent = request.another(0);
         let mut response = Response::new(Answer { content: Content::Refusal(REFUSAL), request, _unsent });
         *response.status_mut() = StatusCode::SERVICE_UNAVAILABLE;

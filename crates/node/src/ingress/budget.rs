@@ -2,7 +2,8 @@
 //!
 //! Each connection has an account of what it holds, by estimate. Past a quarter of the node's memory, requests are
 //! refused. That does not stop a client that reads no refusals, or sends the bodies of requests that are in already. So
-//! past a third, the connections that hold most are closed. Strangers are left out, since their room bounds them.
+//! past a third, the connections that hold most are closed. They let go only once their tasks have run, and thousands of
+//! answers may be ahead of those. So large answers are refused meanwhile. Strangers are left out, since their room bounds them.
 
 use std::{
     cmp::Reverse,
@@ -35,6 +36,8 @@ const FEWEST_REQUESTS: usize = 256;
 pub struct Budget {
     memory: usize,
     held: AtomicUsize,
+    /// By connections that have been closed, and have yet to let go.
+    lingering: AtomicUsize,
     /// The requests of all its accounts.
     open: AtomicUsize,
     accounts: Mutex<Slab<Weak<Account>>>,
@@ -49,8 +52,9 @@ pub struct Account {
 
 #[derive(Default)]
 struct Books {
-    /// Its part of the budget's sum.
+    /// Its parts of the budget's sums.
     held: usize,
+    lingering: usize,
     is_proved: bool,
     is_closed: bool,
     charges: usize,
@@ -76,7 +80,8 @@ pub struct Charge {
 
 impl Budget {
     pub fn new(memory: usize) -> Arc<Budget> {
-        Arc::new(Budget { memory, held: AtomicUsize::new(0), open: AtomicUsize::new(0), accounts: Mutex::default() })
+        let (held, lingering, open, accounts) = Default::default();
+        Arc::new(Budget { memory, held, lingering, open, accounts })
     }
 
     pub fn open_account(self: Arc<Self>) -> Arc<Account> {
@@ -112,7 +117,12 @@ impl Account {
     fn update<T>(&self, change: impl FnOnce(&mut Books) -> T) -> T {
         let mut books = self.books.lock();
         let result = change(&mut books);
-        let now = if books.is_proved && !books.is_closed { books.estimate() } else { 0 };
+        let mut now = if books.is_proved { books.estimate() } else { 0 };
+        if books.is_closed {
+            let lingering = std::mem::take(&mut now);
+            self.budget.lingering.fetch_add(lingering, Relaxed);
+            self.budget.lingering.fetch_sub(std::mem::replace(&mut books.lingering, lingering), Relaxed);
+        }
         let before = std::mem::replace(&mut books.held, now);
         if now < before {
             self.budget.held.fetch_sub(before - now, Relaxed);
@@ -180,11 +190,18 @@ impl Account {
 impl Drop for Account {
     fn drop(&mut self) {
         self.budget.held.fetch_sub(self.books.get_mut().held, Relaxed);
+        self.budget.lingering.fetch_sub(self.books.get_mut().lingering, Relaxed);
         self.budget.accounts.lock().remove(self.key);
     }
 }
 
 impl Charge {
+    /// A small answer takes the place of its request.
+    pub fn has_room_for_answer(&self, bytes: usize) -> bool {
+        let Budget { memory, held, lingering, .. } = &*self.account.budget;
+        bytes <= BYTES_OF_A_REQUEST || held.load(Relaxed) + lingering.load(Relaxed) <= memory / 3
+    }
+
     /// A further charge to the same account.
     pub fn another(&self, bytes: usize) -> Charge {
         self.account.update(|books| books.charges += bytes);

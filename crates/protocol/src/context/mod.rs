@@ -26,7 +26,7 @@ use crate::{
     Event, Message, Micros, NodeId, Output, Point, Response, SECOND, ShardId, Slot, Trace,
     message::{ClientId, Hop, LeaderMessage, Notice},
     replication::Transfers,
-    shard::ResultBytes,
+    shard::{LargeEndings, ResultBytes},
     speculation::{Fate, Fates, Tag},
     state_machine::{ApplyContext, HeardWatermarks},
     tallies::Tallies,
@@ -40,6 +40,7 @@ pub struct Context {
     pub watermarks: HeardWatermarks,
     pub transfers: Transfers,
     pub result_bytes: ResultBytes,
+    pub large_endings: LargeEndings,
     /// The node's replicas have logged too much while they wait for their checkpoints.
     pub is_store_behind: bool,
     /// The coordinator has answered this thread's status, and so told it of every shard, its own included.

@@ -26,6 +26,7 @@ impl Context {
             watermarks: Default::default(),
             transfers,
             result_bytes,
+            large_endings: Default::default(),
             is_store_behind: false,
             is_briefed: false,
             most_log_bytes: usize::MAX,

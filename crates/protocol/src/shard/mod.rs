@@ -38,3 +38,4 @@ pub use self::{
     split::SplitMessage,
     workflows::Unsupported,
 };
+pub use workflows::LargeEndings;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewater_protocol::{
     Application, BackupStep, Failure, Flow, Handler, Layout, MILLISECOND, Request, Response, SECOND, ServicePlan,
-    Settings, ShardRequest, Unavailable, Workflow,
+    Settings, ShardRequest, Unavailable, Until, Workflow,
 };
 use tidewater_simulator::{Blueprint, Cluster, Conditions, narration};
 
@@ -16,6 +16,7 @@ const LARGE: usize = 500_000;
 static MEASURE: Handler<String, usize> = Handler::new("desk", "measure", |_, text| Ok(text.len()));
 static ORDER: Workflow<(), ()> = Workflow::new("desk", "order");
 static BREW: Workflow<(), String> = Workflow::new("cellar", "brew");
+static REPORT: Workflow<(), String> = Workflow::new("desk", "report");
 
 async fn brew(flow: Flow, (): ()) -> Result<String, Failure> {
     flow.sleep(Duration::from_secs(45)).await?;
@@ -24,6 +25,7 @@ async fn brew(flow: Flow, (): ()) -> Result<String, Failure> {
 
 fn start() -> Cluster {
     let application = Application::new().handler(&MEASURE).workflow(&BREW, brew);
+    let application = application.workflow(&REPORT, |_, ()| async { Ok("z".repeat(LARGE)) });
     let application =
         application.workflow(&ORDER, |flow, ()| async move { flow.child(&BREW, "beer", &()).await.map(drop) });
     let plan = |(name, shards): (&str, _)| ServicePlan { name: name.into(), shards, nodes: 0, beside: None };
@@ -66,4 +68,22 @@ fn a_parent_soon_asks_again_for_a_result_that_its_home_had_to_drop() {
     assert_eq!(order.poll(&mut cluster), Response::Running, "the result was not dropped");
     cluster.run_for(3 * SECOND);
     assert!(matches!(order.poll(&mut cluster), Response::Ended { .. }), "it still waits for a child that has ended");
+}
+
+#[test]
+fn a_crowd_that_asks_for_a_large_result_in_one_moment_does_not_get_a_copy_each() {
+    let (mut cluster, report) = (start(), Role(REPORT, "report"));
+    report.start(&mut cluster, &());
+    report.result(&mut cluster).unwrap();
+    let poll = REPORT.look(cluster.layout(), "report", Until::Accepted);
+    let Request::Shard(desk, _) = poll else { panic!() };
+    cluster.insist(&Request::Shard(desk, ShardRequest::Backup(BackupStep::Hold { backup: 1 }))).unwrap();
+    let leader = cluster.leader(desk).unwrap();
+    let tickets: Vec<_> = (0..400).map(|_| cluster.submit(leader, poll.clone())).collect();
+    let newcomer = cluster.submit(leader, REPORT.start(cluster.layout(), "another", &(), Until::Accepted));
+    cluster.run_for(SECOND);
+    assert!(matches!(cluster.response(newcomer), Some(Response::Running | Response::Ended { .. })));
+    let copies = tickets.into_iter().filter(|&it| matches!(cluster.response(it), Some(Response::Ended { .. }))).count();
+    assert!((1..MEMORY / 3).contains(&(LARGE * copies)), "{copies}");
+    assert!(matches!(report.poll(&mut cluster), Response::Ended { .. }));
 }

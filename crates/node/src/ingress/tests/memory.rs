@@ -1,6 +1,9 @@
 //! Clients that make an ingress hold all that they can.
 
-use std::sync::{Arc, Weak};
+use std::sync::{
+    Arc, Weak,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 use super::*;
 
@@ -118,4 +121,28 @@ async fn the_bodies_of_requests_that_are_in_already_count_as_they_come() {
     }
     sleep(Duration::from_millis(1)).await;
     assert!(server.held() * 64_000 < MEMORY / 3, "{} bodies are held", server.held());
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_answers_that_are_all_ready_in_one_moment_are_not_all_kept() {
+    let (budget, answers, moment) = (Budget::new(MEMORY), Arc::new(()), tokio::time::Instant::now() + TIMEOUT / 2);
+    let (most_kept, mut clients) = (Arc::new(AtomicUsize::new(0)), vec![]);
+    for _ in 0..10 {
+        let (answers, most_kept) = (Arc::downgrade(&answers), most_kept.clone());
+        let service = service_fn(move |_| {
+            let (answers, most_kept) = (answers.clone(), most_kept.clone());
+            async move {
+                tokio::time::sleep_until(moment).await;
+                most_kept.fetch_max(answers.strong_count(), Relaxed);
+                let body = bytes::Bytes::from_owner(Large(answers.upgrade(), vec![0; 1 << 20]));
+                Ok::<_, Infallible>(Response::new(http_body_util::Full::new(body)))
+            }
+        });
+        let (mut client, server) = tokio::io::duplex(64 << 10);
+        tokio::spawn(connection::serve(server, service, None, budget.clone(), pending()));
+        client.write_all(&requests("/", 20)).await.unwrap();
+        clients.push(client);
+    }
+    sleep(TIMEOUT).await;
+    assert!((1..=MEMORY >> 21).contains(&most_kept.load(Relaxed)), "{most_kept:?} mebibytes were kept");
 }

@@ -1,10 +1,11 @@
 //! Clients that start a workflow, or ask how it stands. Each answer is a settled fact, or waits at the barrier.
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 
-use super::{Workflows, progress::Progress};
+use super::{Workflows, large_endings::past_for, progress::Progress};
 use crate::{
-    HandlerId, IdDigest, Response, RunId, ShardId, ShardRequest, StartInput, Unavailable, Until,
+    HandlerId, IdDigest, Micros, Response, RunId, ShardId, ShardRequest, StartInput, Unavailable, Until,
     application::KEY_BYTES,
     context::{Context, Environment},
     message::ClientId,
@@ -17,6 +18,9 @@ use crate::{
     value::{Bodies, BodyDigest},
     visit::Errand,
 };
+
+/// Of clients that wait for one run.
+const CROWD: usize = 64;
 
 impl Workflows {
     /// Answers about the workflow with this id. But if there is none and the client brings an `input`, gives back
@@ -41,7 +45,7 @@ impl Workflows {
             self.answer_about_run(client, run, input, until, executor, context);
             return None;
         }
-        let (ended, listed) = executor.past_of(&key, &mut context.store);
+        let (ended, listed) = past_for(client, &key, executor, context)?;
         match (ended, input) {
             (Some(EndedRun { input: first, body, ending: Ending { ended_at, outcome, rollbacks }, .. }), input) => {
                 let response = match is_retry((self.shard, workflow), input, &first, body, context) {
@@ -139,10 +143,16 @@ impl Workflows {
         if until == Until::Accepted {
             return executor.vouch(client, Response::Running, context);
         }
-        let (clients, timeout) = (&mut self.run(run).clients, context.settings.request_timeout());
-        clients.retain(|(other, since)| *other != client && context.now - *since < timeout);
-        clients.push((client, context.now));
+        add_waiter(&mut self.run(run).clients, client, context.now, context.settings.request_timeout());
     }
+}
+
+/// To go through a crowd at each arrival would take the whole thread. A client that is answered twice hears once.
+fn add_waiter(clients: &mut SmallVec<[(ClientId, Micros); 1]>, client: ClientId, now: Micros, timeout: Micros) {
+    if clients.len() < CROWD || clients.len().is_power_of_two() {
+        clients.retain(|(other, since)| *other != client && now - *since < timeout);
+    }
+    clients.push((client, now));
 }
 
 /// Whether `sent` may be the request that started a run with this input, from this body. `None` if this build cannot
@@ -173,4 +183,24 @@ pub(super) fn is_same_input(
 ) -> Option<bool> {
     let compare = || env.application.is_same_input(workflow, sent, first, bodies);
     env.quarantine.attempt(Errand::new(home, workflow, &[sent, first]), env.now, compare).ok()?
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use super::*;
+    use crate::{NodeId, SECOND, ThreadId};
+
+    /// It takes some hundredths of a second, and took a quarter of an hour.
+    #[test]
+    fn a_crowd_can_wait_for_one_run_and_those_that_have_given_up_are_forgotten() {
+        let (mut clients, began) = (SmallVec::new(), Instant::now());
+        for ticket in 0..3_000_000 {
+            let client = ClientId { node: NodeId(0), thread: ThreadId::MAIN, boot: 0, ticket };
+            add_waiter(&mut clients, client, 10 * ticket, 2 * SECOND);
+            assert!(ticket % 1_000 > 0 || began.elapsed() < Duration::from_secs(30), "only {ticket} have got in");
+        }
+        assert!((200_000..400_000).contains(&clients.len()));
+    }
 }

@@ -17,6 +17,7 @@ mod children;
 mod clients;
 mod inputs;
 mod killing;
+mod large_endings;
 mod listing;
 mod orders;
 mod precedence;
@@ -39,6 +40,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+pub use self::large_endings::LargeEndings;
 pub use self::unsupported::{Unsupported, refuse_unsupported, report_defect};
 use self::{
     child_room::ChildRoom,

@@ -3,7 +3,7 @@
 //! An order that would change the run first fetches an [`Aim`], so that no copy of one that was refused can act.
 //! The answer waits at the barrier. If a rollback takes the order with it, the order is carried out again.
 
-use super::{BYTES_OF_A_PLACE, Workflows, progress::Progress};
+use super::{BYTES_OF_A_PLACE, Workflows, large_endings::past_for, progress::Progress};
 use crate::{
     Aim, Failure, HandlerId, Response, RunId, RunOrder, ShardRequest, Unavailable,
     application::{KEY_BYTES, Occurrence},
@@ -31,7 +31,8 @@ impl Workflows {
         }
         let key = Start::key(workflow, &id);
         let Some(run) = self.unfinished_run(&key, executor, context) else {
-            return match executor.past_of(&key, &mut context.store).0 {
+            let Some((ended, _)) = past_for(client, &key, executor, context) else { return };
+            return match ended {
                 Some(EndedRun { ending: Ending { outcome, rollbacks, .. }, .. }) if order == RunOrder::Kill => {
                     self.kill_replies.send_again(client, key, Response::Ended { outcome, rollbacks }, context);
                 }

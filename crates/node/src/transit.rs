@@ -1,0 +1,74 @@
+//! The large requests and answers that are on their way between a node's routes and the shards.
+//!
+//! The ingress's budget sees neither. A request stays until it is answered or times out, though its client has hung up.
+//! And a few bytes can ask for a mebibyte, which shards give faster than a route can take it.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+use tidewater_protocol::{Request, Response, RunOrder, ShardRequest, StartInput};
+
+/// These are bounded by their number, so that large ones cannot crowd them out.
+const SMALL_BYTES: usize = 1 << 10;
+/// The ingress counts a body twice, so this is as much as clients that wait can have sent.
+const REQUESTS_PART_OF_MEMORY: usize = 8;
+const ANSWERS_PART_OF_MEMORY: usize = 16;
+
+/// One direction.
+pub struct Transit {
+    most: usize,
+    held: AtomicUsize,
+}
+
+/// Counts for as long as it lives.
+#[derive(Default)]
+pub struct Load(Option<(Arc<Transit>, usize)>);
+
+impl Transit {
+    pub fn of_requests(memory: usize) -> Arc<Transit> {
+        Arc::new(Transit { most: memory / REQUESTS_PART_OF_MEMORY, held: AtomicUsize::new(0) })
+    }
+
+    pub fn of_answers(memory: usize) -> Arc<Transit> {
+        Arc::new(Transit { most: memory / ANSWERS_PART_OF_MEMORY, held: AtomicUsize::new(0) })
+    }
+
+    pub fn take_request(self: &Arc<Self>, request: &Request) -> Option<Load> {
+        self.take(match request {
+            Request::Shard(
+                _,
+                ShardRequest::Start { input: StartInput { value: Some(value), .. }, .. }
+                | ShardRequest::Order { order: RunOrder::Signal { value, .. }, .. }
+                | ShardRequest::Query { input: value, .. },
+            ) => value.len(),
+            _ => 0,
+        })
+    }
+
+    pub fn take_answer(self: &Arc<Self>, response: &Response) -> Option<Load> {
+        self.take(match response {
+            Response::Ended { outcome, .. } | Response::Answer(outcome) => {
+                outcome.as_ref().map_or_else(|failure| failure.reason().len(), |value| value.len())
+            }
+            Response::Page { rows, .. } => rows.iter().map(|(key, row)| key.len() + row.len()).sum(),
+            _ => 0,
+        })
+    }
+
+    /// Any size fits while there is room at all.
+    fn take(self: &Arc<Self>, bytes: usize) -> Option<Load> {
+        if bytes <= SMALL_BYTES {
+            return Some(Load::default());
+        }
+        self.held.fetch_update(Relaxed, Relaxed, |held| (held <= self.most).then_some(held + bytes)).ok()?;
+        Some(Load(Some((self.clone(), bytes))))
+    }
+}
+
+impl Drop for Load {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|(transit, bytes)| _ = transit.held.fetch_sub(*bytes, Relaxed));
+    }
+}

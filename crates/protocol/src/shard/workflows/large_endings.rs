@@ -1,0 +1,52 @@
+//! How many large endings a thread reads for its clients.
+//!
+//! A few bytes ask for a copy of one, and one turn can bring any number of such requests, as when they are all sent again.
+//! Past the limit they are refused, which is quick, so that a crowd leaves no backlog. Small endings are never refused.
+
+use bytes::Bytes;
+use rustc_hash::FxHashSet;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{
+    MILLISECOND, Micros, Response, Unavailable, backup::Terms, context::Context, message::ClientId,
+    shard::executor::Executor, state_machine::EndedRun,
+};
+
+const SMALL_BYTES: usize = 4 << 10;
+const MOST_BYTES: usize = 64 << 20;
+const PERIOD: Micros = 250 * MILLISECOND;
+
+/// Those that have been read in this period.
+#[derive(Default)]
+pub struct LargeEndings {
+    until: Micros,
+    bytes: usize,
+    keys: FxHashSet<u64>,
+}
+
+/// What is kept of the id. `None` if the client has been told to try again.
+pub(super) fn past_for(
+    client: ClientId,
+    key: &[u8],
+    executor: &Executor,
+    context: &mut Context,
+) -> Option<(Option<EndedRun>, Option<Terms>)> {
+    if context.now >= context.large_endings.until {
+        context.large_endings = LargeEndings { until: context.now + PERIOD, ..LargeEndings::default() };
+    }
+    let read = &mut context.large_endings;
+    let has_room = read.bytes < MOST_BYTES;
+    if has_room || !read.keys.contains(&xxh3_64(key)) {
+        let (ended, listed) = executor.past_of(key, &mut context.store);
+        let bytes = ended.as_ref().map_or(0, |it| it.input.len() + it.ending.outcome.as_ref().map_or(0, Bytes::len));
+        if bytes > SMALL_BYTES {
+            read.bytes += bytes;
+            read.keys.insert(xxh3_64(key));
+        }
+        if has_room || bytes <= SMALL_BYTES {
+            return Some((ended, listed));
+        }
+    }
+    context.respond(client, Response::Unavailable(Unavailable::Overloaded));
+    None
+}

@@ -50,3 +50,22 @@ It came after wills, signed parcels and the leader's timing of its own disk, and
 Only read, and not staged: a relay that repeats a signed parcel or floods a node with bad ones, which takes a member's keys; a certificate that expires while its node runs; musl.
 
 Also by reading: slow code on another thread of the same node goes in a will beside the guilty, since nothing tells them apart. If that happens to it twice, it fails too.
+
+## A third attack
+
+Again from someone who wrote none of the fixes, on real processes. **A client stopped nodes in two ways, and had one taken for dead in a third.** All are mended:
+[many requests for one large result](bug-crowd-asks-for-a-large-result.md), [long requests on which it hung up](bug-abandoned-requests-pile-up.md), and
+[a crowd that waited for one run](bug-crowd-waits-for-one-run.md). No stranger did, and nobody got past the credentials.
+
+| as | the attempt | what happened |
+|---|---|---|
+| a stranger | the floods of the first attack, again | every checkout was confirmed, with 156 MiB at most in the node |
+| | today's handshake with no certificate, another cluster's, a token for the secret, the node's own proof, a proof that leaves the session out, or another node's number | refused. With the right certificate and secret, the same script was obeyed |
+| a peer with the secret | 200 parcels in another node's name: unsigned, with an empty seal, signed with its own key, and with that key and the other's certificate | none was believed. Signed with the other's key, all were |
+| a client | 96,000 queries for a row of 900 KB | 664 MiB at most, of 2 GiB |
+| | retries of a body of 63 KB that its type writes as 850 KB | its ingress was slow, and held 243 MiB |
+
+The tests of `seals.rs` were tried against eight breaks, and each failed one: a parcel that is believed unsigned or unchecked; no check of the certificate or of the signature;
+a signature without the cluster, the receiver or the content; and a certificate that is never renewed.
+
+Not tried: queries with large answers while the disks are slow; a route that leaves a blocking task on its thread, or blocks as it is dropped, neither of which is a visit.

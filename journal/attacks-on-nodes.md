@@ -56,6 +56,7 @@ Also by reading: slow code on another thread of the same node goes in a will bes
 Again from someone who wrote none of the fixes, on real processes. **A client stopped nodes in two ways, and had one taken for dead in a third.** All are mended:
 [many requests for one large result](bug-crowd-asks-for-a-large-result.md), [long requests on which it hung up](bug-abandoned-requests-pile-up.md), and
 [a crowd that waited for one run](bug-crowd-waits-for-one-run.md). No stranger did, and nobody got past the credentials.
+**A careless application stopped an ingress,** by [a task that its route had spawned](bug-routes-task-keeps-ingress.md). That is open.
 
 | as | the attempt | what happened |
 |---|---|---|
@@ -68,4 +69,4 @@ Again from someone who wrote none of the fixes, on real processes. **A client st
 The tests of `seals.rs` were tried against eight breaks, and each failed one: a parcel that is believed unsigned or unchecked; no check of the certificate or of the signature;
 a signature without the cluster, the receiver or the content; and a certificate that is never renewed.
 
-Not tried: queries with large answers while the disks are slow; a route that leaves a blocking task on its thread, or blocks as it is dropped, neither of which is a visit.
+Not tried: queries with large answers while the disks are slow.

@@ -123,6 +123,7 @@ fn main() -> ExitCode {
         poison::a_retry_whose_input_overflows_the_stack_as_it_is_compared_is_refused,
         poison::a_request_that_overflows_its_routes_stack_is_refused_and_ends_no_node,
         poison::a_route_that_never_returns_keeps_no_ingress_for_good,
+        poison::a_task_that_a_route_has_left_and_that_never_returns_is_noticed,
         poison::a_node_that_is_told_to_stop_during_slow_code_still_hands_over,
         poison::a_workflow_that_never_returns_is_paused_and_can_be_killed,
         poison::a_run_that_overflows_its_stack_stays_paused_through_restarts_until_it_is_resumed,

@@ -169,6 +169,7 @@ fn perform(stunt: &str) {
         "dawdles" => thread::sleep(Duration::from_secs(4)),
         "lingers" => thread::sleep(Duration::from_secs(7)),
         "hangs" => thread::sleep(Duration::MAX),
+        "leaves a task that hangs" => drop(tokio::spawn(async { perform("hangs") })),
         "recurses" => _ = descend(0),
         "recurses on cue" => {
             eventually("the cue", || folder.join(CUE).exists().then_some(()));
@@ -579,6 +580,18 @@ pub fn a_route_that_never_returns_keeps_no_ingress_for_good() {
     let order = format!("{}/orders/later", info.ingress[0]);
     eventually("that ingress serves again", || (http("PUT", &order, &info.token).0 == 200).then_some(()));
     assert_eq!(logged(&site, &info, "kept its thread for 15 s, so this node must restart"), 1);
+}
+
+pub fn a_task_that_a_route_has_left_and_that_never_returns_is_noticed() {
+    // Known issue: journal/bug-routes-task-keeps-ingress.md
+    should_panic("the watchdog has not noticed", || {
+        let (site, _up, info) = start();
+        let (url, token) = (format!("{}/open", info.ingress[0]), info.token.clone());
+        thread::spawn(move || http_with_body("PUT", &url, &token, r#""leaves a task that hangs""#));
+        eventually("the task runs", || (logged(&site, &info, "the stunt begins") > 1).then_some(()));
+        thread::sleep(Duration::from_secs(2));
+        assert!(logged(&site, &info, "has kept its thread") > 0, "the watchdog has not noticed");
+    });
 }
 
 pub fn a_node_that_is_told_to_stop_during_slow_code_still_hands_over() {

@@ -1,5 +1,6 @@
 """What the host gives a node: its clock, its limit on open files, and its command line."""
 
+import os
 import shutil
 import subprocess
 import time
@@ -86,3 +87,17 @@ def skylark_up_takes_the_workers_flag(is_control):
     flag = "--machines" if is_control else "--workers"
     usage = subprocess.run([program("skylark"), "up", "--help"], capture_output=True, text=True, check=True).stdout
     demand(flag in usage, f"`skylark up` has no {flag}")
+
+
+@known_issue("journal/bug-stopped-cluster-loses-ports.md", "is in use")
+@story(seconds=3)
+def a_stopped_cluster_resumes_beside_a_newer_one(is_control):
+    """A new cluster draws the block of ports that a stopped one has, as one in 704 does. Control: it draws another."""
+    os.environ["TIDEWATER_PORT_BLOCK"] = "5"
+    older = OneHost("hello", name="older")
+    older.stop()
+    os.environ["TIDEWATER_PORT_BLOCK"] = "9" if is_control else "5"
+    OneHost("hello", name="newer")
+    older.start_up()
+    need("`up` to resume or end", lambda: older.up.poll() is not None or (older.folder() / "cluster.json").exists())
+    demand(older.up.poll() is None, f"`up` did not resume: {Path('older.out').read_text().splitlines()[-1]}")

@@ -94,6 +94,6 @@ Nothing here used real processes, or changed a type between builds.
 ## Another look at what was left
 
 - [Skipped fields](bug-skipped-field-joins.md) went by their names alone, and an upgrade that added or removed `skip_serializing_if` let a different input join. Both are mended.
-- [A hang-up behind a full socket](bug-hung-up-order-acts.md), and [a call by a replaced leader](bug-call-after-kill.md), each had a fix after all.
+- [A hang-up behind a full socket](bug-hung-up-order-acts.md) had a fix after all. One for [a call by a replaced leader](bug-call-after-kill.md) was undone.
 - In vain: telling [a tuple's skipped field](bug-skipped-field-comes-back.md) by the distances between its items.
 - The arguments that nothing can be done for [a row first shared across shards](bug-split-doubles-shared-stock.md), or [a bare id after a restore](bug-restore-other-charge.md), were read again, and hold.

@@ -43,17 +43,18 @@ This only puts calls off, so none is made twice. But a crash closes a call that 
 has saved the news, or that word is 8 s old. So a run that has long been stuck is answered at once, as is one whose shards are well. For a paused run, and for
 kills that an earlier leader has left untold, all shards count, from that moment. The run's outcome can be read before this, and lists the steps as in doubt.
 
-**A leader that was replaced unawares** could still call on its durable intent, although its successor had said that the shard had heard. So for its first 8 s, a leader
-says nothing of kills that pass a run for which it has inherited an intent. It logs them all the same. The reply then waits out the word, as for a shard that is stopped.
-
 ## What is left
 
 A call that has passed its check can wait in its process, which may be stopped, or have a queue for a slow outside. Nothing closes that. A process that is stopped between its last check
 and its write cannot know, and the home cannot tell it from one that is dead. So either a kill waits for ever for a dead process, or that write can follow it.
 The step is listed as in doubt, so wait until `status` shows the shard well, and ten seconds more, before you mend it by hand. The test is `nor_is_a_call_made_that_was_past_its_last_check`.
 
-Two rarer ways to the same end are left by choice. A shard that has doubled its limit for a slow home may call for that much longer, up to half an hour, which no reply should wait for.
-And a replaced leader is not waited for if its successor is itself replaced within those 8 s, and has ended the call by then, or if it still got fresh word after it was replaced.
+Two more cases are left by choice. A leader that was replaced unawares, with a durable intent, can call within its 8 s although its successor has heard. To cover it, every kill
+of a run with a fresh call would take 8 s, on a cluster that is well. And a shard that has doubled its limit for a slow home may call for that much longer, up to half an hour, which no reply should wait for.
+The test is `nor_by_a_leader_that_was_stopped_and_replaced`.
+
+A narrower cover was tried. For its first 8 s, a leader said nothing of kills that pass a run for which it had inherited an intent. That test then passed. But a planned handover leaves
+intents too, so kills timed out during a rebalance or a split, which `reshaping.rs` forbids. It was undone. Leaving out the intents that were handed over in good order has not been tried.
 
 ## Test
 
@@ -65,5 +66,4 @@ One entry in every shard for a kill, or for a second's kills. Four new messages,
 in each chain. A step that was first sent over 4 s ago waits for a round trip and a flush, and makes no call while its home is stopped.
 So does every step, if the wall clocks of its two machines are that far apart.
 A kill is answered a flush or two later, and up to 8 s later if a shard that could call is stopped. That takes a second try, which the command makes.
-So it is in the 8 s after such a shard has changed its leader with calls open. A new leader looks once through its dedup records.
 At first it also [waited for other kills](bug-kills-wait-for-each-other.md).

@@ -910,13 +910,12 @@ and no checker or sweep was changed. These had no entry:
 | `design.md` | Only Raft's appends always go directly, and not all replication. | It catches up with [an earlier fix](bug-cut-link-and-restart.md). What is relayed is now signed. |
 | `tutorial.md` | The request after the crash is retried. | It was untrue: a node that is down refuses connections. No guarantee changes. |
 
-## Hang-ups behind a full socket, and calls after a kill
+## Hang-ups behind a full socket
 
 | change | verdict |
 |---|---|
 | The mark is off `and_behind_more_than_the_socket_takes_in`. Its helper takes any request, and reads the answer of a client that stays | To be read. |
 | The helper of `hang_ups.rs` gives the socket a larger buffer, and waits until all has arrived. The older tests send the same bytes | To be read. |
-| The mark is off `nor_by_a_leader_that_was_stopped_and_replaced` | To be read. |
 
 ## A fourth voter that is only in a log
 

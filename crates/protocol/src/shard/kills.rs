@@ -9,16 +9,16 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    effects::{KillsAnswer, Question, word_lasts},
+    effects::{KillsAnswer, Question},
     executor::Executor,
     watermarks::log_if_higher,
     workflows::Workflows,
 };
 use crate::{
     Incarnation, Message, Micros, RunId, SECOND, ShardId,
-    context::{Context, Environment},
+    context::Context,
     message::LeaderMessage,
-    state_machine::{DedupRecord, Head, Item, LowWatermark, Write},
+    state_machine::{Item, LowWatermark},
 };
 
 const REPEAT_AFTER: Micros = SECOND;
@@ -35,20 +35,9 @@ pub struct Kills {
     /// Of the layout whose shards are being told. A shard that is split off meanwhile must hear too.
     layout_version: u32,
     due: Micros,
-    /// The runs for which earlier leaders of this shard logged intents, and until when their word may be good for a call.
-    inherited: (Vec<RunId>, Micros),
 }
 
 impl Kills {
-    pub fn new(head: &Head, env: &Environment) -> Kills {
-        let settled = head.dedup_records.iter().filter(|(_, dedup)| matches!(dedup, DedupRecord::Intent { .. }));
-        let is_intent = |write| matches!(write, Write::Remember { dedup: DedupRecord::Intent { .. }, .. });
-        let undecided = head.undecided.values().map(|action| action.view());
-        let undecided = undecided.filter(|record| record.writes().any(|(write, _)| is_intent(write)));
-        let runs = settled.map(|(step, _)| step.run).chain(undecided.filter_map(|record| Some(record.origin?.run)));
-        Kills { inherited: (runs.collect(), env.now + word_lasts(env)), ..Kills::default() }
-    }
-
     pub fn tell_if_due(&mut self, workflows: &Workflows, executor: &Executor, context: &mut Context) {
         if context.now < self.due {
             return;
@@ -83,20 +72,6 @@ impl Kills {
             self.due = 0;
         }
     }
-
-    /// In any shard. From this moment it runs no step of those runs, and makes none of their calls.
-    pub fn hear(&self, (round, watermark): (Round, LowWatermark), executor: &mut Executor, context: &mut Context) {
-        let (home, message) = (watermark.below.home, LeaderMessage::KillsHeard { round, by: executor.shard() });
-        let (inherited, until) = &self.inherited;
-        let may_be_called =
-            context.now <= *until && inherited.iter().any(|&run| run.home == home && watermark.passes(run));
-        log_if_higher(watermark, executor, context);
-        // An earlier leader may not know that it was replaced, and this one cannot speak for it. The home will ask again.
-        if !may_be_called {
-            let message = Message::ForLeader { shard: home, sender: None, message };
-            executor.send_once_saved(context.leader_of(home), message, context);
-        }
-    }
 }
 
 /// Until its end has settled, a kill may be rolled back.
@@ -112,4 +87,15 @@ pub fn answer(question: Question, workflows: &mut Workflows, executor: &mut Exec
     let answer = KillsAnswer { home: executor.shard(), question, kills, unsettled };
     let (shard, message) = (question.asker, LeaderMessage::KillsAnswered(Box::new(answer)));
     executor.send_once_saved(context.leader_of(shard), Message::ForLeader { shard, sender: None, message }, context);
+}
+
+/// In any shard. From this moment it runs no step of those runs, and makes none of their calls.
+pub fn hear((round, watermark): (Round, LowWatermark), executor: &mut Executor, context: &mut Context) {
+    let (home, message) = (watermark.below.home, LeaderMessage::KillsHeard { round, by: executor.shard() });
+    log_if_higher(watermark, executor, context);
+    executor.send_once_saved(
+        context.leader_of(home),
+        Message::ForLeader { shard: home, sender: None, message },
+        context,
+    );
 }

@@ -51,11 +51,11 @@ impl Leader {
         let split = Split::new(&state_machine, context);
         let mut executor = Executor::new(state_machine, context);
         Leader {
-            kills: Kills::new(executor.head(), context),
             workflows: Workflows::recover(&mut executor, context),
             executor,
             effects: Effects::default(),
             watermarks: Watermarks::default(),
+            kills: Kills::default(),
             split,
             backup: Backup::default(),
             held: Queue::default(),
@@ -84,7 +84,7 @@ impl Leader {
             LeaderMessage::LowWatermark(_) | LeaderMessage::Kills(_) | LeaderMessage::KillsAnswered(_)
                 if backup.is_holding() => {}
             LeaderMessage::LowWatermark(watermark) => watermarks.note(watermark),
-            LeaderMessage::Kills(news) => kills.hear(*news, executor, context),
+            LeaderMessage::Kills(news) => kills::hear(*news, executor, context),
             LeaderMessage::KillsHeard { round, by } => kills.note_heard((round, by), workflows, executor, context),
             LeaderMessage::AskKills(question) => kills::answer(question, workflows, executor, context),
             LeaderMessage::KillsAnswered(answer) => effects.hear_of_kills(*answer, executor, context),

@@ -54,7 +54,7 @@ of a run with a fresh call would take 8 s, on a cluster that is well. And a shar
 The test is `nor_by_a_leader_that_was_stopped_and_replaced`.
 
 A narrower cover was tried. For its first 8 s, a leader said nothing of kills that pass a run for which it had inherited an intent. That test then passed. But a planned handover leaves
-intents too, so kills timed out during a rebalance or a split, which `reshaping.rs` forbids. It was undone. Leaving out the intents that were handed over in good order has not been tried.
+intents too, so a request timed out while a machine was added and another drained, which `reshaping.rs` forbids. It was undone. Leaving out the intents that were handed over in good order has not been tried.
 
 ## Test
 

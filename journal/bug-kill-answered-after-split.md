@@ -19,7 +19,8 @@ Nor was that shard ever told, so if it was stopped with the step unread, it call
 For its first 8 s of serving, a shard that came from a split holds back the reply to a kill that finds its run killed already. The kill came before the split, so by then all word of the run has lapsed.
 A later leader cannot tell how long ago the split was, and does the same.
 
-And if the cluster has grown since a kill, no shard's word shortens the wait for that reply. It comes when all word of the run has lapsed. The telling begins again, with the new shards too.
+And if the cluster has grown since a kill, no one shard's word shortens the wait for that reply. The telling begins again, with the new shards too, and the reply comes when all have heard, or all word of the run has lapsed.
+A new shard keeps what it has heard when it takes over its keys. At first the reply always waited for the lapse, and `reshaping.rs` showed kills that timed out in a growth without a fault.
 
 ## Test
 
@@ -27,4 +28,4 @@ And if the cluster has grown since a kill, no shard's word shortens the wait for
 
 ## Cost
 
-On such a shard, a second kill of a run takes up to 8 s just after a split or a change of leader. So does a kill that is waiting just as the cluster grows. No format changed.
+On such a shard, a second kill of a run takes up to 8 s just after a split or a change of leader. So does a kill that is waiting just as the cluster grows, if some shard is stopped. No format changed.

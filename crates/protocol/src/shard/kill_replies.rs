@@ -71,6 +71,14 @@ impl KillReplies {
         self.send_if_due(context);
     }
 
+    /// Every shard of the layout has heard, and so whichever has the step now.
+    pub fn note_all_heard(&mut self, runs: &[RunId], context: &mut Context) {
+        for callers in self.callers.values_mut() {
+            callers.retain(|(_, run), _| runs.binary_search(run).is_err());
+        }
+        self.send_if_due(context);
+    }
+
     /// It waits for no other run that this leader has killed, or a stream of kills would keep them all waiting.
     pub fn send(&mut self, client: ClientId, key: Bytes, response: Response, context: &mut Context) {
         self.send_from(0, client, key, response, context);

@@ -68,6 +68,7 @@ impl Kills {
         }
         workflows.kill_replies.note_heard(by, &self.runs, context);
         if self.unheard.is_empty() {
+            workflows.kill_replies.note_all_heard(&self.runs, context);
             executor.log(Item::KillsHeard(std::mem::take(&mut self.runs)), context);
             self.due = 0;
         }

@@ -26,7 +26,6 @@ At `a0c8ccc` the journal and the documents admitted these, each in passing. A li
 | Refusals outlast their cause, and a cold start is refused. | Partly mended: [refusals](bug-refusals-outlast-cause.md), [the cold start](bug-cold-start-refused.md). [Windows that shut](bug-shut-window.md) are mended. |
 | On ten machines, a mended disk cost 12 s of slow answers, and 5% of lost packets moved no leader. | Not measured again, for want of such machines. Both cost time, and no answer. |
 | On 80 machines, one run of four refused 1.7% of its checkouts, [for no known reason](../docs/scaling.md). | Not measured again, for want of such machines. Refusals are retryable, and no answer was wrong. |
-| A stopped local cluster holds no ports, and one new cluster in 704 takes them. | Beyond: a node keeps its addresses, and nothing reserves a port for a process that is not running. `up` names the port and changes nothing. It resumes once that is free. |
 | A flood keeps an ingress's new clients waiting. | Beyond: until it has shown a token, a client is the same as the flood. What a flood can take is [bounded](bug-stranger-memory.md). |
 | A client with a token has no limits. | [All together have](bug-request-memory.md). They share one token, so there is no one client to limit. |
 | A peer with the secret can panic a node, and name any sender. | [Mended](bug-forged-entries.md), and [partly](bug-named-sender.md). |

@@ -7,14 +7,13 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 
 | kind | bug |
 |---|---|
-| Hang | [In the middle of a move, a shard stops if half of its links are cut and a voter restarts](bug-four-voters-in-a-line.md) |
 | Hang | [One dead gateway of several holds up the checkouts that go to the others](bug-one-gateway-of-several.md) |
-| Hang | [`compensate` does not return while over 128 other branches send steps without a pause](bug-undo-waits-behind-a-crowd.md) |
-| Hang | [A new shard that has never served halts if two of its founders' logs are damaged first](bug-unfounded-shard-halts.md) |
+| Hang | [A task that a route has spawned can block its node's ingress for good, and nothing notices](bug-routes-task-keeps-ingress.md) |
 | Broken promise | [Services cannot run as programs of their own, and `skylark up` has no `--workers`](bug-no-workers-flag.md) |
 | Broken promise | [With one replica down and a second restarted, a shard waits for an operator](bug-second-restart-waits.md) |
 | Broken promise | [When the outside turns slow by seconds, a small cluster refuses with room for a quarter of a minute](bug-slow-outside-refused.md) |
 | Broken promise | [A node that is told to stop can take longer than 4 s](bug-stop-outlasts-its-limit.md) |
+| Broken promise | [A stopped cluster on one host cannot resume while a newer one has its ports](bug-stopped-cluster-loses-ports.md) |
 | Broken promise | [With two of its disks emptied at once, a shard waits for an operator](bug-two-empty-disks-wait.md) |
 | Broken promise | [After a power cut the coordinator waits for an operator if two machines are silent](bug-two-silent-machines.md) |
 
@@ -22,10 +21,10 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 
 | kind | bug |
 |---|---|
-| Wrong answer | [A signal that was answered 404 took effect through an earlier try, whose client had hung up](bug-hung-up-order-acts.md) |
 | Wrong answer | [After a restore, a checkout was confirmed on another order's charge](bug-restore-other-charge.md) |
 | Wrong answer | [Three founders that were installed afresh began a second, empty cluster](bug-second-founding.md) |
 | Wrong answer | [Some values came back changed, and were not refused](bug-skipped-field-comes-back.md) |
+| Wrong answer | [After an upgrade, a start that differed in a field which is skipped while empty joined the first](bug-skipped-field-joins.md) |
 | Wrong answer | [A split doubled a stock that several keys shared](bug-split-doubles-shared-stock.md) |
 | Security | [A peer that has the cluster's secret can speak in another node's name](bug-named-sender.md) |
 | Crash | [A small node with very many shards that all move the largest values can still run out of memory](bug-limits-add-up.md) |
@@ -51,6 +50,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Lost data | [A folder from an earlier life of the same plan replaced two sound replicas](bug-earlier-life.md) |
 | Lost data | [An empty disk passed for a sound one after a restart, though it had not caught up](bug-empty-disk-forgotten.md) |
 | Lost data | [An hour of failed elections passed for an override, and the only good copy was emptied](bug-failed-elections-pass-for-override.md) |
+| Lost data | [A look at a file that failed was taken for its absence, and a node then set its sound data aside](bug-failed-look.md) |
 | Lost data | [A data folder that was away for a few seconds was taken for damage, and all three replicas deleted their tables](bug-folder-away.md) |
 | Lost data | [Three founders without their disks founded their shards anew, beside machines that had served](bug-founded-beside-survivors.md) |
 | Lost data | [A learner counted towards the quorum of an override](bug-learner-in-override.md) |
@@ -82,34 +82,41 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [A leader whose clock ran fast forgot ids early, and they ran again](bug-fast-clock-frees-ids.md) |
 | Wrong answer | [`grow` with a stale file reported success, and grew nothing](bug-grow-stale-file.md) |
 | Wrong answer | [A hang-up was missed behind further bytes, so a refused order acted and an old price came back](bug-hang-up-behind-bytes.md) |
+| Wrong answer | [A signal that was answered 404 took effect through an earlier try, whose client had hung up](bug-hung-up-order-acts.md) |
 | Wrong answer | [With quick disks, a price change whose client had hung up undid a later one](bug-hung-up-price.md) |
 | Wrong answer | [After a restore, a listed id's idempotent call was made again under a new key](bug-idempotent-call-after-restore.md) |
 | Wrong answer | [After a restore, run ids and booking codes were given out again](bug-ids-after-restore.md) |
 | Wrong answer | [In a rolling upgrade, a charge that was made was reported failed if the effect's answer had a new type](bug-inherited-answer.md) |
+| Wrong answer | [A doubt that came out of a join behind another failure was hidden](bug-join-hides-doubt.md) |
 | Wrong answer | [Cancelling a run that had only joined a child cancelled the run that started it](bug-joiner-cancels-child.md) |
 | Wrong answer | [A checkout that an operator had killed answered 422 for ever, though it was charged and booked](bug-killed-checkout-422.md) |
 | Wrong answer | [One leap in a thread's processor time could convict innocent code](bug-leap-in-processor-time.md) |
 | Wrong answer | [A run far past its journal's limit left seats held, and did not say so](bug-limit-strands-steps.md) |
+| Wrong answer | [A restore took a JSON array for one id, and the listed ids called outside again](bug-list-as-json-array.md) |
 | Wrong answer | [After a restore, a listed child called again when its parent's id was used again](bug-listed-child-calls-again.md) |
 | Wrong answer | [After a restore, a call that was listed with 100 did not agree with an input of 100.0](bug-listed-whole-number.md) |
 | Wrong answer | [Two long numbers passed for the same if they rounded to one float](bug-long-numbers-pass-for-same.md) |
+| Wrong answer | [The note of growth was never written under our systemd unit, and clusters that shared a folder could lose theirs](bug-note-of-growth-missing.md) |
+| Wrong answer | [A cluster whose folder had kept only its plain files began again empty](bug-only-the-plan-left.md) |
 | Wrong answer | [A body in another order joined, if its type made something else of that order](bug-order-taken-for-default.md) |
 | Wrong answer | [A machine whose cluster file told of another growth was let in](bug-other-growth.md) |
 | Wrong answer | [A run that had joined a child, and was paused for long, ran the child again](bug-paused-joiner-reruns-child.md) |
 | Wrong answer | [A child that was refused as a conflict ran all the same](bug-refused-child-runs.md) |
 | Wrong answer | [A signal, cancellation or kill that was answered 404 took effect all the same](bug-refused-order-acts.md) |
+| Wrong answer | [After a field was renamed with an alias, a start with any other value in it joined the first](bug-renamed-field-joins.md) |
 | Wrong answer | [`workflows resume` said "It is running" of a run that stayed paused](bug-resume-reports-running.md) |
+| Wrong answer | [An undo overtook a queued step, if the code had set `compensate` aside for a while](bug-resumed-undo-overtakes.md) |
 | Wrong answer | [An outcome could expire before anyone had been able to see it](bug-retention-counts-outage.md) |
 | Wrong answer | [After the retention, a checkout with an old id gave away that booking's room and points](bug-reused-checkout-id.md) |
 | Wrong answer | [An id that was used again took over its old child's result, and shipped without a charge](bug-reused-id-adopts-child.md) |
 | Wrong answer | [An id that was used again took a child's ending from a run that had joined it](bug-reused-id-replaces-joined-child.md) |
 | Wrong answer | [A shard went on answering after a replica had shown that it lacked confirmed work](bug-serves-after-divergence.md) |
 | Wrong answer | [A signal was acknowledged and dropped, if one of another name had had its id](bug-signal-id-across-names.md) |
-| Wrong answer | [After an upgrade, a start that differed in a field which is skipped while empty joined the first](bug-skipped-field-joins.md) |
 | Wrong answer | [A price change that was sent again and confirmed came back later, and undid a newer price](bug-stale-price.md) |
 | Wrong answer | [After a restore, a child that was already running was not held to its ancestor's terms](bug-terms-miss-live-children.md) |
 | Wrong answer | [In a list of enums with both a tuple and a set, different inputs joined and equal ones conflicted](bug-tuple-beside-set.md) |
 | Wrong answer | [A machine's old host came back beside its new one, and both voted](bug-two-hosts.md) |
+| Wrong answer | [After an upgrade, an undo gave back more than its step had taken](bug-undo-gets-new-input.md) |
 | Wrong answer | [An undo overtook a step that was waiting for its turn, and the step stayed done](bug-undo-overtakes-queued-step.md) |
 | Wrong answer | [A refund overtook its charge, and the customer stayed charged](bug-undo-overtakes-step.md) |
 | Wrong answer | [A charge whose result the workflow could not read passed for a refusal](bug-unreadable-result.md) |
@@ -122,6 +129,8 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Security | [A fallen machine could forge another's votes and log entries, by posing as a relay](bug-relay-forges-votes.md) |
 | Security | [A stranger's poisonous request had the requests of clients with a token refused](bug-stranger-gets-clients-refused.md) |
 | Security | [A stranger could take gigabytes of a node's memory](bug-stranger-memory.md) |
+| Crash | [A client could make a node run out of memory with long requests on which it hung up](bug-abandoned-requests-pile-up.md) |
+| Crash | [A client could make nodes run out of memory by asking many times for one large result](bug-crowd-asks-for-a-large-result.md) |
 | Crash | [A fault that the application had dealt with restarted the node and failed the step](bug-handled-fault.md) |
 | Crash | [A timer that outlived its run committed an entry that no replica could apply](bug-leaked-wait.md) |
 | Crash | [A node's logs could take more memory than it had](bug-logs-outgrow-memory.md) |
@@ -141,6 +150,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [Beside a slow machine, `grow`, `rebalance` and `restart` neither ended nor gave up](bug-command-never-gives-up.md) |
 | Hang | [A slow store sent the lead to and fro, and no replica was rebuilt meanwhile](bug-copy-restarts-with-each-leader.md) |
 | Hang | [A few requests of 64 KB stalled every node for minutes](bug-costly-input.md) |
+| Hang | [A crowd that waited for one run kept its home's thread, and its node was taken for dead](bug-crowd-waits-for-one-run.md) |
 | Hang | [One cut link and one restart stopped a shard, with all three replicas up](bug-cut-link-and-restart.md) |
 | Hang | [A new shard with a dead founder never started, and then no backup could be made](bug-dead-founder.md) |
 | Hang | [A machine that died while a replica moved to it blocked the operator's commands for ever](bug-dead-learner.md) |
@@ -154,6 +164,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [Where machines were far apart, every leader stopped and went, and clients timed out with nothing wrong](bug-far-leader-stops-and-goes.md) |
 | Hang | [Calls that came first and were never answered held up all others of their effect](bug-first-calls-hold-up-the-rest.md) |
 | Hang | [A stuck first HTTP thread kept the other threads' clients waiting for their refusals](bug-first-thread-holds-refusals.md) |
+| Hang | [In the middle of a move, a shard stopped if half of its links were cut and a voter restarted](bug-four-voters-in-a-line.md) |
 | Hang | [A full inbox kept out the signal that its run was waiting for](bug-full-inbox.md) |
 | Hang | [A slow gateway used up the nodes' open files, and the cluster stayed down after it was mended](bug-gateway-uses-up-files.md) |
 | Hang | [`grow`, run on the new machine, stood still and grew nothing](bug-grow-on-new-machine.md) |
@@ -161,6 +172,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [Disks that had been emptied and had caught up halted a shard that was added later](bug-healed-damage-halts-new-shard.md) |
 | Hang | [A leader whose disk hung did not always give way](bug-hung-disk-leader.md) |
 | Hang | [A move to a node whose disk hung never ended](bug-hung-learner.md) |
+| Hang | [A shard that could not restart for a hung disk did not say whose, and then ignored an override](bug-hung-voter-unnamed.md) |
 | Hang | [A large pool of connections made an ingress refuse every request, for as long as its clients kept trying](bug-idle-connections-shut-out.md) |
 | Hang | [Near the limit on open files, an outside's idle connections kept its own calls from beginning](bug-idle-pool-stalls-calls.md) |
 | Hang | [In a stream of kills, none was answered](bug-kills-wait-for-each-other.md) |
@@ -171,9 +183,11 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A machine that was down while all its peers were replaced could never come back](bug-left-behind.md) |
 | Hang | [One shard's long merge stopped the checkpoints of all its node's shards](bug-long-merge.md) |
 | Hang | [One run's replay deposed leader after leader](bug-long-replay.md) |
+| Hang | [An order or a change of stock waited for as long as its connection was busy](bug-look-never-catches-up.md) |
 | Hang | [One step with very many items of a pool stalled every service](bug-many-items.md) |
 | Hang | [Catching up from the log flooded a narrow link](bug-narrow-link-log.md) |
 | Hang | [A snapshot never arrived over a narrow link](bug-narrow-link-snapshot.md) |
+| Hang | [An override in a restored cluster that had not started yet kept its coordinator from ever being founded](bug-override-before-first-coordinator.md) |
 | Hang | [A large, busy shard's replica was never rebuilt](bug-rebuild-under-load.md) |
 | Hang | [Recovery elections that could not end kept two sound replicas from electing a leader](bug-recovery-elections-starve-ordinary.md) |
 | Hang | [A rolling restart went on past a replica that had yet to find its rot](bug-restart-past-unread-rot.md) |
@@ -196,8 +210,11 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A leader handed over for ever to a successor that won each election and could not serve](bug-successor-wins-and-cannot-serve.md) |
 | Hang | [Two replicas that never restarted waited for a third that came back only for a moment](bug-trust-given-up.md) |
 | Hang | [During a move, one machine can hold two of a shard's four voters](bug-two-voters-in-one-domain.md) |
+| Hang | [`compensate` did not return while over 128 other branches sent steps without a pause](bug-undo-waits-behind-a-crowd.md) |
+| Hang | [A new shard that had never served halted if two of its founders' logs were damaged first](bug-unfounded-shard-halts.md) |
 | Hang | [With a standard error that nobody read, code that slept for ever was never blamed](bug-unread-stderr.md) |
 | Hang | [A cluster that had never had work halted once all its data was emptied](bug-unused-cluster-halts.md) |
+| Hang | [A replica that was taken back could retire as it became a voter, and one bad disk then halted its shard](bug-voter-retired-by-late-notice.md) |
 | Hang | [Runs whose ends waited for a stopped shard got everyone else refused](bug-waiting-ends-fill-bound.md) |
 | Hang | [One stall could cut a home's bound to zero, and an idle cluster then refused everyone](bug-zero-bound.md) |
 | Broken promise | [Two refusals came with a remedy that could not work](bug-advice-that-fails.md) |
@@ -212,6 +229,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [A child with an empty id could not be shown](bug-empty-child-id.md) |
 | Broken promise | [A leader that was voted out amid a backlog closed 1.7% of a run's payments](bug-failover-into-backlog.md) |
 | Broken promise | [A new cluster of six machines served while one of them had never been started](bug-founded-without-a-machine.md) |
+| Broken promise | [A kill was answered too soon if a shard was split just then, and a call followed](bug-kill-answered-after-split.md) |
 | Broken promise | [After a restore, a listed id could expire early and call again](bug-listed-id-expires.md) |
 | Broken promise | [In a lasting overload some homes kept everyone waiting, or flooded the rest](bug-overload-by-luck.md) |
 | Broken promise | [A connection with no token stayed open for as long as it sent pings](bug-pinging-stranger.md) |
@@ -228,6 +246,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [A shard with three empty or damaged disks waited without saying why](bug-three-bad-disks-say-nothing.md) |
 | Broken promise | [A replica said that it had caught up one flush before its disk stopped counting as bad](bug-trusted-said-too-soon.md) |
 | Broken promise | [A tuple struct that is read through a list was refused, though it skipped nothing](bug-tuple-read-as-list.md) |
+| Broken promise | [A signal of 64 KiB was refused if its type skipped a field](bug-white-space-counts.md) |
 | Broken promise | [A step that took much memory failed as the cause of a kill, when only links had been lost](bug-will-of-the-living.md) |
 | Unsteady test | [The test of floods blamed them for a handover that was due anyway](bug-unsteady-flood-test.md) |
 | Unsteady test | [The test of hundreds of links failed on a busy machine](bug-unsteady-handshake-test.md) |

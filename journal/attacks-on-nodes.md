@@ -70,3 +70,19 @@ The tests of `seals.rs` were tried against eight breaks, and each failed one: a 
 a signature without the cluster, the receiver or the content; and a certificate that is never renewed.
 
 Not tried: queries with large answers while the disks are slow.
+
+## An attack on those fixes
+
+From someone who wrote none of them, looking for what an honest client would meet, on real processes. **One regression was found, and is mended:**
+[a short pipeline was asked after](bug-probe-behind-a-short-pipeline.md).
+
+| the attempt | what happened |
+|---|---|
+| a change of stock of 64 KiB: kept alive, closed, chunked, with `Expect`, in HTTP/1.0, and each with TLS | answered with no unasked interim response. With an empty line behind it there is one, and HTTP/1.0 is hung up on, as [the probe's cost](bug-hung-up-order-acts.md#cost) says |
+| listings of 3,840 records, pipelined between changes of stock, for a slow reader | every response was whole |
+| long requests whose clients hang up, on nodes of 512 MiB, and then a killed or frozen leader, a frozen ingress, or syncs of 700 ms | a long request was taken again within 4 s |
+| 300 clients that wait for one run, also while its leader is killed | all were answered. For a result of 900 KB, 72 got a 503 |
+| twelve backups while a crowd polls a result of 900 KB, on nodes of 1 GiB | all were saved |
+| a poll of another result, of 20 KB, beside that crowd | four in five got a 503, and large results could be had again once the crowd had left |
+
+Not tried: a split under such a flood; the probe over a link with a real delay.

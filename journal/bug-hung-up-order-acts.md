@@ -51,4 +51,5 @@ A signal, cancellation or kill takes one or two milliseconds more. Its time limi
 
 With 32 KiB unread behind it, an order also waits for a round trip and the client's delayed acknowledgement, some 40 ms, and the client gets an interim response that it did not ask for.
 Its connection is ended, with the order not given, if that is not acknowledged in 10 s, as when a client reads nothing of thousands of them. So it is if none can be sent: in HTTP/1.0,
-once the answer has begun, or on another system than Linux. Reading the body first avoids all that.
+once the answer has begun, or on another system than Linux. Reading the body first avoids all that, unless the client pipelines 32 KiB, or sends anything behind a body that long, even an empty line.
+At first [a short pipeline](bug-probe-behind-a-short-pipeline.md) was enough.

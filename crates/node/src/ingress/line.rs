@@ -57,6 +57,8 @@ struct Reads {
     found_empty_on: Option<ThreadId>,
     bytes: u64,
     bytes_since_empty: u64,
+    /// Those of them that may have come out of a full socket, and may not have been replaced yet.
+    just_read: u64,
     /// The most that was ever seen waiting in the socket.
     most_unread: u64,
 }
@@ -103,7 +105,8 @@ impl Line {
     pub(super) fn note_read(&self, read: Poll<usize>, socket: &TcpStream) {
         let mut reads = self.reads.lock();
         let Poll::Ready(bytes) = read else {
-            return (reads.found_empty_on, reads.bytes_since_empty) = (Some(thread::current().id()), 0);
+            (reads.found_empty_on, reads.bytes_since_empty, reads.just_read) = (Some(thread::current().id()), 0, 0);
+            return;
         };
         let before = reads.bytes_since_empty;
         reads.found_empty_on = None;
@@ -111,6 +114,14 @@ impl Line {
         reads.bytes_since_empty += bytes as u64;
         if before / MEASURE_EVERY < reads.bytes_since_empty / MEASURE_EVERY {
             reads.most_unread = reads.most_unread.max(socket::unread(socket).unwrap_or(0));
+        }
+        // A client that keeps a little ahead never leaves the socket empty. But that cannot have held more than this sum.
+        reads.just_read += bytes as u64;
+        if self.is_http2.get() != Some(&true)
+            && (NEARLY_FULL / 4..NEARLY_FULL).contains(&reads.just_read)
+            && socket::unread(socket).is_ok_and(|unread| reads.just_read + unread < NEARLY_FULL)
+        {
+            reads.just_read = 0;
         }
     }
 
@@ -153,8 +164,7 @@ impl Line {
         if socket.ready(Interest::READABLE).now_or_never().transpose()?.is_some_and(|it| it.is_read_closed()) {
             return Err(io::ErrorKind::ConnectionAborted.into());
         }
-        // What hyper has just taken out of a full socket may not have been replaced yet.
-        let just_read = self.reads.lock().bytes_since_empty;
+        let just_read = self.reads.lock().just_read;
         if self.is_http2.get() == Some(&true) || just_read + socket::unread(socket)? < NEARLY_FULL {
             Ok(None)
         } else if self.takes_a_probe.load(Relaxed) {

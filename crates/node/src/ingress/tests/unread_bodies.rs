@@ -1,9 +1,12 @@
 //! A route that has no use for its body looks for a hang-up, as it does when it gives an order.
 
 use std::{
-    io::{Read, Write},
+    io::{BufRead, BufReader, Read, Write},
     net::TcpStream,
-    sync::mpsc,
+    sync::{
+        atomic::{AtomicUsize, Ordering::Relaxed},
+        mpsc,
+    },
 };
 
 use tokio::sync::Notify;
@@ -19,6 +22,13 @@ const PATIENCE: Duration = Duration::from_secs(30);
 
 fn post(path: &str, version: &str, length: usize) -> String {
     format!("POST {path} HTTP/{version}\r\ncontent-length: {length}\r\n\r\n{}", " ".repeat(length))
+}
+
+fn door() -> Door {
+    let (files, runtimes) =
+        (crate::files::Files::new(1 << 20, &Default::default()), vec![start_thread("async", 0).unwrap()]);
+    let credentials = Arc::new(|_: &hyper::HeaderMap| true);
+    Door { tls: None, credentials, runtimes, most_connections: 8, files, memory: 1 << 30 }
 }
 
 fn goes_on(path: &str, length: usize, hangs_up: bool) -> bool {
@@ -46,11 +56,7 @@ fn send(request: &str, hangs_up: bool) -> (bool, String) {
             Ok::<_, Infallible>(Response::new(String::new()))
         }
     });
-    let (files, runtimes) =
-        (crate::files::Files::new(1 << 20, &Default::default()), vec![start_thread("async", 0).unwrap()]);
-    let credentials = Arc::new(|_: &hyper::HeaderMap| true);
-    let door = Door { tls: None, credentials, runtimes, most_connections: 8, files, memory: 1 << 30 };
-    let _ingress = Ingress::open(listener, door, service).unwrap();
+    let _ingress = Ingress::open(listener, door(), service).unwrap();
 
     let acts = beginnings.recv_timeout(PATIENCE).unwrap();
     let waiting = (!hangs_up).then_some(client);
@@ -104,4 +110,31 @@ fn and_hears_nothing_else_unless_much_is_unread() {
 fn http_1_0_has_no_way_to_ask_so_the_route_is_dropped() {
     assert_eq!(send(&post("/keep", "1.0", 16 << 20), false), (false, String::new()));
     assert!(send(&post("/keep", "1.0", 20_000), false).0);
+}
+
+/// The next request always comes before the answer, so the socket is never found empty. Nor is it ever nearly full.
+#[test]
+fn a_client_that_keeps_a_little_ahead_is_never_asked_after() {
+    const COUNT: usize = 60;
+    let listener = socket::listen(([127, 0, 0, 1], 0).into()).unwrap();
+    let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let next = post("/", "1.1", 1_000) + "\r\n";
+    client.set_nodelay(true).and_then(|()| client.set_read_timeout(Some(PATIENCE))).unwrap();
+    client.write_all(next.as_bytes()).unwrap();
+
+    let (sender, sent) = (client.try_clone().unwrap(), AtomicUsize::new(1));
+    let service = Arc::new(service_fn(move |_| {
+        if sent.fetch_add(1, Relaxed) < COUNT {
+            (&sender).write_all(next.as_bytes()).unwrap();
+        }
+        async {
+            look_for_a_hang_up().await;
+            Ok::<_, Infallible>(Response::new(String::new()))
+        }
+    }));
+    let _ingress = Ingress::open(listener, door(), service).unwrap();
+
+    let lines = BufReader::new(&client).lines().map(Result::unwrap);
+    let statuses: Vec<_> = lines.filter(|line| line.starts_with("HTTP")).take(COUNT).collect();
+    assert_eq!(statuses, ["HTTP/1.1 200 OK"; COUNT]);
 }

@@ -37,7 +37,7 @@ Someone who wrote none of them attacked the later fixes: [precedence in a shorta
 - [Calls that came first and were never answered held up the rest](bug-first-calls-hold-up-the-rest.md).
 - [A leader handed over for ever to a successor that could not serve](bug-successor-wins-and-cannot-serve.md).
 - [Four voters stop if half of their links are cut and one restarts](bug-four-voters-in-a-line.md). It has been mended since.
-- [A shard that has never served halts for two damaged logs](bug-unfounded-shard-halts.md). So has this.
+- [A shard that has never served halts for two damaged logs](bug-unfounded-shard-halts.md). It is open.
 
 | attack | result |
 |---|---|
@@ -67,7 +67,7 @@ Only read:
 
 ## A third attack
 
-The three seeds that were left are mended: [4350](bug-four-voters-in-a-line.md), [5670](bug-unfounded-shard-halts.md) and [6057](bug-hung-voter-unnamed.md). No real cluster was wedged.
+Two of the three seeds that were left are mended: [4350](bug-four-voters-in-a-line.md) and [6057](bug-hung-voter-unnamed.md). The fix for [5670](bug-unfounded-shard-halts.md) was undone. No real cluster was wedged.
 
 | attack | result |
 |---|---|

@@ -1,6 +1,6 @@
-# A new shard that had never served halted if two of its founders' logs were damaged first
+# A new shard that has never served halts if two of its founders' logs are damaged first
 
-**Mended.** Hang.
+**Open.** Hang.
 
 ## How it showed
 
@@ -9,24 +9,17 @@ damaged then. The first one's other replicas had all caught up, but the shard wa
 
 ## Cause
 
-A replica gets over damage by catching up with a leader, and this shard had had none. So its marks of damage added up.
+A replica gets over damage by catching up with a leader, and this shard has had none. So its marks of damage add up.
 
-## Fix
+## What is left
 
-A shard that a growth splits off disregards its marks as long as the register knows of no leader of it, and its log shows none that was registered.
+It needs two damaged disks between a growth and the new shard's first leader. Nothing is lost, its parent goes on serving, and `override` starts it.
 
-**The argument.** A shard [serves only once it is registered](bug-serves-before-registered.md), and every recovery election reads the register during the very boots that will vote. If that knows of no leader, no earlier
-boot confirmed any work, so no disk can have lost any. What these boots have saved since, they still hold, and they grant no log that lacks it.
+**A fix was made, and undone.** A shard [serves only once it is registered](bug-serves-before-registered.md), so one of which the register knew no leader disregarded its marks. An override of the coordinator
+can make the register forget, so the marks still counted once the coordinator's log showed one. The model agreed, but there an override and its record were one step. In the code the record is a later entry,
+and a winner that crashes within a flush or two never writes it. A shard with confirmed work on two damaged disks then began again empty, and answered without it, in 10 of 46 such runs. Without the fix it halts, and its files can be put back.
 
-That believes the register. An override of the coordinator can make it forget, and the model then lost work that the marks would have guarded. So in a cluster whose coordinator has ever been overridden, two marks halt a new shard as before:
-there, nobody can know that it never served. A replica that has just started may read the register before it hears of the override, so it heeds its marks until the coordinator has answered its status. They also halt a restored shard, and those that the cluster began with.
+That takes far more faults than this wait does, but it is a wrong answer. Another try needs the record in the winner's first entry, or the parent's word that it has handed nothing over.
+`and_if_a_crash_has_left_no_record_of_that_override`, in `crates/simulator/tests/scenarios/founding.rs`, failed with the fix. It and the two tests before it must hold.
 
-`crates/models/src/founding.rs` has the rule and the override, and fails without either half of it.
-
-## Test
-
-`nor_does_damage_to_a_shard_that_has_never_served`, in `crates/simulator/tests/scenarios/setting_aside.rs`. The limit is held by `marks_of_damage_halt_a_shard_that_was_split_off_even_if_an_override_has_made_the_register_forget_it`, and by the test after it, in `founding.rs` beside it.
-
-## Cost
-
-If two of the coordinator's disks go back in time unseen, which is beyond the promises, the marks no longer stand in for its register in such a shard.
+The test is `nor_does_damage_to_a_shard_that_has_never_served`, in `crates/simulator/tests/scenarios/setting_aside.rs`. It is marked as expected to fail.

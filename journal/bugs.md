@@ -7,6 +7,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 
 | kind | bug |
 |---|---|
+| Hang | [A new shard that has never served halts if two of its founders' logs are damaged first](bug-unfounded-shard-halts.md) |
 | Hang | [One dead gateway of several holds up the checkouts that go to the others](bug-one-gateway-of-several.md) |
 | Hang | [A task that a route has spawned can block its node's ingress for good, and nothing notices](bug-routes-task-keeps-ingress.md) |
 | Broken promise | [Services cannot run as programs of their own, and `skylark up` has no `--workers`](bug-no-workers-flag.md) |
@@ -211,7 +212,6 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [Two replicas that never restarted waited for a third that came back only for a moment](bug-trust-given-up.md) |
 | Hang | [During a move, one machine can hold two of a shard's four voters](bug-two-voters-in-one-domain.md) |
 | Hang | [`compensate` did not return while over 128 other branches sent steps without a pause](bug-undo-waits-behind-a-crowd.md) |
-| Hang | [A new shard that had never served halted if two of its founders' logs were damaged first](bug-unfounded-shard-halts.md) |
 | Hang | [With a standard error that nobody read, code that slept for ever was never blamed](bug-unread-stderr.md) |
 | Hang | [A cluster that had never had work halted once all its data was emptied](bug-unused-cluster-halts.md) |
 | Hang | [A replica that was taken back could retire as it became a voter, and one bad disk then halted its shard](bug-voter-retired-by-late-notice.md) |

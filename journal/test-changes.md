@@ -922,4 +922,14 @@ and no checker or sweep was changed. These had no entry:
 | change | why | verdict |
 |---|---|---|
 | Where a shard needs a recovery election, the sweep of lasting faults now also mends a dead node or a hung disk of a learner whose promotion is on a voter's disk, and neither committed nor overwritten (`half_promoted`). | It already mended those of the committed voters, since that election needs them all. It needs [this one too](bug-hung-voter-unnamed.md). The sweep still goes by the disks and not by what the cluster says, and a story holds the wait, its report and its remedy. | to be read |
-| In the model of a founding, the coordinator may be overridden, and `WORK_LASTS` is asked only of executions in which it was not. | Those are all that it had before. The new ones have a property of their own, `MARKS_GUARD_WORK`. | to be read |
+| In the model of a founding, the coordinator may be overridden, and `WORK_LASTS` is asked only of executions in which it was not. | Those are all that it had before. The new ones had a property of their own. | Undone with [its fix](bug-unfounded-shard-halts.md). The model is as it was, and the test of that bug is an expected failure again. |
+
+## The sweep of young shards
+
+At first `scenarios/young_shards.rs` demanded an answer after any slip on one disk. Five of 3,000 seeds halted, and it then came to count a founder that had never been trusted in this life as a second bad disk.
+
+**Verdict: the first demand was wrong, and the change is fair.** All five were traced: 654, 1155, 1786, 2600 and 2725. In each, an override started the shard without a founder that was down or cut off.
+That founder never got an entry, so its disk was still empty (1155) or as the restore had left it. The slip then took one of the only two disks with the shard's later entries.
+Nothing tells this from two slips, for which [a shard must wait](bug-two-empty-disks-wait.md). Each said `HALTED` for bad disks, and none answered.
+
+The excuse is a little wider than that, since it does not ask why a founder was left out. But the sweep still demands an answer where there is no slip, and the demand that no rows are missing was never touched.

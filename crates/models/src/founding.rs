@@ -3,8 +3,7 @@
 //!
 //! Empty disks must found a new shard, and must not restart one that has confirmed work. A node's mark of damage tells
 //! the two apart only sometimes: it may go with the folder, and it is not laid on a shard that seems to be new. So here a
-//! mark may be missing at any time, and only the register can be relied on. If it knows of no leader, a shard that
-//! was split off goes by that alone. An override of the coordinator may take that knowledge, and then marks count again.
+//! mark may be missing at any time, and only the register can be relied on.
 //!
 //! Terms and ordinary elections are left to [`rejoin`](crate::rejoin). An election is one step, and a reign stands for
 //! all that follow without a recovery election.
@@ -15,8 +14,6 @@ use crate::search;
 
 pub const WORK_LASTS: &str = "no shard restarts without its confirmed work";
 pub const SOUND_SHARDS_START: &str = "a shard that was added after all damage had healed does not halt";
-pub const UNSERVED_SHARDS_START: &str = "nor does one that has never served, unless the coordinator was overridden";
-pub const MARKS_GUARD_WORK: &str = "even then, no shard with two marked disks restarts without its confirmed work";
 
 const NODES: usize = 3;
 
@@ -35,10 +32,6 @@ pub enum Flaw {
     ServesUnregisteredWithEveryMarkKept,
     /// A mark is laid on every replica that has no record, though the node's others have got over it.
     MarkOnEveryShard,
-    /// Marks count although the register knows of no leader.
-    MarksAlwaysCount,
-    /// They do not count then, even if the coordinator has been overridden.
-    OverriddenRegisterIsBelieved,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,8 +55,6 @@ pub enum Step {
     },
     Copy(usize),
     Register,
-    /// The register forgets the shard.
-    OverrideCoordinator,
     Write,
     Confirm,
 }
@@ -97,14 +88,12 @@ pub struct Shard {
     nodes: [Node; NODES],
     is_added: bool,
     is_registered: bool,
-    is_coordinator_overridden: bool,
     granted: Option<usize>,
     leader: Option<usize>,
     slips_left: u8,
     // No node can see the rest.
     is_confirmed: bool,
     has_lost_work: bool,
-    has_lost_it_past_marks: bool,
     has_met_damage: bool,
 }
 
@@ -113,17 +102,7 @@ impl Shard {
         self.nodes.iter().filter(|node| node.replica.log >= log).count()
     }
 
-    fn halts(&self, caller: usize, flaw: Option<Flaw>) -> bool {
-        let is_register_believed = match flaw {
-            None | Some(Flaw::MarkOnEveryShard) => !self.is_coordinator_overridden,
-            Some(Flaw::OverriddenRegisterIsBelieved) => true,
-            Some(Flaw::MarksAlwaysCount | Flaw::ServesUnregistered | Flaw::ServesUnregisteredWithEveryMarkKept) => {
-                false
-            }
-        };
-        if is_register_believed && !self.is_registered {
-            return false;
-        }
+    fn halts(&self, caller: usize) -> bool {
         let replicas = self.nodes.map(|node| node.replica);
         let has_log = replicas[caller].log > Log::Empty;
         let is_founded = has_log && (self.is_registered || replicas.iter().any(|it| it.is_damaged));
@@ -165,13 +144,12 @@ impl Model for Founding {
     fn actions(&self, shard: &Shard, steps: &mut Vec<Step>) {
         let keeps_marks = self.flaw == Some(Flaw::ServesUnregisteredWithEveryMarkKept);
         steps.extend((!shard.is_added).then_some(Step::AddShard));
-        steps.extend((!shard.is_coordinator_overridden).then_some(Step::OverrideCoordinator));
         for (id, node) in shard.nodes.iter().enumerate() {
             steps.extend([Step::Restart(id), Step::HealOthers(id)]);
             let marks = [true, false].into_iter().filter(|&is_marked| is_marked || !keeps_marks);
             steps.extend(marks.filter(|_| shard.slips_left > 0).map(|is_marked| Step::Empty { node: id, is_marked }));
             let is_best = shard.nodes.iter().all(|other| other.replica.log <= node.replica.log);
-            if shard.is_added && shard.leader.is_none() && is_best && !shard.halts(id, self.flaw) {
+            if shard.is_added && shard.leader.is_none() && is_best && !shard.halts(id) {
                 steps.push(Step::Grant { caller: id });
             }
             steps.extend(shard.is_added.then_some(Step::SaveRecord(id)));
@@ -209,9 +187,6 @@ impl Model for Founding {
                     shard.save(id, Record { has_term: true, is_damaged, ..replica });
                 }
                 shard.granted = Some(caller);
-                let marks = before.nodes.iter().filter(|node| node.replica.is_damaged).count();
-                shard.has_lost_it_past_marks |=
-                    marks > 1 && shard.is_confirmed && !shard.has_lost_work && shard.holders_of(Log::Work) == 0;
             }
             Step::Win { caller } => {
                 let log = before.nodes[caller].replica.log;
@@ -221,7 +196,6 @@ impl Model for Founding {
             }
             Step::Copy(node) => shard.save(node, led(before.nodes[before.leader?].replica.log)),
             Step::Register => shard.is_registered = true,
-            Step::OverrideCoordinator => (shard.is_registered, shard.is_coordinator_overridden) = (false, true),
             Step::Write => shard.save(before.leader?, led(Log::Work)),
             Step::Confirm => shard.is_confirmed = true,
         }
@@ -230,15 +204,9 @@ impl Model for Founding {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(WORK_LASTS, |_, shard: &Shard| !shard.has_lost_work || shard.is_coordinator_overridden),
-            Property::always(MARKS_GUARD_WORK, |_, shard: &Shard| !shard.has_lost_it_past_marks),
-            Property::always(SOUND_SHARDS_START, |model: &Founding, shard: &Shard| {
-                shard.has_met_damage || (0..NODES).any(|caller| !shard.halts(caller, model.flaw))
-            }),
-            Property::always(UNSERVED_SHARDS_START, |model: &Founding, shard: &Shard| {
-                shard.is_registered
-                    || shard.is_coordinator_overridden
-                    || (0..NODES).any(|caller| !shard.halts(caller, model.flaw))
+            Property::always(WORK_LASTS, |_, shard: &Shard| !shard.has_lost_work),
+            Property::always(SOUND_SHARDS_START, |_, shard: &Shard| {
+                shard.has_met_damage || (0..NODES).any(|caller| !shard.halts(caller))
             }),
             Property::sometimes("two replicas that held confirmed work are spared their marks", |_, shard: &Shard| {
                 let is_spared = |node: &&Node| node.is_marked && node.replica == Record::default();

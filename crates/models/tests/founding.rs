@@ -1,8 +1,6 @@
 //! However many of a new shard's disks are emptied, it waits or has its work.
 
-use tidewater_models::founding::{
-    Flaw, Founding, MARKS_GUARD_WORK, SOUND_SHARDS_START, Step, UNSERVED_SHARDS_START, WORK_LASTS,
-};
+use tidewater_models::founding::{Flaw, Founding, SOUND_SHARDS_START, Step, WORK_LASTS};
 
 const SLIPS: Founding = Founding { slips: 5, flaw: None };
 
@@ -25,15 +23,4 @@ fn even_if_they_are_marked_since_a_replica_that_was_slow_to_write_is_spared() {
 #[test]
 fn sparing_none_would_halt_a_shard_that_was_added_later() {
     SLIPS.refute(Flaw::MarkOnEveryShard, SOUND_SHARDS_START);
-}
-
-#[test]
-fn heeding_every_mark_would_halt_a_shard_that_has_never_served() {
-    SLIPS.refute(Flaw::MarksAlwaysCount, UNSERVED_SHARDS_START);
-}
-
-#[test]
-fn but_they_must_be_heeded_once_the_coordinator_has_been_overridden() {
-    let steps = SLIPS.refute(Flaw::OverriddenRegisterIsBelieved, MARKS_GUARD_WORK);
-    assert!(steps.contains(&Step::OverrideCoordinator));
 }

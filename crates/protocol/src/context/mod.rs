@@ -43,8 +43,6 @@ pub struct Context {
     pub large_endings: LargeEndings,
     /// The node's replicas have logged too much while they wait for their checkpoints.
     pub is_store_behind: bool,
-    /// The coordinator has answered this thread's status, and so told it of every shard, its own included.
-    pub is_briefed: bool,
     /// Each replica's share of the memory for logs. There is no limit while all of them together fit.
     pub most_log_bytes: usize,
     pub random: fastrand::Rng,

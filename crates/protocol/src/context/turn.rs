@@ -28,7 +28,6 @@ impl Context {
             result_bytes,
             large_endings: Default::default(),
             is_store_behind: false,
-            is_briefed: false,
             most_log_bytes: usize::MAX,
             random: fastrand::Rng::with_seed(seed.wrapping_add(thread.0.into())),
             store: StoreReader::new(store),

@@ -144,7 +144,6 @@ impl Reporter {
         }
         (self.unanswered, self.bookmark, self.has_had_coordinator) = (0, reply.bookmark, true);
         reply.descriptors.into_iter().for_each(|descriptor| context.fates.learn_common_descriptor(descriptor));
-        context.is_briefed = true;
         // Two rounds have passed, in which the coordinator heard of these changes and told every node.
         context.fates.retire_gossip(self.versions[0]);
         self.versions = [self.versions[1], context.fates.version()];

@@ -326,8 +326,6 @@ impl Replica {
         let is_behind = own.last.index > 0 && (has_moved_on || own.last.term < known.incarnation);
         if is_behind || self.commit_probe.knows_more_than(own.last) {
             return Some(Loss::LogsEndEarly);
-        } else if self.has_nothing_to_lose(context) {
-            return None;
         }
         // Empty disks are no sign at a founding, nor in a restored shard that has had no leader yet.
         let has_served = own.last.index > 0 && (known.incarnation > 0 || self.shard == ShardId::COORDINATOR);

@@ -58,17 +58,6 @@ impl Replica {
         self.register.knows_of_leader || self.does_log_show_registration(context)
     }
 
-    /// Whether this is a new shard that has never served. That is sure once the register has been read, as it is before
-    /// any recovery election. But a coordinator that was overridden may have forgotten.
-    pub(super) fn has_nothing_to_lose(&self, context: &Context) -> bool {
-        context.layout.parent(self.shard).is_some()
-            && !context.settings.is_restored(self.shard)
-            && context.fates.descriptor(self.shard).incarnation == 0
-            && !self.is_registered(context)
-            && context.is_briefed
-            && context.fates.descriptor(ShardId::COORDINATOR).members.overridden == 0
-    }
-
     pub(super) fn does_log_show_registration(&self, context: &Context) -> bool {
         let ends = self.consensus.lineage().0;
         // What came before a restore was known to another cluster's register.

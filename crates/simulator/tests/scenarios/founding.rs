@@ -1,6 +1,8 @@
 //! The coordinator dies just after it has let a shard be founded. Whatever that shard confirms must not go with its disks.
 
-use tidewater_protocol::{Event, Growth, Loss, Message, NodeId, Request, Restoration, SECOND, Settings, ShardId};
+use tidewater_protocol::{
+    Event, Growth, Loss, MILLISECOND, Message, NodeId, Request, Restoration, SECOND, Settings, ShardId,
+};
 use tidewater_simulator::{
     Conditions, DiskCopy, Link, Response,
     generated::{Operation::*, Task, VALUES},
@@ -188,7 +190,7 @@ fn marks_of_damage_halt_a_shard_that_was_split_off_even_if_an_override_has_made_
     }
 }
 
-/// With an entry in its log, the third founder needs no leave to found the shard, and may read the register first of all.
+/// With an entry in its log, the third founder needs no leave to found the shard.
 #[test]
 fn also_if_its_founders_come_back_when_that_override_is_old_news() {
     let mut stage = Stage::with(Settings { checkpoint_interval: 3600 * SECOND, ..never_replacing() });
@@ -218,4 +220,29 @@ fn also_if_its_founders_come_back_when_that_override_is_old_news() {
     stage.run_for(5 * SECOND);
     let status = stage.status(child);
     assert_eq!((status.leader, status.halted), (None, Some(Loss::BadDisks)));
+}
+
+/// The winner dies before it has logged that it was an override, so nothing shows that the register may have forgotten.
+#[test]
+fn and_if_a_crash_has_left_no_record_of_that_override() {
+    for delay in [2, 4, 6, 8, 12].map(|it| it * MILLISECOND) {
+        let mut stage = Stage::with(Settings { checkpoint_interval: 3600 * SECOND, ..never_replacing() });
+        stage.grow(&Growth { shards: [("alpha".into(), 2)].into(), ..Growth::default() }, NodeId(0)).unwrap();
+        let child = stage.layout().shard_ids().last().unwrap();
+        let (coordinators, founders) = (stage.members(ShardId::COORDINATOR), stage.members(child));
+        stage.await_event(|event| *event == Event::Trusted { shard: child });
+        stage.crash(founders[2]);
+        stage.run_for(2 * SECOND);
+        assert_eq!(try_to_save_rows(&mut stage), 8);
+
+        stage.nodes().into_iter().for_each(|node| stage.crash(node));
+        founders[..2].iter().for_each(|&node| stage.corrupt_log_at(node, &[0]));
+        cut_the_power_and_empty(&mut stage, &coordinators);
+        stage.ask(Request::OverrideInDoubt(ShardId::COORDINATOR));
+        stage.await_event(|event| *event == Event::Trusted { shard: ShardId::COORDINATOR });
+        stage.run_for(delay);
+        stage.cut_power(ShardId::COORDINATOR);
+        stage.run_for(10 * SECOND);
+        it_has_these_rows_or_does_not_answer(&mut stage, 8);
+    }
 }

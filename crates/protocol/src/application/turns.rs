@@ -22,6 +22,8 @@ struct Line {
     waiting: BTreeMap<u64, KeptWaker>,
     /// The chain that has been woken. If the code comes to rest without polling it, it has been set aside, and is passed over.
     offered: Option<u64>,
+    /// Whether that chain has yet to leave.
+    is_offer_open: bool,
 }
 
 impl Turns {
@@ -52,7 +54,10 @@ impl Turns {
     /// The chain has been sent, or dropped.
     pub fn leave(&mut self, number: u64) {
         self.queued -= 1;
-        self.line.iter_mut().for_each(|line| _ = line.waiting.remove(&number));
+        if let Some(line) = &mut self.line {
+            line.waiting.remove(&number);
+            line.is_offer_open &= line.offered != Some(number);
+        }
     }
 
     pub fn take_crowd(&mut self) -> Vec<KeptWaker> {
@@ -69,7 +74,12 @@ impl Turns {
         let Some(line) = &mut self.line else { return vec![] };
         let next = if has_room && self.crowd.is_empty() { line.waiting.pop_first() } else { None };
         line.offered = next.as_ref().map(|(number, _)| *number);
-        next.map_or_else(|| self.take_crowd(), |(_, waker)| vec![waker])
+        let was_passed_over = std::mem::replace(&mut line.is_offer_open, next.is_some());
+        let Some((_, waker)) = next else { return self.take_crowd() };
+        // Thousands may be set aside with it, and each offer counts as a wait. So all are woken, and those that are polled
+        // take their places again.
+        let rest = if was_passed_over { std::mem::take(&mut line.waiting) } else { BTreeMap::new() };
+        [waker].into_iter().chain(rest.into_values()).collect()
     }
 
     /// Whether a chain with this number or a lower one may still be waiting. In a crowd, nobody knows whose wakers those are.

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Application, Effect, Failure, Flow, Handler, Idempotent, MILLISECOND, RunOrder, SECOND, Settings, Signal, Table,
-    Unclear, Workflow,
+    Application, Effect, Either, Failure, Flow, Handler, Idempotent, MILLISECOND, RunOrder, SECOND, Settings, Signal,
+    Table, Unclear, Workflow,
 };
 use tidewater_simulator::Cluster;
 
@@ -215,6 +215,22 @@ fn a_run_that_has_leaked_its_queued_steps_can_still_fail() {
         Err(Failure::new("sold out"))
     });
     assert_eq!(end(cluster), (Err(Failure::new("sold out")), false));
+}
+
+/// As does a loop over a stream of steps, if it awaits something for each.
+#[test]
+fn a_run_that_gives_turns_in_order_can_often_set_its_queued_steps_aside() {
+    let cluster = begin(|flow, ()| async move {
+        flow.undo_with(&RELEASE, "", &0);
+        let chain = |length| (0..length).fold(flow.chain(&()), |chain, _| chain.then(&NOTHING, ""));
+        flow.join(flow.join_all((0..130).map(|_| chain(1))), flow.compensate()).await.1?;
+        let mut work = Box::pin(flow.join_all((0..2_500).map(|_| chain(10))));
+        while let Either::Right(()) = flow.race(&mut work, async {}).await {
+            flow.call(&NOTHING, "", &()).await?;
+        }
+        Ok(())
+    });
+    assert_eq!(end(cluster), (Ok(()), false));
 }
 
 #[test]

@@ -91,7 +91,7 @@ impl<First: Value, Last: Value> IntoFuture for Chain<First, Last> {
         Box::pin(async move {
             flow.begin_wait().await;
             let (input, steps) = (input?, route.hops.len());
-            flow.admit_chain(steps, undos.len(), input.len()).await;
+            flow.admit_chain(steps, undos.len(), input.len()).await?;
             if steps == 0 {
                 return decode(&input);
             }

@@ -86,7 +86,8 @@ impl Flow {
         self.wait_for_each(|exchange| exchange.debts.last_sent()).await;
     }
 
-    /// These have no positions yet. Any that the code has set aside never get one, and are not waited for.
+    /// These have no positions yet. Any that the code has set aside never get one: they are not waited for, and fail
+    /// if they are taken up again.
     async fn wait_for_queued_chains(&self) {
         let Some(last) = self.exchange().usage.turns.last_queued() else { return };
         if self.patched(TURNS_IN_ORDER) {
@@ -98,6 +99,9 @@ impl Flow {
             _ = self.shielded().wait_in_inbox(Awaitable::Time, |_, granted| granted).await;
             let horizon = self.exchange().next_position;
             are_any_left = self.exchange().usage.turns.is_any_waiting_up_to(last);
+            if !are_any_left {
+                self.exchange().usage.turns.overtake(last);
+            }
             self.wait_for_each(|exchange| exchange.usage.under_way().filter(|&it| it < horizon).max()).await;
         }
     }

@@ -265,22 +265,27 @@ impl Flow {
         }
     }
 
-    /// Waits until a chain may be sent, which after a breach is never.
-    pub(super) async fn admit_chain(&self, steps: usize, undos: usize, input_bytes: usize) {
+    /// Waits until a chain may be sent, which after a breach is never. It fails if an undo has gone ahead meanwhile.
+    pub(super) async fn admit_chain(&self, steps: usize, undos: usize, input_bytes: usize) -> Result<(), Failure> {
         let number = self.exchange().usage.turns.ask();
         let queued = Queued(self, number);
         poll_fn(|context| {
             let usage = &mut self.exchange().usage;
+            if usage.turns.is_overtaken(number) {
+                let reason = "not sent: it was set aside while it waited for its turn, and `compensate` went ahead";
+                return Poll::Ready(Err(Failure::new(reason)));
+            }
             let may_go = usage.turns.try_to_take(number, usage.has_room_for_chain(), context);
-            if may_go { Poll::Ready(()) } else { Poll::Pending }
+            if may_go { Poll::Ready(Ok(())) } else { Poll::Pending }
         })
-        .await;
+        .await?;
         drop(queued);
         if steps > CHAIN_STEPS {
             self.exchange().usage.exceed(format!("a chain may have {CHAIN_STEPS} steps"));
         }
         self.exchange().usage.add_waits(steps);
         self.admit("the input of a step", 1 + undos, input_bytes).await;
+        Ok(())
     }
 
     /// Likewise for a child. Any number may be under way, since they may be waiting for one another.

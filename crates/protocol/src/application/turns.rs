@@ -24,6 +24,8 @@ struct Line {
     offered: Option<u64>,
     /// Whether that chain has yet to leave.
     is_offer_open: bool,
+    /// An undo has gone ahead of the chains up to this number that were still queued.
+    overtaken: u64,
 }
 
 impl Turns {
@@ -86,6 +88,15 @@ impl Turns {
     pub fn is_any_waiting_up_to(&self, last: u64) -> bool {
         let is_in_line = |line: &Line| line.offered.iter().chain(line.waiting.keys().next()).any(|&it| it <= last);
         !self.crowd.is_empty() || self.line.as_ref().is_some_and(is_in_line)
+    }
+
+    /// An undo has stopped waiting for the chains up to this number. Those that are still queued were set aside.
+    pub fn overtake(&mut self, last: u64) {
+        self.line.iter_mut().for_each(|line| line.overtaken = line.overtaken.max(last));
+    }
+
+    pub fn is_overtaken(&self, number: u64) -> bool {
+        self.line.as_ref().is_some_and(|line| number <= line.overtaken)
     }
 
     /// The code is gone, though a future that it leaked may never have been dropped.

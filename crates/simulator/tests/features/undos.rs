@@ -234,6 +234,36 @@ fn a_run_that_gives_turns_in_order_can_often_set_its_queued_steps_aside() {
 }
 
 #[test]
+fn an_undo_does_not_overtake_a_queued_step_that_is_set_aside_for_a_while() {
+    let cluster = begin(|flow, ()| async move {
+        flow.undo_with(&RELEASE, "", &0);
+        let steps = (0..400).map(|_| &NOTHING).chain([&HOLD]);
+        let mut steps = Box::pin(flow.join_all(steps.map(|step| flow.call(step, "", &()))));
+        let work = async {
+            flow.race(&mut steps, flow.now()).await;
+            _ = flow.sleep(Duration::from_secs(1)).await;
+            steps.await
+        };
+        flow.join(work, flow.compensate()).await.1
+    });
+    assert_eq!(end(cluster), (Ok(()), false), "the undo overtook its step");
+}
+
+#[test]
+fn such_a_step_says_that_it_was_not_sent_and_later_ones_go_as_usual() {
+    let cluster = begin(|flow, ()| async move {
+        flow.undo_with(&RELEASE, "", &0);
+        let mut steps = Box::pin(flow.join_all((0..130).map(|_| flow.call(&NOTHING, "", &()))));
+        flow.race(&mut steps, async {}).await;
+        flow.compensate().await?;
+        let failures: Vec<_> = steps.await.into_iter().filter_map(Result::err).collect();
+        assert!(failures.len() == 2 && failures.iter().all(|it| it.reason().starts_with("not sent")), "{failures:?}");
+        flow.call(&HOLD, "", &()).await
+    });
+    assert_eq!(end(cluster), (Ok(()), true));
+}
+
+#[test]
 fn but_it_does_not_wait_for_a_child_that_is_older_than_itself() {
     let cluster = begin(|flow, ()| async move {
         let work = async {

@@ -23,7 +23,8 @@ The rules are in `shard/workflows/precedence.rs`.
 - **Rivals go first together.** Each command knows the sides of the races that it was made in. A run favours its first awaited child, and each further one that is a rival of all the favoured.
   Children that are only joined must all end anyway, and still go one at a time. So the first family gets all that it needs to end, whatever other homes have chosen.
 - **A combinator of the workflow's own may be a race.** So each command knows its joins too, and up to four children that part at no race or join of `Flow`'s are supposed to be rivals. Only a run that is first in its own right
-  supposes so. If its heirs did too, a tree that is joined by such a combinator would go first whole.
+  supposes so. If its heirs did too, a tree that is joined by such a combinator would go first whole. Known rivals are chosen before any is supposed: at first three supposed ones could keep out the side
+  of a `flow.race` that would have won, and runs that used to end waited for ever.
 - **One that has not ended in ten seconds stands aside,** and its children lose their precedence with it. It waits like any other when it next needs memory. At most eight of a kind stand aside, and
   none more once they hold half a room.
 
@@ -43,7 +44,7 @@ Every limit can be exceeded, and a higher one weakens the bound for those who jo
 ## Test
 
 In `crates/simulator/tests/features/shortage.rs`: `runs_that_race_a_child_which_sleeps_against_one_which_does_not_end_unaided`, `races_within_races_end_though_the_children_have_other_homes_and_leaders_change`,
-`so_do_runs_that_race_them_with_a_combinator_of_their_own`, `a_run_that_goes_first_and_sleeps_stands_aside_for_those_that_can_end`, and for the bound `only_a_few_stand_aside_however_long_they_all_sleep` and `a_tree_that_is_joined_…`.
+`so_do_runs_that_race_them_with_a_combinator_of_their_own` and the one after it, `a_run_that_goes_first_and_sleeps_stands_aside_for_those_that_can_end`, and for the bound `only_a_few_stand_aside_however_long_they_all_sleep` and `a_tree_that_is_joined_…`.
 
 ## Cost
 

@@ -157,9 +157,13 @@ impl Workflows {
         let mut favoured: SmallVec<[&Sent; 2]> = SmallVec::new();
         if self.precedence.goes_first(id) {
             // Were heirs to suppose too, a tree that is joined by such combinators would go first all at once.
-            let may_suppose = self.precedence.first().any(|first| first == id);
-            for child in self.live[&id].progress.sent.iter().filter(|sent| sent.is_child(env)) {
+            let is_first = self.precedence.first().any(|first| first == id);
+            let children = || self.live[&id].progress.sent.iter().filter(|sent| sent.is_child(env));
+            // Known rivals are chosen first, so that supposed ones cannot take their places.
+            let second_look = children().take_while(|_| is_first).map(|child| (child, true));
+            for (child, may_suppose) in children().map(|child| (child, false)).chain(second_look) {
                 let is_rival = |other: &&Sent| match child.command.branch.relation_to(&other.command.branch) {
+                    _ if child.position == other.position => false,
                     Relation::Rivals => true,
                     Relation::Joined => false,
                     Relation::Unknown => may_suppose && favoured.len() < MOST_SUPPOSED_RIVALS,

@@ -97,3 +97,17 @@ Nothing here used real processes, or changed a type between builds.
 - [A hang-up behind a full socket](bug-hung-up-order-acts.md) had a fix after all. One for [a call by a replaced leader](bug-call-after-kill.md) was undone.
 - In vain: telling [a tuple's skipped field](bug-skipped-field-comes-back.md) by the distances between its items.
 - The arguments that nothing can be done for [a row first shared across shards](bug-split-doubles-shared-stock.md), or [a bare id after a restore](bug-restore-other-charge.md), were read again, and hold.
+
+## A second attack on workflows
+
+Someone who wrote none of them attacked turns in order, supposed rivals, and the fixes to kills beside splits, in the simulator.
+[An undo overtook a step that was set aside for a while](bug-undo-overtakes-step-set-aside.md). There were two regressions: [a run used up its waits](bug-passing-over-counts-as-waits.md),
+and [supposed rivals kept out a known one](bug-race-in-a-shortage.md). All three are mended.
+
+| what | how it was tried | what came of it |
+|---|---|---|
+| Turns, and their replay | 600 workflows that were nested at random from `FuturesUnordered`, `buffered`, `select_all` and `Flow`'s combinators, with futures set aside, dropped and leaked, among crashes, power cuts and splits | No replay strayed, and no step ran twice. With an undo named for each step, 13 of 40 had one overtaken in the old order, and none of 400 now. |
+| Nests of joins | The size of their futures, and the stack of each level, before and after each side was wrapped | 4 to 6% larger, and no more stack. |
+| Kills | 1,200 clusters of 12 runs, killed among splits that some node hears of first, crashes, handovers, stops, held links and lost news | Every kill was answered, and no call followed. But only one of 300 such clusters failed before the fixes. |
+
+Nothing here used real processes.

@@ -131,6 +131,7 @@ fn main() -> ExitCode {
         poison::a_route_that_waits_for_a_log_that_hangs_is_not_blamed,
         poison::a_step_that_hangs_with_the_lock_of_the_log_is_blamed,
         poison::a_step_that_hangs_is_blamed_though_nobody_reads_stderr_if_the_log_is_elsewhere,
+        poison::a_step_that_hangs_with_the_lock_of_the_applications_own_log_is_blamed_before_it_takes_a_second_node,
         poison::a_strangers_poisonous_request_shuts_out_no_client_that_has_a_token,
         poison::a_fault_that_the_applications_own_handler_deals_with_is_no_offence,
         poison::a_forked_child_that_aborts_does_not_become_a_node,

@@ -203,6 +203,10 @@ fn perform(stunt: &str) {
             let _lock = io::stderr().lock();
             thread::sleep(Duration::MAX);
         }
+        "hangs as it prints to stdout" => {
+            let _lock = io::stdout().lock();
+            thread::sleep(Duration::MAX);
+        }
         "devours" => {
             let _eaten = feast();
             // As the system would.
@@ -444,8 +448,9 @@ pub fn an_outside_whose_named_thread_crashes_ends_two_nodes_at_most() {
         let site = Site::new();
         let (up, info) = site.up("--threads 1");
         begin(&info, "outside awaits a pool that scribbles");
-        let has_spread = eventually("the call is blamed, or three nodes end", || {
-            let is_blamed = logged(&site, &info, "was waiting for a thread or task") > 0;
+        let has_spread = eventually("the call is blamed twice, or three nodes end", || {
+            // Once spares no node, and a starved machine can bring that about by chance.
+            let is_blamed = logged(&site, &info, "was waiting for a thread or task") > 1;
             (is_blamed || up.output().matches("SIGSEGV").count() > 2).then_some(!is_blamed)
         });
         assert!(!has_spread, "a third node has ended");
@@ -637,6 +642,23 @@ pub fn a_step_that_hangs_is_blamed_though_nobody_reads_stderr_if_the_log_is_else
         (logged(&site, &info, "the stunt begins") > 0).then_some(())
     });
     eventually("it is blamed", || (logged(&site, &info, "15 s, so this node must restart") > 0).then_some(()));
+}
+
+pub fn a_step_that_hangs_with_the_lock_of_the_applications_own_log_is_blamed_before_it_takes_a_second_node() {
+    // Known issue: journal/bug-hang-with-the-log-locked.md
+    should_panic("it has taken a second node", || {
+        let site = Site::new();
+        std::fs::write(site.beside(LOGS_TO_STDOUT), "").unwrap();
+        let (_up, info) = site.up("--threads 1 --no-restart");
+        let boots = logged(&site, &info, "booting");
+        let mut urls = info.ingress.iter().cycle().map(|ingress| format!("{ingress}{RUN}?wait=false"));
+        let has_spread = eventually("a node restarts, or a second one runs the step", || {
+            http_with_body("PUT", &urls.next()?, &info.token, r#""handler hangs as it prints to stdout""#);
+            let has_restarted = logged(&site, &info, "booting") > boots;
+            (has_restarted || logged(&site, &info, "the stunt begins") > 1).then_some(!has_restarted)
+        });
+        assert!(!has_spread, "it has taken a second node");
+    });
 }
 
 pub fn a_strangers_poisonous_request_shuts_out_no_client_that_has_a_token() {

@@ -247,8 +247,8 @@ fn so_they_do_whether_or_not_the_one_that_restarted_has_heard_of_its_removal() {
 }
 
 /// Two of the old three have restarted, and an old disk among them could hide that the promotion has committed.
-#[test]
-fn a_recovery_election_waits_for_a_fourth_voter_whose_promotion_is_only_in_a_log_and_says_so() {
+/// Gives the former leader, and the fourth voter, whose disk hangs.
+fn restart_two_beside_a_half_promoted_fourth() -> (Stage, NodeId, NodeId) {
     let mut stage = Stage::with(never_replacing());
     let (followers, leader) = (stage.followers(ALPHA), stage.leader_of(ALPHA));
     stage.ask(Request::Shard(ShardId::COORDINATOR, ShardRequest::Drain { nodes: vec![followers[0]], drained: true }));
@@ -264,6 +264,19 @@ fn a_recovery_election_waits_for_a_fourth_voter_whose_promotion_is_only_in_a_log
         stage.restart(node);
     }
     stage.run_for(30 * SECOND);
+    (stage, leader, fourth)
+}
+
+#[test]
+#[should_panic(expected = "none serves")] // Known issue: journal/bug-second-restart-waits.md
+fn the_old_three_do_without_a_fourth_voter_whose_promotion_is_only_in_a_log() {
+    let (mut stage, ..) = restart_two_beside_a_half_promoted_fourth();
+    assert!(serves(&mut stage), "all three are well, and none serves");
+}
+
+#[test]
+fn a_recovery_election_waits_for_a_fourth_voter_whose_promotion_is_only_in_a_log_and_says_so() {
+    let (mut stage, leader, fourth) = restart_two_beside_a_half_promoted_fourth();
     let status = stage.status(ALPHA);
     assert_eq!((status.leader, status.waiting_for), (None, vec![fourth]));
 

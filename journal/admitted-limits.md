@@ -23,7 +23,7 @@ At `a0c8ccc` the journal and the documents admitted these, each in passing. A li
 | Probes to a stopped shard fill the homes. | [Mended](bug-dead-outside-refuses-others.md). |
 | A slow shard past a workflow's first chain holds back everyone or nobody. | The guarantees speak of the first chain only. Where a run goes after that depends on results that do not exist when it is let in. |
 | Patient clients starve. | [Partly mended](bug-seniority.md). |
-| Refusals outlast their cause, and a cold start is refused. | Partly mended: [refusals](bug-refusals-outlast-cause.md), [the cold start](bug-cold-start-refused.md). [Windows that shut](bug-shut-window.md) are mended. |
+| Refusals outlast their cause, and a cold start is refused. | Partly mended: [refusals](bug-refusals-outlast-cause.md), [the cold start](bug-cold-start-refused.md), [windows that shut](bug-shut-window.md). |
 | On ten machines, a mended disk cost 12 s of slow answers, and 5% of lost packets moved no leader. | Not measured again, for want of such machines. Both cost time, and no answer. |
 | On 80 machines, one run of four refused 1.7% of its checkouts, [for no known reason](../docs/scaling.md). | Not measured again, for want of such machines. Refusals are retryable, and no answer was wrong. |
 | A flood keeps an ingress's new clients waiting. | Beyond: until it has shown a token, a client is the same as the flood. What a flood can take is [bounded](bug-stranger-memory.md). |

@@ -19,6 +19,7 @@ But a shard said that it waited only for those that sent no reports, and a repor
 The caller of a recovery election names those whose grants it lacks, or itself while its own term is not saved. An override ends an election that waits for a voter which no longer reports. Any election may be given up at any time, so no rule of voting changes.
 
 The old three alone could probably decide for the four, since two of them are in every quorum. That would be a new rule of voting, for a wait that is one of [the documented stalls](../docs/guarantees.md#what-stalls), and was not made.
+So the wait itself remains, as a case of [one replica down and a second restarted](bug-second-restart-waits.md).
 
 ## Test
 

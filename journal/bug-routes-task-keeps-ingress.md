@@ -18,4 +18,4 @@ It needs such a defect in a route of the application's own. A client that tries 
 No fix has been tried. The watchdog could probe these threads, as it does those of outside calls, and restart the node. But it could not say which request to refuse afterwards,
 so each retry would cost a restart. Two of those at once take a quorum from shards that now go on.
 
-The test is `a_task_that_a_route_has_left_and_that_never_returns_is_noticed`, in `processes/poison.rs`. It is marked as expected to fail.
+The test is `a_task_that_a_route_has_left_and_that_never_returns_is_noticed`, in `processes/poison.rs`. It is marked as expected to fail. It shows only that the watchdog's warning, due after one second, has not come after two.

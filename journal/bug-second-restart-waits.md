@@ -37,7 +37,8 @@ All of it. It needs one replica down and a second restarted. Bring the first bac
 
 ## Test
 
-`one_machine_stays_down_and_a_second_replicas_process_restarts`, in Skylark's simulation, is expected to fail. The model's test is
+`one_machine_stays_down_and_a_second_replicas_process_restarts`, in Skylark's simulation, is expected to fail. So is
+`the_old_three_do_without_a_fourth_voter_…`, in `scenarios/four_voters.rs`, where the one that is down is [the newcomer of a move](bug-hung-voter-unnamed.md). The argument above is not known to cover that case. The model's test is
 `going_on_with_one_replica_down_and_a_second_restarted_is_safe_only_if_no_disk_can_be_old`.
 
 ## Cost

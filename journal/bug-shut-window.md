@@ -1,6 +1,6 @@
 # After a slow spell of the outside, a home let in one workflow at a time
 
-**Mended.** Hang.
+**Partly mended.** Hang.
 
 ## How it showed
 
@@ -25,4 +25,13 @@ Deleting windows would be plainer, but six stories of overload then fail on thei
 
 ## Cost
 
-In a lasting overload behind one queue, those admitted wait longer for a moment every 20 s. A wrong window can still refuse work for up to 20 s.
+In a lasting overload behind one queue, those admitted wait longer for a moment every 20 s.
+
+## What is left
+
+A wrong window still refuses with room until its 20 s are over. It needs a quiet home whose runs slow gradually, a much quicker run among them, and then a sharp rise in load.
+In the simulator, 17 to 70 of 500 a second then got in for ten seconds, though the delay had gone. Without the quick run, nobody was refused after the first second.
+
+Nothing is lost, and it ends by itself. Keep trying. No further fix was tried: until its trial, such a window cannot tell that it is wrong.
+
+The test is `a_wrong_window_refuses_nobody_two_seconds_after_its_cause_has_gone`, in the same file. Marked as expected to fail.

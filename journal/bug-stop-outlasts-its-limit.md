@@ -11,10 +11,13 @@ and that it stops within 4 s.
 
 It used to keep the second half, and so [failed checkouts](bug-planned-stop-closes-calls.md). Now it keeps the first.
 
-## Why no fix is possible
+## Why no whole fix is possible
 
 A call that the outside answers after 6 s cannot be finished within 4. To leave it is to leave it in doubt, and Skylark's contract
 allows a planned restart no `payment_unresolved`.
+
+That argument covers a call that has left. The test's has not: its gateway refuses connections for 6 s. But the runtime cannot see into a call, so it must wait for both alike. To give up
+such a call in time, an outside would need a way to be told of the stop, and to answer that it has sent nothing. That was not built. Nor was it tried whether a stop on a slow disk could do with fewer flushes.
 
 ## Fix
 

@@ -15,7 +15,7 @@ The wait is what mended [a loss of confirmed work](bug-two-bad-disks.md).
 
 Let B lead, and A follow. In one run, B and C are emptied while A has everything. In another, B and C first confirm x, which has not yet
 reached A. Afterwards the three have the same bytes in both runs, so they do the same. To serve in the first is to deny x in the second, and to
-charge that checkout again. Only the operator can accept that.
+charge that checkout again. Only the operator can accept that. To confirm on all three would rule the second run out, but the contract also has requests end with one machine down.
 
 ## Fix
 

@@ -27,7 +27,9 @@ apart from their own floods. So nothing here speaks of 30,000.
    Two of those storms had passed in the third check, so all three were run with three more seeds, beside 70a113a. That build was over 1% in six runs of nine, and this one in five. Their worst were about a tenth.
 3. **[The second restart](bug-second-restart-waits.md),** in three storms. Also after a clean stop: with one machine cut off, `up` wrote no `cluster.json` until the cut was mended.
 4. **`rules`, on one to three cores,** four times, and once at 70a113a. All 1,000 checkouts on one connection were answered, at a flush of 500 ms, but some after 2.3 s where the quickest took 1.1, and it allows twice.
-   It passed on six. Probably the bound on admission, which follows the cores, makes some wait for a second round; that was not traced.
+   It passed on six. **It is the home's bound on admission, and not the connection.** That bound follows the cores, and `rules` has one home. On two cores, 130 to 200 of the streams waited for a second round.
+   On 1,000 connections of HTTP/1.1, so did 230 to 270. With three homes, all 1,000 streams of one connection ended in one round, within 1.5 s. Each was run twice or more.
+   So the streams are served at once, and the wait is [the documented one](../docs/guarantees.md#what-stalls), in which nobody is refused. The check takes it for a limit on streams, and so is right only with cores enough. It was left as it is.
 5. **`bad-link`, `-six` and `-lossy`,** each in its last span alone: 19 to 177 requests were refused or kept for a second. That fits [the audit's load](bug-bad-link-on-a-crowded-host.md).
    With three cores each, two passed, and `bad-link-six` failed again in that way.
 6. **Starved runs.** In `gray-links-large`, 51 checkouts outlasted a lossy machine; it passed with more room. One earlier defect could not be set up, and then passed. Three scenarios were stopped for want of cores, and run later.
@@ -63,7 +65,7 @@ run: count it as broken.
 | 16 | With any one machine down, cut off or wiped, every request still ends. | **broken** if a second node restarts, or all do (failure 3): [second-restart-waits](bug-second-restart-waits.md). Held for one machine alone, but for one starved run (failure 6) |
 | 17 | Within 60 s of the last mend, every checkout has ended and every shard is `caught_up`. | held, but for two empty disks at once (failure 7) |
 | 18 | No request and no peer's fault makes a node exit. | held: all runs. But see [runs-that-grow](bug-runs-that-grow.md), [poisonous-run](bug-poisonous-run.md) |
-| 19 | Any ingress takes any request, over HTTP/1.1 or HTTP/2 with 1,000 streams. | held: the stranger, and rules on six cores. On three or fewer, `rules` finds some of the streams too slow (failure 4) |
+| 19 | Any ingress takes any request, over HTTP/1.1 or HTTP/2 with 1,000 streams. | held: the stranger, and rules on six cores. On three or fewer, `rules` takes a wait for admission for a lack of streams (failure 4) |
 | 20 | Errors are problem+json; the retryable one is 503 with `Retry-After`. | held: all runs |
 | 21 | Reads show only durable state, and every change confirmed before them. | held: all runs. But see [hung-up-order-acts](bug-hung-up-order-acts.md) |
 | 22 | A malformed request gets a 4xx and changes nothing; capacity cannot change. | held: rules |

@@ -774,7 +774,8 @@ confirmed visits, and needs a cluster that is well. What it leaves in `DIR` is j
 of four runs of the build with the bug. After silence it now empties the stranger's folder, and demands the 61st visit.
 
 Since [the plan alone guards a cluster](bug-only-the-plan-left.md), removing `had-data/` no longer begins a second life. The story now also puts the file `unused` back, and so must
-a copy of the reproduction. No other step, and no demand, has changed. Verdict: to be read.
+a copy of the reproduction. No other step, and no demand, has changed. **Verdict: as strict.** The file only lets the second life begin, and goes with that life's first visit.
+So it is not there when the old folder comes back.
 
 ## The operator of the random seeds
 
@@ -902,7 +903,7 @@ and no checker or sweep was changed. These had no entry:
 | `workflows.md` | A new leader makes few calls until an effect's first answer. | Yes: [a crash](bug-runs-that-grow.md). |
 | `workflows.md` | A kill from outside can now be laid to code that was taking much memory. | Yes: [such code took down each leader](bug-poisonous-run.md). |
 | `workflows.md` | An earlier try of a refused order can act until an ingress has seen its hang-up. | No, but nothing can tell such a try from a new request. [The fix](bug-hung-up-order-acts.md) does all else. |
-| `workflows.md` | In a route of your own, it can also act if a long body was left unread. | No. It is [a known issue](bug-hung-up-order-acts.md). |
+| `workflows.md` | In a route of your own, it can also act if a long body was left unread. | No. It was a known issue, and [is now mended](bug-hung-up-order-acts.md). |
 | `workflows.md` | A parent may wait 45 s if word of its child's end is lost, at each level. | **No. It is a warning,** though no time was promised. [One cause](bug-dropped-result-of-a-child.md) is mended. |
 | `operating.md` | Only `flow.race` lets rivals go first together, and only sixteen. Large signals wait in a shortage. | It promises more than before, and the signals' wait was [a recorded cost](bug-signal-memory.md#cost). Other races can still wait for ever, which is [a known issue](bug-race-in-a-shortage.md#what-is-left). |
 | `values.md` | In an input with a flattened struct, a new field that is skipped while empty counts, so a retry that fills it conflicts. | Yes: [a different input joined](bug-skipped-field-joins.md). |
@@ -914,14 +915,14 @@ and no checker or sweep was changed. These had no entry:
 
 | change | verdict |
 |---|---|
-| The mark is off `and_behind_more_than_the_socket_takes_in`. Its helper takes any request, and reads the answer of a client that stays | To be read. |
-| The helper of `hang_ups.rs` gives the socket a larger buffer, and waits until all has arrived. The older tests send the same bytes | To be read. |
+| The mark is off `and_behind_more_than_the_socket_takes_in`. Its helper takes any request, and reads the answer of a client that stays | **Stricter.** The older tests send the same bytes and demand the same, and the hang-up comes at the same point. |
+| The helper of `hang_ups.rs` gives the socket a larger buffer, and waits until all has arrived. The older tests send the same bytes | **As strict.** Their 30 KB fit either buffer, and they pass with the old helper too. All pass with the buffer at Linux's usual limit of 208 KiB. |
 
 ## A fourth voter that is only in a log
 
 | change | why | verdict |
 |---|---|---|
-| Where a shard needs a recovery election, the sweep of lasting faults now also mends a dead node or a hung disk of a learner whose promotion is on a voter's disk, and neither committed nor overwritten (`half_promoted`). | It already mended those of the committed voters, since that election needs them all. It needs [this one too](bug-hung-voter-unnamed.md). The sweep still goes by the disks and not by what the cluster says, and a story holds the wait, its report and its remedy. | to be read |
+| Where a shard needs a recovery election, the sweep of lasting faults now also mends a dead node or a hung disk of a learner whose promotion is on a voter's disk, and neither committed nor overwritten (`half_promoted`). | It already mended those of the committed voters, since that election needs them all. It needs [this one too](bug-hung-voter-unnamed.md). The sweep still goes by the disks and not by what the cluster says, and a story holds the wait, its report and its remedy. | **It demands less, and the old demand was wrong by the sweep's own rule.** That rule excuses the wait if the promotion has committed, and with one old disk the three cannot know that it has not. Only a new rule of voting could serve in both cases. But the wait is real, and the story takes it for right. So the old demand is kept as an expected failure, `the_old_three_do_without_a_fourth_voter_…`, under [the bug that it belongs to](bug-second-restart-waits.md). The new excuse was not used once in seeds 0 to 1,499 on a cluster that has grown. |
 | In the model of a founding, the coordinator may be overridden, and `WORK_LASTS` is asked only of executions in which it was not. | Those are all that it had before. The new ones had a property of their own. | Undone with [its fix](bug-unfounded-shard-halts.md). The model is as it was, and the test of that bug is an expected failure again. |
 
 ## The sweep of young shards
@@ -933,3 +934,20 @@ That founder never got an entry, so its disk was still empty (1155) or as the re
 Nothing tells this from two slips, for which [a shard must wait](bug-two-empty-disks-wait.md). Each said `HALTED` for bad disks, and none answered.
 
 The excuse is a little wider than that, since it does not ask why a founder was left out. But the sweep still demands an answer where there is no slip, and the demand that no rows are missing was never touched.
+
+## The other changes since 2077946
+
+Someone who wrote none of them read the whole difference. No test was removed, and no limit, timing, workload or seed of one was eased. The one checker that demands less is [the sweep of lasting faults](#a-fourth-voter-that-is-only-in-a-log).
+
+| change | verdict |
+|---|---|
+| The test in `shard/workflows/inputs.rs` expects `Ok(None)`, and not `Ok(())`. | As strict. `compare` now also gives the journal's input if that is to be used, and `None` is the old outcome. |
+| The mutation `replay-ignores-inputs` follows that line. | The same mutation. |
+| The test in `application/branch.rs` asks for a relation, and not for yes or no. | Stricter: the same pairs, and those that are no rivals may not be joined either. |
+| The marks are off `nor_for_ever_behind_a_crowd…`, `four_voters_in_a_line…` and `so_do_runs_that_race_them…`. | Stricter. Their bodies are unchanged. The last has a new expected failure beside it, for six sides. |
+| The marks were taken off `nor_by_a_leader_that_was_stopped_and_replaced` and `nor_does_damage_to_a_shard_that_has_never_served`, and put back when their fixes were undone. | Both are as they were. |
+| `a_stop_waits_for_a_charge_that_is_under_way` became a helper, which times the stop. | The same steps and demand. `resume` used to make that stop. |
+| The tests of `handle.rs` and `mailbox.rs`, and the fuzzers' node, pass a size of memory or an empty load. | As strict. Only requests over 1 KiB count, and the fuzzers' node has room for 128 MiB of them. |
+| Helpers were split or moved in `undos.rs`, `stuck_homes.rs`, `four_voters.rs`, `unread_bodies.rs` and `hostile.py`. `shortage.rs`, `full_queues.rs`, `poison.rs` and `awkward.rs` have more plans, stunts or workflows. | The older tests do what they did. |
+| The model of rejoining must reach one more state. | Stricter. |
+| `an_outside_whose_named_thread_crashes…`, an expected failure, would now pass only after two blames, and not one. | Stricter, and steadier: a starved machine could bring one about by chance. Its reader made this change, after reading and not after a failure. |

@@ -111,3 +111,15 @@ and [supposed rivals kept out a known one](bug-race-in-a-shortage.md). All three
 | Kills | 1,200 clusters of 12 runs, killed among splits that some node hears of first, crashes, handovers, stops, held links and lost news | Every kill was answered, and no call followed. But only one of 300 such clusters failed before the fixes. |
 
 Nothing here used real processes.
+
+## An attack on the last fixes to values and undos
+
+[Four more upgrades let a different input join](bug-moved-value-joins.md), and are mended. The rest held:
+
+| what | how it was tried | what came of it |
+|---|---|---|
+| An undo's input | 108 simulated bookings through two changes of build each: one step or a chain that passes a result on, undone before or after the second change, with inputs kept whole, as digests, or the step's whole and its undo's as a digest | Every undo gave back just what was taken. A run paused only if a digest's new field was filled, and went on under the build before. |
+| A field that one variant gains, and another has | a list of both | The same input joins. Another gets 503 where 409 would be exact. |
+| Skylark's bodies | 1,170 pairs on real processes, before and after a restart | Those of one meaning joined, and all others got 409. |
+
+Not tried: runs that an earlier release left in flight.

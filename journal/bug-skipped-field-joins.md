@@ -31,11 +31,11 @@ Two more ways were found:
 
 ## What is left
 
-The first build left the field out without telling serde: in a `Serialize` that is written by hand, or in a struct with a flattened field. A later build then writes it always, or, in the first case, skips it by
-`skip_field`. An id is sent again with that field filled, and joins. Call `skip_field`, and keep such a field's `skip_serializing_if`. The test is `also_once_a_later_build_writes_it_otherwise`.
+The first build left the field out without telling serde, in a `Serialize` that is written by hand. A later build then writes it always, or skips it by
+`skip_field`. An id is sent again with that field filled, and joins. Call `skip_field`. The test is `also_once_a_later_build_writes_it_otherwise`.
 
 No fix is possible. That writer made the very calls of one that lacks the field, so all that is stored is the same for both. To refuse this start is to refuse every retry that fills a field which
-is really new.
+is really new, in every type. A struct with a flattened field does leave a mark, so [there it is refused](bug-moved-value-joins.md).
 
 ## Test
 

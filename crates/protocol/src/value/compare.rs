@@ -117,18 +117,22 @@ impl Reader {
                 let (then, now) = (Marks::written_after(text), self.skips(text));
                 let known = paths.skipped_by_one([as_written, value], |field| then.have(field) || now.has(field));
                 let changed = written.keys().chain(read.keys()).filter(|path| written.get(path) != read.get(path));
+                let changed = changed.filter(|path| !known.contains(path));
                 // What is read otherwise each time, such as the time, came from no client.
                 let again = paths.contents(&self.read(value.to_string().as_bytes())?);
-                let has_lost_a_field = written.keys().any(|path| !read.contains_key(path) && !known.contains(path));
-                for path in changed.filter(|path| !known.contains(path)) {
-                    let is_new = !written.contains_key(path) && !has_lost_a_field;
-                    if is_new || again.get(path) != read.get(path) { &mut unknown } else { &mut unsure }.insert(*path);
-                }
+                let (steady, fickle): (Vec<u64>, Vec<u64>) =
+                    changed.partition(|path| again.get(path) == read.get(path));
+                unknown.extend(fickle);
+                // If something that the writer had is gone or changed, a part that looks new may be the same in another place.
+                let may_have_moved = steady.iter().any(|path| written.contains_key(path))
+                    || !then.are_all_among(paths.fields.values().copied().chain(now.fields()));
+                let left_out = if may_have_moved { &mut unsure } else { &mut unknown };
+                left_out.extend(steady);
                 // That build may have lacked a field which this one skips while it is empty. If it had it, it has said so.
                 if bodies != Bodies::Different {
                     let new = paths.fields.iter().filter(|(_, field)| now.has(**field) && !then.may_have(**field));
                     let new = new.map(|(path, _)| path);
-                    unknown.extend(new.filter(|path| !read.contains_key(path) && !written.contains_key(path)));
+                    left_out.extend(new.filter(|path| !read.contains_key(path) && !written.contains_key(path)));
                 }
             }
             if bodies == Bodies::Reordered {

@@ -63,6 +63,10 @@ impl Skips {
         self.fields.contains(&field)
     }
 
+    pub fn fields(&self) -> impl Iterator<Item = Field> {
+        self.fields.iter().copied()
+    }
+
     /// A tab or a space for each bit.
     pub fn write_after(&self, json: &mut Vec<u8>) {
         let has_few = self.fields.len() <= MOST_TRAILS;
@@ -84,6 +88,12 @@ impl Marks {
 
     pub fn have(&self, field: Field) -> bool {
         self.0.contains(&mark(field.trail.0)) || self.0.contains(&field.name)
+    }
+
+    /// Never so if it may have skipped some that it could not name.
+    pub fn are_all_among(&self, fields: impl Iterator<Item = Field>) -> bool {
+        let known: BTreeSet<Mark> = fields.flat_map(|field| [mark(field.trail.0), field.name]).collect();
+        self.0.iter().all(|mark| known.contains(mark))
     }
 
     pub fn may_have(&self, field: Field) -> bool {

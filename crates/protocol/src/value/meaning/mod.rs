@@ -99,7 +99,7 @@ impl Reader {
 }
 
 /// The path of each entry of each object: a hash of the keys that lead to it. Places in arrays are left out, since those
-/// in a set change.
+/// in a set change. Each scalar has one too, so one that has become a struct has gone.
 fn fields(value: &Json) -> BTreeSet<u64> {
     let (mut found, mut unvisited) = (BTreeSet::new(), vec![(0, value)]);
     while let Some((path, value)) = unvisited.pop() {
@@ -108,6 +108,7 @@ fn fields(value: &Json) -> BTreeSet<u64> {
             found.extend(entries.clone().map(|(path, _)| path));
             unvisited.extend(entries);
         } else {
+            found.extend(matches!(value, Json::Scalar(_)).then_some(!path));
             unvisited.extend(value.parts().map(|item| (path, item)));
         }
     }
@@ -126,6 +127,8 @@ fn remove_fields(value: &mut Json, path: u64, unwanted: &BTreeSet<u64>) {
     }
 }
 
+#[cfg(test)]
+mod moved_tests;
 #[cfg(test)]
 mod skip_tests;
 #[cfg(test)]

@@ -1,0 +1,154 @@
+//! Whether a start or a step passes for that of an earlier build, where the next build keeps a value in another place.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Reader, Value};
+use crate::value::{Bodies, decode, encode_from_client};
+
+/// `None` is neither a join nor a conflict.
+fn joins<Old: Value, New: Value>(first: &str, second: &str) -> Option<bool> {
+    fn written<T: Value>(body: &str) -> bytes::Bytes {
+        encode_from_client(&decode::<T>(body.as_bytes()).unwrap()).unwrap()
+    }
+    let (first, second) = (written::<Old>(first), written::<New>(second));
+    let compare = |left, right| Reader::of::<New>().is_one_request(left, right, Bodies::Unknown);
+    assert_eq!(compare(&first, &second), compare(&second, &first));
+    compare(&first, &second)
+}
+
+#[derive(Serialize, Deserialize)]
+struct Order {
+    item: u8,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    coupon: Option<u8>,
+}
+
+#[test]
+fn a_field_that_was_skipped_and_has_been_renamed_is_not_taken_for_a_new_one() {
+    #[derive(Serialize, Deserialize)]
+    struct Renamed {
+        item: u8,
+        #[serde(alias = "coupon")]
+        voucher: Option<u8>,
+    }
+    let again = |body| joins::<Order, Renamed>(r#"{"item":1}"#, body);
+    assert_eq!([again(r#"{"item":1}"#), again(r#"{"item":2}"#)], [Some(true), Some(false)]);
+    assert_eq!(again(r#"{"item":1,"coupon":50}"#), None);
+}
+
+#[test]
+fn nor_if_it_is_still_skipped_beside_one_that_is_new() {
+    #[derive(Serialize, Deserialize)]
+    struct Renamed {
+        item: u8,
+        #[serde(alias = "coupon", skip_serializing_if = "Option::is_none")]
+        voucher: Option<u8>,
+        note: Option<u8>,
+    }
+    let again = |first, body| joins::<Order, Renamed>(first, body);
+    assert_eq!(again(r#"{"item":1}"#, r#"{"item":1}"#), Some(true));
+    assert_eq!(again(r#"{"item":1}"#, r#"{"item":1,"coupon":50}"#), None);
+    assert_eq!(again(r#"{"item":1,"coupon":50}"#, r#"{"item":1,"coupon":50}"#), Some(true));
+    assert_eq!(again(r#"{"item":1,"coupon":50}"#, r#"{"item":1}"#), None);
+
+    #[derive(Serialize, Deserialize)]
+    struct NeverSkipped {
+        item: u8,
+        coupon: Option<u8>,
+    }
+    assert_eq!(joins::<NeverSkipped, Renamed>(r#"{"item":1}"#, r#"{"item":1,"coupon":50}"#), None);
+}
+
+#[derive(Serialize, Deserialize)]
+struct Payment<Sum> {
+    amount: Sum,
+}
+
+/// Reads a bare number too, as the build before wrote it.
+#[derive(Serialize, Deserialize)]
+#[serde(from = "Either<T>", bound(deserialize = "T: Deserialize<'de> + From<[u32; 1]>"))]
+struct Widened<T>(T);
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Either<T> {
+    Bare(u32),
+    Full(T),
+}
+
+impl<T: From<[u32; 1]>> From<Either<T>> for Widened<T> {
+    fn from(either: Either<T>) -> Self {
+        match either {
+            Either::Bare(number) => Widened([number].into()),
+            Either::Full(full) => Widened(full),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Money {
+    cents: u32,
+    currency: String,
+}
+
+impl From<[u32; 1]> for Money {
+    fn from([cents]: [u32; 1]) -> Money {
+        Money { cents, currency: "EUR".into() }
+    }
+}
+
+#[test]
+fn a_number_that_has_become_a_struct_does_not_let_any_sum_join() {
+    let again = |body| joins::<Payment<u32>, Payment<Widened<Money>>>(r#"{"amount":100}"#, body);
+    assert_eq!(again(r#"{"amount":{"cents":100,"currency":"EUR"}}"#), Some(true));
+    assert_eq!(again(r#"{"amount":999}"#), None);
+}
+
+#[test]
+fn nor_does_one_that_has_become_a_list() {
+    let again = |body| joins::<Payment<u32>, Payment<Widened<Vec<u32>>>>(r#"{"amount":100}"#, body);
+    assert_eq!([again(r#"{"amount":[100]}"#), again(r#"{"amount":[999]}"#)], [Some(true), None]);
+}
+
+#[test]
+fn nor_does_a_replay_take_any_sum_for_it() {
+    let agrees = |now: &str| Reader::of::<Payment<Widened<Money>>>().agrees(br#"{"amount":100}"#, now.as_bytes());
+    assert!(agrees(r#"{"amount":{"cents":100,"currency":"EUR"}}"#));
+    assert!(!agrees(r#"{"amount":{"cents":999,"currency":"EUR"}}"#));
+}
+
+#[test]
+fn a_field_that_one_variant_gains_does_not_hide_its_namesake_in_another() {
+    #[derive(Serialize, Deserialize)]
+    #[serde(tag = "kind")]
+    enum Old {
+        Seat { count: u8 },
+        Meal,
+    }
+    #[derive(Serialize, Deserialize)]
+    #[serde(tag = "kind")]
+    enum New {
+        Seat { count: u8 },
+        Meal { count: Option<u8> },
+    }
+    let order = |seats| format!(r#"[{{"kind":"Seat","count":{seats}}},{{"kind":"Meal"}}]"#);
+    let again = |seats| joins::<Vec<Old>, Vec<New>>(&order(1), &order(seats));
+    assert_eq!([again(1), again(9)], [Some(true), None]);
+}
+
+#[test]
+fn a_field_that_a_flattened_struct_may_have_skipped_is_not_taken_for_a_new_one() {
+    #[derive(Serialize, Deserialize)]
+    struct Flattened {
+        #[serde(flatten)]
+        order: Order,
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Plain {
+        item: u8,
+        coupon: Option<u8>,
+    }
+    let again = |body| joins::<Flattened, Plain>(r#"{"item":1}"#, body);
+    assert_eq!([again(r#"{"item":1}"#), again(r#"{"item":2}"#)], [Some(true), Some(false)]);
+    assert_eq!(again(r#"{"item":1,"coupon":50}"#), None);
+}

@@ -15,7 +15,8 @@ A failure in doubt counted as the code's own to report once the code had been gi
 ## Fix
 
 A run that fails names the steps and children that ended in doubt inside a `join` or `join_all`, as it does those in the loser of a race, and its failure is then in doubt.
-It cannot see what the code made of them, and saying that some work may stand is the safe mistake. A doubt that is awaited by itself is still the code's own to report.
+It cannot see what the code made of them, and saying that some work may stand is the safe mistake. A doubt that is awaited by itself is still the code's own to report, as it always was.
+So is one that the code gathers with a combinator of its own: the runtime hands each result over by itself, and cannot see the rest.
 
 ## Test
 

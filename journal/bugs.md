@@ -7,9 +7,9 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 
 | kind | bug |
 |---|---|
-| Hang | [A new shard that has never served halts if two of its founders' logs are damaged first](bug-unfounded-shard-halts.md) |
 | Hang | [One dead gateway of several holds up the checkouts that go to the others](bug-one-gateway-of-several.md) |
 | Hang | [A task that a route has spawned can block its node's ingress for good, and nothing notices](bug-routes-task-keeps-ingress.md) |
+| Hang | [A new shard that has never served halts if two of its founders' logs are damaged first](bug-unfounded-shard-halts.md) |
 | Broken promise | [Services cannot run as programs of their own, and `skylark up` has no `--workers`](bug-no-workers-flag.md) |
 | Broken promise | [With one replica down and a second restarted, a shard waits for an operator](bug-second-restart-waits.md) |
 | Broken promise | [When the outside turns slow by seconds, a small cluster refuses with room for a quarter of a minute](bug-slow-outside-refused.md) |
@@ -31,7 +31,9 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Crash | [A small node with very many shards that all move the largest values can still run out of memory](bug-limits-add-up.md) |
 | Crash | [An endless handler, a stack overflow or a double panic stopped every service](bug-poisonous-run.md) |
 | Crash | [Runs that were let in while they were small could grow past a node's memory](bug-runs-that-grow.md) |
+| Hang | [Code that hung while it held the lock of the log was never blamed](bug-hang-with-the-log-locked.md) |
 | Hang | [In a shortage of memory, runs that race two children could wait for ever](bug-race-in-a-shortage.md) |
+| Hang | [After a slow spell of the outside, a home let in one workflow at a time](bug-shut-window.md) |
 | Broken promise | [A killed run's card was charged ten minutes after the kill](bug-call-after-kill.md) |
 | Broken promise | [A cold start is refused with room to spare, if the outside takes seconds to answer](bug-cold-start-refused.md) |
 | Broken promise | [Crashes can fail more than one checkout in a hundred as `payment_unresolved`](bug-crashes-leave-many-unresolved.md) |
@@ -97,6 +99,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [After a restore, a listed child called again when its parent's id was used again](bug-listed-child-calls-again.md) |
 | Wrong answer | [After a restore, a call that was listed with 100 did not agree with an input of 100.0](bug-listed-whole-number.md) |
 | Wrong answer | [Two long numbers passed for the same if they rounded to one float](bug-long-numbers-pass-for-same.md) |
+| Wrong answer | [After a number became a struct or a list, or a skipped field was renamed, any other value in it joined the first](bug-moved-value-joins.md) |
 | Wrong answer | [The note of growth was never written under our systemd unit, and clusters that shared a folder could lose theirs](bug-note-of-growth-missing.md) |
 | Wrong answer | [A cluster whose folder had kept only its plain files began again empty](bug-only-the-plan-left.md) |
 | Wrong answer | [A body in another order joined, if its type made something else of that order](bug-order-taken-for-default.md) |
@@ -119,6 +122,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [A machine's old host came back beside its new one, and both voted](bug-two-hosts.md) |
 | Wrong answer | [After an upgrade, an undo gave back more than its step had taken](bug-undo-gets-new-input.md) |
 | Wrong answer | [An undo overtook a step that was waiting for its turn, and the step stayed done](bug-undo-overtakes-queued-step.md) |
+| Wrong answer | [An undo overtook a queued step that the code had set aside for a while, and the step stayed done](bug-undo-overtakes-step-set-aside.md) |
 | Wrong answer | [A refund overtook its charge, and the customer stayed charged](bug-undo-overtakes-step.md) |
 | Wrong answer | [A charge whose result the workflow could not read passed for a refusal](bug-unreadable-result.md) |
 | Wrong answer | [A signal that was acknowledged was dropped, if a later build could not read it](bug-unreadable-signal.md) |
@@ -169,7 +173,6 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A full inbox kept out the signal that its run was waiting for](bug-full-inbox.md) |
 | Hang | [A slow gateway used up the nodes' open files, and the cluster stayed down after it was mended](bug-gateway-uses-up-files.md) |
 | Hang | [`grow`, run on the new machine, stood still and grew nothing](bug-grow-on-new-machine.md) |
-| Hang | [Code that hung while it held the lock of the log was never blamed](bug-hang-with-the-log-locked.md) |
 | Hang | [Disks that had been emptied and had caught up halted a shard that was added later](bug-healed-damage-halts-new-shard.md) |
 | Hang | [A leader whose disk hung did not always give way](bug-hung-disk-leader.md) |
 | Hang | [A move to a node whose disk hung never ended](bug-hung-learner.md) |
@@ -195,7 +198,6 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [Rot that nobody had read halted a shard at the next fault, though `status` had been well in between](bug-rot-lies-in-wait.md) |
 | Hang | [One flipped bit in a machine's list of hosts shut a sound machine out, and stopped the cluster](bug-rotten-hosts-file.md) |
 | Hang | [One shard's saved state was taken for another's](bug-rows-of-another-shard.md) |
-| Hang | [After a slow spell of the outside, a home let in one workflow at a time](bug-shut-window.md) |
 | Hang | [Cancelling a family that had filled its shard could take a quarter of an hour](bug-slow-cancel-of-crowded-family.md) |
 | Hang | [Behind a very slow home, a shard that makes calls handed over its lead again and again](bug-slow-home-hands-over.md) |
 | Hang | [One step that took a second never committed, and kept its shard down for everyone](bug-slow-step.md) |
@@ -232,8 +234,10 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [A kill was answered too soon if a shard was split just then, and a call followed](bug-kill-answered-after-split.md) |
 | Broken promise | [After a restore, a listed id could expire early and call again](bug-listed-id-expires.md) |
 | Broken promise | [In a lasting overload some homes kept everyone waiting, or flooded the rest](bug-overload-by-luck.md) |
+| Broken promise | [A run that gave turns in order failed at its limit of waits, if it often set many queued steps aside](bug-passing-over-counts-as-waits.md) |
 | Broken promise | [A connection with no token stayed open for as long as it sent pings](bug-pinging-stranger.md) |
 | Broken promise | [A planned stop failed checkouts as `payment_unresolved`](bug-planned-stop-closes-calls.md) |
+| Broken promise | [A client that pipelined a few small orders was sent `100 Continue`, or in HTTP/1.0 was hung up on](bug-probe-behind-a-short-pipeline.md) |
 | Broken promise | [A restore that was refused could leave folders, or all its data, behind](bug-refused-restore-leaves-files.md) |
 | Broken promise | [A start with another input got 503 and not 409, if it had waited for a quarter of a second](bug-resent-conflict-refused.md) |
 | Broken promise | [A restart ran the old build again if the program's path went through a link](bug-restart-keeps-old-build.md) |

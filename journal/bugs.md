@@ -218,6 +218,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A cluster that had never had work halted once all its data was emptied](bug-unused-cluster-halts.md) |
 | Hang | [A replica that was taken back could retire as it became a voter, and one bad disk then halted its shard](bug-voter-retired-by-late-notice.md) |
 | Hang | [Runs whose ends waited for a stopped shard got everyone else refused](bug-waiting-ends-fill-bound.md) |
+| Hang | [With a slow link between its followers, a shard stopped once its leader had restarted](bug-winner-gives-up-on-a-slow-link.md) |
 | Hang | [One stall could cut a home's bound to zero, and an idle cluster then refused everyone](bug-zero-bound.md) |
 | Broken promise | [Two refusals came with a remedy that could not work](bug-advice-that-fails.md) |
 | Broken promise | [An idempotent effect's first attempt began long after its deadline](bug-attempt-after-deadline.md) |

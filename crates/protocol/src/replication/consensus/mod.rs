@@ -235,7 +235,9 @@ impl Consensus {
 
     /// Says whether the message came from the present leader.
     pub fn step(&mut self, from: NodeId, mut message: RaftMessage, now: Micros) -> bool {
-        if matches!(message.kind, RaftKind::AppendResponse | RaftKind::HeartbeatResponse) {
+        // A vote counts, or a winner would give up before its first entry had been there and back on a slow link.
+        let is_vote = message.kind == RaftKind::VoteResponse && message.rejection.is_none();
+        if is_vote || matches!(message.kind, RaftKind::AppendResponse | RaftKind::HeartbeatResponse) {
             self.answered.insert(from, now);
         } else if message.kind == RaftKind::Append {
             self.leaders_commit = message.commit.index;

@@ -112,6 +112,21 @@ These were otherwise in vain:
 | Errors at random from every kind of call on files, syncs among them, on all nodes at once, with kills | 130 clusters |
 | Another application's `node` run on one, two or three of the folders, with checkouts in flight | 6 clusters |
 
+## A sixth attack
+
+A sixth person took the last changes to voting and to first starts. With one slip on top of any crashes, nothing confirmed was lost. Two things did succeed:
+
+- Five bad disks, an override of the coordinator and a crash just after it had a new shard answer without its rows. [The fix that allowed that](bug-unfounded-shard-halts.md) is undone.
+- [One slow link and a restart stopped a shard](bug-winner-gives-up-on-a-slow-link.md). That was older, and is mended.
+
+| in vain | how much |
+|---|---|
+| A voter restarts while its removal has not committed, also in the coordinator. Crashes follow, half of them just as a vote is won back, with cuts, delays and one old or empty disk. | 2,400 seeds kept every promise. In the first 1,400, lasting bad links stopped the shard in 35, and in 105 without [that fix](bug-four-voters-in-a-line.md). Each of the 35 had a slow link or at least three cuts. |
+| A shard that has just been split off has two damaged logs and a third replica with no entry, and the coordinator has one old or empty disk | 43 seeds, and each halted |
+| `scenarios/young_shards.rs` | 3,000 seeds again. [The five that halt](test-changes.md#the-sweep-of-young-shards) are right to. |
+| Real clusters, some with services on nodes of their own: `up` killed five times in a first start; machines started in any order, up to 70 s apart, while a client sends work; nodes emptied or put back in turn at once after readiness, also on 80 machines, and after a restore | about 50 clusters |
+| A restore into a folder in which a killed `up` had left only `unused`, and then all its data away | The coordinator began again, but no shard did, and the work came back with the data. |
+
 ## What still loses work
 
 - Two or three *old* disks of one shard, within one incarnation, as the guarantees say. Cutting the newest files of their logs short makes such disks, and so does putting old copies of `flush-log/` back, or deleting those files together with `ended-`.

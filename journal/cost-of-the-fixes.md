@@ -1,6 +1,6 @@
 # What the fixes cost
 
-Each [bug's page](bugs.md) has its own cost. This one has what they come to together, at `bd28d58` against `a0c8ccc`. Nothing was tuned.
+Each [bug's page](bugs.md) has its own cost. This one has what they come to together, at `48e7d19` against `a0c8ccc`. Nothing was tuned.
 
 ## Speed
 
@@ -8,15 +8,18 @@ Skylark at 30,000 a second for 30 s, in its default layout, by `scripts/measure-
 
 | round | build | processor time lost to neighbours, s | p50 to the gateway, ms | p99, ms | CPU a checkout, ms | memory, MB |
 |--:|---|--:|--:|--:|--:|--:|
-| 1 | before | 10.3 | 10.9 | 14.8 | 0.592 | 2,800 |
-| | after | 1.0 | 11.1 | 14.2 | 0.594 | 2,774 |
-| 2 | before | 4.2 | 10.6 | 14.2 | 0.574 | 2,480 |
-| | after | 4.7 | 11.3 | 15.0 | 0.592 | 2,710 |
-| 3 | before | 1.1 | 10.5 | 12.9 | 0.573 | 2,607 |
-| | after | 0.8 | 11.1 | 13.9 | 0.593 | 2,774 |
+| 1 | before | 76.0 | 13.9 | 37.9 | 0.573 | 2,864 |
+| | after | 19.9 | 13.0 | 31.5 | 0.604 | 2,806 |
+| 2 | before | 5.8 | 10.7 | 15.8 | 0.575 | 2,447 |
+| | after | 4.8 | 11.6 | 22.1 | 0.595 | 2,806 |
+| 3 | before | 4.8 | 10.8 | 17.0 | 0.578 | 2,479 |
+| | after | 3.3 | 11.8 | 18.4 | 0.599 | 2,742 |
 
-Every answer was right in all six, and none was refused. In the last two rounds the neighbours took about as much from both builds. There the fixes take 3% more CPU and 6 to 9% more memory,
-and add about 0.7 ms to the median and 0.8 to 1 ms to the p99. At `c1bef02` it was much the same.
+Every answer was right in all six, and none was refused. In the last two rounds the neighbours took about as much from both builds. There the fixes take 3 to 4% more CPU and 11 to 15% more memory,
+and add about 1 ms to the median, and 6.3 and 1.4 ms to the p99. Neither build kept its p99 under 15 ms on that host.
+
+The p99 is the least sure of these. At `bd28d58`, in an hour when the old build had 12.9 to 14.8 ms, the fixes so far added up to 1 ms to it, and 6 to 9% to the memory.
+Three rounds do not tell whether the later fixes or the host made the difference.
 The README's figures are from before them. An earlier comparison, at `e36a1ec`, was on a host whose neighbours took up to 198 s. It showed 2 to 7% more CPU, and nothing about the waits.
 
 ## Formats
@@ -43,6 +46,9 @@ Clients see booking codes that are eight characters longer, incarnations that be
 - Runs wait when their results would outgrow the memory, and a rolling restart waits until tables have been checked.
 - A step that has waited for over 4 s makes no outside call while its home is down. After a restore, a listed id makes no idempotent call unless its outside allows it.
 - A tuple that skips fields is refused as a value, and so is the use of a row that a split gave to the other side.
+- A client gets a retryable error if it fetches large results by the hundred MiB a second, or retries with a new field after an upgrade that has also renamed or converted one.
+- An order with 32 KiB unread behind it is sent `100 Continue` first. A queued step that the code has set aside fails once `compensate` has gone ahead of it.
+- A leader that is cut off just after its election gives up after 1.5 s, and not 0.3.
 
 ## Promises that are narrower
 

@@ -145,3 +145,10 @@ run: count it as broken.
 | 102 | Memory and restart time follow the work in flight. | **broken** (known, not rerun): [runs-that-grow](bug-runs-that-grow.md), [limits-add-up](bug-limits-add-up.md). Held for one slow store, and for parked copies at the second try (failure 3) |
 | 103 | A node with a stuck thread loses its leaders, and can be restarted. | held: stuck shard and call threads. But see [hang-with-the-log-locked](bug-hang-with-the-log-locked.md), [routes-task-keeps-ingress](bug-routes-task-keeps-ingress.md) |
 | 104 | A client with a token cannot stop the cluster. | held against costly input and poisonous runs. But see [runs-that-grow](bug-runs-that-grow.md), [poisonous-run](bug-poisonous-run.md) |
+
+## Random faults at 30,000 a second
+
+One of the developers ran this afterwards, once, on the same build and with the host to itself: `scripts/measure-host --up '--machines 6 --shards 6' --load '--seconds 80'`.
+Twelve faults came at random, 3 to 8 s apart: two kills of one machine, two of two at once, and eight pauses of up to 2.5 s. The judge was `skylark load`'s own.
+
+Every answer to 2,400,941 checkouts was right, and the books balanced. 241 payments were left unresolved, or 0.01%. 5% of the first tries were refused, and 0.1% went unanswered.

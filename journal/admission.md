@@ -120,7 +120,7 @@ The share has little room. At 0.6 that p99 is 1,003 ms, and at 0.75 forty homes 
 That the real refusals were a window's is inferred from their shape: a build that logged its windows failed 1 run of 14, and had none in that one.
 With the mend, 6 of 8 copies failed on a host whose median waits were up to 200 ms for seconds on end. One looks like a window again: one home refused about 1,000 in 3 s.
 Three failed 1 s after a mending, two of them as all eight clusters had a follower catching up, and two kept a few requests for just over a second. On a quieter host, 4 of 4 passed, and then 8 of 8.
-**So the scenario can still fail where processors are short.** [Another cause](bug-bad-link-on-a-crowded-host.md) has since been mended.
+**So the scenario can still fail where processors are short.** [Another cause](bugs/bad-link-on-a-crowded-host.md) has since been mended.
 
 ## Windows refuse with room
 
@@ -215,7 +215,7 @@ No. Each was switched off in turn.
 ## What is left
 
 [scaling.md](../docs/scaling.md) has the last figures from ten machines. Three of these have since been worked on, and their pages
-are newer: [lasting refusals](bug-refusals-outlast-cause.md), [cold starts](bug-cold-start-refused.md) and [seniority](bug-seniority.md).
+are newer: [lasting refusals](bugs/refusals-outlast-cause.md), [cold starts](bugs/cold-start-refused.md) and [seniority](bugs/seniority.md).
 
 - **At 75 to 80% of the highest rate, some are still refused:** 0.5% in the one run of the last build. A cold start was refused for 9 s, though its backlog was a third of a second.
   No log says why. A first refusal shortens the line and has the ingresses shed, which may keep itself going; or a machine that was losing a fifth of its time had no room.

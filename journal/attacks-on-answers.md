@@ -4,9 +4,9 @@ Someone who wrote none of the runtime made new applications from the documents a
 
 ## What broke
 
-- [A child that was running in a backup was not held to its ancestor's terms](bug-terms-miss-live-children.md), found from the documents.
-- [A listed child called again when its parent's id was used again](bug-listed-child-calls-again.md), found from the source.
-- [A sound tuple struct was refused](bug-tuple-read-as-list.md), found from the source.
+- [A child that was running in a backup was not held to its ancestor's terms](bugs/terms-miss-live-children.md), found from the documents.
+- [A listed child called again when its parent's id was used again](bugs/listed-child-calls-again.md), found from the source.
+- [A sound tuple struct was refused](bugs/tuple-read-as-list.md), found from the source.
 
 ## What held
 
@@ -23,11 +23,11 @@ Only read, and not run: the wait for word of a kill, the pace of a shard's age, 
 
 Someone else, who wrote none of the fixes either, read the documents and the source, and then built new applications and judges. Wrong answers came out.
 
-- [An undo overtook a step that was waiting for its turn](bug-undo-overtakes-queued-step.md): suspected from the source, and met by the seeds.
-- [An order that was answered 404 acted through a try whose client had hung up](bug-hung-up-order-acts.md), on real processes. The first fix had two gaps, which starved threads and odd requests showed.
-- [A price whose client had hung up undid a later one](bug-hung-up-price.md), by the same race.
-- [A different input joined after an upgrade](bug-skipped-field-joins.md), found from the source.
-- [`resume` called a paused run running](bug-resume-reports-running.md), found from the source.
+- [An undo overtook a step that was waiting for its turn](bugs/undo-overtakes-queued-step.md): suspected from the source, and met by the seeds.
+- [An order that was answered 404 acted through a try whose client had hung up](bugs/hung-up-order-acts.md), on real processes. The first fix had two gaps, which starved threads and odd requests showed.
+- [A price whose client had hung up undid a later one](bugs/hung-up-price.md), by the same race.
+- [A different input joined after an upgrade](bugs/skipped-field-joins.md), found from the source.
+- [`resume` called a paused run running](bugs/resume-reports-running.md), found from the source.
 
 All that follows held, but for that undo. Only the notary's simulation was kept, as `features/notary`.
 
@@ -45,10 +45,10 @@ Only read, and not run: counters and pools, the encoding of values, and the oper
 
 A third person tried to break the fixes that the second attack led to. **Wrong answers came out**, and the first three below are mended.
 
-- [A hang-up was missed behind an empty line, a pipelined request or a backlog of frames](bug-hang-up-behind-bytes.md), on real processes: a refused cancellation acted, and an old price came back.
-- [A different input still joined after an upgrade if its start had no body](bug-skipped-field-joins.md). That had been thought beyond repair.
-- [A listed 100 did not agree with 100.0](bug-listed-whole-number.md).
-- [`compensate` can now wait for ever behind a crowd](bug-undo-waits-behind-a-crowd.md), and [an odd untagged enum is now refused](bug-skipped-field-comes-back.md#cost). Both fail loudly, so their fixes stay.
+- [A hang-up was missed behind an empty line, a pipelined request or a backlog of frames](bugs/hang-up-behind-bytes.md), on real processes: a refused cancellation acted, and an old price came back.
+- [A different input still joined after an upgrade if its start had no body](bugs/skipped-field-joins.md). That had been thought beyond repair.
+- [A listed 100 did not agree with 100.0](bugs/listed-whole-number.md).
+- [`compensate` can now wait for ever behind a crowd](bugs/undo-waits-behind-a-crowd.md), and [an odd untagged enum is now refused](bugs/skipped-field-comes-back.md#cost). Both fail loudly, so their fixes stay.
 
 | what | how it was tried | what came of it |
 |---|---|---|
@@ -57,16 +57,16 @@ A third person tried to break the fixes that the second attack led to. **Wrong a
 | Numbers | 200,000 random pairs of floats, against their neighbours and another spelling; exponents beyond 64 bits | No neighbour joins. Every other spelling joins, replays and keeps its key. |
 
 Only read, and not run: the lines of ancestors, the names that a split copies, the reply to a kill, `resume`, the age of a home's word, and orders from a `Client` on an application's own thread.
-No way was seen to have a call made twice, or after a kill, beyond [those that are known](bug-call-after-kill.md).
+No way was seen to have a call made twice, or after a kill, beyond [those that are known](bugs/call-after-kill.md).
 
 ## A fourth attack
 
 Another who wrote none of the fixes made new applications from the documents. Those showed the last two of these. The first two were suspected from the source, and then shown by a run. **Wrong answers came out**, none of which needs a fault, and all are mended.
 
-- [An undo gave back more than its step had taken](bug-undo-gets-new-input.md), after an upgrade that filled a new field.
-- [A renamed field let any value join](bug-renamed-field-joins.md).
-- [A join hid a doubt behind another failure](bug-join-hides-doubt.md).
-- [A restore took a JSON array for one id](bug-list-as-json-array.md).
+- [An undo gave back more than its step had taken](bugs/undo-gets-new-input.md), after an upgrade that filled a new field.
+- [A renamed field let any value join](bugs/renamed-field-joins.md).
+- [A join hid a doubt behind another failure](bugs/join-hides-doubt.md).
+- [A restore took a JSON array for one id](bugs/list-as-json-array.md).
 
 | what held | how it was tried | what the books demanded |
 |---|---|---|
@@ -80,7 +80,7 @@ Not tried: upgrades, growth or retention on real processes, and restores amid fa
 ## An attack on workflows
 
 Someone who wrote none of them attacked the latest fixes to undos, races, children and kills, in the simulator.
-[An undo could overtake a queued step](bug-resumed-undo-overtakes.md), and [a kill could be answered too soon after a split](bug-kill-answered-after-split.md). Both are mended.
+[An undo could overtake a queued step](bugs/resumed-undo-overtakes.md), and [a kill could be answered too soon after a split](bugs/kill-answered-after-split.md). Both are mended.
 
 | what | how it was tried | what came of it |
 |---|---|---|
@@ -93,16 +93,16 @@ Nothing here used real processes, or changed a type between builds.
 
 ## Another look at what was left
 
-- [Skipped fields](bug-skipped-field-joins.md) went by their names alone, and an upgrade that added or removed `skip_serializing_if` let a different input join. Both are mended.
-- [A hang-up behind a full socket](bug-hung-up-order-acts.md) had a fix after all. One for [a call by a replaced leader](bug-call-after-kill.md) was undone.
-- In vain: telling [a tuple's skipped field](bug-skipped-field-comes-back.md) by the distances between its items.
-- The arguments that nothing can be done for [a row first shared across shards](bug-split-doubles-shared-stock.md), or [a bare id after a restore](bug-restore-other-charge.md), were read again, and hold.
+- [Skipped fields](bugs/skipped-field-joins.md) went by their names alone, and an upgrade that added or removed `skip_serializing_if` let a different input join. Both are mended.
+- [A hang-up behind a full socket](bugs/hung-up-order-acts.md) had a fix after all. One for [a call by a replaced leader](bugs/call-after-kill.md) was undone.
+- In vain: telling [a tuple's skipped field](bugs/skipped-field-comes-back.md) by the distances between its items.
+- The arguments that nothing can be done for [a row first shared across shards](bugs/split-doubles-shared-stock.md), or [a bare id after a restore](bugs/restore-other-charge.md), were read again, and hold.
 
 ## A second attack on workflows
 
 Someone who wrote none of them attacked turns in order, supposed rivals, and the fixes to kills beside splits, in the simulator.
-[An undo overtook a step that was set aside for a while](bug-undo-overtakes-step-set-aside.md). There were two regressions: [a run used up its waits](bug-passing-over-counts-as-waits.md),
-and [supposed rivals kept out a known one](bug-race-in-a-shortage.md). All three are mended.
+[An undo overtook a step that was set aside for a while](bugs/undo-overtakes-step-set-aside.md). There were two regressions: [a run used up its waits](bugs/passing-over-counts-as-waits.md),
+and [supposed rivals kept out a known one](bugs/race-in-a-shortage.md). All three are mended.
 
 | what | how it was tried | what came of it |
 |---|---|---|
@@ -114,7 +114,7 @@ Nothing here used real processes.
 
 ## An attack on the last fixes to values and undos
 
-[Four more upgrades let a different input join](bug-moved-value-joins.md), and are mended. The rest held:
+[Four more upgrades let a different input join](bugs/moved-value-joins.md), and are mended. The rest held:
 
 | what | how it was tried | what came of it |
 |---|---|---|

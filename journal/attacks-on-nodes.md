@@ -4,10 +4,10 @@ Someone who wrote none of the fixes tried as a stranger, as a client and as a ca
 
 ## What worked
 
-- [Code that hangs with the log's lock](bug-hang-with-the-log-locked.md) was never blamed.
-- The innocent were blamed: [a route that waits for the log](bug-route-blamed-for-log.md), [a fault that the application handles](bug-handled-fault.md), and
-  [a client whose request looks like a stranger's](bug-stranger-gets-clients-refused.md).
-- [A race of two children](bug-race-in-a-shortage.md) can wait for ever in a shortage of memory.
+- [Code that hangs with the log's lock](bugs/hang-with-the-log-locked.md) was never blamed.
+- The innocent were blamed: [a route that waits for the log](bugs/route-blamed-for-log.md), [a fault that the application handles](bugs/handled-fault.md), and
+  [a client whose request looks like a stranger's](bugs/stranger-gets-clients-refused.md).
+- [A race of two children](bugs/race-in-a-shortage.md) can wait for ever in a shortage of memory.
 
 ## What did not
 
@@ -24,16 +24,16 @@ Someone who wrote none of the fixes tried as a stranger, as a client and as a ca
 | | every action with several of a pool's items kept whole, through the simulator's features and Skylark's simulation | no item was given twice |
 | a peer with the secret | 20,000 changed entries, each with a handover | none reached beyond its shard |
 
-Only read, and not staged: sealing, flushing, withdrawing calls and making a checkpoint are outside [the guard](bug-forged-entries.md) round a leader. They run none of the
+Only read, and not staged: sealing, flushing, withdrawing calls and making a checkpoint are outside [the guard](bugs/forged-entries.md) round a leader. They run none of the
 application's code, and no way was found to make them panic. If one did, the node would end before its turn's outputs had left, as in any crash.
 
 ## A second attack
 
 It came after wills, signed parcels and the leader's timing of its own disk, and again from someone who wrote none of them. All of it ran on real processes, on a crowded machine.
 
-**No node was stopped by a stranger or a client. One careless application did stop the cluster:** [a step that ended its own thread](bug-step-ends-its-thread.md), which is mended.
-[A step that ends its process by a bare system call](bug-poisonous-run.md#what-is-left) still does. The innocent were blamed in two ways, both mended:
-[a step for lost links](bug-will-of-the-living.md), and [an outside call for any thread's crash](bug-call-blamed-for-any-crash.md).
+**No node was stopped by a stranger or a client. One careless application did stop the cluster:** [a step that ended its own thread](bugs/step-ends-its-thread.md), which is mended.
+[A step that ends its process by a bare system call](bugs/poisonous-run.md#what-is-left) still does. The innocent were blamed in two ways, both mended:
+[a step for lost links](bugs/will-of-the-living.md), and [an outside call for any thread's crash](bugs/call-blamed-for-any-crash.md).
 
 | as | the attempt | what happened |
 |---|---|---|
@@ -54,9 +54,9 @@ Also by reading: slow code on another thread of the same node goes in a will bes
 ## A third attack
 
 Again from someone who wrote none of the fixes, on real processes. **A client stopped nodes in two ways, and had one taken for dead in a third.** All are mended:
-[many requests for one large result](bug-crowd-asks-for-a-large-result.md), [long requests on which it hung up](bug-abandoned-requests-pile-up.md), and
-[a crowd that waited for one run](bug-crowd-waits-for-one-run.md). No stranger did, and nobody got past the credentials.
-**A careless application stopped an ingress,** by [a task that its route had spawned](bug-routes-task-keeps-ingress.md). That is open.
+[many requests for one large result](bugs/crowd-asks-for-a-large-result.md), [long requests on which it hung up](bugs/abandoned-requests-pile-up.md), and
+[a crowd that waited for one run](bugs/crowd-waits-for-one-run.md). No stranger did, and nobody got past the credentials.
+**A careless application stopped an ingress,** by [a task that its route had spawned](bugs/routes-task-keeps-ingress.md). That is open.
 
 | as | the attempt | what happened |
 |---|---|---|
@@ -74,11 +74,11 @@ Not tried: queries with large answers while the disks are slow.
 ## An attack on those fixes
 
 From someone who wrote none of them, looking for what an honest client would meet, on real processes. **One regression was found, and is mended:**
-[a short pipeline was asked after](bug-probe-behind-a-short-pipeline.md).
+[a short pipeline was asked after](bugs/probe-behind-a-short-pipeline.md).
 
 | the attempt | what happened |
 |---|---|
-| a change of stock of 64 KiB: kept alive, closed, chunked, with `Expect`, in HTTP/1.0, and each with TLS | answered with no unasked interim response. With an empty line behind it there is one, and HTTP/1.0 is hung up on, as [the probe's cost](bug-hung-up-order-acts.md#cost) says |
+| a change of stock of 64 KiB: kept alive, closed, chunked, with `Expect`, in HTTP/1.0, and each with TLS | answered with no unasked interim response. With an empty line behind it there is one, and HTTP/1.0 is hung up on, as [the probe's cost](bugs/hung-up-order-acts.md#cost) says |
 | listings of 3,840 records, pipelined between changes of stock, for a slow reader | every response was whole |
 | long requests whose clients hang up, on nodes of 512 MiB, and then a killed or frozen leader, a frozen ingress, or syncs of 700 ms | a long request was taken again within 4 s |
 | 300 clients that wait for one run, also while its leader is killed | all were answered. For a result of 900 KB, 72 got a 503 |

@@ -1,13 +1,13 @@
 # Attacks on progress
 
-Someone who wrote none of [the batches from the ingress](bug-seniority.md), [the trial of windows](bug-narrow-outside.md) or
-[the credit for a cold start](bug-cold-start-refused.md) tried to wedge a cluster with them. Halts at a start are among
+Someone who wrote none of [the batches from the ingress](bugs/seniority.md), [the trial of windows](bugs/narrow-outside.md) or
+[the credit for a cold start](bugs/cold-start-refused.md) tried to wedge a cluster with them. Halts at a start are among
 [the attacks on saved work](attacks-on-saved-work.md).
 
 ## What succeeded
 
-- [A stuck first HTTP thread held the others' refusals](bug-first-thread-holds-refusals.md). It is mended.
-- [A flood after a short outage of the outside](bug-flood-after-outage.md). It is open, and passes by itself.
+- [A stuck first HTTP thread held the others' refusals](bugs/first-thread-holds-refusals.md). It is mended.
+- [A flood after a short outage of the outside](bugs/flood-after-outage.md). It is open, and passes by itself.
 
 ## What was tried in vain
 
@@ -28,16 +28,16 @@ repeat one senior id to use up the invitations of its batches, but that is no wo
 
 ## A second attack
 
-Someone who wrote none of them attacked the later fixes: [precedence in a shortage](bug-race-in-a-shortage.md), [few calls until a first answer](bug-runs-that-grow.md),
-[the node's bounds](bug-limits-add-up.md), [the wait for the register](bug-serves-before-registered.md), [names in a split](bug-split-doubles-shared-stock.md) and [the reply to a kill](bug-call-after-kill.md).
+Someone who wrote none of them attacked the later fixes: [precedence in a shortage](bugs/race-in-a-shortage.md), [few calls until a first answer](bugs/runs-that-grow.md),
+[the node's bounds](bugs/limits-add-up.md), [the wait for the register](bugs/serves-before-registered.md), [names in a split](bugs/split-doubles-shared-stock.md) and [the reply to a kill](bugs/call-after-kill.md).
 
 **It did wedge the simulated cluster, in five ways.** It wedged no real one. Three are mended, and the first two of those had come with these fixes.
 
-- [In a stream of kills, none was answered](bug-kills-wait-for-each-other.md).
-- [Calls that came first and were never answered held up the rest](bug-first-calls-hold-up-the-rest.md).
-- [A leader handed over for ever to a successor that could not serve](bug-successor-wins-and-cannot-serve.md).
-- [Four voters stop if half of their links are cut and one restarts](bug-four-voters-in-a-line.md). It has been mended since.
-- [A shard that has never served halts for two damaged logs](bug-unfounded-shard-halts.md). It is open.
+- [In a stream of kills, none was answered](bugs/kills-wait-for-each-other.md).
+- [Calls that came first and were never answered held up the rest](bugs/first-calls-hold-up-the-rest.md).
+- [A leader handed over for ever to a successor that could not serve](bugs/successor-wins-and-cannot-serve.md).
+- [Four voters stop if half of their links are cut and one restarts](bugs/four-voters-in-a-line.md). It has been mended since.
+- [A shard that has never served halts for two damaged logs](bugs/unfounded-shard-halts.md). It is open.
 
 | attack | result |
 |---|---|
@@ -56,22 +56,22 @@ Someone who wrote none of them attacked the later fixes: [precedence in a shorta
 A founding needs all three founders, so those nine splits waited by design. An override started seven. It was refused for the two whose founder was up and heard nobody.
 
 In seed 6057 the sweep asks too much. Two of three voters had restarted, and the best log held the promotion of a fourth, whose disk hung. A recovery election needs that one too, but the sweep counts only
-committed members. `status` does not name the hung node there. [Both have been mended since](bug-hung-voter-unnamed.md).
+committed members. `status` does not name the hung node there. [Both have been mended since](bugs/hung-voter-unnamed.md).
 
 Only read:
 
 - A queue counts small messages towards the bytes at which it drops large ones. On a node with little memory for each replica, a lasting backlog of some thousand small steps would keep out those over 1.3 KB.
 - An effect's first few intents may all wait for a stopped shard. Its other calls then go four a second until one is answered.
-- `compensate` [waits for queued chains](bug-undo-overtakes-queued-step.md) for as long as other branches keep over 128 steps asked for. Branches that do so until it returns would run into the run's limits.
-- [The trust under a plain election](bug-failed-override-costs-votes.md), [repeated cancellations](bug-slow-cancel-of-crowded-family.md) and [a command's patience](bug-command-never-gives-up.md) gave no finding. Restores were not attacked.
+- `compensate` [waits for queued chains](bugs/undo-overtakes-queued-step.md) for as long as other branches keep over 128 steps asked for. Branches that do so until it returns would run into the run's limits.
+- [The trust under a plain election](bugs/failed-override-costs-votes.md), [repeated cancellations](bugs/slow-cancel-of-crowded-family.md) and [a command's patience](bugs/command-never-gives-up.md) gave no finding. Restores were not attacked.
 
 ## A third attack
 
-Two of the three seeds that were left are mended: [4350](bug-four-voters-in-a-line.md) and [6057](bug-hung-voter-unnamed.md). The fix for [5670](bug-unfounded-shard-halts.md) was undone. No real cluster was wedged.
+Two of the three seeds that were left are mended: [4350](bugs/four-voters-in-a-line.md) and [6057](bugs/hung-voter-unnamed.md). The fix for [5670](bugs/unfounded-shard-halts.md) was undone. No real cluster was wedged.
 
 | attack | result |
 |---|---|
-| 17,000 new seeds, from 200,000 and from 300,000 on: every kind of sweep, and also overrides with growth, and lasting faults with overrides or short turns. Skylark's and the features' had only 100 each. | One failed: [a voter that a late notice retired](bug-voter-retired-by-late-notice.md). It is mended. |
+| 17,000 new seeds, from 200,000 and from 300,000 on: every kind of sweep, and also overrides with growth, and lasting faults with overrides or short turns. Skylark's and the features' had only 100 each. | One failed: [a voter that a late notice retired](bugs/voter-retired-by-late-notice.md). It is mended. |
 | Skylark on five machines under load: 31 of `drain`, `undrain`, `grow`, `rebalance` and `restart`, each with a kill, a wipe, a pause, a cut or a power cut in its first moments | Each ended, one only when run again. The books of 11,205 checkouts were right. |
 | The same, 11 times, with a machine that stays dead, paused, cut off one way, delayed or on a hung disk until it has been drained | Each drain ended, one after the override that it advised. |
 

@@ -6,13 +6,13 @@ Someone who wrote none of the fixes for lost data tried to lose confirmed work w
 
 Each is mended. Most took the same thing from several machines at once, which the seeds never do: they spoil one disk at a time.
 
-- [Three founders without their disks, beside machines that had served](bug-founded-beside-survivors.md)
-- [Each node's own folder moved away](bug-own-folders-away.md), [the log's files deleted](bug-log-files-deleted.md), and [the plan lost](bug-plan-missing.md)
-- [An override with nothing to start from](bug-override-begins-empty.md)
-- [A new machine that was not given the retention](bug-retention-on-new-machine.md)
+- [Three founders without their disks, beside machines that had served](bugs/founded-beside-survivors.md)
+- [Each node's own folder moved away](bugs/own-folders-away.md), [the log's files deleted](bugs/log-files-deleted.md), and [the plan lost](bugs/plan-missing.md)
+- [An override with nothing to start from](bugs/override-begins-empty.md)
+- [A new machine that was not given the retention](bugs/retention-on-new-machine.md)
 
-Twice "no node can tell" still left a refusal to try: [entries of unknown fate](bug-override-former-members.md) in an override, and
-[the date of the cluster file](bug-second-founding.md).
+Twice "no node can tell" still left a refusal to try: [entries of unknown fate](bugs/override-former-members.md) in an override, and
+[the date of the cluster file](bugs/second-founding.md).
 
 ## What was tried in vain
 
@@ -29,13 +29,13 @@ Only read, with no finding: putting back the wrong item, or half of a pair; an o
 after the cluster has served; `restore` aimed at a live folder; a stranger's word to retire; `decommission` of a live machine; a second
 host for one machine.
 
-The tests of [the identity file](bug-unreadable-identity.md) and of [the limit on open files](bug-too-few-files.md) fail when their fixes are taken out.
+The tests of [the identity file](bugs/unreadable-identity.md) and of [the limit on open files](bugs/too-few-files.md) fail when their fixes are taken out.
 
 ## A second attack, on the guards themselves
 
 Someone else then tried to get past those fixes, and to have them halt a sound cluster. Three things succeeded, and are mended:
-[lost data taken for new](bug-lost-data-taken-for-new.md), [one machine's old file cutting the retention](bug-retention-in-stale-file.md), and
-[healed damage halting a new shard](bug-healed-damage-halts-new-shard.md). These did not, on real processes:
+[lost data taken for new](bugs/lost-data-taken-for-new.md), [one machine's old file cutting the retention](bugs/retention-in-stale-file.md), and
+[healed damage halting a new shard](bugs/healed-damage-halts-new-shard.md). These did not, on real processes:
 
 | attack | how much |
 |---|---|
@@ -50,12 +50,12 @@ the folders that are made again, and whether a first entry that never committed 
 
 A third person, who had written none of the fixes, took the latest ones first, and **lost confirmed work in four ways**. Each took one slip, and is mended:
 
-- [One machine's short retention, acted on before any peer had answered](bug-retention-before-first-answer.md). It needed only a restart of all nodes.
-- [The newest file of each log deleted](bug-newest-log-files-deleted.md), on real processes. It had been taken for an old disk.
-- [Two machines restored a second time](bug-restored-again.md), while the third replica was behind.
-- [A new shard's disks emptied, after its coordinator had died at its founding](bug-serves-before-registered.md).
+- [One machine's short retention, acted on before any peer had answered](bugs/retention-before-first-answer.md). It needed only a restart of all nodes.
+- [The newest file of each log deleted](bugs/newest-log-files-deleted.md), on real processes. It had been taken for an old disk.
+- [Two machines restored a second time](bugs/restored-again.md), while the third replica was behind.
+- [A new shard's disks emptied, after its coordinator had died at its founding](bugs/serves-before-registered.md).
 
-[An override whose caller died](bug-failed-override-costs-votes.md) lost nothing, but stalled two sound replicas. These were in vain:
+[An override whose caller died](bugs/failed-override-costs-votes.md) lost nothing, but stalled two sound replicas. These were in vain:
 
 | attack | how much |
 |---|---|
@@ -67,8 +67,8 @@ Only read, with no finding: a backup aimed at a folder that exists; one node's t
 
 ## A fourth attack
 
-A fourth person took those fixes, [the file `unused`](bug-unused-cluster-halts.md) and [the note of growth](bug-second-founding.md), and **lost confirmed work in one way**, in the simulator:
-[a restored shard did not wait for the register](bug-restored-shard-unregistered.md). It is mended, and that fix has been attacked only by its author. These were in vain:
+A fourth person took those fixes, [the file `unused`](bugs/unused-cluster-halts.md) and [the note of growth](bugs/second-founding.md), and **lost confirmed work in one way**, in the simulator:
+[a restored shard did not wait for the register](bugs/restored-shard-unregistered.md). It is mended, and that fix has been attacked only by its author. These were in vain:
 
 | attack | how much |
 |---|---|
@@ -79,7 +79,7 @@ A fourth person took those fixes, [the file `unused`](bug-unused-cluster-halts.m
 | A power cut just after a cluster's very first answer, at each ingress, and then all `data` or all log files deleted | 18 clusters. `unused` never came back, and none began again. |
 | A growth with the cluster file in a read-only folder; one file for three machines; one founder's folder lost; a restore beside old notes | real processes. The first only warns, and the note is written at a later start. A new cluster from a grown one's file waits until the notes are deleted, and says so. |
 
-The test of the note of growth fails when its fix is taken out. Two clusters with files in one folder overwrote each other's notes, which is mended. Under our systemd unit no note could be written, which is [mended too](bug-note-of-growth-missing.md).
+The test of the note of growth fails when its fix is taken out. Two clusters with files in one folder overwrote each other's notes, which is mended. Under our systemd unit no note could be written, which is [mended too](bugs/note-of-growth-missing.md).
 
 Only read, with no finding: the logged retention, and the trust that is kept after a failed override.
 
@@ -96,10 +96,10 @@ Nothing was lost but what an override was told to give up, and nobody was charge
 
 A fifth person took the last of those fixes, and found no way to lose work that any disk still held. Four things did succeed, and are mended:
 
-- [A folder with only its plain files left](bug-only-the-plan-left.md) began an empty cluster.
-- [An error from the file system at a node's start](bug-failed-look.md) had it set its sound data aside.
-- [The note of growth](bug-note-of-growth-missing.md) could be lost, or never be written.
-- [An early override in a restored cluster](bug-override-before-first-coordinator.md) halted its coordinator.
+- [A folder with only its plain files left](bugs/only-the-plan-left.md) began an empty cluster.
+- [An error from the file system at a node's start](bugs/failed-look.md) had it set its sound data aside.
+- [The note of growth](bugs/note-of-growth-missing.md) could be lost, or never be written.
+- [An early override in a restored cluster](bugs/override-before-first-coordinator.md) halted its coordinator.
 
 These were otherwise in vain:
 
@@ -116,12 +116,12 @@ These were otherwise in vain:
 
 A sixth person took the last changes to voting and to first starts. With one slip on top of any crashes, nothing confirmed was lost. Two things did succeed:
 
-- Five bad disks, an override of the coordinator and a crash just after it had a new shard answer without its rows. [The fix that allowed that](bug-unfounded-shard-halts.md) is undone.
-- [One slow link and a restart stopped a shard](bug-winner-gives-up-on-a-slow-link.md). That was older, and is mended.
+- Five bad disks, an override of the coordinator and a crash just after it had a new shard answer without its rows. [The fix that allowed that](bugs/unfounded-shard-halts.md) is undone.
+- [One slow link and a restart stopped a shard](bugs/winner-gives-up-on-a-slow-link.md). That was older, and is mended.
 
 | in vain | how much |
 |---|---|
-| A voter restarts while its removal has not committed, also in the coordinator. Crashes follow, half of them just as a vote is won back, with cuts, delays and one old or empty disk. | 2,400 seeds kept every promise. In the first 1,400, lasting bad links stopped the shard in 35, and in 105 without [that fix](bug-four-voters-in-a-line.md). Since the fix for slow links, 11 are left, each with at least three bad links of the six. Those were not traced. |
+| A voter restarts while its removal has not committed, also in the coordinator. Crashes follow, half of them just as a vote is won back, with cuts, delays and one old or empty disk. | 2,400 seeds kept every promise. In the first 1,400, lasting bad links stopped the shard in 35, and in 105 without [that fix](bugs/four-voters-in-a-line.md). Since the fix for slow links, 11 are left, each with at least three bad links of the six. Those were not traced. |
 | A shard that has just been split off has two damaged logs and a third replica with no entry, and the coordinator has one old or empty disk | 43 seeds, and each halted |
 | `scenarios/young_shards.rs` | 3,000 seeds again. [The five that halt](test-changes.md#the-sweep-of-young-shards) are right to. |
 | Real clusters, some with services on nodes of their own: `up` killed five times in a first start; machines started in any order, up to 70 s apart, while a client sends work; nodes emptied or put back in turn at once after readiness, also on 80 machines, and after a restore | about 50 clusters |

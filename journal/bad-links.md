@@ -27,7 +27,7 @@ Only the chosen one was built.
 - **The return** needs 2 s in which every direct probe came back promptly, doubled by each relapse. The probes go through the
   connection itself, so one that TCP has not yet revived cannot pass.
 - **One hop.** A relay takes a parcel only from its origin, and sends it only to its end.
-- **Raft and pings are never relayed,** though [rejoining is](bug-cut-link-and-restart.md). Either follower makes a quorum already. So most bytes are never carried twice,
+- **Raft and pings are never relayed,** though [rejoining is](bugs/cut-link-and-restart.md). Either follower makes a quorum already. So most bytes are never carried twice,
   health and failover see what they always saw, and a leader that is cut off from both followers is still replaced.
   The price is that the shards which span the link have no replica to spare until it is mended.
 

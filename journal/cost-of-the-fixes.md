@@ -1,6 +1,6 @@
 # What the fixes cost
 
-Each [bug's page](bugs.md) has its own cost. This one has what they come to together, at `48e7d19` against `a0c8ccc`. Nothing was tuned.
+Each [bug's page](bugs/README.md) has its own cost. This one has what they come to together, at `48e7d19` against `a0c8ccc`. Nothing was tuned.
 
 ## Speed
 
@@ -56,16 +56,16 @@ Each of these sentences promises less than it did at `a0c8ccc`. [The changes to 
 
 | what the documents now say | why |
 |---|---|
-| A client that has a token and waits for an answer can be cut off, once clients hold a third of the memory. One client can use up the room of all. | The cost of [a bound on requests](bug-request-memory.md#cost). Before, the node died. |
-| A caller that a node has never heard of may tell it of a growth, from any address. | The cost of [letting a machine come back](bug-left-behind.md#cost). |
-| A replica that turns up with lost work stops its shard, and not only itself. | The cost of [not answering without that work](bug-serves-after-divergence.md#cost). |
-| Two empty or damaged disks wait for an operator, even if the third holds everything. So do two that were restored again. | The cost of [not guessing](bug-two-bad-disks.md#cost), and [likewise](bug-restored-again.md#cost). |
-| A new or restored shard waits for a coordinator that dies at its first election. | The cost of [never founding it twice](bug-serves-before-registered.md#cost). |
-| A call waits for its workflow's shard if its step is 4 s late, or two wall clocks are 4 s apart. A kill's reply can wait 8 s for a stopped shard. | The cost of [making no call long after a kill](bug-call-after-kill.md#cost). |
-| Runs that have begun can wait for memory, and for as long as more than a few ahead of them sleep. | The cost of [a bound on results](bug-runs-that-grow.md#cost). Before, the node died. |
+| A client that has a token and waits for an answer can be cut off, once clients hold a third of the memory. One client can use up the room of all. | The cost of [a bound on requests](bugs/request-memory.md#cost). Before, the node died. |
+| A caller that a node has never heard of may tell it of a growth, from any address. | The cost of [letting a machine come back](bugs/left-behind.md#cost). |
+| A replica that turns up with lost work stops its shard, and not only itself. | The cost of [not answering without that work](bugs/serves-after-divergence.md#cost). |
+| Two empty or damaged disks wait for an operator, even if the third holds everything. So do two that were restored again. | The cost of [not guessing](bugs/two-bad-disks.md#cost), and [likewise](bugs/restored-again.md#cost). |
+| A new or restored shard waits for a coordinator that dies at its first election. | The cost of [never founding it twice](bugs/serves-before-registered.md#cost). |
+| A call waits for its workflow's shard if its step is 4 s late, or two wall clocks are 4 s apart. A kill's reply can wait 8 s for a stopped shard. | The cost of [making no call long after a kill](bugs/call-after-kill.md#cost). |
+| Runs that have begun can wait for memory, and for as long as more than a few ahead of them sleep. | The cost of [a bound on results](bugs/runs-that-grow.md#cost). Before, the node died. |
 | Until an effect's first answer a new leader makes few calls, unless its results are known to be small. | The same. |
-| A home refuses everything when its memory is full, also short of 50,000 runs. | The cost of [a bound on inputs and signals](bug-signal-memory.md#cost). |
-| Once a window has lasted 3 s, a request may be refused with no wait. | The cost of [a short line](bug-overload-by-luck.md#cost). |
-| A machine in an empty folder must have the newest cluster file, or be reachable. | No cost, but [a known issue](bug-second-founding.md). |
-| Two hosts must never run one machine at the same address. | No cost. It was always so: [no peer can tell them apart](bug-two-hosts.md). It has no test. |
-| The README says that any crashes lose nothing, and no longer that it survives them. After a power loss, shards also wait for the coordinator. | No cost. The guarantees always said so, and the waits are known issues: [a second restart](bug-second-restart-waits.md) and [two silent machines](bug-two-silent-machines.md). |
+| A home refuses everything when its memory is full, also short of 50,000 runs. | The cost of [a bound on inputs and signals](bugs/signal-memory.md#cost). |
+| Once a window has lasted 3 s, a request may be refused with no wait. | The cost of [a short line](bugs/overload-by-luck.md#cost). |
+| A machine in an empty folder must have the newest cluster file, or be reachable. | No cost, but [a known issue](bugs/second-founding.md). |
+| Two hosts must never run one machine at the same address. | No cost. It was always so: [no peer can tell them apart](bugs/two-hosts.md). It has no test. |
+| The README says that any crashes lose nothing, and no longer that it survives them. After a power loss, shards also wait for the coordinator. | No cost. The guarantees always said so, and the waits are known issues: [a second restart](bugs/second-restart-waits.md) and [two silent machines](bugs/two-silent-machines.md). |

@@ -84,7 +84,7 @@ for 30,000 on one shard takes some 15 flushes.
 ## What remains
 
 **Rate x flush is a floor** when nobody can testify, because all three replicas die. A leader that falls silent
-[now costs 20 ms of it at most](bug-crashes-leave-many-unresolved.md). For a run of `T` seconds on `S` shards, one such crash closes `flush / (S x T)` of it:
+[now costs 20 ms of it at most](bugs/crashes-leave-many-unresolved.md). For a run of `T` seconds on `S` shards, one such crash closes `flush / (S x T)` of it:
 
 | flush | one shard passes 1% in a run shorter than | six shards |
 |---|---|---|
@@ -96,4 +96,4 @@ run of 13,000 to 16,000 calls. After a change of members or a split, the followe
 
 A live process forgets its calls if it finds its table damaged, or reboots for a disk error, and those are closed. An answer that was
 not saved when its leader was deposed is not passed on: `resolve` has to find it again. Word that a call was never made
-is [now logged](bug-planned-stop-closes-calls.md), and moves with a split. What a parent is told after it has released the slots is not passed on.
+is [now logged](bugs/planned-stop-closes-calls.md), and moves with a split. What a parent is told after it has released the slots is not passed on.

@@ -1,6 +1,6 @@
 # The independent check
 
-[`checks/independent`](../checks/independent) was written from the documents, `--help` and a running cluster, by someone who
+[`checks/independent`](../tools/independent) was written from the documents, `--help` and a running cluster, by someone who
 read none of the Rust and used none of Skylark's own drivers. `checks/independent/run` repeats the part on one host.
 More such readers extended it as the documents grew, and repeated it after fixes.
 
@@ -173,7 +173,7 @@ No answer, charge or book was wrong.**
   At 1,000 a second, one link cut one way gave p99s of 5.6 s on six machines and 2.4 s on twelve.
 
 **Repeated at `bc49498`,** which mends finding 10, by another such reader: once, whole and unchanged, on the same shared host. Every scenario ran.
-**45 passed, `founders` among them, and `exact-rollback-six` failed. No answer, charge or book was wrong.** It broke two rules, and has [since been mended](bug-failover-into-backlog.md).
+**45 passed, `founders` among them, and `exact-rollback-six` failed. No answer, charge or book was wrong.** It broke two rules, and has [since been mended](bugs/failover-into-backlog.md).
 It left 1,472 of 85,873 checkouts unresolved, 1.7% against the limit of 1%. And 44 were rolled back that cannot have used a crash's lost work, against promise 6's rule.
 Most of the unresolved were begun while three machines were dead for 10 s. Two seconds after those came back, one was judged unwell by its peers, and then stopped leading
 `payment/2`, with no fault injected. The five rollbacks that were printed all used that shard. So a second failover into the backlog probably caused both, as in finding 9.

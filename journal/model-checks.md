@@ -16,7 +16,7 @@ the followers are not asked after the first two, and nobody after the third.
 ## Founding
 
 A new shard's three disks, their marks of damage, and the register. Any disks may be emptied, five times in all, and no restart is without confirmed work: 122,858 states.
-Nor does healed damage halt a shard that is added later. It found [one hole](bug-serves-before-registered.md). Three variants must fail, and do. Terms, moves and old disks are left to the next model.
+Nor does healed damage halt a shard that is added later. It found [one hole](bugs/serves-before-registered.md). Three variants must fail, and do. Terms, moves and old disks are left to the next model.
 
 ## Rejoining
 
@@ -31,7 +31,7 @@ Admission by a fresh entry held in every search. The ballot as first written did
 1. **A granter went on voting.** C grants A's ballot for term 2, then stands in term 3 and gets B's vote. B loses its
    disk and grants the late ballot. A and B commit, and C leads without that entry. Twelve steps, one bad disk.
    *Now a replica that grants a ballot is untrusted until it holds the winner's first entry.* The price: if the caller
-   dies just then, two replicas that had been trusted wait for it. That was [later replaced](bug-trust-given-up.md) by a pledge.
+   dies just then, two replicas that had been trusted wait for it. That was [later replaced](bugs/trust-given-up.md) by a pledge.
 2. **An uncommitted removal left out the only witness.** D's promotion commits, and A appends C's removal. B does not
    know of that commit, and wins term 2 with C under the old three. B loses its disk, and A's ballot of A, B and D
    passes, also in term 2. *Now the removal waits for the commit of an entry appended under all four.* Asking the
@@ -73,7 +73,7 @@ before a voter leaves, and the variant without that must fail. The register itse
 taken never to forget. The two ignored rows with no witness were searched before a learner could call a ballot.
 
 Those counts are from before grants kept a vote. With that came a search of a removal over three terms, which begins once the promotion is
-confirmed (ignored; 18,126,846 states), and the same searches with [joint quorums](bug-two-voters-in-one-domain.md).
+confirmed (ignored; 18,126,846 states), and the same searches with [joint quorums](bugs/two-voters-in-one-domain.md).
 
 Two moves in a row, with five replicas, have too many executions: the search had passed 21 million states at a depth of 18. So it is narrowed to the order that a pledge guards against.
 An election begins in term 3, one of its voters loses its disk, and a recovery election is called in term 2, each at any point from the first move's confirmation to the second move's end.
@@ -82,7 +82,7 @@ An untrusted replica copies whole logs, and none retires. That passes in 5,178,8
 A replica may also lose its trust without a restart, when it doubts its commits or hears of a dispute. It keeps its boot id, and so its admission
 and its votes, which a restart would void. The model covers that as a trusted replica that stays silent: all that an untrusted one may do, a trusted one may too.
 
-The override was [added later](bug-override-former-members.md).
+The override was [added later](bugs/override-former-members.md).
 
 Left out: founding, snapshots, handovers, pre-votes, any other executions of a second replacement, torn writes, and the Raft
 library itself. There are no timers, so the model shows that a ballot can restart a group, not that one will be called.

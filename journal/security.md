@@ -44,7 +44,7 @@ add nodes to a machine without new certificates, and an operator's own authority
 
 Votes, acknowledgements and pings are counted for the link's node, and carry no sender of their own. One message does: a
 follower that passes a message on to its leader names the `sender`, which says where the answer goes and, for a status,
-whose health it is. It is [taken only from a member](bug-named-sender.md) of that shard. Only signatures would close it, and gossip and
+whose health it is. It is [taken only from a member](bugs/named-sender.md) of that shard. Only signatures would close it, and gossip and
 orders would be as easy to forge as before.
 
 ## Names that become paths
@@ -144,7 +144,7 @@ The decoders themselves never failed. What they decoded did, before those runs:
   an append "after entry 1,000 of term 0" matched. Such a message is now dropped, not clamped, which would hide lost entries.
   Reading its other assertions gave four more checks: terms in order, no acknowledgement beyond the log, no vote before
   the log is flushed, and three or four voters. `fuzzing/src/liar.rs` tells lies near the truth; 40,000 seeds of it passed.
-- Forged entries spliced among real ones failed the state machine's own assertions. They now [stop one replica](bug-forged-entries.md).
+- Forged entries spliced among real ones failed the state machine's own assertions. They now [stop one replica](bugs/forged-entries.md).
 
 ## Other checks
 

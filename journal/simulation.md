@@ -137,16 +137,16 @@ that may vote. Every workflow must then end, and each shard must be caught up, o
 
 | fix taken out | failing seeds, of 200 |
 |---|---|
-| [elections back off](bug-slow-syncs-no-leader.md) | 9 |
-| [a dead learner is given up](bug-dead-learner.md) | 10 of the first 115 |
-| [rejoining goes round a cut link](bug-cut-link-and-restart.md) | 10 of the first 65 |
-| [a leader with a hung disk steps down](bug-hung-disk-leader.md) | 2 |
-| [a trusted quorum keeps its votes](bug-trust-given-up.md) | 2 |
-| [a hung disk counts as silence](bug-hung-learner.md) | 8 |
-| [failed handovers back off](bug-failed-handovers.md) | none; it was found by one of 1,500 |
+| [elections back off](bugs/slow-syncs-no-leader.md) | 9 |
+| [a dead learner is given up](bugs/dead-learner.md) | 10 of the first 115 |
+| [rejoining goes round a cut link](bugs/cut-link-and-restart.md) | 10 of the first 65 |
+| [a leader with a hung disk steps down](bugs/hung-disk-leader.md) | 2 |
+| [a trusted quorum keeps its votes](bugs/trust-given-up.md) | 2 |
+| [a hung disk counts as silence](bugs/hung-learner.md) | 8 |
+| [failed handovers back off](bugs/failed-handovers.md) | none; it was found by one of 1,500 |
 
 It found the last two. Its shards are too small to fill a narrow link, so those bugs have only their stories. It asks for a majority of whatever voters a shard has, or for the two that stay if the other
-[two of four are in one domain](bug-two-voters-in-one-domain.md).
+[two of four are in one domain](bugs/two-voters-in-one-domain.md).
 
 ## A shard on the move
 
@@ -154,5 +154,5 @@ A step of a move lasts a few flushes, and few layouts let a replica move within 
 draining the members of one shard, in half of the seeds the coordinator's. Just after a change of members, an election or a rejoining, it crashes, cuts off or
 stalls any part of the voters. Disks go bad as in the other sweeps. It can be combined with overrides and with lasting faults.
 
-It found [an event that came too soon](bug-trusted-said-too-soon.md) and [elections that never ended](bug-deaf-rival-hurries-elections.md), and no lost commit.
+It found [an event that came too soon](bugs/trusted-said-too-soon.md) and [elections that never ended](bugs/deaf-rival-hurries-elections.md), and no lost commit.
 With any majority of the new three taken for a quorum of the four, 11 of its first 770 seeds fail.

@@ -594,7 +594,7 @@ No other story is empty: every rate is a multiple of 500, or 0 for a rest. But `
 
 ## Order counts in a list
 
-[The bug](bug-different-inputs-join.md) was demanded by one line of a test.
+[The bug](bugs/different-inputs-join.md) was demanded by one line of a test.
 
 | test | change | verdict |
 |---|---|---|
@@ -605,9 +605,9 @@ No other story is empty: every rate is a multiple of 500, or 0 for a rest. But `
 
 - `crates/storage/tests/recovery.rs`: `SEGMENT_BYTES` goes from 90 to 122, since each frame is 16 bytes longer. A segment still holds two ten-byte flushes and no third.
 - `a_folder_that_cannot_be_trusted_starts_empty_and_keeps_files_that_are_not_ours` demanded that one flipped byte of `identity` empties the folder, which was
-  [the bug](bug-unreadable-identity.md). Its successor demands the same empty start of a missing or unrecognisable file, and also that the data is kept. Another demands that a flipped byte costs nothing.
+  [the bug](bugs/unreadable-identity.md). Its successor demands the same empty start of a missing or unrecognisable file, and also that the data is kept. Another demands that a flipped byte costs nothing.
 - `a_node_whose_disk_fails_steps_down_and_comes_back_in_the_same_process` moved a node's folder away, and expected the node to make a new one, which is
-  [how an empty cluster was founded](bug-folder-away.md). Now it demands that none is made, puts the folder back, and expects the same recovery.
+  [how an empty cluster was founded](bugs/folder-away.md). Now it demands that none is made, puts the folder back, and expects the same recovery.
 - `a_damaged_table_is_rebuilt_while_its_node_goes_on_with_the_other_shards` also demands that the table is kept, and that the log and `status` say so.
 
 **As strict** for the first, and **stricter** for the rest: both old demands were the bugs, and each successor also demands the data.
@@ -622,7 +622,7 @@ The test of "any one byte" of `identity` flips only every fourth.
 ## A shard with a diverged replica no longer serves
 
 Four stories of `scenarios/divergence.rs` demanded that the shard go on saving work beside a diverged replica, which is
-[the bug](bug-serves-after-divergence.md). They now demand that it does not answer, and says why. They also compared the commit index that two boots
+[the bug](bugs/serves-after-divergence.md). They now demand that it does not answer, and says why. They also compared the commit index that two boots
 logged, to show the disk untouched. The second boot now meets no leader, so they restart the shard from that disk and count its rows
 instead, for which each step writes a row of its own. That an emptied disk brings the replica back is still demanded.
 
@@ -638,7 +638,7 @@ checks are unchanged. That one demand has moved to a new sweep of eighty seeds w
 
 ## Skylark's records have the run in their keys
 
-`simulation/audit.rs` took a record's key for its checkout's id. Since [an id may be used again](bug-reused-checkout-id.md), it now takes the id out of the key,
+`simulation/audit.rs` took a record's key for its checkout's id. Since [an id may be used again](bugs/reused-checkout-id.md), it now takes the id out of the key,
 and also demands that no service has two records of one checkout.
 
 **As strict.** One record for each id used to follow from the key, and is now demanded.
@@ -657,8 +657,8 @@ The tests of `2e64d1c` keep their demands. Five mutation patches only follow the
 
 | change | verdict |
 |---|---|
-| [The test of hundreds of links](bug-unsteady-handshake-test.md) stops the lobby's clock | **Eased,** though the old limit did depend on the host. A handshake had 2 s, and now has the test's 20. So a lobby whose budget held a burst of dials past 2 s would pass, while a real node failed its first dials. Nothing bounds that wait in a burst now. |
-| [The sweep of splits](bug-unsteady-split-sweep.md) has 400 seeds | **Stricter on promises,** with the old 100 among them. The rare paths have four times the chances, which is right for a demand on luck. |
+| [The test of hundreds of links](bugs/unsteady-handshake-test.md) stops the lobby's clock | **Eased,** though the old limit did depend on the host. A handshake had 2 s, and now has the test's 20. So a lobby whose budget held a burst of dials past 2 s would pass, while a real node failed its first dials. Nothing bounds that wait in a burst now. |
+| [The sweep of splits](bugs/unsteady-split-sweep.md) has 400 seeds | **Stricter on promises,** with the old 100 among them. The rare paths have four times the chances, which is right for a demand on luck. |
 | `failed_over_since` and `changes_of_leader` pass over a shard whose incarnation is 0 in either look | **Stricter for the chaos checker, eased for `bench`.** A first incarnation is no longer 1, so something had to change. But a shard that is silent in the first look and then fails over used to count against "no elections", and no longer does. Such a look should be taken again. |
 | The errands' audit excuses a hold whose undo never works, if its run's failure says so | **As strict on all the old errands,** since only the new one makes such a hold, or one that may or may not be there. **Loose on the new:** the word "stuck" anywhere in the reason, even a child's, excuses every such hold of the run. |
 | New errands take some draws from holds and children, and some signals race the start or have another name | **Wider.** Every old errand is still drawn, those two about a third less often. |
@@ -698,7 +698,7 @@ Each of these only adds a demand.
 
 ## The checkers compare inputs as their type reads them
 
-They also demanded the same JSON apart from order, and so [failed an honest upgrade](bug-checkers-refuse-new-field.md). Within one build, whatever a type
+They also demanded the same JSON apart from order, and so [failed an honest upgrade](bugs/checkers-refuse-new-field.md). Within one build, whatever a type
 writes and reads again is compared as before. Where the type cannot read an input, the JSON still decides.
 
 **Slightly eased, and rightly.** Two inputs that differ only in what the type drops on reading now pass as one, as `values.md` says. The price is that
@@ -707,7 +707,7 @@ the checkers lean on the runtime's own reader alone, with no second opinion from
 ## Another input no longer joins a run whose own cannot be read
 
 `a_run_whose_input_panics_is_paused_and_any_request_with_its_id_joins_it` demanded that another input join, and be a conflict once the build was
-mended, which is [the bug](bug-different-inputs-join.md). Its successor demands that the same input joins, that the other gets a 503 which says why, and the
+mended, which is [the bug](bugs/different-inputs-join.md). Its successor demands that the same input joins, that the other gets a 503 which says why, and the
 same conflict afterwards. The unit tests' `same_as` now means "is no conflict", which for an unreadable input is that 503.
 
 **Stricter.** The old test demanded the bug, and the new one demands three answers where it had two. `same_as` would pass a 503 where it means a join. Made to
@@ -728,8 +728,8 @@ Read by someone who made none of them.
 | change | verdict |
 |---|---|
 | All of "Put back after that reading" | **Stricter.** No limit, load or seed is loosened. |
-| The sweep of lasting faults has `excuse_lost_votes` | **It eases no older test,** since only that new sweep reads it, and everything must still end once faults are mended. But it is **wider than [its known issue](bug-trust-given-up.md).** It excuses a voter that was merely asked, if any link among the members is cut or the caller has restarted. So the sweep would not see a restarted caller take a sound quorum's votes too soon. Only the stories in `scenarios/stalls.rs` guard that. |
-| The story of another order's charge after a restore | **Stricter** with the fake gateway: the same order must now be booked. With a gateway that does not compare it is a new expected failure, so [that bug](bug-restore-other-charge.md) is mended only in part. |
+| The sweep of lasting faults has `excuse_lost_votes` | **It eases no older test,** since only that new sweep reads it, and everything must still end once faults are mended. But it is **wider than [its known issue](bugs/trust-given-up.md).** It excuses a voter that was merely asked, if any link among the members is cut or the caller has restarted. So the sweep would not see a restarted caller take a sound quorum's votes too soon. Only the stories in `scenarios/stalls.rs` guard that. |
+| The story of another order's charge after a restore | **Stricter** with the fake gateway: the same order must now be booked. With a gateway that does not compare it is a new expected failure, so [that bug](bugs/restore-other-charge.md) is mended only in part. |
 | `a_step_that_calls_exit_ends_one_node_at_most` | **As strict.** It now demands the promise, and is marked as failing in those words. |
 | Simulated nodes are told that they have 64 GiB, and the ingress's tests 1 GiB | **As strict.** No older test had a bound on memory. But no random seed meets that bound: only `features/memory.rs` does. |
 | The marks are off two stories of memory, and off `parked_copies.rs` | **Stricter.** Their loads are unchanged. |
@@ -745,7 +745,7 @@ Read by someone who made none of them.
 | `workflows.md` | A parent whose id is used again gets a retryable failure for a child that another run still needs. | That is the fix. |
 | `operating.md` | A new cluster needs every node. | It did before these fixes too. |
 | `backup.md` | Another order is confirmed on a charge unless the gateway compares. | It is a known issue. It still promises more than before these fixes. |
-| `design.md` | A request may be refused without a wait once a window has lasted 3 s. | No reported bug asked for it. It is the cost of [keeping the line short](bug-overload-by-luck.md). |
+| `design.md` | A request may be refused without a wait once a window has lasted 3 s. | No reported bug asked for it. It is the cost of [keeping the line short](bugs/overload-by-luck.md). |
 | `workflows.md` | An undo does not wait for a child that was spawned, or joined and left. | No reported bug asked for it. It narrows a sentence that came with the fix of undos, to what the code does. |
 | `security.md` | An unknown caller with a certificate and the secret may tell of a growth, from any address. | No reported bug asked for it. It narrows "each end checks" to what the code does. |
 
@@ -753,33 +753,33 @@ Read by someone who made none of them.
 
 **Eased** by `54835e4` (read, not run). In `rebuild_under_load.rs` this case lost its 4 MiB bound on the log, and recovery went from 45 to 90 s, for one slow store too. The new check passes if one of 2,400 workflows is unfinished.
 
-[The fix](bug-store-falls-behind.md) does not justify that. Empty entries "take no room". Keeping a leader may let more work in, but no measurement is given. No other test was found that bounds log or memory with all stores slow.
+[The fix](bugs/store-falls-behind.md) does not justify that. Empty entries "take no room". Keeping a leader may let more work in, but no measurement is given. No other test was found that bounds log or memory with all stores slow.
 
 To restore: assert `longest < MOST_LOG_BYTES` and wait 45 s. If either fails, mend the product, or justify a measured limit that holds when the slowness lasts twice as long.
 
-Both have since been put back. The wait of 45 s passes. The bound does not, so it is now an expected failure of [that bug](bug-store-falls-behind.md).
+Both have since been put back. The wait of 45 s passes. The bound does not, so it is now an expected failure of [that bug](bugs/store-falls-behind.md).
 
 ## The story of a folder from an earlier life
 
 `checks/stories/stories/disks.py`: `a_folder_from_an_earlier_life_replaces_no_sound_replica` began its cluster again by emptying each node's folder.
-[That now halts the cluster](bug-own-folders-away.md), so it removes `had-data/` too. The two lives, and what is demanded of them, are the same.
+[That now halts the cluster](bugs/own-folders-away.md), so it removes `had-data/` too. The two lives, and what is demanded of them, are the same.
 
 **As strict.** Without that line no second life begins, and the story could not reach its bug. The halt has a test of its own.
 
-A second reader was asked whether the reproduction that it was made from [could fairly pass as written](bug-unused-cluster-halts.md). **It could not.** It deletes every node's `data` after 410
+A second reader was asked whether the reproduction that it was made from [could fairly pass as written](bugs/unused-cluster-halts.md). **It could not.** It deletes every node's `data` after 410
 confirmed visits, and needs a cluster that is well. What it leaves in `DIR` is just what moving those folders away leaves. So a build that began again there would also do so for a missing mount, which is
-[lost data](bug-own-folders-away.md). With `had-data/` removed too, and no other change, the reproduction shows its bug in the build before the fixes, and none now.
+[lost data](bugs/own-folders-away.md). With `had-data/` removed too, and no other change, the reproduction shows its bug in the build before the fixes, and none now.
 
 **The story was as strict, and is now stricter.** It has the same steps and had the same demand. But both took silence for a pass, whatever its cause, and on a crowded machine the story passed so in one
 of four runs of the build with the bug. After silence it now empties the stranger's folder, and demands the 61st visit.
 
-Since [the plan alone guards a cluster](bug-only-the-plan-left.md), removing `had-data/` no longer begins a second life. The story now also puts the file `unused` back, and so must
+Since [the plan alone guards a cluster](bugs/only-the-plan-left.md), removing `had-data/` no longer begins a second life. The story now also puts the file `unused` back, and so must
 a copy of the reproduction. No other step, and no demand, has changed. **Verdict: as strict.** The file only lets the second life begin, and goes with that life's first visit.
 So it is not there when the old folder comes back.
 
 ## The operator of the random seeds
 
-An override [now stops](bug-override-former-members.md) at entries that may or may not have committed, unless it is told to go on. The operator in
+An override [now stops](bugs/override-former-members.md) at entries that may or may not have committed, unless it is told to go on. The operator in
 `crates/simulator/src/run/overriding.rs` always tells it so. That is exactly the order that it gave before, so every seed runs and is judged as it was.
 
 **As strict on what is lost, and eased on what restarts.** No seed sent the plain order any more, so it could have refused everything. After an outage the
@@ -790,17 +790,17 @@ order that does more. That a plain override of sound disks may be refused is the
 
 | change | why | verdict |
 |---|---|---|
-| `a_replica_that_has_granted_a_recovery_election_stands_in_no_election_until_it_hears_from_the_winner` is replaced by `a_recovery_election_that_is_won_late_spoils_nothing_that_its_voters_have_done_since` and `a_voter_that_has_granted_a_recovery_election_refuses_a_candidate_whom_that_election_left_out` | It demanded the very wait that is [the bug](bug-trust-given-up.md), and no fix could pass both. The first new story has the same faults, lets the late election be won, and demands that nothing is lost. The second demands the part of the old rule that safety needs. | **Fair.** The faults and the checkers are the same, and a commit between the grant and the win is new. |
+| `a_replica_that_has_granted_a_recovery_election_stands_in_no_election_until_it_hears_from_the_winner` is replaced by `a_recovery_election_that_is_won_late_spoils_nothing_that_its_voters_have_done_since` and `a_voter_that_has_granted_a_recovery_election_refuses_a_candidate_whom_that_election_left_out` | It demanded the very wait that is [the bug](bugs/trust-given-up.md), and no fix could pass both. The first new story has the same faults, lets the late election be won, and demands that nothing is lost. The second demands the part of the old rule that safety needs. | **Fair.** The faults and the checkers are the same, and a commit between the grant and the win is new. |
 | The mutation `grant-keeps-trust` is replaced by `grant-pledges-nothing` | The old break is now the rule. | **As strict.** The second story fails with it. |
 | The model's flaw `GrantKeepsTrust` is now `VoteForAnyBootAlone`, and its test is renamed | It is the same search. The flaw always included counting an earlier boot's votes, which is what does the harm. | **As strict.** The bounds and the property are the same. The search that needs the pledge is ignored for its size, so in CI only that story guards it. |
 | `excuse_lost_votes` is gone from the sweep of lasting faults, and a learner that is cut off from the leader alone explains no wait | Both only make it stricter. | **Stricter.** |
-| That sweep takes the two voters that stay for a quorum, while the other two share a machine | [They now are one](bug-two-voters-in-one-domain.md). | **Stricter.** It mends fewer faults before it demands progress. |
+| That sweep takes the two voters that stay for a quorum, while the other two share a machine | [They now are one](bugs/two-voters-in-one-domain.md). | **Stricter.** It mends fewer faults before it demands progress. |
 
 ## The audit after a bad link
 
 | change | verdict |
 |---|---|
-| After the last bad link, the independent check keeps its ordinary load going for 3 s, where it was 1 s, and only then begins its audit. The audit's 2,000 reads at a time had been judged as if the link kept them, and [failed a run in which no link was harmed](bug-bad-link-on-a-crowded-host.md). The limits and the span that is judged are unchanged, and its last second now has new checkouts in it. | **Eased, and put back.** The timing changed after a failure. A burst of reads just after a mend was no longer judged, and the minute for checkouts to end began 2 s later. Nor was the test shown to be wrong: the run with no link harmed had 0.72 cores, where it needs two. As it was, it passes. |
+| After the last bad link, the independent check keeps its ordinary load going for 3 s, where it was 1 s, and only then begins its audit. The audit's 2,000 reads at a time had been judged as if the link kept them, and [failed a run in which no link was harmed](bugs/bad-link-on-a-crowded-host.md). The limits and the span that is judged are unchanged, and its last second now has new checkouts in it. | **Eased, and put back.** The timing changed after a failure. A burst of reads just after a mend was no longer judged, and the minute for checkouts to end began 2 s later. Nor was the test shown to be wrong: the run with no link harmed had 0.72 cores, where it needs two. As it was, it passes. |
 | Three new scenarios make planned changes after crashes. Before each change the check looks up the checkouts whose clients left, so that the judge, which is unchanged, knows that they had ended. | **New, and eases nothing.** No older scenario looks them up. One that has not ended in a minute is a defect. |
 
 ## Seniority in the home's own line
@@ -828,10 +828,10 @@ that were added in the range and changed later. It found no easing that is not r
 | The crowd's retries and the outside's queue can be set. The shop has one more workflow. Clusters begin their search for ports in different places | **As strict.** No older test sets them, or demands anything else. |
 | `a_backlog_of_clients_who_never_give_up…` was first written at 95% of the capacity, and is at 90% | **It hides nothing.** It is expected to fail at either. |
 | From there to `c1bef02`: a sweep of a moving shard, a move backwards in the model, more stunts and plans, and a restore that traces ancestors | **As strict.** They only add. The older sweeps draw as they did, and the older searches have neither new step. |
-| The new story of an outside's large answers has one call answered before the rest begin | **It steps round what is left of [its bug](bug-runs-that-grow.md),** which is now an expected failure. |
+| The new story of an outside's large answers has one call answered before the rest begin | **It steps round what is left of [its bug](bugs/runs-that-grow.md),** which is now an expected failure. |
 
-Three more pages said *Mended* and admitted a remainder. [A panic's message](bug-invisible-characters.md) is now mended too. [Seniority](bug-seniority.md) and
-[the excuse for slow code](bug-excused-for-everything.md) have expected failures.
+Three more pages said *Mended* and admitted a remainder. [A panic's message](bugs/invisible-characters.md) is now mended too. [Seniority](bugs/seniority.md) and
+[the excuse for slow code](bugs/excused-for-everything.md) have expected failures.
 
 ### Documents that promise less since `0be5b50`
 
@@ -848,14 +848,14 @@ Three more pages said *Mended* and admitted a remainder. [A panic's message](bug
 
 | change | verdict |
 |---|---|
-| [The test of a full link](bug-unsteady-lobby-tests.md) turns off the kernel's limit of 2 s on that link | **As strict.** It demands an order on a full link, and no time. The load, the order and the 20 s are the same. What follows the kernel's limit now has a test of its own. |
+| [The test of a full link](bugs/unsteady-lobby-tests.md) turns off the kernel's limit of 2 s on that link | **As strict.** It demands an order on a full link, and no time. The load, the order and the 20 s are the same. What follows the kernel's limit now has a test of its own. |
 | The test of a burst of dials holds the lobbies' work and their waits for budget to 2 s in all, where each handshake had 2 s of real time. A new wait of any other kind would have the test's 20 s | **Eased, and put back.** A sleep or a missed wake-up of 2 to 20 s would have passed. It now also holds the real time to 2 s, less the waits for a core. That is as strict on a quiet host. On a crowded one the waits of 22 threads overlap, so more is excused, but never their work or their budgets. |
 | The test of requests with a closed window waits up to 30 s in all for its five hang-ups, where it waited 3 s for each of seven. It still allows two to stay | **Eased, and put back.** At the very most the old test gave the first hang-up 9 s and the fifth 21 s. Each connection has its 3 s again, less only the lobby's waits for a core. |
-| [The test of floods](bug-unsteady-flood-test.md) begins once the leaders are in place | **As strict.** The floods, their length and the demands are the same. The flooded node now always leads something. |
+| [The test of floods](bugs/unsteady-flood-test.md) begins once the leaders are in place | **As strict.** The floods, their length and the demands are the same. The flooded node now always leads something. |
 | `slow_code_ends_on_a_node_with_one_thread` also counts how often the code began. With no excuses it passed, after 17 tries | **Stricter.** It only adds a demand. |
 
-Each fix of [a node that was taken for new](bug-lost-data-taken-for-new.md), [a restart past rot](bug-restart-past-unread-rot.md), [forged entries](bug-forged-entries.md),
-[a named sender](bug-named-sender.md), [short tuples](bug-skipped-field-comes-back.md) and [tuples read as lists](bug-tuple-read-as-list.md) was taken out, a part at a time.
+Each fix of [a node that was taken for new](bugs/lost-data-taken-for-new.md), [a restart past rot](bugs/restart-past-unread-rot.md), [forged entries](bugs/forged-entries.md),
+[a named sender](bugs/named-sender.md), [short tuples](bugs/skipped-field-comes-back.md) and [tuples read as lists](bugs/tuple-read-as-list.md) was taken out, a part at a time.
 Their tests failed for ten parts of thirteen. The other three now have tests too: that a shard with rot stays unchecked, that `/v1/cluster` passes this on, and the guard
 round a leader that has already taken over.
 
@@ -863,8 +863,8 @@ round a leader that has already taken over.
 
 | change | verdict |
 |---|---|
-| `calls_after_a_kill_that_seems_unsettled` learns that the kill is durable from the run's own client, since [the kill's reply now waits](bug-call-after-kill.md). The moment, the faults and the demand are the same | **As strict.** That answer waits at the barrier for the same ending. Waiting for the kill's reply would have put the crashes 8 s later. |
-| `a_second_cluster_that_was_begun_…` and the stories of founders that are installed afresh also delete [the notes of growth](bug-second-founding.md), as an installation does. With the notes no second cluster would begin, and they would test nothing | **As strict.** The knocks and the refusal between two clusters are tested as before, and the expected failure still shows what is left. The old staging, with only the folders gone, has a new test. |
+| `calls_after_a_kill_that_seems_unsettled` learns that the kill is durable from the run's own client, since [the kill's reply now waits](bugs/call-after-kill.md). The moment, the faults and the demand are the same | **As strict.** That answer waits at the barrier for the same ending. Waiting for the kill's reply would have put the crashes 8 s later. |
+| `a_second_cluster_that_was_begun_…` and the stories of founders that are installed afresh also delete [the notes of growth](bugs/second-founding.md), as an installation does. With the notes no second cluster would begin, and they would test nothing | **As strict.** The knocks and the refusal between two clusters are tested as before, and the expected failure still shows what is left. The old staging, with only the folders gone, has a new test. |
 
 ## Every change since `70a113a`
 
@@ -879,36 +879,36 @@ and no checker or sweep was changed. These had no entry:
 | `lose_log` also removes the note of the last flush that ended | **As strict.** Otherwise the new rule would have hidden a break of the one that the older story guards. |
 | The model of rejoining has a fifth replica, a narrowed search and five bits for an entry | **As strict.** The narrowing and the copying of whole logs apply only to the new search. With one move, each step is offered just as before. |
 | A restore's terms are given as text, and it traces no ancestors. `Calendar::book` and one mutation have one more argument | **As strict.** They follow the code, with the same values and demands. |
-| `a_flood_of_strangers_takes_bounded_room` allows 100,000 ids in a new set | **Looser, rightly.** Its old demand stands, but the whole may now be half as large again. That is [the fix's cost](bug-seniority.md#cost). |
+| `a_flood_of_strangers_takes_bounded_room` allows 100,000 ids in a new set | **Looser, rightly.** Its old demand stands, but the whole may now be half as large again. That is [the fix's cost](bugs/seniority.md#cost). |
 | A simulated node's cores and an outside's delay can be set. The shop has another route and more stunts, and `shortage.rs` another effect | **As strict.** The older tests get the old values, and use none of these. |
 | The mark is off `nor_in_a_start_that_has_no_body` | **As strict.** Nothing else in it differs. |
 | The story of an earlier life no longer takes silence for a pass | **Stricter.** Whatever failed before still fails. |
 | The stories of a founding share their staging with a restored shard's | **As strict.** The same steps come in the same order. |
-| The new tests of a step that takes much memory go on taking it until the node has noticed | **They step round a quicker death,** which [the page](bug-poisonous-run.md#what-is-left) lists as left. Only the bare system call has an expected failure. |
-| The new tests of races in a shortage use `flow.race`, with a few rivals | **They step round** a workflow's own combinators, and more than sixteen rivals. [The first](bug-race-in-a-shortage.md#what-is-left) is now an expected failure, and the older race is as it was. |
-| The new story of an order with a body uses a generated route | **It steps round** a route of the application's own that leaves its body unread. That is [now mended](bug-hang-up-behind-bytes.md), but for a long body, which is an expected failure. |
+| The new tests of a step that takes much memory go on taking it until the node has noticed | **They step round a quicker death,** which [the page](bugs/poisonous-run.md#what-is-left) lists as left. Only the bare system call has an expected failure. |
+| The new tests of races in a shortage use `flow.race`, with a few rivals | **They step round** a workflow's own combinators, and more than sixteen rivals. [The first](bugs/race-in-a-shortage.md#what-is-left) is now an expected failure, and the older race is as it was. |
+| The new story of an order with a body uses a generated route | **It steps round** a route of the application's own that leaves its body unread. That is [now mended](bugs/hang-up-behind-bytes.md), but for a long body, which is an expected failure. |
 | `a_backlog_of_clients_who_never_give_up…` is unchanged, though `Retry-After` is not | **It hides nothing, but could not show a fix.** Its clients come back in a bunch, so it fails even if refusals are free. Only a model in `retry_after.rs` tests the new rule. |
 
 ### Documents that promise less since `70a113a`
 
 | where | what | does a fix justify it? |
 |---|---|---|
-| `guarantees.md` | A new or restored shard serves only once it is in the register. | Yes: lost data, [of the one](bug-serves-before-registered.md) and [of the other](bug-restored-shard-unregistered.md). |
-| `backup.md`, `operating.md` | A machine that is restored again is a bad disk, and two halt their shards. | Yes: [lost data](bug-restored-again.md). |
-| `backup.md` | Every digit of a listed number counts. A run with over 32 ancestors is held to strangers' terms. | Yes: wrong answers, [one](bug-long-numbers-pass-for-same.md) and [the other](bug-terms-miss-live-children.md). |
-| `operating.md` | A cluster that has never had work begins again if all its data is gone. | Yes: [it halted](bug-unused-cluster-halts.md) with nothing to lose. |
-| `growing.md` | A command gives up if nothing moves *forward*. | Yes: [it never ended](bug-command-never-gives-up.md). |
-| `design.md` | In a lasting overload, `Retry-After` grows sooner. | Yes: [the backlog](bug-refusals-outlast-cause.md). It is still 10 s at most. |
-| `workflows.md` | A kill's reply may wait 8 s, and get a retryable error first. | Yes: [calls after a kill](bug-call-after-kill.md). Those that can still follow are a known issue. |
-| `workflows.md` | A new leader makes few calls until an effect's first answer. | Yes: [a crash](bug-runs-that-grow.md). |
-| `workflows.md` | A kill from outside can now be laid to code that was taking much memory. | Yes: [such code took down each leader](bug-poisonous-run.md). |
-| `workflows.md` | An earlier try of a refused order can act until an ingress has seen its hang-up. | No, but nothing can tell such a try from a new request. [The fix](bug-hung-up-order-acts.md) does all else. |
-| `workflows.md` | In a route of your own, it can also act if a long body was left unread. | No. It was a known issue, and [is now mended](bug-hung-up-order-acts.md). |
-| `workflows.md` | A parent may wait 45 s if word of its child's end is lost, at each level. | **No. It is a warning,** though no time was promised. [One cause](bug-dropped-result-of-a-child.md) is mended. |
-| `operating.md` | Only `flow.race` lets rivals go first together, and only sixteen. Large signals wait in a shortage. | It promises more than before, and the signals' wait was [a recorded cost](bug-signal-memory.md#cost). Other races can still wait for ever, which is [a known issue](bug-race-in-a-shortage.md#what-is-left). |
-| `values.md` | In an input with a flattened struct, a new field that is skipped while empty counts, so a retry that fills it conflicts. | Yes: [a different input joined](bug-skipped-field-joins.md). |
-| `drivers.md` | One load generator that is away holds up the others' charges. | No. It is [a known issue](bug-one-gateway-of-several.md). |
-| `design.md` | Only Raft's appends always go directly, and not all replication. | It catches up with [an earlier fix](bug-cut-link-and-restart.md). What is relayed is now signed. |
+| `guarantees.md` | A new or restored shard serves only once it is in the register. | Yes: lost data, [of the one](bugs/serves-before-registered.md) and [of the other](bugs/restored-shard-unregistered.md). |
+| `backup.md`, `operating.md` | A machine that is restored again is a bad disk, and two halt their shards. | Yes: [lost data](bugs/restored-again.md). |
+| `backup.md` | Every digit of a listed number counts. A run with over 32 ancestors is held to strangers' terms. | Yes: wrong answers, [one](bugs/long-numbers-pass-for-same.md) and [the other](bugs/terms-miss-live-children.md). |
+| `operating.md` | A cluster that has never had work begins again if all its data is gone. | Yes: [it halted](bugs/unused-cluster-halts.md) with nothing to lose. |
+| `growing.md` | A command gives up if nothing moves *forward*. | Yes: [it never ended](bugs/command-never-gives-up.md). |
+| `design.md` | In a lasting overload, `Retry-After` grows sooner. | Yes: [the backlog](bugs/refusals-outlast-cause.md). It is still 10 s at most. |
+| `workflows.md` | A kill's reply may wait 8 s, and get a retryable error first. | Yes: [calls after a kill](bugs/call-after-kill.md). Those that can still follow are a known issue. |
+| `workflows.md` | A new leader makes few calls until an effect's first answer. | Yes: [a crash](bugs/runs-that-grow.md). |
+| `workflows.md` | A kill from outside can now be laid to code that was taking much memory. | Yes: [such code took down each leader](bugs/poisonous-run.md). |
+| `workflows.md` | An earlier try of a refused order can act until an ingress has seen its hang-up. | No, but nothing can tell such a try from a new request. [The fix](bugs/hung-up-order-acts.md) does all else. |
+| `workflows.md` | In a route of your own, it can also act if a long body was left unread. | No. It was a known issue, and [is now mended](bugs/hung-up-order-acts.md). |
+| `workflows.md` | A parent may wait 45 s if word of its child's end is lost, at each level. | **No. It is a warning,** though no time was promised. [One cause](bugs/dropped-result-of-a-child.md) is mended. |
+| `operating.md` | Only `flow.race` lets rivals go first together, and only sixteen. Large signals wait in a shortage. | It promises more than before, and the signals' wait was [a recorded cost](bugs/signal-memory.md#cost). Other races can still wait for ever, which is [a known issue](bugs/race-in-a-shortage.md#what-is-left). |
+| `values.md` | In an input with a flattened struct, a new field that is skipped while empty counts, so a retry that fills it conflicts. | Yes: [a different input joined](bugs/skipped-field-joins.md). |
+| `drivers.md` | One load generator that is away holds up the others' charges. | No. It is [a known issue](bugs/one-gateway-of-several.md). |
+| `design.md` | Only Raft's appends always go directly, and not all replication. | It catches up with [an earlier fix](bugs/cut-link-and-restart.md). What is relayed is now signed. |
 | `tutorial.md` | The request after the crash is retried. | It was untrue: a node that is down refuses connections. No guarantee changes. |
 
 ## Hang-ups behind a full socket
@@ -922,8 +922,8 @@ and no checker or sweep was changed. These had no entry:
 
 | change | why | verdict |
 |---|---|---|
-| Where a shard needs a recovery election, the sweep of lasting faults now also mends a dead node or a hung disk of a learner whose promotion is on a voter's disk, and neither committed nor overwritten (`half_promoted`). | It already mended those of the committed voters, since that election needs them all. It needs [this one too](bug-hung-voter-unnamed.md). The sweep still goes by the disks and not by what the cluster says, and a story holds the wait, its report and its remedy. | **It demands less, and the old demand was wrong by the sweep's own rule.** That rule excuses the wait if the promotion has committed, and with one old disk the three cannot know that it has not. Only a new rule of voting could serve in both cases. But the wait is real, and the story takes it for right. So the old demand is kept as an expected failure, `the_old_three_do_without_a_fourth_voter_…`, under [the bug that it belongs to](bug-second-restart-waits.md). The new excuse was not used once in seeds 0 to 1,499 on a cluster that has grown. |
-| In the model of a founding, the coordinator may be overridden, and `WORK_LASTS` is asked only of executions in which it was not. | Those are all that it had before. The new ones had a property of their own. | Undone with [its fix](bug-unfounded-shard-halts.md). The model is as it was, and the test of that bug is an expected failure again. |
+| Where a shard needs a recovery election, the sweep of lasting faults now also mends a dead node or a hung disk of a learner whose promotion is on a voter's disk, and neither committed nor overwritten (`half_promoted`). | It already mended those of the committed voters, since that election needs them all. It needs [this one too](bugs/hung-voter-unnamed.md). The sweep still goes by the disks and not by what the cluster says, and a story holds the wait, its report and its remedy. | **It demands less, and the old demand was wrong by the sweep's own rule.** That rule excuses the wait if the promotion has committed, and with one old disk the three cannot know that it has not. Only a new rule of voting could serve in both cases. But the wait is real, and the story takes it for right. So the old demand is kept as an expected failure, `the_old_three_do_without_a_fourth_voter_…`, under [the bug that it belongs to](bugs/second-restart-waits.md). The new excuse was not used once in seeds 0 to 1,499 on a cluster that has grown. |
+| In the model of a founding, the coordinator may be overridden, and `WORK_LASTS` is asked only of executions in which it was not. | Those are all that it had before. The new ones had a property of their own. | Undone with [its fix](bugs/unfounded-shard-halts.md). The model is as it was, and the test of that bug is an expected failure again. |
 
 ## The sweep of young shards
 
@@ -931,7 +931,7 @@ At first `scenarios/young_shards.rs` demanded an answer after any slip on one di
 
 **Verdict: the first demand was wrong, and the change is fair.** All five were traced: 654, 1155, 1786, 2600 and 2725. In each, an override started the shard without a founder that was down or cut off.
 That founder never got an entry, so its disk was still empty (1155) or as the restore had left it. The slip then took one of the only two disks with the shard's later entries.
-Nothing tells this from two slips, for which [a shard must wait](bug-two-empty-disks-wait.md). Each said `HALTED` for bad disks, and none answered.
+Nothing tells this from two slips, for which [a shard must wait](bugs/two-empty-disks-wait.md). Each said `HALTED` for bad disks, and none answered.
 
 The excuse is a little wider than that, since it does not ask why a founder was left out. But the sweep still demands an answer where there is no slip, and the demand that no rows are missing was never touched.
 

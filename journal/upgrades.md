@@ -67,7 +67,7 @@ Each of these failed a test before it was mended.
 | Serde does not report what it skips under `flatten`, so a value was written that could never be read. | A flattened value is read again as it is written. |
 | An effect that made over 1 MiB of its answer failed as if the outside had not acted. | It is in doubt, as after a defect. |
 
-These experiments have since been [replaced](bug-different-inputs-join.md), as they still missed some orders. The costs below are from before these mends.
+These experiments have since been [replaced](bugs/different-inputs-join.md), as they still missed some orders. The costs below are from before these mends.
 
 ## Retiring a patch
 

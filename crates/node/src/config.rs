@@ -8,7 +8,7 @@ use std::{
 
 use tidewater_protocol::{Application, NodeId, Settings};
 
-use crate::{Shape, Tenancies, Tls};
+use crate::{Generations, Tls, Topology};
 
 pub type Save<T> = Box<dyn Fn(&T) -> io::Result<()>>;
 
@@ -31,9 +31,9 @@ pub struct Membership {
     /// The cluster is known to have reached the node's shape. Otherwise only a cluster file says so.
     pub is_shape_confirmed: bool,
     /// Keeps a confirmed shape durably.
-    pub save_shape: Save<Shape>,
-    pub tenancies: Tenancies,
-    pub save_tenancies: Save<Tenancies>,
+    pub save_shape: Save<Topology>,
+    pub tenancies: Generations,
+    pub save_tenancies: Save<Generations>,
 }
 
 /// For a cluster that never grows, and whose nodes never move.
@@ -42,7 +42,7 @@ impl Default for Membership {
         Membership {
             is_shape_confirmed: true,
             save_shape: Box::new(|_| Ok(())),
-            tenancies: Tenancies::default(),
+            tenancies: Generations::default(),
             save_tenancies: Box::new(|_| Ok(())),
         }
     }

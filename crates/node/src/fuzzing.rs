@@ -12,10 +12,10 @@ use tidewater_protocol::{Message, NodeId};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::{
-    ClusterKey, Handle, Shape,
+    ClusterKey, Handle, Topology,
     driver::Frame,
     ingress::{budget::Budget, connection},
-    links::{
+    net::links::{
         frame,
         handshake::{Handshake, Identity},
     },
@@ -42,7 +42,7 @@ pub fn messages(mut bytes: &[u8]) -> Vec<Message> {
     frames.filter_map(|frame| if let Frame::Message(message) = frame { Some(message) } else { None }).collect()
 }
 
-pub fn node_that_is_down(shape: Shape) -> Handle {
+pub fn node_that_is_down(shape: Topology) -> Handle {
     Handle::new(NodeId(0), shape, 1, 1 << 30)
 }
 

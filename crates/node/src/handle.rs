@@ -14,19 +14,21 @@ use tidewater_protocol::{
 use tokio::{runtime, sync::oneshot};
 
 use crate::{
-    Counters, Shape,
-    async_side::{Reply, look_for_a_hang_up, this_thread},
-    clock::Clock,
-    mailbox::{Envelope, ForMain, Mailboxes},
+    Counters, Topology,
+    cluster::topology::Shapes,
+    memory::transit::Transit,
+    metrics::refusals::Refusals,
     overload::{
         Shedding, crowd,
-        porch::{self, Door, Porch},
+        porch::{self, AdmissionBatch, Door},
         run_queue,
     },
-    refusals::Refusals,
-    reply,
-    shape::Shapes,
-    transit::Transit,
+    runtime::{
+        async_side::{Reply, look_for_a_hang_up, this_thread},
+        clock::Clock,
+        mailbox::{Envelope, ForMain, Mailboxes},
+        reply,
+    },
     watchdog::Post,
 };
 
@@ -46,7 +48,7 @@ pub(crate) struct Shared {
     pub shapes: Shapes,
     pub refusals: Refusals,
     shedding: Shedding,
-    porch: Porch,
+    porch: AdmissionBatch,
     requests: Arc<Transit>,
     /// The HTTP threads', which have timers and outlast any request.
     pub runtimes: OnceLock<Vec<runtime::Handle>>,
@@ -62,7 +64,7 @@ pub(crate) struct Shared {
 type Chore = LazyLock<(), Box<dyn FnOnce() + Send>>;
 
 impl Handle {
-    pub(crate) fn new(node: NodeId, shape: Shape, threads: usize, memory: usize) -> Handle {
+    pub(crate) fn new(node: NodeId, shape: Topology, threads: usize, memory: usize) -> Handle {
         let router = Arc::new(Router::new(&shape.layout, node, threads));
         let mailboxes = Mailboxes::new(router.threads().len());
         let (refusals, shedding, porch, runtimes, quarantine, route_posts) = Default::default();
@@ -199,7 +201,7 @@ impl Handle {
 
     /// Every node's counters in the layout's order, with `None` for a node that does not answer within a second.
     pub async fn counters(&self) -> Result<Vec<Option<Counters>>, Unavailable> {
-        self.ask(ForMain::Census).await
+        self.ask(ForMain::CounterPoll).await
     }
 
     /// What the application's code did on this errand, if that has lately cost some node its process.
@@ -217,12 +219,12 @@ impl Handle {
     }
 
     /// The newest that this node knows.
-    pub fn shape(&self) -> &Shape {
+    pub fn shape(&self) -> &Topology {
         self.0.shapes.newest()
     }
 
     /// Makes a shape that the coordinator has agreed to this node's, and through it every node's.
-    pub async fn adopt(&self, shape: Shape) -> Result<(), Unavailable> {
+    pub async fn adopt(&self, shape: Topology) -> Result<(), Unavailable> {
         self.ask(|reply| ForMain::Adopt(Box::new(shape), reply)).await
     }
 
@@ -243,7 +245,7 @@ mod tests {
     use tidewater_protocol::{Layout, ServicePlan, Until, Workflow};
 
     use super::*;
-    use crate::{async_side::start_thread, mailbox::Mail};
+    use crate::runtime::{async_side::start_thread, mailbox::Mail};
 
     const MEMORY: usize = 64 << 20;
 
@@ -253,7 +255,7 @@ mod tests {
     fn ingress() -> Handle {
         let shop = ServicePlan { name: "shop".into(), shards: 1, nodes: 1, beside: None };
         let layout = Layout::plan(&["a", "b", "c"].map(String::from), &[shop]).unwrap();
-        Handle::new(NodeId(0), Shape { layout, places: vec![] }, 1, MEMORY)
+        Handle::new(NodeId(0), Topology { layout, places: vec![] }, 1, MEMORY)
     }
 
     /// An ingress that sheds every start for the shop's only home.
@@ -375,7 +377,7 @@ mod tests {
         let shop = ServicePlan { name: "shop".into(), shards: 1, nodes: 1, beside: None };
         let layout = Layout::plan(&["a", "b", "c"].map(String::from), &[shop]).unwrap();
         let (request, home) = (BUY.start(&layout, "id", &(), Until::Ended), layout.shard_of("shop", "id").unwrap());
-        let handle = Handle::new(NodeId(0), Shape { layout, places: vec![] }, 1, MEMORY);
+        let handle = Handle::new(NodeId(0), Topology { layout, places: vec![] }, 1, MEMORY);
         crowd::watch_on_this_thread();
         (0..3_000).for_each(|_| _ = crowd::count(true));
         let stays_saturated = || Instant::now() + Duration::from_secs(60);

@@ -21,19 +21,19 @@ use tidewater_protocol::{Layout, NodeId, Recovered, ThreadId, codec};
 use tidewater_storage::{Disk, DiskConfig, OpenError, Wake};
 
 use crate::{
-    Counters, Departure, Handle, NodeConfig, Place, Shape,
-    async_side::AsyncSide,
-    clock::{self, Clock},
-    cores::{self, Cores},
+    Counters, Departure, Handle, NodeConfig, Place, Topology,
     driver::{Driver, Fault},
-    files::Files,
     ingress::{Door, Ingress},
-    injected_faults,
-    mailbox::Mailboxes,
-    memory,
-    poller::{self, Poller},
-    shards::Wiring,
-    socket,
+    injected_faults, memory,
+    net::{open_files::Files, socket},
+    runtime::{
+        async_side::AsyncSide,
+        clock::{self, Clock},
+        cores::{self, Cores},
+        mailbox::Mailboxes,
+        poller::{self, Poller},
+        shards::Wiring,
+    },
     watchdog::{self, NewPosts, Note, Restart},
 };
 
@@ -86,7 +86,7 @@ pub struct Host {
 
 impl Host {
     /// Claims the node's ports, and then its folder. Call it on the thread that will [`run`](Host::run) the node.
-    pub fn start(config: NodeConfig, shape: Shape) -> Result<Host, StartError> {
+    pub fn start(config: NodeConfig, shape: Topology) -> Result<Host, StartError> {
         let place = &shape.places[usize::from(config.id.0)];
         poller::sharpen_timers();
         injected_faults::watch_if_asked(&shape.layout.node(config.id).name)?;

@@ -9,61 +9,37 @@
 //! nodes, `ingress` serves HTTP, and each thread has a `mailbox`. Strangers on either port stay in a `lobby`.
 //! The `watchdog` speaks for the node while the application's code keeps its threads.
 
-mod answers;
-mod applying;
-mod async_side;
-mod calls;
-mod census;
-mod clock;
+mod cluster;
 mod config;
-mod cores;
-mod counters;
 mod driver;
-mod events;
-mod expiry;
-mod files;
-mod founding;
 #[doc(hidden)]
 pub mod fuzzing;
 mod handle;
 mod host;
 mod ingress;
 mod injected_faults;
-mod links;
-mod lobby;
-mod mailbox;
 mod memory;
+mod metrics;
+mod net;
 mod overload;
-mod poller;
-mod refusals;
-mod reply;
-mod resting;
-mod seals;
-mod shape;
-mod shards;
-mod short_chains;
-mod socket;
-mod tenancy;
-mod thrift;
-mod tls;
-mod transit;
-mod utilization;
-mod warming;
+mod runtime;
 mod watchdog;
 
-pub use answers::Answers;
-pub use async_side::look_for_a_hang_up;
+pub use cluster::{
+    generation::Generations,
+    topology::{Place, Topology},
+};
 pub use config::{ClusterKey, Membership, NodeConfig};
-pub use counters::Counters;
 pub use driver::Departure;
-pub use expiry::Expiry;
 pub use handle::Handle;
 pub use host::{Host, StartError};
 pub use ingress::vouch_for;
+pub use memory::warming::{keep_freed_memory, keep_memory_warm};
+pub use metrics::{answers::Answers, counters::Counters, refusals::Refused};
+pub use net::{
+    expiry::Expiry,
+    socket::make_room_for_files,
+    tls::{Tls, TlsError, cryptography},
+};
 pub use overload::crowd::is_facing_a_crowd;
-pub use refusals::Refused;
-pub use shape::{Place, Shape};
-pub use socket::make_room_for_files;
-pub use tenancy::Tenancies;
-pub use tls::{Tls, TlsError, cryptography};
-pub use warming::{keep_freed_memory, keep_memory_warm};
+pub use runtime::async_side::look_for_a_hang_up;

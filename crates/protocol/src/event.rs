@@ -1,6 +1,6 @@
 //! What a node tells its host about itself: for logs, metrics and the simulator's checks.
 
-use crate::{Ailment, Incarnation, Loss, NodeId, RunId, ShardId, Trace};
+use crate::{HealthFault, Incarnation, Loss, NodeId, RunId, ShardId, Trace};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
@@ -52,7 +52,7 @@ pub enum Event {
     /// This node has changed its mind about a peer. `None` is well.
     PeerHealth {
         node: NodeId,
-        ailment: Option<Ailment>,
+        ailment: Option<HealthFault>,
     },
     /// This node now reaches another through a relay, or else directly again.
     Detour {

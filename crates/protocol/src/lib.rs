@@ -67,9 +67,9 @@ pub use application::{
 };
 pub use backup::*;
 pub use changed_rows::ChangedRows;
-pub use detour::{Detours, Seals};
+pub use detour::{Detours, Signatures};
 pub use event::*;
-pub use health::{Ailment, Pulse};
+pub use health::{HealthFault, Pulse};
 pub use host::*;
 pub use itinerary::Itinerary;
 pub use layout::*;

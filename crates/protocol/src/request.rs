@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
-    Ailment, BackupStep, Beat, Failure, HandlerId, Incarnation, Layout, Loss, Micros, NodeId, NotOverridden, RunId,
+    BackupStep, Beat, Failure, HandlerId, HealthFault, Incarnation, Layout, Loss, Micros, NodeId, NotOverridden, RunId,
     ShardId, Slot, TimelineOf, WallTime,
     application::{KEY_BYTES, check_size},
     codec,
@@ -307,7 +307,7 @@ pub struct ShardStatus {
     /// Why it waits for an operator, although its replicas answer.
     pub halted: Option<Loss>,
     /// The replicas that the others find unwell, and why.
-    pub unwell: Vec<(NodeId, Ailment)>,
+    pub unwell: Vec<(NodeId, HealthFault)>,
     /// For how long its leader has had something to commit and has committed nothing, if that is over a second or so.
     pub stalled_for: Option<Micros>,
     /// Log entries that the leader has acted on and that are not durable yet.
@@ -326,7 +326,7 @@ pub struct ShardStatus {
 
 impl ShardStatus {
     /// Each node that is unwell in any of these shards, with the gravest ailment found.
-    pub fn unwell_nodes(shards: &[ShardStatus]) -> Vec<(NodeId, Ailment)> {
+    pub fn unwell_nodes(shards: &[ShardStatus]) -> Vec<(NodeId, HealthFault)> {
         let mut unwell: Vec<_> = shards.iter().flat_map(|shard| &shard.unwell).copied().collect();
         unwell.sort_unstable();
         unwell.dedup_by_key(|(node, _)| *node);

@@ -5,7 +5,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 use futures_util::future::join_all;
 use tidewater_protocol::{Beat, BeatKind, Request, Response, RunId, ShardId, ShardRequest, TimelineOf};
 
-use crate::{Client, ClientError, cluster::Shape};
+use crate::{Client, ClientError, cluster::Topology};
 
 pub struct Action {
     pub what: String,
@@ -56,7 +56,7 @@ pub async fn beats(client: &Client, shard: ShardId, of: TimelineOf) -> Result<Ve
 
 /// The shards that run workflows. They are those whose nodes serve HTTP.
 pub fn homes(client: &Client) -> Vec<ShardId> {
-    let Shape { layout, places } = client.node().shape();
+    let Topology { layout, places } = client.node().shape();
     layout
         .shard_ids()
         .filter(|&shard| places[usize::from(layout.shard(shard).founders[0].0)].ingress.is_some())

@@ -5,11 +5,10 @@
 
 pub mod api;
 pub mod commands;
-pub mod drivers;
 pub mod gateway;
 pub mod layout;
 pub mod order;
-mod private_file;
+pub mod private_file;
 pub mod services;
 pub mod wire;
 pub mod workflows;

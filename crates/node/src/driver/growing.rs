@@ -5,11 +5,11 @@ use std::sync::Arc;
 use tidewater_protocol::{Input, Message, Micros, ShardId};
 
 use super::{Driver, Fault, Frame};
-use crate::{Shape, Tenancies, links::handshake::Refusal};
+use crate::{Generations, Topology, net::links::handshake::Refusal};
 
 impl Driver<'_> {
     /// The shape is saved first, because from now on the node's disk may name its new shards and nodes.
-    pub(super) fn adopt(&mut self, now: Micros, shape: Shape) -> Result<(), Fault> {
+    pub(super) fn adopt(&mut self, now: Micros, shape: Topology) -> Result<(), Fault> {
         let (known, layout_version) = (self.host.handle.shape(), shape.layout.version);
         if layout_version <= known.layout.version {
             return Ok(());
@@ -21,7 +21,7 @@ impl Driver<'_> {
             return Ok(());
         }
         let shape = shape.keeping(&known.places);
-        (self.host.config.membership.save_shape)(&shape).map_err(Fault::Shape)?;
+        (self.host.config.membership.save_shape)(&shape).map_err(Fault::Topology)?;
         self.host.config.membership.is_shape_confirmed = true;
         tracing::info!(
             layout_version,
@@ -51,7 +51,7 @@ impl Driver<'_> {
         }
         let membership = &mut self.host.config.membership;
         if !membership.is_shape_confirmed {
-            (membership.save_shape)(self.host.handle.shape()).map_err(Fault::Shape)?;
+            (membership.save_shape)(self.host.handle.shape()).map_err(Fault::Topology)?;
             membership.is_shape_confirmed = true;
             self.tell_links_the_shape();
         }
@@ -61,10 +61,10 @@ impl Driver<'_> {
     /// What a handshake would have refused, had the two ends known then what they know now.
     pub(super) fn objection_to(&self, frame: &Frame) -> Option<Refusal> {
         match frame {
-            Frame::Shape(shape) if !shape.layout.agrees_with(&self.host.handle.shape().layout) => {
+            Frame::Topology(shape) if !shape.layout.agrees_with(&self.host.handle.shape().layout) => {
                 Some(Refusal::OtherGrowth)
             }
-            Frame::Tenancies(heard)
+            Frame::Generations(heard)
                 if heard.founding().is_other_than(self.host.config.membership.tenancies.founding()) =>
             {
                 Some(Refusal::OtherFounding)
@@ -73,10 +73,10 @@ impl Driver<'_> {
         }
     }
 
-    pub(super) fn take_tenancies(&mut self, now: Micros, heard: &Tenancies) -> Result<(), Fault> {
+    pub(super) fn take_tenancies(&mut self, now: Micros, heard: &Generations) -> Result<(), Fault> {
         let (own, membership) = (self.host.config.id, &mut self.host.config.membership);
         if let Some(merged) = membership.tenancies.merged(heard, own) {
-            (membership.save_tenancies)(&merged).map_err(Fault::Tenancies)?;
+            (membership.save_tenancies)(&merged).map_err(Fault::Generations)?;
             membership.tenancies = merged;
             self.tell_links_the_tenancies(now);
         }
@@ -87,7 +87,7 @@ impl Driver<'_> {
         let membership = &self.host.config.membership;
         if membership.is_shape_confirmed {
             // The disk may be a new one.
-            (membership.save_shape)(self.host.handle.shape()).map_err(Fault::Shape)?;
+            (membership.save_shape)(self.host.handle.shape()).map_err(Fault::Topology)?;
         }
         self.tell_links_the_shape();
         self.tell_links_the_tenancies(self.host.clock.now());
@@ -97,14 +97,14 @@ impl Driver<'_> {
     fn tell_links_the_shape(&mut self) {
         let (shape, is_confirmed) = (self.host.handle.shape(), self.host.config.membership.is_shape_confirmed);
         if shape.layout.version > 0 {
-            self.links.lock().grow(shape, is_confirmed, &Frame::Shape(Box::new(shape.clone())));
+            self.links.lock().grow(shape, is_confirmed, &Frame::Topology(Box::new(shape.clone())));
         }
     }
 
     fn tell_links_the_tenancies(&mut self, now: Micros) {
         let tenancies = &self.host.config.membership.tenancies;
         if !tenancies.is_empty() {
-            self.links.lock().settle(now, tenancies, &Frame::Tenancies(tenancies.clone()));
+            self.links.lock().settle(now, tenancies, &Frame::Generations(tenancies.clone()));
         }
     }
 }

@@ -17,19 +17,21 @@ use tidewater_storage::{Disk, DiskError};
 pub use self::leaving::Departure;
 use self::{knocking::Knocking, leaving::Leaving};
 use crate::{
-    Counters, Host, Shape, StartError, Tenancies,
-    census::{Census, Tally},
-    clock, events,
+    Counters, Generations, Host, StartError, Topology,
     injected_faults::DelayLine,
-    links::{Heard, Links},
-    mailbox::ForMain,
-    poller::Ready,
-    reply,
-    resting::Rests,
-    seals::seals_for,
-    shards::Shards,
-    thrift::Thrift,
-    warming::{Warming, keep_memory_small, keep_memory_warm},
+    memory::{
+        malloc_trim::MallocTrim,
+        warming::{Warming, keep_memory_small, keep_memory_warm},
+    },
+    metrics::{
+        counter_poll::{CounterPoll, Tally},
+        events,
+    },
+    net::{
+        links::{Heard, Links},
+        signatures::seals_for,
+    },
+    runtime::{clock, mailbox::ForMain, poller::Ready, reply, resting::Rests, shards::Shards},
     watchdog::{NewPosts, Watchdog, Wills},
 };
 
@@ -42,13 +44,13 @@ pub enum Frame {
     Message(Message),
     AskCounters,
     Counters(Box<Counters>),
-    Shape(Box<Shape>),
+    Topology(Box<Topology>),
     /// Says nothing, but brings the shape with it if the peer lacks that.
     Hello,
     Restart {
         started: u64,
     },
-    Tenancies(Tenancies),
+    Generations(Generations),
     /// What holds if the sender's process ends now.
     Will(Option<Verdicts>),
 }
@@ -62,9 +64,9 @@ pub enum Fault {
     #[error(transparent)]
     Store(#[from] StoreError),
     #[error("the cluster has grown, and its new shape cannot be saved: {0}")]
-    Shape(io::Error),
+    Topology(io::Error),
     #[error("a node has a new host, and that cannot be saved: {0}")]
-    Tenancies(io::Error),
+    Generations(io::Error),
     #[error("the operating system refused a resource: {0}")]
     System(#[from] io::Error),
     #[error("it panicked, which is a bug; please report the message above")]
@@ -79,10 +81,10 @@ pub struct Driver<'host> {
     detours: Detours,
     wills: Wills,
     delayed: DelayLine<Message>,
-    census: Option<Census>,
+    census: Option<CounterPoll>,
     rests: Rests,
     warming: Warming,
-    thrift: Thrift,
+    thrift: MallocTrim,
     knocking: Knocking,
     leaving: Option<Leaving>,
     node: Node,
@@ -168,7 +170,7 @@ impl<'host> Driver<'host> {
             census: None,
             rests: Rests::new(cores.has_spare),
             warming: Warming::default(),
-            thrift: Thrift::default(),
+            thrift: MallocTrim::default(),
             leaving: None,
             node,
             disk,
@@ -277,8 +279,10 @@ impl<'host> Driver<'host> {
                     self.give(now, Input::LinkLost(peer));
                 }
                 Heard::From(from, Frame::Will(will)) => self.wills.keep(from, will, now),
-                Heard::From(_, Frame::Shape(shape)) | Heard::Herald(Frame::Shape(shape)) => self.adopt(now, *shape)?,
-                Heard::From(_, Frame::Tenancies(heard)) => self.take_tenancies(now, &heard)?,
+                Heard::From(_, Frame::Topology(shape)) | Heard::Herald(Frame::Topology(shape)) => {
+                    self.adopt(now, *shape)?
+                }
+                Heard::From(_, Frame::Generations(heard)) => self.take_tenancies(now, &heard)?,
                 Heard::From(_, Frame::Hello) | Heard::Herald(_) => {}
                 Heard::From(_, Frame::Restart { started }) => self.restart(now, self.host.config.id, started),
                 Heard::From(from, Frame::AskCounters) => self.send(from, &Frame::Counters(Box::new(self.counters()))),
@@ -299,7 +303,7 @@ impl<'host> Driver<'host> {
             match envelope {
                 ForMain::Output(output) => self.carry_out(now, output)?,
                 ForMain::Failed(fault) => return Err(fault),
-                ForMain::Census(reply) => self.join_census(now, reply),
+                ForMain::CounterPoll(reply) => self.join_census(now, reply),
                 ForMain::Adopt(shape, reply) => {
                     self.adopt(now, *shape)?;
                     // The coordinator's replies would reach every node within a second. New nodes find them all ready.
@@ -325,7 +329,7 @@ impl<'host> Driver<'host> {
             self.send_to_all_others(&Frame::AskCounters);
         }
         let (own, nodes) = (self.counters(), self.host.handle.shape().layout.nodes.len());
-        let census = self.census.get_or_insert_with(|| Census::begin(now, nodes));
+        let census = self.census.get_or_insert_with(|| CounterPoll::begin(now, nodes));
         census.record(self.host.config.id, own);
         census.add_asker(reply);
     }

@@ -24,7 +24,7 @@ use tokio::{
 };
 
 use super::line::Line;
-use crate::lobby::{SLICE_BYTES, Visit};
+use crate::net::preauth::{SLICE_BYTES, Visit};
 
 /// There is no telling how much of what an HTTP/2 connection has sent is still in memory, so all of it counts. One that
 /// has sent this much without a token is asked to reconnect, well before it would be turned out.

@@ -25,7 +25,7 @@ use tokio::{
 };
 
 use super::probe::Probe;
-use crate::socket;
+use crate::net::socket;
 
 /// Half of what a new socket takes in. With less unread, nothing is held back on the client's machine.
 const NEARLY_FULL: u64 = 32 << 10;

@@ -31,9 +31,11 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::{
     Tls,
-    files::Files,
-    lobby::{self, Lobby, Room},
-    socket,
+    net::{
+        open_files::Files,
+        preauth::{self, PreauthPool, Room},
+        socket,
+    },
 };
 
 const MOST_CONNECTIONS: usize = 65_536;
@@ -44,7 +46,7 @@ const TLS_HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 pub struct Ingress {
     /// The door and each connection have a receiver for as long as they are open.
     closing: watch::Sender<()>,
-    _lobby: Lobby,
+    _lobby: PreauthPool,
 }
 
 /// Whom an ingress lets in, and where to.
@@ -67,7 +69,7 @@ impl Ingress {
         S: Clone + Send + 'static,
         B: Body<Data = Bytes, Error: Into<Box<dyn Error + Send + Sync>>> + Unpin + Send + 'static,
     {
-        let (lobby, (closing, mut closed)) = (Lobby::start("http-lobby")?, watch::channel(()));
+        let (lobby, (closing, mut closed)) = (PreauthPool::start("http-lobby")?, watch::channel(()));
         let room = Room::new(MOST_STRANGERS.min(door.most_connections.div_ceil(2)));
         let _inside = lobby.runtime().enter();
         let accepting = accept_all(TcpListener::from_std(listener)?, door, room.clone(), service, closed.clone());
@@ -117,7 +119,7 @@ where
         let Ok(file) = files.clone().acquire_owned().await else { return };
         room.wait_for_place().await;
         let file = (file, door.files.room_for_client().await);
-        let (stream, _) = lobby::accept(&listener).await;
+        let (stream, _) = preauth::accept(&listener).await;
         let guest = Guest::new(room.enter(), door.credentials.clone(), home.clone());
         let serving = serve(stream, tls.clone(), service.clone(), guest.clone(), budget.clone(), closed.clone());
         guest.spawn(futures_util::FutureExt::map(serving, |()| drop(file)));

@@ -13,7 +13,7 @@ use std::{
 
 use tokio::{io::AsyncWrite, net::TcpStream};
 
-use crate::socket;
+use crate::net::socket;
 
 const INTERIM: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
 const PATIENCE: Duration = Duration::from_secs(10);

@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use tidewater_protocol::{IdDigest, Response, ShardId};
 use tokio::sync::oneshot;
 
-use crate::reply;
+use crate::runtime::reply;
 
 /// How long a batch gathers.
 pub const GATHERS_FOR: Duration = Duration::from_millis(20);
@@ -20,7 +20,7 @@ pub const ANSWERED_WITHIN: Duration = Duration::from_secs(1);
 const LARGEST_BATCH: usize = 8_192;
 
 #[derive(Default)]
-pub struct Porch(Mutex<FxHashMap<Door, Batch>>);
+pub struct AdmissionBatch(Mutex<FxHashMap<Door, Batch>>);
 
 /// Each HTTP thread asks for its own starts, so that one which is stuck or behind holds up no other's.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -36,7 +36,7 @@ pub struct Batch {
     waiters: Vec<reply::Sender<()>>,
 }
 
-impl Porch {
+impl AdmissionBatch {
     /// Gives a wait that succeeds if the home invites this start. The first of a batch must see to it that the home is
     /// asked, and is told so.
     pub fn enter(&self, door: Door, id: IdDigest) -> (oneshot::Receiver<()>, bool) {
@@ -70,13 +70,13 @@ mod tests {
 
     const HOME: Door = Door { home: ShardId(1), thread: 0 };
 
-    fn enter(porch: &Porch, count: usize) -> (Vec<oneshot::Receiver<()>>, Vec<bool>) {
+    fn enter(porch: &AdmissionBatch, count: usize) -> (Vec<oneshot::Receiver<()>>, Vec<bool>) {
         (0..count).map(|number| porch.enter(HOME, IdDigest::of(HandlerId(1), &number.to_string()))).unzip()
     }
 
     #[test]
     fn one_question_is_asked_for_a_batch_and_only_those_whom_the_home_names_go_on() {
-        let porch = Porch::default();
+        let porch = AdmissionBatch::default();
         for (response, expected) in [
             (Response::Invited(vec![1, 7]), [false, true, false]),
             (Response::Unavailable(Unavailable::TimedOut), [false; 3]),
@@ -90,7 +90,7 @@ mod tests {
 
     #[test]
     fn a_flood_takes_bounded_room_and_the_rest_are_refused_at_once() {
-        let porch = Porch::default();
+        let porch = AdmissionBatch::default();
         let (mut waits, _) = enter(&porch, LARGEST_BATCH + 1);
         assert_eq!(waits[LARGEST_BATCH].try_recv(), Err(oneshot::error::TryRecvError::Closed));
         assert_eq!(porch.take(HOME).ids.len(), LARGEST_BATCH);

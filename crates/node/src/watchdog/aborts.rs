@@ -36,7 +36,7 @@ use nix::{
 use tidewater_protocol::{Offence, codec, visit::Doorway};
 
 use super::{Note, Restart};
-use crate::calls;
+use crate::runtime::calls;
 
 /// The thread may hold a lock that the watchdog needs. After an overflow that is often the allocator's. Then the thread
 /// restarts the process by itself, and the peers hear of it from the next.

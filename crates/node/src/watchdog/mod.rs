@@ -38,11 +38,13 @@ pub use self::{
 use self::{log::Log, stopwatch::Stopwatch, will::Testator};
 use crate::{
     Handle,
-    calls::{Calls, Findings},
-    clock::Clock,
     driver::Frame,
-    links::Links,
-    mailbox::Envelope,
+    net::links::Links,
+    runtime::{
+        calls::{Calls, Findings},
+        clock::Clock,
+        mailbox::Envelope,
+    },
 };
 
 /// Two of these must be well within the silence after which a leader is replaced.

@@ -4,7 +4,7 @@
 //! a [`route`] is probed only as it is used, so a node with nothing to send sleeps.
 //!
 //! Nothing here bears on safety. A change of route loses or reorders a few messages, as any link may. Where the host has
-//! [`Seals`], a relay can do no more than that to what replicas tell each other, or deliver it again.
+//! [`Signatures`], a relay can do no more than that to what replicas tell each other, or deliver it again.
 
 mod route;
 
@@ -41,7 +41,7 @@ enum Content {
 }
 
 /// A host's means of proving where a message began. The two ends are its origin and its receiver.
-pub trait Seals {
+pub trait Signatures {
     /// The origin is this node.
     fn seal(&self, ends: (NodeId, NodeId), content: &[u8]) -> Bytes;
     /// The origin may not exist.
@@ -61,7 +61,7 @@ pub struct Detours {
     patience: Micros,
     routes: FxHashMap<NodeId, Route>,
     outputs: VecDeque<Output>,
-    seals: Option<Box<dyn Seals>>,
+    seals: Option<Box<dyn Signatures>>,
 }
 
 impl Detours {
@@ -76,7 +76,7 @@ impl Detours {
     }
 
     /// All nodes must have them, or none.
-    pub fn sealed_with(self, seals: Option<Box<dyn Seals>>) -> Detours {
+    pub fn sealed_with(self, seals: Option<Box<dyn Signatures>>) -> Detours {
         Detours { seals, ..self }
     }
 

@@ -6,7 +6,7 @@ use std::{
 };
 
 use super::{
-    Ailment, Health, Ping, Pong,
+    Health, HealthFault, Ping, Pong,
     own_disk::OwnDisk,
     peer::{Peer, fade},
     view::PeerHealth,
@@ -97,7 +97,7 @@ impl Detector {
             if peer.flush > 0 && own_wait > 4 * peer.flush + self.interval {
                 peer.own_disk_lost = (peer.own_disk_lost + time).min(DISK_PATIENCE * 3 / 2);
             }
-            if is_busy && peer.ailment.is_none_or(|it| it == Ailment::Recovering) {
+            if is_busy && peer.ailment.is_none_or(|it| it == HealthFault::Recovering) {
                 peer.answers_lost = 0;
             }
             if own_flush > 0 && peer.flush > 4 * own_flush + self.interval && !peer.is_unreachable() {
@@ -105,7 +105,7 @@ impl Detector {
             }
         }
         let verdicts: Vec<_> = self.peers.iter().map(|(&node, peer)| self.judge(node, peer, now)).collect();
-        let reachable = verdicts.iter().filter(|verdict| !verdict.is_some_and(Ailment::is_unreachable)).count();
+        let reachable = verdicts.iter().filter(|verdict| !verdict.is_some_and(HealthFault::is_unreachable)).count();
 
         self.peers.values_mut().zip(verdicts).for_each(|(peer, verdict)| peer.diagnose(verdict, reachable > 0, now));
         let unwell = self.peers.values().filter(|peer| peer.ailment.is_some()).count();
@@ -129,7 +129,7 @@ impl Detector {
             (peer.pinged_us, peer.complaint, peer.singles_us_out) = (Some(now), ping.complaint, ping.singles_out);
             peer.clock.take_ping(ping, now);
             // It may be back, and be elected before the next slow ping would show that.
-            if peer.ailment == Some(Ailment::Silent) {
+            if peer.ailment == Some(HealthFault::Silent) {
                 (peer.next_ping, self.next_round) = (now, self.next_round.min(now));
             }
         }
@@ -171,12 +171,12 @@ impl Detector {
         Health(known.map(|(&node, peer)| (node, health(peer))).collect())
     }
 
-    fn judge(&self, node: NodeId, peer: &Peer, now: Micros) -> Option<Ailment> {
+    fn judge(&self, node: NodeId, peer: &Peer, now: Micros) -> Option<HealthFault> {
         let patience = self.patience(self.usual_hiccup(node).max(peer.longest).max(peer.last_round_trip));
         if peer.silence >= patience || (peer.is_unreachable() && peer.answered < Some(self.last_round)) {
             let lately = now.saturating_sub(2 * self.idle_interval());
             let still_sends = peer.still_sends(lately, self.least_patience / 2);
-            return Some(if still_sends { Ailment::Unanswering } else { Ailment::Silent });
+            return Some(if still_sends { HealthFault::Unanswering } else { HealthFault::Silent });
         }
         // Slowness is relative to a peer that is fit to lead. So at most one node of three is shunned at a time, and
         // overload, which follows the leaders wherever they go, cannot drive them all onto one.
@@ -185,11 +185,11 @@ impl Detector {
             let is_much_better = |other: &Peer| 4 * lost(other) <= lost(peer);
             (lost(peer) >= limit && self.well_peers_besides(node).any(is_much_better)).then_some(ailment)
         };
-        stands_out(|peer| peer.answers_lost, self.slowness_limit(node), Ailment::SlowAnswers)
-            .or_else(|| stands_out(|peer| peer.disk_lost, DISK_PATIENCE, Ailment::SlowDisk))
-            .or(peer.is_stopping.then_some(Ailment::Stopping))
+        stands_out(|peer| peer.answers_lost, self.slowness_limit(node), HealthFault::SlowAnswers)
+            .or_else(|| stands_out(|peer| peer.disk_lost, DISK_PATIENCE, HealthFault::SlowDisk))
+            .or(peer.is_stopping.then_some(HealthFault::Stopping))
             .or((peer.has_blocked_call && self.well_peers_besides(node).next().is_some())
-                .then_some(Ailment::BlockedCall))
+                .then_some(HealthFault::BlockedCall))
     }
 
     fn idle_interval(&self) -> Micros {

@@ -30,7 +30,7 @@ use crate::Micros;
 /// What is wrong with a node, the gravest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Ailment {
+pub enum HealthFault {
     /// Nothing comes from it.
     Silent,
     /// Its own pings come, but no answers.
@@ -47,36 +47,40 @@ pub enum Ailment {
     Recovering,
 }
 
-impl Ailment {
+impl HealthFault {
     /// As in JSON and in metrics.
     pub fn name(self) -> &'static str {
         match self {
-            Ailment::Silent => "silent",
-            Ailment::Unanswering => "unanswering",
-            Ailment::SlowAnswers => "slow_answers",
-            Ailment::SlowDisk => "slow_disk",
-            Ailment::BlockedCall => "blocked_call",
-            Ailment::Stopping => "stopping",
-            Ailment::Recovering => "recovering",
+            HealthFault::Silent => "silent",
+            HealthFault::Unanswering => "unanswering",
+            HealthFault::SlowAnswers => "slow_answers",
+            HealthFault::SlowDisk => "slow_disk",
+            HealthFault::BlockedCall => "blocked_call",
+            HealthFault::Stopping => "stopping",
+            HealthFault::Recovering => "recovering",
         }
     }
 
     /// For an operator.
     pub fn describe(self) -> &'static str {
         match self {
-            Ailment::Silent => "it is silent: down, frozen or cut off",
-            Ailment::Unanswering => "it sends but does not answer: a thread is stuck, or it is cut off one way",
-            Ailment::SlowAnswers => "it answers slowly: it is short of CPU, or its network delays or loses packets",
-            Ailment::SlowDisk => "its disk syncs slowly",
-            Ailment::BlockedCall => "an outside call has blocked one of its threads: restart it, and mend that code",
-            Ailment::Stopping => "it has been told to stop",
-            Ailment::Recovering => "it seems well again, and leads nothing until that has lasted and it has caught up",
+            HealthFault::Silent => "it is silent: down, frozen or cut off",
+            HealthFault::Unanswering => "it sends but does not answer: a thread is stuck, or it is cut off one way",
+            HealthFault::SlowAnswers => "it answers slowly: it is short of CPU, or its network delays or loses packets",
+            HealthFault::SlowDisk => "its disk syncs slowly",
+            HealthFault::BlockedCall => {
+                "an outside call has blocked one of its threads: restart it, and mend that code"
+            }
+            HealthFault::Stopping => "it has been told to stop",
+            HealthFault::Recovering => {
+                "it seems well again, and leads nothing until that has lasted and it has caught up"
+            }
         }
     }
 
     /// Whether a leader on such a node cannot be expected to hand over, and must be voted out.
     pub(crate) fn is_unreachable(self) -> bool {
-        matches!(self, Ailment::Silent | Ailment::Unanswering)
+        matches!(self, HealthFault::Silent | HealthFault::Unanswering)
     }
 }
 
@@ -86,7 +90,7 @@ pub struct Ping {
     pub boot: u64,
     pub sent: Micros,
     /// What the sender finds wrong with the receiver.
-    pub complaint: Option<Ailment>,
+    pub complaint: Option<HealthFault>,
     /// The receiver is on probation, and all the sender's other peers are well.
     pub singles_out: bool,
     /// A digest of the sender's [`Quarantine`](crate::Quarantine).

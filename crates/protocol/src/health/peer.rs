@@ -1,6 +1,6 @@
 //! What the pings to one peer have shown.
 
-use super::{Ailment, Ping, Pong, pace::PaceMeter};
+use super::{HealthFault, Ping, Pong, pace::PaceMeter};
 use crate::{Micros, SECOND};
 
 /// A node that has been unwell must stay well for this long. Each relapse doubles it, which is what ends flapping.
@@ -19,9 +19,9 @@ const TOLERATED_SHARE: u64 = 8;
 
 #[derive(Default)]
 pub struct Peer {
-    pub ailment: Option<Ailment>,
+    pub ailment: Option<HealthFault>,
     /// What it finds wrong with this node.
-    pub complaint: Option<Ailment>,
+    pub complaint: Option<HealthFault>,
     pub singles_us_out: bool,
     /// When its last ping came, and the last answer to one of ours.
     pub pinged_us: Option<Micros>,
@@ -62,17 +62,21 @@ impl Peer {
     }
 
     pub fn is_unreachable(&self) -> bool {
-        self.ailment.is_some_and(Ailment::is_unreachable)
+        self.ailment.is_some_and(HealthFault::is_unreachable)
     }
 
     /// Why it finds this node too unwell to lead, if it does.
     ///
     /// Lost packets stall one link at a time, so a probation counts too. Only if it is this node's alone, though, or on
     /// a bad network leadership would go round and round.
-    pub fn grievance(&self) -> Option<Ailment> {
-        let is_lasting =
-            |it| matches!(it, Ailment::Unanswering | Ailment::SlowAnswers | Ailment::SlowDisk | Ailment::BlockedCall);
-        self.complaint.filter(|&it| is_lasting(it)).or(self.singles_us_out.then_some(Ailment::Recovering))
+    pub fn grievance(&self) -> Option<HealthFault> {
+        let is_lasting = |it| {
+            matches!(
+                it,
+                HealthFault::Unanswering | HealthFault::SlowAnswers | HealthFault::SlowDisk | HealthFault::BlockedCall
+            )
+        };
+        self.complaint.filter(|&it| is_lasting(it)).or(self.singles_us_out.then_some(HealthFault::Recovering))
     }
 
     /// Whether a ping of its own has come since `earliest`, and well into the wait for its answer.
@@ -82,7 +86,7 @@ impl Peer {
 
     /// `unwell` counts the peers that have an ailment, this one included.
     pub fn single_out_among(&mut self, unwell: usize) {
-        let is_accused = self.ailment.is_some_and(|it| it != Ailment::Recovering || self.is_singled_out);
+        let is_accused = self.ailment.is_some_and(|it| it != HealthFault::Recovering || self.is_singled_out);
         self.is_singled_out = is_accused && unwell == 1;
     }
 
@@ -127,7 +131,7 @@ impl Peer {
     }
 
     /// `is_alone` says that the fault is this peer's own, and not one that all peers seem to share.
-    pub fn diagnose(&mut self, ailment: Option<Ailment>, is_alone: bool, now: Micros) {
+    pub fn diagnose(&mut self, ailment: Option<HealthFault>, is_alone: bool, now: Micros) {
         let is_on_probation = self.is_on_probation(now);
         if ailment.is_some() && is_alone && self.answered.is_some() {
             if !is_on_probation {
@@ -135,12 +139,12 @@ impl Peer {
                 self.relapses = if has_relapsed { (self.relapses + 1).min(MOST_DOUBLINGS) } else { 0 };
             }
             self.probation_ends = Some(now + (PROBATION << self.relapses));
-        } else if self.ailment == Some(Ailment::Recovering) && !is_on_probation {
+        } else if self.ailment == Some(HealthFault::Recovering) && !is_on_probation {
             // What it did while unwell says nothing of how patient to be from now on.
             self.longest = 0;
         }
-        let is_catching_up = self.is_behind && self.ailment == Some(Ailment::Recovering);
-        self.ailment = ailment.or((is_on_probation || is_catching_up).then_some(Ailment::Recovering));
+        let is_catching_up = self.is_behind && self.ailment == Some(HealthFault::Recovering);
+        self.ailment = ailment.or((is_on_probation || is_catching_up).then_some(HealthFault::Recovering));
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Ailment, pace::Pace};
+use super::{HealthFault, pace::Pace};
 use crate::{Micros, NodeId};
 
 /// A peer is left out until it has either answered or been silent for too long.
@@ -11,8 +11,8 @@ pub struct Health(pub(super) BTreeMap<NodeId, PeerHealth>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PeerHealth {
-    pub ailment: Option<Ailment>,
-    pub complaint: Option<Ailment>,
+    pub ailment: Option<HealthFault>,
+    pub complaint: Option<HealthFault>,
     pub has_quicker_disk: bool,
     pub memory: Option<usize>,
     pub retention: Option<Micros>,
@@ -21,7 +21,7 @@ pub struct PeerHealth {
 }
 
 impl Health {
-    pub fn ailment(&self, node: NodeId) -> Option<Ailment> {
+    pub fn ailment(&self, node: NodeId) -> Option<HealthFault> {
         self.0.get(&node)?.ailment
     }
 
@@ -45,7 +45,7 @@ impl Health {
         self.0.values().filter_map(|peer| peer.pace).max().unwrap_or(Pace::FULL).of(own_time)
     }
 
-    pub(crate) fn changes_since(&self, earlier: &Health) -> Vec<(NodeId, Option<Ailment>)> {
+    pub(crate) fn changes_since(&self, earlier: &Health) -> Vec<(NodeId, Option<HealthFault>)> {
         let all = self.0.iter().map(|(&node, peer)| (node, peer.ailment));
         all.filter(|&(node, ailment)| ailment != earlier.ailment(node)).collect()
     }
@@ -56,7 +56,7 @@ impl Health {
     }
 
     pub fn is_unreachable(&self, node: NodeId) -> bool {
-        self.ailment(node).is_some_and(Ailment::is_unreachable)
+        self.ailment(node).is_some_and(HealthFault::is_unreachable)
     }
 
     pub fn is_isolated(&self) -> bool {
@@ -69,7 +69,7 @@ impl Health {
     }
 
     /// Why the node finds this one too unwell to lead, if it does.
-    pub fn complaint(&self, node: NodeId) -> Option<Ailment> {
+    pub fn complaint(&self, node: NodeId) -> Option<HealthFault> {
         self.0.get(&node)?.complaint
     }
 }

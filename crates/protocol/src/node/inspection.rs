@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::overrides::{Survey, dissenters};
 use crate::{
-    Ailment, Loss, MILLISECOND, Message, Micros, NodeId, NotOverridden, Output, Response, ShardId, ShardStatus,
+    HealthFault, Loss, MILLISECOND, Message, Micros, NodeId, NotOverridden, Output, Response, ShardId, ShardStatus,
     ThreadId,
     context::Context,
     replication::{ReplicaMessage, ReplicaStatus},
@@ -186,7 +186,7 @@ impl Inspection {
 }
 
 /// One replica's word is not enough against a node that answers for itself: the fault may be with the accuser.
-fn ailment_of(node: NodeId, replicas: &[(NodeId, ReplicaStatus)]) -> Option<Ailment> {
+fn ailment_of(node: NodeId, replicas: &[(NodeId, ReplicaStatus)]) -> Option<HealthFault> {
     let accusations = replicas.iter().flat_map(|(_, it)| &it.unwell).filter(|(accused, _)| *accused == node);
     let needed = if replicas.iter().any(|(it, _)| *it == node) { 2 } else { 1 };
     accusations.clone().map(|(_, ailment)| *ailment).min().filter(|_| accusations.count() >= needed)

@@ -32,7 +32,7 @@ impl DiskRecord {
 
 /// Which flushes hold a replica's entries.
 #[derive(Default)]
-pub struct Whereabouts {
+pub struct WalIndex {
     /// Flush numbers, each with the highest index in it that has not been replaced.
     flushes: VecDeque<(u64, u64)>,
     /// A flush that has all the unsaved entries once more, and makes the earlier ones needless when it has ended.
@@ -41,7 +41,7 @@ pub struct Whereabouts {
     pinned: Option<(u64, usize)>,
 }
 
-impl Whereabouts {
+impl WalIndex {
     pub fn note(&mut self, flush: u64, record: &DiskRecord) {
         let replaced = self.flushes.iter_mut().rev().take_while(|(_, last)| *last > record.previous.index);
         replaced.for_each(|(_, last)| *last = record.previous.index);
@@ -82,7 +82,7 @@ pub struct RecoveredLog {
     pub(super) term: Incarnation,
     pub(super) commit: u64,
     pub(super) log: Log,
-    pub(super) whereabouts: Whereabouts,
+    pub(super) whereabouts: WalIndex,
     pub(super) is_damaged: bool,
     pub put_back: Option<DiskRecord>,
     /// The first entry that is in none of the node's flushes.

@@ -6,7 +6,7 @@
 //! Neither helps against the shard's own slow code, which the next leader would begin again. For that it is excused.
 
 use super::{Replica, message::Report};
-use crate::{Layout, MILLISECOND, Micros, NodeId, REPLICAS, SECOND, ShardId, context::Context, health::Ailment};
+use crate::{Layout, MILLISECOND, Micros, NodeId, REPLICAS, SECOND, ShardId, context::Context, health::HealthFault};
 
 /// The probation that slow code has earned its node outlasts it by about this long.
 const COMPLAINTS_LAST: Micros = 15 * SECOND;
@@ -55,7 +55,7 @@ impl Replica {
     }
 
     pub(super) fn hand_over_to_a_well_voter(&mut self, context: &Context) {
-        let is_well = |node: &NodeId| matches!(context.health.ailment(*node), None | Some(Ailment::Recovering));
+        let is_well = |node: &NodeId| matches!(context.health.ailment(*node), None | Some(HealthFault::Recovering));
         let successors = self.successors(context.id, context).into_iter().filter(is_well);
         successors.for_each(|successor| self.begin_handover(successor, context));
     }
@@ -79,7 +79,7 @@ impl Replica {
             && !self.is_excused(leader, context.now)
             // If everyone seems silent, the fault is here or everywhere, and an election would not help.
             && self.consensus.members().voters.iter().any(|&voter| context.health.is_reachable(voter))
-            && (context.health.ailment(leader) == Some(Ailment::Silent) || !self.consensus.has_committed_since(lately))
+            && (context.health.ailment(leader) == Some(HealthFault::Silent) || !self.consensus.has_committed_since(lately))
         {
             self.abandon_leader(leader, context);
         }
@@ -118,8 +118,8 @@ impl Replica {
         let members = self.consensus.members();
         let is_earned_by_code = |voter, complaint| match complaint {
             _ if context.health.has_quicker_disk(voter) => false,
-            Ailment::BlockedCall => false,
-            Ailment::Recovering => self.is_excused(context.id, context.now),
+            HealthFault::BlockedCall => false,
+            HealthFault::Recovering => self.is_excused(context.id, context.now),
             _ => context.now < self.seems_slow_until,
         };
         let complains =

@@ -7,7 +7,7 @@ use super::{
     rejoin::Rejoin, setting_aside::OVERRIDDEN, stopping::is_stopping,
 };
 use crate::{
-    Ailment, Event, Incarnation, Layout, Micros, NodeId, REPLICAS, SECOND, ShardId, StoreChange, codec,
+    Event, HealthFault, Incarnation, Layout, Micros, NodeId, REPLICAS, SECOND, ShardId, StoreChange, codec,
     context::Context,
     state_machine::{Head, Presence},
 };
@@ -192,7 +192,7 @@ impl Replica {
             self.withdraw_calls(context);
             let mut successors = self.successors(context.id, context);
             successors.retain(|&it| Some(it) != self.consensus.members().leaving && !is_stopping(it, context));
-            successors.sort_by_key(|&it| context.health.ailment(it).is_some_and(|it| it != Ailment::Recovering));
+            successors.sort_by_key(|&it| context.health.ailment(it).is_some_and(|it| it != HealthFault::Recovering));
             successors.into_iter().for_each(|successor| self.begin_handover(successor, context));
         }
     }

@@ -14,7 +14,7 @@ const GROWTH: usize = 8;
 
 /// For one boot of one replica.
 #[derive(Clone, Copy, Default)]
-pub struct Portions {
+pub struct CatchUpWindow {
     last: Option<Portion>,
 }
 
@@ -28,7 +28,7 @@ struct Portion {
     overdue: Micros,
 }
 
-impl Portions {
+impl CatchUpWindow {
     /// The bytes that may go now, to a replica that agrees with the log up to `after`. Zero while the last are under way.
     pub fn room(&mut self, after: u64, context: &Context) -> usize {
         let (now, chunk) = (context.now, context.settings.chunk_bytes);

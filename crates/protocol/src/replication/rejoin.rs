@@ -14,7 +14,7 @@ use super::{
     EntryId, Members, Payload, Replica, ReplicaMessage,
     consensus::AfterFlush,
     message::{CatchUp, RaftKind, RaftMessage, Report},
-    portions::Portions,
+    portions::CatchUpWindow,
     witness::Acknowledged,
 };
 use crate::{Event, Incarnation, Micros, NodeId, context::Context};
@@ -44,7 +44,7 @@ struct Admitted {
     /// would.
     has_voted: bool,
     reported: Micros,
-    portions: Portions,
+    portions: CatchUpWindow,
 }
 
 impl Rejoin {
@@ -67,8 +67,10 @@ impl Rejoin {
     }
 
     pub fn admit_voter(&mut self, voter: NodeId, boot: u64, entry: EntryId, now: Micros) {
-        self.admissions
-            .insert(voter, Admitted { boot, entry, has_voted: true, reported: now, portions: Portions::default() });
+        self.admissions.insert(
+            voter,
+            Admitted { boot, entry, has_voted: true, reported: now, portions: CatchUpWindow::default() },
+        );
     }
 
     pub fn keep_quiet_until(&mut self, time: Micros) {
@@ -146,7 +148,7 @@ impl Replica {
         let (entry, has_voted, mut portions) = match known {
             Some(admission) => (admission.entry, admission.has_voted, admission.portions),
             None if !self.is_registered(context) => return,
-            None => (self.append_empty_entry(), false, Portions::default()),
+            None => (self.append_empty_entry(), false, CatchUpWindow::default()),
         };
         let append = self.entries_for(&report, &mut portions, context);
         let admission = Admitted { boot: report.boot, entry, has_voted, reported: context.now, portions };
@@ -189,7 +191,7 @@ impl Replica {
     }
 
     /// `None` if the log no longer reaches back that far.
-    fn entries_for(&self, report: &Report, portions: &mut Portions, context: &Context) -> Option<RaftMessage> {
+    fn entries_for(&self, report: &Report, portions: &mut CatchUpWindow, context: &Context) -> Option<RaftMessage> {
         let (log, commit) = (self.consensus.log(), self.consensus.commit());
         let agreed =
             if log.holds(report.last) { report.last } else { log.id_at(report.commit.index.min(log.last().index))? };

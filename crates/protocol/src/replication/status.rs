@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Replica;
 use crate::{
-    Ailment, Depth, Incarnation, Layout, Loss, Micros, NodeId, SECOND, ShardId,
+    Depth, HealthFault, Incarnation, Layout, Loss, Micros, NodeId, SECOND, ShardId,
     context::Context,
     log::{EntryId, Lineage, Members},
 };
@@ -33,7 +33,7 @@ pub struct ReplicaStatus {
     pub waiting_for: Vec<NodeId>,
     pub stalled_for: Option<Micros>,
     /// What its node finds wrong with the other members.
-    pub unwell: Vec<(NodeId, Ailment)>,
+    pub unwell: Vec<(NodeId, HealthFault)>,
     /// The term of the last commit that it knows of.
     pub committed_in: Incarnation,
     /// From a replica with the best log and no leader: why it does not restart the shard.

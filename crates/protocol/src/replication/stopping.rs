@@ -6,10 +6,10 @@
 //! And so does one whose calls wait for a silent home, since a crash at any time in that wait would close them.
 
 use super::Replica;
-use crate::{Ailment, NodeId, context::Context};
+use crate::{HealthFault, NodeId, context::Context};
 
 pub(super) fn is_stopping(node: NodeId, context: &Context) -> bool {
-    context.is_gone(node) || context.health.ailment(node) == Some(Ailment::Stopping)
+    context.is_gone(node) || context.health.ailment(node) == Some(HealthFault::Stopping)
 }
 
 impl Replica {

@@ -1,6 +1,6 @@
 //! Carrying out what a node asks of its host, or dying halfway through.
 
-use tidewater_protocol::{Ailment, Event, NodeId, Output, StoreChange};
+use tidewater_protocol::{Event, HealthFault, NodeId, Output, StoreChange};
 
 use super::{BootId, Cluster};
 use crate::Observation;
@@ -106,8 +106,8 @@ impl Cluster {
                 let newest = &mut self.leaders[usize::from(shard.0)];
                 *newest = (*newest).max(Some((*incarnation, node)));
             }
-            Event::PeerHealth { ailment: Some(Ailment::SlowAnswers), .. } => self.coverage.mark("peer found slow"),
-            Event::PeerHealth { ailment: Some(Ailment::SlowDisk), .. } => self.coverage.mark("disk found slow"),
+            Event::PeerHealth { ailment: Some(HealthFault::SlowAnswers), .. } => self.coverage.mark("peer found slow"),
+            Event::PeerHealth { ailment: Some(HealthFault::SlowDisk), .. } => self.coverage.mark("disk found slow"),
             // A replica that replays its log tells of old changes too.
             Event::MembersChanged { shard, index, voters } if *index > self.members[usize::from(shard.0)].0 => {
                 self.members[usize::from(shard.0)] = (*index, voters.clone());

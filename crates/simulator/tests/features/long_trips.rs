@@ -92,7 +92,7 @@ fn a_cold_start_is_refused_nothing_though_the_outside_takes_seconds() {
 }
 
 #[test]
-#[should_panic(expected = "right: 0")] // Known issue: journal/bug-cold-start-refused.md
+#[should_panic(expected = "right: 0")] // Known issue: journal/bugs/cold-start-refused.md
 fn nor_is_it_if_the_bound_has_long_been_full_when_the_first_answers_come() {
     let mut crowd = Crowd::at(1);
     crowd.cluster.conditions.outside_time = 3 * SECOND;
@@ -103,7 +103,7 @@ fn nor_is_it_if_the_bound_has_long_been_full_when_the_first_answers_come() {
 
 /// Until its first answer, nobody can know that it is not dead.
 #[test]
-#[should_panic(expected = "it was refused with room")] // Known issue: journal/bug-slow-outside-refused.md
+#[should_panic(expected = "it was refused with room")] // Known issue: journal/bugs/slow-outside-refused.md
 fn a_small_home_refuses_nobody_once_an_outside_that_has_turned_slow_has_answered() {
     let mut crowd = Crowd::at_a_small_home();
     crowd.retries = (u8::MAX, SECOND);

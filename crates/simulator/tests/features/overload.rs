@@ -83,7 +83,7 @@ fn stalls_that_were_waited_out_before_an_overload_get_nobody_refused_after_it() 
 
 /// As on a real node, a refusal takes a tenth of what a workflow does, and `Retry-After` is 10 s at most.
 #[test]
-#[should_panic(expected = "it still refuses")] // Known issue: journal/bug-refusals-outlast-cause.md
+#[should_panic(expected = "it still refuses")] // Known issue: journal/bugs/refusals-outlast-cause.md
 fn a_backlog_of_clients_who_never_give_up_is_worked_off_near_the_limit() {
     let (mut crowd, can_do) = (Crowd::at(1), 500);
     crowd.cluster.set_throttle(Throttle { shards: crowd.stock(), step_time: SECOND / can_do, distance: 0 });
@@ -297,7 +297,7 @@ fn nor_is_it_by_a_sudden_rush() {
 }
 
 #[test]
-#[should_panic(expected = "it was flooded")] // Known issue: journal/bug-narrow-outside.md
+#[should_panic(expected = "it was flooded")] // Known issue: journal/bugs/narrow-outside.md
 fn nor_is_it_by_a_rush_at_three_homes() {
     let mut crowd = Crowd::at(3);
     crowd.cluster.throttle_outside(SECOND / 50);
@@ -362,7 +362,7 @@ fn such_an_outage_lets_no_flood_in_afterwards() {
 }
 
 #[test]
-#[should_panic(expected = "it was left a backlog")] // Known issue: journal/bug-flood-after-outage.md
+#[should_panic(expected = "it was left a backlog")] // Known issue: journal/bugs/flood-after-outage.md
 fn nor_does_it_leave_three_homes_a_backlog() {
     let mut crowd = overload_and_hold_calls(Crowd::at(3), 3_000);
     crowd.come(2_000, 2);

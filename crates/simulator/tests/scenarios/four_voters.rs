@@ -268,7 +268,7 @@ fn restart_two_beside_a_half_promoted_fourth() -> (Stage, NodeId, NodeId) {
 }
 
 #[test]
-#[should_panic(expected = "none serves")] // Known issue: journal/bug-second-restart-waits.md
+#[should_panic(expected = "none serves")] // Known issue: journal/bugs/second-restart-waits.md
 fn the_old_three_do_without_a_fourth_voter_whose_promotion_is_only_in_a_log() {
     let (mut stage, ..) = restart_two_beside_a_half_promoted_fourth();
     assert!(serves(&mut stage), "all three are well, and none serves");

@@ -80,7 +80,7 @@ fn damage_that_has_healed_does_not_halt_a_shard_that_is_added_just_before_a_powe
 
 /// Each disk's other replicas catch up before the next is damaged. The new shard's cannot, as it has no leader yet.
 #[test]
-#[should_panic(expected = "it has nothing to lose")] // Known issue: journal/bug-unfounded-shard-halts.md
+#[should_panic(expected = "it has nothing to lose")] // Known issue: journal/bugs/unfounded-shard-halts.md
 fn nor_does_damage_to_a_shard_that_has_never_served() {
     let mut stage =
         Stage::on_shared_nodes(3, 1, Settings { checkpoint_interval: 3600 * SECOND, ..Settings::default() });

@@ -42,7 +42,7 @@ fn a_leader_on_a_slow_disk_gives_way_although_a_fifth_of_its_steps_are_slow() {
 }
 
 #[test]
-#[should_panic(expected = "both followers have complained")] // Known issue: journal/bug-excused-for-everything.md
+#[should_panic(expected = "both followers have complained")] // Known issue: journal/bugs/excused-for-everything.md
 fn a_leader_on_a_slow_network_gives_way_although_a_fifth_of_its_steps_are_slow() {
     run_slow_steps(5, Handicap::Delay(60 * MILLISECOND));
 }

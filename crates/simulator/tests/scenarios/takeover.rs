@@ -331,7 +331,7 @@ fn a_leader_that_is_voted_out_with_a_whole_backlog_in_one_slow_flush_and_comes_b
 }
 
 #[test]
-#[should_panic(expected = "of 900 calls were closed")] // Known issue: journal/bug-crashes-leave-many-unresolved.md
+#[should_panic(expected = "of 900 calls were closed")] // Known issue: journal/bugs/crashes-leave-many-unresolved.md
 fn a_leader_that_dies_just_as_its_calls_would_leave_closes_at_most_one_in_a_hundred() {
     let mut stage = Stage::new();
     let leader = release_a_backlog(&mut stage);

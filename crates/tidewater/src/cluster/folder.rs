@@ -24,7 +24,7 @@ use std::{
 
 use serde::Serialize;
 
-use super::{Certificates, ClusterInfo, Plan, Secret, Shape, private_file};
+use super::{Certificates, ClusterInfo, Plan, Secret, Topology, private_file};
 use crate::Error;
 
 const HAD_DATA: &str = "had-data";
@@ -150,7 +150,7 @@ impl Folder {
     }
 
     /// All of the folder's nodes do this at about the same time, and most find it done.
-    pub fn save_confirmed(&self, shape: &Shape) -> Result<(), Error> {
+    pub fn save_confirmed(&self, shape: &Topology) -> Result<(), Error> {
         let is_behind = |plan: &Plan| (plan.layout.version, !plan.is_unconfirmed) < (shape.layout.version, true);
         let outdated = || self.plan().map(|plan| Some(plan).filter(is_behind));
         if outdated()?.is_none() {

@@ -2,10 +2,10 @@
 
 use std::{fs, io, net::SocketAddr, path::Path};
 
-use tidewater_node::{Membership, Tenancies};
+use tidewater_node::{Generations, Membership};
 use tidewater_protocol::{NodeId, codec};
 
-use super::{Folder, Plan, Shape, private_file};
+use super::{Folder, Plan, Topology, private_file};
 use crate::Error;
 
 /// In a node's data folder, since its data cannot be read with an earlier shape. Only a grown cluster has one.
@@ -21,8 +21,8 @@ pub fn plan_for(folder: &Folder, node: &str) -> Result<Plan, Error> {
 }
 
 /// Nothing is lost by passing over a file that cannot be read: as a rule, the plan says the same.
-fn shape_in(data: &Path, cluster: &str) -> Option<Shape> {
-    let (owner, shape): (String, Shape) = serde_json::from_slice(&fs::read(data.join(SHAPE)).ok()?).ok()?;
+fn shape_in(data: &Path, cluster: &str) -> Option<Topology> {
+    let (owner, shape): (String, Topology) = serde_json::from_slice(&fs::read(data.join(SHAPE)).ok()?).ok()?;
     (owner == cluster).then_some(shape)
 }
 
@@ -31,13 +31,13 @@ pub fn take_up(folder: &Folder, plan: &Plan, node: NodeId, listen: SocketAddr) -
     let (name, own) = (plan.layout.node(node).name.clone(), folder.clone());
     let (path, data) = (folder.path().join("hosts").join(&name), folder.data(&name));
     let mut tenancies = match fs::read(&path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Tenancies::default(),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Generations::default(),
         read => unseal(&read.map_err(Error::file(&path))?).unwrap_or_else(|| {
             tracing::error!(file = %path.display(), "the list of hosts is damaged, and is learnt anew. Check the disk");
-            Tenancies::default()
+            Generations::default()
         }),
     };
-    let save_tenancies = move |tenancies: &Tenancies| {
+    let save_tenancies = move |tenancies: &Generations| {
         let json = serde_json::to_vec_pretty(&(checksum(tenancies), tenancies)).expect("it is plain data");
         private_file::replace(&own.keep_up("hosts")?, &name, &json)
     };
@@ -45,7 +45,7 @@ pub fn take_up(folder: &Folder, plan: &Plan, node: NodeId, listen: SocketAddr) -
         save_tenancies(&tenancies)?;
     }
     let (folder, cluster) = (folder.clone(), plan.cluster.clone());
-    let save_shape = move |shape: &Shape| {
+    let save_shape = move |shape: &Topology| {
         folder.save_confirmed(shape)?;
         if shape.layout.version == 0 || shape_in(&data, &cluster).is_some_and(|saved| saved.layout == shape.layout) {
             return Ok(());
@@ -62,11 +62,11 @@ pub fn take_up(folder: &Folder, plan: &Plan, node: NodeId, listen: SocketAddr) -
 }
 
 /// Claims spread, and the latest wins. So one that rot had made up would oust a sound machine everywhere.
-fn unseal(json: &[u8]) -> Option<Tenancies> {
-    let (found, tenancies): (String, Tenancies) = serde_json::from_slice(json).ok()?;
+fn unseal(json: &[u8]) -> Option<Generations> {
+    let (found, tenancies): (String, Generations) = serde_json::from_slice(json).ok()?;
     (found == checksum(&tenancies)).then_some(tenancies)
 }
 
-fn checksum(tenancies: &Tenancies) -> String {
+fn checksum(tenancies: &Generations) -> String {
     blake3::hash(&codec::encode(tenancies)).to_hex().to_string()
 }

@@ -26,4 +26,4 @@ pub(crate) use plan::{Plan, Tuning, digest, is_ingress};
 pub(crate) use ports::Ports;
 pub(crate) use proposal::{Newcomer, Proposal};
 pub(crate) use secret::{Secret, random_hex};
-pub(crate) use tidewater_node::{Place, Shape};
+pub(crate) use tidewater_node::{Place, Topology};

@@ -7,7 +7,7 @@ use tidewater_protocol::{
     Application, Layout, MILLISECOND, NodeId, NodeLayout, SECOND, Settings, ThreadId, check_file_name,
 };
 
-use super::{Certificates, Place, Shape, restored};
+use super::{Certificates, Place, Topology, restored};
 
 #[derive(Serialize, Deserialize)]
 pub struct Plan {
@@ -75,11 +75,11 @@ impl Plan {
         Settings { restored_shards: restored::shards_in(&self.cluster), ..self.tuning.settings() }
     }
 
-    pub fn shape(&self) -> Shape {
-        Shape { layout: self.layout.clone(), places: self.places.clone() }
+    pub fn shape(&self) -> Topology {
+        Topology { layout: self.layout.clone(), places: self.places.clone() }
     }
 
-    pub fn reshape(&mut self, shape: Shape) {
+    pub fn reshape(&mut self, shape: Topology) {
         (self.layout, self.places) = (shape.layout, shape.places);
     }
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{Growth, Layout, LayoutError};
 
-use super::{Place, Shape};
+use super::{Place, Topology};
 use crate::Error;
 
 /// It holds no layout. Each node works that out for itself, so a request cannot hand it a broken one.
@@ -29,7 +29,7 @@ pub struct Newcomer<'a> {
 
 impl Proposal {
     pub fn new(
-        shape: &Shape,
+        shape: &Topology,
         growth: Growth,
         mut place: impl FnMut(Newcomer) -> Result<Place, Error>,
     ) -> Result<Proposal, Error> {
@@ -42,7 +42,7 @@ impl Proposal {
         Ok(Proposal { layout_version: layout.version, growth, places: places.split_off(shape.places.len()) })
     }
 
-    pub fn apply_to(&self, shape: &Shape) -> Result<Shape, LayoutError> {
-        Ok(Shape { layout: shape.layout.grown(&self.growth)?, places: [&shape.places[..], &self.places].concat() })
+    pub fn apply_to(&self, shape: &Topology) -> Result<Topology, LayoutError> {
+        Ok(Topology { layout: shape.layout.grown(&self.growth)?, places: [&shape.places[..], &self.places].concat() })
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tidewater_node::Counters;
-pub use tidewater_protocol::{Ailment, JournalLine};
+pub use tidewater_protocol::{HealthFault, JournalLine};
 use tidewater_protocol::{Layout, Recovery, ShardStatus};
 
 pub use super::operator::{
@@ -34,7 +34,7 @@ pub struct UnwellReport {
     /// The machine that it runs on.
     pub machine: String,
     /// What is wrong.
-    pub ailment: Ailment,
+    pub ailment: HealthFault,
     /// The same, as a sentence.
     pub why: String,
 }

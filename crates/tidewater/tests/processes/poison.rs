@@ -398,7 +398,7 @@ pub fn a_step_that_ends_its_process_without_a_trace_ends_one_node_at_most() {
 }
 
 pub fn a_step_that_ends_its_process_by_a_bare_system_call_ends_one_node_at_most() {
-    // Known issue: journal/bug-poisonous-run.md
+    // Known issue: journal/bugs/poisonous-run.md
     should_panic("a second node has ended", || end_the_process_in_a_step(r#""handler vanishes by a system call""#));
 }
 
@@ -443,7 +443,7 @@ pub fn an_outside_whose_own_thread_crashes_pauses_its_run_alone() {
 }
 
 pub fn an_outside_whose_named_thread_crashes_ends_two_nodes_at_most() {
-    // Known issue: journal/bug-poisonous-run.md
+    // Known issue: journal/bugs/poisonous-run.md
     should_panic("a third node has ended", || {
         let site = Site::new();
         let (up, info) = site.up("--threads 1");
@@ -588,7 +588,7 @@ pub fn a_route_that_never_returns_keeps_no_ingress_for_good() {
 }
 
 pub fn a_task_that_a_route_has_left_and_that_never_returns_is_noticed() {
-    // Known issue: journal/bug-routes-task-keeps-ingress.md
+    // Known issue: journal/bugs/routes-task-keeps-ingress.md
     should_panic("the watchdog has not noticed", || {
         let (site, _up, info) = start();
         let (url, token) = (format!("{}/open", info.ingress[0]), info.token.clone());
@@ -645,7 +645,7 @@ pub fn a_step_that_hangs_is_blamed_though_nobody_reads_stderr_if_the_log_is_else
 }
 
 pub fn a_step_that_hangs_with_the_lock_of_the_applications_own_log_is_blamed_before_it_takes_a_second_node() {
-    // Known issue: journal/bug-hang-with-the-log-locked.md
+    // Known issue: journal/bugs/hang-with-the-log-locked.md
     should_panic("it has taken a second node", || {
         let site = Site::new();
         std::fs::write(site.beside(LOGS_TO_STDOUT), "").unwrap();

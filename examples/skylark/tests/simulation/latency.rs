@@ -1,6 +1,6 @@
 //! How many flushes a checkout waits for, in virtual time, where work takes none. And what a crash then rolls back.
 //!
-//!     cargo test --release -p skylark --test simulation latency -- --include-ignored --nocapture
+//!     cargo test --release -p skylark --features slow --test simulation latency -- --include-ignored --nocapture
 
 use std::{collections::HashMap, fmt, sync::Arc};
 

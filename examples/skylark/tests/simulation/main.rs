@@ -2,11 +2,14 @@
 
 mod audit;
 mod awaited_steps;
+#[cfg(feature = "slow")]
 mod faults;
 mod gateway;
 mod late_prices;
+#[cfg(feature = "slow")]
 mod latency;
 mod restore;
+#[cfg(feature = "slow")]
 mod scale;
 mod travelers;
 

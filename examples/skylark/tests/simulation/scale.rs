@@ -1,6 +1,6 @@
 //! The work of one node, in clusters of growing size: idle, at a fixed rate for each instance, and through a failure.
 //!
-//!     cargo test --release -p skylark --test simulation scale -- --include-ignored --nocapture
+//!     cargo test --release -p skylark --features slow --test simulation scale -- --include-ignored --nocapture
 
 use std::sync::Arc;
 

@@ -13,8 +13,8 @@ use super::{
 };
 use crate::{
     ingress::{Door, Ingress},
-    lobby::Lobby,
-    look_for_a_hang_up, socket,
+    look_for_a_hang_up,
+    net::{preauth::PreauthPool, socket},
 };
 
 const ORDER: &str = "POST / HTTP/1.1\r\n\r\n";
@@ -26,7 +26,7 @@ fn goes_on(sent: &[u8], hangs_up: bool) -> bool {
 
 /// The client then sends `flood` over and over, faster than the connection's thread reads.
 fn goes_on_before(sent: &[u8], hangs_up: bool, flood: Option<Vec<u8>>) -> bool {
-    let (listener, home) = (socket::listen(([127, 0, 0, 1], 0).into()).unwrap(), Lobby::start("home").unwrap());
+    let (listener, home) = (socket::listen(([127, 0, 0, 1], 0).into()).unwrap(), PreauthPool::start("home").unwrap());
     // As a socket grows to be in use. A new one holds no more than one turn reads.
     socket2::SockRef::from(&listener).set_recv_buffer_size(2 << 20).unwrap();
     let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
@@ -65,7 +65,8 @@ fn goes_on_before(sent: &[u8], hangs_up: bool, flood: Option<Vec<u8>>) -> bool {
             Ok::<_, Infallible>(Response::new(String::new()))
         }
     });
-    let (files, runtimes) = (crate::files::Files::new(1 << 20, &Default::default()), vec![home.runtime().clone()]);
+    let (files, runtimes) =
+        (crate::net::open_files::Files::new(1 << 20, &Default::default()), vec![home.runtime().clone()]);
     let door =
         Door { tls: None, credentials: Arc::new(|_| true), runtimes, most_connections: 8, files, memory: 1 << 30 };
     let _ingress = Ingress::open(listener, door, service).unwrap();

@@ -16,7 +16,7 @@ use tokio::{
 };
 
 use super::{budget::Budget, connection, guest::Guest, watchdog::TIMEOUT};
-use crate::lobby::Room;
+use crate::net::preauth::Room;
 
 /// `/slow` takes ten times the watchdog's timeout, and `/large` answers with more than the connection holds.
 fn connect() -> (DuplexStream, JoinHandle<()>) {

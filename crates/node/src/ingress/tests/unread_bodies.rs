@@ -13,9 +13,10 @@ use tokio::sync::Notify;
 
 use super::*;
 use crate::{
-    async_side::start_thread,
     ingress::{Door, Ingress},
-    look_for_a_hang_up, socket,
+    look_for_a_hang_up,
+    net::socket,
+    runtime::async_side::start_thread,
 };
 
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -26,7 +27,7 @@ fn post(path: &str, version: &str, length: usize) -> String {
 
 fn door() -> Door {
     let (files, runtimes) =
-        (crate::files::Files::new(1 << 20, &Default::default()), vec![start_thread("async", 0).unwrap()]);
+        (crate::net::open_files::Files::new(1 << 20, &Default::default()), vec![start_thread("async", 0).unwrap()]);
     let credentials = Arc::new(|_: &hyper::HeaderMap| true);
     Door { tls: None, credentials, runtimes, most_connections: 8, files, memory: 1 << 30 }
 }

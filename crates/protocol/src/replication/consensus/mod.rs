@@ -26,7 +26,7 @@ use self::{
 };
 use super::{
     RecoveredLog,
-    disk_record::Whereabouts,
+    disk_record::WalIndex,
     message::{RaftKind, RaftMessage},
 };
 use crate::{
@@ -56,7 +56,7 @@ pub struct Consensus {
     applicable: u64,
     /// The term that the disk has been given, if it has been given any in this boot.
     written_term: Option<Incarnation>,
-    whereabouts: Whereabouts,
+    whereabouts: WalIndex,
     is_damaged: bool,
     /// The first entries of the log that have not been given to the disk, and that a leader has not sent.
     unwritten: Option<u64>,

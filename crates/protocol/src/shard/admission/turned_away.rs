@@ -108,7 +108,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it counts as a newcomer")] // Known issue: journal/bug-seniority.md
+    #[should_panic(expected = "it counts as a newcomer")] // Known issue: journal/bugs/seniority.md
     fn and_that_place_is_from_its_first_try() {
         assert_eq!(tries_in_a_flood(2)[1], 10 * SECOND, "it counts as a newcomer");
     }

@@ -131,7 +131,7 @@ fn a_field_that_is_left_out_by_hand_counts() {
 }
 
 #[test]
-#[should_panic(expected = "it joined")] // Known issue: journal/bug-skipped-field-joins.md
+#[should_panic(expected = "it joined")] // Known issue: journal/bugs/skipped-field-joins.md
 fn also_once_a_later_build_writes_it_otherwise() {
     assert!(!joins(Old { flight: ByHand { coupon: None }, hotel: () }, new(FILLED, ())), "it joined");
 }

@@ -244,7 +244,7 @@ fn a_tuple_struct_that_can_skip_either_field_keeps_them_apart() {
 }
 
 #[test]
-#[should_panic(expected = "it came back as")] // Known issue: journal/bug-skipped-field-comes-back.md
+#[should_panic(expected = "it came back as")] // Known issue: journal/bugs/skipped-field-comes-back.md
 fn a_flattened_none_of_a_struct_with_no_fields_stays_none() {
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
     struct Fragile {}

@@ -85,7 +85,7 @@ fn and_in_an_untagged_variant_that_skips_a_value_of_its_own_choosing() {
 }
 
 #[test]
-#[should_panic(expected = "it came back as")] // Known issue: journal/bug-skipped-field-comes-back.md
+#[should_panic(expected = "it came back as")] // Known issue: journal/bugs/skipped-field-comes-back.md
 fn and_in_one_that_still_writes_two_fields() {
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
     #[serde(untagged)]

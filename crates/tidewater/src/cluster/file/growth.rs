@@ -9,7 +9,7 @@ use toml::Spanned;
 use super::{ClusterFile, Machine, PerService};
 use crate::{
     Error,
-    cluster::{Newcomer, Place, Proposal, Shape},
+    cluster::{Newcomer, Place, Proposal, Topology},
 };
 
 #[derive(Deserialize)]
@@ -36,7 +36,7 @@ impl ClusterFile {
     }
 
     /// Whether this is that cluster's file, and its first sections are the growths that gave the cluster this shape.
-    pub fn leads_to(&self, cluster: &str, shape: &Shape) -> Result<bool, Error> {
+    pub fn leads_to(&self, cluster: &str, shape: &Topology) -> Result<bool, Error> {
         let services = &shape.layout.services;
         let service = |it: &ServiceLayout| {
             let beside = it.beside.map(|earlier| services[earlier].name.clone());
@@ -50,7 +50,7 @@ impl ClusterFile {
     }
 
     /// The step that follows this shape, if the file has one.
-    pub fn proposal(&self, shape: &Shape) -> Result<Option<Proposal>, Error> {
+    pub fn proposal(&self, shape: &Topology) -> Result<Option<Proposal>, Error> {
         let layout_version = shape.layout.version + 1;
         let Some(sections) = self.contents.growth.get(..layout_version as usize) else { return Ok(None) };
         let machines = self.machines_at(layout_version);

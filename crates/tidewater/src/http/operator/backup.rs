@@ -14,7 +14,7 @@ use tidewater_protocol::{BackupStep, Capture, Request, Response, ShardId, ShardR
 use super::Operator;
 use crate::{
     Client, ClientError,
-    cluster::Shape,
+    cluster::Topology,
     http::{Ingress, Problem},
 };
 
@@ -23,7 +23,7 @@ pub const BACKUP: &str = "/v1/cluster/backup";
 /// One consistent state of the whole cluster, which its leaders keep for a while.
 #[derive(Serialize, Deserialize)]
 pub struct Captured {
-    pub shape: Shape,
+    pub shape: Topology,
     /// Each with the ticket under which to read it.
     pub captures: Vec<(Capture, u64)>,
 }

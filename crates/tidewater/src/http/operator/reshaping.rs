@@ -14,7 +14,7 @@ use tidewater_protocol::{NodeId, Request, Response, ShardId, ShardRequest, codec
 use super::Operator;
 use crate::{
     Client, ClientError,
-    cluster::{Proposal, Shape},
+    cluster::{Proposal, Topology},
     http::{Ingress, Problem},
 };
 
@@ -42,7 +42,7 @@ pub fn routes() -> Router<Ingress> {
 }
 
 /// Answers with the shape in force afterwards, which is another's if that was proposed first.
-async fn grow(Operator(client): Operator, body: Body<Proposal>) -> Result<Json<Shape>, Problem> {
+async fn grow(Operator(client): Operator, body: Body<Proposal>) -> Result<Json<Topology>, Problem> {
     let (proposal, shape) = (read(body)?, client.node().shape());
     if proposal.layout_version > shape.layout.version + 1 {
         return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, "this node lacks the edition before; try again"));

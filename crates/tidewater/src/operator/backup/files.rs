@@ -16,7 +16,7 @@ use tidewater_protocol::{Capture, Part, ShardId, codec};
 
 use crate::{
     Error,
-    cluster::{Shape, private_file},
+    cluster::{Topology, private_file},
 };
 
 const FORMAT: u32 = 12;
@@ -27,7 +27,7 @@ const WRONG_CHECKSUM: &str = "its checksum is wrong";
 pub struct Manifest {
     /// By the command's wall clock. Whatever was acknowledged before is in the backup.
     pub began_micros: u64,
-    pub shape: Shape,
+    pub shape: Topology,
     pub shards: Vec<SavedShard>,
 }
 

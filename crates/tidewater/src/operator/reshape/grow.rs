@@ -8,7 +8,7 @@ use tidewater_protocol::{Growth, NodeId};
 use super::Session;
 use crate::{
     Counts, Error,
-    cluster::{ClusterFile, Ports, Proposal, Shape},
+    cluster::{ClusterFile, Ports, Proposal, Topology},
     http::{operator::reshaping::SHAPE, reports::CountersReport},
 };
 
@@ -93,7 +93,7 @@ impl Session {
         let wanted = proposal.apply_to(&self.shape)?;
         self.check_founders(&wanted)?;
         self.demand_splittable(&wanted.layout)?;
-        let in_force: Shape = self.remote.post_json(SHAPE, proposal)?;
+        let in_force: Topology = self.remote.post_json(SHAPE, proposal)?;
         if in_force.layout != wanted.layout || !in_force.machines().eq(wanted.machines()) {
             return Err(Error::CannotGrow("another growth came first; look at `status`, and try again"));
         }
@@ -103,7 +103,7 @@ impl Session {
 
     /// A new shard waits for all three of its founders. A dead machine whose replicas have been rebuilt elsewhere is
     /// easily forgotten, since nothing else waits for it.
-    fn check_founders(&self, wanted: &Shape) -> Result<(), Error> {
+    fn check_founders(&self, wanted: &Topology) -> Result<(), Error> {
         let (layout, shards) = (&self.shape.layout, self.shards()?);
         let founders = wanted.layout.shards[layout.shards.len()..].iter().flat_map(|shard| &shard.founders);
         let is_idle = |node: &NodeId| shards.iter().all(|shard| !shard.replicas.contains(&layout.node(*node).name));

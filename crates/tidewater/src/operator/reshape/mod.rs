@@ -16,7 +16,7 @@ use self::{grow::GrowArgs, progress::Survey};
 use super::{Remote, Target};
 use crate::{
     Error,
-    cluster::{Folder, Shape, restored},
+    cluster::{Folder, Topology, restored},
     http::{
         operator::reshaping::{DRAINED, REBALANCE, SHAPE},
         reports::{ClusterReport, ShardReport},
@@ -81,7 +81,7 @@ struct Session {
     /// Whether every node runs on this host, without a cluster file.
     is_local: bool,
     cluster: String,
-    shape: Shape,
+    shape: Topology,
     json: bool,
     timeout: Duration,
 }

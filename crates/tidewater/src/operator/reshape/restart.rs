@@ -7,7 +7,7 @@ use crate::{
     Error,
     http::{
         operator::reshaping::{RESTART, RestartOrder},
-        reports::{Ailment, ClusterReport, CountersReport, ShardReport},
+        reports::{ClusterReport, CountersReport, HealthFault, ShardReport},
     },
 };
 
@@ -37,7 +37,7 @@ impl Session {
         self.wait_until(&format!("settling {machine}"), || {
             let ClusterReport { unwell, .. } = self.remote.get("/v1/cluster")?;
             let is_recovering =
-                |name: &String| unwell.iter().any(|it| it.node == *name && it.ailment == Ailment::Recovering);
+                |name: &String| unwell.iter().any(|it| it.node == *name && it.ailment == HealthFault::Recovering);
             let names = nodes.iter().map(|&node| &self.shape.layout.node(node).name);
             Ok(names.map(|name| (name, is_recovering(name).then(|| "is recovering".into()))).collect())
         })

@@ -10,7 +10,7 @@ use prometheus_client::{
     metrics::MetricType,
     registry::Registry,
 };
-use tidewater_protocol::{Ailment, Layout, NodeId, ShardStatus};
+use tidewater_protocol::{HealthFault, Layout, NodeId, ShardStatus};
 
 use super::Operator;
 use crate::{Answers, Counters, http::Problem};
@@ -60,7 +60,7 @@ type Labels = [(&'static str, String); 3];
 #[derive(Debug)]
 struct Scrape {
     nodes: Vec<(Labels, Option<Counters>)>,
-    unwell: Vec<(NodeId, Ailment)>,
+    unwell: Vec<(NodeId, HealthFault)>,
     shards: Vec<([(&'static str, String); 2], ShardStatus)>,
 }
 

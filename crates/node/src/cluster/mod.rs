@@ -1,0 +1,5 @@
+//! Which cluster this node belongs to, that cluster's topology, and which process is each node.
+
+pub mod founding;
+pub mod generation;
+pub mod topology;

@@ -1,0 +1,79 @@
+//! What a node has done since its process started.
+
+use std::{
+    collections::BTreeMap,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Instant,
+};
+
+use nix::sys::{
+    resource::{UsageWho, getrusage},
+    time::TimeValLike,
+};
+use serde::{Deserialize, Serialize};
+use tidewater_protocol::Unavailable;
+use tidewater_storage::SetAside;
+
+use crate::{Answers, Refused, handle::Shared, runtime::mailbox::Progress};
+
+/// Plain numbers, kept by the main thread.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// When the process started, by its wall clock.
+    pub started_micros: u64,
+    /// Rounds of reading, running the protocol and writing, on all threads.
+    pub turns: u64,
+    pub requests: u64,
+    pub messages_sent: u64,
+    pub messages_received: u64,
+    /// Not sent, because too much was already waiting for the peer.
+    pub messages_dropped: u64,
+    pub bytes_sent: u64,
+    /// Of those, the tags of chains and their results.
+    pub tag_bytes_sent: u64,
+    pub bytes_received: u64,
+    /// Socket reads and writes, each of which may carry many messages.
+    pub reads: u64,
+    pub writes: u64,
+    pub open_links: u64,
+    /// Nodes that are reached through a relay at present.
+    pub detours: u64,
+    pub flushes: u64,
+    pub bytes_flushed: u64,
+    pub outside_calls: u64,
+    /// Times that this node began to lead a shard.
+    pub elections: u64,
+    pub actions_discarded: u64,
+    /// Times that the node started afresh inside its process, after a disk error or a panic.
+    pub reboots: u64,
+    /// What its replicas have taken out of use, and an operator has not removed.
+    pub set_aside: Option<SetAside>,
+    /// For all of the process's threads.
+    pub cpu_micros: u64,
+    pub context_switches: u64,
+    pub peak_memory_bytes: u64,
+    /// Only for an ingress that has answered.
+    pub answers: Option<Answers>,
+    /// The requests that came in here and got a retryable error, by its reason.
+    pub refused: BTreeMap<Unavailable, Refused>,
+}
+
+impl Counters {
+    /// A copy, with what each thread and the operating system count filled in.
+    pub(crate) fn snapshot(&self, Shared { mailboxes: threads, refusals, .. }: &Shared) -> Counters {
+        const MEMORY_UNIT: u64 = if cfg!(target_os = "macos") { 1 } else { 1024 };
+        let Ok(usage) = getrusage(UsageWho::RUSAGE_SELF) else { return self.clone() };
+        let sum = |count: fn(&Progress) -> &AtomicU64| threads.iter().map(|it| count(&it.progress).load(Relaxed)).sum();
+        Counters {
+            turns: sum(|thread| &thread.turns),
+            requests: sum(|thread| &thread.requests),
+            outside_calls: sum(|thread| &thread.outside_calls),
+            cpu_micros: (usage.user_time() + usage.system_time()).num_microseconds() as u64,
+            context_switches: (usage.voluntary_context_switches() + usage.involuntary_context_switches()) as u64,
+            peak_memory_bytes: usage.max_rss() as u64 * MEMORY_UNIT,
+            answers: Answers::so_far(),
+            refused: refusals.so_far(Instant::now()),
+            ..self.clone()
+        }
+    }
+}

@@ -1,0 +1,269 @@
+//! How two nodes show each other who they are.
+//!
+//! Each sends a greeting with a fresh challenge, then a keyed hash of both greetings. The secret never travels, and a
+//! recorded proof is of no use on another connection. With TLS all of this happens inside it, and the hash covers the
+//! session, so that a proof cannot be passed on either. Without, what follows is neither encrypted nor signed.
+//!
+//! Some objections need what only one end knows. That end sends the hash of its proof and its objection in place of the
+//! proof, so neither end gets a link, and both can say why.
+
+use std::{
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+};
+
+use tidewater_protocol::{Layout, NodeId};
+
+use crate::{ClusterKey, Generations, cluster::generation::Claim};
+
+/// Raise it whenever the handshake, the frames or any message changes its encoding.
+const WIRE_VERSION: u16 = 22;
+const MAGIC: &[u8; 4] = b"TIDE";
+const CHALLENGE_BYTES: usize = 16;
+const GREETING_BYTES: usize = MAGIC.len()
+    + size_of::<(u16, NodeId)>()
+    + blake3::OUT_LEN
+    + size_of::<u32>()
+    + size_of::<u64>()
+    + Claim::BYTES
+    + CHALLENGE_BYTES;
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum Refusal {
+    #[error(
+        "it does not speak Tidewater's protocol; check that nothing else uses this port, and that all machines agree on TLS"
+    )]
+    NotANode,
+    #[error("it speaks wire version {0} and this node speaks {WIRE_VERSION}; run the same build on every machine")]
+    Version(u16),
+    #[error("it belongs to another cluster; give every machine the same cluster file")]
+    OtherCluster,
+    #[error("it has grown in another way than this node; give every machine the same cluster file")]
+    OtherGrowth,
+    #[error(
+        "one of the two has a cluster file with a growth that the cluster has not made; run `grow` with that file, or if the cluster cannot serve without that machine, start it in an empty folder with the file as it was before that growth"
+    )]
+    NotGrown,
+    #[error(
+        "it belongs to another cluster that was begun with the same file; stop all machines of the one that is not wanted, and then start them in empty folders, with the newest file"
+    )]
+    OtherFounding,
+    #[error("it is the former host of a machine that has got a new one; switch it off")]
+    FormerHost,
+    #[error(
+        "it knows of a newer host for this machine; switch this one off, or if this is the newer, see \"A new host\" in the guide to growing"
+    )]
+    Replaced,
+    #[error("it says that it is node {}, which does not belong at that address; check the cluster file", .0.0)]
+    WrongNode(NodeId),
+    #[error("it says that it is node {}, and its certificate is not for that node's address, {}; give every machine the same cluster file, and its own certificate", .0.0, .1)]
+    WrongCertificate(NodeId, IpAddr),
+    #[error("it does not hold this cluster's secret; copy the same secret file to every machine")]
+    WrongSecret,
+    #[error("TLS failed ({0}); check that all machines agree on TLS, and have certificates from one authority")]
+    Tls(rustls::Error),
+}
+
+#[derive(Clone)]
+pub struct Identity {
+    pub node: NodeId,
+    pub key: ClusterKey,
+    /// Where each node of the cluster listens.
+    pub addresses: Arc<[SocketAddr]>,
+    pub layout_version: LayoutVersion,
+    pub tenancies: Generations,
+}
+
+/// Of the layout.
+#[derive(Clone)]
+pub struct LayoutVersion {
+    /// Of each version so far. The first needs none, because the cluster's name vouches for it.
+    digests: Arc<[u64]>,
+    /// The cluster is known to have reached it. Otherwise only a cluster file says so.
+    is_confirmed: bool,
+}
+
+impl Default for LayoutVersion {
+    fn default() -> LayoutVersion {
+        LayoutVersion { digests: [0].into(), is_confirmed: true }
+    }
+}
+
+impl LayoutVersion {
+    pub fn of(layout: &Layout, is_confirmed: bool) -> LayoutVersion {
+        let grown = layout.ancestors.iter().copied().chain([layout.digest()]).skip(1);
+        LayoutVersion { digests: [0].into_iter().chain(grown).collect(), is_confirmed }
+    }
+
+    pub fn number(&self) -> u32 {
+        self.digests.len() as u32 - 1
+    }
+
+    /// A peer that is further on does the judging.
+    fn objection_to(&self, number: u32, digest: u64) -> Option<Objection> {
+        if *self.digests.get(number as usize)? != digest {
+            Some(Objection::OtherGrowth)
+        } else {
+            (number < self.number() && !self.is_confirmed).then_some(Objection::NotGrown)
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Objection {
+    OtherFounding,
+    OtherGrowth,
+    NotGrown,
+    FormerHost,
+}
+
+impl Objection {
+    const ALL: [Objection; 4] =
+        [Objection::OtherFounding, Objection::OtherGrowth, Objection::NotGrown, Objection::FormerHost];
+
+    fn in_place_of(self, proof: blake3::Hash) -> blake3::Hash {
+        blake3::keyed_hash(proof.as_bytes(), &[self as u8])
+    }
+
+    fn refusal(self, is_own: bool) -> Refusal {
+        match self {
+            Objection::OtherFounding => Refusal::OtherFounding,
+            Objection::OtherGrowth => Refusal::OtherGrowth,
+            Objection::NotGrown => Refusal::NotGrown,
+            Objection::FormerHost if is_own => Refusal::FormerHost,
+            Objection::FormerHost => Refusal::Replaced,
+        }
+    }
+}
+
+impl Identity {
+    pub fn address_of(&self, node: NodeId) -> SocketAddr {
+        self.addresses[usize::from(node.0)]
+    }
+
+    pub fn knows(&self, node: NodeId) -> bool {
+        usize::from(node.0) < self.addresses.len()
+    }
+
+    fn cluster_hash(&self) -> [u8; blake3::OUT_LEN] {
+        blake3::hash(self.key.cluster.as_bytes()).into()
+    }
+}
+
+pub type Binding = [u8; 32];
+
+pub struct Handshake {
+    /// Whom this end dialled, if it is the end that did.
+    dialled: Option<NodeId>,
+    greeting: Vec<u8>,
+    /// Who the peer claims to be, and the proof that it owes.
+    awaited: Option<(NodeId, blake3::Hash)>,
+    objection: Option<Objection>,
+    /// What only the two ends of the TLS session know. Zeros without one.
+    pub binding: Binding,
+    pub peers_layout_version: u32,
+    pub peers_claim: Claim,
+}
+
+impl Handshake {
+    pub fn new(identity: &Identity, dialled: Option<NodeId>) -> Handshake {
+        let mut challenge = [0; CHALLENGE_BYTES];
+        getrandom::fill(&mut challenge).expect("the system supplies randomness");
+        let (version, node, cluster) = (WIRE_VERSION, identity.node.0, identity.cluster_hash());
+        let number = identity.layout_version.number();
+        let greeting = [
+            &MAGIC[..],
+            &version.to_le_bytes(),
+            &node.to_le_bytes(),
+            &cluster,
+            &number.to_le_bytes(),
+            &identity.layout_version.digests[number as usize].to_le_bytes(),
+            &identity.tenancies.claim_of(identity.node).to_bytes(),
+            &challenge,
+        ];
+        let (greeting, binding, peers_claim) = (greeting.concat(), Binding::default(), Claim::default());
+        Handshake { dialled, greeting, awaited: None, objection: None, binding, peers_layout_version: 0, peers_claim }
+    }
+
+    /// To be sent first.
+    pub fn greeting(&self) -> &[u8] {
+        &self.greeting
+    }
+
+    /// Takes what it can off `received`, and names the peer once that has proved itself.
+    pub fn advance(
+        &mut self,
+        identity: &Identity,
+        received: &mut &[u8],
+        mut send: impl FnMut(&[u8]),
+    ) -> Result<Option<NodeId>, Refusal> {
+        if self.awaited.is_none() {
+            let Some(theirs) = received.split_off(..GREETING_BYTES) else { return Ok(None) };
+            let peer = self.check_greeting(identity, theirs)?;
+            let is_dialler = self.dialled.is_some();
+            let own = proof(identity, &self.binding, is_dialler, &self.greeting, theirs);
+            send(self.objection.map_or(own, |objection| objection.in_place_of(own)).as_bytes());
+            self.awaited = Some((peer, proof(identity, &self.binding, !is_dialler, theirs, &self.greeting)));
+        }
+        let Some(((peer, owed), given)) = self.awaited.zip(received.split_off(..blake3::OUT_LEN)) else {
+            return Ok(None);
+        };
+        // A `Hash` compares in constant time.
+        let theirs = Objection::ALL.into_iter().find(|objection| objection.in_place_of(owed) == *given);
+        match (self.objection, theirs) {
+            (_, None) if owed != *given => Err(Refusal::WrongSecret),
+            (Some(objection), _) => Err(objection.refusal(true)),
+            (None, Some(objection)) => Err(objection.refusal(false)),
+            (None, None) => Ok(Some(peer)),
+        }
+    }
+
+    fn check_greeting(&mut self, identity: &Identity, greeting: &[u8]) -> Result<NodeId, Refusal> {
+        let Some(&[version_low, version_high, node_low, node_high, ref rest @ ..]) = greeting.strip_prefix(MAGIC)
+        else {
+            return Err(Refusal::NotANode);
+        };
+        let version = u16::from_le_bytes([version_low, version_high]);
+        let peer = NodeId(u16::from_le_bytes([node_low, node_high]));
+        let mut fields = &rest[blake3::OUT_LEN..];
+        self.peers_layout_version = u32::from_le_bytes(field(&mut fields));
+        let digest = u64::from_le_bytes(field(&mut fields));
+        self.peers_claim = Claim::from_bytes(field(&mut fields));
+        let is_ousted = identity.tenancies.has_ousted(peer, self.peers_claim);
+        let is_other = identity.tenancies.founding().is_other_than(self.peers_claim.founding);
+        self.objection = (is_other.then_some(Objection::OtherFounding))
+            .or(identity.layout_version.objection_to(self.peers_layout_version, digest))
+            .or(is_ousted.then_some(Objection::FormerHost));
+        // A node that a later growth has added may call, to tell of that growth.
+        let may_exist = identity.knows(peer) || self.peers_layout_version > identity.layout_version.number();
+        if version != WIRE_VERSION {
+            Err(Refusal::Version(version))
+        } else if !rest.starts_with(&identity.cluster_hash()) {
+            Err(Refusal::OtherCluster)
+        } else if !(may_exist || self.objection.is_some()) || self.dialled.is_some_and(|node| node != peer) {
+            Err(Refusal::WrongNode(peer))
+        } else {
+            Ok(peer)
+        }
+    }
+}
+
+fn field<const N: usize>(fields: &mut &[u8]) -> [u8; N] {
+    let (first, rest) = fields.split_first_chunk().expect("a greeting has a fixed length");
+    *fields = rest;
+    *first
+}
+
+/// It covers the prover's role, so that nobody can hand a node its own proof back.
+fn proof(
+    identity: &Identity,
+    binding: &Binding,
+    by_dialler: bool,
+    provers_greeting: &[u8],
+    other_greeting: &[u8],
+) -> blake3::Hash {
+    blake3::keyed_hash(
+        &identity.key.secret,
+        &[&[u8::from(by_dialler)][..], binding, provers_greeting, other_greeting].concat(),
+    )
+}

@@ -1,0 +1,99 @@
+//! A machine's certificates, made ready for its links and its ingress.
+
+use std::{net::IpAddr, sync::Arc};
+
+use rustls::{
+    ClientConfig, RootCertStore, ServerConfig,
+    client::{Resumption, WebPkiServerVerifier, verify_server_name},
+    crypto::{CryptoProvider, ring},
+    pki_types::{
+        CertificateDer, PrivateKeyDer,
+        pem::{self, PemObject},
+    },
+    server::{ParsedCertificate, VerifierBuilderError, WebPkiClientVerifier},
+    version::TLS13,
+};
+
+use crate::net::{
+    short_chains::{ShortChains, check_length},
+    signatures::Signet,
+};
+
+#[derive(Debug, thiserror::Error)]
+pub enum TlsError {
+    /// Without the parser's own words, which may quote the key.
+    #[error("a file holds no certificate or key in PEM form")]
+    NotPem,
+    #[error("the machine's certificate is not for its address, {0}")]
+    WrongAddress(IpAddr),
+    #[error(transparent)]
+    Authority(#[from] VerifierBuilderError),
+    #[error(transparent)]
+    Refused(#[from] rustls::Error),
+}
+
+impl From<pem::Error> for TlsError {
+    fn from(_: pem::Error) -> TlsError {
+        TlsError::NotPem
+    }
+}
+
+/// It has no `Debug`, so that it cannot end up in a log.
+#[derive(Clone)]
+pub struct Tls {
+    pub(crate) dialling: Arc<ClientConfig>,
+    /// Demands a certificate of the peer.
+    pub(crate) accepting: Arc<ServerConfig>,
+    /// Demands none: clients show a token instead.
+    pub(crate) ingress: Arc<ServerConfig>,
+    pub(crate) signet: Arc<Signet>,
+}
+
+impl Tls {
+    /// Takes PEM. The certificate must be for `address`, because that is what peers check.
+    pub fn new(authority: &str, certificate: &str, key: &str, address: IpAddr) -> Result<Tls, TlsError> {
+        let provider = cryptography();
+        let (chain, key) = (certificates(certificate)?, PrivateKeyDer::from_pem_slice(key.as_bytes())?);
+        if !is_for(&chain[0], address) {
+            return Err(TlsError::WrongAddress(address));
+        }
+        check_length(&chain[1..])?;
+        let mut roots = RootCertStore::empty();
+        certificates(authority)?.into_iter().try_for_each(|root| roots.add(root))?;
+        let roots = Arc::new(roots);
+
+        let verifier = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+        let verifier = Arc::new(ShortChains(verifier));
+        let signet = Signet::new(&provider, (&chain, key.clone_key()), verifier.clone())?.into();
+        let mut dialling = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])?
+            .dangerous()
+            .with_custom_certificate_verifier(verifier)
+            .with_client_auth_cert(chain.clone(), key.clone_key())?;
+        let server = || ServerConfig::builder_with_provider(provider.clone()).with_protocol_versions(&[&TLS13]);
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+        let mut accepting = server()?
+            .with_client_cert_verifier(Arc::new(ShortChains(verifier)))
+            .with_single_cert(chain.clone(), key.clone_key())?;
+        // Links live long, so each may as well show its certificate afresh.
+        (dialling.resumption, accepting.send_tls13_tickets) = (Resumption::disabled(), 0);
+        let mut ingress = server()?.with_no_client_auth().with_single_cert(chain, key)?;
+        ingress.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+        Ok(Tls { dialling: dialling.into(), accepting: accepting.into(), ingress: ingress.into(), signet })
+    }
+}
+
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds with a C compiler alone")]
+pub fn cryptography() -> Arc<CryptoProvider> {
+    Arc::new(ring::default_provider())
+}
+
+pub(crate) fn is_for(certificate: &CertificateDer, address: IpAddr) -> bool {
+    ParsedCertificate::try_from(certificate).is_ok_and(|parsed| verify_server_name(&parsed, &address.into()).is_ok())
+}
+
+/// At least one.
+fn certificates(text: &str) -> Result<Vec<CertificateDer<'static>>, TlsError> {
+    let found: Vec<_> = CertificateDer::pem_slice_iter(text.as_bytes()).collect::<Result<_, _>>()?;
+    if found.is_empty() { Err(TlsError::NotPem) } else { Ok(found) }
+}

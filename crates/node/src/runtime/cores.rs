@@ -1,0 +1,57 @@
+//! How many threads a node runs, given its share of the host's cores.
+
+use tidewater_protocol::NodeId;
+
+use crate::Topology;
+
+const MOST_SHARD_THREADS: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Cores {
+    /// The host's, divided among the nodes that run on it.
+    pub share: f32,
+    pub shard_threads: usize,
+    pub async_threads: usize,
+    /// Whether a thread may look for work for a moment before it sleeps, without keeping another from a core.
+    pub has_spare: bool,
+}
+
+impl Cores {
+    pub fn of(node: NodeId, shape: &Topology, shard_threads: Option<usize>) -> Cores {
+        let neighbours = nodes_on_host_of(node, shape);
+        let cores =
+            Cores::for_share(std::thread::available_parallelism().map_or(1, usize::from) as f32 / neighbours as f32);
+        Cores { shard_threads: shard_threads.unwrap_or(cores.shard_threads), ..cores }
+    }
+
+    fn for_share(share: f32) -> Cores {
+        let cores = share as usize;
+        let async_threads = ((cores + 1) / 3).max(1);
+        // Passing messages between threads costs as much as a second thread gains, so it takes three to be worth it.
+        let shard_threads = if cores < 4 { 1 } else { (1 + async_threads).clamp(3, MOST_SHARD_THREADS) };
+        Cores { share, shard_threads, async_threads, has_spare: cores >= 8 }
+    }
+}
+
+pub fn nodes_on_host_of(node: NodeId, shape: &Topology) -> usize {
+    let host = |place: &crate::Place| Some(place.listen.ip()).filter(|address| !address.is_loopback());
+    let own = host(&shape.places[usize::from(node.0)]);
+    shape.places.iter().filter(|place| host(place) == own).count()
+}
+
+/// For a thread that works in short bursts. Woken onto a busy core, it then runs at once, and not milliseconds later.
+/// It needs no privilege, and kernels before 6.12 ignore it.
+pub fn ask_for_short_slices() {
+    #[cfg(target_os = "linux")]
+    {
+        use nix::libc::{SYS_sched_getattr, SYS_sched_setattr, sched_attr, syscall};
+        // SAFETY: all zeros are a valid `sched_attr`, and both calls are given its true size.
+        unsafe {
+            let mut attributes: sched_attr = std::mem::zeroed();
+            if syscall(SYS_sched_getattr, 0, &raw mut attributes, size_of::<sched_attr>(), 0) == 0 {
+                attributes.sched_runtime = 100_000;
+                syscall(SYS_sched_setattr, 0, &raw const attributes, 0);
+            }
+        }
+    }
+}

@@ -1,0 +1,13 @@
+//! The node's threads: what each does, how it sleeps, and how the others reach it.
+
+pub mod applying;
+pub mod async_side;
+pub mod calls;
+pub mod clock;
+pub mod cores;
+pub mod mailbox;
+pub mod poller;
+pub mod reply;
+pub mod resting;
+pub mod shards;
+pub mod utilization;

@@ -1,0 +1,233 @@
+//! What every thread does for its shards, and the life of a thread that does nothing else.
+
+use std::{
+    io,
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::{Arc, atomic::Ordering::Relaxed},
+    thread,
+};
+
+use rustc_hash::FxHashMap;
+use tidewater_protocol::{
+    Input, LONGEST_TURN, Micros, Output, Request, Response, ShardThread, Store, StoreError, ThreadBoot, ThreadId,
+    Unavailable, visit::Doorway,
+};
+
+use crate::{
+    driver::Fault,
+    runtime::{
+        applying::Applying,
+        async_side::{Jobs, Reply},
+        calls::OwedAnswer,
+        clock::Clock,
+        mailbox::{Envelope, ForMain, Mail, Mailbox, Mailboxes},
+        resting::Rests,
+        utilization::Utilization,
+    },
+    watchdog::{NewPosts, Post},
+};
+
+/// Requests that may wait for their answers on one thread. More are refused at once.
+const REQUESTS_IN_FLIGHT: usize = 100_000;
+
+/// A look at the clock costs a fair part of passing a message on.
+const WORK_BETWEEN_LOOKS: usize = 4;
+
+/// As for the main thread, since applications' code runs on all of them alike.
+const STACK_BYTES: usize = 8 << 20;
+
+/// How one thread, in one boot of the node, reaches the others.
+pub struct Wiring {
+    pub thread: ThreadId,
+    pub boot_id: u64,
+    pub mailboxes: Mailboxes,
+    pub jobs: Jobs,
+    pub clock: Clock,
+    pub posts: NewPosts,
+}
+
+/// Of the store: one for the thread, and one for the thread that applies its followers' entries.
+pub type Readers = [Box<dyn Store + Send>; 2];
+
+pub struct Shards {
+    protocol: ShardThread,
+    wiring: Wiring,
+    doorway: &'static Doorway,
+    applying: Applying,
+    replies: FxHashMap<u64, Reply>,
+    is_leaving: bool,
+    mail: Mail,
+    turn: Turn,
+    utilization: Utilization,
+    // These are empty between turns, and kept for their capacity.
+    outputs: Vec<Output>,
+    /// By thread.
+    outgoing: Vec<Vec<Envelope>>,
+}
+
+/// The reading of one turn's mail.
+#[derive(Default)]
+struct Turn {
+    began: Micros,
+    /// When the first piece of work was taken, and how many have been.
+    work_began: Micros,
+    work_taken: usize,
+}
+
+impl Turn {
+    /// Work gets its time however long the rest has taken, or it could starve.
+    fn has_time_for_work(&mut self, clock: Clock) -> bool {
+        if self.work_taken == 0 {
+            self.work_began = clock.now();
+        }
+        self.work_taken += 1;
+        !self.work_taken.is_multiple_of(WORK_BETWEEN_LOOKS) || clock.now() < self.work_began + LONGEST_TURN
+    }
+}
+
+impl Shards {
+    pub fn start(part: ThreadBoot, [store, second]: Readers, wiring: Wiring) -> Result<Shards, Fault> {
+        let protocol = ShardThread::start(wiring.clock.now(), part, store)?;
+        let post = Post::of_this_thread();
+        let doorway = post.doorway;
+        wiring.posts.lock().push((wiring.thread, post));
+        Ok(Shards {
+            doorway,
+            applying: Applying::start(wiring.thread, second)?,
+            protocol,
+            outgoing: wiring.mailboxes.iter().map(|_| vec![]).collect(),
+            utilization: Utilization::of_this_thread(wiring.clock.now()),
+            wiring,
+            replies: FxHashMap::default(),
+            is_leaving: false,
+            mail: Mail::default(),
+            turn: Turn::default(),
+            outputs: vec![],
+        })
+    }
+
+    /// Runs them on a thread of their own, until the node's boot ends. If the thread fails, that ends the boot.
+    pub fn spawn(part: ThreadBoot, store: Readers, wiring: Wiring, rests: Rests) -> io::Result<()> {
+        let (mailboxes, boot_id, name) =
+            (wiring.mailboxes.clone(), wiring.boot_id, format!("shards-{}", wiring.thread.0));
+        let live = move || Shards::start(part, store, wiring)?.run(rests);
+        let run = move || {
+            if let Err(fault) = catch_unwind(AssertUnwindSafe(live)).unwrap_or(Err(Fault::Panic)) {
+                mailboxes.of(ThreadId::MAIN).post(boot_id, [Envelope::ForMain(ForMain::Failed(fault))]);
+            }
+        };
+        thread::Builder::new().name(name).stack_size(STACK_BYTES).spawn(run).map(drop)
+    }
+
+    fn run(mut self, mut rests: Rests) -> Result<(), Fault> {
+        let (this, clock, mut for_main) = (thread::current(), self.wiring.clock, vec![]);
+        self.mailbox().wake_with(self.wiring.boot_id, Arc::new(move || this.unpark()));
+        while self.collect_mail() {
+            self.tell_if_busy(&rests);
+            while self.read_mail().is_some() {}
+            let due = self.poll(&mut for_main)?;
+            let outputs = for_main.drain(..).map(|output| Envelope::ForMain(ForMain::Output(output)));
+            self.outgoing[ThreadId::MAIN.index()].extend(outputs);
+            self.send_envelopes();
+            rests.until(if self.has_mail() { 0 } else { due }, clock, |longest| {
+                if !longest.is_zero() && !self.mailbox().is_filled() {
+                    thread::park_timeout(longest);
+                }
+                Ok(self.mailbox().is_filled())
+            })?;
+        }
+        Ok(())
+    }
+
+    fn mailbox(&self) -> &Mailbox {
+        self.wiring.mailboxes.of(self.wiring.thread)
+    }
+
+    /// Queues an input until [`send_envelopes`](Self::send_envelopes). This thread's own wait for its next reading of
+    /// mail.
+    pub fn deliver(&mut self, thread: ThreadId, input: Input) {
+        self.outgoing[thread.index()].push(Envelope::Input(input));
+    }
+
+    pub fn send_envelopes(&mut self) {
+        for (thread, envelopes) in (0..).map(ThreadId).zip(&mut self.outgoing) {
+            if thread != self.wiring.thread && !envelopes.is_empty() {
+                self.wiring.mailboxes.of(thread).post(self.wiring.boot_id, envelopes.drain(..));
+            }
+        }
+        self.wiring.jobs.hand_over();
+        self.applying.hand_over();
+    }
+
+    pub fn tell_if_busy(&mut self, rests: &Rests) {
+        if self.utilization.is_found_busy(self.turn.began, rests.spun) {
+            self.outgoing.iter_mut().for_each(|thread| thread.push(Envelope::Input(Input::Busy)));
+        }
+    }
+
+    pub fn has_mail(&self) -> bool {
+        !self.outgoing[self.wiring.thread.index()].is_empty() || !self.mail.is_empty() || self.mailbox().is_filled()
+    }
+
+    /// Begins a turn. Says whether the node's boot goes on.
+    pub fn collect_mail(&mut self) -> bool {
+        let Wiring { thread, boot_id, ref mailboxes, clock, .. } = self.wiring;
+        self.doorway.set_overdue(None);
+        self.turn = Turn { began: clock.now(), ..Turn::default() };
+        mailboxes.of(thread).collect(boot_id, self.outgoing[thread.index()].drain(..), &mut self.mail)
+    }
+
+    /// Gives the protocol this turn's inputs, and stops at each envelope that is not for it.
+    pub fn read_mail(&mut self) -> Option<ForMain> {
+        loop {
+            match self.mail.next(|| self.turn.has_time_for_work(self.wiring.clock))? {
+                Envelope::Request(request, reply) => self.admit(self.turn.began, request, reply),
+                Envelope::Input(input) => {
+                    self.is_leaving |= matches!(input, Input::Leave);
+                    self.protocol.handle(self.turn.began, input);
+                }
+                Envelope::ForMain(envelope) => return Some(envelope),
+            }
+        }
+    }
+
+    fn admit(&mut self, now: Micros, request: Request, reply: Reply) {
+        if self.replies.len() >= REQUESTS_IN_FLIGHT {
+            return self.wiring.jobs.respond(reply, Response::Unavailable(Unavailable::Overloaded));
+        }
+        let ticket = self.mailbox().progress.requests.fetch_add(1, Relaxed);
+        self.replies.insert(ticket, reply);
+        self.protocol.handle(now, Input::Request { ticket, request });
+    }
+
+    /// Lets the protocol run, and says when it must again. What needs the links or the disk goes to `for_main`.
+    pub fn poll(&mut self, for_main: &mut Vec<Output>) -> Result<Micros, StoreError> {
+        let due = self.protocol.poll(self.wiring.clock.now(), &mut self.outputs)?;
+        let Wiring { thread, boot_id, ref mailboxes, ref mut jobs, .. } = self.wiring;
+        let progress = &mailboxes.of(thread).progress;
+        progress.turns.fetch_add(1, Relaxed);
+        if self.is_leaving {
+            progress.has_handed_over.store(self.protocol.has_handed_over(), Relaxed);
+            if self.protocol.has_calls_under_way() {
+                progress.last_calling.store(self.wiring.clock.now(), Relaxed);
+            }
+        }
+        for output in self.outputs.drain(..) {
+            match output {
+                Output::Local { thread, input } => self.outgoing[thread.index()].push(Envelope::Input(input)),
+                Output::CallOutside { ticket, call } => {
+                    progress.outside_calls.fetch_add(1, Relaxed);
+                    jobs.call_outside(OwedAnswer::new(mailboxes.clone(), thread, boot_id, ticket), call);
+                }
+                Output::Respond { ticket, response } => {
+                    if let Some(reply) = self.replies.remove(&ticket) {
+                        jobs.respond(reply, response);
+                    }
+                }
+                Output::Apply(batch) => self.applying.add(batch),
+                output => for_main.push(output),
+            }
+        }
+        Ok(due)
+    }
+}

@@ -1,33 +1,0 @@
-# A stack overflow often ended its process after all, or was forgotten, and no log named the code
-
-**Mended.** Crash.
-
-## How it showed
-
-Sixty runs on three homes recursed at one moment, in code that allocates. Three times a node stalled for 3 s and then died of
-`SIGABRT`, and stayed dead if nothing restarted it. Some runs cost a second restart. No node ever logged whose fault it was.
-
-## Cause
-
-Three things, in [the watchdog](bug-poisonous-run.md):
-
-- The deepest frames of such code are the allocator's, so that is where the stack often overflows, with its lock held. The watchdog
-  needs the allocator to write to the links and to restart, so it waited until the thread gave up and ended the process.
-- A verdict lived on only in the node's peers. If they were restarting too, nobody had it.
-- Each line of the log got a new thread, and after an overflow the standard library lets none start.
-
-## Fix
-
-The restart is prepared beforehand and allocates nothing, so the signal's handler can make it, after waiting a second for the watchdog. It passes a note to the
-next life, in the environment: all the verdicts if the watchdog wrote it, and its own offence if the handler did. The log's thread is started with the watchdog.
-
-If the handler restarts the node, the peers may not have been told, and the next leader may meet the code too before the first is back.
-
-## Test
-
-In `processes/poison.rs`, the stunt `recurses into the allocator`, and `a_verdict_outlasts_the_restart_that_it_costs_though_no_peer_has_heard_it`.
-The story `overflows_on_every_node_at_once_end_no_process_and_are_not_forgotten`.
-
-## Cost
-
-One more idle thread, and 126 KB that are seldom touched. A restarted node has the environment with which it was first started.

@@ -1,260 +1,0 @@
-# The bugs
-
-Each has a page: how it showed, its cause, the fix, its test and what the fix cost. Those that are not wholly mended are also the
-[known issues](../README.md#known-issues).
-
-## Open
-
-| kind | bug |
-|---|---|
-| Hang | [One dead gateway of several holds up the checkouts that go to the others](bug-one-gateway-of-several.md) |
-| Hang | [A task that a route has spawned can block its node's ingress for good, and nothing notices](bug-routes-task-keeps-ingress.md) |
-| Hang | [A new shard that has never served halts if two of its founders' logs are damaged first](bug-unfounded-shard-halts.md) |
-| Broken promise | [Services cannot run as programs of their own, and `skylark up` has no `--workers`](bug-no-workers-flag.md) |
-| Broken promise | [With one replica down and a second restarted, a shard waits for an operator](bug-second-restart-waits.md) |
-| Broken promise | [When the outside turns slow by seconds, a small cluster refuses with room for a quarter of a minute](bug-slow-outside-refused.md) |
-| Broken promise | [A node that is told to stop can take longer than 4 s](bug-stop-outlasts-its-limit.md) |
-| Broken promise | [A stopped cluster on one host cannot resume while a newer one has its ports](bug-stopped-cluster-loses-ports.md) |
-| Broken promise | [With two of its disks emptied at once, a shard waits for an operator](bug-two-empty-disks-wait.md) |
-| Broken promise | [After a power cut the coordinator waits for an operator if two machines are silent](bug-two-silent-machines.md) |
-
-## Partly mended
-
-| kind | bug |
-|---|---|
-| Wrong answer | [After a restore, a checkout was confirmed on another order's charge](bug-restore-other-charge.md) |
-| Wrong answer | [Three founders that were installed afresh began a second, empty cluster](bug-second-founding.md) |
-| Wrong answer | [Some values came back changed, and were not refused](bug-skipped-field-comes-back.md) |
-| Wrong answer | [After an upgrade, a start that differed in a field which is skipped while empty joined the first](bug-skipped-field-joins.md) |
-| Wrong answer | [A split doubled a stock that several keys shared](bug-split-doubles-shared-stock.md) |
-| Security | [A peer that has the cluster's secret can speak in another node's name](bug-named-sender.md) |
-| Crash | [A small node with very many shards that all move the largest values can still run out of memory](bug-limits-add-up.md) |
-| Crash | [An endless handler, a stack overflow or a double panic stopped every service](bug-poisonous-run.md) |
-| Crash | [Runs that were let in while they were small could grow past a node's memory](bug-runs-that-grow.md) |
-| Hang | [Code that hung while it held the lock of the log was never blamed](bug-hang-with-the-log-locked.md) |
-| Hang | [In a shortage of memory, runs that race two children could wait for ever](bug-race-in-a-shortage.md) |
-| Hang | [After a slow spell of the outside, a home let in one workflow at a time](bug-shut-window.md) |
-| Broken promise | [A killed run's card was charged ten minutes after the kill](bug-call-after-kill.md) |
-| Broken promise | [A cold start is refused with room to spare, if the outside takes seconds to answer](bug-cold-start-refused.md) |
-| Broken promise | [Crashes can fail more than one checkout in a hundred as `payment_unresolved`](bug-crashes-leave-many-unresolved.md) |
-| Broken promise | [A leader whose steps were sometimes slow never gave way, however unwell its node](bug-excused-for-everything.md) |
-| Broken promise | [In an overload, an outage of the outside of about 3 s let a flood in afterwards](bug-flood-after-outage.md) |
-| Broken promise | [An outside that takes only so many calls a second is flooded in an overload](bug-narrow-outside.md) |
-| Broken promise | [Near its highest rate, a cluster goes on refusing after an overload has ended](bug-refusals-outlast-cause.md) |
-| Broken promise | [In an overload, a client that had been trying for long got in no sooner than a new one](bug-seniority.md) |
-
-## Mended
-
-| kind | bug |
-|---|---|
-| Lost data | [A copy that was begun before an override was installed after it, over newer commits](bug-copy-outlasts-override.md) |
-| Lost data | [A flipped bit in the middle of a log was cut off in silence, and two such logs lost confirmed work](bug-damaged-log-cut-silently.md) |
-| Lost data | [A folder from an earlier life took its shard over, with the votes of two nodes that held nothing](bug-earlier-life-among-spares.md) |
-| Lost data | [A folder from an earlier life of the same plan replaced two sound replicas](bug-earlier-life.md) |
-| Lost data | [An empty disk passed for a sound one after a restart, though it had not caught up](bug-empty-disk-forgotten.md) |
-| Lost data | [An hour of failed elections passed for an override, and the only good copy was emptied](bug-failed-elections-pass-for-override.md) |
-| Lost data | [A look at a file that failed was taken for its absence, and a node then set its sound data aside](bug-failed-look.md) |
-| Lost data | [A data folder that was away for a few seconds was taken for damage, and all three replicas deleted their tables](bug-folder-away.md) |
-| Lost data | [Three founders without their disks founded their shards anew, beside machines that had served](bug-founded-beside-survivors.md) |
-| Lost data | [A learner counted towards the quorum of an override](bug-learner-in-override.md) |
-| Lost data | [Replicas whose log files had been deleted restarted from their tables, and said nothing](bug-log-files-deleted.md) |
-| Lost data | [A node that had lost its data could still be taken for new](bug-lost-data-taken-for-new.md) |
-| Lost data | [Replicas whose newest log files had been deleted restarted from the older ones, and said nothing](bug-newest-log-files-deleted.md) |
-| Lost data | [An override began an empty cluster, although no replica that answered held anything](bug-override-begins-empty.md) |
-| Lost data | [An override let former members restart a shard, and its sound replicas then wiped themselves](bug-override-former-members.md) |
-| Lost data | [A folder from an earlier life still replaced two sound replicas, if that life had seen an override](bug-override-from-earlier-life.md) |
-| Lost data | [A crash could lose the entries that a replica was setting aside after an override](bug-overwritten-before-set-aside.md) |
-| Lost data | [Nodes whose own folders had been moved away founded an empty cluster](bug-own-folders-away.md) |
-| Lost data | [A restore that missed some machines, or was cut short, served empty shards](bug-partial-restore.md) |
-| Lost data | [`up` on a folder without its plan replaced the secret, and advised emptying the data](bug-plan-missing.md) |
-| Lost data | [A shard restarted without confirmed work after two of its machines were restored a second time](bug-restored-again.md) |
-| Lost data | [A restored shard whose coordinator died at its first election could go back to its backup](bug-restored-shard-unregistered.md) |
-| Lost data | [One machine with a short retention still cut that of a cluster which had only ever had the default](bug-retention-before-first-answer.md) |
-| Lost data | [A resumed or restored cluster cut its retention to a week, without a word](bug-retention-forgotten.md) |
-| Lost data | [One machine with an old cluster file cut the retention of the shards that it led](bug-retention-in-stale-file.md) |
-| Lost data | [A machine that was replaced or added cut the retention of the shards that it led to a week](bug-retention-on-new-machine.md) |
-| Lost data | [A new shard whose coordinator died at its founding could be founded again, without its confirmed work](bug-serves-before-registered.md) |
-| Lost data | [A shard restarted without confirmed work, although its two bad disks could be seen](bug-two-bad-disks.md) |
-| Lost data | [An `identity` file that failed its checksum, or was missing, emptied the whole data folder](bug-unreadable-identity.md) |
-| Lost data | [A replica that was found damaged, retired or overridden deleted what could be the only copy](bug-verdicts-delete-data.md) |
-| Wrong answer | [Commands exited with 0 though their output was lost, or their folder not yet durable](bug-command-succeeds-undone.md) |
-| Wrong answer | [Nodes that started while `nodes/` was away founded an empty cluster](bug-data-away-at-start.md) |
-| Wrong answer | [Different inputs were taken for the same, so a payment was made twice, or reported and never made](bug-different-inputs-join.md) |
-| Wrong answer | [The generated routes showed a failure in doubt as any other, and a kill left out a child's doubt](bug-doubt-shown-as-failure.md) |
-| Wrong answer | [An undo that failed was dropped, and its failure hid the run's own](bug-failed-undo-dropped.md) |
-| Wrong answer | [A leader whose clock ran fast forgot ids early, and they ran again](bug-fast-clock-frees-ids.md) |
-| Wrong answer | [`grow` with a stale file reported success, and grew nothing](bug-grow-stale-file.md) |
-| Wrong answer | [A hang-up was missed behind further bytes, so a refused order acted and an old price came back](bug-hang-up-behind-bytes.md) |
-| Wrong answer | [A signal that was answered 404 took effect through an earlier try, whose client had hung up](bug-hung-up-order-acts.md) |
-| Wrong answer | [With quick disks, a price change whose client had hung up undid a later one](bug-hung-up-price.md) |
-| Wrong answer | [After a restore, a listed id's idempotent call was made again under a new key](bug-idempotent-call-after-restore.md) |
-| Wrong answer | [After a restore, run ids and booking codes were given out again](bug-ids-after-restore.md) |
-| Wrong answer | [In a rolling upgrade, a charge that was made was reported failed if the effect's answer had a new type](bug-inherited-answer.md) |
-| Wrong answer | [A doubt that came out of a join behind another failure was hidden](bug-join-hides-doubt.md) |
-| Wrong answer | [Cancelling a run that had only joined a child cancelled the run that started it](bug-joiner-cancels-child.md) |
-| Wrong answer | [A checkout that an operator had killed answered 422 for ever, though it was charged and booked](bug-killed-checkout-422.md) |
-| Wrong answer | [One leap in a thread's processor time could convict innocent code](bug-leap-in-processor-time.md) |
-| Wrong answer | [A run far past its journal's limit left seats held, and did not say so](bug-limit-strands-steps.md) |
-| Wrong answer | [A restore took a JSON array for one id, and the listed ids called outside again](bug-list-as-json-array.md) |
-| Wrong answer | [After a restore, a listed child called again when its parent's id was used again](bug-listed-child-calls-again.md) |
-| Wrong answer | [After a restore, a call that was listed with 100 did not agree with an input of 100.0](bug-listed-whole-number.md) |
-| Wrong answer | [Two long numbers passed for the same if they rounded to one float](bug-long-numbers-pass-for-same.md) |
-| Wrong answer | [After a number became a struct or a list, or a skipped field was renamed, any other value in it joined the first](bug-moved-value-joins.md) |
-| Wrong answer | [The note of growth was never written under our systemd unit, and clusters that shared a folder could lose theirs](bug-note-of-growth-missing.md) |
-| Wrong answer | [A cluster whose folder had kept only its plain files began again empty](bug-only-the-plan-left.md) |
-| Wrong answer | [A body in another order joined, if its type made something else of that order](bug-order-taken-for-default.md) |
-| Wrong answer | [A machine whose cluster file told of another growth was let in](bug-other-growth.md) |
-| Wrong answer | [A run that had joined a child, and was paused for long, ran the child again](bug-paused-joiner-reruns-child.md) |
-| Wrong answer | [A child that was refused as a conflict ran all the same](bug-refused-child-runs.md) |
-| Wrong answer | [A signal, cancellation or kill that was answered 404 took effect all the same](bug-refused-order-acts.md) |
-| Wrong answer | [After a field was renamed with an alias, a start with any other value in it joined the first](bug-renamed-field-joins.md) |
-| Wrong answer | [`workflows resume` said "It is running" of a run that stayed paused](bug-resume-reports-running.md) |
-| Wrong answer | [An undo overtook a queued step, if the code had set `compensate` aside for a while](bug-resumed-undo-overtakes.md) |
-| Wrong answer | [An outcome could expire before anyone had been able to see it](bug-retention-counts-outage.md) |
-| Wrong answer | [After the retention, a checkout with an old id gave away that booking's room and points](bug-reused-checkout-id.md) |
-| Wrong answer | [An id that was used again took over its old child's result, and shipped without a charge](bug-reused-id-adopts-child.md) |
-| Wrong answer | [An id that was used again took a child's ending from a run that had joined it](bug-reused-id-replaces-joined-child.md) |
-| Wrong answer | [A shard went on answering after a replica had shown that it lacked confirmed work](bug-serves-after-divergence.md) |
-| Wrong answer | [A signal was acknowledged and dropped, if one of another name had had its id](bug-signal-id-across-names.md) |
-| Wrong answer | [A price change that was sent again and confirmed came back later, and undid a newer price](bug-stale-price.md) |
-| Wrong answer | [After a restore, a child that was already running was not held to its ancestor's terms](bug-terms-miss-live-children.md) |
-| Wrong answer | [In a list of enums with both a tuple and a set, different inputs joined and equal ones conflicted](bug-tuple-beside-set.md) |
-| Wrong answer | [A machine's old host came back beside its new one, and both voted](bug-two-hosts.md) |
-| Wrong answer | [After an upgrade, an undo gave back more than its step had taken](bug-undo-gets-new-input.md) |
-| Wrong answer | [An undo overtook a step that was waiting for its turn, and the step stayed done](bug-undo-overtakes-queued-step.md) |
-| Wrong answer | [An undo overtook a queued step that the code had set aside for a while, and the step stayed done](bug-undo-overtakes-step-set-aside.md) |
-| Wrong answer | [A refund overtook its charge, and the customer stayed charged](bug-undo-overtakes-step.md) |
-| Wrong answer | [A charge whose result the workflow could not read passed for a refusal](bug-unreadable-result.md) |
-| Wrong answer | [A signal that was acknowledged was dropped, if a later build could not read it](bug-unreadable-signal.md) |
-| Security | [A certificate without the secret was enough to take a node's link](bug-borrowed-proof.md) |
-| Security | [A client's control characters reached the operator's terminal](bug-control-characters.md) |
-| Security | [The checkout ids `.` and `..` went into the gateway's path as they were](bug-dot-checkout-ids.md) |
-| Security | [A peer that had the cluster's secret could crash nodes with forged log entries](bug-forged-entries.md) |
-| Security | [A client's bidirectional and invisible characters reached the operator's terminal](bug-invisible-characters.md) |
-| Security | [A fallen machine could forge another's votes and log entries, by posing as a relay](bug-relay-forges-votes.md) |
-| Security | [A stranger's poisonous request had the requests of clients with a token refused](bug-stranger-gets-clients-refused.md) |
-| Security | [A stranger could take gigabytes of a node's memory](bug-stranger-memory.md) |
-| Crash | [A client could make a node run out of memory with long requests on which it hung up](bug-abandoned-requests-pile-up.md) |
-| Crash | [A client could make nodes run out of memory by asking many times for one large result](bug-crowd-asks-for-a-large-result.md) |
-| Crash | [A fault that the application had dealt with restarted the node and failed the step](bug-handled-fault.md) |
-| Crash | [A timer that outlived its run committed an entry that no replica could apply](bug-leaked-wait.md) |
-| Crash | [A node's logs could take more memory than it had](bug-logs-outgrow-memory.md) |
-| Crash | [After an override that lost work, another shard's new leader panicked](bug-orphan-after-override.md) |
-| Crash | [While one shard was stopped, a well node kept every copy of the steps that waited for it](bug-parked-copies.md) |
-| Crash | [A client could make a node run out of memory with requests that it never finished](bug-request-memory.md) |
-| Crash | [A route that printed while the log hung was blamed, and its node restarted](bug-route-blamed-for-log.md) |
-| Crash | [Signals ignored the shard's bound, so nodes ran out of memory again after every restart](bug-signal-memory.md) |
-| Crash | [A node whose store fell behind grew without bound](bug-store-falls-behind.md) |
-| Crash | [A limit on open files that was too low for the layout had all nodes step down, again and again](bug-too-few-files.md) |
-| Crash | [A stack overflow often ended its process after all, or was forgotten, and no log named the code](bug-verdict-dies-with-node.md) |
-| Hang | [With one of four voters dead and one link cut, a shard could not elect a leader](bug-best-log-behind-a-cut.md) |
-| Hang | [One blocking call in an `Outside` stopped every effect of its node, while `status` said that all was well](bug-blocked-call-thread.md) |
-| Hang | [A step that read a busy counter never ran](bug-busy-counter-starves-reader.md) |
-| Hang | [A node never came back if `hosts/`, `logs/` or `run/` was removed while it ran](bug-cleared-folders.md) |
-| Hang | [With TLS, a machine whose clock said 1970 was locked out](bug-clock-1970.md) |
-| Hang | [Beside a slow machine, `grow`, `rebalance` and `restart` neither ended nor gave up](bug-command-never-gives-up.md) |
-| Hang | [A slow store sent the lead to and fro, and no replica was rebuilt meanwhile](bug-copy-restarts-with-each-leader.md) |
-| Hang | [A few requests of 64 KB stalled every node for minutes](bug-costly-input.md) |
-| Hang | [A crowd that waited for one run kept its home's thread, and its node was taken for dead](bug-crowd-waits-for-one-run.md) |
-| Hang | [One cut link and one restart stopped a shard, with all three replicas up](bug-cut-link-and-restart.md) |
-| Hang | [A new shard with a dead founder never started, and then no backup could be made](bug-dead-founder.md) |
-| Hang | [A machine that died while a replica moved to it blocked the operator's commands for ever](bug-dead-learner.md) |
-| Hang | [One dead outside got workflows refused that did not need it](bug-dead-outside-refuses-others.md) |
-| Hang | [A replica that was heard and could not hear kept two slow ones from electing a leader](bug-deaf-rival-hurries-elections.md) |
-| Hang | [A parent waited up to 45 s for a child's result that its own home had dropped](bug-dropped-result-of-a-child.md) |
-| Hang | [In the middle of a move, a leader that could not commit even its first entry kept the lead](bug-elected-with-two-of-four.md) |
-| Hang | [Under load, slow code lost its excuse after two seconds, and was begun on one node after another](bug-excuse-without-a-link.md) |
-| Hang | [A leader whose handovers failed did nothing else](bug-failed-handovers.md) |
-| Hang | [Two replicas that never restarted waited for the caller of an override that had died](bug-failed-override-costs-votes.md) |
-| Hang | [Where machines were far apart, every leader stopped and went, and clients timed out with nothing wrong](bug-far-leader-stops-and-goes.md) |
-| Hang | [Calls that came first and were never answered held up all others of their effect](bug-first-calls-hold-up-the-rest.md) |
-| Hang | [A stuck first HTTP thread kept the other threads' clients waiting for their refusals](bug-first-thread-holds-refusals.md) |
-| Hang | [In the middle of a move, a shard stopped if half of its links were cut and a voter restarted](bug-four-voters-in-a-line.md) |
-| Hang | [A full inbox kept out the signal that its run was waiting for](bug-full-inbox.md) |
-| Hang | [A slow gateway used up the nodes' open files, and the cluster stayed down after it was mended](bug-gateway-uses-up-files.md) |
-| Hang | [`grow`, run on the new machine, stood still and grew nothing](bug-grow-on-new-machine.md) |
-| Hang | [Disks that had been emptied and had caught up halted a shard that was added later](bug-healed-damage-halts-new-shard.md) |
-| Hang | [A leader whose disk hung did not always give way](bug-hung-disk-leader.md) |
-| Hang | [A move to a node whose disk hung never ended](bug-hung-learner.md) |
-| Hang | [A shard that could not restart for a hung disk did not say whose, and then ignored an override](bug-hung-voter-unnamed.md) |
-| Hang | [A large pool of connections made an ingress refuse every request, for as long as its clients kept trying](bug-idle-connections-shut-out.md) |
-| Hang | [Near the limit on open files, an outside's idle connections kept its own calls from beginning](bug-idle-pool-stalls-calls.md) |
-| Hang | [In a stream of kills, none was answered](bug-kills-wait-for-each-other.md) |
-| Hang | [Runs that filled a shard's memory waited for good for children that had no room](bug-large-child-fills-tiers.md) |
-| Hang | [A late report could cost a sound replica its vote, and stop its shard](bug-late-report-costs-vote.md) |
-| Hang | [In the middle of a move, a leader that could not commit kept the lead from one that could](bug-leader-with-two-of-four.md) |
-| Hang | [A move waited for ever if its learner was cut off from the leader alone](bug-learner-cut-from-leader.md) |
-| Hang | [A machine that was down while all its peers were replaced could never come back](bug-left-behind.md) |
-| Hang | [One shard's long merge stopped the checkpoints of all its node's shards](bug-long-merge.md) |
-| Hang | [One run's replay deposed leader after leader](bug-long-replay.md) |
-| Hang | [An order or a change of stock waited for as long as its connection was busy](bug-look-never-catches-up.md) |
-| Hang | [One step with very many items of a pool stalled every service](bug-many-items.md) |
-| Hang | [Catching up from the log flooded a narrow link](bug-narrow-link-log.md) |
-| Hang | [A snapshot never arrived over a narrow link](bug-narrow-link-snapshot.md) |
-| Hang | [An override in a restored cluster that had not started yet kept its coordinator from ever being founded](bug-override-before-first-coordinator.md) |
-| Hang | [A large, busy shard's replica was never rebuilt](bug-rebuild-under-load.md) |
-| Hang | [Recovery elections that could not end kept two sound replicas from electing a leader](bug-recovery-elections-starve-ordinary.md) |
-| Hang | [A rolling restart went on past a replica that had yet to find its rot](bug-restart-past-unread-rot.md) |
-| Hang | [Rot that nobody had read halted a shard at the next fault, though `status` had been well in between](bug-rot-lies-in-wait.md) |
-| Hang | [One flipped bit in a machine's list of hosts shut a sound machine out, and stopped the cluster](bug-rotten-hosts-file.md) |
-| Hang | [One shard's saved state was taken for another's](bug-rows-of-another-shard.md) |
-| Hang | [Cancelling a family that had filled its shard could take a quarter of an hour](bug-slow-cancel-of-crowded-family.md) |
-| Hang | [Behind a very slow home, a shard that makes calls handed over its lead again and again](bug-slow-home-hands-over.md) |
-| Hang | [One step that took a second never committed, and kept its shard down for everyone](bug-slow-step.md) |
-| Hang | [A replica whose store took over five seconds for a write was never rebuilt](bug-slow-store-restarts-snapshot.md) |
-| Hang | [A slow store was taken for a narrow link, and its replica was rebuilt 8 KiB at a time](bug-slow-store-small-chunks.md) |
-| Hang | [Once syncs took half a second, a shard never elected a leader](bug-slow-syncs-no-leader.md) |
-| Hang | [One call that never got a clear answer stopped a split for ever](bug-split-behind-unclear-call.md) |
-| Hang | [A busy shard was never split while its load lasted](bug-split-falls-behind.md) |
-| Hang | [With a `plan.json` from before a growth, a node rebooted for ever](bug-stale-plan.md) |
-| Hang | [A step that ended its own thread was never blamed](bug-step-ends-its-thread.md) |
-| Hang | [One stopped shard held up every call of an effect, even those that did not need it](bug-stopped-shard-holds-up-calls.md) |
-| Hang | [With a shard thread stuck, its node's ingress held requests for ever, and `restart` refused the node](bug-stuck-shard-thread.md) |
-| Hang | [A leader handed over for ever to a successor that won each election and could not serve](bug-successor-wins-and-cannot-serve.md) |
-| Hang | [Two replicas that never restarted waited for a third that came back only for a moment](bug-trust-given-up.md) |
-| Hang | [During a move, one machine can hold two of a shard's four voters](bug-two-voters-in-one-domain.md) |
-| Hang | [`compensate` did not return while over 128 other branches sent steps without a pause](bug-undo-waits-behind-a-crowd.md) |
-| Hang | [With a standard error that nobody read, code that slept for ever was never blamed](bug-unread-stderr.md) |
-| Hang | [A cluster that had never had work halted once all its data was emptied](bug-unused-cluster-halts.md) |
-| Hang | [A replica that was taken back could retire as it became a voter, and one bad disk then halted its shard](bug-voter-retired-by-late-notice.md) |
-| Hang | [Runs whose ends waited for a stopped shard got everyone else refused](bug-waiting-ends-fill-bound.md) |
-| Hang | [With a slow link between its followers, a shard stopped once its leader had restarted](bug-winner-gives-up-on-a-slow-link.md) |
-| Hang | [One stall could cut a home's bound to zero, and an idle cluster then refused everyone](bug-zero-bound.md) |
-| Broken promise | [Two refusals came with a remedy that could not work](bug-advice-that-fails.md) |
-| Broken promise | [An idempotent effect's first attempt began long after its deadline](bug-attempt-after-deadline.md) |
-| Broken promise | [No backup could be made once one row passed 10 MiB](bug-backup-of-large-row.md) |
-| Broken promise | [The checks of a bad link missed their time limits on a crowded host](bug-bad-link-on-a-crowded-host.md) |
-| Broken promise | [One unreadable sector in a table restarted the whole node for ever](bug-bad-sector.md) |
-| Broken promise | [A slow outside call was blamed for a crash on any thread of its node](bug-call-blamed-for-any-crash.md) |
-| Broken promise | [The simulator failed an upgrade that added a field to a step's input](bug-checkers-refuse-new-field.md) |
-| Broken promise | [Ctrl-C on a machine's `up` was a crash, and failed checkouts](bug-ctrl-c.md) |
-| Broken promise | [A request of 200 bytes was acknowledged and never ended](bug-deep-undo.md) |
-| Broken promise | [A child with an empty id could not be shown](bug-empty-child-id.md) |
-| Broken promise | [A leader that was voted out amid a backlog closed 1.7% of a run's payments](bug-failover-into-backlog.md) |
-| Broken promise | [A new cluster of six machines served while one of them had never been started](bug-founded-without-a-machine.md) |
-| Broken promise | [A kill was answered too soon if a shard was split just then, and a call followed](bug-kill-answered-after-split.md) |
-| Broken promise | [After a restore, a listed id could expire early and call again](bug-listed-id-expires.md) |
-| Broken promise | [In a lasting overload some homes kept everyone waiting, or flooded the rest](bug-overload-by-luck.md) |
-| Broken promise | [A run that gave turns in order failed at its limit of waits, if it often set many queued steps aside](bug-passing-over-counts-as-waits.md) |
-| Broken promise | [A connection with no token stayed open for as long as it sent pings](bug-pinging-stranger.md) |
-| Broken promise | [A planned stop failed checkouts as `payment_unresolved`](bug-planned-stop-closes-calls.md) |
-| Broken promise | [A client that pipelined a few small orders was sent `100 Continue`, or in HTTP/1.0 was hung up on](bug-probe-behind-a-short-pipeline.md) |
-| Broken promise | [A restore that was refused could leave folders, or all its data, behind](bug-refused-restore-leaves-files.md) |
-| Broken promise | [A start with another input got 503 and not 409, if it had waited for a quarter of a second](bug-resent-conflict-refused.md) |
-| Broken promise | [A restart ran the old build again if the program's path went through a link](bug-restart-keeps-old-build.md) |
-| Broken promise | [A rolling restart passed over a running node, and reported success](bug-restart-skips-node.md) |
-| Broken promise | [After a restore, ids that the operator had listed called outside again](bug-restore-calls-again.md) |
-| Broken promise | [A replica whose shard's folder was lost started over without end](bug-shard-folder-lost.md) |
-| Broken promise | [With a slow flush and no speculation, a planned restart closed the calls that were still on their way](bug-slow-inquiry-closes-calls.md) |
-| Broken promise | [Stopping every machine failed checkouts as `payment_unresolved`](bug-stop-all-closes-calls.md) |
-| Broken promise | [A node that was told to stop during slow code skipped its handover](bug-stop-during-slow-code.md) |
-| Broken promise | [A shard with three empty or damaged disks waited without saying why](bug-three-bad-disks-say-nothing.md) |
-| Broken promise | [A replica said that it had caught up one flush before its disk stopped counting as bad](bug-trusted-said-too-soon.md) |
-| Broken promise | [A tuple struct that is read through a list was refused, though it skipped nothing](bug-tuple-read-as-list.md) |
-| Broken promise | [A signal of 64 KiB was refused if its type skipped a field](bug-white-space-counts.md) |
-| Broken promise | [A step that took much memory failed as the cause of a kill, when only links had been lost](bug-will-of-the-living.md) |
-| Unsteady test | [The test of floods blamed them for a handover that was due anyway](bug-unsteady-flood-test.md) |
-| Unsteady test | [The test of hundreds of links failed on a busy machine](bug-unsteady-handshake-test.md) |
-| Unsteady test | [Three tests of links and of the ingress failed on a crowded host](bug-unsteady-lobby-tests.md) |
-| Unsteady test | [A test failed now and then because another had taken its stopped cluster's ports](bug-unsteady-ports.md) |
-| Unsteady test | [The sweep of splits failed after one protocol change in seven](bug-unsteady-split-sweep.md) |

@@ -1,0 +1,116 @@
+//! The faults row: a machine dies, falls silent or turns slow in the middle of a run, each time in a fresh cluster.
+//!
+//! [`story`] has the faults, [`harm`] brings them about, and [`cost`] counts what they did.
+
+mod cost;
+mod harm;
+mod story;
+
+use std::{collections::BTreeSet, os::unix::process::CommandExt, time::Duration};
+
+use anyhow::{Result, ensure};
+use clap::ValueEnum;
+
+use self::{cost::AFTERMATH, harm::Patient};
+pub use self::{cost::Cost, story::Fault};
+use super::{
+    figures::{Limit, Measured, Results},
+    runner::Bench,
+};
+use crate::{chaos::Sandbox, contract::ClusterView, load::Run, local_cluster::LocalCluster};
+
+/// Measured before the fault, and after its aftermath. The latter is long enough for the leaders to return.
+const BEFORE: Duration = Duration::from_secs(2);
+const AFTERWARDS: Duration = Duration::from_secs(5);
+
+/// The limits on late checkouts are for this rate, and in proportion at others.
+const FULL_RATE: f64 = 30_000.0;
+
+/// Starts this program again in namespaces of its own, unless it is in them or the host allows none.
+pub fn enter_sandbox() -> Option<Sandbox> {
+    let sandbox = Sandbox::enter().ok();
+    if let (None, Ok(()), Ok(program)) = (&sandbox, Sandbox::probe(), std::env::current_exe()) {
+        let error = Sandbox::command(program).args(std::env::args_os().skip(1)).exec();
+        eprintln!("cannot start in a network namespace: {error}");
+    }
+    sandbox
+}
+
+pub async fn measure(bench: &mut Bench<'_>) -> Result<()> {
+    let chosen = if bench.args.faults.is_empty() { Fault::value_variants() } else { &bench.args.faults };
+    println!("{}", Cost::HEADING);
+    for &fault in chosen {
+        let name = fault.to_possible_value().expect("none is skipped").get_name().to_owned();
+        if fault.needs_sandbox() && bench.sandbox.is_none() {
+            println!("{name:<16}SKIPPED: it needs unshare, ip and nft, and leave to make namespaces");
+            continue;
+        }
+        let cost = run_through(fault, name, bench).await?;
+        println!("{cost}");
+        add_figures(fault, &cost, &mut bench.results);
+        bench.results.faults.push(cost);
+    }
+    Ok(())
+}
+
+async fn run_through(fault: Fault, name: String, bench: &mut Bench<'_>) -> Result<Cost> {
+    let has_machines = bench.args.up.iter().any(|word| word.starts_with("--machines"));
+    let arguments = bench.all_arguments(if has_machines { &[] } else { &["--machines=6"] });
+    let faults = tempfile::tempdir()?;
+    let variables = [("TIDEWATER_FAULT_FOLDER", &*faults.path().to_string_lossy())];
+    let cluster = LocalCluster::start_with(&bench.results.scratch, &arguments, &variables).await?;
+    let (target, before) = (cluster.target.clone(), cluster.client.first_view().await?);
+    let machines: BTreeSet<_> = cluster.nodes().iter().map(|node| &node.machine).collect();
+    let length = BEFORE + fault.length(machines.len()) + AFTERMATH + AFTERWARDS;
+
+    let mut patient = Patient { cluster, fault_folder: faults.path(), sandbox: bench.sandbox.as_ref() };
+    let run = Run::prepare(&target, bench.plan_for(bench.results.rate, length)).await?;
+    let play = async {
+        tokio::time::sleep_until((run.warm_up_ends() + BEFORE).into()).await;
+        fault.play(&mut patient, run.warm_up_ends()).await
+    };
+    let (report, record) = tokio::try_join!(run.measure(), play)?;
+    ensure!(record.span.end + AFTERMATH <= length, "`{name}` outlasted the load");
+
+    let changes_of_leader = changes_of_leader(&before, &patient.cluster.client.view().await?);
+    let cost = Cost { changes_of_leader, ..Cost::of(name.clone(), &run, length, &record, &target.cluster) };
+    if !report.verdict.is_clean() {
+        print!("{}", report.verdict);
+    }
+    bench.results.runs.push(Measured { name, arguments, report, crash: None });
+    Ok(cost)
+}
+
+/// A shard that restarts after losing its quorum skips a hundred incarnations or more, and that counts as one change.
+fn changes_of_leader(before: &ClusterView, after: &ClusterView) -> u64 {
+    let known = before.shards.iter().zip(&after.shards).filter(|(a, _)| a.incarnation > 0);
+    let rises = known.map(|(a, b)| b.incarnation.saturating_sub(a.incarnation));
+    rises.map(|rise| if rise < 100 { rise } else { 1 }).sum()
+}
+
+fn add_figures(fault: Fault, cost: &Cost, results: &mut Results) {
+    let (share, none) = (results.rate / FULL_RATE, Limit::AtMost(0.0));
+    let (late, refused, unresolved) = (cost.late as f64, cost.refused as f64, cost.unresolved as f64);
+    let mut add = |what, value, unit, limit| results.add(format!("{}: {what}", cost.name), value, unit, limit);
+    match fault {
+        Fault::SecondRestart => add("the shard serves again after", cost.serves_again, "ms", Limit::AtMost(2_000.0)),
+        Fault::RollingRestart => {
+            add("request to gateway, p99", cost.to_gateway.p99, "ms", Limit::Under(25.0));
+            add("refused", Some(refused), "", none);
+        }
+        Fault::Random => {
+            add("request to gateway, p99", cost.to_gateway.p99, "ms", Limit::Under(250.0));
+            add("refused", Some(100.0 * refused / cost.sent as f64), "%", Limit::Under(1.0));
+        }
+        _ => {
+            let most = match fault {
+                Fault::Killed => 4_500.0,
+                Fault::Frozen | Fault::CutOff | Fault::OneWayCut => 7_500.0,
+                _ => 30_000.0,
+            };
+            add("late", Some(late), "", Limit::AtMost((most * share).round()));
+            add("refused", Some(refused), "", none);
+        }
+    }
+    add("payments unresolved", Some(unresolved), "", if fault == Fault::RollingRestart { none } else { Limit::None });
+}

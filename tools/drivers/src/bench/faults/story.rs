@@ -1,0 +1,149 @@
+//! The faults of the table, as they are played.
+
+use std::{
+    ops::Range,
+    process::Command,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use tokio::time::{sleep, sleep_until};
+
+use super::harm::{Harm, Patient};
+use crate::{process::run_tool, workload::Workload};
+
+const SECOND: Duration = Duration::from_secs(1);
+const RANDOM_FAULTS: u32 = 20;
+const RANDOM_GAP: Duration = Duration::from_secs(5);
+
+/// All but the last two are to the machine that leads the hot seat-hold shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Fault {
+    /// Killed, and restarted 2 s later
+    Killed,
+    /// Stopped for 3 s
+    Frozen,
+    /// Cut off from the other machines for 3 s
+    CutOff,
+    /// For 3 s it is heard, and hears nothing
+    OneWayCut,
+    /// For 8 s it runs a fifth of the time
+    Starved,
+    /// For 8 s its syncs take 500 ms
+    SlowDisk,
+    /// For 8 s all that it sends to other nodes takes 100 ms more
+    Delayed,
+    /// For 8 s, 5% of its packets to and from other nodes are lost
+    Lossy,
+    /// It stays down, and the next leader's process is killed and started again
+    SecondRestart,
+    /// Every machine is restarted in turn
+    RollingRestart,
+    /// Twenty of the first eight kinds in 100 s, for 1 to 3 s each, to any one machine
+    Random,
+}
+
+/// What was done. Times are from the end of the warm-up.
+#[derive(Default)]
+pub struct Record {
+    /// From the first harm to the last mending.
+    pub span: Range<Duration>,
+    /// The nodes that were unwell, and when.
+    pub victims: Vec<(String, Range<Duration>)>,
+    /// When the second replica's process was dead.
+    pub second_death: Option<Duration>,
+}
+
+impl Fault {
+    pub fn harm(self) -> Option<(Harm, Duration)> {
+        Some(match self {
+            Fault::Killed => (Harm::Kill, 2 * SECOND),
+            Fault::Frozen => (Harm::Freeze, 3 * SECOND),
+            Fault::CutOff => (Harm::CutOff, 3 * SECOND),
+            Fault::OneWayCut => (Harm::Deafen, 3 * SECOND),
+            Fault::Starved => (Harm::Starve, 8 * SECOND),
+            Fault::SlowDisk => (Harm::SlowSyncs, 8 * SECOND),
+            Fault::Delayed => (Harm::Delay, 8 * SECOND),
+            Fault::Lossy => (Harm::Loss, 8 * SECOND),
+            Fault::SecondRestart | Fault::RollingRestart | Fault::Random => return None,
+        })
+    }
+
+    pub fn needs_sandbox(self) -> bool {
+        self == Fault::Random || self.harm().is_some_and(|(harm, _)| harm.needs_sandbox())
+    }
+
+    /// The longest that it should take to play.
+    pub fn length(self, machines: usize) -> Duration {
+        match self {
+            Fault::SecondRestart => 5 * SECOND,
+            Fault::RollingRestart => 4 * SECOND * machines as u32 + 3 * SECOND,
+            Fault::Random => RANDOM_FAULTS * RANDOM_GAP,
+            _ => self.harm().map_or(Duration::ZERO, |(_, span)| span),
+        }
+    }
+
+    pub async fn play(self, patient: &mut Patient<'_>, origin: Instant) -> Result<Record> {
+        let hot_machine = hot_machine(patient).await?;
+        let (mut record, began) = (Record::default(), origin.elapsed());
+        match self {
+            Fault::SecondRestart => second_restart(patient, &hot_machine, origin, &mut record).await?,
+            Fault::RollingRestart => {
+                let mut command = Command::new(std::env::current_exe()?);
+                command.args(["restart", "--rolling", "--dir"]).arg(&patient.cluster.target.dir);
+                tokio::task::spawn_blocking(move || run_tool(&mut command)).await??;
+            }
+            Fault::Random => random(patient, origin, &mut record).await?,
+            _ => {
+                let (harm, span) = self.harm().expect("the others are single faults");
+                patient.suffer(harm, &hot_machine, span).await?;
+                record.note(&hot_machine, began..origin.elapsed());
+            }
+        }
+        Ok(Record { span: began..origin.elapsed(), ..record })
+    }
+}
+
+impl Record {
+    fn note(&mut self, nodes: &[String], span: Range<Duration>) {
+        self.victims.extend(nodes.iter().map(|node| (node.clone(), span.clone())));
+    }
+}
+
+async fn hot_machine(patient: &Patient<'_>) -> Result<Vec<String>> {
+    Ok(patient.machine_of(&patient.cluster.replicas(Workload::HOT_SHARD).await?[0]))
+}
+
+async fn second_restart(
+    patient: &mut Patient<'_>,
+    first: &[String],
+    origin: Instant,
+    record: &mut Record,
+) -> Result<()> {
+    let began = origin.elapsed();
+    patient.cluster.kill(first).await;
+    sleep(2 * SECOND).await;
+    let second = hot_machine(patient).await?;
+    patient.cluster.kill(&second).await;
+    let dead = *record.second_death.insert(origin.elapsed());
+    patient.cluster.restart(&second)?;
+    record.note(&second, dead..dead);
+    sleep(3 * SECOND).await;
+    patient.cluster.restart(first)?;
+    record.note(first, began..origin.elapsed());
+    Ok(())
+}
+
+/// Every run has the same faults, so that runs can be compared.
+async fn random(patient: &mut Patient<'_>, origin: Instant, record: &mut Record) -> Result<()> {
+    let (mut dice, start) = (fastrand::Rng::with_seed(1), Instant::now());
+    for number in 1..=RANDOM_FAULTS {
+        let (harm, span) = (Harm::ALL[dice.usize(..Harm::ALL.len())], SECOND + 2 * SECOND.mul_f64(dice.f64()));
+        let nodes = patient.cluster.nodes();
+        let (machine, began) = (patient.machine_of(&nodes[dice.usize(..nodes.len())].name), origin.elapsed());
+        patient.suffer(harm, &machine, span).await?;
+        record.note(&machine, began..origin.elapsed());
+        sleep_until((start + number * RANDOM_GAP).into()).await;
+    }
+    Ok(())
+}

@@ -1,0 +1,210 @@
+//! The threads that send. Each has its own runtime, timer and connections, and takes every Nth checkout.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use tokio::{sync::Semaphore, task::JoinHandle};
+
+use super::{
+    follow_ups::{FollowUp, FollowUps, RETRY_AFTER},
+    latency::Latencies,
+    pacer::Pacer,
+    retries::Retries,
+    routes::Routes,
+    timetable::{Reception, Timetable},
+};
+use crate::{
+    check::{Ledger, Rule},
+    client::{Answer, Call, Client},
+};
+
+/// Past this, a thread counts a checkout as unanswered instead of sending it.
+const IN_FLIGHT: u32 = 100_000;
+/// Between one client's attempts.
+const LEAST_PERIOD: Duration = Duration::from_secs(1);
+
+/// What the sending threads share.
+pub struct Traffic {
+    pub timetable: Timetable,
+    pub ledger: Ledger,
+    pub follow_ups: FollowUps,
+    /// Without them, each checkout goes to an ingress picked at random.
+    pub routes: Option<Routes>,
+    pub traced: bool,
+    pub retries: Retries,
+    /// How late checkouts left, through the generator's own fault.
+    pub send_lag: Mutex<Latencies>,
+    /// How long refusals took to come.
+    pub refusals: Mutex<Latencies>,
+}
+
+/// Stops the threads when dropped.
+pub struct Senders {
+    threads: Vec<JoinHandle<Result<()>>>,
+    abandoned: Arc<AtomicBool>,
+}
+
+impl Senders {
+    /// A thread for each client.
+    pub fn start(traffic: &Arc<Traffic>, clients: Vec<Client>, start: Instant) -> Senders {
+        let (count, abandoned) = (clients.len(), Arc::<AtomicBool>::default());
+        let spawn = |(first, client)| {
+            let numbers = (first..traffic.timetable.checkouts()).step_by(count);
+            let sender = Arc::new(Sender { traffic: traffic.clone(), client, start, abandoned: abandoned.clone() });
+            tokio::task::spawn_blocking(move || {
+                tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(sender.run(numbers))
+            })
+        };
+        Senders { threads: clients.into_iter().enumerate().map(spawn).collect(), abandoned }
+    }
+
+    pub async fn finish(mut self) -> Result<()> {
+        for thread in &mut self.threads {
+            thread.await??;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Senders {
+    fn drop(&mut self) {
+        self.abandoned.store(true, Relaxed);
+    }
+}
+
+struct Sender {
+    traffic: Arc<Traffic>,
+    client: Client,
+    start: Instant,
+    abandoned: Arc<AtomicBool>,
+}
+
+impl Sender {
+    async fn run(self: Arc<Self>, numbers: impl Iterator<Item = usize>) -> Result<()> {
+        let (pacer, room) = (Pacer::new()?, Arc::new(Semaphore::new(IN_FLIGHT as usize)));
+        let mut send_lag = Latencies::default();
+        for number in numbers {
+            if self.abandoned.load(Relaxed) {
+                return Ok(());
+            }
+            let due = self.start + self.traffic.timetable.due(number);
+            let (ingress, call) = self.prepare(number);
+            pacer.wait_until(due).await?;
+            // A thread that has fallen behind never waits, and must still let its requests out.
+            tokio::task::coop::consume_budget().await;
+            send_lag.add(Some(due.elapsed()));
+            let Ok(place) = room.clone().try_acquire_owned() else {
+                self.traffic.timetable.set_reception(number, Reception::Unanswered);
+                continue;
+            };
+            let sender = self.clone();
+            tokio::spawn(async move {
+                sender.check_out(number, ingress, call, due).await;
+                drop(place);
+            });
+        }
+        self.traffic.send_lag.lock().merge(&send_lag);
+        room.acquire_many(IN_FLIGHT).await?.forget();
+        Ok(())
+    }
+
+    async fn check_out(&self, number: usize, ingress: usize, call: Call, due: Instant) {
+        let Traffic { timetable, ledger, follow_ups, .. } = &*self.traffic;
+        let follow_up = follow_ups.draw(ledger, number);
+        // Boxed, so that the checkouts without one do not carry the room for it.
+        let follow = |follow_up| Box::pin(follow_ups.send(follow_up, number, ledger, &self.client, self.start));
+        let first = async {
+            let answer = self.keep_trying(number, ingress, call, due).await;
+            self.receive(number, answer, due.elapsed());
+        };
+        let second = async {
+            if follow_up == Some(FollowUp::RetryEarly) {
+                tokio::time::sleep(RETRY_AFTER).await;
+                follow(FollowUp::RetryEarly).await;
+            }
+        };
+        tokio::join!(first, second);
+        let was_answered = matches!(timetable.reception(number), Reception::Answered(_));
+        if let Some(later) = follow_up.filter(|&follow_up| was_answered && follow_up != FollowUp::RetryEarly) {
+            follow(later).await;
+        }
+    }
+
+    /// Gives what the last attempt got. Each retry goes to an ingress picked at random.
+    async fn keep_trying(&self, number: usize, mut ingress: usize, call: Call, due: Instant) -> Option<Answer> {
+        let Traffic { timetable, retries, refusals, .. } = &*self.traffic;
+        let (mut sent, mut attempts) = (due, 1);
+        loop {
+            let answer = self.send(number, ingress, call.clone().within(retries.timeout)).await;
+            let is_refused = answer.as_ref().is_some_and(Answer::is_retryable);
+            match is_refused {
+                true => refusals.lock().add(Some(sent.elapsed())),
+                false => timetable.set_admitted(number, sent - due),
+            }
+            if attempts == retries.attempts || (answer.is_some() && !is_refused) {
+                return answer;
+            }
+            // One that finds every ingress closed has nobody to tell it how long to wait.
+            let pause = answer.and_then(|refusal| refusal.retry_after);
+            Box::pin(tokio::time::sleep(pause.unwrap_or(LEAST_PERIOD.saturating_sub(sent.elapsed())))).await;
+            (ingress, sent, attempts) = (fastrand::usize(..self.client.ingresses()), Instant::now(), attempts + 1);
+        }
+    }
+
+    /// Like any client, it goes on to the next ingress when one is closed. The detour counts towards its latency.
+    async fn send(&self, number: usize, first: usize, call: Call) -> Option<Answer> {
+        for ingress in (first..self.client.ingresses()).chain(0..first) {
+            self.traffic.timetable.set_ingress(number, ingress);
+            match self.client.send(ingress, call.clone()).await {
+                Err(why) if why.was_turned_away() => self.traffic.routes.iter().for_each(|routes| routes.doubt()),
+                answer => return answer.ok(),
+            }
+        }
+        None
+    }
+
+    fn prepare(&self, number: usize) -> (usize, Call) {
+        let Traffic { ledger, routes, traced, .. } = &*self.traffic;
+        let name = ledger.name(number);
+        let leader = routes.as_ref().and_then(|routes| routes.ingress(&name));
+        let call = checkout_call(ledger, number, &name);
+        (
+            leader.unwrap_or_else(|| fastrand::usize(..self.client.ingresses())),
+            if *traced { call.traced() } else { call },
+        )
+    }
+
+    fn receive(&self, number: usize, answer: Option<Answer>, latency: Duration) {
+        let Traffic { timetable, ledger, routes, .. } = &*self.traffic;
+        let reception = match answer {
+            Some(answer) if answer.is_retryable() => Reception::Refused,
+            Some(answer) if enter_answer(ledger, number, &answer) => Reception::Answered(latency),
+            _ => Reception::Unanswered,
+        };
+        timetable.set_reception(number, reception);
+        if let Some(routes) = routes.as_ref().filter(|_| !matches!(reception, Reception::Answered(_))) {
+            routes.doubt();
+        }
+    }
+}
+
+pub fn checkout_call(ledger: &Ledger, number: usize, name: &str) -> Call {
+    Call::put(format!("/v1/checkouts/{name}"), ledger.workload.body(&ledger.order(number)))
+}
+
+/// False, and a finding, unless the answer gives an outcome.
+pub fn enter_answer(ledger: &Ledger, number: usize, answer: &Answer) -> bool {
+    let reply = answer.json();
+    match &reply {
+        Ok(reply) => ledger.enter(number, reply),
+        Err(error) => ledger.findings.add(Rule::OnlyRetryableErrors, format!("{}: {error:#}", ledger.name(number))),
+    }
+    reply.is_ok()
+}

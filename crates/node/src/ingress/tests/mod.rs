@@ -2,6 +2,7 @@
 
 mod hang_ups;
 mod memory;
+#[cfg(feature = "slow")]
 mod strangers;
 mod unread_bodies;
 

@@ -6,7 +6,7 @@ pub mod connection;
 mod guest;
 pub mod line;
 mod probe;
-#[cfg(test)]
+#[cfg(all(test, feature = "slow"))]
 mod tests;
 mod watchdog;
 

@@ -2,7 +2,6 @@
 
 mod hang_ups;
 mod memory;
-#[cfg(feature = "slow")]
 mod strangers;
 mod unread_bodies;
 

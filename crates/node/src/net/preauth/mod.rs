@@ -17,7 +17,7 @@ use std::{
 };
 
 pub use budget::Budget;
-#[cfg(test)]
+#[cfg(all(test, feature = "slow"))]
 pub use room::ROOM_BYTES;
 pub use room::{Room, Visit};
 use tokio::{

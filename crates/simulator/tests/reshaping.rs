@@ -82,6 +82,7 @@ impl Busy {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn shards_split_twice_over_and_no_request_fails_or_is_rolled_back() {
     for (seed, nodes) in (0..4).flat_map(|seed| NODES.map(|nodes| (seed, nodes))) {
         let mut busy = Busy::start(seed, nodes);
@@ -94,6 +95,7 @@ fn shards_split_twice_over_and_no_request_fails_or_is_rolled_back() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_split_waits_for_a_slow_outside_call_and_its_keys_are_served_meanwhile() {
     let is_thawed = |seed, nodes| {
         let mut busy = Busy::start(seed, nodes);
@@ -111,6 +113,7 @@ fn a_split_waits_for_a_slow_outside_call_and_its_keys_are_served_meanwhile() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_new_machine_takes_its_share_and_then_all_of_a_drained_one() {
     NODES.into_iter().for_each(|nodes| add_a_machine_and_drain_another(Busy::start(1, nodes)));
 }
@@ -135,6 +138,7 @@ fn add_a_machine_and_drain_another(mut busy: Busy) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn machines_that_hand_over_before_they_restart_lose_nothing() {
     NODES.into_iter().for_each(|nodes| restart_each_machine(Busy::start(2, nodes)));
 }
@@ -153,6 +157,7 @@ fn restart_each_machine(mut busy: Busy) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn every_promise_holds_when_faults_strike_in_the_middle_of_splits() {
     // Two of the paths below come about twice in a hundred seeds, and any change to the protocol draws them anew.
     let Some(coverage) = sweep::<Reshaped<Generated>>(0..400) else { return };

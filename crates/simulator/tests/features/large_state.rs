@@ -18,6 +18,7 @@ async fn hoard(flow: Flow, input: String) -> Result<usize, Failure> {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_follower_that_missed_more_waiting_workflows_than_fit_a_message_gets_them_all_and_keeps_them() {
     let settings = Settings { retained_log_bytes: 1 << 20, ..Settings::default() };
     let mut cluster = stage::start(Application::new().workflow(&HOARD, hoard), settings);

@@ -181,6 +181,7 @@ fn a_value_that_is_too_large_fails_its_run_wherever_it_turns_up() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_loop_that_ignores_every_failure_is_stopped_all_the_same() {
     fails_alone("pages", "a journal may have 10000 lines and 16 MiB");
     fails_alone("files", "with 64 MiB of input");
@@ -214,6 +215,7 @@ fn a_journal_stops_growing_at_its_limit_though_a_chain_is_still_under_way() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn what_steps_hand_one_another_counts_as_input() {
     for wish in ["edits", "edits at once"] {
         let cluster = fails_alone(wish, "with 64 MiB of input");
@@ -230,6 +232,7 @@ fn a_nest_of_wide_joins_starts_all_its_members_at_once() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_wide_fan_out_is_stopped_part_of_the_way() {
     let cluster = fails_alone("pages at once", "a journal may have");
     assert!(stage::points_of(&cluster, PAGE.id()).len() < 250);

@@ -104,6 +104,7 @@ fn a_follower_with_less_memory_is_not_given_more_than_it_can_hold() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn signals_stop_too_but_what_ends_a_run_gets_in_and_makes_room() {
     let mut cluster = start(MEMORY);
     assert_eq!(
@@ -170,6 +171,7 @@ fn a_line_of_children_that_is_larger_than_the_room_ends() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn runs_that_were_let_in_while_small_do_not_outgrow_the_memory() {
     let mut cluster = start(MEMORY);
     taken(&mut cluster, 1_000, |layout, it| GATHER.start(layout, &it.to_string(), &(), Until::Accepted));

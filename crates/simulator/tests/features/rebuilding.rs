@@ -64,6 +64,7 @@ fn serve_until(cluster: &mut Cluster, is_rebuilt: impl Fn(&Cluster) -> bool) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn the_replicas_of_a_lost_node_are_rebuilt_without_holding_up_customers() {
     let mut cluster = well_stocked_cluster();
     cluster.kill(LOST);
@@ -72,6 +73,7 @@ fn the_replicas_of_a_lost_node_are_rebuilt_without_holding_up_customers() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_node_that_comes_back_empty_is_filled_without_holding_up_customers() {
     let mut cluster = well_stocked_cluster();
     let held = cluster.layout().shard_ids().filter(|&shard| cluster.members(shard).contains(&LOST)).count();

@@ -218,6 +218,7 @@ fn a_saga_that_fails_has_refunded_every_debit_or_says_so() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn also_through_splits_and_slow_replays() {
     sweep::<ShortTurns<Reshaped<Sagas>>>(0..25);
 }

@@ -135,6 +135,7 @@ fn all_end(mut cluster: Cluster) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_new_leader_replays_its_runs_a_few_at_a_time() {
     let mut cluster = start(Settings::default());
     start_all(&mut cluster);
@@ -144,6 +145,7 @@ fn a_new_leader_replays_its_runs_a_few_at_a_time() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn so_does_a_leader_whose_runs_are_all_rolled_back() {
     let mut cluster = start(Settings::default());
     start_all(&mut cluster);

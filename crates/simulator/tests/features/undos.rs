@@ -379,6 +379,7 @@ fn but_a_doubt_that_the_code_was_told_of_is_its_own_to_report() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn children_whose_results_come_too_late_for_the_code_are_named() {
     let cluster = begin(|flow, ()| async move {
         let ids: Vec<_> = (0..36).map(|number| number.to_string()).collect();

@@ -319,6 +319,7 @@ impl Workload for Shoppers {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn workflows_that_pass_maps_and_sets_keep_every_promise() {
     sweep::<Shoppers>(0..30);
 }

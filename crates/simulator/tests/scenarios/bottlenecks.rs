@@ -44,6 +44,7 @@ fn pile_up_behind_beta(stage: &mut Stage, only_for_beta: usize) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_shard_that_keeps_being_late_and_keeps_catching_up_gets_nobody_refused() {
     let mut stage = Stage::new();
     let rounds: Vec<_> = (0..22).map(|_| one_slow_round(&mut stage)).collect();
@@ -64,6 +65,7 @@ fn overload_alpha(stage: &mut Stage, span: Micros) -> (Vec<Ticket>, Vec<Ticket>)
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_full_shard_lets_in_a_client_that_has_been_trying_ahead_of_a_newcomer() {
     let mut stage = Stage::new();
     overload_alpha(&mut stage, 4 * SECOND);
@@ -82,6 +84,7 @@ fn a_full_shard_lets_in_a_client_that_has_been_trying_ahead_of_a_newcomer() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn only_the_workflows_bound_for_an_overloaded_shard_are_refused_and_only_until_it_has_caught_up() {
     let mut stage = Stage::new();
     let (for_alpha, _) = overload_alpha(&mut stage, 250 * MILLISECOND);
@@ -97,11 +100,13 @@ fn only_the_workflows_bound_for_an_overloaded_shard_are_refused_and_only_until_i
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn the_few_workflows_that_avoid_a_late_shard_go_on_though_most_do_not_and_all_pass_the_same_shard_first() {
     a_few_that_need_only_beta_get_past_a_queue_at_alpha(0);
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn the_shard_before_a_late_one_is_not_held_back_though_most_prompt_chains_pass_neither() {
     a_few_that_need_only_beta_get_past_a_queue_at_alpha(200);
 }
@@ -124,6 +129,7 @@ fn a_few_that_need_only_beta_get_past_a_queue_at_alpha(elsewhere: usize) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn workflows_that_wait_for_a_stopped_shard_take_no_room_from_others_or_from_more_of_their_kind() {
     let mut stage = Stage::new();
     stage.set_link(HOME, ALPHA, Link::Cut);
@@ -142,6 +148,7 @@ fn workflows_that_wait_for_a_stopped_shard_take_no_room_from_others_or_from_more
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_long_outage_of_one_shard_leaves_room_for_the_workflows_that_do_not_need_it() {
     let mut stage = Stage::new();
     stage.set_link(HOME, ALPHA, Link::Cut);
@@ -163,6 +170,7 @@ fn a_long_outage_of_one_shard_leaves_room_for_the_workflows_that_do_not_need_it(
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_well_shard_is_not_blamed_for_the_workflows_that_have_passed_it_and_wait_for_a_stopped_one() {
     let mut stage = Stage::new();
     pile_up_behind_beta(&mut stage, 10);
@@ -181,6 +189,7 @@ fn a_well_shard_is_not_blamed_for_the_workflows_that_have_passed_it_and_wait_for
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_well_shard_that_only_doomed_chains_have_passed_is_cleared_by_the_first_workflow_that_needs_it_alone() {
     let mut stage = Stage::new();
     let serves_beta = |stage: &mut Stage| {
@@ -204,6 +213,7 @@ fn a_well_shard_that_only_doomed_chains_have_passed_is_cleared_by_the_first_work
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_flood_that_never_gets_as_far_as_a_well_shard_does_not_use_up_its_probes() {
     let mut stage = Stage::new();
     let flood = |stage: &mut Stage| {
@@ -233,6 +243,7 @@ fn overload_home(stage: &mut Stage, span: Micros) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_full_home_lets_in_a_client_that_has_been_trying_ahead_of_newcomers_before_and_after_it() {
     const REFUSED: Option<&Response> = Some(&Response::Unavailable(Unavailable::Saturated));
     let mut stage = Stage::new();

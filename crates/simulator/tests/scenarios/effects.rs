@@ -119,6 +119,7 @@ fn a_crash_just_after_a_stall_closes_little_of_the_backlog_whenever_it_comes() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_lasting_rate_of_calls_widens_the_window_until_none_waits_for_it() {
     let mut stage = Stage::new();
     for number in 0..30_000 {

@@ -224,6 +224,7 @@ fn also_if_its_founders_come_back_when_that_override_is_old_news() {
 
 /// The winner dies before it has logged that it was an override, so nothing shows that the register may have forgotten.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn and_if_a_crash_has_left_no_record_of_that_override() {
     for delay in [2, 4, 6, 8, 12].map(|it| it * MILLISECOND) {
         let mut stage = Stage::with(Settings { checkpoint_interval: 3600 * SECOND, ..never_replacing() });

@@ -33,6 +33,7 @@ impl Stage {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn an_idle_shard_does_not_pin_the_log_and_keeps_its_place_in_it() {
     let mut stage = Stage::on_shared_nodes(3, 2, Settings { flush: MILLISECOND, ..Settings::default() });
     stage.write_on(GAMMA);

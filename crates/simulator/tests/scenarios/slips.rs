@@ -57,6 +57,7 @@ fn slip(seed: u64) {
 
 /// `TIDEWATER_SLIPS` gives another number of seeds.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn no_shard_answers_without_its_rows_whichever_disks_are_taken() {
     (0..env::var("TIDEWATER_SLIPS").map_or(12, |count| count.parse().unwrap())).for_each(slip);
 }

@@ -125,6 +125,7 @@ fn call_for(seconds: usize, stage: &mut Stage) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_split_ends_though_calls_of_many_seconds_are_always_under_way_and_it_closes_none() {
     let mut stage = Stage::new();
     stage.conditions.outside_time = 15 * SECOND;

@@ -176,11 +176,13 @@ fn slow_restarts(seed: u64) -> usize {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn no_mixture_of_crashes_and_one_bad_disk_makes_a_call_twice() {
     (0..30).for_each(storm_with_one_bad_disk);
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn planned_restarts_close_no_call_however_slow_the_disks_and_the_outside() {
     (0..20).for_each(|seed| assert_eq!(slow_restarts(seed), 0, "in story {seed}"));
 }

@@ -70,11 +70,13 @@ fn tell(seed: u64, is_planned: bool) -> usize {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn no_mixture_of_stops_crashes_and_splits_makes_a_call_twice_or_leaves_one_waiting() {
     (0..40).for_each(|seed| _ = tell(seed, false));
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn planned_stops_close_no_call_however_they_overlap_with_each_other_and_with_splits() {
     (0..40).for_each(|seed| assert_eq!(tell(seed, true), 0, "in story {seed}"));
 }

@@ -113,6 +113,7 @@ fn youth(seed: u64) {
 
 /// `TIDEWATER_YOUTHS` gives another number of seeds.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn no_young_shard_answers_without_its_rows_or_waits_for_one_bad_disk() {
     (0..env::var("TIDEWATER_YOUTHS").map_or(8, |count| count.parse().unwrap())).for_each(youth);
 }

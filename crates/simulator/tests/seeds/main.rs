@@ -39,6 +39,7 @@ fn generated_applications_keep_every_promise() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn mixed_builds_keep_every_promise() {
     let Some(coverage) = sweep::<releases::Releases>(0..60) else { return };
     let rare_paths = ["paused for a missing handler", "paused for want of a patch", "upgrade taken back"];
@@ -49,17 +50,20 @@ fn mixed_builds_keep_every_promise() {
 
 /// A run that goes back from the patched build to the old one is too rare for the seeds above to be sure of.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_patched_build_beside_the_old_one_keeps_every_promise() {
     let Some(coverage) = sweep::<releases::Releases<true>>(60..140) else { return };
     assert!(coverage.count("paused by the build before a patch") > 0);
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn short_turns_keep_every_promise() {
     sweep::<ShortTurns<Generated>>(0..100);
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn overrides_with_sound_members_keep_every_promise() {
     let Some(coverage) = sweep::<Overridden<Generated>>(0..100) else { return };
     for rare in ["override ordered", "override with a former member up"] {
@@ -68,12 +72,14 @@ fn overrides_with_sound_members_keep_every_promise() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_quorum_is_enough_though_the_other_faults_last() {
     let Some(coverage) = sweep::<NeverMended<Generated>>(0..200) else { return };
     assert!(coverage.count("faults outlasted") > coverage.count("every lasting fault mended"));
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_cluster_that_has_grown_does_with_lasting_faults_too() {
     sweep::<NeverMended<Reshaped<Generated>>>(0..30);
 }
@@ -85,12 +91,14 @@ fn a_shard_that_is_always_on_the_move_keeps_every_promise() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_shard_that_is_always_on_the_move_does_with_overrides_and_with_lasting_faults() {
     sweep::<Overridden<Moving<Generated>>>(0..5);
     sweep::<NeverMended<Moving<Generated>>>(0..5);
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_seed_gives_the_same_run_every_time() {
     let run = |seed| simulate::<Generated>(seed, Narration::Silent);
     for seed in 0..10 {

@@ -202,6 +202,7 @@ mod tests {
     }
 
     #[test]
+    #[cfg_attr(not(feature = "slow"), ignore = "slow")]
     fn once_the_budget_is_spent_five_times_the_history_takes_no_more_memory_and_is_all_still_there() {
         let folder = tempfile::tempdir().unwrap();
         let mut store = ShardStore::create(folder.path(), ShardId(1), Arc::new(TableMemory::spent())).unwrap();

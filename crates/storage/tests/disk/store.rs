@@ -185,6 +185,7 @@ fn a_shard_whose_checkpoint_met_damage_saves_no_later_one_until_an_install() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn an_inspection_finds_a_flipped_byte_in_rows_index_or_filter_though_nobody_reads_them() {
     let folder = tempdir().unwrap();
     let mut host = Host::start(folder.path());

@@ -36,6 +36,7 @@ impl<const MIXED: bool> Workload for Awaiting<MIXED> {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_checkout_that_awaits_each_step_keeps_every_promise() {
     let Some(coverage) = sweep::<Awaiting<false>>(0..16) else { return };
     for rare in ["action lost", "action discarded", "checkout confirmed", "checkout failed"] {
@@ -44,6 +45,7 @@ fn a_checkout_that_awaits_each_step_keeps_every_promise() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn every_promise_holds_while_some_nodes_await_each_step_and_others_chain_them() {
     sweep::<Awaiting<true>>(0..16);
 }

@@ -24,6 +24,7 @@ fn skylark_keeps_every_promise() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn skylark_keeps_every_promise_while_its_cluster_grows() {
     let Some(coverage) = sweep::<Reshaped<travelers::Travelers>>(0..16) else { return };
     assert!(coverage.count("split") > 0 && coverage.count("checkout confirmed") > 0);

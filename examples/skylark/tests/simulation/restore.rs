@@ -137,6 +137,7 @@ fn lose_and_restore(seed: u64) -> bool {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_restored_cluster_has_whole_books_and_charges_nobody_again() {
     let succeeded: BTreeSet<bool> = (0..100).map(lose_and_restore).collect();
     assert_eq!(succeeded.len(), 2, "some backups must succeed, and some be interrupted");

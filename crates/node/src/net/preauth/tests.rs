@@ -83,6 +83,7 @@ async fn whoever_holds_most_is_turned_out_when_the_bytes_run_short() {
 }
 
 #[tokio::test(start_paused = true)]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 async fn strangers_wait_for_the_time_that_they_use_and_those_who_prove_themselves_use_none() {
     for is_honest in [true, false] {
         let (room, began) = (Room::new(1), Instant::now());

@@ -124,6 +124,7 @@ fn workflows_that_are_nested_at_random_tell_the_truth() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn and_so_they_do_through_splits_and_between_two_builds() {
     sweep::<ShortTurns<Reshaped<Notary<true>>>>(0..5);
 }

@@ -40,6 +40,7 @@ fn mend(cluster: &mut Cluster, bank: &Bank) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_panic_anywhere_harms_only_its_own_run() {
     let Some(coverage) = sweep::<minefield::Minefield>(0..300) else { return };
     let unreached: Vec<_> = PLACES.iter().filter(|place| coverage.count(place) == 0).collect();

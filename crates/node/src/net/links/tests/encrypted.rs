@@ -158,6 +158,7 @@ fn a_long_chain_is_refused_at_either_end_even_if_a_path_through_it_is_good() {
 
 /// Two hundred machines share this one's cores, so none is held to the time that a handshake takes on its own.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn hundreds_of_links_open_at_the_first_dial_and_hundreds_of_refusals_are_all_losses() {
     dial_all_at_once::<201>();
 }

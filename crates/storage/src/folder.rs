@@ -16,7 +16,10 @@ use crate::{
 };
 
 /// Covers every file in the folder, and the protocol's records inside them.
-const FORMAT: u32 = 13;
+const FORMAT: u32 = 14;
+/// A folder from this format on is read as it is. Opening it stamps it with [`FORMAT`], before any record is written
+/// that the earlier build could not read.
+const OLDEST_FORMAT: u32 = 13;
 
 const IDENTITY: &str = "identity";
 // These two may be moved, so they have names that no folder given by mistake would hold.
@@ -27,7 +30,8 @@ const SET_ASIDE: &str = "set-aside";
 /// A locked folder, known to be this node's.
 pub struct DataFolder {
     path: PathBuf,
-    identity: String,
+    /// The identity file's lines that follow the format.
+    owner: String,
     lock: File,
     pub set_aside: SetAsideFolder,
 }
@@ -43,9 +47,9 @@ impl DataFolder {
             return Err(OpenError::Gone { folder: path });
         }
         let (cluster, node) = (cluster.escape_debug().to_string(), node.escape_debug().to_string());
-        let identity = format!("format {FORMAT}\ncluster {cluster}\nnode {node}\n");
+        let owner = format!("cluster {cluster}\nnode {node}\n");
         let set_aside = SetAsideFolder::at(path.join(SET_ASIDE));
-        let folder = DataFolder { lock: lock(&path)?, path, identity, set_aside };
+        let folder = DataFolder { lock: lock(&path)?, path, owner, set_aside };
         let found = match fs::read(folder.path.join(IDENTITY)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
             other => other.map_err(failed)?,
@@ -53,6 +57,9 @@ impl DataFolder {
         let (text, found_seal) = found.split_at(found.len().saturating_sub(SEAL_BYTES));
         if found_seal == seal(text).as_bytes() {
             folder.check_identity(&String::from_utf8_lossy(text), cluster, node)?;
+            if text != folder.identity(FORMAT).as_bytes() {
+                folder.write_identity().map_err(failed)?;
+            }
             // A killed process may have renamed the file and not synced the folder.
             sync_folder(&folder.path).map_err(failed)?;
         } else if folder.is_known_by(&found) {
@@ -87,8 +94,13 @@ impl DataFolder {
 
     /// Half of the checksum is proof enough of whose a damaged identity was, and of its format.
     fn is_known_by(&self, found: &[u8]) -> bool {
-        let seal = seal(self.identity.as_bytes());
-        seal.as_bytes().chunks_exact(SEAL_BYTES / 2).any(|half| found.windows(half.len()).any(|it| it == half))
+        (OLDEST_FORMAT..=FORMAT).map(|format| seal(self.identity(format).as_bytes())).any(|seal| {
+            seal.as_bytes().chunks_exact(SEAL_BYTES / 2).any(|half| found.windows(half.len()).any(|it| it == half))
+        })
+    }
+
+    fn identity(&self, format: u32) -> String {
+        format!("format {format}\n{}", self.owner)
     }
 
     /// Data with no identity may be anyone's, so it is set aside. It may also have been ours, so the new log is marked.
@@ -113,14 +125,14 @@ impl DataFolder {
     }
 
     fn write_identity(&self) -> io::Result<()> {
-        sealed_file::replace(&self.path, IDENTITY, self.identity.as_bytes())
+        sealed_file::replace(&self.path, IDENTITY, self.identity(FORMAT).as_bytes())
     }
 
     fn check_identity(&self, identity: &str, cluster: String, node: String) -> Result<(), OpenError> {
         let field = |name| identity.lines().find_map(|line| line.strip_prefix(name)).unwrap_or_default().to_owned();
         let folder = self.path.clone();
         let format = field("format ").parse().unwrap_or(0);
-        if format != FORMAT {
+        if !(OLDEST_FORMAT..=FORMAT).contains(&format) {
             Err(OpenError::OtherFormat { folder, found: format, expected: FORMAT })
         } else if field("cluster ") != cluster {
             Err(OpenError::OtherCluster { folder, found: field("cluster "), expected: cluster })

@@ -66,6 +66,38 @@ fn a_folder_from_a_later_format_is_refused_and_left_alone() {
     assert_untouched(folder.path());
 }
 
+/// Gives the identity that this build wrote.
+fn put_in_format(folder: &Path, format: u32) -> String {
+    let current = fs::read_to_string(folder.join("identity")).unwrap();
+    let earlier = format!("format {format}\ncluster harbour\nnode node-1\n");
+    let sealed = format!("{earlier}{:016x}\n", xxhash_rust::xxh3::xxh3_64(earlier.as_bytes()));
+    fs::write(folder.join("identity"), sealed).unwrap();
+    current
+}
+
+#[test]
+fn a_folder_in_the_released_format_opens_and_is_stamped_so_that_the_release_refuses_it() {
+    for has_rotted in [false, true] {
+        let folder = used_folder();
+        let (path, current) = (folder.path().join("identity"), put_in_format(folder.path(), 13));
+        if has_rotted {
+            flip_byte(&path, 20);
+        }
+        assert_untouched(folder.path());
+        assert!(current.starts_with("format 14\n") && fs::read_to_string(path).unwrap() == current);
+    }
+}
+
+#[test]
+fn a_refused_folder_keeps_its_earlier_format() {
+    let folder = used_folder();
+    put_in_format(folder.path(), 12);
+    assert!(matches!(refusal(config(folder.path())), OpenError::OtherFormat { found: 12, .. }));
+    put_in_format(folder.path(), 13);
+    refusal(DiskConfig { node: "node-2".into(), ..config(folder.path()) });
+    assert!(fs::read(folder.path().join("identity")).unwrap().starts_with(b"format 13\n"));
+}
+
 #[test]
 fn a_file_in_place_of_the_folder_is_the_operators_to_fix() {
     let file = tempfile::NamedTempFile::new().unwrap();

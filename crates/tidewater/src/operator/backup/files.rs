@@ -19,7 +19,9 @@ use crate::{
     cluster::{Topology, private_file},
 };
 
-const FORMAT: u32 = 12;
+const FORMAT: u32 = 13;
+/// A backup from this format on is read as it is.
+const OLDEST_FORMAT: u32 = 12;
 const MANIFEST: &str = "manifest.json";
 const WRONG_CHECKSUM: &str = "its checksum is wrong";
 
@@ -68,7 +70,7 @@ impl Manifest {
         let mut json = vec![];
         open(&path)?.read_to_end(&mut json).map_err(Error::file(&path))?;
         if let Ok(Sealed::<IgnoredAny> { format: found, .. }) = serde_json::from_slice(&json)
-            && found != FORMAT
+            && !(OLDEST_FORMAT..=FORMAT).contains(&found)
         {
             return Err(Error::OtherBackupFormat { folder: folder.into(), found, expected: FORMAT });
         }

@@ -1,0 +1,105 @@
+//! This build opens each folder that a release has written, and finishes its runs with no outside call repeated.
+
+mod audit;
+mod guests;
+
+use old_folders::Site;
+
+const LODGE: &str = env!("CARGO_BIN_EXE_lodge");
+
+/// The second start reads what this build has written beside the release's records.
+fn finish(archive: &str) {
+    let site = Site::unpack(LODGE, archive);
+    let (runs, old_calls) = (site.runs(), site.outside().calls());
+    let cluster = site.up("");
+    guests::check_that_none_is_lost(&cluster, &runs);
+    cluster.stop();
+
+    let cluster = site.up("");
+    let outcomes = guests::finish(&cluster, &runs);
+    guests::check_outcomes(&runs, &outcomes);
+    audit::check_rooms(&cluster, &outcomes);
+    audit::check_calls(&runs, &outcomes, &old_calls, &site.outside().calls());
+}
+
+#[test]
+fn a_released_cluster_on_one_host_finishes_its_runs() {
+    finish("6f4629af/one-host");
+}
+
+#[test]
+fn a_released_cluster_with_a_cluster_file_finishes_its_runs() {
+    finish("6f4629af/cluster-file");
+}
+
+#[test]
+fn a_released_cluster_that_has_grown_on_one_host_finishes_its_runs() {
+    finish("6f4629af/grown");
+}
+
+#[test]
+fn a_released_cluster_that_has_grown_by_its_file_finishes_its_runs() {
+    finish("6f4629af/grown-by-file");
+}
+
+#[test]
+fn a_released_cluster_whose_shards_were_split_finishes_its_runs() {
+    finish("6f4629af/split");
+}
+
+#[test]
+fn a_released_cluster_that_was_killed_with_calls_in_flight_finishes_its_runs() {
+    finish("6f4629af/killed");
+}
+
+#[test]
+fn released_runs_whose_inputs_are_kept_as_digests_finish() {
+    finish("6f4629af/digests");
+}
+
+#[test]
+fn a_released_cluster_whose_keys_shared_a_row_loses_nothing() {
+    finish("6f4629af/shared-row");
+}
+
+#[test]
+fn a_released_cluster_can_be_split_by_this_build_with_its_runs_in_flight() {
+    let site = Site::unpack(LODGE, "6f4629af/one-host");
+    let (runs, old_calls, cluster) = (site.runs(), site.outside().calls(), site.up(""));
+    site.run("grow --dir cluster --shards 3");
+    guests::check_that_none_is_lost(&cluster, &runs);
+    let outcomes = guests::finish(&cluster, &runs);
+    guests::check_outcomes(&runs, &outcomes);
+    audit::check_rooms(&cluster, &outcomes);
+    audit::check_calls(&runs, &outcomes, &old_calls, &site.outside().calls());
+}
+
+/// A restore leaves runs in doubt, so they need not end as they would have. No card may be charged again.
+fn finish_restored(site: &Site) {
+    let (mut runs, old_calls, cluster) = (site.runs(), site.outside().calls(), site.up(""));
+    // The late round was lost with the old cluster, and starts anew.
+    runs.retain(|id, _| id != "killed-late");
+    runs.iter_mut().filter(|(id, _)| id.ends_with("late")).for_each(|(_, run)| run.reply = None);
+    guests::check_that_none_is_lost(&cluster, &runs);
+    let outcomes = guests::finish(&cluster, &runs);
+    assert_eq!(outcomes["signal-early"]["output"], "paid 104 go");
+    audit::check_rooms(&cluster, &outcomes);
+    audit::check_calls(&runs, &outcomes, &old_calls, &site.outside().calls());
+}
+
+#[test]
+fn a_released_backup_is_restored_and_repeats_no_call() {
+    let site = Site::unpack(LODGE, "6f4629af/backup");
+    let line = |call: old_folders::outside::Call| {
+        let effect = if call.key.is_some() { format!("mail/{}", call.kind) } else { "bank/charge".into() };
+        format!("{}\n", serde_json::json!({"id": call.guest, "effect": effect, "input": {"amount": call.amount}}))
+    };
+    std::fs::write(site.path("list"), site.outside().calls().into_iter().map(line).collect::<String>()).unwrap();
+    site.run("restore --from backup --dir cluster --in-doubt desk/stay=list");
+    finish_restored(&site);
+}
+
+#[test]
+fn a_cluster_that_the_release_has_restored_repeats_no_call() {
+    finish_restored(&Site::unpack(LODGE, "6f4629af/restored"));
+}

@@ -15,7 +15,7 @@ const LONGEST_STREAM_NAME: usize = 200;
 /// A journal must not grow for ever, so after this many batches a consumer hands over to a new one.
 const BATCHES_IN_A_SHIFT: usize = 10;
 
-#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Event {
     pub stream: String,
     pub value: u32,

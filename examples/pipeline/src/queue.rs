@@ -11,7 +11,7 @@ pub const SERVICE: &str = "queue";
 const CAPACITY: u64 = 1_000;
 const LARGEST_BATCH: u64 = 32;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Stream {
     /// The offsets of the oldest event, and of the next to arrive.
     head: u64,
@@ -19,14 +19,14 @@ struct Stream {
     has_consumer: bool,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 pub struct Batch {
     pub stream: String,
     pub first_offset: u64,
     pub values: Vec<u32>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 pub struct Place {
     pub offset: u64,
     pub needs_consumer: bool,

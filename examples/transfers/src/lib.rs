@@ -12,7 +12,7 @@ use tidewater::{Application, Failure, Flow, Signal, Workflow};
 pub const LARGE: u32 = 1_000;
 pub const APPROVAL_TIME: Duration = Duration::from_secs(30);
 
-#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Transfer {
     pub from: String,
     pub to: String,

@@ -25,9 +25,9 @@ use serde::ser::Error as _;
 ///
 /// It is kept as JSON, with any of serde's attributes. A value that JSON would lose, such as NaN, `Some(None)` or a
 /// map whose keys are pairs, is refused when it is written.
-pub trait Value: serde::Serialize + serde::de::DeserializeOwned + 'static {}
+pub trait Value: serde::Serialize + serde::de::DeserializeOwned + PartialEq + 'static {}
 
-impl<T: serde::Serialize + serde::de::DeserializeOwned + 'static> Value for T {}
+impl<T: serde::Serialize + serde::de::DeserializeOwned + PartialEq + 'static> Value for T {}
 
 /// Why a value cannot be encoded, or why some bytes are not a value of the expected type.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 pub type Script = Vec<Stage>;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Stage {
     /// A failure ends the workflow, and so runs its undos.
     Chain(Vec<Task>),
@@ -18,7 +18,7 @@ pub enum Stage {
 }
 
 /// One step.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Task {
     /// An index into [`SERVICES`](super::SERVICES).
     pub service: usize,
@@ -35,7 +35,7 @@ pub struct Task {
 
 pub type Key = u8;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Operation {
     Get(Key),
     Put(Key),
@@ -49,7 +49,7 @@ pub enum Operation {
     Taken(Key),
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Ending {
     #[default]
     Succeed,
@@ -60,7 +60,7 @@ pub enum Ending {
 }
 
 /// What goes into each step, and comes out of it.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Baton {
     /// The workflow, and which of its chains this is.
     pub chain: String,

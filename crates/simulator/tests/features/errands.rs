@@ -14,7 +14,7 @@ use tidewater_protocol::{
     Application, Effect, Either, Failure, Flow, Handler, Idempotent, Retry, Signal, Table, Unclear, Workflow,
 };
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Errand {
     Hold,
     NoteRandom,
@@ -58,7 +58,7 @@ pub enum Errand {
     },
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub enum Entry {
     Held(String),
     MayHold(String),

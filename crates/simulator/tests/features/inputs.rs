@@ -15,7 +15,7 @@ use tidewater_simulator::Cluster;
 use crate::stage::{self, Role};
 
 /// How a payee's name gets to the bank.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 enum Way {
     Directly,
     InAChain,
@@ -159,18 +159,18 @@ fn an_effect_that_makes_too_much_of_its_answer_says_that_the_outside_may_have_ac
 
 #[test]
 fn a_new_optional_field_pauses_nothing_in_either_direction_and_nor_do_maps_and_sets() {
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     struct Old {
         cents: HashMap<u32, u32>,
         tags: HashSet<u32>,
     }
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     struct New {
         note: Option<String>,
         #[serde(flatten)]
         old: Flat,
     }
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     struct Flat {
         tags: HashSet<u32>,
         cents: HashMap<String, u32>,

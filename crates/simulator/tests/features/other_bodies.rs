@@ -13,14 +13,14 @@ use tidewater_simulator::{
 
 use crate::stage;
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct Old {
     item: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     coupon: Option<String>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct New {
     item: String,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -106,7 +106,7 @@ fn what_a_signal_says_of_skipped_fields_does_not_count_towards_its_size() {
     assert!(!is_taken((64 << 10) + 1) && is_taken(64 << 10));
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct Payment {
     amount: u32,
 }
@@ -128,7 +128,7 @@ fn pay_again_as<Next: Value>(same: &str, other: &str) {
 
 #[test]
 fn a_field_that_is_read_under_its_former_name_does_not_let_any_sum_join() {
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     struct Renamed {
         #[serde(alias = "amount")]
         cents: u32,
@@ -138,7 +138,7 @@ fn a_field_that_is_read_under_its_former_name_does_not_let_any_sum_join() {
 
 #[test]
 fn nor_does_one_that_is_now_written_as_text() {
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     struct Decimal {
         #[serde(deserialize_with = "as_text")]
         amount: String,
@@ -164,7 +164,7 @@ fn but_a_field_that_is_made_anew_at_each_reading_still_does_not_count() {
     fn next_reading() -> u32 {
         READINGS.fetch_add(1, Relaxed)
     }
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     struct Stamped {
         amount: u32,
         #[serde(skip_deserializing, default = "next_reading")]

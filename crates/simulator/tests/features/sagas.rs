@@ -15,7 +15,7 @@ use tidewater_protocol::{
 };
 use tidewater_simulator::{Cluster, Dice, Endings, Promise, Request, Reshaped, ShortTurns, Violation, Workload, sweep};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Plan {
     /// Each debit's refund says "not now" so many times.
     Debit(u32),
@@ -35,7 +35,7 @@ enum Plan {
 }
 
 /// Every replay makes its sets and maps in another order.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct Debit<Memo> {
     name: String,
     refusals: u32,
@@ -45,10 +45,10 @@ struct Debit<Memo> {
     memo: Memo,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize)]
 struct NoMemo {}
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize)]
 struct WithMemo {
     memo: Option<String>,
 }

@@ -5,12 +5,12 @@ use tidewater_protocol::{Application, Counter, Failure, Flow, Handler, RunOrder,
 
 use crate::stage::{self, Role};
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct Old {
     night: String,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct New {
     night: String,
     beds: Option<u64>,

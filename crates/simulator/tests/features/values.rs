@@ -22,7 +22,7 @@ fn go<Input: Value>(cluster: &mut Cluster, run: &Role<Input, ()>) {
     assert_eq!(cluster.insist(&run.0.signal(cluster.layout(), run.1, &GO, "1", &())), Ok(Response::Done));
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct Cart {
     amounts: HashMap<String, u32>,
     coupons: HashSet<u32>,
@@ -32,7 +32,7 @@ struct Cart {
 }
 
 /// Serde buffers a flattened variant, so no serializer could tell that this holds a set.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 enum Audience {
     Only { users: HashSet<u32> },
 }
@@ -68,7 +68,7 @@ fn a_retry_joins_its_run_whatever_the_order_of_its_maps_and_sets_and_another_inp
     assert_eq!(buy.start(&mut cluster, &cart([2, 1])), Response::Conflict);
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct OldLine {
     quantity: u8,
 }
@@ -229,7 +229,7 @@ fn a_replayed_parent_can_cancel_its_child() {
     assert!(child.result(&mut cluster).unwrap_err().is_cancelled());
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 enum Awkward {
     Fine,
     #[serde(skip_serializing)]
@@ -355,7 +355,7 @@ fn the_checkers_tell_a_list_in_another_order_from_a_set_in_another_order() {
 
 #[test]
 fn a_workflow_can_wrap_the_deepest_input_that_a_client_can_send() {
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     struct Nest(Vec<Nest>);
     static BOOK: Workflow<Nest, ()> = Workflow::new("shop", "book");
     static RELEASE: Handler<(String, Nest), ()> = Handler::new("shop", "release", |_, _| Ok(()));

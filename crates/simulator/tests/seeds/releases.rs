@@ -19,7 +19,7 @@ const RETIRED: u8 = 2;
 const NEW: u8 = 3;
 
 /// Each is changed in its own way.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 enum Part {
     /// Now waits for an approval first.
     Payout,

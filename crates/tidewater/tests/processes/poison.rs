@@ -32,7 +32,7 @@ pub static WELCOME: Workflow<Touchy, ()> = Workflow::new("orders", "welcome");
 static WRITE: Effect<Touchy, (), ()> = Effect::new("stock", "write", |_, _, ()| Ok(()));
 
 /// Reading it performs its stunt. One that ends in `when stored` gets past the ingress, which drops those words.
-#[derive(Serialize, Deserialize, JsonSchema)]
+#[derive(PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(from = "String")]
 pub struct Touchy(String);
 

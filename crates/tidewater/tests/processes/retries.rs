@@ -9,7 +9,7 @@ use tidewater::{ClusterInfo, Failure, Flow, Signal, Workflow};
 
 use crate::harness::*;
 
-#[derive(Serialize, Deserialize, JsonSchema)]
+#[derive(PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Wish {
     item: String,
     #[serde(default = "SystemTime::now")]

@@ -19,7 +19,7 @@ pub const RECORDS: Table<PaymentRecord> = Table::new("records");
 
 pub const CHARGE: Effect<Charge, Answer, Paid> = Effect::new(SERVICE, "charge", record).with_small_results();
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Answer {
     ToCharge(ChargeStatus),
     /// The gateway was given only the id, so this may be about an earlier checkout that had it.

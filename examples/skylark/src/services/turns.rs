@@ -13,7 +13,7 @@ pub type Turn = u64;
 
 const TURNS: Table<Turns> = Table::new("turns");
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Turns {
     given: Turn,
     used: Turn,

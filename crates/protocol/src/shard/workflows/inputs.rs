@@ -100,7 +100,7 @@ mod tests {
 
     #[test]
     fn an_input_that_skips_a_field_and_is_passed_on_is_neither_journaled_nor_read_again() {
-        #[derive(Serialize, Deserialize)]
+        #[derive(PartialEq, Serialize, Deserialize)]
         struct Order {
             item: String,
             #[serde(skip_serializing_if = "Option::is_none")]

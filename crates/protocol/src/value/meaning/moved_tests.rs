@@ -16,7 +16,7 @@ fn joins<Old: Value, New: Value>(first: &str, second: &str) -> Option<bool> {
     compare(&first, &second)
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct Order {
     item: u8,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -25,7 +25,7 @@ struct Order {
 
 #[test]
 fn a_field_that_was_skipped_and_has_been_renamed_is_not_taken_for_a_new_one() {
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     struct Renamed {
         item: u8,
         #[serde(alias = "coupon")]
@@ -38,7 +38,7 @@ fn a_field_that_was_skipped_and_has_been_renamed_is_not_taken_for_a_new_one() {
 
 #[test]
 fn nor_if_it_is_still_skipped_beside_one_that_is_new() {
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     struct Renamed {
         item: u8,
         #[serde(alias = "coupon", skip_serializing_if = "Option::is_none")]
@@ -51,7 +51,7 @@ fn nor_if_it_is_still_skipped_beside_one_that_is_new() {
     assert_eq!(again(r#"{"item":1,"coupon":50}"#, r#"{"item":1,"coupon":50}"#), Some(true));
     assert_eq!(again(r#"{"item":1,"coupon":50}"#, r#"{"item":1}"#), None);
 
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     struct NeverSkipped {
         item: u8,
         coupon: Option<u8>,
@@ -59,13 +59,13 @@ fn nor_if_it_is_still_skipped_beside_one_that_is_new() {
     assert_eq!(joins::<NeverSkipped, Renamed>(r#"{"item":1}"#, r#"{"item":1,"coupon":50}"#), None);
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct Payment<Sum> {
     amount: Sum,
 }
 
 /// Reads a bare number too, as the build before wrote it.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 #[serde(from = "Either<T>", bound(deserialize = "T: Deserialize<'de> + From<[u32; 1]>"))]
 struct Widened<T>(T);
 
@@ -85,7 +85,7 @@ impl<T: From<[u32; 1]>> From<Either<T>> for Widened<T> {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct Money {
     cents: u32,
     currency: String,
@@ -119,13 +119,13 @@ fn nor_does_a_replay_take_any_sum_for_it() {
 
 #[test]
 fn a_field_that_one_variant_gains_does_not_hide_its_namesake_in_another() {
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     #[serde(tag = "kind")]
     enum Old {
         Seat { count: u8 },
         Meal,
     }
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     #[serde(tag = "kind")]
     enum New {
         Seat { count: u8 },
@@ -138,12 +138,12 @@ fn a_field_that_one_variant_gains_does_not_hide_its_namesake_in_another() {
 
 #[test]
 fn a_field_that_a_flattened_struct_may_have_skipped_is_not_taken_for_a_new_one() {
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     struct Flattened {
         #[serde(flatten)]
         order: Order,
     }
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     struct Plain {
         item: u8,
         coupon: Option<u8>,

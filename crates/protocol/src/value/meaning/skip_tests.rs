@@ -14,16 +14,16 @@ fn joins<Old: Value, New: Value>(first: Old, second: New) -> bool {
     compare(&first, &second)
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct Lacks {}
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct Skips {
     #[serde(skip_serializing_if = "Option::is_none")]
     coupon: Option<u8>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct Writes {
     coupon: Option<u8>,
 }
@@ -31,13 +31,13 @@ struct Writes {
 const SKIPPED: Skips = Skips { coupon: None };
 const FILLED: Skips = Skips { coupon: Some(1) };
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct Old<Flight, Hotel> {
     flight: Flight,
     hotel: Hotel,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct New<Flight, Hotel> {
     flight: Flight,
     hotel: Hotel,
@@ -57,7 +57,7 @@ fn a_new_field_does_not_count_though_one_of_its_name_was_skipped_elsewhere() {
 
 #[test]
 fn nor_does_a_field_that_is_skipped_excuse_one_of_its_name_elsewhere() {
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     #[serde(untagged)]
     enum Fare {
         Reduced { coupon: u8 },
@@ -83,7 +83,7 @@ fn or_only_the_second() {
 
 #[test]
 fn a_skipped_field_is_found_again_inside_variants_lists_and_maps_of_any_size() {
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     enum Leg {
         One(Skips),
         Pair(u8, Skips),
@@ -110,7 +110,7 @@ fn a_skipped_field_is_found_again_inside_variants_lists_and_maps_of_any_size() {
 }
 
 /// It leaves its coupon out without a word to serde.
-#[derive(Deserialize)]
+#[derive(PartialEq, Deserialize)]
 struct ByHand {
     coupon: Option<u8>,
 }

@@ -34,7 +34,7 @@ fn order_counts_in_lists_and_tuples_but_not_in_sets_and_maps() {
 
 #[test]
 fn every_digit_counts_in_a_type_that_keeps_it() {
-    type Exact = Box<serde_json::value::RawValue>;
+    type Exact = crate::value::tests::Raw;
     for (one, other) in [("1.000000000000000001", "1.0"), ("1e-400", "0.0"), ("9007199254740993.0", "9007199254740992")]
     {
         assert_eq!(compare::<Exact>(one, other), OTHER, "{one} passed for {other}");
@@ -47,7 +47,7 @@ fn every_digit_counts_in_a_type_that_keeps_it() {
 
 #[test]
 fn a_set_that_refuses_repeats_is_still_a_set() {
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     #[serde(try_from = "Vec<u8>")]
     struct Strict(HashSet<u8>);
     impl TryFrom<Vec<u8>> for Strict {
@@ -59,7 +59,7 @@ fn a_set_that_refuses_repeats_is_still_a_set() {
     assert_eq!(compare::<Strict>("[1,2,3,4,5,6,7,8]", "[8,7,6,5,4,3,2,1]"), SAME);
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct Payment {
     #[serde(skip_serializing_if = "Option::is_none")]
     iban: Option<String>,
@@ -76,7 +76,7 @@ fn a_field_that_the_type_has_gained_or_lost_makes_no_other_call() {
     assert_eq!(compare::<Payment>(r#"{"cents":5,"gone":1}"#, r#"{"cents":5}"#), SAME);
     assert!(compare::<Vec<Payment>>(r#"[{"cents":5}]"#, r#"[{"cents":5,"note":"May","tip":1}]"#).0);
 
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     struct Before {
         cents: u32,
     }
@@ -120,7 +120,7 @@ fn integers_of_128_bits_differ_in_their_last_digit_and_hide_no_order() {
 
 #[test]
 fn one_reversed_pair_is_noticed_among_thousands_of_pairs_and_sets() {
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     struct Transfer {
         labels: HashSet<u32>,
         parties: (u32, u32),
@@ -147,12 +147,12 @@ fn the_keys_of_a_large_map_count_though_its_values_are_zero() {
 
 #[test]
 fn a_new_empty_field_in_every_line_of_a_long_order_changes_no_key() {
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     struct Line {
         cents: u32,
         discount: u32,
     }
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     struct NewLine {
         cents: u32,
         discount: u32,
@@ -165,7 +165,7 @@ fn a_new_empty_field_in_every_line_of_a_long_order_changes_no_key() {
 #[test]
 fn a_grid_of_zeros_is_read_only_a_few_times() {
     thread_local!(static READS: Cell<usize> = const { Cell::new(0) });
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     #[serde(from = "Vec<Vec<u8>>")]
     struct Grid(Vec<Vec<u8>>);
     impl From<Vec<Vec<u8>>> for Grid {
@@ -193,7 +193,7 @@ fn is_same<T: Value>(earlier: &str, now: &str) -> bool {
 #[test]
 fn an_order_counts_wherever_the_type_keeps_it_whatever_it_does_with_repeats() {
     /// It drops a repeat, or refuses it.
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     #[serde(try_from = "Vec<u8>")]
     struct Route<const IS_STRICT: bool>(Vec<u8>);
     impl<const IS_STRICT: bool> TryFrom<Vec<u8>> for Route<IS_STRICT> {
@@ -217,7 +217,7 @@ fn an_order_counts_wherever_the_type_keeps_it_whatever_it_does_with_repeats() {
 
 #[test]
 fn a_set_is_known_by_what_it_does_and_not_by_how_it_is_written() {
-    #[derive(Clone, Serialize, Deserialize)]
+    #[derive(Clone, PartialEq, Serialize, Deserialize)]
     #[serde(from = "Vec<(u8, u8)>", into = "Vec<(u8, u8)>")]
     struct Pairs(HashMap<u8, u8>);
     impl From<Vec<(u8, u8)>> for Pairs {
@@ -233,17 +233,17 @@ fn a_set_is_known_by_what_it_does_and_not_by_how_it_is_written() {
     assert!(is_same::<Pairs>("[[1,2],[3,4]]", "[[3,4],[1,2]]"));
     assert!(!is_same::<Pairs>("[[1,2],[3,4]]", "[[2,1],[3,4]]"));
 
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     #[serde(untagged)]
     enum Either {
         Names(HashSet<String>),
         Numbers(Vec<u8>),
     }
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     enum Variant {
         Of { set: HashSet<u8>, list: Vec<u8>, either: Vec<Either> },
     }
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     struct Buffered {
         #[serde(flatten)]
         variant: Variant,
@@ -290,17 +290,17 @@ fn a_body_with_its_sets_in_another_order_joins_though_a_default_has_changed() {
 
 #[test]
 fn a_field_that_an_earlier_build_skipped_counts_and_one_that_it_lacked_does_not() {
-    #[derive(Default, Serialize, Deserialize)]
+    #[derive(Default, PartialEq, Serialize, Deserialize)]
     struct Old {
         #[serde(skip_serializing_if = "Option::is_none")]
         coupon: Option<u8>,
     }
-    #[derive(Default, Serialize, Deserialize)]
+    #[derive(Default, PartialEq, Serialize, Deserialize)]
     struct Flattened {
         #[serde(flatten)]
         old: Old,
     }
-    #[derive(Default, Serialize, Deserialize)]
+    #[derive(Default, PartialEq, Serialize, Deserialize)]
     struct New {
         #[serde(skip_serializing_if = "Option::is_none")]
         coupon: Option<u8>,

@@ -3,7 +3,7 @@ mod properties;
 mod short_tuples;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     fmt::Debug,
     net::IpAddr,
 };
@@ -22,6 +22,17 @@ fn comes_back<T: Value + Debug + PartialEq>(value: T) {
 fn is_refused<T: Value>(value: T, words: &str) {
     let refusal = encode(&value).unwrap_err().to_string();
     assert!(refusal.contains(words), "{refusal}");
+}
+
+/// `RawValue` has no `PartialEq`.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(transparent)]
+pub(super) struct Raw(Box<RawValue>);
+
+impl PartialEq for Raw {
+    fn eq(&self, other: &Raw) -> bool {
+        self.0.get() == other.0.get()
+    }
 }
 
 impl Reader {
@@ -106,8 +117,8 @@ fn flattened_fields_and_json_itself_come_back() {
     let rest = (0..300).map(|number| (format!("extra{number}"), (number % 2 == 0).then_some(true))).collect();
     comes_back(Flattened { line: Line { quantity: 2, ..Line::default() }, rest });
     comes_back(json!({"a": [1, -1, 1.0, 0.1, u64::MAX, i64::MIN, null, true, "", {}], "b": {"c": []}}));
-    let raw = RawValue::from_string("{ \"spaced\": 1e2 }".into()).unwrap();
-    assert_eq!(decode::<Box<RawValue>>(&encode(&raw).unwrap()).unwrap().get(), raw.get());
+    let raw = Raw(RawValue::from_string("{ \"spaced\": 1e2 }".into()).unwrap());
+    comes_back(raw);
 }
 
 #[test]
@@ -142,7 +153,7 @@ fn a_key_is_a_string_a_number_or_a_boolean_and_comes_once() {
     is_refused(BTreeMap::from([(None, 0), (Some(1), 1)]), "JSON has no key like null");
     is_refused(Flattened { line: Line::default(), rest: [("gift".into(), None)].into() }, "the key \"gift\" twice");
 
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     #[serde(tag = "quantity")]
     enum Clash {
         Line(Line),
@@ -155,7 +166,7 @@ fn some_of_a_null_is_refused_if_it_would_come_back_as_none() {
     is_refused([None, Some(())], "would not give back `Some` of a null");
     is_refused(Some(Some(None::<u8>)), "would not give back `Some` of a null");
     is_refused(Some(json!(null)), "would not give back `Some` of a null");
-    is_refused(Some(RawValue::NULL.to_owned()), "would not give back raw JSON");
+    is_refused(Some(Raw(RawValue::NULL.to_owned())), "would not give back raw JSON");
     comes_back([None, Some(Some(1))]);
 }
 
@@ -169,7 +180,7 @@ fn what_a_tagged_or_untagged_enum_could_not_read_again_is_refused() {
     }
     is_refused(Tagged::Only { inner: BTreeMap::from([(7, 2)]) }, "could not be read again");
     is_refused(Tagged::Only { inner: u128::MAX }, "could not be read again");
-    is_refused(Tagged::Only { inner: RawValue::TRUE.to_owned() }, "could not be read again");
+    is_refused(Tagged::Only { inner: Raw(RawValue::TRUE.to_owned()) }, "could not be read again");
 
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
     #[serde(untagged)]
@@ -186,14 +197,14 @@ fn what_a_tagged_or_untagged_enum_could_not_read_again_is_refused() {
 
 #[test]
 fn a_skipped_field_that_has_no_default_is_refused() {
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     struct Careless {
         #[serde(skip_serializing_if = "Vec::is_empty")]
         tags: Vec<u8>,
     }
     is_refused(Careless { tags: vec![] }, "could not be read again: missing field `tags`");
 
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     struct Around {
         #[serde(flatten)]
         careless: Careless,
@@ -209,7 +220,7 @@ fn a_skipped_field_that_would_come_back_with_a_value_is_refused() {
     comes_back(Pair(Some(1), 7));
 
     let rest = [("coupon".into(), 2)].into();
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     struct Shadowed {
         #[serde(skip_serializing_if = "Option::is_none")]
         coupon: Option<u8>,
@@ -323,7 +334,6 @@ fn the_order_of_objects_and_arrays_means_nothing() {
     let sets = || (0..20).map(|key| (key, vec![(key..40).collect::<HashSet<u8>>()])).collect::<HashMap<_, _>>();
     assert_ne!(encode(&sets()), encode(&sets()));
     assert!(are_same(&sets(), &sets()));
-    assert!(are_same(&BinaryHeap::from([1, 2, 3]), &BinaryHeap::from([3, 1, 2])));
     assert!(same(&encode(&BTreeSet::from([1, 2, 3])).unwrap(), &encode(&HashSet::from([3, 2, 1])).unwrap()));
 }
 
@@ -337,7 +347,7 @@ fn everything_else_tells_values_apart() {
     assert!(!are_same(&HashMap::from([(1, 2)]), &HashMap::from([(2, 1)])));
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 enum Tree {
     Leaf,
     Branch { only: Box<Tree> },
@@ -351,7 +361,7 @@ fn whatever_is_shallow_enough_to_encode_can_be_read_and_compared() {
     assert!(!same_as::<Tree>(&deepest, &encode(&tree(DEEPEST / 2 - 1)).unwrap()));
     is_refused(tree(DEEPEST / 2 + 1), "Tree cannot be encoded: it is nested more than 100 levels deep");
 
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     struct Endless(Option<Box<Endless>>);
     is_refused((0..1_000).fold(Endless(None), |inner, _| Endless(Some(inner.into()))), "more than 400 options");
 }

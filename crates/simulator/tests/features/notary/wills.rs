@@ -26,7 +26,7 @@ pub enum Means {
     Idempotent,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Deed {
     pub name: String,
     pub undo: Undo,
@@ -35,7 +35,7 @@ pub struct Deed {
     pub delays: u32,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Clause {
     Do(Means, Deed),
     Many(u32, Deed),
@@ -58,7 +58,7 @@ pub enum Clause {
     Spawn(String, Box<Clause>),
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Page {
     pub undo: Option<Undo>,
     pub lines: Vec<String>,
@@ -66,7 +66,7 @@ pub struct Page {
     delayed: u32,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Note {
     Did(String, u64),
     Refused(String),

@@ -44,7 +44,7 @@ thread_local! {
     pub static GONE_OFF: RefCell<BTreeSet<String>> = RefCell::default();
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Fuse {
     pub run: String,
     pub role: String,
@@ -55,6 +55,7 @@ pub struct Fuse {
 }
 
 /// A mended build has the same code, but its mines are not live.
+#[derive(PartialEq)]
 pub struct Mine<const IS_LIVE: bool>(pub Fuse);
 
 impl<const IS_LIVE: bool> Mine<IS_LIVE> {

@@ -27,6 +27,7 @@ mod deadline;
 pub(crate) mod guarded;
 mod no_body;
 pub(crate) mod operator;
+mod parameters;
 mod problem;
 pub mod reports;
 mod retry_after;

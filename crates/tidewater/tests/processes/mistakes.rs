@@ -137,6 +137,20 @@ pub fn operator_routes_need_the_token_and_answer_mistakes_as_problems() {
     assert_eq!(status("GET", "shards/stock/0/override", &info.token), 405);
     assert_eq!(status("POST", "shards/stock/2/override", &info.token), 404);
     assert_eq!(status("POST", "shards/stock/x/override", &info.token), 404);
+
+    for path in
+        ["cluster", "cluster/shape", "counters", "recoveries/graph", "runs", "runs/a/b/c", "stages", "timelines"]
+    {
+        let path = format!("{path}?state=failed");
+        assert_eq!([status("GET", &path, ""), status("GET", &path, &info.token)], [401, 400], "{path}");
+    }
+    assert_eq!(status("POST", "shards/stock/0/override?even_in_dout=true", &info.token), 400);
+    assert_eq!([status("GET", "runs?ended=true", &info.token), status("GET", "cluster?", &info.token)], [200, 200]);
+    assert_eq!(status("GET", "cluster/nothing?state=failed", &info.token), 404);
+    for path in ["healthz", "readyz", "metrics", "console/"] {
+        let (status, body) = http("GET", &format!("{}/{path}?state=failed", info.ingress[1]), &info.token);
+        assert!(status == 400 && body.contains("`state`"), "{path}: {status} {body}");
+    }
 }
 
 pub fn a_stalled_shard_is_overridden_only_with_consent() {

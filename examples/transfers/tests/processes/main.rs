@@ -163,3 +163,21 @@ fn a_drained_machine_holds_no_replica_until_it_is_undrained() {
     assert_eq!(bank.operate("undrain m0").0, 0);
     assert_eq!((replicas_on_m0(), moved(&bank)), (before, (7, 7)));
 }
+
+#[test]
+fn an_unknown_query_parameter_is_refused_by_name_and_changes_nothing() {
+    let bank = bank_with_accounts("");
+    let routes = [
+        ("PUT", format!("{TRANSFERS}/first"), pay(1)),
+        ("GET", format!("{TRANSFERS}/first"), Value::Null),
+        ("POST", format!("{TRANSFERS}/first/cancel"), Value::Null),
+        ("PUT", format!("{TRANSFERS}/first/signals/approval/once"), json!(true)),
+        ("GET", "/v1/queries/accounts/balance/ada".into(), Value::Null),
+        ("GET", "/v1/openapi.json".into(), Value::Null),
+    ];
+    for (method, path, body) in routes {
+        let (status, problem) = bank.ask(method, &format!("{path}?wiat=false"), body);
+        assert!(status == 400 && problem["detail"].as_str().unwrap().contains("`wiat`"), "{path}: {problem}");
+    }
+    assert_eq!(bank.ask("GET", &format!("{TRANSFERS}/first"), Value::Null).0, 404);
+}

@@ -30,6 +30,7 @@ type Body = Result<Bytes, BytesRejection>;
 type Answer = Result<Response, Problem>;
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct WaitOptions {
     wait: Option<bool>,
 }

@@ -14,7 +14,7 @@ use axum::{
 use schemars::JsonSchema;
 
 use self::openapi::Document;
-use super::{Ingress, Problem};
+use super::{Ingress, Problem, parameters::NoParameters};
 use crate::{Client, Handler, Signal, Value, Workflow};
 
 const LARGEST_BODY_BYTES: usize = 64 << 10;
@@ -41,8 +41,9 @@ impl Api {
         let start = move |client, id, wait, body| answers::start(workflow, client, id, wait, body);
         let look = move |client, id, wait| answers::look(workflow, client, id, wait);
         let cancel = move |client, id, body| answers::cancel(workflow, client, id, body);
+        let cancel = post(cancel).route_layer(NoParameters::layer());
         self.document.add_workflow::<Input, Output>(&path);
-        self.router = self.router.route(&path, put(start).get(look)).route(&format!("{path}/cancel"), post(cancel));
+        self.router = self.router.route(&path, put(start).get(look)).route(&format!("{path}/cancel"), cancel);
         self
     }
 
@@ -55,7 +56,7 @@ impl Api {
         let path = format!("{}/signals/{}/{{signal_id}}", path_of(&workflow), signal.name());
         let send = move |client, ids, body| answers::signal(workflow, signal, client, ids, body);
         self.document.add_signal::<V>(&path);
-        self.router = self.router.route(&path, put(send));
+        self.router = self.router.route(&path, put(send).route_layer(NoParameters::layer()));
         self
     }
 
@@ -63,7 +64,8 @@ impl Api {
     pub fn query<Output: Json>(mut self, handler: &'static Handler<String, Output>) -> Api {
         let path = format!("/v1/queries/{}/{}/{{key}}", handler.service(), handler.name());
         self.document.add_query::<Output>(&path);
-        self.router = self.router.route(&path, get(move |client, key| answers::query(handler, client, key)));
+        self.router =
+            self.router.route(&path, get(move |_: NoParameters, client, key| answers::query(handler, client, key)));
         self
     }
 
@@ -71,7 +73,7 @@ impl Api {
     pub fn routes(self, ingress: Ingress) -> Router {
         let document = self.document.finish();
         self.router
-            .route("/v1/openapi.json", get(async || axum::Json(document)))
+            .route("/v1/openapi.json", get(async |_: NoParameters| axum::Json(document)))
             .method_not_allowed_fallback(async || {
                 Problem::new(StatusCode::METHOD_NOT_ALLOWED, "this route takes another method")
             })

@@ -7,16 +7,15 @@ pub(super) mod watching;
 
 use axum::{
     Json, Router,
-    extract::{
-        FromRequestParts, Path, Query,
-        rejection::{PathRejection, QueryRejection},
-    },
+    extract::{FromRequestParts, Path, Query, rejection::PathRejection},
     http::{StatusCode, request::Parts},
     routing::{get, post},
 };
+use serde::de::{DeserializeOwned, IgnoredAny};
 
 use super::{
     Ingress, Problem,
+    parameters::NoParameters,
     reports::{ClusterReport, CountersReport, RecoveriesReport, RecoveryReport},
 };
 use crate::Client;
@@ -37,21 +36,36 @@ pub fn routes(ingress: Ingress) -> Router {
         .merge(reshaping::routes())
         .merge(runs::routes())
         .merge(watching::routes())
-        .fallback(async |_: Operator| Problem::not_found("there is no such route"))
-        .method_not_allowed_fallback(async |_: Operator| {
+        .fallback(async |_: OperatorWith<IgnoredAny>| Problem::not_found("there is no such route"))
+        .method_not_allowed_fallback(async |_: OperatorWith<IgnoredAny>| {
             Problem::new(StatusCode::METHOD_NOT_ALLOWED, "this route takes another method")
         })
         .with_state(ingress)
 }
 
-/// The only way to the client from here, so that no route can forget to check the token.
+/// This and [`OperatorWith`] are the only ways to the client from here, so that no route can forget to check the token,
+/// or ignore a query parameter.
 struct Operator(pub Client);
 
 impl FromRequestParts<Ingress> for Operator {
     type Rejection = Problem;
 
     async fn from_request_parts(request: &mut Parts, ingress: &Ingress) -> Result<Operator, Problem> {
-        ingress.token.check(&request.headers).map(|()| Operator(ingress.client.clone()))
+        ingress.token.check(&request.headers)?;
+        NoParameters::from_request_parts(request, ingress).await?;
+        Ok(Operator(ingress.client.clone()))
+    }
+}
+
+/// [`Operator`], for a route with query parameters. Their struct must deny unknown fields.
+struct OperatorWith<Parameters>(pub Client, pub Parameters);
+
+impl<Parameters: DeserializeOwned> FromRequestParts<Ingress> for OperatorWith<Parameters> {
+    type Rejection = Problem;
+
+    async fn from_request_parts(request: &mut Parts, ingress: &Ingress) -> Result<Self, Problem> {
+        ingress.token.check(&request.headers)?;
+        Ok(OperatorWith(ingress.client.clone(), Query::try_from_uri(&request.uri)?.0))
     }
 }
 
@@ -71,21 +85,21 @@ async fn counters(Operator(client): Operator) -> Result<Json<CountersReport>, Pr
 }
 
 #[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Consent {
     #[serde(default)]
     even_in_doubt: bool,
 }
 
 async fn override_shard(
-    Operator(client): Operator,
-    consent: Result<Query<Consent>, QueryRejection>,
+    OperatorWith(client, consent): OperatorWith<Consent>,
     path: Result<Path<(String, usize)>, PathRejection>,
 ) -> Result<(StatusCode, Json<serde_json::Value>), Problem> {
     let layout = client.layout();
     let shard = path.ok().and_then(|Path((service, number))| layout.service(&service)?.shards.get(number).copied());
     let shard = shard.ok_or_else(|| Problem::not_found("there is no such shard; `GET /v1/cluster` lists them"))?;
     let name = &layout.shard(shard).name;
-    let (code, status) = match client.override_shard(shard, consent?.even_in_doubt).await? {
+    let (code, status) = match client.override_shard(shard, consent.even_in_doubt).await? {
         Ok(()) => (StatusCode::ACCEPTED, "ordered"),
         Err(tidewater_protocol::NotOverridden::HasLeader) => (StatusCode::OK, "has_leader"),
         Err(why) => {

@@ -2,10 +2,7 @@
 
 use axum::{
     Json, Router,
-    extract::{
-        Path, Query,
-        rejection::{PathRejection, QueryRejection},
-    },
+    extract::{Path, rejection::PathRejection},
     routing::{get, post},
 };
 use serde::{Deserialize, Serialize};
@@ -13,7 +10,7 @@ use tidewater_protocol::{
     Cursor, HandlerId, JournalLine, Request, Response, RunOrder, RunReport, RunState, ShardId, ShardRequest, codec,
 };
 
-use super::Operator;
+use super::{Operator, OperatorWith};
 use crate::{
     Client, ClientError, Delivery,
     http::{Ingress, Problem, no_body::NoBody},
@@ -55,6 +52,7 @@ pub struct OrderReport {
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Page {
     #[serde(default)]
     ended: bool,
@@ -71,10 +69,8 @@ pub(super) fn routes() -> Router<Ingress> {
 }
 
 async fn list(
-    Operator(client): Operator,
-    page: Result<Query<Page>, QueryRejection>,
+    OperatorWith(client, Page { ended, from }): OperatorWith<Page>,
 ) -> Result<Json<WorkflowsReport>, Problem> {
-    let Query(Page { ended, from }) = page?;
     let beginning = if ended { Cursor::Ended(Default::default()) } else { Cursor::Live(None) };
     let from = match from {
         Some(text) => hex::decode(text).ok().and_then(|bytes| codec::decode(&bytes).ok()),

@@ -4,14 +4,13 @@ use std::collections::BTreeMap;
 
 use axum::{
     Json,
-    extract::{Query, rejection::QueryRejection},
     http::header,
     response::{IntoResponse, Response},
 };
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{Layout, Recovery, ShardId};
 
-use super::Operator;
+use super::OperatorWith;
 use crate::http::Problem;
 
 /// `GET /v1/recoveries/graph?shard=NAME&incarnation=N&format=dot`
@@ -58,6 +57,7 @@ pub struct Dependency {
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(super) struct Choice {
     shard: Option<String>,
     incarnation: Option<u64>,
@@ -72,11 +72,8 @@ enum Format {
 }
 
 /// Among the recoveries that fit the choice, it prefers those that lost work, and then the latest.
-pub(super) async fn graph(
-    Operator(client): Operator,
-    choice: Result<Query<Choice>, QueryRejection>,
-) -> Result<Response, Problem> {
-    let (Query(choice), recoveries, layout) = (choice?, client.recoveries().await?, client.layout());
+pub(super) async fn graph(OperatorWith(client, choice): OperatorWith<Choice>) -> Result<Response, Problem> {
+    let (recoveries, layout) = (client.recoveries().await?, client.layout());
     let fitting = recoveries.iter().filter(|it| {
         choice.shard.as_ref().is_none_or(|name| *name == layout.shard(it.shard).name)
             && choice.incarnation.is_none_or(|incarnation| incarnation == it.incarnation)

@@ -10,8 +10,11 @@ pub mod timeline;
 use axum::{Json, Router, routing::get};
 use serde_json::{Value, json};
 
-use super::Operator;
-use crate::{http::Ingress, timelines::latest_starts};
+use super::{Operator, OperatorWith};
+use crate::{
+    http::{Ingress, parameters::NoParameters},
+    timelines::latest_starts,
+};
 
 const TIMELINES_LISTED: usize = 40;
 
@@ -28,8 +31,7 @@ pub fn routes() -> Router<Ingress> {
         .route("/v1/runs/{service}/{name}/{id}/timeline", get(timeline::timeline))
         .route("/v1/stages", get(stages::stages))
         .route("/v1/timelines", get(timelines))
-        .merge(health::routes())
-        .merge(console::routes())
+        .merge(health::routes().merge(console::routes()).route_layer(NoParameters::layer()))
 }
 
 /// The latest workflows that have a timeline.

@@ -7,6 +7,7 @@ import { parseArgs } from "node:util";
 import puppeteer from "puppeteer-core";
 
 import { Cluster, eventually } from "./cluster.js";
+import { startProxy } from "./proxy.js";
 
 const HOT = "seat-hold/0";
 const text = (fallback) => ({ type: "string", default: fallback });
@@ -121,6 +122,17 @@ async function aPausedNodeMarksItsMachine() {
   cluster.signal([name], "SIGCONT");
 }
 
+async function theTokenStaysUnderItsPathPrefix() {
+  const { origin, requests } = await startProxy(cluster.info, ["/flows", "/another"]);
+  await page.goto(`${origin}/flows/console`);
+  await signIn(cluster.info.token);
+  await shows("#summary", new RegExp(`^${machines} machines`));
+  await page.goto(`${origin}/another/console/`);
+  await page.waitForSelector("#sign-in", { visible: true });
+  const strays = requests.filter(({ prefix, hasToken }) => !prefix || (hasToken && prefix !== "/flows"));
+  assert.deepEqual(strays, []);
+}
+
 async function takeScreenshot() {
   if (!screenshot) return;
   // Long enough for the charts to fill.
@@ -146,6 +158,7 @@ try {
     aCheckoutPassesTheBarrierTwice,
     takeScreenshot,
     aPausedNodeMarksItsMachine,
+    theTokenStaysUnderItsPathPrefix,
   ]) {
     await step();
     assert.deepEqual(mishaps, []);

@@ -30,9 +30,10 @@ const FILES: [(&str, &str, &str); 9] = [
     built_in!("recovery.js", SCRIPT),
 ];
 
+/// Every address is relative, since a proxy may serve the cluster under a path prefix.
 pub fn routes() -> Router<Ingress> {
     let router = Router::new()
-        .route("/console", get(async || Redirect::temporary("/console/")))
+        .route("/console", get(async || Redirect::temporary("console/")))
         .route("/console/latency-bounds.json", get(async || axum::Json(Answers::BOUNDS_MICROS)));
     FILES.into_iter().fold(router, |router, (path, kind, text)| {
         let headers = [

@@ -23,6 +23,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [workflow-model](workflow-model.md) | Async functions, chains and floors |
 | [call-or-chain](call-or-chain.md) | Calling each step, against handing on |
 | [workflow-features](workflow-features.md) | Timers, signals, children and the rest |
+| [clean-failures](clean-failures.md) | What a failure must name, which of a race's losers are undone, and how a retry goes on |
 | [values](values.md) | How inputs, outputs and rows are encoded, and compared |
 | [upgrades](upgrades.md) | Two builds side by side, and what replay compares |
 | [retention](retention.md) | Forgetting ids without trusting a clock |

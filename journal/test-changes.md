@@ -951,3 +951,15 @@ Someone who wrote none of them read the whole difference. No test was removed, a
 | Helpers were split or moved in `undos.rs`, `stuck_homes.rs`, `four_voters.rs`, `unread_bodies.rs` and `hostile.py`. `shortage.rs`, `full_queues.rs`, `poison.rs` and `awkward.rs` have more plans, stunts or workflows. | The older tests do what they did. |
 | The model of rejoining must reach one more state. | Stricter. |
 | `an_outside_whose_named_thread_crashes…`, an expected failure, would now pass only after two blames, and not one. | Stricter, and steadier: a starved machine could bring one about by chance. Its reader made this change, after reading and not after a failure. |
+
+## Clean failures, losers and retries
+
+[The page](clean-failures.md) has the rules. No test was removed, and no limit, timing or seed changed.
+
+| change | reason |
+|---|---|
+| `undos::but_a_doubt_that_the_code_was_told_of_is_its_own_to_report` is now `a_doubt_that_the_code_accounts_for_is_its_own_to_report`, and calls through `flow.accounted_for()`. | It asserted the wrong answer: a clean failure after a doubt. `clean_failures::a_run_that_adds_words_to_a_doubt_fails_in_doubt` has the plain call. |
+| `undos::an_undo_does_not_overtake_a_child_that_timed_out` and `a_run_that_has_leaked_its_queued_steps_can_still_fail` call through `flow.accounted_for()`. Their assertions are the same. | Their steps succeed unheard, with an undo that is named apart, and would now be listed in the failure. |
+| `killing::a_chain_that_came_back_after_its_timeout_is_listed_by_how_far_it_got` races a reference to its chain. Its assertion is the same. | A chain that is dropped is now undone before the kill. |
+| The errand `RaceHold` reports a hold only if it won. | The audit then demands that a losing hold is released, where it demanded that it stays. |
+| The notary's audit lets a run that succeeds undo a chain that its diary has not heard of, and demands that it does. | The same. |

@@ -221,12 +221,13 @@ pub struct ChainResult<B = Bytes> {
 
 impl ChainResult {
     pub(crate) fn size(&self) -> usize {
-        self.outcome.as_ref().map_or_else(|failure| failure.reason().len(), Bytes::len)
+        self.outcome.as_ref().map_or_else(Failure::size, Bytes::len)
     }
 
     /// Keeps what compensation needs: which steps succeeded.
     pub(crate) fn without_value(self) -> ChainResult {
-        ChainResult { outcome: self.outcome.map(|_| Bytes::new()), ..self }
+        let without_input = |it: Failure| if it.input_to_resume().is_some() { it.for_good() } else { it };
+        ChainResult { outcome: self.outcome.map(|_| Bytes::new()).map_err(without_input), ..self }
     }
 }
 

@@ -1,6 +1,8 @@
-//! Where among its races and joins a workflow asked for something. In a shortage of memory, rivals must go first together.
+//! Where among its races and joins a workflow asked for something.
+//!
+//! In a shortage of memory, rivals must go first together. And what a race's loser has learnt is dropped with it.
 
-use std::{iter::successors, rc::Rc};
+use std::{cell::Cell, iter::successors, rc::Rc};
 
 /// The side of each race or join that some code is in, from the innermost outwards.
 #[derive(Clone, Debug, Default)]
@@ -12,6 +14,9 @@ struct Fork {
     number: u64,
     side: usize,
     sides_are: Relation,
+    /// This side of a join is a chain and nothing more, so no code of the workflow's receives its result.
+    is_chain: Cell<bool>,
+    has_lost: Cell<bool>,
 }
 
 /// Of two things that are under way at once.
@@ -27,7 +32,32 @@ impl Branch {
     /// The sides of a race or a join that begins here.
     pub(super) fn fork(&self, number: u64, sides_are: Relation) -> impl Fn(usize) -> Branch + use<> {
         let outer = self.clone();
-        move |side| Branch(Some(Rc::new(Fork { outer: outer.clone(), number, side, sides_are })))
+        move |side| {
+            let (is_chain, has_lost) = Default::default();
+            Branch(Some(Rc::new(Fork { outer: outer.clone(), number, side, sides_are, is_chain, has_lost })))
+        }
+    }
+
+    pub(super) fn mark_as_chain(&self) {
+        self.0.iter().for_each(|fork| fork.is_chain.set(true));
+    }
+
+    /// The number of the join, if this is a side of one that was [marked](Self::mark_as_chain).
+    pub(super) fn join_of_chain(&self) -> Option<u64> {
+        self.0.as_ref().filter(|fork| fork.is_chain.get()).map(|fork| fork.number)
+    }
+
+    pub(super) fn lose(&self) {
+        self.0.iter().for_each(|fork| fork.has_lost.set(true));
+    }
+
+    pub(super) fn is_in_race(&self) -> bool {
+        self.forks().any(|fork| fork.sides_are == Relation::Rivals)
+    }
+
+    /// Whether it is inside the loser of any race.
+    pub(super) fn has_lost(&self) -> bool {
+        self.forks().any(|fork| fork.has_lost.get())
     }
 
     fn forks(&self) -> impl Iterator<Item = &Fork> {

@@ -2,13 +2,14 @@
 //!
 //! To its parent, a child is a chain of one step. So it starts, and its result comes back, before anything is saved.
 
-use std::{collections::BTreeMap, future::poll_fn, task::Poll};
+use std::{collections::BTreeMap, future::poll_fn};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{
     Failure, Flow, Value, Workflow,
+    compensation::Round,
     failure::{decode_result, encode_for_child},
     route::{InputType, Target},
 };
@@ -51,46 +52,69 @@ impl Drop for Awaited<'_> {
 impl Flow {
     /// Starts a workflow under `id`, or joins the one that has that id and an equal input, and waits for its end.
     /// Cancelling this workflow cancels a child that it started, and only stops waiting for one that it joined.
-    pub async fn child<Input: Value, Output: Value>(
+    pub fn child<Input: Value, Output: Value>(
         &self,
         workflow: &Workflow<Input, Output>,
         id: &str,
         input: &Input,
-    ) -> Result<Output, Failure> {
-        self.begin_wait().await;
-        self.check_cancelled()?;
-        let target = self.child_target(workflow, id);
-        let step = self.child_step(id, encode_for_child(input)?, Purpose::AwaitEnd);
-        self.admit_child(id, &step.input).await;
-        let position = self.send(target, codec::encode(&step));
-        let cancel = ChildStep { purpose: Purpose::Cancel, awaited_at: Some(position), ..step };
-        self.exchange().children.insert(position, Some((target, cancel)));
-        let _awaited = Awaited(self, position);
-        let outcome: Outcome = poll_fn(|context| {
-            let Poll::Ready(result) = self.poll_result(position, context) else {
-                self.check_cancelled().unwrap_or_else(|_| self.cancel_child(position));
-                return Poll::Pending;
-            };
-            Poll::Ready(result.outcome)
-        })
-        .await;
-        Ok(decode_result(&outcome?, position))
+    ) -> impl Future<Output = Result<Output, Failure>> {
+        let built = self.round();
+        async move {
+            let (target, step) = self.prepare_child(built, workflow, id, input, Purpose::AwaitEnd).await?;
+            let position = self.send(target, codec::encode(&step));
+            let cancel = ChildStep { purpose: Purpose::Cancel, awaited_at: Some(position), ..step };
+            self.exchange().children.insert(position, Some((target, cancel)));
+            let _awaited = Awaited(self, position);
+            Ok(decode_result(&self.answer_of_child(position).await?, position))
+        }
     }
 
     /// Like [`child`](Self::child), but waits only until the workflow has started, and never cancels it.
-    pub async fn spawn<Input: Value, Output: Value>(
+    pub fn spawn<Input: Value, Output: Value>(
         &self,
         workflow: &Workflow<Input, Output>,
         id: &str,
         input: &Input,
-    ) -> Result<(), Failure> {
+    ) -> impl Future<Output = Result<(), Failure>> {
+        let built = self.round();
+        async move {
+            let (target, step) = self.prepare_child(built, workflow, id, input, Purpose::Start).await?;
+            let position = self.send(target, codec::encode(&step));
+            self.exchange().children.insert(position, None);
+            self.answer_of_child(position).await.map(drop)
+        }
+    }
+
+    async fn prepare_child<Input: Value, Output: Value>(
+        &self,
+        built: Round,
+        workflow: &Workflow<Input, Output>,
+        id: &str,
+        input: &Input,
+        purpose: Purpose,
+    ) -> Result<(Target, ChildStep), Failure> {
         self.begin_wait().await;
         self.check_cancelled()?;
-        let step = self.child_step(id, encode_for_child(input)?, Purpose::Start);
+        self.refuse_if(self.is_overtaken(built))?;
+        let step = self.child_step(id, encode_for_child(input)?, purpose);
         self.admit_child(id, &step.input).await;
-        let position = self.send(self.child_target(workflow, id), codec::encode(&step));
-        self.exchange().children.insert(position, None);
-        self.result(position).await.outcome.map(drop)
+        Ok((self.child_target(workflow, id), step))
+    }
+
+    async fn answer_of_child(&self, position: u32) -> Outcome {
+        let retry = self.exchange().retry.clone();
+        retry.iter().for_each(|retry| retry.note_sent());
+        let result = poll_fn(|context| {
+            let polled = self.poll_result(position, context);
+            if polled.is_pending() && self.check_cancelled().is_err() {
+                self.cancel_child(position);
+            }
+            polled
+        })
+        .await;
+        retry.iter().for_each(|retry| retry.note_answer(result.succeeded > 0, &result.outcome));
+        self.exchange().hand_over([position]);
+        result.outcome
     }
 
     fn child_step(&self, id: &str, input: Bytes, purpose: Purpose) -> ChildStep {
@@ -100,7 +124,7 @@ impl Flow {
 
     fn cancel_child(&self, position: u32) {
         let cancel = self.exchange().children.get_mut(&position).and_then(Option::take);
-        cancel.into_iter().for_each(|(target, step)| _ = self.send(target, codec::encode(&step)));
+        cancel.into_iter().for_each(|(target, step)| _ = self.accounted_for().send(target, codec::encode(&step)));
     }
 
     pub(super) fn cancel_children(&self) {

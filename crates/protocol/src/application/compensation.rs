@@ -1,36 +1,31 @@
 //! Undoing what a workflow has done, when it fails or is cancelled.
 //!
 //! An undo never overtakes its step. A chain's own are owed only once the chain is back. One that is named apart may be
-//! for any step, so it waits for all that are under way, or are waiting for their turn.
+//! for any step, so it waits for all that are under way, or are waiting for their turn. It cannot wait for one that the code
+//! has built and not yet polled, so that one is never sent.
 
 use std::{future::poll_fn, task::Poll};
 
 use super::{
     Awaitable, Failure, Flow, Retry, Step,
-    debts::Undos,
+    debts::{Debt, MOST_RETRIED_UNDOS},
     flow::{Exchange, KeptWaker},
     route::InputType,
 };
-use crate::{
-    message::ChainResult,
-    value::{self, Reader},
-};
-
-/// Each is a line in a journal that may be full already.
-const MOST_RETRIED_UNDOS: usize = 10_000;
+use crate::value::{self, Reader};
 
 /// A patch of the runtime's own. It reorders a run's steps, which a journal from an earlier build must be spared.
 const TURNS_IN_ORDER: &str = "tidewater: turns in order";
+/// Likewise: such a journal may hold a step that was sent after its undo.
+const NO_STEP_AFTER_ITS_UNDO: &str = "tidewater: no step after its undo";
 
-/// Abandons the chain at this position, if it is dropped with one.
-struct UnderWay<'a>(&'a Flow, Option<u32>);
+/// A logical clock that ticks when a compensation begins, and when it sends its undos.
+pub(super) type Round = u32;
 
-impl Drop for UnderWay<'_> {
-    fn drop(&mut self) {
-        if let Some(position) = self.1 {
-            self.0.exchange().debts.abandoned.push(position);
-        }
-    }
+#[derive(Default)]
+pub(super) struct Rounds {
+    latest: Round,
+    latest_with_named_undos: Round,
 }
 
 impl Flow {
@@ -44,7 +39,9 @@ impl Flow {
         self.run_undos().await;
         let exchange = self.exchange();
         let failures = exchange.debts.failures().map(|(.., failure)| failure);
-        failures.min_by_key(|failure| !failure.is_in_doubt()).map_or(Ok(()), |failure| Err(failure.clone()))
+        let Some(failure) = failures.min_by_key(|failure| !failure.is_in_doubt()) else { return Ok(()) };
+        exchange.retry.iter().for_each(|retry| retry.note_failure(failure));
+        Err(failure.clone())
     }
 
     /// For a run whose code has failed. No limit and no cancellation stops this.
@@ -53,15 +50,13 @@ impl Flow {
         self.exchange().debts.abandon_all();
         self.run_undos().await;
         let (retry, mut retried) = (Retry::default(), 0);
-        let mut pause = retry.first_pause;
-        for _ in 1..retry.attempts {
+        for tries in 1..retry.attempts {
             let owed = self.exchange().debts.owed();
             retried += owed;
             if owed == 0 || retried > MOST_RETRIED_UNDOS {
                 break;
             }
-            self.pause_regardless(pause).await;
-            pause = (pause * 2).min(retry.longest_pause);
+            self.pause_regardless(retry.pause_after(tries)).await;
             self.run_undos().await;
         }
         // What comes back last may be in doubt, and the run's failure must say so.
@@ -73,17 +68,24 @@ impl Flow {
             let exchange = self.exchange();
             (exchange.debts.named, exchange.debts.first_naming(), exchange.next_position)
         };
+        let round = self.exchange().begin_round();
         if let Some(first) = first_naming {
+            self.exchange().rounds.latest_with_named_undos = round;
             self.wait_for_queued_chains().await;
             self.wait_for_each(|exchange| exchange.last_under_way(first, horizon)).await;
         }
         self.wait_for_each(Exchange::settle_abandoned).await;
         let due = self.exchange().debts.take_due(named);
+        self.exchange().begin_round();
+        self.send_undos(due);
+        self.wait_for_each(|exchange| exchange.debts.last_sent()).await;
+    }
+
+    pub(super) fn send_undos(&self, due: Vec<Debt>) {
         for debt in due.into_iter().rev() {
             let position = self.send(debt.undo, debt.input.clone());
             self.exchange().debts.note_sent(position, debt);
         }
-        self.wait_for_each(|exchange| exchange.debts.last_sent()).await;
     }
 
     /// These have no positions yet. Any that the code has set aside never get one: they are not waited for, and fail
@@ -126,7 +128,8 @@ impl Flow {
         let (service, handler) = step.address();
         let input = value::encode(input).unwrap_or_else(|error| panic!("{error}"));
         let undo = self.target(service, handler, key, InputType::Step(Reader::of::<S::Input>()));
-        let Exchange { usage, debts, next_position, .. } = &mut *self.exchange();
+        let Exchange { usage, debts, next_position, retry, rounds, .. } = &mut *self.exchange();
+        retry.iter().for_each(|retry| retry.renew(rounds.latest));
         if usage.add_undo(input.len()) { debts.name(undo, input, *next_position) } else { debts.cannot_keep(handler) }
     }
 
@@ -140,25 +143,45 @@ impl Flow {
         Flow { is_shielded: true, ..self.clone() }
     }
 
-    /// Waits for a chain, and owes the undos of those of its steps that succeeded.
-    pub(super) async fn result_owing(&self, undos: Undos) -> ChainResult {
-        let position = undos.position;
-        if undos.undos.is_empty() {
-            return self.result(position).await;
+    /// A handle for steps and children whose outcome the code deals with by itself: a read, a notice that may get lost, or
+    /// a step that has an undo from [`undo_with`](Self::undo_with). A run that fails does not name these as left behind,
+    /// whether they ended in doubt or succeeded after the code gave up waiting.
+    pub fn accounted_for(&self) -> Flow {
+        Flow { is_accounted_for: true, ..self.clone() }
+    }
+
+    /// To be noted when a chain, a child or a retry is built.
+    pub(super) fn round(&self) -> Round {
+        self.exchange().rounds.latest
+    }
+
+    /// Whether undos that may be meant for it have gone ahead of a request that was built in this round, and is first
+    /// polled now. What a retry builds is as old as that retry.
+    pub(super) fn is_overtaken(&self, built: Round) -> bool {
+        let exchange = self.exchange();
+        let built = exchange.retry.as_ref().map_or(built, |retry| retry.oldest_round().min(built));
+        built < exchange.rounds.latest_with_named_undos
+    }
+
+    /// Takes what [`is_overtaken`](Self::is_overtaken) said.
+    pub(super) fn refuse_if(&self, is_overtaken: bool) -> Result<(), Failure> {
+        if is_overtaken && self.patched(NO_STEP_AFTER_ITS_UNDO) {
+            return Err(Failure::new("not sent: it had not been awaited yet when `compensate` went ahead"));
         }
-        self.exchange().debts.expect(undos);
-        let mut under_way = UnderWay(self, Some(position));
-        let result = self.result(position).await;
-        under_way.1 = None;
-        self.exchange().debts.settle(position, result.succeeded);
-        result
+        Ok(())
     }
 }
 
 impl Exchange {
+    fn begin_round(&mut self) -> Round {
+        self.rounds.latest += 1;
+        self.retry.iter().for_each(|retry| retry.renew(self.rounds.latest));
+        self.rounds.latest
+    }
+
     /// The last chain or child before the `horizon` that is not back. A child that is still awaited counts only from
     /// `first` on: an older one is not what an undo named there is for, and may be meant to outlast it.
-    fn last_under_way(&self, first: u32, horizon: u32) -> Option<u32> {
+    pub(super) fn last_under_way(&self, first: u32, horizon: u32) -> Option<u32> {
         let child = self.children.range(..horizon).rfind(|(position, cancel)| cancel.is_none() || **position >= first);
         let chains = self.usage.under_way().filter(|&position| position < horizon);
         chains.chain(child.map(|(position, _)| *position)).max()

@@ -6,8 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
-use super::{Failure, route::Target};
+use super::{Failure, Retry, route::Target};
 use crate::{HandlerId, message::ChainResult};
+
+/// Of retries in one run. Each is a line in a journal that may be full already.
+pub(super) const MOST_RETRIED_UNDOS: usize = 10_000;
 
 #[derive(Default)]
 pub(crate) struct Debts {
@@ -24,6 +27,13 @@ pub(crate) struct Debts {
     pub(super) abandoned: Vec<u32>,
     /// How many undos have been named apart from any chain.
     pub(super) named: u32,
+    /// The positions of the steps whose chain's own undos have been sent.
+    undone: BTreeSet<u32>,
+    /// The positions of abandoned chains that may have undos to send since the code last came to rest.
+    losers: BTreeSet<u32>,
+    /// Whether `owed` may hold a loser's undo that was refused, and how many such have been sent again.
+    has_refused_losers: bool,
+    retried_losers: usize,
 }
 
 pub(super) struct Debt {
@@ -33,6 +43,28 @@ pub(super) struct Debt {
     naming: Option<Naming>,
     /// Where it was last sent, and what came of that.
     failure: Option<(u32, Failure)>,
+    /// For a chain's own undo, the positions of that chain and of the step that it undoes.
+    undoes: Option<(u32, u32)>,
+    /// How often it has been sent because its chain was abandoned.
+    tries_as_loser: u32,
+}
+
+impl Debt {
+    fn new(undo: Target, input: Bytes) -> Debt {
+        Debt { undo, input, naming: None, failure: None, undoes: None, tries_as_loser: 0 }
+    }
+
+    fn is_for_any(&self, chains: &BTreeSet<u32>) -> bool {
+        self.undoes.is_some_and(|(chain, _)| chains.contains(&chain))
+    }
+
+    fn is_loser_to_retry(&self) -> bool {
+        (1..Retry::default().attempts).contains(&self.tries_as_loser)
+    }
+
+    fn tried_as_loser(self) -> Debt {
+        Debt { tries_as_loser: self.tries_as_loser + 1, ..self }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -70,7 +102,7 @@ impl Debts {
     }
 
     pub(super) fn name(&mut self, undo: Target, input: Bytes, position: u32) {
-        self.owed.push(Debt { undo, input, naming: Some(Naming { number: self.named, position }), failure: None });
+        self.owed.push(Debt { naming: Some(Naming { number: self.named, position }), ..Debt::new(undo, input) });
         self.named += 1;
     }
 
@@ -97,13 +129,72 @@ impl Debts {
     /// The code is gone, though a future that it leaked may never have been dropped.
     pub(super) fn abandon_all(&mut self) {
         self.abandoned = self.pending.iter().map(|undos| undos.position).collect();
+        self.losers.extend(&self.abandoned);
     }
 
-    pub(super) fn settle(&mut self, position: u32, succeeded: u32) {
-        let Some(found) = self.pending.iter().rposition(|undos| undos.position == position) else { return };
+    /// The code will never receive the result of the chain at this position.
+    pub(super) fn abandon(&mut self, position: u32) {
+        self.abandoned.extend(self.pending.iter().any(|undos| undos.position == position).then_some(position));
+        self.losers.insert(position);
+    }
+
+    pub(super) fn has_news_of_losers(&self) -> bool {
+        !self.losers.is_empty()
+    }
+
+    pub(super) fn take_news_of_losers(&mut self) -> BTreeSet<u32> {
+        std::mem::take(&mut self.losers)
+    }
+
+    /// Whether any of these `chains` has a step to undo. Those that are `back` come with how many steps succeeded.
+    pub(super) fn owes_for(&self, chains: &BTreeSet<u32>, back: &[(u32, u32)]) -> bool {
+        let has_succeeded = |chain, step| back.iter().any(|&(at, succeeded)| at == chain && step < succeeded);
+        self.pending().any(|(chain, step, _)| has_succeeded(chain, step))
+            || self.owed.iter().chain(self.sent.values()).any(|debt| debt.is_for_any(chains))
+    }
+
+    /// The undos that [`owes_for`](Self::owes_for) has found.
+    pub(super) fn take_due_for(&mut self, chains: &BTreeSet<u32>, back: &[(u32, u32)]) -> Vec<Debt> {
+        for &(position, succeeded) in back {
+            self.settle(position, succeeded);
+            self.abandoned.retain(|&other| other != position);
+        }
+        // `compensate` has sent these, and the code may not call it again if they are refused.
+        let under_way = self.sent.values_mut().filter(|debt| debt.is_for_any(chains));
+        under_way.for_each(|debt| debt.tries_as_loser = debt.tries_as_loser.max(1));
+        self.owed.extract_if(.., |debt| debt.is_for_any(chains)).map(Debt::tried_as_loser).collect()
+    }
+
+    /// The fewest tries among the losers' undos that should be sent again, if there are any.
+    pub(super) fn tries_of_refused_losers(&mut self) -> Option<u32> {
+        if !std::mem::take(&mut self.has_refused_losers) || self.retried_losers > MOST_RETRIED_UNDOS {
+            return None;
+        }
+        let tries = self.owed.iter().filter(|debt| debt.is_loser_to_retry()).map(|debt| debt.tries_as_loser).min();
+        self.has_refused_losers = tries.is_some();
+        tries
+    }
+
+    pub(super) fn take_refused_losers(&mut self) -> Vec<Debt> {
+        let due: Vec<_> = self.owed.extract_if(.., |debt| debt.is_loser_to_retry()).map(Debt::tried_as_loser).collect();
+        self.retried_losers += due.len();
+        due
+    }
+
+    pub(super) fn has_sent_undo_of(&self, step: u32) -> bool {
+        self.undone.contains(&step)
+    }
+
+    /// Owes the undos of the chain's steps that succeeded. Gives their input, if it has any undos.
+    pub(super) fn settle(&mut self, position: u32, succeeded: u32) -> Option<Bytes> {
+        let found = self.pending.iter().rposition(|undos| undos.position == position)?;
         let Undos { input, undos, .. } = self.pending.remove(found);
         let owed = undos.into_iter().filter(|(step, _)| *step < succeeded as usize);
-        self.owed.extend(owed.map(|(_, undo)| Debt { undo, input: input.clone(), naming: None, failure: None }));
+        self.owed.extend(owed.map(|(step, undo)| Debt {
+            undoes: Some((position, position + step as u32)),
+            ..Debt::new(undo, input.clone())
+        }));
+        Some(input)
     }
 
     pub(super) fn owed(&self) -> usize {
@@ -116,6 +207,7 @@ impl Debts {
     }
 
     pub(super) fn note_sent(&mut self, position: u32, debt: Debt) {
+        self.undone.extend(debt.undoes.map(|(_, step)| step));
         self.sent.insert(position, Debt { naming: None, ..debt });
     }
 
@@ -125,8 +217,12 @@ impl Debts {
 
     /// Says whether the result is an undo's.
     pub(super) fn take_result(&mut self, position: u32, result: &ChainResult) -> bool {
-        let Some(debt) = self.sent.remove(&position) else { return false };
+        let Some(debt) = self.sent.remove(&position) else {
+            self.losers.extend(self.abandoned.contains(&position).then_some(position));
+            return false;
+        };
         if let Err(failure) = &result.outcome {
+            self.has_refused_losers |= debt.tries_as_loser > 0;
             let list = if failure.is_retryable() { &mut self.owed } else { &mut self.failed };
             list.push(Debt { failure: Some((position, failure.clone())), ..debt });
         }

@@ -21,7 +21,7 @@ pub struct Failure {
     kind: Kind,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Kind {
     Terminal,
     Defect,
@@ -32,6 +32,8 @@ enum Kind {
     Killed,
     DefectAfterCall,
     OverLimitAfterCall,
+    /// A retryable refusal of a step that was not its chain's first, with that step's input. Code sees it as terminal.
+    HalfDone(Box<Bytes>),
 }
 
 impl Failure {
@@ -61,7 +63,8 @@ impl Failure {
         matches!(self.kind, Kind::Defect | Kind::DefectAfterCall)
     }
 
-    /// Whether the same step may succeed if it is tried again.
+    /// Whether the same step may succeed if it is tried again. It is false for a chain of which some steps have succeeded,
+    /// since sending that again would repeat them.
     pub fn is_retryable(&self) -> bool {
         self.kind == Kind::Retryable
     }
@@ -108,6 +111,31 @@ impl Failure {
         Failure { kind: Kind::Defect, ..Failure::new(reason) }
     }
 
+    /// For the failure of a step that was given this `input` by the step before it.
+    pub(crate) fn part_way(self, input: &Bytes) -> Failure {
+        if self.is_retryable() { Failure { kind: Kind::HalfDone(Box::new(input.clone())), ..self } } else { self }
+    }
+
+    /// The input from which a chain that was refused [part of the way](Self::part_way) may go on.
+    pub(crate) fn input_to_resume(&self) -> Option<&Bytes> {
+        if let Kind::HalfDone(input) = &self.kind { Some(input) } else { None }
+    }
+
+    /// As the step itself gave it.
+    pub(crate) fn of_step(self) -> Failure {
+        if self.input_to_resume().is_some() { Failure { kind: Kind::Retryable, ..self } } else { self }
+    }
+
+    /// The same refusal, but one that nobody should try again.
+    pub(crate) fn for_good(self) -> Failure {
+        let may_pass = matches!(self.kind, Kind::Retryable | Kind::HalfDone(_));
+        if may_pass { Failure { kind: Kind::Terminal, ..self } } else { self }
+    }
+
+    pub(crate) fn size(&self) -> usize {
+        self.reason.len() + self.input_to_resume().map_or(0, Bytes::len)
+    }
+
     /// Too late to say that the step did not happen.
     pub(crate) fn after_call(self) -> Failure {
         let kind = match self.kind {
@@ -128,7 +156,7 @@ impl Failure {
             Kind::OverLimit | Kind::OverLimitAfterCall => Kind::OverLimitAfterCall,
             Kind::Killed => Kind::Killed,
             _ if has_defect => Kind::DefectAfterCall,
-            Kind::Terminal | Kind::Retryable | Kind::Cancelled | Kind::InDoubt => Kind::InDoubt,
+            Kind::Terminal | Kind::Retryable | Kind::Cancelled | Kind::InDoubt | Kind::HalfDone(_) => Kind::InDoubt,
         };
         let own = shorten(self.reason, REASON_BYTES);
         Failure { reason: format!("{}.{lists}", own.trim_end_matches('.')), keeps_writes: false, kind }

@@ -17,13 +17,15 @@ use super::{
     Application, Chain, ChildStep, Failure, Occurrence, Step, Value,
     branch::Branch,
     child::Children,
+    compensation::Rounds,
     debts::Debts,
     failure::encode,
     handler::address,
     inbox::Inbox,
-    leftovers::Leftovers,
+    leftovers::Ledger,
     limits::Usage,
     patch::Patches,
+    retry::RetryScope,
     route::{InputType, Route, Target},
 };
 use crate::{
@@ -42,6 +44,7 @@ use crate::{
 pub struct Flow {
     pub(super) shared: Rc<Shared>,
     pub(super) is_shielded: bool,
+    pub(super) is_accounted_for: bool,
 }
 
 pub(super) struct Shared {
@@ -63,10 +66,17 @@ pub(super) struct Exchange {
     /// That of the code which is being polled, and how many races and joins have begun.
     pub branch: Branch,
     pub forks: u64,
+    /// The innermost retry around the code which is being polled.
+    pub retry: Option<Rc<RetryScope>>,
+    /// Set when a chain is made a future, which is how a join tells that one of its sides is nothing but a chain.
+    pub has_begun_chain: bool,
+    /// For each join, by its number, the positions of those chains whose results it holds.
+    pub held: BTreeMap<u64, Vec<u32>>,
+    pub rounds: Rounds,
     pub children: Children,
     pub debts: Debts,
     pub inbox: Inbox,
-    pub leftovers: Leftovers,
+    pub ledger: Ledger,
     pub patches: Patches,
     pub usage: Usage,
 }
@@ -80,13 +90,21 @@ pub(crate) struct Command {
     pub input: Bytes,
     input_type: InputType,
     pub branch: Branch,
+    pub is_accounted_for: bool,
 }
 
 impl Command {
     #[cfg(test)]
     pub fn of_input<Input: crate::Value>(input: &Input) -> Command {
         let (input, input_type) = (encode(input).unwrap(), InputType::Step(Reader::of::<Input>()));
-        Command { hops: Hops::default(), digest: 0, input, input_type, branch: Branch::default() }
+        Command {
+            hops: Hops::default(),
+            digest: 0,
+            input,
+            input_type,
+            branch: Branch::default(),
+            is_accounted_for: false,
+        }
     }
 
     /// The application's own value in the input, and the type that reads it.
@@ -151,8 +169,8 @@ impl Flow {
         let mut exchange = self.exchange();
         let position = exchange.next_position;
         exchange.next_position += hops.len() as u32;
-        let branch = exchange.branch.clone();
-        exchange.commands.push((position, Command { hops, digest, input, input_type, branch }));
+        let (branch, is_accounted_for) = (exchange.branch.clone(), self.is_accounted_for);
+        exchange.commands.push((position, Command { hops, digest, input, input_type, branch, is_accounted_for }));
         position
     }
 
@@ -163,9 +181,7 @@ impl Flow {
     pub(super) fn poll_result(&self, position: u32, context: &mut Context) -> Poll<ChainResult> {
         let mut exchange = self.exchange();
         if let Some(found) = exchange.results.iter().position(|(at, _)| *at == position) {
-            let (_, result) = exchange.results.swap_remove(found);
-            exchange.leftovers.note_taken(position, &result);
-            return Poll::Ready(result);
+            return Poll::Ready(exchange.results.swap_remove(found).1);
         }
         exchange.wakers.insert(position, KeptWaker::of(context));
         Poll::Pending
@@ -216,17 +232,17 @@ impl Execution {
         begin: impl FnOnce(Flow) -> WorkflowFuture,
     ) -> Execution {
         let shared = Rc::new(Shared { workflow: errand.code, id: id.into(), layout, exchange: RefCell::default() });
-        let flow = Flow { shared, is_shielded: false };
+        let flow = Flow { shared, is_shielded: false, is_accounted_for: false };
         Execution { errand, future: Some(Guarded::new(begin(flow.clone()))), flow, panic: None }
     }
 
-    pub fn deliver(&mut self, position: u32, result: ChainResult) {
+    pub fn deliver(&mut self, position: u32, command: &Command, result: ChainResult) {
         let mut exchange = self.flow.exchange();
         let next_in_turn = exchange.usage.chain_returned(position, &result);
         let result = if exchange.usage.drops_values() { result.without_value() } else { result };
         exchange.children.remove(&position);
         if !exchange.debts.take_result(position, &result) {
-            exchange.leftovers.note(position, &result);
+            exchange.ledger.enter(position, command, &result);
             exchange.results.push((position, result));
         }
         let (waker, watchers) = (exchange.wakers.remove(&position), exchange.watchers.remove(&position));

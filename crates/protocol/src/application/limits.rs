@@ -20,6 +20,7 @@ use super::{
     Failure, Flow,
     child::Children,
     flow::{Exchange, KeptWaker},
+    losers::UndoPause,
     turns::Turns,
 };
 use crate::{
@@ -206,7 +207,8 @@ impl Flow {
     pub(super) async fn within_limits<T>(&self, code: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
         let (mut code, woken) = (pin!(Guarded::new(code)), Arc::new(Woken::default()));
         let (waker, mut has_cancelled) = (Waker::from(woken.clone()), false);
-        let result = poll_fn(|_| {
+        let mut undo_pause = UndoPause::default();
+        let result = poll_fn(|context| {
             let polled = loop {
                 woken.0.store(false, Relaxed);
                 let polled = code.as_mut().poll(&mut Context::from_waker(&waker));
@@ -216,18 +218,15 @@ impl Flow {
                     break polled.map(|ending| ending.unwrap_or_else(door::pass_on));
                 }
             };
+            if polled.is_pending() {
+                self.undo_losers(&mut undo_pause, context);
+            }
             let Some(breach) = self.exchange().usage.breach.clone() else { return polled };
             if !std::mem::replace(&mut has_cancelled, true) {
                 self.cancel_children();
             }
-            let Exchange { usage, children, leftovers, .. } = &mut *self.exchange();
-            if polled.is_pending() {
-                if !usage.must_stop(children) {
-                    return Poll::Pending;
-                }
-                leftovers.cut_off = usage.under_way().chain(children.keys().copied()).collect();
-            }
-            Poll::Ready(Err(breach))
+            let Exchange { usage, children, .. } = &*self.exchange();
+            if polled.is_pending() && !usage.must_stop(children) { Poll::Pending } else { Poll::Ready(Err(breach)) }
         })
         .await;
         let usage = &mut self.exchange().usage;

@@ -13,6 +13,7 @@ mod handler;
 mod inbox;
 mod leftovers;
 mod limits;
+mod losers;
 mod parallel;
 mod patch;
 mod registry;

@@ -12,58 +12,50 @@ use std::{
 pub use futures_util::future::Either;
 use futures_util::{FutureExt, StreamExt, future, stream::FuturesOrdered};
 
-use super::{Failure, Flow, Relation, branch::Branch, leftovers::Leftovers};
+use super::{Failure, Flow, Relation, branch::Branch, losers::Join};
 use crate::door::{self, Guarded};
 
 impl Flow {
     /// Runs both at once, and waits for both.
     pub async fn join<A: IntoFuture, B: IntoFuture>(&self, left: A, right: B) -> (A::Output, B::Output) {
-        let side = self.fork(Relation::Joined);
+        let (side, join) = (self.fork(Relation::Joined), Join(self, self.exchange().forks));
         let both = pin!(future::join(joined(self, side(0), left), joined(self, side(1), right)));
         self.begin_wait().await;
-        let (left, right) = self.gathering(both).await;
+        let (left, right) = both.await;
+        join.hand_over();
         (hand_back(left), hand_back(right))
     }
 
     /// Runs all at once, and gives their results in the same order.
     pub async fn join_all<A: IntoFuture>(&self, all: impl IntoIterator<Item = A>) -> Vec<A::Output> {
-        let side = self.fork(Relation::Joined);
+        let (side, join) = (self.fork(Relation::Joined), Join(self, self.exchange().forks));
         // `future::join_all` polls every member of a short list for each result, and so all of a nest of short lists.
         let branches: FuturesOrdered<_> =
             all.into_iter().enumerate().map(|(number, work)| joined(self, side(number), work)).collect();
         self.begin_wait().await;
-        self.gathering(pin!(branches.collect::<Vec<_>>())).await.into_iter().map(hand_back).collect()
-    }
-
-    /// Code that is given several failures at once passes on only one, so a run that fails names the doubts among them.
-    fn gathering<F: Future>(&self, mut branches: Pin<&mut F>) -> impl Future<Output = F::Output> {
-        poll_fn(move |context| {
-            let before = self.exchange().leftovers.taken.len();
-            let polled = branches.as_mut().poll(context);
-            let Leftovers { taken, dropped, .. } = &mut self.exchange().leftovers;
-            dropped.extend(&taken[before..]);
-            polled
-        })
+        let results: Vec<_> = branches.collect().await;
+        join.hand_over();
+        results.into_iter().map(hand_back).collect()
     }
 
     /// Runs both at once, until one is done. A losing timer is withdrawn, and a losing child is cancelled. A losing
-    /// chain cannot be called back: it runs to its end before the workflow ends, and its undos are owed as usual.
+    /// chain cannot be called back: it runs to its end, and then its own undos run. A result that the loser's code had
+    /// received already is not undone unless the run fails.
     pub async fn race<A: IntoFuture, B: IntoFuture>(&self, left: A, right: B) -> Either<A::Output, B::Output> {
         let (mut left, mut right) = (pin!(branch(left)), pin!(branch(right)));
         self.begin_wait().await;
-        let (mut left_doubts, mut right_doubts) = (vec![], vec![]);
         let [on_left, on_right] = [0, 1].map(self.fork(Relation::Rivals));
         let winner = poll_fn(|context| {
-            if let Poll::Ready(winner) = self.poll_side(&on_left, &mut left_doubts, || left.as_mut().poll(context)) {
+            if let Poll::Ready(winner) = self.within(&on_left, || left.as_mut().poll(context)) {
                 return Poll::Ready(Either::Left(winner));
             }
-            self.poll_side(&on_right, &mut right_doubts, || right.as_mut().poll(context)).map(Either::Right)
+            self.within(&on_right, || right.as_mut().poll(context)).map(Either::Right)
         });
-        let (winner, dropped) = match winner.await {
-            Either::Left(winner) => (Either::Left(hand_back(winner)), right_doubts),
-            Either::Right(winner) => (Either::Right(hand_back(winner)), left_doubts),
+        let (winner, loser) = match winner.await {
+            Either::Left(winner) => (Either::Left(hand_back(winner)), on_right),
+            Either::Right(winner) => (Either::Right(hand_back(winner)), on_left),
         };
-        self.exchange().leftovers.dropped.extend(dropped);
+        loser.lose();
         winner
     }
 
@@ -77,14 +69,6 @@ impl Flow {
         let outer = std::mem::replace(&mut self.exchange().branch, side.clone());
         let polled = poll();
         self.exchange().branch = outer;
-        polled
-    }
-
-    /// Adds the positions of the results in doubt that a branch takes. If it loses, nobody else has heard of them.
-    fn poll_side<T>(&self, side: &Branch, doubts: &mut Vec<u32>, poll: impl FnOnce() -> T) -> T {
-        let before = self.exchange().leftovers.taken.len();
-        let polled = self.within(side, poll);
-        doubts.extend(&self.exchange().leftovers.taken[before..]);
         polled
     }
 
@@ -126,7 +110,12 @@ impl<F: Future> Future for OnSide<'_, F> {
 }
 
 fn joined<A: IntoFuture>(flow: &Flow, side: Branch, work: A) -> impl Future<Output = Guarded<A::Output>> {
-    OnSide { flow, side, work: branch(work) }
+    flow.exchange().has_begun_chain = false;
+    let work = branch(work);
+    if flow.exchange().has_begun_chain {
+        side.mark_as_chain();
+    }
+    OnSide { flow, side, work }
 }
 
 fn hand_back<T>(result: Guarded<T>) -> T {

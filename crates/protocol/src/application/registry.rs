@@ -165,8 +165,9 @@ impl Application {
                     let output = Guarded::new(output).with(encode).unwrap_or_else(door::pass_on)?;
                     check_size("the workflow's output", output.len()).map(|()| output)
                 });
-                if outcome.is_err() {
-                    flow.wind_up().await;
+                match outcome {
+                    Ok(_) => flow.finish_losers().await,
+                    Err(_) => flow.wind_up().await,
                 }
                 outcome
             })

@@ -29,7 +29,7 @@ impl Target {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Route {
     pub hops: Hops,
     /// Of each step's handler and key, in order.
@@ -44,6 +44,15 @@ impl Route {
         self.digest =
             (self.digest ^ key ^ u64::from(hop.handler.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
         self.hops.push(hop);
+    }
+
+    /// Leaves out the first steps. The input of the rest then comes from the journal, so no type need read it.
+    pub fn skip(&mut self, steps: usize) {
+        if steps > 0 {
+            self.hops.drain(..steps);
+            self.digest = self.digest.wrapping_add(steps as u64);
+            self.input_type = Some(InputType::Step(Reader::of::<serde_json::Value>()));
+        }
     }
 }
 

@@ -5,6 +5,7 @@
 mod author;
 mod interpreter;
 mod outside;
+mod sagas;
 mod script;
 
 use tidewater_protocol::{Application, Layout, Request, RunOrder, ShardRequest, Until};
@@ -13,6 +14,7 @@ use self::author::Author;
 pub use self::{
     interpreter::{SERVICES, VALUES, WORKFLOW, application, query},
     outside::Witness,
+    sagas::GeneratedSagas,
     script::{Baton, Ending, Operation, Script, Stage, Task},
 };
 use crate::{Cluster, Dice, Endings, Violation, Workload};

@@ -36,7 +36,7 @@ pub enum Errand {
         back: usize,
     },
     Join(Box<[Errand; 2]>),
-    /// The loser is a hold or a timer.
+    /// The loser is a timer, or a hold that must then be released.
     RaceHold {
         millis: u64,
     },
@@ -189,8 +189,10 @@ async fn run_errand(flow: &Flow, key: String, errand: Errand) -> Entries {
         }
         Errand::RaceHold { millis: span } => {
             let hold = flow.call(&HOLD, &key, &key).undo_with(&RELEASE);
-            let (Either::Left(result) | Either::Right(result)) = flow.race(hold, flow.sleep(millis(span))).await;
-            return result.map(|()| vec![Entry::Held(key)]);
+            return match flow.race(hold, flow.sleep(millis(span))).await {
+                Either::Left(held) => held.map(|()| vec![Entry::Held(key)]),
+                Either::Right(slept) => slept.map(|()| vec![]),
+            };
         }
         Errand::HoldInHaste { millis: span, refusals } => {
             let key = if refusals.is_some() { key } else { key + STUCK };

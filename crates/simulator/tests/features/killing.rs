@@ -60,7 +60,9 @@ fn the_undos_of_a_chain_under_way_are_listed() {
 fn a_chain_that_came_back_after_its_timeout_is_listed_by_how_far_it_got() {
     let report = report_on(|flow, ()| async move {
         let chain = flow.call(&HOLD, "", &()).undo_with(&RELEASE).then(&FAX, "").undo_with(&RELEASE);
-        flow.timeout(Duration::from_secs(1), chain.then(&HOLD, "").undo_with(&RELEASE)).await?;
+        // A chain that was dropped would be undone at once.
+        let mut kept = chain.then(&HOLD, "").undo_with(&RELEASE).into_future();
+        flow.timeout(Duration::from_secs(1), &mut kept).await?;
         flow.signal(&NEVER).await
     });
     assert_eq!(

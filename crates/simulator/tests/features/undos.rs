@@ -89,7 +89,7 @@ fn assert_is_left_in_doubt(cluster: Cluster, reason: &str) {
 fn an_undo_does_not_overtake_a_child_that_timed_out() {
     let cluster = begin(|flow, ()| async move {
         flow.undo_with(&RELEASE, "", &0);
-        flow.timeout(Duration::from_secs(1), flow.child(&SLOW_HOLD, "child", &())).await?;
+        flow.timeout(Duration::from_secs(1), flow.accounted_for().child(&SLOW_HOLD, "child", &())).await?;
         Err(Failure::new("too slow"))
     });
     assert_eq!(end(cluster), (Err(Failure::new("too slow")), false));
@@ -209,7 +209,7 @@ fn a_run_that_waited_behind_a_crowd_under_an_earlier_build_keeps_the_order_that_
 fn a_run_that_has_leaked_its_queued_steps_can_still_fail() {
     let cluster = begin(|flow, ()| async move {
         flow.undo_with(&RELEASE, "", &0);
-        let mut crowd = Box::pin(flow.join_all((0..400).map(|_| flow.call(&HOLD, "", &()))));
+        let mut crowd = Box::pin(flow.join_all((0..400).map(|_| flow.accounted_for().call(&HOLD, "", &()))));
         flow.race(flow.join(&mut crowd, flow.compensate()), flow.now()).await;
         std::mem::forget(crowd);
         Err(Failure::new("sold out"))
@@ -370,9 +370,9 @@ fn or_behind_a_cancelled_child_whose_sibling_could_not_undo_its_steps() {
 }
 
 #[test]
-fn but_a_doubt_that_the_code_was_told_of_is_its_own_to_report() {
+fn a_doubt_that_the_code_accounts_for_is_its_own_to_report() {
     let cluster = begin(|flow, ()| async move {
-        assert!(flow.timeout(Duration::from_secs(5), flow.call(&FAX, "", &())).await.is_err());
+        assert!(flow.timeout(Duration::from_secs(5), flow.accounted_for().call(&FAX, "", &())).await.is_err());
         Err(Failure::new("sold out"))
     });
     assert_eq!(end(cluster).0, Err(Failure::new("sold out")));

@@ -160,6 +160,7 @@ impl Executor {
             }
             (outcome, _) => {
                 let Handoff { done: succeeded, bytes_handed_on, .. } = *chain;
+                let outcome = outcome.map_err(|it| if succeeded > 0 { it.part_way(&chain.input) } else { it });
                 let result = ChainResult { succeeded, bytes_handed_on, last: hop.handler, outcome };
                 (chain.trail.run.home, LeaderMessage::Return(Box::new(Return { trail: chain.trail, result })))
             }

@@ -181,15 +181,14 @@ impl Progress {
         let awaited = self.sent.binary_search_by_key(&position, |sent| sent.position).ok()?;
         let execution = self.execution.as_mut().filter(|_| self.sent[awaited].command.could_give(result))?;
         self.lines += 1;
-        execution.deliver(position, result.clone());
         let sent = self.sent.remove(awaited);
+        execution.deliver(position, &sent.command, result.clone());
         // A child that was only joined is not cancelled, and its wait gets no answer of its own.
         if result.outcome.as_ref().is_err_and(Failure::is_cancelled)
             && let Some(joined) = sent.command.cancels()
             && let Ok(wait) = self.sent.binary_search_by_key(&joined, |sent| sent.position)
         {
-            execution.deliver(joined, result.clone());
-            self.sent.remove(wait);
+            execution.deliver(joined, &self.sent.remove(wait).command, result.clone());
         }
         Some(sent)
     }

@@ -2,7 +2,7 @@
 
 use super::progress::{Progress, Sent};
 use crate::{
-    Action, Cause, RunId, StepId, codec,
+    Action, Cause, Failure, RunId, StepId, codec,
     context::Environment,
     message::ChainResult,
     state_machine::{Start, Write},
@@ -24,7 +24,8 @@ pub fn trace_advance(
         },
         Some(Write::Occurred(occurrence)) => Cause::Occurrence((**occurrence).clone()),
         Some(Write::Journal { position, result: ChainResult { succeeded, outcome, .. } }) => {
-            Cause::Result { position: position + succeeded - u32::from(outcome.is_ok()), outcome: outcome.clone() }
+            let position = position + succeeded - u32::from(outcome.is_ok());
+            Cause::Result { position, outcome: outcome.clone().map_err(Failure::of_step) }
         }
         _ => Cause::Replay,
     };

@@ -87,12 +87,14 @@ impl<'a> Books<'a> {
     fn fault_in_page(&self, name: &str, page: &Page) -> Option<String> {
         let (id, lines) = (owner(name), page.lines.join(" "));
         let is_owed = lines == "do" && (page.undo != Some(Undo::None) || name.contains("/for/"));
+        let was_heard = |note: &Note| matches!(note, Note::Did(done, _) if done == name);
         let is_right = match &self.endings[id] {
             _ if !["", "do", "undo", "do undo"].contains(&&*lines) => false,
             Err(failure) if failure.reason().starts_with(&format!("`{id}` was killed")) => {
                 !is_owed || ["ndos", "In doubt"].iter().any(|words| failure.reason().contains(words))
             }
             Err(failure) => !is_owed || failure.reason().contains("Undos that failed"),
+            Ok(_) if page.undo == Some(Undo::InChain) && !self.diaries[id].iter().any(was_heard) => !is_owed,
             Ok(_) => !lines.contains("undo") || self.diaries[id].iter().any(|it| matches!(it, Note::Compensating)),
         };
         (!is_right).then(|| format!("{name} has `{lines}`, and its run {:?}", self.endings[id]))

@@ -1,0 +1,102 @@
+//! Sagas made up from the seed: chains and their undos, nested in races, timeouts, joins, retries and children.
+//!
+//! The audit compares what each run says of itself with what its steps really did.
+
+mod interpreter;
+mod plan;
+
+use tidewater_protocol::{Application, Layout, Outcome, Request, Until, value};
+
+use self::interpreter::{CHAINS, COMPENSATED, Doubts, Facts, SAGA, SERVICE};
+use crate::{Cluster, Dice, Endings, Promise, Violation, Workload};
+
+pub struct GeneratedSagas {
+    doubts: Doubts,
+    started: usize,
+}
+
+impl Workload for GeneratedSagas {
+    fn new(_: &mut Dice) -> GeneratedSagas {
+        GeneratedSagas { doubts: Doubts::default(), started: 0 }
+    }
+
+    fn application(&self) -> Application {
+        interpreter::application(self.doubts.clone())
+    }
+
+    fn next_request(&mut self, dice: &mut Dice, layout: &Layout) -> Request {
+        if dice.chance(0.1) {
+            return SAGA.cancel(layout, &format!("s{}", self.started.saturating_sub(dice.below(3))));
+        }
+        self.started += 1;
+        SAGA.start(layout, &format!("s{}", self.started), &plan::draw(dice, 0), Until::Accepted)
+    }
+
+    fn audit(&self, cluster: &mut Cluster, endings: &Endings) -> Result<(), Violation> {
+        let run_of = |chain: &str| Told::by(&endings[chain.split(' ').next().unwrap_or_default()]);
+        let broken = |name: &str, what: &str, told: &Told| {
+            Err(Promise::ApplicationRule.broken(format!("`{name}` {what}, and its run says: {}", told.text)))
+        };
+        for (name, facts) in cluster.table(SERVICE, &CHAINS)? {
+            let told = run_of(&name);
+            told.check(&name, &facts).or_else(|what| broken(&name, &format!("{what}: {facts:?}"), &told))?;
+            let was_retried = facts.steps.iter().skip(1).any(|step| step.tries > 1);
+            let is_loser = !told.has_heard(&name) && facts.steps.iter().any(|it| it.has_undo && it.successes > 0);
+            let rare = [("chain resumed", was_retried), ("loser undone in a success", is_loser && told.has_succeeded)];
+            rare.into_iter().filter(|(_, is_reached)| *is_reached).for_each(|(path, _)| cluster.coverage.mark(path));
+        }
+        for name in self.doubts.0.lock().expect("nothing panics while holding the lock").iter() {
+            if run_of(name).has_failed_cleanly {
+                return broken(name, "may have acted outside", &run_of(name));
+            }
+        }
+        for (id, ending) in endings {
+            let Some((parent, _)) = id.rsplit_once('/') else { continue };
+            let (child, parent) = (Told::by(ending), run_of(parent));
+            if parent.has_failed_cleanly && !child.has_failed_cleanly && !(child.has_succeeded && parent.has_heard(id))
+            {
+                return broken(id, &format!("is a child that says `{}`", child.text), &parent);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// What a run's client is told.
+struct Told {
+    text: String,
+    has_succeeded: bool,
+    has_failed_cleanly: bool,
+}
+
+impl Told {
+    fn by(ending: &Outcome) -> Told {
+        let text = match ending {
+            Ok(output) => value::decode(output).expect("a saga's output is text"),
+            Err(failure) => failure.reason().into(),
+        };
+        let has_failed_cleanly = ending.as_ref().is_err_and(|failure| !failure.is_in_doubt());
+        Told { text, has_succeeded: ending.is_ok(), has_failed_cleanly }
+    }
+
+    fn has_heard(&self, name: &str) -> bool {
+        self.text.split(',').any(|heard| heard == name)
+    }
+
+    /// Every undo here passes in the end.
+    fn check(&self, name: &str, facts: &Facts) -> Result<(), &'static str> {
+        let is_heard = self.has_heard(name);
+        for step in &facts.steps {
+            let is_undone = step.successes > 0 && !step.stands;
+            let rules = [
+                (step.successes > 1, "has repeated a step that had succeeded"),
+                (step.stands && step.has_undo && !is_heard, "was given up and never undone"),
+                (step.stands && (step.has_undo || facts.has_named_undo) && !self.has_succeeded, "outlives its undo"),
+                (step.stands && !is_heard && self.has_failed_cleanly, "has succeeded unheard"),
+                (is_undone && is_heard && self.has_succeeded && !self.has_heard(COMPENSATED), "was undone unasked"),
+            ];
+            rules.into_iter().try_for_each(|(is_broken, what)| if is_broken { Err(what) } else { Ok(()) })?;
+        }
+        Ok(())
+    }
+}

@@ -8,6 +8,7 @@
 //! Each thread has a [`post`], and each visit a [`stopwatch`]. The watchdog also looks after the [`Calls`], and after the
 //! clients of a thread that has stalled, for whatever reason.
 
+#[cfg_attr(not(target_os = "linux"), path = "no_aborts.rs")]
 mod aborts;
 mod log;
 mod note;

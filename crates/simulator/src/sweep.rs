@@ -57,7 +57,7 @@ fn replay_command(seed: u64) -> String {
     let package = env::var("CARGO_PKG_NAME").unwrap_or_else(|_| "PACKAGE".into());
     let test = thread::current().name().unwrap_or_default().to_owned();
     format!(
-        "TIDEWATER_SEEDS={seed} TIDEWATER_TRACE=events cargo test --package {package} -- --exact {test} --nocapture"
+        "TIDEWATER_SEEDS={seed} TIDEWATER_TRACE=events cargo test --all-features --package {package} -- --exact {test} --nocapture"
     )
 }
 

@@ -54,6 +54,7 @@ mod shard;
 mod speculation;
 mod stalls;
 mod state_machine;
+mod store_reader;
 mod tallies;
 mod timeline;
 mod trace;

@@ -3,8 +3,9 @@
 use bytes::Bytes;
 
 use crate::{
-    ChildStep, HandlerId, NodeId, Occurrence, Outcome, Point, REPLICAS, RunId, Slot, StepId, Transcript, codec,
-    log::Payload, message::Hop, replication::DiskRecord,
+    ChildStep, HandlerId, NodeId, Occurrence, Outcome, Point, RunId, Slot, StepId, Transcript, codec,
+    log::{DiskRecord, Payload, QUORUMS},
+    message::Hop,
 };
 
 /// A shard numbers its actions in log order, so a lost action's number is used again.
@@ -110,7 +111,7 @@ pub fn promotions_in_flush(bytes: &[u8]) -> Vec<(Point, NodeId)> {
         for entry in entries.iter() {
             let Payload::Members(members) = &entry.payload else { continue };
             let point = Point { shard, incarnation: entry.id.term, index: entry.id.index };
-            promotions.extend(members.voters.get(REPLICAS).map(|&fourth| (point, fourth)));
+            promotions.extend(QUORUMS.extra_voter(members).map(|fourth| (point, fourth)));
         }
     }
     promotions

@@ -13,7 +13,7 @@
 
 mod environment;
 mod outbox;
-mod store;
+mod transfers;
 mod turn;
 
 use std::ops::Deref;
@@ -21,14 +21,17 @@ use std::ops::Deref;
 use rustc_hash::FxHashSet;
 
 use self::outbox::Outbox;
-pub use self::{environment::Environment, store::StoreReader};
+pub use self::{
+    environment::Environment,
+    transfers::{Share, Transfers},
+};
+pub use crate::store_reader::StoreReader;
 use crate::{
     Event, Message, Micros, NodeId, Output, Point, Response, SECOND, ShardId, Slot, Trace,
-    message::{ClientId, Hop, LeaderMessage, Notice},
-    replication::Transfers,
+    message::{ClientId, HeardWatermarks, Hop, LeaderMessage, Notice},
     shard::{LargeEndings, ResultBytes},
     speculation::{Fate, Fates, Tag},
-    state_machine::{ApplyContext, HeardWatermarks},
+    state_machine::ApplyContext,
     tallies::Tallies,
 };
 

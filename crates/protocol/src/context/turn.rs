@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashSet;
 
-use super::{Context, Environment, Outbox, StoreReader};
+use super::{Context, Environment, Outbox, StoreReader, Transfers};
 use crate::{
     Boot, Layout, Message, Micros, NodeId, Output, Quarantine, Store, ThreadId, WallTime, health::Health,
-    replication::Transfers, shard::ResultBytes, speculation::Fates, tallies::Tallies,
+    shard::ResultBytes, speculation::Fates, tallies::Tallies,
 };
 
 impl Context {

@@ -9,14 +9,14 @@ mod reporter;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-pub use reporter::{Reporter, Status, StatusReply};
+pub use reporter::Reporter;
 use serde::{Deserialize, Serialize};
 
-use self::{placement::Health, recoveries::Sightings, reporter::Bookmark};
+use self::{placement::Health, recoveries::Sightings};
 use crate::{
     Incarnation, Message, NodeId, Response, ShardId, ShardRequest, codec,
     context::Context,
-    message::{ClientId, LeaderMessage, Order, Registration, ReplicaMessage},
+    message::{Bookmark, ClientId, LeaderMessage, Order, Registration, ReplicaMessage, Status, StatusReply},
     shard::Leader,
     speculation::ShardDescriptor,
     tallies::{Tally, TallyId},

@@ -4,9 +4,13 @@
 
 use std::collections::BTreeSet;
 
-use super::reporter::{STATUS_INTERVAL, Status};
+use super::reporter::STATUS_INTERVAL;
 use crate::{
-    Micros, NodeId, REPLICAS, SECOND, ShardId, context::Context, replication::Order, speculation::ShardDescriptor,
+    Micros, NodeId, SECOND, ShardId,
+    context::Context,
+    log::QUORUMS,
+    message::{Order, Status},
+    speculation::ShardDescriptor,
 };
 
 /// How long a node must have been back, with its store keeping up, before work is moved to it for tidiness alone.
@@ -132,7 +136,7 @@ impl Health {
     /// Which replica should leave, and for which node.
     fn replacement(&self, descriptor: &ShardDescriptor, loads: &Loads, context: &Context) -> Option<(NodeId, NodeId)> {
         let (layout, members) = (&context.layout, &descriptor.members);
-        if members.voters.len() > REPLICAS || members.joining.is_some_and(|node| self.is_welcome(node)) {
+        if QUORUMS.has_extra_voter(members) || members.joining.is_some_and(|node| self.is_welcome(node)) {
             return None;
         }
         let shard = layout.shard(descriptor.shard);

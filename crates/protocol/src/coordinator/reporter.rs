@@ -1,72 +1,15 @@
 //! Every thread's side of its talk with the coordinator.
 
-use serde::{Deserialize, Serialize};
-
 use crate::{
-    Incarnation, Layout, MILLISECOND, Message, Micros, NodeId, SECOND, ShardId, ThreadId,
+    MILLISECOND, Message, Micros, NodeId, SECOND, ShardId,
     context::Context,
-    message::LeaderMessage,
+    message::{Bookmark, LeaderMessage, Status, StatusReply},
     replication::Replica,
-    speculation::ShardDescriptor,
-    tallies::{Tally, TallyId},
 };
 
 pub(super) const STATUS_INTERVAL: Micros = 500 * MILLISECOND;
 /// A disk is taken to hang while one flush takes longer than this.
 const LONGEST_FLUSH: Micros = 10 * SECOND;
-
-/// How far into one coordinator's changes of descriptor a node has been told.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Bookmark {
-    pub coordinator: Incarnation,
-    pub version: u64,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Status {
-    pub boot: u64,
-    pub thread: ThreadId,
-    /// How many the node has. Each speaks for itself alone.
-    pub threads: u8,
-    /// A node that saves nothing is of no more use to a shard than a dead one.
-    pub is_disk_hung: bool,
-    pub is_store_behind: bool,
-    /// Shards of which this node holds an empty replica.
-    pub empty: Vec<ShardId>,
-    /// Of the shards that it leads.
-    pub descriptors: Vec<ShardDescriptor>,
-    /// For each of those, the incarnation that it last saw at work, and how long ago.
-    pub served: Vec<(ShardId, Incarnation, Micros)>,
-    pub bookmark: Bookmark,
-    pub tallies: Vec<(TallyId, Tally)>,
-    /// Goes back in the reply, to say which tallies are safe.
-    pub tallied: u64,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct StatusReply {
-    pub boot: u64,
-    pub thread: ThreadId,
-    /// Those of the empty shards that have never had a leader. Empty disks alone must not found a shard.
-    pub may_found: Vec<ShardId>,
-    /// What changed between the status's bookmark and this one.
-    pub descriptors: Vec<ShardDescriptor>,
-    pub bookmark: Bookmark,
-    pub tallied: u64,
-}
-
-impl Status {
-    pub(crate) fn fits(&self, layout: &Layout) -> bool {
-        let tallied = self.tallies.iter().flat_map(|(id, _)| [id.shard, id.reporter.0, id.previous]);
-        self.empty
-            .iter()
-            .copied()
-            .chain(self.served.iter().map(|it| it.0))
-            .chain(tallied)
-            .all(|shard| layout.has_shard(shard))
-            && self.descriptors.iter().all(|descriptor| descriptor.fits(layout))
-    }
-}
 
 #[derive(Default)]
 pub struct Reporter {

@@ -15,9 +15,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use self::route::{Probe, Route, Via};
-use crate::{
-    Class, Event, Input, Layout, Message, Micros, NodeId, Output, Settings, codec, replication::ReplicaMessage,
-};
+use crate::{Class, Event, Input, Layout, Message, Micros, NodeId, Output, Settings, codec, message::ReplicaMessage};
 
 /// What the [`Detours`] of two nodes send each other, directly or through one relay.
 #[derive(Clone, Debug, Serialize, Deserialize)]

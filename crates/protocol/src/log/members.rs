@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::EntryId;
-use crate::{Incarnation, Layout, NodeId, REPLICAS, ShardId};
+use super::{EntryId, QUORUMS};
+use crate::{Incarnation, Layout, NodeId, ShardId};
 
 /// A replica is replaced in three changes: the new one joins as a learner, becomes a fourth voter, and the old one
 /// leaves. So there are three or four voters, and any three of four are a quorum. In a swap, so are two.
@@ -47,14 +47,14 @@ impl Members {
     }
 
     pub(crate) fn majority(&self) -> usize {
-        self.voters.len() / 2 + 1
+        QUORUMS.majority(self)
     }
 
     /// The voter that leaves and the fourth, if they are on one machine. So that the shard can lose that machine, the
     /// other two are then a quorum, as in Raft's joint consensus: they are a majority of the old three and of the new.
     pub(crate) fn swap(&self, layout: &Layout) -> Option<(NodeId, NodeId)> {
-        let (leaving, fourth) = (self.leaving?, *self.voters.get(REPLICAS)?);
-        let is_last_step = self.joining.is_none() && self.voters[..REPLICAS].contains(&leaving);
+        let (leaving, fourth) = (self.leaving?, QUORUMS.extra_voter(self)?);
+        let is_last_step = self.joining.is_none() && leaving != fourth && self.voters.contains(&leaving);
         (is_last_step && layout.node(leaving).machine == layout.node(fourth).machine).then_some((leaving, fourth))
     }
 
@@ -66,7 +66,7 @@ impl Members {
 
     pub(crate) fn fits(&self, layout: &Layout) -> bool {
         let is_repeated = |(place, node)| self.all().take(place).any(|earlier| earlier == node);
-        (REPLICAS..=REPLICAS + 1).contains(&self.voters.len())
+        QUORUMS.allows(self.voters.len())
             && self
                 .all()
                 .chain(self.leaving)

@@ -1,15 +1,20 @@
-//! A shard's log: its entries, the [`Members`] that some of them name, and the part of it that is in memory.
+//! A shard's log: its entries, the [`Members`] that some of them name, their [`quorums`], and the part of the log that
+//! is in memory.
 
+mod disk_record;
 mod entry;
 mod lineage;
 mod members;
+mod quorums;
 
 use std::collections::VecDeque;
 
 use bytes::BytesMut;
+pub use disk_record::DiskRecord;
 pub use entry::{Entry, EntryId, Payload};
 pub use lineage::Lineage;
 pub use members::Members;
+pub use quorums::QUORUMS;
 
 /// Small entries are packed in blocks of this size. They stay for seconds, and would otherwise scatter the heap.
 const BLOCK_BYTES: usize = 16 << 10;

@@ -6,8 +6,8 @@ use crate::{
     context::Context,
     coordinator::Coordinator,
     log::EntryId,
-    message::{LeaderMessage, Notice},
-    replication::{CommitProbe, RecoveredLog, Replica, ReplicaMessage},
+    message::{LeaderMessage, Notice, ReplicaMessage},
+    replication::{CommitProbe, RecoveredLog, Replica},
     shard::Leader,
 };
 

@@ -7,7 +7,7 @@ use crate::{
     HealthFault, Loss, MILLISECOND, Message, Micros, NodeId, NotOverridden, Output, Response, ShardId, ShardStatus,
     ThreadId,
     context::Context,
-    replication::{ReplicaMessage, ReplicaStatus},
+    message::{ReplicaMessage, ReplicaStatus},
 };
 
 /// A node that takes longer to answer counts as down.

@@ -22,9 +22,11 @@ pub use thread::ShardThread;
 use crate::{
     Application, Input, Layout, Micros, NodeId, Quarantine, Recovered, Router, Settings, ShardId, StoreError, ThreadId,
     codec,
+    context::Transfers,
     context::shard_of_ticket,
     health::{Pulse, Pulses},
-    replication::{DiskRecord, FlushQueue, LogWriter, RecoveredLog, Transfers},
+    log::DiskRecord,
+    replication::{FlushQueue, LogWriter, RecoveredLog},
     shard::ResultBytes,
     state_machine::{Head, Presence},
 };

@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 
 use crate::{
     Incarnation, Layout, NodeId, NotOverridden, ShardId,
-    log::{EntryId, Members},
-    replication::{Holdings, OverrideOrder, ReplicaStatus},
+    log::{EntryId, Members, QUORUMS},
+    message::{Holdings, OverrideOrder, ReplicaStatus},
     speculation::ShardDescriptor,
 };
 
@@ -113,7 +113,7 @@ impl Survey<'_> {
     fn rule_out_a_move(&self, layout: &Layout) -> Result<(), NotOverridden> {
         let silent: Vec<NodeId> = self.silent.iter().copied().filter(|it| !self.decommissioned.contains(it)).collect();
         let machines: BTreeSet<usize> = silent.iter().map(|&node| layout.node(node).machine).collect();
-        if machines.len() < crate::REPLICAS || self.is_register_read {
+        if !QUORUMS.fit_in(machines.len()) || self.is_register_read {
             Ok(())
         } else if self.shard != ShardId::COORDINATOR {
             Err(NotOverridden::NoRegister)

@@ -6,7 +6,8 @@ use super::{ShardThread, inspection::Inspection};
 use crate::{
     Layout,
     message::LeaderMessage,
-    replication::{Order, RecoveredLog, Replica},
+    message::Order,
+    replication::{RecoveredLog, Replica},
 };
 
 impl ShardThread {

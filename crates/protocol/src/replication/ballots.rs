@@ -7,7 +7,7 @@
 //! Only the way that a message takes is changed, so nothing here bears on safety.
 
 use super::{RaftKind, RaftMessage, Replica, ReplicaMessage};
-use crate::{Micros, NodeId, REPLICAS, SECOND, context::Context};
+use crate::{Micros, NodeId, SECOND, context::Context, log::QUORUMS};
 
 /// Long enough for an election on slow disks. Afterwards the rival must have its turn, or be refused again.
 const AFTER_A_REFUSAL: Micros = 10 * SECOND;
@@ -29,7 +29,7 @@ impl Replica {
         };
         if matches!(message.kind, RaftKind::PreVote | RaftKind::Vote) {
             self.ballots.asker = if is_relayed { Some(from) } else { self.ballots.asker.filter(|&it| it != from) };
-            if message.at < self.consensus.last() && self.consensus.members().voters.len() > REPLICAS {
+            if message.at < self.consensus.last() && QUORUMS.has_extra_voter(self.consensus.members()) {
                 self.ballots.asks_until = now + AFTER_A_REFUSAL;
             }
         }

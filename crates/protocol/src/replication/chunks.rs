@@ -9,32 +9,15 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
-use crate::{ChangedRows, Row, StoreError, StoreView, codec, state_machine::key_after};
+use crate::{
+    ChangedRows, Row, StoreError, StoreView, codec,
+    message::{Contents, End},
+    state_machine::key_after,
+};
 
 /// The most that encoding a field's length takes. Counting it bounds a chunk of many tiny rows too.
 const FIELD_OVERHEAD: usize = 4;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Contents {
-    fields: Vec<Bytes>,
-    end: End,
-}
-
-impl Contents {
-    pub fn is_last(&self) -> bool {
-        self.end == End::OfCheckpoint
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum End {
-    BetweenFields,
-    /// The next chunk's first field is the rest of this one's last.
-    WithinField,
-    OfCheckpoint,
-}
 
 pub struct Splitter {
     /// Its head is taken once the rows have run out.

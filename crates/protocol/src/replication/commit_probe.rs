@@ -12,10 +12,14 @@
 //! One bad disk at a time could still be two among answers given at different times. So a node counts only if it
 //! answers in a boot that began before the present round of questions: all that count were alive at one moment.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Replica, consensus::Consensus};
-use crate::{Layout, Message, Micros, NodeId, ShardId, context::Context, log::EntryId};
+use crate::{
+    Layout, Message, Micros, NodeId, ShardId,
+    context::Context,
+    log::{EntryId, QUORUMS},
+};
 
 /// Less than any real entry, and more than none.
 const SOME_ENTRY: EntryId = EntryId { term: 0, index: 1 };
@@ -70,8 +74,9 @@ impl CommitProbe {
         self.can_do_without(self.asked(layout).filter(|node| !counts(node)), layout)
     }
 
-    fn can_do_without(&self, mut nodes: impl Iterator<Item = NodeId>, layout: &Layout) -> bool {
-        if self.is_founding { nodes.next().is_none() } else { share_a_machine(nodes, layout) }
+    fn can_do_without(&self, nodes: impl Iterator<Item = NodeId>, layout: &Layout) -> bool {
+        let domains: BTreeSet<usize> = nodes.map(|node| layout.node(node).machine).collect();
+        domains.len() <= if self.is_founding { 0 } else { QUORUMS.most_silent_domains() }
     }
 
     /// The nodes whose silence holds up a recovery election.
@@ -103,11 +108,6 @@ impl CommitProbe {
         }
         false
     }
-}
-
-pub(super) fn share_a_machine(nodes: impl IntoIterator<Item = NodeId>, layout: &Layout) -> bool {
-    let mut machines = nodes.into_iter().map(|node| &layout.node(node).machine);
-    machines.next().is_none_or(|first| machines.all(|machine| machine == first))
 }
 
 impl Replica {

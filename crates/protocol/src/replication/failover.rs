@@ -6,7 +6,9 @@
 //! Neither helps against the shard's own slow code, which the next leader would begin again. For that it is excused.
 
 use super::{Replica, message::Report};
-use crate::{Layout, MILLISECOND, Micros, NodeId, REPLICAS, SECOND, ShardId, context::Context, health::HealthFault};
+use crate::{
+    Layout, MILLISECOND, Micros, NodeId, SECOND, ShardId, context::Context, health::HealthFault, log::QUORUMS,
+};
 
 /// The probation that slow code has earned its node outlasts it by about this long.
 const COMPLAINTS_LAST: Micros = 15 * SECOND;
@@ -102,7 +104,7 @@ impl Replica {
     pub(super) fn give_way_if_short_of(&mut self, voter: NodeId, report: &Report, context: &Context) {
         let (voters, stuck_for) =
             (&self.consensus.members().voters, self.commit_history.stuck_for(context.now, self.consensus.commit()));
-        if voters.len() > REPLICAS
+        if QUORUMS.has_extra_voter(self.consensus.members())
             && self.consensus.is_leader()
             && stuck_for > LONGEST_COMMIT + context.settings.election_span()
             && voters.contains(&voter)

@@ -9,8 +9,7 @@ use std::{
     sync::{Arc, Mutex, MutexGuard},
 };
 
-use super::DiskRecord;
-use crate::{Micros, Output, Settings, ShardId, ThreadId, codec, message::LONGEST_WAIT};
+use crate::{Micros, Output, Settings, ShardId, ThreadId, codec, log::DiskRecord, message::LONGEST_WAIT};
 
 /// On a disk with no delay to speak of, closer flushes would spend wake-ups to save microseconds.
 const LEAST_SPACING: Micros = 150;

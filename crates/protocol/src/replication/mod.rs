@@ -4,8 +4,7 @@
 //! - [`follower`] applies the log until the replica leads.
 //! - [`leadership`] begins and ends an incarnation, and [`status`] says how the replica stands, from its
 //!   [`commit_history`]. A recovery is timed from the [`last_service`].
-//! - [`disk_record`] is what a replica adds to its node's [`flush_queue`], and [`message`] what it sends to the others,
-//!   in a [`raft_encoding`] of its own.
+//! - A replica writes through its node's [`flush_queue`], and starts from a [`recovered_log`].
 //! - [`rejoin`] keeps a restarted replica out of every quorum until it has caught up, in [`portions`], and
 //!   [`recovery_election`] restarts a group that has too few trusted replicas left.
 //!   [`overriding`] lets an operator waive its unanimity.
@@ -29,18 +28,16 @@ mod commit_probe;
 mod consensus;
 mod containment;
 mod damage;
-mod disk_record;
 mod divergence;
 mod failover;
 mod flush_queue;
 mod follower;
 mod last_service;
 mod leadership;
-mod message;
 mod moves;
 mod overriding;
 mod portions;
-mod raft_encoding;
+mod recovered_log;
 mod recovery_election;
 mod register;
 mod rejoin;
@@ -48,20 +45,13 @@ mod setting_aside;
 mod snapshot;
 mod status;
 mod stopping;
-mod transfers;
 mod witness;
 
 use bytes::Bytes;
 pub use commit_probe::CommitProbe;
-pub use disk_record::{DiskRecord, RecoveredLog};
 pub use flush_queue::{FlushQueue, LogWriter};
 pub use follower::{Applier, Batch};
-pub use message::{RaftKind, RaftMessage, ReplicaMessage};
-pub use moves::Order;
-pub use overriding::OverrideOrder;
-pub use register::Registration;
-pub use status::{Holdings, ReplicaStatus};
-pub use transfers::Transfers;
+pub use recovered_log::RecoveredLog;
 
 use self::{
     checkpoint::Checkpoints,
@@ -80,7 +70,8 @@ use self::{
 use crate::{
     Event, Incarnation, Message, Micros, NodeId, Point, ShardId, StoreError, Trace, codec,
     context::Context,
-    log::{EntryId, Members, Payload},
+    log::{DiskRecord, EntryId, Members, Payload},
+    message::{self, Order, OverrideOrder, RaftKind, RaftMessage, Registration, ReplicaMessage},
     shard::{Leader, PastCalls},
     state_machine::{Head, Presence, Rows, StateMachine},
 };

@@ -1,14 +1,13 @@
 //! Moving replicas and leadership. The coordinator only gives the order; the shard's own log carries it through.
 
-use serde::{Deserialize, Serialize};
-
 use super::{
-    EntryId, Members, Payload, Replica, ReplicaMessage, checkpoint::Asked, commit_probe::share_a_machine,
-    rejoin::Rejoin, setting_aside::OVERRIDDEN, stopping::is_stopping,
+    EntryId, Members, Order, Payload, Replica, ReplicaMessage, checkpoint::Asked, rejoin::Rejoin,
+    setting_aside::OVERRIDDEN, stopping::is_stopping,
 };
 use crate::{
-    Event, HealthFault, Incarnation, Layout, Micros, NodeId, REPLICAS, SECOND, ShardId, StoreChange, codec,
+    Event, HealthFault, Incarnation, Micros, NodeId, SECOND, ShardId, StoreChange, codec,
     context::Context,
+    log::QUORUMS,
     state_machine::{Head, Presence},
 };
 
@@ -18,34 +17,6 @@ const PAUSE_AFTER_FAILED_HANDOVER: Micros = 2 * SECOND;
 const MOST_DOUBLINGS: u32 = 5;
 /// By then the coordinator has given up a learner that is dead, unless it is set to wait longer than by default.
 const PATIENCE_WITH_A_LEARNER: Micros = 40 * SECOND;
-
-/// From the coordinator, or an operator, to a shard's leader.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Order {
-    /// Applies only to the members of this version.
-    Replace {
-        version: EntryId,
-        leaving: NodeId,
-        joining: NodeId,
-    },
-    HandOver {
-        to: NodeId,
-    },
-    /// These nodes are never to be members again. It applies only once none of them is one.
-    Decommission(Vec<NodeId>),
-    /// The learner among the members of this version is not coming.
-    GiveUp(EntryId),
-}
-
-impl Order {
-    pub(crate) fn fits(&self, layout: &Layout) -> bool {
-        match self {
-            Order::Replace { joining: node, .. } | Order::HandOver { to: node } => layout.has_node(*node),
-            Order::Decommission(nodes) => nodes.iter().all(|&node| layout.has_node(node)),
-            Order::GiveUp(_) => true,
-        }
-    }
-}
 
 pub struct Moves {
     presence: Presence,
@@ -115,7 +86,7 @@ impl Replica {
         let mut members = self.consensus.members().clone();
         match order {
             Order::Replace { version, leaving, joining } => {
-                let is_apt = members.version == version && members.voters.len() == REPLICAS;
+                let is_apt = members.version == version && !QUORUMS.has_extra_voter(&members);
                 let may_join = !members.includes(joining) && !members.decommissioned.contains(&joining);
                 if is_apt && members.voters.contains(&leaving) && may_join {
                     self.change_members(Members { joining: Some(joining), leaving: Some(leaving), ..members });
@@ -233,8 +204,8 @@ impl Replica {
             // The three that would be left must all hold it, and be on different machines.
             let holds = |&voter: &NodeId| voter == absent || self.consensus.matched(voter) >= confirmation.index;
             let do_all_hold = self.consensus.members().voters.iter().all(holds);
-            let are_apart =
-                staying.filter(|&it| it != absent).all(|it| !share_a_machine([it, leaving], &context.layout));
+            let domain = |node| context.layout.node(node).machine;
+            let are_apart = staying.filter(|&it| it != absent).all(|it| domain(it) != domain(leaving));
             let is_dead = absent != context.id && context.now - appended >= context.settings.replace_after;
             return (do_all_hold && are_apart && is_dead).then_some(absent);
         }

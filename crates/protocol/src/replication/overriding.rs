@@ -7,28 +7,13 @@
 
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
-
-use super::{RaftKind, RaftMessage, Replica};
+use super::{OverrideOrder, RaftKind, RaftMessage, Replica};
 use crate::{Incarnation, Micros, NodeId, SECOND, context::Context, log::EntryId};
 
 /// How far an override's term lies above all known ones, to be clear of any that a missing replica may have used.
 pub const OVERRIDE_TERMS: Range<Incarnation> = 1 << 20..1 << 24;
 /// For how long after a replica was looked at an order to it holds. Others may have come up since.
 const ORDER_LASTS: Micros = 5 * SECOND;
-
-/// It holds only for the replica as it was when it was compared with the others.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct OverrideOrder {
-    pub boot: u64,
-    pub last: EntryId,
-    /// The furthest entry of its log that anyone knows to be committed.
-    pub committed: EntryId,
-    /// By that replica's own clock.
-    pub seen_at: Micros,
-    /// Of all replicas that answered, members or not.
-    pub highest_term: Incarnation,
-}
 
 #[derive(Default)]
 pub struct Overriding {

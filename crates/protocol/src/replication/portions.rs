@@ -3,8 +3,10 @@
 //! Reports keep coming while an answer is on its way. Were each given the same entries again, copies would fill a narrow
 //! link faster than they left it.
 
-use super::transfers::Share;
-use crate::{Micros, SECOND, context::Context};
+use crate::{
+    Micros, SECOND,
+    context::{Context, Share},
+};
 
 /// Portions shrink until each takes about this long.
 const PORTION_TIME: Micros = SECOND;

@@ -22,7 +22,7 @@ use super::{
     message::{Grant, RecoveryElection, Report},
     overriding::OVERRIDE_TERMS,
 };
-use crate::{Event, Incarnation, Loss, Micros, NodeId, SECOND, ShardId, context::Context};
+use crate::{Event, Incarnation, Loss, Micros, NodeId, SECOND, ShardId, context::Context, log::QUORUMS};
 
 const WARNING_INTERVAL: Micros = 5 * SECOND;
 /// How far a recovery election's term lies above all known ones. If too many disks are old, they may all have forgotten
@@ -268,8 +268,9 @@ impl Replica {
             (context.now - at < span && *at >= self.heard_leader && !report.has_leader).then_some((*node, report))
         };
         let others = own.members.voters.iter().filter(|&&voter| voter != context.id);
-        let reports: Vec<(NodeId, &Report)> = others.clone().filter_map(heard).collect();
-        let is_complete = reports.len() == others.count();
+        let reports: Vec<(NodeId, &Report)> = others.filter_map(heard).collect();
+        let is_voter = own.members.voters.contains(&context.id);
+        let is_complete = reports.len() + usize::from(is_voter) >= QUORUMS.recovery(&own.members);
         let is_overridden = self.override_in_force(context).is_some();
         let report_of = |voter| if voter == context.id { Some(own) } else { heard(&voter).map(|(_, report)| report) };
         let is_quorum = |is_in: fn(&Report) -> bool| {

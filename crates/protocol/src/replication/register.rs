@@ -11,18 +11,8 @@
 //!
 //! The coordinator's own shard has no register, and relies on a [`commit_probe`](super::commit_probe).
 
-use serde::{Deserialize, Serialize};
-
-use super::{EntryId, Replica};
+use super::{EntryId, Registration, Replica};
 use crate::{Micros, ShardId, context::Context, message::LeaderMessage, speculation::ShardDescriptor};
-
-/// Goes to the coordinator with what the sender knows, and comes back with what the coordinator has saved.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Registration {
-    pub descriptor: ShardDescriptor,
-    /// A digest of boot ids. They are random, so an answer that repeats it was given after all those boots began.
-    pub boot_ids: u64,
-}
 
 #[derive(Default)]
 pub struct Register {

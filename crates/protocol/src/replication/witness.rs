@@ -14,7 +14,7 @@ use super::{RaftKind, RaftMessage, Replica, ReplicaMessage};
 use crate::{
     Incarnation, MILLISECOND, Micros, NodeId, Point, ShardId,
     context::Context,
-    log::EntryId,
+    log::{EntryId, QUORUMS},
     message::{IntentId, LeaderMessage, Testimony},
 };
 
@@ -111,7 +111,7 @@ impl Replica {
     /// and one that is known to be bad is not taken for such a voter.
     pub(super) fn note_voters_logs(&mut self, ends: Vec<EntryId>, is_any_bad: bool) {
         let (members, term) = (self.consensus.newest_members(), self.consensus.last().term);
-        let are_all = members.version.term < term && ends.len() + 1 == members.voters.len();
+        let are_all = members.version.term < term && ends.len() + 1 == QUORUMS.recovery(&members);
         let may_speak = |end: &EntryId| end.term == term || (end.index > 0 && !is_any_bad);
         let furthest = ends.iter().max().filter(|end| are_all && end.term == term && ends.iter().all(may_speak));
         self.rejoin.acknowledged.lacked_by_voters =

@@ -31,7 +31,7 @@ mod watermarks;
 mod workflows;
 
 pub use self::{
-    effects::{IntentId, KillsAnswer, PastCalls, Question, Testimony},
+    effects::{KillsAnswer, PastCalls, Question},
     executor::ResultBytes,
     kills::Round,
     leader::Leader,

@@ -6,7 +6,7 @@
 //!
 //! - [`record`] is what the log holds. An action is [`undecided`], and [`numbered`], until its verdict.
 //! - [`rows`] holds what has settled.
-//! - A [`watermark`] says which runs are over, and a [`step_digest`] which steps a run has asked for.
+//! - A [`LowWatermark`] says which runs are over, and a [`step_digest`] which steps a run has asked for.
 //! - [`share`] says which keys are this shard's.
 
 mod numbered;
@@ -15,7 +15,6 @@ mod rows;
 mod share;
 mod step_digest;
 mod undecided;
-mod watermark;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -29,14 +28,13 @@ use serde::{Deserialize, Serialize};
 pub use share::{Attempt, Piece, Share, ShareChange};
 pub use step_digest::StepDigest;
 pub use undecided::{RecordView, Undecided};
-pub use watermark::{HeardWatermarks, LowWatermark};
 
+pub use crate::message::LowWatermark;
 use crate::{
-    Incarnation, Layout, Micros, Point, RunId, ShardId, StepId, codec,
-    context::StoreReader,
-    door,
+    Incarnation, Layout, Micros, Point, RunId, ShardId, StepId, codec, door,
     log::{Entry, EntryId, Members, Payload},
     message::IntentId,
+    store_reader::StoreReader,
 };
 
 pub struct StateMachine {

@@ -8,7 +8,7 @@ use raft::{
 use crate::{
     NodeId, codec,
     log::{Entry, EntryId, Log, Payload},
-    replication::{RaftKind, RaftMessage},
+    message::{RaftKind, RaftMessage},
 };
 
 const KINDS: [(RaftKind, MessageType); 9] = [

@@ -24,15 +24,12 @@ use self::{
     ready::{Acknowledgement, Unflushed},
     steady::PromptFollowers,
 };
-use super::{
-    RecoveredLog,
-    disk_record::WalIndex,
-    message::{RaftKind, RaftMessage},
-};
+use super::recovered_log::{RecoveredLog, WalIndex};
 use crate::{
     Incarnation, Micros, NodeId, Settings, ShardId, codec,
     context::Context,
     log::{EntryId, Lineage, Log, Members, Payload},
+    message::{RaftKind, RaftMessage},
     state_machine::Head,
 };
 
@@ -56,7 +53,7 @@ pub struct Consensus {
     applicable: u64,
     /// The term that the disk has been given, if it has been given any in this boot.
     written_term: Option<Incarnation>,
-    whereabouts: WalIndex,
+    wal_index: WalIndex,
     is_damaged: bool,
     /// The first entries of the log that have not been given to the disk, and that a leader has not sent.
     unwritten: Option<u64>,
@@ -106,7 +103,7 @@ impl Consensus {
             leaders_commit: 0,
             applicable: checkpoint.last.index,
             written_term: None,
-            whereabouts: recovered.whereabouts,
+            wal_index: recovered.wal_index,
             is_damaged: recovered.is_damaged,
             unwritten: recovered.unwritten,
             unsent: None,
@@ -123,7 +120,7 @@ impl Consensus {
     pub fn restart_from(&mut self, snapshot: &Head, context: &Context) {
         let recovered = RecoveredLog {
             term: self.term(),
-            whereabouts: std::mem::take(&mut self.whereabouts),
+            wal_index: std::mem::take(&mut self.wal_index),
             is_damaged: self.is_damaged,
             ..RecoveredLog::default()
         };

@@ -8,8 +8,9 @@ use super::{
 };
 use crate::{
     Incarnation, Layout, NodeId,
-    log::{Entry, EntryId, Payload},
-    replication::{DiskRecord, LogWriter, RaftKind, RaftMessage, ReplicaMessage},
+    log::{DiskRecord, Entry, EntryId, Payload},
+    message::{RaftKind, RaftMessage, ReplicaMessage},
+    replication::LogWriter,
 };
 
 /// How many flushes an idle replica's last record may pin before it is written again.
@@ -148,7 +149,7 @@ impl Consensus {
         let record = self.record_after(previous);
         let is_new_term = self.written_term.replace(record.term) != Some(record.term);
         let flush = flushes.append(&record, std::mem::take(&mut self.is_write_urgent) || is_new_term);
-        self.whereabouts.note(flush, &record);
+        self.wal_index.note(flush, &record);
         match self.unflushed.back_mut().filter(|it| it.flush == flush) {
             Some(unflushed) => unflushed.last = last,
             None => self.unflushed.push_back(Unflushed { flush, last, owed: None, after_flush: vec![] }),
@@ -194,17 +195,17 @@ impl Consensus {
 
     /// A start reads the whole log into memory.
     pub fn pins_too_much(&self, memory: usize, flushes: &LogWriter) -> bool {
-        self.whereabouts.pinned_since().is_some_and(|it| flushes.appended_bytes() - it > memory / PINNED_PART_OF_MEMORY)
+        self.wal_index.pinned_since().is_some_and(|it| flushes.appended_bytes() - it > memory / PINNED_PART_OF_MEMORY)
     }
 
     pub fn oldest_needed_flush(&mut self, saved: u64, memory: usize, flushes: &mut LogWriter) -> u64 {
-        let Some((flush, last)) = self.whereabouts.oldest_needed(saved, flushes.ended_below()) else { return u64::MAX };
+        let Some((flush, last)) = self.wal_index.oldest_needed(saved, flushes.ended_below()) else { return u64::MAX };
         let limit = if last <= saved { PINNED_FLUSHES } else { PINNED_BY_ENTRIES };
-        self.whereabouts.note_pinned(flush, flushes.appended_bytes());
+        self.wal_index.note_pinned(flush, flushes.appended_bytes());
         let limit = if last <= saved && self.pins_too_much(memory, flushes) { 0 } else { limit };
-        if flush + limit < flushes.next_number() && self.is_flushed() && !self.whereabouts.is_copying() {
+        if flush + limit < flushes.next_number() && self.is_flushed() && !self.wal_index.is_copying() {
             let record = self.record_after(saved.max(self.log().base().index));
-            self.whereabouts.note_copy(flushes.append(&record, false), &record);
+            self.wal_index.note_copy(flushes.append(&record, false), &record);
         }
         flush
     }

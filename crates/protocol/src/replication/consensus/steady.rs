@@ -16,7 +16,7 @@ use super::{
 use crate::{
     NodeId,
     log::{Entry, EntryId, Members, Payload},
-    replication::{RaftKind, RaftMessage, ReplicaMessage},
+    message::{RaftKind, RaftMessage, ReplicaMessage},
 };
 
 /// The followers that are sent each entry at once: as many as make a quorum with the leader. The others' entries, and

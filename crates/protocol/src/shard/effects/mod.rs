@@ -2,7 +2,7 @@
 //!
 //! Only the incarnation that logged an intent may make its call, and it does so from the barrier alone. When it ends,
 //! its calls become [`past`] ones. In a [`takeover`], the next leader holds [`inquiries`], and logs an intent of its own
-//! if [`testimony`] shows that the call was never made. A leader that sees its end coming logs that testimony beforehand.
+//! if [`Testimony`] shows that the call was never made. A leader that sees its end coming logs that testimony beforehand.
 //! Every other path leads to `resolve`, and so does any run that a
 //! restore has put in doubt. No call is made without [`clearance`] from its run's home.
 
@@ -12,7 +12,6 @@ mod inquiries;
 mod past;
 mod rooms;
 mod takeover;
-mod testimony;
 
 use std::collections::BTreeSet;
 
@@ -28,12 +27,12 @@ use self::{
 pub use self::{
     clearance::{KillsAnswer, Question, stamp, word_lasts},
     past::PastCalls,
-    testimony::{IntentId, Testimony},
 };
 use super::{
     chain::{listener, next_hop, origin},
     executor::{Executor, Footprint, Job, Then},
 };
+pub use crate::message::{IntentId, Testimony};
 use crate::{
     Action, Failure, HandlerId, Input, MILLISECOND, Micros, Outcome, Output, OutsideCall, OutsideKind, Point, RunId,
     SECOND, Slots, StepId,

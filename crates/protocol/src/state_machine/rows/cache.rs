@@ -1,6 +1,6 @@
 //! Rows that were read lately. It outlasts checkpoints, because a store read costs as much as a whole step.
 
-use crate::{ChangedRows, context::StoreReader};
+use crate::{ChangedRows, store_reader::StoreReader};
 
 const GENERATION_BYTES: usize = 4 << 20;
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashSet;
 
 use super::{DecodedPool, Rows, key_after};
-use crate::{Slot, Slots, codec, context::StoreReader, state_machine::Start};
+use crate::{Slot, Slots, codec, state_machine::Start, store_reader::StoreReader};
 
 /// Stands for a row that a split has left on the other side. It has no label, so it is in no shard's scans.
 pub const AWAY: Bytes = Bytes::new();

@@ -17,7 +17,7 @@ pub use self::{
     labels::{AWAY, Label, Walk, is_in, labelled},
     taken::Taken,
 };
-use crate::{ChangedRows, Row, ShardId, Slot, Slots, codec, context::StoreReader};
+use crate::{ChangedRows, Row, ShardId, Slot, Slots, codec, store_reader::StoreReader};
 
 const DECODED_POOLS: usize = 50_000;
 

@@ -1,9 +1,25 @@
 //! Everything that one node sends another. Hosts encode it with [`codec`] and need not look inside.
 
+mod coordinator;
+mod raft;
+mod replica;
+mod replica_status;
+mod testimony;
+mod watermark;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub use self::{
+    coordinator::{Bookmark, Order, Registration, Status, StatusReply},
+    raft::{RaftKind, RaftMessage},
+    replica::{CatchUp, Chunk, Contents, Grant, OverrideOrder, RecoveryElection, ReplicaMessage, Report},
+    replica_status::{Holdings, ReplicaStatus},
+    testimony::{IntentId, Testimony},
+    watermark::LowWatermark,
+};
+pub(crate) use self::{replica::End, watermark::HeardWatermarks};
 use crate::{
     Failure, HandlerId, Layout, Micros, NodeId, Point, Response, RunId, ShardId, ShardRequest, Slot, StepId, ThreadId,
     backup::{Ancestors, Terms},
@@ -11,15 +27,12 @@ use crate::{
     state_machine::Doubt,
 };
 pub use crate::{
-    coordinator::{Status, StatusReply},
     detour::Parcel,
     health::{Ping, Pong},
     log::{Entry, EntryId, Members, Payload},
     quarantine::Verdicts,
-    replication::{Order, RaftKind, RaftMessage, Registration, ReplicaMessage, ReplicaStatus},
-    shard::{IntentId, KillsAnswer, Question, Round, SplitMessage, Testimony, Unsupported},
+    shard::{KillsAnswer, Question, Round, SplitMessage, Unsupported},
     speculation::{ShardDescriptor, Tag},
-    state_machine::LowWatermark,
     tallies::ActionCount,
 };
 

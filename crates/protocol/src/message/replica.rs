@@ -1,12 +1,16 @@
 //! What the replicas of one shard send one another.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{OverrideOrder, Registration, chunks::Contents};
+use super::{
+    coordinator::Registration,
+    raft::{RaftKind, RaftMessage},
+    testimony::IntentId,
+};
 use crate::{
     Incarnation, Layout, Micros, NodeId, ShardId,
-    log::{Entry, EntryId, Members},
-    shard::IntentId,
+    log::{EntryId, Members},
     speculation::ShardDescriptor,
 };
 
@@ -55,62 +59,6 @@ pub enum ReplicaMessage {
     Excuse,
     /// A request for a vote, or its answer, that may go by a relay.
     Ballot(RaftMessage),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum RaftKind {
-    Append,
-    AppendResponse,
-    Heartbeat,
-    HeartbeatResponse,
-    PreVote,
-    PreVoteResponse,
-    Vote,
-    VoteResponse,
-    TimeoutNow,
-}
-
-/// The Raft library's message in our own encoding, so that its parser never sees bytes from the network.
-#[derive(Clone, Debug)]
-pub struct RaftMessage {
-    pub kind: RaftKind,
-    pub term: Incarnation,
-    /// The entry before `entries`, the sender's last, or the one acknowledged.
-    pub at: EntryId,
-    pub entries: Vec<Entry>,
-    pub commit: EntryId,
-    /// With a hint of where the logs might agree.
-    pub rejection: Option<u64>,
-    pub is_handover: bool,
-    /// In a request for a vote, and in its answer, the candidate's boot id.
-    pub candidate_boot: u64,
-    /// A quorum is expected to do without this append, or this answer to one.
-    pub may_wait: bool,
-}
-
-impl RaftMessage {
-    pub(super) fn new(kind: RaftKind, term: Incarnation, at: EntryId) -> RaftMessage {
-        let (entries, commit, rejection, is_handover, may_wait) = Default::default();
-        RaftMessage { kind, term, at, entries, commit, rejection, is_handover, candidate_boot: 0, may_wait }
-    }
-
-    pub(super) fn is_from_leader(&self) -> bool {
-        matches!(self.kind, RaftKind::Append | RaftKind::Heartbeat)
-    }
-
-    fn fits(&self, layout: &Layout) -> bool {
-        (1..EntryId::LIMIT).contains(&self.term)
-            && self.commit.is_plausible()
-            && self.rejection.is_none_or(|hint| hint < EntryId::LIMIT)
-            && self.at.leads_to(&self.entries, layout)
-            && (self.kind != RaftKind::Append || self.has_terms_in_order())
-    }
-
-    /// The library gives term zero to every index beyond its log, so it would take such an entry for one that it holds.
-    fn has_terms_in_order(&self) -> bool {
-        let ids = [self.at].into_iter().chain(self.entries.iter().map(|entry| entry.id));
-        ids.clone().all(|id| id.term > 0 || id.index == 0) && ids.map(|id| id.term).chain([self.term]).is_sorted()
-    }
 }
 
 /// From a replica that is untrusted or has no leader.
@@ -175,6 +123,40 @@ pub struct Chunk {
     pub contents: Contents,
 }
 
+/// Part of a checkpoint, as a sequence of fields: each row's key and value, and at last the checkpoint's metadata.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Contents {
+    pub(crate) fields: Vec<Bytes>,
+    pub(crate) end: End,
+}
+
+impl Contents {
+    pub fn is_last(&self) -> bool {
+        self.end == End::OfCheckpoint
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum End {
+    BetweenFields,
+    /// The next chunk's first field is the rest of this one's last.
+    WithinField,
+    OfCheckpoint,
+}
+
+/// An order holds only for the replica as it was when it was compared with the others.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OverrideOrder {
+    pub boot: u64,
+    pub last: EntryId,
+    /// The furthest entry of its log that anyone knows to be committed.
+    pub committed: EntryId,
+    /// By that replica's own clock.
+    pub seen_at: Micros,
+    /// Of all replicas that answered, members or not.
+    pub highest_term: Incarnation,
+}
+
 impl ReplicaMessage {
     pub(crate) fn fits(&self, layout: &Layout) -> bool {
         match self {
@@ -199,7 +181,7 @@ impl ReplicaMessage {
     }
 
     /// The sender's term, if it claims to lead and takes the receiver for a trusted follower.
-    pub(super) fn leaders_term(&self) -> Option<Incarnation> {
+    pub(crate) fn leaders_term(&self) -> Option<Incarnation> {
         match self {
             ReplicaMessage::Raft(message) if message.is_from_leader() => Some(message.term),
             ReplicaMessage::Offer { term, .. } => Some(*term),
@@ -208,7 +190,7 @@ impl ReplicaMessage {
     }
 
     /// The term of the last override that the sender, a leader, tells of, or zero.
-    pub(super) fn tells_of_override(&self) -> Incarnation {
+    pub(crate) fn tells_of_override(&self) -> Incarnation {
         match self {
             ReplicaMessage::CatchUp(CatchUp { overridden, .. })
             | ReplicaMessage::Offer { overridden, .. }

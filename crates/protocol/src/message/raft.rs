@@ -1,15 +1,70 @@
-//! How a [`RaftMessage`] is encoded.
+//! Raft's own messages, and their encoding.
 //!
 //! Acknowledgements are most of what a busy link carries ahead of its pings. So they have a short form, with none of the
 //! fields that they leave empty.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{RaftKind, RaftMessage};
 use crate::{
-    Incarnation,
+    Incarnation, Layout,
     log::{Entry, EntryId},
 };
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RaftKind {
+    Append,
+    AppendResponse,
+    Heartbeat,
+    HeartbeatResponse,
+    PreVote,
+    PreVoteResponse,
+    Vote,
+    VoteResponse,
+    TimeoutNow,
+}
+
+/// The Raft library's message in our own encoding, so that its parser never sees bytes from the network.
+#[derive(Clone, Debug)]
+pub struct RaftMessage {
+    pub kind: RaftKind,
+    pub term: Incarnation,
+    /// The entry before `entries`, the sender's last, or the one acknowledged.
+    pub at: EntryId,
+    pub entries: Vec<Entry>,
+    pub commit: EntryId,
+    /// With a hint of where the logs might agree.
+    pub rejection: Option<u64>,
+    pub is_handover: bool,
+    /// In a request for a vote, and in its answer, the candidate's boot id.
+    pub candidate_boot: u64,
+    /// A quorum is expected to do without this append, or this answer to one.
+    pub may_wait: bool,
+}
+
+impl RaftMessage {
+    pub(crate) fn new(kind: RaftKind, term: Incarnation, at: EntryId) -> RaftMessage {
+        let (entries, commit, rejection, is_handover, may_wait) = Default::default();
+        RaftMessage { kind, term, at, entries, commit, rejection, is_handover, candidate_boot: 0, may_wait }
+    }
+
+    pub(crate) fn is_from_leader(&self) -> bool {
+        matches!(self.kind, RaftKind::Append | RaftKind::Heartbeat)
+    }
+
+    pub(super) fn fits(&self, layout: &Layout) -> bool {
+        (1..EntryId::LIMIT).contains(&self.term)
+            && self.commit.is_plausible()
+            && self.rejection.is_none_or(|hint| hint < EntryId::LIMIT)
+            && self.at.leads_to(&self.entries, layout)
+            && (self.kind != RaftKind::Append || self.has_terms_in_order())
+    }
+
+    /// The library gives term zero to every index beyond its log, so it would take such an entry for one that it holds.
+    fn has_terms_in_order(&self) -> bool {
+        let ids = [self.at].into_iter().chain(self.entries.iter().map(|entry| entry.id));
+        ids.clone().all(|id| id.term > 0 || id.index == 0) && ids.map(|id| id.term).chain([self.term]).is_sorted()
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 enum Encoded<Entries> {

@@ -1,34 +1,11 @@
-//! What a replica writes in its node's flushes, and how its log is read back from them.
+//! Reading a replica's Raft log back from its node's write-ahead log, and knowing which flushes hold it.
 
 use std::collections::VecDeque;
 
-use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
-
 use crate::{
-    Incarnation, Layout, ShardId,
-    log::{Entry, EntryId, Log},
+    Incarnation, ShardId,
+    log::{DiskRecord, EntryId, Log},
 };
-
-/// There is no vote here. A restarted replica casts none in the term that it finds, so it need not remember the last.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct DiskRecord {
-    pub shard: ShardId,
-    pub term: Incarnation,
-    pub commit: u64,
-    /// The replica has lost something to [damage](super::damage), and has not caught up since.
-    pub is_damaged: bool,
-    /// The entry before `entries`. If the log so far lacks it, the log starts afresh from here.
-    pub previous: EntryId,
-    pub entries: SmallVec<[Entry; 2]>,
-}
-
-impl DiskRecord {
-    /// A checksum shows only that the bytes are as they were written, perhaps by another build.
-    pub fn fits(&self, layout: &Layout) -> bool {
-        layout.has_shard(self.shard) && self.term < EntryId::LIMIT && self.previous.leads_to(&self.entries, layout)
-    }
-}
 
 /// Which flushes hold a replica's entries.
 #[derive(Default)]
@@ -82,7 +59,7 @@ pub struct RecoveredLog {
     pub(super) term: Incarnation,
     pub(super) commit: u64,
     pub(super) log: Log,
-    pub(super) whereabouts: WalIndex,
+    pub(super) wal_index: WalIndex,
     pub(super) is_damaged: bool,
     pub put_back: Option<DiskRecord>,
     /// The first entry that is in none of the node's flushes.
@@ -91,7 +68,7 @@ pub struct RecoveredLog {
 
 impl RecoveredLog {
     pub fn replay(&mut self, flush: u64, record: DiskRecord) {
-        self.whereabouts.note(flush, &record);
+        self.wal_index.note(flush, &record);
         self.add(record);
     }
 
@@ -108,7 +85,7 @@ impl RecoveredLog {
     }
 
     pub fn has_records(&self) -> bool {
-        !self.whereabouts.flushes.is_empty()
+        !self.wal_index.flushes.is_empty()
     }
 
     pub fn is_damaged(&self) -> bool {
@@ -117,7 +94,7 @@ impl RecoveredLog {
 
     /// A record that was written after the damage says for itself whether the replica has got over it.
     pub fn note_damage_at(&mut self, flush: Option<u64>) {
-        self.is_damaged |= self.whereabouts.flushes.back().map(|&(last, _)| last) < flush;
+        self.is_damaged |= self.wal_index.flushes.back().map(|&(last, _)| last) < flush;
     }
 
     /// Takes the log that came with rows that were put back, unless the node's own has been carried on from it.
@@ -126,8 +103,8 @@ impl RecoveredLog {
         let mut other = RecoveredLog { term: self.term, ..RecoveredLog::default() };
         other.add(record);
         if other.log.holds(checkpoint) && (!self.log.holds(checkpoint) || self.log.last() < other.log.last()) {
-            let (whereabouts, unwritten) = (std::mem::take(&mut self.whereabouts), Some(other.log.base().index + 1));
-            *self = RecoveredLog { whereabouts, unwritten, ..other };
+            let (wal_index, unwritten) = (std::mem::take(&mut self.wal_index), Some(other.log.base().index + 1));
+            *self = RecoveredLog { wal_index, unwritten, ..other };
         }
     }
 

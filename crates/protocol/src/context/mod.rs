@@ -28,7 +28,7 @@ pub use self::{
 pub use crate::store_reader::StoreReader;
 use crate::{
     Event, Message, Micros, NodeId, Output, Point, Response, SECOND, ShardId, Slot, Trace,
-    message::{ClientId, HeardWatermarks, Hop, LeaderMessage, Notice},
+    message::{ClientId, HeardWatermarks, Hop, LeaderMessage, Notice, ReplicaMessage},
     shard::{LargeEndings, ResultBytes},
     speculation::{Fate, Fates, Tag},
     state_machine::ApplyContext,
@@ -113,6 +113,10 @@ impl Context {
         if !self.store.has_failed() {
             self.outbox.send(to, message, &self.fates, &self.env);
         }
+    }
+
+    pub fn send_to_replica(&mut self, to: NodeId, shard: ShardId, message: ReplicaMessage) {
+        self.send(to, Message::ForReplica { shard, message });
     }
 
     pub fn gossip_to(&mut self, to: NodeId) {

@@ -16,7 +16,7 @@ use crate::{
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ReplicaMessage {
-    /// Sent and heeded by trusted replicas alone.
+    /// Sent and heeded only by replicas that may vote.
     Raft(RaftMessage),
     Report(Report),
     /// From the winner of a recovery election, which has entries for its voters and need not wait for their next
@@ -61,36 +61,36 @@ pub enum ReplicaMessage {
     Ballot(RaftMessage),
 }
 
-/// From a replica that is untrusted or has no leader.
+/// From a replica that may not vote, or has no leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     pub boot: u64,
-    pub is_trusted: bool,
+    pub may_vote: bool,
     /// Its disk is known to have lost something, and it has not caught up since.
     pub is_damaged: bool,
     pub has_leader: bool,
-    /// It is trusted, and has working links to enough trusted voters for an ordinary election.
+    /// It may vote, and has working links to enough others that may, for an ordinary election.
     pub reaches_quorum: bool,
     /// It began this boot with nothing or as a restore left it, or has dropped what it had, and has been given no term since.
-    pub is_blank: bool,
+    pub is_empty: bool,
     /// It has stopped, because a leader lacked its commits.
     pub has_diverged: bool,
     pub term: Incarnation,
     pub last: EntryId,
     pub commit: EntryId,
     /// The term of its first entry.
-    pub founding: Incarnation,
+    pub first_term: Incarnation,
     /// The newest in its log.
     pub members: Members,
 }
 
-/// From a leader to one boot of an untrusted replica.
+/// From a leader to one boot of a replica that may not vote yet.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CatchUp {
     pub boot: u64,
     pub append: RaftMessage,
-    /// Once its disk holds the leader's log this far, it is trusted.
-    pub trusted_at: Option<u64>,
+    /// Once its disk holds the leader's log this far, it may vote.
+    pub may_vote_at: Option<u64>,
     /// The term of the shard's last override, or zero.
     pub overridden: Incarnation,
 }
@@ -180,7 +180,7 @@ impl ReplicaMessage {
         }
     }
 
-    /// The sender's term, if it claims to lead and takes the receiver for a trusted follower.
+    /// The sender's term, if it claims to lead and takes the receiver for a follower that may vote.
     pub(crate) fn leaders_term(&self) -> Option<Incarnation> {
         match self {
             ReplicaMessage::Raft(message) if message.is_from_leader() => Some(message.term),

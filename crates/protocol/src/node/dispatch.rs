@@ -45,8 +45,8 @@ impl ShardThread {
                 }
             }
             Message::CommitProbe { round } => {
-                let replica = self.replicas.get(ShardId::COORDINATOR);
-                CommitProbe::answer(from, round, replica, self.reporter.has_had_coordinator(), context)
+                let held = self.replicas.get(ShardId::COORDINATOR).map(Replica::furthest_commit);
+                CommitProbe::answer(from, round, held, self.reporter.has_had_coordinator(), context)
             }
             Message::CommitProbed { round, boot, committed } => {
                 if let Some(replica) = self.replicas.get_mut(ShardId::COORDINATOR) {

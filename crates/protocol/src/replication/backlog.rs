@@ -6,24 +6,23 @@
 //!
 //! Only a replica that waits for the store is held back, so the store's answer always frees it.
 
-use super::{
-    Payload, Replica, ReplicaMessage,
-    message::{RaftKind, RaftMessage},
+use super::Replica;
+use crate::{
+    context::Context,
+    log::Payload,
+    message::{RaftKind, RaftMessage, ReplicaMessage},
 };
-use crate::context::Context;
 
 impl Replica {
     /// The bytes that it has logged since it gave the store a checkpoint that is not saved yet.
     pub fn backlog(&self) -> usize {
-        self.checkpoints
-            .waiting_since()
-            .map_or(0, |logged| self.consensus.log().appended_bytes().saturating_sub(logged))
+        self.checkpoints.backlog(&self.consensus).unwrap_or(0)
     }
 
     /// The node's sum is a tick old, and all the work that has waited for a store can pour in within one.
     fn is_held_back(&self, context: &Context) -> bool {
-        self.checkpoints.waiting_since().is_some()
-            && (context.is_store_behind || self.backlog() > context.settings.most_backlog())
+        let backlog = self.checkpoints.backlog(&self.consensus);
+        backlog.is_some_and(|bytes| context.is_store_behind || bytes > context.settings.most_backlog())
     }
 
     pub(super) fn stop_working_if_held_back(&mut self, context: &Context) {
@@ -39,7 +38,7 @@ impl Replica {
             ReplicaMessage::CatchUp(catch_up) => {
                 keep_empty_entries(&mut catch_up.append);
                 // Each report may bring entries again.
-                self.rejoin.keep_quiet_until(context.now + context.settings.election_span() / 2);
+                self.recovery.keep_quiet_until(context.now + context.settings.election_span() / 2);
             }
             _ => {}
         }

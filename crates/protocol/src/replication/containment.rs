@@ -5,7 +5,7 @@
 //! machine goes back to its last checkpoint, and nothing on the disk is touched.
 //!
 //! To the others it is a replica that has been cut off. Raft's own state is not half changed, since no leader's code
-//! reaches it, so the replica keeps its trust. What it had not sealed is lost as in any change of leader.
+//! reaches it, so the replica keeps its vote. What it had not sealed is lost as in any change of leader.
 
 use super::{Follower, Replica};
 use crate::{
@@ -78,7 +78,7 @@ impl Replica {
         context.store.forget_failure_of(self.shard);
         // The followers of a quiet leader would not miss it, while its node answers their pings.
         if has_won {
-            self.report(context);
+            self.recovery.report(&self.consensus, context);
         }
         context.report(Event::Stopped { shard: self.shard, reason: reason.clone(), is_for_good: !has_led });
         self.stop = Some(Stop { reason, until: has_led.then_some(context.now + REST) });

@@ -5,9 +5,10 @@
 //!
 //! Neither helps against the shard's own slow code, which the next leader would begin again. For that it is excused.
 
-use super::{Replica, message::Report};
+use super::Replica;
 use crate::{
     Layout, MILLISECOND, Micros, NodeId, SECOND, ShardId, context::Context, health::HealthFault, log::QUORUMS,
+    message::Report,
 };
 
 /// The probation that slow code has earned its node outlasts it by about this long.
@@ -28,7 +29,7 @@ impl Replica {
             self.seems_slow_until = until.min(context.now + COMPLAINTS_LAST);
         } else if self.follows() == Some(from) {
             self.excused = Some((from, context.now + context.settings.election_span()));
-            self.heard_leader = context.now;
+            self.recovery.note_leader_heard(context.now);
             self.consensus.restart_election_timer();
         }
     }
@@ -38,14 +39,14 @@ impl Replica {
     }
 
     pub fn mind_health(&mut self, context: &Context) {
-        if !self.rejoin.is_trusted || self.is_dormant() {
+        if !self.recovery.may_vote() || self.is_dormant() {
             return;
         }
         self.mind_stops(context);
         self.abandon_leader_if_unreachable(context);
         // Its answers to this node's pings stand in for the heartbeats that a quiet leader leaves out.
         if let Some(leader) = self.consensus.unexpired_leader().filter(|&it| context.health.is_reachable(it)) {
-            self.heard_leader = context.now;
+            self.recovery.note_leader_heard(context.now);
             self.note_contact(context.last_heard(leader));
         } else if self.is_leading() {
             let last_heard = self.consensus.answering_followers().map(|follower| context.last_heard(follower)).max();
@@ -63,7 +64,7 @@ impl Replica {
     }
 
     pub fn is_behind(&self) -> bool {
-        !self.is_dormant() && (self.snapshots.is_installing() || self.consensus.is_far_behind())
+        !self.is_dormant() && (self.snapshot_receiver.is_installing() || self.consensus.is_far_behind())
     }
 
     pub fn link_lost(&mut self, peer: NodeId, context: &Context) {
@@ -90,7 +91,7 @@ impl Replica {
     /// Stands for election without waiting out a timeout, if `node` was the leader. If it is wrong about that node, the
     /// other follower refuses, and a pre-vote disturbs nobody.
     pub(super) fn abandon_leader(&mut self, node: NodeId, context: &Context) {
-        if self.rejoin.is_trusted && !self.is_dormant() && self.follows() == Some(node) {
+        if self.recovery.may_vote() && !self.is_dormant() && self.follows() == Some(node) {
             let turn = self.successors(node, context).into_iter().take_while(|&it| it != context.id).count();
             self.consensus.campaign_in_turn(turn, context);
         }
@@ -108,7 +109,7 @@ impl Replica {
             && self.consensus.is_leader()
             && stuck_for > LONGEST_COMMIT + context.settings.election_span()
             && voters.contains(&voter)
-            && report.is_trusted
+            && report.may_vote
             && context.health.is_unreachable(voter)
         {
             self.consensus.step_down();

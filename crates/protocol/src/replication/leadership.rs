@@ -20,21 +20,21 @@ impl Replica {
         }
     }
 
-    /// Terms do not say which of two lives of a shard is the first. But only its founders can have begun the second.
+    /// Terms do not say which of two lives of a shard is the first. But only its initial members can have begun the second.
     fn is_superseded_by(&self, known: &ShardDescriptor) -> bool {
         let has_missed_move = known.members.have_changed()
             && !self.consensus.members().have_changed()
             && !self.consensus.newest_members().have_changed()
-            && self.overriding.won != self.consensus.term();
+            && !self.recovery.overrides().has_won(self.consensus.term());
         known.incarnation > self.consensus.term() || has_missed_move
     }
 
     pub(super) fn depose(&mut self, context: &mut Context) {
         let Some(mut leader) = self.leading.take() else { return };
         leader.leave_calls_to(&mut self.past_calls);
-        self.moves.end_handover();
+        self.handover.end();
         context.report(Event::Deposed { shard: self.shard, incarnation: leader.incarnation() });
-        self.heard_leader = context.now;
+        self.recovery.note_leader_heard(context.now);
         let ran_ahead = leader.has_open_items() || !self.consensus.has_committed(leader.state_machine().head.last);
         self.following = Some(Follower::new(leader.into_state_machine()));
         if ran_ahead {
@@ -42,12 +42,26 @@ impl Replica {
         }
     }
 
+    pub(super) fn return_to_checkpoint(&mut self, context: &mut Context) {
+        let mut state_machine = self.following.take().expect("it has just been deposed").into_state_machine(context);
+        self.checkpoints.rewind(&mut state_machine, context);
+        self.following = Some(Follower::new(state_machine));
+    }
+
+    /// For a winner whose first entry has committed. Nobody else is told yet, since what they sent would be dropped.
+    pub(super) fn register_first_leader(&mut self, context: &mut Context) {
+        let cuts = self.state_machine(context).head.cuts.clone();
+        let descriptor = self.own_descriptor(cuts, context);
+        self.membership.register_mut().ask(self.recovery.boot(), Some(descriptor), context);
+    }
+
     pub(super) fn lead(&mut self, context: &mut Context) {
         let state_machine = self.following.take().expect("there is no leader to hold it").into_state_machine(context);
         self.led = self.consensus.term();
-        self.rejoin.acknowledged.lead(self.led);
+        self.recovery.acknowledgements().lead(self.led);
         self.commit_history = Default::default();
-        self.moves.begin_leading(&state_machine.head, context.fates.descriptor(self.shard).incarnation, context.now);
+        self.membership.begin_leading();
+        self.handover.begin_leading(&state_machine.head, context.fates.descriptor(self.shard).incarnation, context.now);
         context.report(Event::Leading { shard: self.shard, incarnation: self.led });
         self.tally_recovery(&state_machine.head, context);
         self.proclaim(state_machine.head.cuts.clone(), context);
@@ -55,12 +69,12 @@ impl Replica {
         if !self.is_leading() {
             return;
         }
-        if !self.does_log_show_registration(context) {
-            self.append_empty_entry();
+        if !self.membership.register().is_shown_by_log(&self.consensus, context) {
+            self.proposer().append_empty_entry();
         }
         // Before any work, so that no answer is given by a shard that could yet forget its override.
-        if self.has_override_to_record() {
-            self.tend_moves(context);
+        if self.recovery.overrides().is_unrecorded(self.led, &self.consensus) {
+            self.tend_members(context);
         }
         self.mind_stops(context);
     }
@@ -93,13 +107,27 @@ impl Replica {
         (tally.kept, tally.took, tally.ended) = (Some(head.next_number), seen.map(|(_, ago)| ago), Some(now));
     }
 
-    pub(super) fn own_descriptor(&self, cuts: Vec<(Incarnation, u64)>, context: &Context) -> ShardDescriptor {
+    pub(super) fn members_changed(&mut self, context: &mut Context) {
+        let members = self.consensus.members();
+        context.report(Event::MembersChanged {
+            shard: self.shard,
+            index: members.version.index,
+            voters: members.voters.clone(),
+        });
+        if self.consensus.is_leader() && !members.voters.contains(&context.id) {
+            self.consensus.step_down();
+        } else if let Some(cuts) = self.leading.as_ref().map(|leader| leader.state_machine().head.cuts.clone()) {
+            self.proclaim(cuts, context);
+        }
+    }
+
+    fn own_descriptor(&self, cuts: Vec<(Incarnation, u64)>, context: &Context) -> ShardDescriptor {
         let (incarnation, members) = (self.consensus.term(), self.consensus.members().clone());
         ShardDescriptor { shard: self.shard, incarnation, leader: context.id, members, cuts, depth: 0 }
     }
 
     /// Tells the workflows' nodes and the coordinators. Everyone else hears from them, with their next message.
-    pub(super) fn proclaim(&mut self, cuts: Vec<(Incarnation, u64)>, context: &mut Context) {
+    fn proclaim(&mut self, cuts: Vec<(Incarnation, u64)>, context: &mut Context) {
         let descriptor = ShardDescriptor { incarnation: self.led, ..self.own_descriptor(cuts, context) };
         let is_expected = descriptor.is_expected();
         context.fates.learn_descriptor(descriptor);

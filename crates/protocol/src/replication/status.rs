@@ -4,7 +4,7 @@ use super::Replica;
 use crate::{
     Incarnation, Micros, NodeId, SECOND, ShardId,
     context::Context,
-    log::Members,
+    log::{EntryId, Members},
     message::{Holdings, ReplicaStatus},
 };
 
@@ -27,10 +27,10 @@ impl Replica {
         let due = self.commit_history.a_second_ago(context.now).unwrap_or(commit);
         let is_behind = |&voter: &NodeId| self.consensus.matched(voter) < due;
         let stuck_for = self.commit_history.stuck_for(context.now, commit);
-        (!self.moves.is_retired()).then(|| ReplicaStatus {
+        (!self.membership.is_retired()).then(|| ReplicaStatus {
             shard: self.shard,
-            is_trusted: self.rejoin.is_trusted && !self.is_dormant(),
-            has_diverged: self.rejoin.has_diverged,
+            is_trusted: self.recovery.may_vote() && !self.is_dormant(),
+            has_diverged: self.recovery.has_diverged(),
             stopped: self.stop.as_ref().map(|stop| stop.reason.clone()),
             is_serving: self.leading.is_some(),
             is_unchecked: context.store.is_unchecked(self.shard),
@@ -45,30 +45,36 @@ impl Replica {
             waiting_for: match self.is_leading() {
                 true => self.consensus.members().voters.iter().copied().filter(is_behind).collect(),
                 false if self.is_dormant() => vec![],
-                false => self.awaited(context),
+                false => self.recovery.awaited(&self.consensus, context),
             },
             unwell: self.consensus.members().all().filter_map(|it| Some((it, context.health.ailment(it)?))).collect(),
             stalled_for: (self.is_leading() && stuck_for > SECOND + 4 * context.settings.flush).then_some(stuck_for),
             committed_in: self.consensus.last_committed().term,
-            halted: self.halted(context),
-            holdings: (!self.has_leader(context) && !self.snapshots.is_installing()).then(|| self.holdings(context)),
+            halted: self.recovery.halted(&self.consensus, context),
+            holdings: (!self.recovery.has_leader(&self.consensus, context) && !self.snapshot_receiver.is_installing())
+                .then(|| self.holdings(context)),
             register: if self.is_leading() && self.shard == ShardId::COORDINATOR { register(context) } else { vec![] },
         })
     }
 
+    /// For a [`CommitProbe`](super::CommitProbe). A retired replica has no log, but knows that its removal has committed.
+    pub fn furthest_commit(&self) -> EntryId {
+        self.consensus.last_committed().max(self.membership.removal().unwrap_or_default())
+    }
+
     fn holdings(&self, context: &Context) -> Box<Holdings> {
-        let report = self.own_report(context);
+        let report = self.recovery.own_report(&self.consensus, context);
         Box::new(Holdings {
-            boot: self.boot,
+            boot: report.boot,
             at: context.now,
             last: report.last,
             commit: report.commit,
             lineage: self.consensus.lineage(),
-            last_override: self.last_override(),
+            last_override: self.recovery.overrides().last(&self.consensus),
             newest_members: report.members,
-            may_start: self.may_start(context),
-            removal: self.moves.removal(),
-            hears: self.recovery_elections.recent_reporters(context).collect(),
+            may_start: self.recovery.may_start(&self.consensus, context),
+            removal: self.membership.removal(),
+            hears: self.recovery.recent_reporters(context).collect(),
         })
     }
 }

@@ -46,7 +46,7 @@ impl Replica {
 
     pub(super) fn withdraw_calls(&mut self, context: &Context) {
         if let Some(leader) = self.leading.as_mut().filter(|leader| !leader.has_withdrawn_calls())
-            && !self.moves.is_handing_over()
+            && !self.handover.is_under_way()
         {
             leader.withdraw_calls(&mut self.past_calls, context);
             self.seal();

@@ -1,5 +1,5 @@
 //! Raft with disks that may come back old or empty:
-//! `replication/{rejoin,recovery_election,moves,register,commit_probe}.rs` and `node/overrides.rs` in the protocol.
+//! `replication/{recovery,membership}/` and `node/overrides.rs` in the protocol.
 //!
 //! Votes are not saved, and of Raft's messages only votes carry a boot id. Only one disk is bad at a time: the next may go bad
 //! once that replica is trusted again.

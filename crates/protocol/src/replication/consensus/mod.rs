@@ -1,4 +1,4 @@
-//! Raft, from a library, behind our own types. It assumes honest disks; `rejoin` is what makes that safe.
+//! Raft, from a library, behind our own types. It assumes honest disks; `recovery` is what makes that safe.
 
 mod election;
 mod hung_disk;
@@ -295,6 +295,11 @@ impl Consensus {
         std::mem::replace(&mut self.owed, owed).map(|it| it.index).or(answer).filter(|_| is_current)
     }
 
+    /// Enters this leader's term, without answering it.
+    pub fn follow_silently(&mut self, leader: NodeId, term: Incarnation, now: Micros) {
+        self.append_silently(leader, RaftMessage::new(RaftKind::Heartbeat, term, EntryId::default()), now);
+    }
+
     pub fn propose(&mut self, mut payload: Payload) -> EntryId {
         if let Payload::Items(items) = &mut payload
             && let Some(id) = self.try_propose(items)
@@ -321,8 +326,8 @@ impl Consensus {
         self.raw.raft.lead_transferee.is_some()
     }
 
-    /// The follower is untrusted, so what Raft sends it is wasted. If it `is_coming_back`, it counts as alive.
-    pub fn set_aside(&mut self, follower: NodeId, is_coming_back: bool) {
+    /// The follower may not vote yet, so what Raft sends it is wasted. If it `is_coming_back`, it counts as alive.
+    pub fn pause_replication(&mut self, follower: NodeId, is_coming_back: bool) {
         self.answered.remove(&follower);
         if let Some(progress) = self.raw.raft.mut_prs().get_mut(raft_id(follower)) {
             progress.recent_active |= is_coming_back;
@@ -339,6 +344,14 @@ impl Consensus {
 
     pub fn has_answered_since(&self, follower: NodeId, time: Micros) -> bool {
         self.answered.get(&follower).is_some_and(|&answered| answered >= time)
+    }
+
+    /// Only a replica that may vote answers Raft, so this says that too.
+    pub fn keeps_up(&self, follower: NodeId, context: &Context) -> bool {
+        let lately = context.now.saturating_sub(3 * context.settings.tick());
+        let slack = 8 + 2 * context.settings.flush_depth as u64;
+        let matched = self.matched(follower);
+        self.has_answered_since(follower, lately) && matched > 0 && matched + slack >= self.commit()
     }
 
     pub fn answering_followers(&self) -> impl Iterator<Item = NodeId> {

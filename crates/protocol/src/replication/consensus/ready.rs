@@ -22,8 +22,8 @@ const PINNED_PART_OF_MEMORY: usize = 16;
 
 pub enum AfterFlush {
     Send(NodeId, ReplicaMessage),
-    Trust { term: Incarnation },
-    TellOfTrust,
+    RegainVote { term: Incarnation },
+    TellOfVote,
     Report,
     CountVote(NodeId, RaftMessage),
 }
@@ -61,6 +61,15 @@ pub struct Unflushed {
 impl Consensus {
     pub fn once_flushed(&mut self, item: AfterFlush) {
         self.deferred.push(item);
+    }
+
+    /// Tells the leader how far the log is sure to agree with its own, which saves it from probing.
+    pub fn acknowledge_log(&mut self) {
+        let (term, last) = (self.term(), self.last());
+        if let Some(leader) = self.other_leader() {
+            let index = if last.term == term { last.index } else { self.commit() };
+            self.once_flushed(Acknowledgement { leader, term, index, may_wait: false }.into_send());
+        }
     }
 
     pub fn has_ready(&self) -> bool {

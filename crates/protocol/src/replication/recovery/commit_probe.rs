@@ -6,7 +6,7 @@
 //! every machine but one answers, some answer shows it. With more machines silent the caller waits, however long.
 //! Nodes that an operator has decommissioned can never be among the three, and are not asked.
 //!
-//! A founding waits for every node. All its voters' disks are empty, so that argument is of no use, and any node may be
+//! A bootstrap waits for every node. All its voters' disks are empty, so that argument is of no use, and any node may be
 //! the last that knows of an earlier cluster. A node that has ever had a coordinator knows of one, though it never held that shard.
 //!
 //! One bad disk at a time could still be two among answers given at different times. So a node counts only if it
@@ -14,11 +14,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Replica, consensus::Consensus};
 use crate::{
     Layout, Message, Micros, NodeId, ShardId,
     context::Context,
     log::{EntryId, QUORUMS},
+    replication::consensus::Consensus,
 };
 
 /// Less than any real entry, and more than none.
@@ -36,21 +36,21 @@ pub struct CommitProbe {
     ask_again: Micros,
     /// As far as the caller knew when it last asked.
     decommissioned: Vec<NodeId>,
-    is_founding: bool,
+    is_bootstrap: bool,
     /// The furthest commit that anyone has told of.
     committed: EntryId,
 }
 
 impl CommitProbe {
-    /// Any node answers, with or without a `replica` of the coordinator's shard.
-    pub fn answer(from: NodeId, round: u64, replica: Option<&Replica>, was_founded: bool, context: &mut Context) {
+    /// Any node answers. One with a replica of the coordinator's shard gives the furthest commit `held` there.
+    pub fn answer(from: NodeId, round: u64, held: Option<EntryId>, had_coordinator: bool, context: &mut Context) {
         let heard_of = context.fates.descriptor(ShardId::COORDINATOR).members.version;
-        let heard_of = if was_founded { heard_of.max(SOME_ENTRY) } else { heard_of };
-        let committed = replica.map_or(heard_of, |replica| replica.furthest_commit().max(heard_of));
+        let heard_of = if had_coordinator { heard_of.max(SOME_ENTRY) } else { heard_of };
+        let committed = held.unwrap_or_default().max(heard_of);
         context.send(from, Message::CommitProbed { round, boot: context.boot, committed });
     }
 
-    fn hear(&mut self, from: NodeId, round: u64, boot: u64, committed: EntryId) {
+    pub fn hear(&mut self, from: NodeId, round: u64, boot: u64, committed: EntryId) {
         self.committed = self.committed.max(committed);
         self.boots.extend((round == self.round).then_some((from, boot)));
     }
@@ -76,7 +76,7 @@ impl CommitProbe {
 
     fn can_do_without(&self, nodes: impl Iterator<Item = NodeId>, layout: &Layout) -> bool {
         let domains: BTreeSet<usize> = nodes.map(|node| layout.node(node).machine).collect();
-        domains.len() <= if self.is_founding { 0 } else { QUORUMS.most_silent_domains() }
+        domains.len() <= if self.is_bootstrap { 0 } else { QUORUMS.most_silent_domains() }
     }
 
     /// The nodes whose silence holds up a recovery election.
@@ -89,12 +89,12 @@ impl CommitProbe {
     }
 
     /// Says whether the replica with this log may call a recovery election of these boots, and asks around if not.
-    pub(super) fn allows(&mut self, boot_ids: u64, log: &Consensus, context: &mut Context) -> bool {
-        self.decommissioned.clone_from(&log.members().decommissioned);
-        self.is_founding = log.last().index == 0;
+    pub(super) fn allows(&mut self, boot_ids: u64, consensus: &Consensus, context: &mut Context) -> bool {
+        self.decommissioned.clone_from(&consensus.members().decommissioned);
+        self.is_bootstrap = consensus.last().index == 0;
         let layout = context.layout.clone();
         let is_same_election = self.boot_ids.replace(boot_ids) == Some(boot_ids);
-        if self.committed > log.last() {
+        if self.committed > consensus.last() {
             self.boot_ids = None;
             return false;
         } else if is_same_election && self.has_heard_enough(&layout) {
@@ -107,17 +107,6 @@ impl CommitProbe {
             self.silent(&layout).for_each(|node| context.send(node, Message::CommitProbe { round: self.round }));
         }
         false
-    }
-}
-
-impl Replica {
-    pub fn count_answer(&mut self, from: NodeId, round: u64, boot: u64, committed: EntryId, context: &mut Context) {
-        self.commit_probe.hear(from, round, boot, committed);
-        self.call_recovery_election_if_due(context);
-    }
-
-    fn furthest_commit(&self) -> EntryId {
-        self.consensus.last_committed().max(self.moves.removal().unwrap_or_default())
     }
 }
 

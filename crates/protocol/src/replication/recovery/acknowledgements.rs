@@ -1,4 +1,4 @@
-//! What a replica can say of an earlier leader's intent: as that leader, or as one of its followers.
+//! What a replica has acknowledged, from which a new leader learns that an earlier one never made an external call.
 //!
 //! A leader calls only once a follower has acknowledged the intent's entry. So followers acknowledge nothing to a leader
 //! that they have abandoned, and if none of them had got that far, the call was never made. Abandoning takes a while,
@@ -10,12 +10,12 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use super::{RaftKind, RaftMessage, Replica, ReplicaMessage};
 use crate::{
     Incarnation, MILLISECOND, Micros, NodeId, Point, ShardId,
     context::Context,
     log::{EntryId, QUORUMS},
-    message::{IntentId, LeaderMessage, Testimony},
+    message::{RaftKind, RaftMessage, ReplicaMessage, Testimony},
+    replication::consensus::Consensus,
 };
 
 const TERMS_KEPT: usize = 8;
@@ -24,8 +24,8 @@ const SILENT_AFTER: Micros = 20 * MILLISECOND;
 
 /// How far this replica has acknowledged each term's log. Its disk could not say: it may be an old one.
 #[derive(Default)]
-pub struct Acknowledged {
-    /// Of earlier terms nothing is known, and of any term until this boot has been trusted.
+pub struct Acknowledgements {
+    /// Of earlier terms nothing is known, and of any term until this boot may vote.
     since: Option<Incarnation>,
     by_term: BTreeMap<Incarnation, u64>,
     /// The entries that every other voter lacked, when this replica last won a recovery election.
@@ -34,11 +34,11 @@ pub struct Acknowledged {
     held_back: Option<(NodeId, EntryId)>,
 }
 
-impl Acknowledged {
-    /// A replica that has just become trusted holds all that its earlier boots acknowledged.
-    pub fn vouch_from(&mut self, term: Incarnation, last_index: u64) {
-        self.since = Some(term);
-        self.note(EntryId { term, index: last_index });
+impl Acknowledgements {
+    /// A replica that has just regained its vote holds all that its earlier boots acknowledged.
+    pub(super) fn begin_at(&mut self, last: EntryId) {
+        self.since = Some(last.term);
+        self.note(last);
     }
 
     /// A leader counts its own log towards a commit, with no message.
@@ -64,72 +64,71 @@ impl Acknowledged {
     fn was_lacked_by_voters(&self, Point { incarnation: term, index, .. }: Point) -> bool {
         self.lacked_by_voters.as_ref().is_some_and(|entries| entries.contains(&EntryId { term, index }))
     }
-}
 
-impl Replica {
-    /// Sends what has waited for a flush. An acknowledgement that is withheld in error is made good by the next.
-    pub(super) fn send_unless_abandoned(&mut self, to: NodeId, message: ReplicaMessage, context: &mut Context) {
-        if let ReplicaMessage::Raft(raft) = &message
-            && (raft.kind, raft.rejection) == (RaftKind::AppendResponse, None)
-            && raft.at.index > 0
-        {
-            if raft.term < self.consensus.term() || self.follows() != Some(to) {
-                return;
-            }
-            let entry = EntryId { term: raft.term, index: raft.at.index };
-            if context.now - context.last_heard(to) > SILENT_AFTER + 2 * context.round_trip {
-                return self.hold_back(to, entry, context);
-            }
-            self.rejoin.acknowledged.note(entry);
+    /// What this replica can say of the call whose intent is at this point. `None` while it may yet acknowledge it.
+    pub fn call_status(&self, intent: Point, consensus: &Consensus) -> Option<Testimony> {
+        if !self.excludes(intent) {
+            Some(Testimony::Unknown)
+        } else if consensus.term() <= intent.incarnation {
+            None
+        } else if self.was_lacked_by_voters(intent) {
+            Some(Testimony::NeverCalled)
+        } else {
+            Some(Testimony::NeverAcknowledged)
         }
-        self.send(to, message, context);
+    }
+
+    /// Says whether a message that has waited for a flush may go, and notes it if it is an acknowledgement. One that is
+    /// withheld in error is made good by the next.
+    pub fn let_go(
+        &mut self,
+        (to, shard): (NodeId, ShardId),
+        message: &RaftMessage,
+        consensus: &Consensus,
+        context: &mut Context,
+    ) -> bool {
+        if (message.kind, message.rejection) != (RaftKind::AppendResponse, None) || message.at.index == 0 {
+            return true;
+        } else if message.term < consensus.term() || consensus.other_leader() != Some(to) {
+            return false;
+        }
+        let entry = EntryId { term: message.term, index: message.at.index };
+        let is_silent = context.now - context.last_heard(to) > SILENT_AFTER + 2 * context.round_trip;
+        if is_silent {
+            self.hold_back((to, shard), entry, context)
+        } else {
+            self.note(entry)
+        }
+        !is_silent
     }
 
     /// A leader answers a follower's sign of life with whatever that one seems to lack. If either is lost, its next
     /// heartbeat does as well.
-    fn hold_back(&mut self, leader: NodeId, entry: EntryId, context: &mut Context) {
-        let held = &mut self.rejoin.acknowledged.held_back;
-        let earlier = held.filter(|(_, earlier)| earlier.term == entry.term);
-        *held = earlier.max(Some((leader, entry)));
+    fn hold_back(&mut self, (leader, shard): (NodeId, ShardId), entry: EntryId, context: &mut Context) {
+        let earlier = self.held_back.filter(|(_, earlier)| earlier.term == entry.term);
+        self.held_back = earlier.max(Some((leader, entry)));
         if earlier.is_none() {
             let alive = RaftMessage::new(RaftKind::HeartbeatResponse, entry.term, EntryId::default());
-            self.send(leader, ReplicaMessage::Raft(alive), context);
+            context.send_to_replica(leader, shard, ReplicaMessage::Raft(alive));
         }
     }
 
-    /// The leader has just been heard.
-    pub(super) fn send_what_was_held_back(&mut self, context: &mut Context) {
-        if let Some((leader, EntryId { term, index })) = self.rejoin.acknowledged.held_back.take() {
-            let response = RaftMessage::new(RaftKind::AppendResponse, term, EntryId { term: 0, index });
-            self.send_unless_abandoned(leader, ReplicaMessage::Raft(response), context);
-        }
+    /// The acknowledgement that is owed to a leader that has just been heard again.
+    pub fn take_held_back(&mut self) -> Option<(NodeId, RaftMessage)> {
+        let (leader, EntryId { term, index }) = self.held_back.take()?;
+        Some((leader, RaftMessage::new(RaftKind::AppendResponse, term, EntryId { term: 0, index })))
     }
 
     /// Only of the term in which this log ends, and only if every replica that could commit in that term has voted.
     ///
     /// A voter that was down throughout the term lacks its entries like any other. But one disk must know of the term,
     /// and one that is known to be bad is not taken for such a voter.
-    pub(super) fn note_voters_logs(&mut self, ends: Vec<EntryId>, is_any_bad: bool) {
-        let (members, term) = (self.consensus.newest_members(), self.consensus.last().term);
+    pub(super) fn note_voters_logs(&mut self, ends: Vec<EntryId>, is_any_bad: bool, consensus: &Consensus) {
+        let (members, term) = (consensus.newest_members(), consensus.last().term);
         let are_all = members.version.term < term && ends.len() + 1 == QUORUMS.recovery(&members);
         let may_speak = |end: &EntryId| end.term == term || (end.index > 0 && !is_any_bad);
         let furthest = ends.iter().max().filter(|end| are_all && end.term == term && ends.iter().all(may_speak));
-        self.rejoin.acknowledged.lacked_by_voters =
+        self.lacked_by_voters =
             furthest.map(|end| EntryId { term, index: end.index + 1 }..EntryId { term, index: u64::MAX });
-    }
-
-    pub(super) fn testify(&mut self, to: NodeId, intent: IntentId, asker: ShardId, context: &mut Context) {
-        let term = intent.point.incarnation;
-        let testimony = match self.past_calls.testimony(intent) {
-            Some(testimony) => testimony,
-            // It may yet call, or acknowledge. The question will come again.
-            None if self.is_leading() && self.led == term => return,
-            None if !self.rejoin.acknowledged.excludes(intent.point) => Testimony::Unknown,
-            None if self.consensus.term() <= term => return,
-            None if self.rejoin.acknowledged.was_lacked_by_voters(intent.point) => Testimony::NeverCalled,
-            None => Testimony::NeverAcknowledged,
-        };
-        let message = LeaderMessage::Testimony(Box::new((intent, testimony)));
-        context.send(to, crate::Message::ForLeader { shard: asker, sender: None, message });
     }
 }

@@ -1,0 +1,188 @@
+//! Changing who a shard's replicas are, one voter at a time (Ongaro 2014, chapter 4).
+//!
+//! The coordinator only gives the order. The shard's own log carries it through, so any later leader takes the next step.
+//! The [`register`] has the coordinator remember the result.
+
+mod register;
+
+pub use self::register::Register;
+use super::{consensus::Consensus, proposer::Proposer};
+use crate::{
+    Micros, NodeId, SECOND, ShardId,
+    context::Context,
+    log::{EntryId, Members, QUORUMS},
+    message::Order,
+    state_machine::Presence,
+};
+
+/// By then the coordinator has given up a learner that is dead, unless it is set to wait longer than by default.
+const PATIENCE_WITH_A_LEARNER: Micros = 40 * SECOND;
+
+pub struct Membership {
+    shard: ShardId,
+    /// Whether this replica is a member, or has ever been removed.
+    presence: Presence,
+    /// An entry that this leader appended after the newest members came into force, and when.
+    confirmation: Option<(EntryId, Micros)>,
+    /// The learner that this leader cannot reach, and since when.
+    lost_learner: Option<(NodeId, Micros)>,
+    register: Register,
+}
+
+/// What a leader must do next.
+pub enum Step {
+    Propose(Members),
+    HandOver(NodeId),
+}
+
+/// The step that carries out an order, if it still applies.
+pub fn step_for(order: Order, members: &Members, context: &Context) -> Option<Step> {
+    let mut members = members.clone();
+    match order {
+        Order::Replace { version, leaving, joining } => {
+            let is_apt = members.version == version && !QUORUMS.has_extra_voter(&members);
+            let may_join = !members.includes(joining) && !members.decommissioned.contains(&joining);
+            (is_apt && members.voters.contains(&leaving) && may_join).then_some(Step::Propose(Members {
+                joining: Some(joining),
+                leaving: Some(leaving),
+                ..members
+            }))
+        }
+        Order::HandOver { to } if members.voters.contains(&to) && members.leaving.is_none() => {
+            context.health.ailment(to).is_none().then_some(Step::HandOver(to))
+        }
+        Order::Decommission(nodes) if members.leaving.is_none() && !nodes.iter().any(|&it| members.includes(it)) => {
+            members.decommissioned.retain(|node| !nodes.contains(node));
+            members.decommissioned.extend(nodes);
+            Some(Step::Propose(members))
+        }
+        Order::GiveUp(version) if members.version == version && members.joining.is_some() => {
+            Some(Step::Propose(Members { joining: None, leaving: None, ..members }))
+        }
+        Order::HandOver { .. } | Order::Decommission(_) | Order::GiveUp(_) => None,
+    }
+}
+
+impl Membership {
+    pub fn new(shard: ShardId, presence: Presence) -> Membership {
+        Membership { shard, presence, confirmation: None, lost_learner: None, register: Register::new(shard) }
+    }
+
+    /// For a replica that has installed another checkpoint. What the register has answered still holds.
+    pub fn restart_as(&mut self, presence: Presence) {
+        (self.presence, self.confirmation, self.lost_learner) = (presence, None, None);
+    }
+
+    pub fn begin_leading(&mut self) {
+        self.lost_learner = None;
+    }
+
+    pub fn register(&self) -> &Register {
+        &self.register
+    }
+
+    pub fn register_mut(&mut self) -> &mut Register {
+        &mut self.register
+    }
+
+    pub fn presence(&self) -> Presence {
+        self.presence
+    }
+
+    pub fn is_retired(&self) -> bool {
+        matches!(self.presence, Presence::Retired(_))
+    }
+
+    /// The version of the members that last left this replica out.
+    pub fn removal(&self) -> Option<EntryId> {
+        match self.presence {
+            Presence::Member => None,
+            Presence::Retired(version) | Presence::Revived(version) => Some(version),
+        }
+    }
+
+    /// Whether this replica once saw later members than these.
+    pub fn has_outlived(&self, members: &Members) -> bool {
+        Some(members.version) < self.removal()
+    }
+
+    /// No relay carries Raft's entries, so only another leader can promote a learner that this one is cut off from.
+    pub fn has_lost_learner(&mut self, members: &Members, context: &Context) -> bool {
+        let lost = members.joining.filter(|&learner| context.health.is_unreachable(learner));
+        let known = self.lost_learner.filter(|&(learner, _)| Some(learner) == lost);
+        self.lost_learner = known.or(lost.map(|learner| (learner, context.now)));
+        known.is_some_and(|(_, since)| context.now - since > PATIENCE_WITH_A_LEARNER)
+    }
+
+    /// The next step of a replacement, whichever leader began it. A leader that `must_record` an override proposes the
+    /// members as they are, if it has nothing else to propose.
+    pub fn next_step(
+        &mut self,
+        mut proposer: Proposer,
+        boot: u64,
+        must_record: bool,
+        context: &mut Context,
+    ) -> Option<Step> {
+        let mut members = proposer.consensus.members().clone();
+        match (members.joining.take(), members.leaving) {
+            // A learner leads only if it won a recovery election.
+            (Some(joining), _) if joining == context.id || is_ready_to_vote(joining, proposer.consensus, context) => {
+                members.voters.push(joining);
+                Some(Step::Propose(members))
+            }
+            (joining, _) if must_record => Some(Step::Propose(Members { joining, ..members })),
+            (None, Some(leaving)) if leaving == context.id => members
+                .voters
+                .into_iter()
+                .rfind(|&voter| proposer.consensus.keeps_up(voter, context))
+                .map(Step::HandOver),
+            (None, Some(leaving)) => {
+                let is_confirmed = self.confirm(&mut proposer, context.now);
+                let may_remove = is_confirmed && self.register.holds(members.version, boot, context);
+                let removed = self.voter_to_remove(leaving, proposer.consensus, context).filter(|_| may_remove)?;
+                members.voters.retain(|&voter| voter != removed);
+                Some(Step::Propose(Members { leaving: None, ..members }))
+            }
+            _ => None,
+        }
+    }
+
+    /// Says whether an entry appended under the four voters has committed, and appends one if there is none.
+    ///
+    /// Until then, two of the old three may not know of the fourth, and can elect a leader alone. One of them may be
+    /// the replica that is leaving, which a recovery election would not ask once its removal is in the log.
+    fn confirm(&mut self, proposer: &mut Proposer, now: Micros) -> bool {
+        let (term, promotion) = (proposer.consensus.term(), proposer.consensus.members().version);
+        let known = self.confirmation.filter(|&(entry, _)| entry.term == term && entry > promotion);
+        let (entry, appended) = known.unwrap_or_else(|| (proposer.append_empty_entry(), now));
+        self.confirmation = Some((entry, appended));
+        entry.index <= proposer.consensus.commit()
+    }
+
+    /// Which of four voters may go, once the promotion is confirmed.
+    ///
+    /// The [`CommitProbe`](super::CommitProbe) needs all three of the coordinator's that stay to hold the
+    /// confirmation, which tells them that the promotion has committed. If one of them seems dead for good, it goes
+    /// instead.
+    fn voter_to_remove(&self, leaving: NodeId, consensus: &Consensus, context: &Context) -> Option<NodeId> {
+        let staying = consensus.members().voters.iter().copied().filter(|&voter| voter != leaving);
+        if self.shard == ShardId::COORDINATOR
+            && let Some((confirmation, appended)) = self.confirmation
+            && let Some(absent) = staying.clone().find(|&voter| consensus.matched(voter) < confirmation.index)
+        {
+            // The three that would be left must all hold it, and be on different machines.
+            let holds = |&voter: &NodeId| voter == absent || consensus.matched(voter) >= confirmation.index;
+            let do_all_hold = consensus.members().voters.iter().all(holds);
+            let domain = |node| context.layout.node(node).machine;
+            let are_apart = staying.filter(|&it| it != absent).all(|it| domain(it) != domain(leaving));
+            let is_dead = absent != context.id && context.now - appended >= context.settings.replace_after;
+            return (do_all_hold && are_apart && is_dead).then_some(absent);
+        }
+        Some(leaving)
+    }
+}
+
+/// A former member that lacks the entry which took it back would still obey a late notice to retire.
+fn is_ready_to_vote(learner: NodeId, consensus: &Consensus, context: &Context) -> bool {
+    consensus.keeps_up(learner, context) && consensus.matched(learner) >= consensus.members().version.index
+}

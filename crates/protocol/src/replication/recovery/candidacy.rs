@@ -1,0 +1,154 @@
+//! Which replica calls a recovery [`election`](super::election), and when.
+//!
+//! Each decides for itself, from the others' reports. A wrong decision costs only time, since the grants are what makes an
+//! election safe. The exception is a [`Loss`], where more disks are bad than the grants allow for.
+
+use super::Recovery;
+use crate::{
+    Incarnation, Loss, NodeId, ShardId,
+    context::Context,
+    log::{Members, QUORUMS},
+    message::Report,
+    replication::consensus::Consensus,
+};
+
+/// How many election spans a quorum that may vote is given to elect a leader, if its members reach each other and if not.
+/// The first is enough for syncs of some seconds.
+const SPANS_FOR_A_QUORUM: u64 = 64;
+const SPANS_FOR_A_SPLIT_QUORUM: u64 = 4;
+
+impl Recovery {
+    pub fn awaits_bootstrap(&self, consensus: &Consensus) -> bool {
+        consensus.last().index == 0 && !self.elections.may_bootstrap
+    }
+
+    pub fn allow_bootstrap(&mut self) {
+        self.elections.may_bootstrap = true;
+    }
+
+    /// Reports may have come by a relay, which as a rule carries no votes. Pings come straight.
+    pub(super) fn reaches_quorum(&self, consensus: &Consensus, context: &Context) -> bool {
+        let (members, elections) = (consensus.members(), &self.elections);
+        let may_vote = |node: NodeId| {
+            self.recent_reporters(context).any(|it| it == node)
+                && elections.reports[&node].0.may_vote
+                && context.health.is_reachable(node)
+        };
+        self.may_vote
+            && members.voters.contains(&context.id)
+            && members.is_quorum(&context.layout, |voter| voter == context.id || may_vote(voter))
+    }
+
+    pub(super) fn note_quorum(&mut self, own: &Report, context: &Context) {
+        let elections = &self.elections;
+        let highest = elections.reports.values().map(|(report, _)| report.term).fold(own.term, Incarnation::max);
+        let is_reached =
+            own.reaches_quorum || self.recent_reporters(context).any(|it| elections.reports[&it].0.reaches_quorum);
+        // A new term shows that elections are under way, however slowly. The two kinds would only spoil each other.
+        let known = elections.quorum_since.filter(|&(_, term)| term == highest);
+        self.elections.quorum_since = is_reached.then(|| known.unwrap_or((context.now, highest)));
+    }
+
+    /// Whether the voters that may vote have had their time to elect a leader.
+    fn is_election_overdue(&self, context: &Context) -> bool {
+        let (since, spans) = match self.elections.quorum_since {
+            Some((since, _)) => (since.max(self.heard_leader), SPANS_FOR_A_QUORUM),
+            None => (self.heard_leader, SPANS_FOR_A_SPLIT_QUORUM),
+        };
+        context.now - since > spans * context.settings.election_span()
+    }
+
+    /// Anyone whom some log makes a voter may hold the best log, and then all the others wait for it.
+    pub(super) fn may_stand(&self, own: &Report, consensus: &Consensus, context: &Context) -> bool {
+        let (in_force, is_voter) = (consensus.members(), |members: &Members| members.voters.contains(&context.id));
+        let is_awaited = self.elections.reports.values().any(|(report, _)| is_voter(&report.members));
+        let is_wanted = is_awaited || self.overrides.in_force(consensus, context).is_some();
+        is_voter(&own.members) || is_voter(in_force) || (in_force.joining == Some(context.id) && is_wanted)
+    }
+
+    /// The other voters, if a recovery election is needed and this replica would win it.
+    pub(super) fn voters_to_ask(&self, own: &Report, consensus: &Consensus, context: &Context) -> Option<Vec<NodeId>> {
+        let span = context.settings.election_span();
+        let heard = |node: &NodeId| {
+            let (report, at) = self.elections.reports.get(node)?;
+            // A report from before the last leader would start a recovery election that spoils the election after a
+            // handover.
+            (context.now - at < span && *at >= self.heard_leader && !report.has_leader).then_some((*node, report))
+        };
+        let others = own.members.voters.iter().filter(|&&voter| voter != context.id);
+        let reports: Vec<(NodeId, &Report)> = others.filter_map(heard).collect();
+        let is_voter = own.members.voters.contains(&context.id);
+        let is_complete = reports.len() + usize::from(is_voter) >= QUORUMS.recovery(&own.members);
+        let is_overridden = self.overrides.in_force(consensus, context).is_some();
+        let report_of = |voter| if voter == context.id { Some(own) } else { heard(&voter).map(|(_, report)| report) };
+        let is_quorum = |is_in: fn(&Report) -> bool| {
+            own.members.is_quorum(&context.layout, |voter| report_of(voter).is_some_and(is_in))
+        };
+        if !is_complete && (!is_overridden || !is_quorum(|_| true)) {
+            return None;
+        }
+
+        let voting = reports.iter().filter(|(_, report)| report.may_vote).count() + usize::from(own.may_vote);
+        let election_has_failed = voting <= reports.len() && self.is_election_overdue(context);
+        // Among equal logs the first member stands, so that a new shard gets the leader that its layout names.
+        let turn = |node| std::cmp::Reverse(own.members.voters.iter().take_while(|&&voter| voter != node).count());
+        let is_best = reports.iter().all(|(node, report)| {
+            (report.last, turn(*node)) < (own.last, turn(context.id)) || (is_overridden && report.last == own.last)
+        });
+        let is_needed = !is_quorum(|report| report.may_vote) || election_has_failed;
+        // A voter counts until its removal has committed, and no election among the other three admits it. So it must
+        // win one itself. If its log is too short for that, another winner first brings it up to date.
+        let in_force = consensus.members().voters.iter().copied();
+        let leaver = in_force.filter(|it| !own.members.voters.contains(it)).find_map(|it| Some((it, report_of(it)?)));
+        let do_others_all_vote = own.members.voters.iter().all(|&it| report_of(it).is_some_and(|it| it.may_vote));
+        let stands = match leaver.filter(|(_, report)| !report.may_vote && do_others_all_vote) {
+            None => is_needed && is_best,
+            Some(_) if !self.is_election_overdue(context) => false,
+            Some((leaver, _)) if leaver == context.id => reports.iter().all(|(_, report)| report.last <= own.last),
+            Some((_, report)) => is_best && report.last < own.last,
+        };
+        (stands && self.may_start(consensus, context)).then(|| reports.into_iter().map(|(node, _)| node).collect())
+    }
+
+    /// Whether this replica has a log to go on from, or may bootstrap the shard.
+    pub fn may_start(&self, consensus: &Consensus, context: &Context) -> bool {
+        let known = context.fates.descriptor(self.shard).incarnation;
+        // For the coordinator's own shard, the commit probe decides instead.
+        consensus.last().index > 0 || (self.elections.may_bootstrap && known == 0) || self.shard == ShardId::COORDINATOR
+    }
+
+    /// A sign that this log, the best of these voters', lacks acknowledged work. One bad disk gives none of them.
+    pub(super) fn loss_in_sight(
+        &self,
+        own: &Report,
+        voters: &[NodeId],
+        is_overridden: bool,
+        consensus: &Consensus,
+        context: &Context,
+    ) -> Option<Loss> {
+        let reports = &self.elections.reports;
+        if reports.values().any(|(report, _)| self.lacks_commits_of(report, consensus)) {
+            return Some(Loss::HeldElsewhere);
+        } else if is_overridden {
+            return None;
+        }
+        // An incarnation or a change of members is made known only once it has committed. Old members with two bad
+        // disks among them cannot tell that the shard has moved on, but the register can.
+        let known = context.fates.descriptor(self.shard);
+        let has_moved_on = own.members.version < known.members.version;
+        let is_behind = own.last.index > 0 && (has_moved_on || own.last.term < known.incarnation);
+        if is_behind || self.commit_probe.knows_more_than(own.last) {
+            return Some(Loss::LogsEndEarly);
+        }
+        // Empty disks are no sign at a bootstrap, nor in a restored shard that has had no leader yet.
+        let has_served = own.last.index > 0 && (known.incarnation > 0 || self.shard == ShardId::COORDINATOR);
+        let present = voters.iter().map(|&voter| (voter, &reports[&voter].0)).chain([(context.id, own)]);
+        let has_begun = has_served || (own.last.index > 0 && present.clone().any(|(_, it)| it.is_damaged));
+        // Every voter saved a term before the first entry that followed a restore.
+        let has_had_more = |empty: &Report| if empty.last.index == 0 { has_begun } else { empty.last < own.last };
+        let bad = present.filter(|(_, it)| it.is_damaged || (it.is_empty && has_had_more(it)));
+        let is_quorum_bad =
+            |members: &Members| members.is_quorum(&context.layout, |voter| bad.clone().any(|(node, _)| node == voter));
+        (is_quorum_bad(&own.members) || is_quorum_bad(consensus.members())).then_some(Loss::BadDisks)
+    }
+}

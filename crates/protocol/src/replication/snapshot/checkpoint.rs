@@ -1,0 +1,194 @@
+//! Saving the state machine to the store, so that the log before it can go.
+//!
+//! The store answers changes in order, so all of a replica's changes go through here.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use bytes::Bytes;
+
+use super::SnapshotSender;
+use crate::{
+    ChangedRows, Micros, Output, ShardId, StoreChange, codec,
+    context::Context,
+    log::{DiskRecord, EntryId},
+    replication::consensus::Consensus,
+    state_machine::{Head, StateMachine},
+};
+
+/// Far more than one healthy replica is behind another, so that the next leader can bring both up to date from its log.
+const SLACK_ENTRIES: u64 = 256;
+
+pub struct Checkpoints {
+    shard: ShardId,
+    /// The checkpoint metadata last given to the store. With the store's rows and the frozen ones, it is a state machine to go back
+    /// to.
+    given: Bytes,
+    given_index: u64,
+    /// How many bytes had been logged when the last one was made.
+    logged: usize,
+    /// A leader's state machine runs ahead, so its checkpoint waits here until the log has caught up.
+    uncommitted: Option<(EntryId, Arc<ChangedRows>, Bytes)>,
+    /// Changes that the store has not answered, oldest first.
+    unanswered: VecDeque<Stored>,
+    /// The indexes of the last two checkpoints on disk.
+    saved: [u64; 2],
+    due: Micros,
+}
+
+/// A change that the store has been asked to make.
+pub enum Stored {
+    /// With how many bytes had been logged by then.
+    Checkpoint {
+        index: u64,
+        rows: Arc<ChangedRows>,
+        logged: usize,
+    },
+    Staging,
+    Install,
+}
+
+impl Checkpoints {
+    pub fn new(shard: ShardId, encoded: Bytes, head: &Head, context: &mut Context) -> Checkpoints {
+        let index = head.last.index;
+        let due = Self::next_due(context);
+        Checkpoints {
+            shard,
+            given: encoded,
+            given_index: index,
+            logged: 0,
+            uncommitted: None,
+            unanswered: VecDeque::new(),
+            saved: [index; 2],
+            due,
+        }
+    }
+
+    /// Spread out, so that a shard's replicas, and a host's nodes, do not all save at once.
+    fn next_due(context: &mut Context) -> Micros {
+        let interval = context.settings.checkpoint_interval;
+        context.now + context.random.u64(interval / 2..=interval)
+    }
+
+    /// Makes the next one due, unless one is under way.
+    pub fn hurry(&mut self) {
+        if self.uncommitted.is_none() && self.unanswered.is_empty() {
+            self.due = 0;
+        }
+    }
+
+    pub fn saved_index(&self) -> u64 {
+        self.saved[1]
+    }
+
+    /// The bytes that have been logged since the store was given a checkpoint, if there is one that it has yet to save.
+    pub fn backlog(&self, consensus: &Consensus) -> Option<usize> {
+        self.unanswered.iter().find_map(|change| match change {
+            Stored::Checkpoint { logged, .. } => Some(consensus.log().appended_bytes().saturating_sub(*logged)),
+            Stored::Staging | Stored::Install => None,
+        })
+    }
+
+    pub fn unanswered(&self) -> usize {
+        self.unanswered.len()
+    }
+
+    /// The last few changes never went to the store, and the answers to the others no longer say that they are saved.
+    pub fn disregard_unanswered(&mut self, withdrawn: usize) {
+        self.unanswered = (withdrawn..self.unanswered.len()).map(|_| Stored::Staging).collect();
+    }
+
+    fn ask(&mut self, asked: Stored, change: StoreChange, context: &mut Context) {
+        self.unanswered.push_back(asked);
+        context.emit(Output::Store { shard: self.shard, change });
+    }
+
+    /// For a change that leaves the replica's own rows as they are.
+    pub fn stage(&mut self, change: StoreChange, context: &mut Context) {
+        self.ask(Stored::Staging, change, context);
+    }
+
+    pub(super) fn install(&mut self, head: Bytes, context: &mut Context) {
+        self.ask(Stored::Install, StoreChange::FinishInstall { head }, context);
+    }
+
+    /// Has the store preserve the last checkpoint and the log after it, for an operator to inspect.
+    pub fn preserve(&mut self, why: &str, consensus: &Consensus, context: &mut Context) {
+        if consensus.last().index > 0 {
+            self.preserve_with(consensus.written_after(self.saved_index()), why, context);
+        }
+    }
+
+    pub fn preserve_with(&mut self, log: DiskRecord, why: &str, context: &mut Context) {
+        let why = format!("{}: {why}", context.layout.shard(self.shard).name);
+        self.stage(StoreChange::SetAside { why, log: codec::encode(&log) }, context);
+    }
+
+    /// The state machine must be between two entries.
+    pub fn begin_if_due(&mut self, state_machine: &mut StateMachine, consensus: &Consensus, context: &mut Context) {
+        // A log can be long though it changes few rows. But saving large metadata for each short stretch would cost more.
+        let logged = consensus.log().appended_bytes();
+        let most = (context.most_log_bytes / 2).max(self.given.len() / 2);
+        let is_log_long = logged.saturating_sub(self.logged) > most;
+        let is_due =
+            context.now >= self.due || is_log_long || state_machine.rows.changes() >= context.settings.checkpoint_rows;
+        if is_due
+            && state_machine.head.last.index > self.given_index
+            && !state_machine.rows.is_frozen()
+            && !context.store.has_failed()
+        {
+            self.uncommitted = Some((
+                state_machine.head.last,
+                state_machine.rows.freeze(&mut context.store),
+                codec::encode(&state_machine.head),
+            ));
+            (self.due, self.logged) = (Checkpoints::next_due(context), logged);
+        }
+    }
+
+    pub fn save_once_committed(&mut self, consensus: &Consensus, context: &mut Context) {
+        let committed = self.uncommitted.take_if(|(last, ..)| consensus.has_committed(*last));
+        if let Some((EntryId { index, .. }, rows, head)) = committed {
+            (self.given, self.given_index) = (head.clone(), index);
+            let asked = Stored::Checkpoint { index, rows: rows.clone(), logged: consensus.log().appended_bytes() };
+            self.ask(asked, StoreChange::Checkpoint { rows, head }, context);
+        }
+    }
+
+    /// The store has made the oldest change that it was asked for.
+    pub fn take_answer(&mut self) -> Option<Stored> {
+        let stored = self.unanswered.pop_front()?;
+        if let Stored::Checkpoint { index, .. } = stored {
+            self.saved = [self.saved[1], index];
+        }
+        Some(stored)
+    }
+
+    /// A deposed leader drops all that it held speculatively. The committed log then brings the state machine up again.
+    pub fn rewind(&mut self, state_machine: &mut StateMachine, context: &mut Context) {
+        let head = codec::decode(&self.given).expect("it was decoded or encoded before");
+        if self.uncommitted.take().is_some() {
+            context.dispose(state_machine.rows.thaw());
+        }
+        context.dispose(state_machine.rows.forget_changes());
+        context.dispose(std::mem::replace(&mut state_machine.head, head));
+    }
+
+    /// Keeps some slack behind the last checkpoint, and more for a follower that lags, so that few need a snapshot.
+    pub fn trim_log(&self, consensus: &mut Consensus, sender: &SnapshotSender, context: &mut Context) {
+        let [before, last] = self.saved;
+        let log = consensus.log();
+        let entry_bytes = log.bytes() / (log.last().index - log.base().index).max(1) as usize;
+        let slack = SLACK_ENTRIES.min((context.most_log_bytes / entry_bytes.max(1)) as u64);
+        let mut index = before.max(last.saturating_sub(slack));
+        let (bytes, budget) = (log.bytes(), context.settings.retained_log_bytes.min(context.most_log_bytes));
+        if consensus.is_leader() && bytes < budget {
+            let followers = consensus.members().all().filter(|&member| member != context.id);
+            let followers = followers.filter(|&follower| !sender.is_sending_to(follower));
+            index = followers.map(|follower| consensus.matched(follower)).fold(index, u64::min);
+        }
+        if bytes / 4 < budget {
+            index = index.min(sender.oldest_being_sent());
+        }
+        consensus.trim_log(index, context);
+    }
+}

@@ -1,0 +1,164 @@
+//! Pulling another replica's checkpoint into the store, and installing it.
+
+use bytes::Bytes;
+
+use super::{
+    CHUNK_TIME, Checkpoints,
+    chunks::{Joiner, take_amendments},
+    has_stalled,
+};
+use crate::{
+    Incarnation, Micros, NodeId, ShardId, StoreChange,
+    context::Context,
+    message::{Chunk, ReplicaMessage},
+};
+
+/// No chunk is asked for while the store has so many changes to make.
+const MOST_WRITES: usize = 2;
+
+pub struct SnapshotReceiver {
+    shard: ShardId,
+    pulling: Option<Pulling>,
+    /// The metadata of the checkpoint that the store is swapping in.
+    installing: Option<Bytes>,
+}
+
+struct Pulling {
+    from: NodeId,
+    /// In which the checkpoint was offered.
+    term: Incarnation,
+    transfer: u64,
+    next: u64,
+    /// The checkpoint that the chunks so far began with.
+    index: Option<u64>,
+    joiner: Joiner,
+    /// When the next chunk was last asked for, and when first.
+    asked: Option<Micros>,
+    first_asked: Option<Micros>,
+    last_took: Micros,
+    /// How long to wait before asking again. Each repeat puts another copy of the chunk on the link, so it doubles this.
+    patience: Micros,
+    progressed: Micros,
+}
+
+impl Pulling {
+    /// A checkpoint holds only what is committed, so a former leader's is as good as any.
+    fn outlasts_its_leader(&self, now: Micros) -> bool {
+        now - self.progressed < 2 * CHUNK_TIME
+    }
+}
+
+impl SnapshotReceiver {
+    pub fn new(shard: ShardId) -> SnapshotReceiver {
+        SnapshotReceiver { shard, pulling: None, installing: None }
+    }
+
+    pub fn is_installing(&self) -> bool {
+        self.installing.is_some()
+    }
+
+    pub fn tick(&mut self, checkpoints: &Checkpoints, context: &mut Context) {
+        let Some(pulling) = &mut self.pulling else { return };
+        // Beginning again would not make the store any faster, so the wait for it is no stall, on either side.
+        if checkpoints.unanswered() >= MOST_WRITES && context.now - pulling.progressed >= CHUNK_TIME / 2 {
+            pulling.progressed = context.now;
+            let message = ReplicaMessage::StillPulling { transfer: pulling.transfer };
+            context.send_to_replica(pulling.from, self.shard, message);
+        }
+        if has_stalled(pulling.progressed, context) {
+            self.pulling = None;
+        } else if pulling.asked.take_if(|asked| context.now - *asked >= pulling.patience).is_some() {
+            pulling.patience *= 2;
+        }
+        self.pull_if_ready(checkpoints, context);
+    }
+
+    pub fn accept_offer(
+        &mut self,
+        from: NodeId,
+        term: Incarnation,
+        checkpoints: &mut Checkpoints,
+        context: &mut Context,
+    ) {
+        let is_free = self.pulling.as_ref().is_none_or(|it| it.from != from && !it.outlasts_its_leader(context.now));
+        // A store that is slow enough to stall a transfer would be asked to begin one after another.
+        if !is_free || checkpoints.unanswered() > 0 {
+            return;
+        }
+        self.pulling = Some(Pulling {
+            from,
+            term,
+            transfer: context.random.u64(..),
+            next: 0,
+            index: None,
+            joiner: Joiner::default(),
+            asked: None,
+            first_asked: None,
+            last_took: 0,
+            patience: context.settings.election_span(),
+            progressed: context.now,
+        });
+        checkpoints.stage(StoreChange::BeginInstall, context);
+    }
+
+    /// Gives up a copy if an override `may_follow` the term in which it was offered. The checkpoint may hold what was given
+    /// up, and would replace a log that holds what has been acknowledged since.
+    pub fn drop_if_overridden(&mut self, may_follow: impl Fn(Incarnation) -> bool) {
+        self.pulling.take_if(|it| may_follow(it.term));
+    }
+
+    /// The next chunk travels while the store writes the last.
+    pub fn pull_if_ready(&mut self, checkpoints: &Checkpoints, context: &mut Context) {
+        let is_store_ready = checkpoints.unanswered() < MOST_WRITES;
+        if let Some(pulling) = self.pulling.as_mut().filter(|pulling| is_store_ready && pulling.asked.is_none()) {
+            pulling.asked = Some(context.now);
+            pulling.first_asked.get_or_insert(context.now);
+            let Pulling { from, transfer, next: number, last_took, .. } = *pulling;
+            context.send_to_replica(from, self.shard, ReplicaMessage::Pull { transfer, number, last_took });
+        }
+    }
+
+    /// Stages the chunk's rows. After the last chunk, gives the checkpoint's metadata.
+    pub fn take_chunk(
+        &mut self,
+        from: NodeId,
+        chunk: Chunk,
+        checkpoints: &mut Checkpoints,
+        context: &mut Context,
+    ) -> Option<Bytes> {
+        let is_next = |it: &&mut Pulling| (it.from, it.transfer, it.next) == (from, chunk.transfer, chunk.number);
+        let pulling = self.pulling.as_mut().filter(is_next)?;
+        if *pulling.index.get_or_insert(chunk.index) != chunk.index {
+            // The sender had forgotten the transfer, and a late first pull made it begin again. Its next offer starts anew.
+            self.pulling = None;
+            return None;
+        }
+        pulling.last_took = pulling.first_asked.take().map_or(0, |asked| context.now - asked);
+        pulling.patience = (2 * pulling.last_took).min(2 * CHUNK_TIME).max(context.settings.election_span());
+        (pulling.next, pulling.asked, pulling.progressed) = (chunk.number + 1, None, context.now);
+        let (mut rows, head) = pulling.joiner.add(chunk.contents);
+        let Some(amendments) = take_amendments(&mut rows) else {
+            self.pulling = None;
+            return None;
+        };
+        if !rows.is_empty() {
+            checkpoints.stage(StoreChange::InstallRows(rows), context);
+        }
+        if !amendments.is_empty() {
+            checkpoints.stage(StoreChange::AmendInstall(amendments), context);
+        }
+        self.pulling.take_if(|_| head.is_some());
+        self.pull_if_ready(checkpoints, context);
+        head
+    }
+
+    /// Has the store swap in the staged rows and this metadata.
+    pub fn begin_install(&mut self, head: Bytes, checkpoints: &mut Checkpoints, context: &mut Context) {
+        (self.pulling, self.installing) = (None, Some(head.clone()));
+        checkpoints.install(head, context);
+    }
+
+    pub fn finish_install(&mut self) -> Bytes {
+        self.installing.take().expect("an install was asked for")
+    }
+}

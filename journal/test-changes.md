@@ -963,3 +963,20 @@ Someone who wrote none of them read the whole difference. No test was removed, a
 | `killing::a_chain_that_came_back_after_its_timeout_is_listed_by_how_far_it_got` races a reference to its chain. Its assertion is the same. | A chain that is dropped is now undone before the kill. |
 | The errand `RaceHold` reports a hold only if it won. | The audit then demands that a losing hold is released, where it demanded that it stays. |
 | The notary's audit lets a run that succeeds undo a chain that its diary has not heard of, and demands that it does. | The same. |
+
+## Rows belong to their step's key
+
+These await someone else's verdict. Sharing a row between keys is now refused, so the tests of how it was noticed go with that mechanism.
+
+| change | reason |
+|---|---|
+| `features/careless/state.rs` is gone. Its two tests of beds are in `features/rows/other_keys.rs`. The one whose guests share the stock expects no bed sold and every run paused, and not ten sold. | Those steps now pause, on one shard too. The control still expects ten. |
+| `nor_one_that_is_first_shared_after_the_split`, an expected failure, and `nor_one_whose_row_is_deleted_between_guests` became `a_row_that_is_first_shared_after_a_split_is_refused_on_both_sides`. | No guest gets the suite, so none can take turns at it. |
+| Removed: `a_shard_remembers_any_use_of_another_keys_row…`, `a_row_that_a_split_has_left_on_the_other_side…`, `so_is_one_that_was_made_while_the_split_was_copying` and `a_row_that_is_first_shared_during_a_split_stops_it…`. | They test `shared_tables`, the names left by a split, and the refusal to split. `every_use_of_another_keys_row_pauses…` covers all ten kinds of use, in steps and queries. |
+| On real processes, `grow_refuses_to_split_a_shard_whose_keys_share_a_row…` became `a_step_that_uses_another_keys_row_pauses_its_run_and_holds_up_no_split`. | The same application and row. There is no refusal left to test. |
+| The old folder `shared-row` must pause its two guests, keep their row through a split, and finish under a mended handler. It used to finish unchanged. | The new rule. The final checks are the same. |
+| Generated tasks lose `has_own_keys`: all rows are nested under their route, or named by it. A seed has 1 to 12 routes, and not always 12; a seed that splits still has 12. One query in ten reads another key's row. | Routes on one shard shared rows, which is refused. Fewer routes keep as many steps contending for a row. |
+| The survivors are replayed for each service, and not for each family of shards. | Stricter: an answer that depends on the shard now differs from the replay. |
+| Tables whose rows have free names are declared `nested`: in `parked_copies`, `busy_split`, `careless`, `errands`, `large_state`, `undos` and `seeds/releases`. `founding` and `young_shards` count `rows`, and not `table`. | The same rows and assertions. `table` now refuses two rows of one name, where it kept one. |
+| In `a_run_that_waited_behind_a_crowd_under_an_earlier_build…`, the 200 holds go to the key of their release. | They shared one row from 200 keys. The service has one shard, so the steps run where they did. |
+| The mutations `replay-ignores-keys` and `scan-names-an-unsaved-child` follow their lines. | The same mutations. |

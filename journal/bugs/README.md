@@ -26,7 +26,6 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [Three founders that were installed afresh began a second, empty cluster](second-founding.md) |
 | Wrong answer | [Some values came back changed, and were not refused](skipped-field-comes-back.md) |
 | Wrong answer | [After an upgrade, a start that differed in a field which is skipped while empty joined the first](skipped-field-joins.md) |
-| Wrong answer | [A split doubled a stock that several keys shared](split-doubles-shared-stock.md) |
 | Security | [A peer that has the cluster's secret can speak in another node's name](named-sender.md) |
 | Crash | [A small node with very many shards that all move the largest values can still run out of memory](limits-add-up.md) |
 | Crash | [An endless handler, a stack overflow or a double panic stopped every service](poisonous-run.md) |
@@ -77,6 +76,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Lost data | [A shard restarted without confirmed work, although its two bad disks could be seen](two-bad-disks.md) |
 | Lost data | [An `identity` file that failed its checksum, or was missing, emptied the whole data folder](unreadable-identity.md) |
 | Lost data | [A replica that was found damaged, retired or overridden deleted what could be the only copy](verdicts-delete-data.md) |
+| Wrong answer | [A split doubled a stock that several keys shared](split-doubles-shared-stock.md) |
 | Wrong answer | [Commands exited with 0 though their output was lost, or their folder not yet durable](command-succeeds-undone.md) |
 | Wrong answer | [Nodes that started while `nodes/` was away founded an empty cluster](data-away-at-start.md) |
 | Wrong answer | [Different inputs were taken for the same, so a payment was made twice, or reported and never made](different-inputs-join.md) |

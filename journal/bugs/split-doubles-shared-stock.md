@@ -1,6 +1,7 @@
 # A split doubled a stock that several keys shared
 
-**Partly mended.** Wrong answer.
+**Mended.** Wrong answer. [A row now belongs to its step's key](../row-ownership.md), and the tests are `rows` in the simulator's `features`.
+The rest of this page is the first fix, which watched for sharing and has been deleted. Its proof under "What is left" assumes that rows have free names.
 
 ## How it showed
 

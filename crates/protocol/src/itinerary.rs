@@ -1,10 +1,10 @@
 //! The shards that a scan has yet to read. A shard may split between two pages, and its child then has the rest of
 //! the rows that it took.
 
-use crate::ShardId;
+use crate::{RowName, ShardId};
 
-/// A shard, and the key to go on after.
-pub type Stop = (ShardId, Option<String>);
+/// A shard, and the row to go on after.
+pub type Stop = (ShardId, Option<RowName>);
 
 /// Where a scan goes next.
 pub struct Itinerary {
@@ -23,8 +23,8 @@ impl Itinerary {
         self.stops.last()
     }
 
-    /// Takes note of a page of the current shard: its last key, whether more follow, and the children that it names.
-    pub fn pass(&mut self, last: Option<&String>, more: bool, children: &[ShardId]) {
+    /// Takes note of a page of the current shard: its last row, whether more follow, and the children that it names.
+    pub fn pass(&mut self, last: Option<&RowName>, more: bool, children: &[ShardId]) {
         let Some((shard, after)) = self.stops.pop() else { return };
         self.stops.extend(children.iter().skip(self.children).map(|&child| (child, after.clone())));
         self.children = if more { children.len() } else { 0 };
@@ -51,10 +51,10 @@ mod tests {
             ("v", false, vec![]),
         ] {
             asked.extend(itinerary.current().cloned());
-            itinerary.pass(Some(&last.into()), more, &children);
+            itinerary.pass(Some(&RowName(last.into())), more, &children);
         }
 
-        let after = |key: &str| Some(key.to_owned());
+        let after = |name: &'static str| Some(RowName(name.into()));
         let root_pages = [(root, None), (root, after("f")), (root, after("m"))];
         let the_rest = [(new, after("f")), (grandchild, after("f")), (old, None), (other, None)];
         assert_eq!((asked, itinerary.current()), ([&root_pages[..], &the_rest].concat(), None));

@@ -15,6 +15,7 @@
 //!
 //! All of them share one `context`, and speak in [`message`]s. `host`, `request` and `event` are what else goes in and
 //! out. `codec` encodes all of those, and [`value`] the application's own values inside them.
+//! `step_keys` take each step's key to its handler, and `row_key` says how that key's rows are stored.
 //! Between a node and its links, `detour` takes messages round one that is bad.
 //! Every call into the application's code goes through the [`door`]. Its host can see each [`visit`], and puts those that
 //! never come back in `quarantine`.
@@ -49,11 +50,13 @@ mod replication;
 mod request;
 mod resend_budget;
 mod router;
+mod row_key;
 mod settings;
 mod shard;
 mod speculation;
 mod stalls;
 mod state_machine;
+mod step_keys;
 mod store_reader;
 mod tallies;
 mod timeline;
@@ -64,7 +67,6 @@ pub mod visit;
 pub use application::{
     Application, Awaitable, CallQueue, Chain, ChildStep, Counter, Effect, Either, Failure, Flow, Handler, Idempotent,
     Occurrence, Outside, Pool, Purpose, Retry, Signal, State, Step, Table, Transcript, Unclear, Use, Workflow, queued,
-    table_and_key,
 };
 pub use backup::*;
 pub use changed_rows::ChangedRows;
@@ -82,6 +84,7 @@ pub use quarantine::{LONGEST_VISIT, Offence, Quarantine};
 pub use replication::{Applier, Batch};
 pub use request::*;
 pub use router::{Router, ThreadId};
+pub use row_key::RowName;
 pub use settings::*;
 pub use speculation::Point;
 pub use stalls::{Loss, NotOverridden};

@@ -5,10 +5,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
-    BackupStep, Beat, Failure, HandlerId, HealthFault, Incarnation, Layout, Loss, Micros, NodeId, NotOverridden, RunId,
-    ShardId, Slot, TimelineOf, WallTime,
-    application::{KEY_BYTES, check_size},
-    codec,
+    BackupStep, Beat, Failure, HandlerId, HealthFault, Incarnation, Layout, Loss, Micros, NodeId, NotOverridden,
+    RowName, RunId, ShardId, Slot, TimelineOf, WallTime, application::check_size, codec, row_key::KEY_BYTES,
     value::BodyDigest,
 };
 
@@ -46,11 +44,9 @@ pub enum ShardRequest {
     /// Answers `Timeline`.
     Timeline(TimelineOf),
     /// Runs a handler and drops its writes. Answers `Answer`.
-    Query { handler: HandlerId, slot: Slot, input: Bytes },
-    /// Answers `Page`, with the table's rows whose keys come after `after`.
-    Scan { table: String, after: Option<String> },
-    /// Lets the shard be split, unless it sees rows shared by several keys again. Answers `Done`.
-    ForgetSharedTables,
+    Query { handler: HandlerId, key: String, slot: Slot, input: Bytes },
+    /// Answers `Page`.
+    Scan(Scan),
     /// For the coordinator. Answers `Recoveries`.
     Recoveries,
     /// For the coordinator: moves all replicas off these nodes, or lets them come back.
@@ -69,6 +65,14 @@ pub enum ShardRequest {
     /// From an ingress, about starts that it is minded to refuse. Answers `Invited`. They are all for the shard that
     /// owns the `slot`.
     Knock { slot: Slot, ids: Vec<IdDigest> },
+}
+
+/// Asks for a table's rows that come `after` this one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Scan {
+    pub table: String,
+    pub is_nested: bool,
+    pub after: Option<RowName>,
 }
 
 /// Stands for a workflow's id where a mistake costs only a place in a line.
@@ -102,8 +106,7 @@ impl ShardRequest {
             ShardRequest::List(_)
             | ShardRequest::Timeline(TimelineOf::Runs(_) | TimelineOf::Latest { .. })
             | ShardRequest::Query { .. }
-            | ShardRequest::Scan { .. }
-            | ShardRequest::ForgetSharedTables
+            | ShardRequest::Scan(_)
             | ShardRequest::Recoveries
             | ShardRequest::Drain { .. }
             | ShardRequest::Drained
@@ -230,9 +233,9 @@ pub enum Response {
     Conflict,
     NotFound,
     Answer(Outcome),
-    /// Keys, without the table's name, and encoded values. If `more`, go on after the last key.
+    /// Rows with their encoded values. If `more`, go on after the last.
     Page {
-        rows: Vec<(String, Bytes)>,
+        rows: Vec<(RowName, Bytes)>,
         more: bool,
         /// The shards split from this one. From the first page that names one, the rest of its rows are there.
         children: Vec<ShardId>,
@@ -318,10 +321,6 @@ pub struct ShardStatus {
     pub waiting_for_memory: u64,
     /// For a new shard that does not serve yet, the rows that it has got from its parent.
     pub filling: Option<u64>,
-    /// The tables in which it has seen a row used for several keys. It is not split while there are any.
-    pub shared_tables: Vec<String>,
-    /// For a new shard that stays empty for that reason, the shard that keeps its keys.
-    pub refused_by: Option<ShardId>,
 }
 
 impl ShardStatus {

@@ -28,7 +28,7 @@ pub trait Workload {
     /// Called once for each seed.
     fn new(dice: &mut Dice) -> Self;
 
-    /// One whose steps touch only rows of the key that they were sent to, as a service must if its shards are to split.
+    /// One with enough keys that a split moves some of them.
     fn splittable(dice: &mut Dice) -> Self
     where
         Self: Sized,

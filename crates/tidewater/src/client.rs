@@ -6,8 +6,8 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tidewater_node::{Counters, Handle};
 use tidewater_protocol::{
-    Failure, Handler, Itinerary, Layout, NotOverridden, Outcome, Recovery, Request, Response, ShardId, ShardRequest,
-    ShardStatus, Signal, Table, Unavailable, Until, Value, Workflow, value,
+    Failure, Handler, Itinerary, Layout, NotOverridden, Outcome, Recovery, Request, Response, RowName, ShardId,
+    ShardRequest, ShardStatus, Signal, Table, Unavailable, Until, Value, Workflow, value,
 };
 
 use crate::telemetry::Tracer;
@@ -161,7 +161,7 @@ impl Client {
     pub fn scan<V: Value>(&self, service: &str, table: &Table<V>) -> Scan<V> {
         let service = self.layout().service(service).unwrap_or_else(|| panic!("no service is named `{service}`"));
         let itinerary = Itinerary::from_roots(&service.shards[..service.roots]);
-        Scan { client: self.clone(), table: table.name(), itinerary, values: PhantomData }
+        Scan { client: self.clone(), table: table.scan_after(None), itinerary, values: PhantomData }
     }
 
     /// The state of every shard, as its replicas tell it. It needs no coordinator.
@@ -216,21 +216,27 @@ impl Client {
     }
 }
 
-/// A walk through a table, shard by shard and in key order within each. It meets each row once, even while a shard
+/// A walk through a table, shard by shard. A table that is not nested comes in key order within each. The walk meets each row once, even while a shard
 /// is being split.
 pub struct Scan<V> {
     client: Client,
-    table: &'static str,
+    table: tidewater_protocol::Scan,
     itinerary: Itinerary,
     values: PhantomData<fn() -> V>,
 }
 
 impl<V: Value> Scan<V> {
-    /// The next keys and values, which may be none, or `None` at the end. After an error, calling again tries the same
-    /// page.
+    /// The next rows' names and values, which may be none, or `None` at the end. After an error, calling again tries the
+    /// same page.
     pub async fn next_page(&mut self) -> Result<Option<Vec<(String, V)>>, ClientError> {
+        let rows = self.next_rows().await?;
+        Ok(rows.map(|rows| rows.into_iter().map(|(row, value)| (row.name().into(), value)).collect()))
+    }
+
+    /// Like [`next_page`](Self::next_page), and also says which key each row of a nested table belongs to.
+    pub async fn next_rows(&mut self) -> Result<Option<Vec<(RowName, V)>>, ClientError> {
         let Some((shard, after)) = self.itinerary.current().cloned() else { return Ok(None) };
-        let request = ShardRequest::Scan { table: self.table.into(), after };
+        let request = ShardRequest::Scan(tidewater_protocol::Scan { after, ..self.table.clone() });
         let Response::Page { rows, more, children } = self.client.ask(Request::Shard(shard, request)).await? else {
             return Err(ClientError::Mismatch);
         };

@@ -80,19 +80,6 @@ pub enum Error {
     /// `grow` was given a change that is not growth.
     #[error("the cluster cannot grow like that: {0}")]
     CannotGrow(&'static str),
-    /// A split would give a row to one side that steps on both sides use.
-    #[error(
-        "{shard} cannot be split: rows of `{tables}` have been used for several keys, and only one side would get each. \
-         It serves on as it is. Once the code uses each row for one key, give `grow --forget-shared-rows {service}`"
-    )]
-    SharedRows {
-        /// The shard that would have to be split.
-        shard: String,
-        /// Its service.
-        service: String,
-        /// The tables, counters and pools.
-        tables: String,
-    },
     /// Too few failure domains would be left without this machine.
     #[error("without {0}, a shard's three replicas would have fewer than three failure domains; `grow` first")]
     NoRoomToDrain(String),

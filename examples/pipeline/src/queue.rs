@@ -33,14 +33,15 @@ pub struct Place {
 }
 
 static STREAMS: Table<Stream> = Table::new("streams");
-pub static EVENTS: Table<u32> = Table::new("events");
+/// Each stream has many events, so they are nested under its key.
+pub static EVENTS: Table<u32> = Table::nested("events");
 
 pub static APPEND: Handler<Event, Place> = Handler::new(SERVICE, "append", |state, event| {
     let stream = state.get(&STREAMS, &event.stream).unwrap_or_default();
     if stream.tail - stream.head >= CAPACITY {
         return Err(Failure::retryable("the stream's queue is full"));
     }
-    state.put(&EVENTS, &slot(&event.stream, stream.tail), &event.value);
+    state.put(&EVENTS, &event_name(&event.stream, stream.tail), &event.value);
     state.put(&STREAMS, &event.stream, &Stream { tail: stream.tail + 1, has_consumer: true, ..stream });
     Ok(Place { offset: stream.tail, needs_consumer: !stream.has_consumer })
 });
@@ -49,14 +50,14 @@ pub static APPEND: Handler<Event, Place> = Handler::new(SERVICE, "append", |stat
 pub static TAKE: Handler<String, Batch> = Handler::new(SERVICE, "take", |state, name| {
     let stream = state.get(&STREAMS, &name).unwrap_or_default();
     let (end, mut values) = (stream.tail.min(stream.head + LARGEST_BATCH), vec![]);
-    for key in (stream.head..end).map(|offset| slot(&name, offset)) {
-        values.extend(state.get(&EVENTS, &key));
-        state.delete(&EVENTS, &key);
+    for event in (stream.head..end).map(|offset| event_name(&name, offset)) {
+        values.extend(state.get(&EVENTS, &event));
+        state.delete(&EVENTS, &event);
     }
     state.put(&STREAMS, &name, &Stream { head: end, has_consumer: !values.is_empty(), ..stream });
     Ok(Batch { stream: name, first_offset: stream.head, values })
 });
 
-fn slot(stream: &str, offset: u64) -> String {
+fn event_name(stream: &str, offset: u64) -> String {
     format!("{stream}/{offset}")
 }

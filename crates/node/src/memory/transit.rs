@@ -52,7 +52,7 @@ impl Transit {
             Response::Ended { outcome, .. } | Response::Answer(outcome) => {
                 outcome.as_ref().map_or_else(|failure| failure.reason().len(), |value| value.len())
             }
-            Response::Page { rows, .. } => rows.iter().map(|(key, row)| key.len() + row.len()).sum(),
+            Response::Page { rows, .. } => rows.iter().map(|(name, row)| name.size() + row.len()).sum(),
             _ => 0,
         })
     }

@@ -75,7 +75,7 @@ impl<First: Value, Last: Value> Chain<First, Last> {
     pub fn then<Next: Step<Input = Last>>(mut self, step: &Next, key: &str) -> Chain<First, Next::Output> {
         let (service, handler) = step.address();
         let target = self.flow.target(service, handler, key, InputType::Step(Reader::of::<Last>()));
-        self.route.push(target);
+        self.route.push(&target);
         let Chain { flow, built, input, route, undos, .. } = self;
         Chain { flow, built, input, route, last: Some(target), undos, types: PhantomData }
     }
@@ -84,7 +84,7 @@ impl<First: Value, Last: Value> Chain<First, Last> {
     /// shard, with the chain's first input. It also runs if the code gives up waiting for the chain, as in a race.
     pub fn undo_with<Undo: Step<Input = First, Output = ()>>(mut self, undo: &Undo) -> Self {
         let (service, handler) = undo.address();
-        let mut target = self.last.expect("`undo_with` follows the step that it undoes");
+        let mut target = self.last.clone().expect("`undo_with` follows the step that it undoes");
         assert!(
             self.flow.serves(target.hop.shard, service),
             "an undo in `{service}` must be in the service whose step it undoes"

@@ -61,7 +61,7 @@ impl Flow {
         let built = self.round();
         async move {
             let (target, step) = self.prepare_child(built, workflow, id, input, Purpose::AwaitEnd).await?;
-            let position = self.send(target, codec::encode(&step));
+            let position = self.send(&target, codec::encode(&step));
             let cancel = ChildStep { purpose: Purpose::Cancel, awaited_at: Some(position), ..step };
             self.exchange().children.insert(position, Some((target, cancel)));
             let _awaited = Awaited(self, position);
@@ -79,7 +79,7 @@ impl Flow {
         let built = self.round();
         async move {
             let (target, step) = self.prepare_child(built, workflow, id, input, Purpose::Start).await?;
-            let position = self.send(target, codec::encode(&step));
+            let position = self.send(&target, codec::encode(&step));
             self.exchange().children.insert(position, None);
             self.answer_of_child(position).await.map(drop)
         }
@@ -124,7 +124,7 @@ impl Flow {
 
     fn cancel_child(&self, position: u32) {
         let cancel = self.exchange().children.get_mut(&position).and_then(Option::take);
-        cancel.into_iter().for_each(|(target, step)| _ = self.accounted_for().send(target, codec::encode(&step)));
+        cancel.into_iter().for_each(|(target, step)| _ = self.accounted_for().send(&target, codec::encode(&step)));
     }
 
     pub(super) fn cancel_children(&self) {

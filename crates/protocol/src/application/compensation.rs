@@ -83,7 +83,7 @@ impl Flow {
 
     pub(super) fn send_undos(&self, due: Vec<Debt>) {
         for debt in due.into_iter().rev() {
-            let position = self.send(debt.undo, debt.input.clone());
+            let position = self.send(&debt.undo, debt.input.clone());
             self.exchange().debts.note_sent(position, debt);
         }
     }

@@ -31,7 +31,7 @@ use super::{
 use crate::{
     HandlerId, Layout, Outcome, ShardId, codec,
     door::Guarded,
-    message::{ChainResult, Hop, Hops},
+    message::{ChainResult, Hop, Hops, Keys},
     value::Reader,
     visit::Errand,
 };
@@ -85,6 +85,7 @@ pub(super) struct Exchange {
 #[derive(Clone, Debug)]
 pub(crate) struct Command {
     pub hops: Hops,
+    pub keys: Keys,
     /// Of the steps' handlers and keys.
     pub digest: u64,
     pub input: Bytes,
@@ -99,6 +100,7 @@ impl Command {
         let (input, input_type) = (encode(input).unwrap(), InputType::Step(Reader::of::<Input>()));
         Command {
             hops: Hops::default(),
+            keys: Keys::default(),
             digest: 0,
             input,
             input_type,
@@ -164,13 +166,16 @@ impl Flow {
 
     /// Sends at once, whether or not the result is awaited, and gives the chain's position.
     pub(super) fn send(&self, route: impl Into<Route>, input: Bytes) -> u32 {
-        let Route { hops, digest, input_type } = route.into();
+        let Route { hops, keys, digest, input_type } = route.into();
         let input_type = input_type.expect("a route that is sent has a step");
         let mut exchange = self.exchange();
         let position = exchange.next_position;
         exchange.next_position += hops.len() as u32;
         let (branch, is_accounted_for) = (exchange.branch.clone(), self.is_accounted_for);
-        exchange.commands.push((position, Command { hops, digest, input, input_type, branch, is_accounted_for }));
+        exchange.commands.push((
+            position,
+            Command { hops, keys: keys.build(), digest, input, input_type, branch, is_accounted_for },
+        ));
         position
     }
 

@@ -1,9 +1,9 @@
 //! A service's typed operations.
 
 use super::{Failure, State, Value, failure::encode};
-use crate::{HandlerId, Layout, Request, ShardId, ShardRequest, Slot};
+use crate::{HandlerId, Layout, Request, ShardId, ShardRequest, Slot, step_keys::carried_part};
 
-/// One operation of a service. It runs atomically on the shard that owns the key it is sent to.
+/// One operation of a service. It runs atomically, over the rows of the key that it is sent to.
 ///
 /// The function must do nothing but use `state`: it may run again, and a run may be discarded. If it fails or
 /// panics, its writes are dropped.
@@ -42,7 +42,8 @@ impl<Input: Value, Output: Value> Handler<Input, Output> {
     /// The request that runs this handler as a read, from outside any workflow.
     pub fn try_query(&self, layout: &Layout, key: &str, input: &Input) -> Result<Request, Failure> {
         let (shard, slot) = address(layout, self.service, key);
-        Ok(Request::Shard(shard, ShardRequest::Query { handler: self.id, slot, input: encode(input)? }))
+        let (key, input) = (carried_part(key).into(), encode(input)?);
+        Ok(Request::Shard(shard, ShardRequest::Query { handler: self.id, key, slot, input }))
     }
 
     /// [`try_query`](Self::try_query) for tests: it panics if the input cannot be encoded.

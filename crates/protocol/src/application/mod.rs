@@ -46,9 +46,10 @@ pub use parallel::Either;
 pub use registry::{Application, StepKind};
 pub use retry::Retry;
 pub use signal::Signal;
-pub(crate) use state::{Access, KEY_BYTES, name_in, table_prefix};
-pub use state::{Counter, Pool, State, Table, table_and_key};
+pub(crate) use state::Access;
+pub use state::{Counter, Pool, State, Table};
 pub use transcript::{Transcript, Use};
 pub use workflow::Workflow;
 
 use crate::Value;
+pub(crate) use crate::row_key::KEY_BYTES;

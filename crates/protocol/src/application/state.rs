@@ -1,55 +1,86 @@
-//! A handler's view of its shard: tables, and the escrow types for what strangers share.
+//! A handler's view of the rows that belong to its step's key: tables, and the escrow types for what strangers share.
+//!
+//! A row is named by that key, or nested under it. No step can reach another key's row, so no answer depends on which
+//! keys share a shard.
 
 use std::marker::PhantomData;
 
 use bytes::Bytes;
 
-use super::Value;
-use crate::{StepId, value};
+use super::{Failure, Value};
+use crate::{
+    RowName, Scan, Slot, StepId, door,
+    row_key::{self, KEY_BYTES, Kind},
+    value,
+};
 
-/// Values by key. An action that reads or writes a key depends on the action that last wrote it.
+/// Values by name. An action that reads or writes a row depends on the action that last wrote it.
 pub struct Table<V> {
-    name: &'static str,
+    declared: Declared,
     values: PhantomData<fn() -> V>,
 }
 
-/// How much of something is in use, by key, starting from zero. Takes that fit do not depend on one another.
-pub struct Counter {
-    name: &'static str,
-}
+/// How much of something is in use, by name, starting from zero. Takes that fit do not depend on one another.
+pub struct Counter(Declared);
 
-/// Which numbered items are taken, by key, starting from none. Takes of different items do not depend on one another.
-pub struct Pool {
-    name: &'static str,
+/// Which numbered items are taken, by name, starting from none. Takes of different items do not depend on one another.
+pub struct Pool(Declared);
+
+#[derive(Clone, Copy)]
+struct Declared {
+    table: &'static str,
+    kind: Kind,
+    is_nested: bool,
 }
 
 impl<V: Value> Table<V> {
-    /// Declares a table. Its rows are stored under this name.
+    /// Declares a table with one row for each key. A step may name only the row of its own key: any other pauses its run.
     pub const fn new(name: &'static str) -> Self {
-        Table { name, values: PhantomData }
+        Table { declared: Declared { table: name, kind: Kind::Table, is_nested: false }, values: PhantomData }
     }
 
-    /// The name that it was declared with.
+    /// Declares a table in which each key has rows of its own, under any names. Two keys that use one name have a row each.
+    pub const fn nested(name: &'static str) -> Self {
+        Table { declared: Declared { table: name, kind: Kind::Table, is_nested: true }, values: PhantomData }
+    }
+
+    /// The name that it was declared with, and that its rows are stored under.
     pub const fn name(&self) -> &'static str {
-        self.name
+        self.declared.table
+    }
+
+    /// Asks a shard for the rows that follow this one.
+    #[doc(hidden)]
+    pub fn scan_after(&self, after: Option<RowName>) -> Scan {
+        Scan { table: self.name().into(), is_nested: self.declared.is_nested, after }
     }
 }
 
 impl Counter {
-    /// Declares a family of counters, one for each key.
+    /// Declares one counter for each key. A step may name only that of its own key: any other pauses its run.
     pub const fn new(name: &'static str) -> Counter {
-        Counter { name }
+        Counter(Declared { table: name, kind: Kind::Counter, is_nested: false })
+    }
+
+    /// Declares counters of which each key has its own, under any names. Two keys that use one name have a counter each.
+    pub const fn nested(name: &'static str) -> Counter {
+        Counter(Declared { table: name, kind: Kind::Counter, is_nested: true })
     }
 }
 
 impl Pool {
-    /// Declares a family of pools, one for each key.
+    /// Declares one pool for each key. A step may name only that of its own key: any other pauses its run.
     pub const fn new(name: &'static str) -> Pool {
-        Pool { name }
+        Pool(Declared { table: name, kind: Kind::Pool, is_nested: false })
+    }
+
+    /// Declares pools of which each key has its own, under any names. Two keys that use one name have a pool each.
+    pub const fn nested(name: &'static str) -> Pool {
+        Pool(Declared { table: name, kind: Kind::Pool, is_nested: true })
     }
 }
 
-/// The untyped side of [`State`], which tracks what an action depends on.
+/// The untyped side of [`State`], which tracks what an action depends on. Its keys are those of [`row_key`].
 pub(crate) trait Access {
     fn get(&mut self, key: &Bytes) -> Option<Bytes>;
     fn set(&mut self, key: Bytes, value: Option<Bytes>);
@@ -60,110 +91,117 @@ pub(crate) trait Access {
     fn take_these(&mut self, key: Bytes, items: &[u32]) -> bool;
     fn put_back(&mut self, key: Bytes, items: &[u32]);
     fn taken(&mut self, key: &Bytes) -> u64;
+    /// Notes that this run of the handler must count for nothing.
+    fn refuse(&mut self, why: &str);
 }
 
-/// What a handler reads and writes through.
+/// What a handler reads and writes through. It reaches only the rows of the key that the step was sent to.
 pub struct State<'a> {
     pub(crate) access: &'a mut dyn Access,
     pub(crate) step: Option<StepId>,
+    pub(crate) key: &'a str,
+    pub(crate) slot: Slot,
 }
 
-impl State<'_> {
+impl<'a> State<'a> {
     /// The step being carried out, or `None` in a query. No other step in the cluster's life has the same id.
     pub fn step(&self) -> Option<StepId> {
         self.step
     }
 
-    /// Reads a row. If it is not settled yet, this action comes to depend on whoever wrote it.
-    pub fn get<V: Value>(&mut self, table: &Table<V>, key: &str) -> Option<V> {
-        let bytes = self.access.get(&row_key(table.name, Kind::Table, key))?;
-        Some(value::decode(&bytes).unwrap_or_else(|error| panic!("a row of `{}` is {error}", table.name)))
+    /// The key that the step or query was sent to. Panics if it has over 1,024 bytes, as any use of a row then does.
+    pub fn key(&self) -> &'a str {
+        assert!(self.key.len() <= KEY_BYTES, "the step's key is longer than {KEY_BYTES} bytes");
+        self.key
     }
 
-    /// Writes a row, in place of any that has this key.
-    pub fn put<V: Value>(&mut self, table: &Table<V>, key: &str, value: &V) {
-        let row = value::encode(value).unwrap_or_else(|error| panic!("cannot write to `{}`: {error}", table.name));
-        self.access.set(row_key(table.name, Kind::Table, key), Some(row));
+    /// Reads a row. If it is not settled yet, this action comes to depend on whoever wrote it.
+    pub fn get<V: Value>(&mut self, table: &Table<V>, name: &str) -> Option<V> {
+        let row = self.row(table.declared, name);
+        let bytes = self.access.get(&row)?;
+        Some(value::decode(&bytes).unwrap_or_else(|error| panic!("a row of `{}` is {error}", table.name())))
+    }
+
+    /// Writes a row, in place of any that has this name.
+    pub fn put<V: Value>(&mut self, table: &Table<V>, name: &str, value: &V) {
+        let bytes = value::encode(value).unwrap_or_else(|error| panic!("cannot write to `{}`: {error}", table.name()));
+        let row = self.row(table.declared, name);
+        self.access.set(row, Some(bytes));
     }
 
     /// Removes a row, if there is one.
-    pub fn delete<V: Value>(&mut self, table: &Table<V>, key: &str) {
-        self.access.set(row_key(table.name, Kind::Table, key), None);
+    pub fn delete<V: Value>(&mut self, table: &Table<V>, name: &str) {
+        let row = self.row(table.declared, name);
+        self.access.set(row, None);
     }
 
     /// Adds `amount` to what is in use, unless that would pass `limit`.
     #[must_use]
-    pub fn take(&mut self, counter: &Counter, key: &str, amount: u64, limit: u64) -> bool {
-        let limit = i64::try_from(limit).unwrap_or(i64::MAX);
-        i64::try_from(amount)
-            .is_ok_and(|amount| self.access.take(row_key(counter.name, Kind::Counter, key), amount, limit))
+    pub fn take(&mut self, counter: &Counter, name: &str, amount: u64, limit: u64) -> bool {
+        let (row, limit) = (self.row(counter.0, name), i64::try_from(limit).unwrap_or(i64::MAX));
+        i64::try_from(amount).is_ok_and(|amount| self.access.take(row, amount, limit))
     }
 
     /// Subtracts `amount` from what is in use, which may go below zero.
-    pub fn give_back(&mut self, counter: &Counter, key: &str, amount: u64) {
-        self.access.give_back(
-            row_key(counter.name, Kind::Counter, key),
-            i64::try_from(amount).expect("an amount fits 63 bits"),
-        );
+    pub fn give_back(&mut self, counter: &Counter, name: &str, amount: u64) {
+        let row = self.row(counter.0, name);
+        self.access.give_back(row, i64::try_from(amount).expect("an amount fits 63 bits"));
     }
 
     /// The exact amount in use. This depends on every unsettled take, so it suits queries best.
-    pub fn used(&mut self, counter: &Counter, key: &str) -> i64 {
-        self.access.used(&row_key(counter.name, Kind::Counter, key))
+    pub fn used(&mut self, counter: &Counter, name: &str) -> i64 {
+        let row = self.row(counter.0, name);
+        self.access.used(&row)
     }
 
     /// Takes `count` free items from 1 to `capacity`, all or none.
     #[must_use]
-    pub fn take_any(&mut self, pool: &Pool, key: &str, count: usize, capacity: u32) -> Option<Vec<u32>> {
-        self.access.take_any(row_key(pool.name, Kind::Pool, key), count, capacity)
+    pub fn take_any(&mut self, pool: &Pool, name: &str, count: usize, capacity: u32) -> Option<Vec<u32>> {
+        let row = self.row(pool.0, name);
+        self.access.take_any(row, count, capacity)
     }
 
     /// Takes exactly these items, all or none.
     #[must_use]
-    pub fn take_these(&mut self, pool: &Pool, key: &str, items: &[u32]) -> bool {
-        self.access.take_these(row_key(pool.name, Kind::Pool, key), items)
+    pub fn take_these(&mut self, pool: &Pool, name: &str, items: &[u32]) -> bool {
+        let row = self.row(pool.0, name);
+        self.access.take_these(row, items)
     }
 
     /// Frees those of the items that are taken.
-    pub fn put_back(&mut self, pool: &Pool, key: &str, items: &[u32]) {
-        self.access.put_back(row_key(pool.name, Kind::Pool, key), items);
+    pub fn put_back(&mut self, pool: &Pool, name: &str, items: &[u32]) {
+        let row = self.row(pool.0, name);
+        self.access.put_back(row, items);
     }
 
     /// How many items are taken. This depends on every unsettled take, so it suits queries best.
-    pub fn taken(&mut self, pool: &Pool, key: &str) -> u64 {
-        self.access.taken(&row_key(pool.name, Kind::Pool, key))
+    pub fn taken(&mut self, pool: &Pool, name: &str) -> u64 {
+        let row = self.row(pool.0, name);
+        self.access.taken(&row)
     }
-}
 
-/// The longest key. The store has a limit of its own, and must never be the one to find it.
-pub const KEY_BYTES: usize = 1024;
+    /// Ends the handler with no outcome, for what only another build can do right. A step's run pauses, and a query fails.
+    /// `why` completes a sentence that begins with the handler's name.
+    #[cold]
+    pub(crate) fn refuse(&mut self, why: String) -> ! {
+        self.access.refuse(&why);
+        match door::pass_on::<std::convert::Infallible>(Failure::defect(why)) {}
+    }
 
-/// Stands between a name and a key, so that a table, a counter and a pool of one name never meet.
-enum Kind {
-    Table,
-    Counter,
-    Pool,
-}
-
-fn row_key(name: &str, kind: Kind, key: &str) -> Bytes {
-    // With a kind's byte in its name, a table could write to a counter's row, which no replica could then add to.
-    let is_usable = name.bytes().next().is_some_and(|first| first.is_ascii_graphic())
-        && name.bytes().all(|byte| byte > Kind::Pool as u8);
-    assert!(is_usable, "`{name}` is not a usable name");
-    assert!(name.len().max(key.len()) <= KEY_BYTES, "a key of `{name}` is longer than {KEY_BYTES} bytes");
-    [name.as_bytes(), &[kind as u8], key.as_bytes()].concat().into()
-}
-
-/// Takes apart the key of a table's row, as a [`Transcript`](super::Transcript) gives it.
-pub fn table_and_key(row: &[u8]) -> Option<(&str, &str)> {
-    std::str::from_utf8(row).ok()?.split_once(Kind::Table as u8 as char)
-}
-
-/// The name of the table, counter or pool that a row is of.
-pub(crate) fn name_in(row: &[u8]) -> std::borrow::Cow<'_, str> {
-    String::from_utf8_lossy(row.split(|&byte| byte <= Kind::Pool as u8).next().unwrap_or(row))
-}
-
-pub(crate) fn table_prefix(name: &str) -> Vec<u8> {
-    [name.as_bytes(), &[Kind::Table as u8]].concat()
+    fn row(&mut self, Declared { table, kind, is_nested }: Declared, name: &str) -> Bytes {
+        assert!(row_key::is_usable_table_name(table), "`{table}` is not a usable name");
+        let (key, longest) = (self.key, table.len().max(name.len()).max(self.key.len()));
+        assert!(longest <= KEY_BYTES, "a key of `{table}` is longer than {KEY_BYTES} bytes");
+        if is_nested {
+            row_key::nested(table, kind, name, self.slot, key)
+        } else if name == key {
+            row_key::flat(table, kind, name)
+        } else {
+            self.refuse(format!(
+                "was sent to the key `{key}`, and uses the row `{name}` of `{table}`, which is another key's. If keys share \
+                 that row, send all of its steps to the key `{name}`. If each key has rows of its own, declare `{table}` \
+                 with `{kind:?}::nested`"
+            ))
+        }
+    }
 }

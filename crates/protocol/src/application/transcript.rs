@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 
-use super::{Access, Application, State};
-use crate::{HandlerId, Outcome, StepId};
+use super::Access;
+use crate::Outcome;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Transcript {
@@ -15,7 +15,7 @@ pub struct Transcript {
     pub answer: Bytes,
 }
 
-/// One call to [`State`], and what it gave.
+/// One call to [`State`](super::State), and what it gave.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Use {
     Get(Option<Bytes>),
@@ -31,14 +31,12 @@ pub enum Use {
 
 impl Transcript {
     pub(crate) fn record(
-        application: &Application,
-        handler: HandlerId,
-        step: Option<StepId>,
         (input, answer): (&[u8], &[u8]),
         access: &mut dyn Access,
+        handler: impl FnOnce(&mut dyn Access) -> Outcome,
     ) -> Transcript {
         let mut recorder = Recorder { access, uses: vec![] };
-        let outcome = application.run_step(handler, &mut State { access: &mut recorder, step }, input, answer);
+        let outcome = handler(&mut recorder);
         Transcript { uses: recorder.uses, outcome, input: input.to_vec().into(), answer: answer.to_vec().into() }
     }
 
@@ -102,5 +100,9 @@ impl Access for Recorder<'_> {
         let taken = self.access.taken(key);
         self.uses.push((key.clone(), Use::Taken(taken)));
         taken
+    }
+
+    fn refuse(&mut self, why: &str) {
+        self.access.refuse(why);
     }
 }

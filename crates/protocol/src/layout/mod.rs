@@ -193,7 +193,8 @@ impl Layout {
         &self.shards[usize::from(shard.0)]
     }
 
-    pub(crate) fn service_of(&self, shard: ShardId) -> &ServiceLayout {
+    /// The service of which this is a shard.
+    pub fn service_of(&self, shard: ShardId) -> &ServiceLayout {
         &self.services[self.shard(shard).service]
     }
 

@@ -33,6 +33,7 @@ pub use crate::{
     quarantine::Verdicts,
     shard::{KillsAnswer, Question, Round, SplitMessage, Unsupported},
     speculation::{ShardDescriptor, Tag},
+    step_keys::Keys,
     tallies::ActionCount,
 };
 
@@ -190,6 +191,7 @@ pub struct Handoff {
     pub trail: Trail,
     /// The steps that remain, last first.
     pub ahead: Hops,
+    pub keys: Keys,
     /// How many steps have succeeded.
     pub done: u32,
     /// From step to step so far. Each of those values stays in a dedup record.
@@ -334,7 +336,7 @@ impl LeaderMessage {
     /// How many bytes of an application's own it holds.
     pub(crate) fn size(&self) -> usize {
         match self {
-            LeaderMessage::Chain(chain) => chain.input.len(),
+            LeaderMessage::Chain(chain) => chain.input.len() + chain.keys.size(),
             LeaderMessage::Return(back) => back.result.size(),
             LeaderMessage::Request { request, .. } | LeaderMessage::Delegated { request, .. } => codec::size(request),
             _ => 0,

@@ -23,9 +23,8 @@ pub struct ReplicaStatus {
     pub undecided_actions: u64,
     pub waiting_for_memory: u64,
     pub filling: Option<u64>,
-    /// From a leader: how often its shard has been split, and the tables that keep it from being split again.
+    /// From a leader: how often its shard has been split.
     pub depth: Depth,
-    pub shared_tables: Vec<String>,
     /// From a leader: the voters whose disks are not known to hold all that was committed a second ago.
     /// From a replica with no leader: the nodes that it must hear from.
     pub waiting_for: Vec<NodeId>,

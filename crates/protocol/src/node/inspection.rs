@@ -110,16 +110,6 @@ impl Inspection {
         Ok(())
     }
 
-    /// A shard that will not be filled is as well as it can be, and must hold up no restart or move.
-    fn refuser_of(&self, shard: ShardId, context: &Context) -> Option<ShardId> {
-        let (parent, turn) = context.layout.parent(shard)?;
-        let serving = self.replicas[usize::from(parent.0)].iter().filter(|(_, it)| it.is_serving);
-        match serving.max_by_key(|(_, it)| it.term) {
-            Some((_, it)) if it.depth <= turn && !it.shared_tables.is_empty() => Some(parent),
-            _ => self.refuser_of(parent, context),
-        }
-    }
-
     /// With no log left, no replica would stand, so none objects either. Only the register knows that the shard has served.
     fn is_emptied(&self, shard: ShardId, voters: &[NodeId]) -> bool {
         let is_empty = |status: &ReplicaStatus| status.holdings.as_ref().is_some_and(|it| it.last.index == 0);
@@ -159,15 +149,13 @@ impl Inspection {
         let halted = if diverged.is_empty() { best.and_then(|it| it.halted) } else { Some(Loss::HeldElsewhere) };
         let halted = halted.or_else(|| self.is_emptied(shard, &members.voters).then_some(Loss::BadDisks));
         let is_unchecked = |voter: &NodeId| replicas.iter().any(|(node, it)| node == voter && it.is_unchecked);
-        let refused_by = self.refuser_of(shard, context);
         ShardStatus {
             shard,
             leader: leader.map(|(node, _)| *node),
             incarnation: leader.map_or(last_known, |(_, it)| it.term),
             replicas: members.voters.clone(),
             caught_up: waiting_for.is_empty()
-                && leader
-                    .is_some_and(|(_, it)| (it.filling.is_none() || refused_by.is_some()) && members.leaving.is_none()),
+                && leader.is_some_and(|(_, it)| it.filling.is_none() && members.leaving.is_none()),
             waiting_for,
             unchecked: members.voters.iter().copied().filter(is_unchecked).collect(),
             diverged,
@@ -178,9 +166,7 @@ impl Inspection {
             unsaved_entries: leader.map_or(0, |(_, it)| it.unsaved_entries),
             undecided_actions: leader.map_or(0, |(_, it)| it.undecided_actions),
             waiting_for_memory: leader.map_or(0, |(_, it)| it.waiting_for_memory),
-            filling: leader.and_then(|(_, it)| it.filling).filter(|_| refused_by.is_none()),
-            shared_tables: leader.map(|(_, it)| it.shared_tables.clone()).unwrap_or_default(),
-            refused_by,
+            filling: leader.and_then(|(_, it)| it.filling),
         }
     }
 }

@@ -41,7 +41,6 @@ impl Replica {
             waiting_for_memory: self.leading.as_ref().map_or(0, |leader| leader.runs_waiting_for_memory() as u64),
             filling: filling.map(|leader| leader.state_machine().head.share.rows),
             depth: share.map_or(0, |share| share.depth),
-            shared_tables: share.into_iter().flat_map(|share| share.shared_tables.clone()).collect(),
             waiting_for: match self.is_leading() {
                 true => self.consensus.members().voters.iter().copied().filter(is_behind).collect(),
                 false if self.is_dormant() => vec![],

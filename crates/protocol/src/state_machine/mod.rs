@@ -23,7 +23,7 @@ use numbered::Numbered;
 pub use record::{
     Aging, Caller, DedupRecord, Doubt, EndedRun, Ending, GivenInput, Item, Items, Origin, Record, Start, Write, Writes,
 };
-pub use rows::{AWAY, Label, Rows, Taken, Walk, is_in, key_after, labelled};
+pub use rows::{Rows, Taken, Walk, is_needed_by, key_after, labelled};
 use serde::{Deserialize, Serialize};
 pub use share::{Attempt, Piece, Share, ShareChange};
 pub use step_digest::StepDigest;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{AWAY, ApplyContext, DedupRecord, LowWatermark, Start, StateMachine};
+use super::{ApplyContext, DedupRecord, LowWatermark, StateMachine};
 use crate::{Depth, Incarnation, Layout, Micros, RunId, ShardId, Slot, Slots, StepId, message::IntentId};
 
 /// One try at filling a new shard: its parent's incarnation, and a count. A later one starts the new shard over.
@@ -22,15 +22,14 @@ pub struct Share {
     pub has_strays: bool,
     /// Workflows that were running when their slot came here, and the shard that goes on answering for their ids.
     pub delegated: BTreeMap<Bytes, ShardId>,
-    /// The tables, counters and pools of which one row has been used for keys that a split could part. While there are
-    /// any, the shard is not split.
-    pub shared_tables: BTreeSet<String>,
+    /// Unused. Heads of format 13 have it, and an encoded field cannot be dropped.
+    retired: BTreeSet<String>,
 }
 
 /// Something that a new shard takes over from its parent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Piece {
-    /// With its label, or else [`AWAY`].
+    /// With its label.
     Row(Bytes, Option<Bytes>),
     DedupRecord(StepId, DedupRecord),
     NeverCalled(IntentId),
@@ -59,9 +58,9 @@ pub enum ShareChange {
         keys: Vec<Bytes>,
         is_last: bool,
     },
-    NoteShared(String),
-    /// On an operator's word.
-    ForgetShared,
+    /// Only logs of format 13 have these two, which change nothing.
+    RetiredNote(String),
+    RetiredReset,
 }
 
 impl Piece {
@@ -124,14 +123,9 @@ impl StateMachine {
             }
             ShareChange::Purge { keys, is_last } => {
                 share.has_strays = !is_last;
-                let has_given = self.is_serving(context.layout);
-                for key in keys {
-                    let left = (has_given && !key.starts_with(Start::KEYS)).then_some(AWAY);
-                    self.rows.set_labelled(key, left);
-                }
+                keys.into_iter().for_each(|key| self.rows.set_labelled(key, None));
             }
-            ShareChange::NoteShared(table) => drop(share.shared_tables.insert(table)),
-            ShareChange::ForgetShared => share.shared_tables.clear(),
+            ShareChange::RetiredNote(_) | ShareChange::RetiredReset => {}
         }
     }
 

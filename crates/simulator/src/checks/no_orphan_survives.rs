@@ -1,10 +1,12 @@
 //! Promise 3: nothing that used rolled-back work survives, and the state is just what the survivors made.
+//!
+//! Each service is replayed as if it had one shard. So this also checks that no answer depends on the number of shards.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
-use tidewater_protocol::{Action, Request, Response, ShardId, ShardRequest};
+use tidewater_protocol::{Action, Request, Response, RowName, Scan, ShardRequest};
 
 use super::{
     demand,
@@ -28,40 +30,50 @@ pub(super) fn check(evidence: &Evidence) -> Result<(), String> {
     {
         return Ok(());
     }
-    let shards = replay_survivors(evidence)?;
-    evidence.exchanges.iter().try_for_each(|exchange| check_page(exchange, &shards, evidence))
+    let services = replay_survivors(evidence)?;
+    evidence.exchanges.iter().try_for_each(|exchange| check_page(exchange, &services, evidence))
 }
 
 /// Run one after another with nothing else between them, the survivors and the answered queries see all the same.
-fn replay_survivors<'a>(evidence: &'a Evidence) -> Result<BTreeMap<ShardId, Replay<'a>>, String> {
+fn replay_survivors<'a>(evidence: &'a Evidence) -> Result<BTreeMap<&'a str, Replay<'a>>, String> {
     let sure = evidence.exposures.iter().filter(|exposure| exposure.source.len() == 1);
     let shown: FxHashSet<_> = sure.map(|exposure| exposure.source[0]).collect();
-    let mut shards = BTreeMap::<ShardId, Replay>::new();
+    let mut services = BTreeMap::<&str, Replay>::new();
     for (id, act) in evidence.acts.iter().enumerate() {
         if act.was(Verdict::Settled) || (matches!(act.work, Work::Query(..)) && shown.contains(&id)) {
-            let replayed = shards.entry(act.root).or_default().run(act);
-            replayed
-                .map_err(|difference| format!("replayed among the survivors alone, {act} differs: {difference}"))?;
+            let replayed = services.entry(&evidence.layout.service_of(act.root).name).or_default().run(act);
+            replayed.map_err(|difference| {
+                format!("replayed among the survivors alone and on one shard, {act} differs: {difference}")
+            })?;
         }
     }
-    Ok(shards)
+    Ok(services)
 }
 
 /// The run ends with a scan of every table, so this also compares the final state with the replay's.
-fn check_page(exchange: &Exchange, shards: &BTreeMap<ShardId, Replay>, evidence: &Evidence) -> Result<(), String> {
-    let Request::Shard(shard, ShardRequest::Scan { table, after }) = exchange.request else { return Ok(()) };
+fn check_page(exchange: &Exchange, services: &BTreeMap<&str, Replay>, evidence: &Evidence) -> Result<(), String> {
+    let Request::Shard(shard, ShardRequest::Scan(Scan { table, is_nested, after })) = exchange.request else {
+        return Ok(());
+    };
     let Some((answered, Response::Page { rows, more, children })) = exchange.answered else { return Ok(()) };
-    let mut page: BTreeMap<&str, &Bytes> = rows.iter().map(|(key, value)| (key.as_str(), value)).collect();
-    let last = rows.last().filter(|_| *more).map(|(key, _)| key.as_str());
+    let mut page: BTreeMap<&RowName, &Bytes> = rows.iter().map(|(row, value)| (row, value)).collect();
+    let last = rows.last().filter(|_| *more).map(|(row, _)| row);
     let layout = evidence.layout;
     let slots = layout.slots(*shard, layout.parent(*shard).map_or(0, |(_, depth)| depth + 1) + children.len() as u8);
-    let is_own = |(_, versions): &(_, &[Version])| matches!(versions[0].writer.action(), Some(Action::Step { slot, .. }) if slots.contains(*slot));
-    let family = shards.get(&layout.root(*shard)).into_iter();
-    for (key, versions) in family.flat_map(|replay| replay.table(table)).filter(is_own) {
-        if after.as_deref().is_none_or(|after| after < key) && last.is_none_or(|last| key <= last) {
-            let (shown, when) = (page.remove(key), || evidence.when(answered));
+    let listed = |row: RowName, writer: &Act| {
+        let Some(Action::Step { slot, .. }) = writer.action() else { return None };
+        let is_own = writer.root == layout.root(*shard) && slots.contains(*slot);
+        (is_own && (*is_nested || !row.is_nested())).then(|| if *is_nested { row.among_nested(*slot) } else { row })
+    };
+    let service = services.get(layout.service_of(*shard).name.as_str()).into_iter();
+    for (row, versions) in service.flat_map(|replay| replay.table(table)) {
+        if let Some(row) = listed(row, versions[0].writer)
+            && after.as_ref().is_none_or(|after| *after < row)
+            && last.is_none_or(|last| row <= *last)
+        {
+            let (shown, when) = (page.remove(&row), || evidence.when(answered));
             let is_right = may_show(versions, shown, exchange.asked, answered);
-            demand!(is_right, "at {}, a scan of {shard:?} gave {shown:?} for `{table}/{key}`", when());
+            demand!(is_right, "at {}, a scan of {shard:?} gave {shown:?} for {row:?} of `{table}`", when());
         }
     }
     demand!(page.is_empty(), "at {}, a scan of {shard:?} gave rows of no survivor: {page:?}", evidence.when(answered));

@@ -1,9 +1,9 @@
-//! A shard as plain as can be: one action at a time, with no speculation, failure or escrow.
+//! A service as plain as can be: one shard, and one action at a time, with no speculation, failure or escrow.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use tidewater_protocol::{Use, table_and_key};
+use tidewater_protocol::{RowName, Use};
 
 use super::{
     demand,
@@ -48,10 +48,10 @@ impl<'a> Replay<'a> {
         Ok(())
     }
 
-    /// Each key that the table ever had, with its versions from the oldest on.
-    pub fn table(&self, name: &str) -> impl Iterator<Item = (&'a str, &[Version<'a>])> {
+    /// Each row that the table ever had, with its versions from the oldest on.
+    pub fn table(&self, name: &str) -> impl Iterator<Item = (RowName, &[Version<'a>])> {
         self.versions.iter().filter_map(move |(&row, versions)| {
-            table_and_key(row).filter(|(table, _)| *table == name).map(|(_, key)| (key, &versions[..]))
+            RowName::in_table(row).filter(|(table, _)| *table == name).map(|(_, row)| (row, &versions[..]))
         })
     }
 }

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidewater_protocol::{
-    Failure, Handler, Input, MILLISECOND, Micros, NodeId, Request, Response, SECOND, ShardId, ShardRequest, Table,
-    Unavailable, Value, value,
+    Failure, Handler, Input, MILLISECOND, Micros, NodeId, Request, Response, RowName, SECOND, Scan, ShardId,
+    ShardRequest, Table, Unavailable, Value, value,
 };
 
 use super::Cluster;
@@ -82,21 +82,37 @@ impl Cluster {
         }
     }
 
-    /// All of a table's rows, from every shard of its service.
+    /// All of a table's rows by their names, from every shard of its service. No two keys may have used one name.
     pub fn table<V: Value>(&mut self, service: &str, table: &Table<V>) -> Result<BTreeMap<String, V>, Violation> {
         let mut all = BTreeMap::new();
-        for shard in self.layout.service(service).expect("the application has this service").shards.clone() {
-            let decode = |(key, value): (String, Bytes)| (key, value::decode(&value).expect("a table has one type"));
-            all.extend(self.scan(shard, table.name())?.into_iter().map(decode));
+        for (row, value) in self.rows(service, table)? {
+            if all.insert(row.name().to_owned(), value).is_some() {
+                let what = format!("`{}` has several rows named {row:?}, which only `rows` can list", table.name());
+                return Err(Promise::ApplicationRule.broken(what));
+            }
         }
         Ok(all)
     }
 
-    /// All of a table's rows on one shard.
-    pub fn scan(&mut self, shard: ShardId, table: &str) -> Result<Vec<(String, Bytes)>, Violation> {
-        let mut all: Vec<(String, Bytes)> = vec![];
+    /// All of a table's rows, from every shard of its service.
+    pub fn rows<V: Value>(&mut self, service: &str, table: &Table<V>) -> Result<Vec<(RowName, V)>, Violation> {
+        let mut all = vec![];
+        for shard in self.layout.service(service).expect("the application has this service").shards.clone() {
+            let decode = |(row, value): (RowName, Bytes)| (row, value::decode(&value).expect("a table has one type"));
+            all.extend(self.read_pages(shard, table.scan_after(None))?.into_iter().map(decode));
+        }
+        Ok(all)
+    }
+
+    /// All of a table's rows on one shard, whether they are nested or not.
+    pub fn scan(&mut self, shard: ShardId, table: &str) -> Result<Vec<(RowName, Bytes)>, Violation> {
+        self.read_pages(shard, Scan { table: table.into(), is_nested: true, after: None })
+    }
+
+    fn read_pages(&mut self, shard: ShardId, first: Scan) -> Result<Vec<(RowName, Bytes)>, Violation> {
+        let (mut all, table): (Vec<(RowName, Bytes)>, _) = (vec![], &first.table);
         loop {
-            let scan = ShardRequest::Scan { table: table.into(), after: all.last().map(|(key, _)| key.clone()) };
+            let scan = ShardRequest::Scan(Scan { after: all.last().map(|(row, _)| row.clone()), ..first.clone() });
             let Response::Page { rows, more, .. } = self.insist(&Request::Shard(shard, scan))? else {
                 return Err(Promise::OnlyTimeIsLost.broken(format!("a scan of `{table}` gave no page")));
             };

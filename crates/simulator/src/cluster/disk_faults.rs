@@ -92,6 +92,11 @@ impl Cluster {
         disk.promised = 0;
     }
 
+    /// How often the shard's replicas have looked a row up in their stores.
+    pub fn store_lookups(&self, shard: ShardId) -> usize {
+        self.hosts.iter().filter_map(|host| host.disk.store.lookups.borrow().get(&shard).copied()).sum()
+    }
+
     /// How often the node has set its replica of this shard aside.
     pub fn times_set_aside(&self, node: NodeId, shard: ShardId) -> usize {
         self.host(node).disk.store.times_set_aside(shard)

@@ -36,6 +36,8 @@ struct ShardStore {
 pub(crate) struct MemoryStore {
     shards: Rc<RefCell<BTreeMap<ShardId, ShardStore>>>,
     set_aside: Rc<RefCell<Vec<(ShardId, Contents)>>>,
+    /// How many single rows each shard has asked for.
+    pub lookups: Rc<RefCell<BTreeMap<ShardId, usize>>>,
     pub fails_reads: Rc<Cell<bool>>,
     /// Since the last crash. A follower hears of it only when it next needs its state machine.
     pub has_failed_a_read: Rc<Cell<bool>>,
@@ -155,6 +157,7 @@ fn change(rows: &mut Rows, changed: &ChangedRows) {
 impl Store for MemoryStore {
     fn get(&self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
         self.check_health(shard)?;
+        *self.lookups.borrow_mut().entry(shard).or_default() += 1;
         Ok(self.shards.borrow().get(&shard).and_then(|store| store.visible.rows.get(key).cloned()))
     }
 

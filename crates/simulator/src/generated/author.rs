@@ -1,15 +1,19 @@
 //! Writes random scripts, in a style that differs from seed to seed.
 
-use super::{Ending, Operation, SERVICES, Script, Stage, Task, script::Key};
+use super::{
+    Ending, Operation, SERVICES, Script, Stage, Task,
+    script::{Key, NEIGHBOURS_ROW, OWN_ROW},
+};
 use crate::Dice;
 
 /// Enough routes to reach every shard of a service.
-const ROUTES: u8 = 12;
+pub(super) const ROUTES: u8 = 12;
 const OPERATION_KINDS: usize = 10;
 
 pub(super) struct Author {
     pub services: usize,
-    pub has_own_keys: bool,
+    /// Only steps with one route share rows, so most seeds have few.
+    pub routes: u8,
     /// Few keys make long trains of dependencies, and many make strangers that must be left alone.
     values: usize,
     /// How many counters there are, and how many pools.
@@ -26,7 +30,7 @@ impl Author {
         let mut kinds: Vec<usize> = (0..OPERATION_KINDS).filter(|_| dice.chance(0.6)).collect();
         kinds.push(dice.below(OPERATION_KINDS));
         Author {
-            has_own_keys: false,
+            routes: dice.pick(&[1, 2, 2, 3, 4, ROUTES]),
             services: 2 + dice.below(SERVICES.len() - 1),
             values: dice.magnitude(1..=40) as usize,
             escrows: 1 + dice.below(3),
@@ -66,8 +70,7 @@ impl Author {
         let failures = [Ending::FailIfRefused, Ending::Fail, Ending::FailKeepingWrites, Ending::Panic];
         Task {
             service: dice.below(self.services),
-            route: dice.below(ROUTES.into()) as u8,
-            has_own_keys: self.has_own_keys,
+            route: dice.below(self.routes.into()) as u8,
             operations: self.operations(dice),
             ending: if dice.chance(self.failure_chance) { dice.pick(&failures) } else { Ending::Succeed },
             ..Task::default()
@@ -79,7 +82,7 @@ impl Author {
     }
 
     fn operation(&self, dice: &mut Dice) -> Operation {
-        let (value, key) = (dice.below(self.values) as Key, dice.below(self.escrows) as Key);
+        let (value, key) = (row_key(dice.below(self.values)), row_key(dice.below(self.escrows)));
         let (amount, capacity) = (dice.within(1..=3), self.capacity);
         let first_item = dice.magnitude(1..=capacity.into()) as u32;
         let items = (first_item..=capacity).take(amount as usize).collect();
@@ -97,12 +100,23 @@ impl Author {
         }
     }
 
+    /// For a query, since a step that tried it would pause its run.
+    pub fn read_of_another_key(&self, dice: &mut Dice) -> Task {
+        let read = dice.pick(&[Operation::Get, Operation::Used, Operation::Taken]);
+        Task { operations: vec![read(NEIGHBOURS_ROW)], ..self.task(dice) }
+    }
+
     /// Tasks that between them read every counter and pool on every shard.
     pub fn escrow_reads(&self) -> impl Iterator<Item = Task> {
-        let reads = || (0..self.escrows as Key).flat_map(|key| [Operation::Used(key), Operation::Taken(key)]).collect();
-        let has_own_keys = self.has_own_keys;
+        let reads =
+            || (0..self.escrows).map(row_key).flat_map(|key| [Operation::Used(key), Operation::Taken(key)]).collect();
         (0..self.services).flat_map(move |service| {
-            (0..ROUTES).map(move |route| Task { service, route, has_own_keys, operations: reads(), ..Task::default() })
+            (0..self.routes).map(move |route| Task { service, route, operations: reads(), ..Task::default() })
         })
     }
+}
+
+/// The second of a route's rows is the one that is not nested.
+fn row_key(number: usize) -> Key {
+    if number == 1 { OWN_ROW } else { number as Key }
 }

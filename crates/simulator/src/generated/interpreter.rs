@@ -13,14 +13,22 @@ use tidewater_protocol::{
     Application, Chain, Counter, Effect, Failure, Flow, Handler, Layout, Pool, Request, State, Table, Workflow,
 };
 
-use super::{Baton, Ending, Operation, Script, Stage, Task, Witness};
+use super::{
+    Baton, Ending, Operation, Script, Stage, Task, Witness,
+    script::{Key, NEIGHBOURS_ROW, OWN_ROW},
+};
 
 /// The first also runs the workflows.
 pub const SERVICES: [&str; 4] = ["home", "alpha", "beta", "gamma"];
 pub const WORKFLOW: Workflow<Script, u64> = Workflow::new(SERVICES[0], "script");
-pub const VALUES: Table<u64> = Table::new("values");
-const COUNTERS: Counter = Counter::new("counters");
-const POOLS: Pool = Pool::new("pools");
+pub const VALUES: Table<u64> = Table::nested("values");
+pub const OWN_VALUES: Table<u64> = Table::new("own-values");
+
+/// A table, counters and pools that are all declared in one way.
+struct Rows(Table<u64>, Counter, Pool);
+
+static NESTED: Rows = Rows(VALUES, Counter::nested("counters"), Pool::nested("pools"));
+static FLAT: Rows = Rows(OWN_VALUES, Counter::new("own-counters"), Pool::new("own-pools"));
 
 thread_local! {
     /// Each run of a handler puts a number of its own in all that it writes and returns. So a step that is done again
@@ -131,22 +139,30 @@ fn run_undo<const SERVICE: usize>(state: &mut State, baton: Baton) -> Result<u64
 
 /// What the operation found; `None` is a refusal or an absent key.
 fn operate(state: &mut State, task: &Task, operation: &Operation, stamp: u64) -> Option<u64> {
-    let name = |key| if task.has_own_keys { format!("{key}@{}", task.route) } else { format!("{key}") };
+    let (Rows(values, counters, pools), name) = &row_of(task, operation.key());
     match operation {
-        Operation::Get(key) => return state.get(&VALUES, &name(key)),
-        Operation::Put(key) => state.put(&VALUES, &name(key), &stamp),
-        Operation::Delete(key) => state.delete(&VALUES, &name(key)),
-        Operation::Take { key, amount, limit } => state.take(&COUNTERS, &name(key), *amount, *limit).then_some(())?,
-        Operation::GiveBack { key, amount } => state.give_back(&COUNTERS, &name(key), *amount),
-        Operation::Used(key) => return Some(state.used(&COUNTERS, &name(key)) as u64),
-        Operation::TakeAny { key, count, capacity } => {
-            return state.take_any(&POOLS, &name(key), *count, *capacity).map(|items| mix(0, items));
+        Operation::Get(_) => return state.get(values, name),
+        Operation::Put(_) => state.put(values, name, &stamp),
+        Operation::Delete(_) => state.delete(values, name),
+        Operation::Take { amount, limit, .. } => state.take(counters, name, *amount, *limit).then_some(())?,
+        Operation::GiveBack { amount, .. } => state.give_back(counters, name, *amount),
+        Operation::Used(_) => return Some(state.used(counters, name) as u64),
+        Operation::TakeAny { count, capacity, .. } => {
+            return state.take_any(pools, name, *count, *capacity).map(|items| mix(0, items));
         }
-        Operation::TakeThese { key, items } => state.take_these(&POOLS, &name(key), items).then_some(())?,
-        Operation::PutBack { key, items } => state.put_back(&POOLS, &name(key), items),
-        Operation::Taken(key) => return Some(state.taken(&POOLS, &name(key))),
+        Operation::TakeThese { items, .. } => state.take_these(pools, name, items).then_some(())?,
+        Operation::PutBack { items, .. } => state.put_back(pools, name, items),
+        Operation::Taken(_) => return Some(state.taken(pools, name)),
     }
     Some(0)
+}
+
+fn row_of(task: &Task, key: Key) -> (&'static Rows, String) {
+    match key {
+        OWN_ROW => (&FLAT, task.route.to_string()),
+        NEIGHBOURS_ROW => (&FLAT, task.route.wrapping_add(1).to_string()),
+        key => (&NESTED, key.to_string()),
+    }
 }
 
 fn next_stamp() -> u64 {

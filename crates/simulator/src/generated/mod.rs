@@ -10,7 +10,10 @@ mod script;
 
 use tidewater_protocol::{Application, Layout, Request, RunOrder, ShardRequest, Until};
 
-use self::author::Author;
+use self::{
+    author::{Author, ROUTES},
+    interpreter::OWN_VALUES,
+};
 pub use self::{
     interpreter::{SERVICES, VALUES, WORKFLOW, application, query},
     outside::Witness,
@@ -34,7 +37,7 @@ impl Workload for Generated {
 
     fn splittable(dice: &mut Dice) -> Generated {
         let mut generated = Generated::new(dice);
-        generated.author.has_own_keys = true;
+        generated.author.routes = ROUTES;
         generated
     }
 
@@ -44,10 +47,12 @@ impl Workload for Generated {
 
     fn next_request(&mut self, dice: &mut Dice, layout: &Layout) -> Request {
         if dice.chance(0.15) {
-            return query(layout, self.author.task(dice));
+            let task = if dice.chance(0.1) { self.author.read_of_another_key(dice) } else { self.author.task(dice) };
+            return query(layout, task);
         } else if dice.chance(0.03) {
             let shard = dice.pick(&layout.services[self.author.services].shards);
-            return Request::Shard(shard, ShardRequest::Scan { table: VALUES.name().into(), after: None });
+            let table = if dice.chance(0.8) { &VALUES } else { &OWN_VALUES };
+            return Request::Shard(shard, ShardRequest::Scan(table.scan_after(None)));
         } else if dice.chance(self.kill_chance) {
             return WORKFLOW.order(layout, &format!("w{}", self.started.saturating_sub(dice.below(3))), RunOrder::Kill);
         }

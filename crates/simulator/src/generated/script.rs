@@ -22,10 +22,8 @@ pub enum Stage {
 pub struct Task {
     /// An index into [`SERVICES`](super::SERVICES).
     pub service: usize,
-    /// Picks the shard.
+    /// The step's key, which picks its shard and its rows.
     pub route: u8,
-    /// Whether its keys are its route's alone. Otherwise it shares them with the shard's other routes.
-    pub has_own_keys: bool,
     pub calls_outside: bool,
     pub operations: Vec<Operation>,
     pub ending: Ending,
@@ -33,7 +31,14 @@ pub struct Task {
     pub undo: Option<Vec<Operation>>,
 }
 
+/// Names one of the rows that are nested under a task's route. All routes use the same few names.
 pub type Key = u8;
+
+/// Stands for the row that is named by the route itself.
+pub const OWN_ROW: Key = Key::MAX;
+
+/// Stands for the row that is named by the next route, which the runtime must refuse.
+pub const NEIGHBOURS_ROW: Key = Key::MAX - 1;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Operation {
@@ -47,6 +52,23 @@ pub enum Operation {
     TakeThese { key: Key, items: Vec<u32> },
     PutBack { key: Key, items: Vec<u32> },
     Taken(Key),
+}
+
+impl Operation {
+    pub fn key(&self) -> Key {
+        use Operation::*;
+        let (Get(key)
+        | Put(key)
+        | Delete(key)
+        | Used(key)
+        | Taken(key)
+        | Take { key, .. }
+        | GiveBack { key, .. }
+        | TakeAny { key, .. }
+        | TakeThese { key, .. }
+        | PutBack { key, .. }) = self;
+        *key
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_protocol::{
-    Action, Event, MILLISECOND, Request, Response, ShardId, ShardRequest, ShardStatus, Trace, Until, Use, table_and_key,
+    Action, Event, MILLISECOND, Request, Response, RowName, ShardId, ShardRequest, ShardStatus, Trace, Until, Use,
 };
 
 use super::{Plan, Run};
@@ -90,7 +90,7 @@ impl Cluster {
                 let written = transcript.uses.iter().filter(|(_, used)| matches!(used, Use::Set(_)));
                 let layout = self.layout();
                 let family = layout.shard_ids().filter(|&shard| layout.root(shard) == layout.root(point.shard));
-                for (table, _) in written.filter_map(|(row, _)| table_and_key(row)) {
+                for (table, _) in written.filter_map(|(row, _)| RowName::in_table(row)) {
                     tables.extend(family.clone().map(|shard| (shard, table)));
                 }
             }

@@ -8,7 +8,7 @@ use tidewater_simulator::Cluster;
 
 use crate::stage;
 
-static PAGES: Table<String> = Table::new("pages");
+static PAGES: Table<String> = Table::nested("pages");
 static SUBMIT: Workflow<String, ()> = Workflow::new("home", "submit");
 static FILE: Handler<String, ()> = Handler::new("archive", "file", |state, id| {
     state.put(&PAGES, &id, &"x".repeat(1_000));

@@ -78,7 +78,7 @@ pub static NOISE: Signal<u64> = Signal::new("noise");
 /// Ends the key of a hold that cannot be undone.
 pub const STUCK: &str = "!";
 
-pub static HOLDS: Table<()> = Table::new("holds");
+pub static HOLDS: Table<()> = Table::nested("holds");
 pub static NOTES: Table<u64> = Table::new("notes");
 static KNOCKS: Table<u32> = Table::new("knocks");
 

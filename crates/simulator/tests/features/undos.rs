@@ -17,7 +17,7 @@ static STUCK: Workflow<(), ()> = Workflow::new("home", "stuck");
 static REPORT: Workflow<(), String> = Workflow::new("home", "report");
 static NEVER: Signal<()> = Signal::new("never");
 
-static ROOMS: Table<u32> = Table::new("rooms");
+static ROOMS: Table<u32> = Table::nested("rooms");
 static HOLD: Handler<(), ()> = Handler::new("desk", "hold", |state, ()| {
     state.put(&ROOMS, "held", &1);
     Ok(())
@@ -192,7 +192,7 @@ fn a_run_that_waited_behind_a_crowd_under_an_earlier_build_keeps_the_order_that_
         flow.undo_with(&RELEASE, "", &0);
         let work = async |number: u32| {
             flow.call(&NOTHING, &number.to_string(), &()).await?;
-            flow.call(&HOLD, &number.to_string(), &()).await
+            flow.call(&HOLD, "", &()).await
         };
         flow.join(flow.join_all((0..200).map(work)), flow.compensate()).await.1?;
         flow.sleep(Duration::from_secs(10)).await

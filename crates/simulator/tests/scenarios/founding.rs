@@ -18,7 +18,7 @@ fn crash_the_coordinator_at_the_founding_of(stage: &mut Stage, founded: ShardId)
 
 /// Says how many were confirmed.
 fn try_to_save_rows(stage: &mut Stage) -> usize {
-    let task = |route| Task { route, has_own_keys: true, ..step(ALPHA, [Put(1)]) };
+    let task = |route| Task { route, ..step(ALPHA, [Put(1)]) };
     let tickets: Vec<_> = (0..8).map(|route| stage.start(&format!("row-{route}"), [task(route)])).collect();
     stage.run_for(SECOND);
     tickets.into_iter().filter(|&it| matches!(stage.response(it), Some(Response::Ended { .. }))).count()
@@ -33,7 +33,7 @@ fn cut_the_power_and_empty(stage: &mut Stage, emptied: &[NodeId]) {
 }
 
 fn it_has_these_rows_or_does_not_answer(stage: &mut Stage, confirmed: usize) {
-    if let Ok(rows) = stage.table("alpha", &VALUES) {
+    if let Ok(rows) = stage.rows("alpha", &VALUES) {
         assert!(rows.len() >= confirmed, "it answers with {} of {confirmed} confirmed rows", rows.len());
     }
 }
@@ -123,7 +123,7 @@ fn an_override_before_a_restored_cluster_has_a_coordinator_does_not_keep_it_from
 
     cut_the_power_and_empty(&mut stage, &[]);
     assert!(stage.leader(ShardId::COORDINATOR).is_some(), "the coordinator is never founded");
-    assert_eq!(stage.table("alpha", &VALUES).unwrap().len(), 8);
+    assert_eq!(stage.rows("alpha", &VALUES).unwrap().len(), 8);
 }
 
 #[test]
@@ -135,7 +135,7 @@ fn and_a_restored_cluster_can_still_be_started_without_a_machine_if_its_coordina
         stage.try_override(shard).unwrap();
         stage.await_new_leader(shard);
     }
-    assert_eq!(stage.table("alpha", &VALUES).unwrap().len(), 8);
+    assert_eq!(stage.rows("alpha", &VALUES).unwrap().len(), 8);
 }
 
 /// The power fails in the first moments of a restored cluster, and then the operator goes round the machines once more.

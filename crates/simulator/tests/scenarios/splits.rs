@@ -1,7 +1,7 @@
 //! A shard that splits under a scan, or behind a slow outside.
 
 use tidewater_protocol::{
-    Event, Growth, Itinerary, MILLISECOND, Message, NodeId, Request, SECOND, Settings, ShardId, ShardRequest,
+    Event, Growth, Itinerary, MILLISECOND, Message, NodeId, Request, RowName, SECOND, Settings, ShardId, ShardRequest,
     SplitStage, message::LeaderMessage,
 };
 use tidewater_simulator::{
@@ -23,7 +23,7 @@ fn times_at(wanted: SplitStage, cluster: &Cluster) -> usize {
 
 struct Scan {
     itinerary: Itinerary,
-    keys: Vec<String>,
+    keys: Vec<RowName>,
 }
 
 impl Scan {
@@ -33,7 +33,7 @@ impl Scan {
 
     fn request(&self) -> Option<Request> {
         let (shard, after) = self.itinerary.current()?.clone();
-        Some(Request::Shard(shard, ShardRequest::Scan { table: VALUES.name().into(), after }))
+        Some(Request::Shard(shard, ShardRequest::Scan(VALUES.scan_after(after))))
     }
 
     fn take(&mut self, response: &Response) {
@@ -53,10 +53,10 @@ impl Scan {
 fn a_scan_of_many_pages_meets_each_row_once_though_a_release_is_lost_between_two_of_them() {
     let mut stage = Stage::with(Settings { chunk_bytes: 512, ..Settings::default() });
     for route in 0..100 {
-        stage.start(&format!("row-{route}"), [Task { route, has_own_keys: true, ..step(ALPHA, [Put(1)]) }]);
+        stage.start(&format!("row-{route}"), [Task { route, ..step(ALPHA, [Put(1)]) }]);
     }
     stage.run_for(7 * SECOND);
-    let all: Vec<String> = stage.scan(ALPHA, VALUES.name()).unwrap().into_iter().map(|(key, _)| key).collect();
+    let all: Vec<RowName> = stage.scan(ALPHA, VALUES.name()).unwrap().into_iter().map(|(key, _)| key).collect();
     assert_eq!(all.len(), 100);
 
     // First pages are asked for all the time, so some come due while the release is logged and not saved.
@@ -106,7 +106,7 @@ fn a_new_shard_that_loses_its_first_moment_of_service_serves_again() {
     let child = stage.layout().shard_ids().last().unwrap();
     stage.stall_disks(child);
     for route in 0..10 {
-        stage.start(&format!("row-{route}"), [Task { route, has_own_keys: true, ..step(ALPHA, [Put(1)]) }]);
+        stage.start(&format!("row-{route}"), [Task { route, ..step(ALPHA, [Put(1)]) }]);
     }
     stage.run_for(4 * MILLISECOND);
     stage.cut_power(child);
@@ -119,7 +119,7 @@ fn a_new_shard_that_loses_its_first_moment_of_service_serves_again() {
 fn call_for(seconds: usize, stage: &mut Stage) {
     for number in 0..5 * seconds {
         let id = format!("call-{}", stage.now());
-        stage.start(&id, [Task { route: number as u8, has_own_keys: true, ..effect(ALPHA) }]);
+        stage.start(&id, [Task { route: number as u8, ..effect(ALPHA) }]);
         stage.run_for(SECOND / 5);
     }
 }

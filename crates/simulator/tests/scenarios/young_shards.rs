@@ -21,7 +21,7 @@ fn youth(seed: u64) {
     let (machines, dedicated) = dice.pick(&[(6, 6), (6, 6), (3, 3), (3, 0), (5, 0), (7, 0)]);
     let mut stage = Stage::just_started(machines, dedicated, Conditions::default(), settings.clone());
     let (mut tickets, mut confirmed, mut source) = (vec![], 0, None);
-    let row = |route| Task { route, has_own_keys: true, ..step(ALPHA, [Put(1)]) };
+    let row = |route| Task { route, ..step(ALPHA, [Put(1)]) };
     let mut next = 0;
     for life in 0..dice.below(3) {
         stage.run_for(2 * SECOND);
@@ -105,7 +105,7 @@ fn youth(seed: u64) {
     let story =
         format!("seed {seed}, slip {kind} of {victims:?} on {machines}/{dedicated}, restored {}", source.is_some());
     let bad = founders.iter().filter(|it| victims.contains(it) || left_out.contains(it)).count();
-    match stage.table("alpha", &VALUES) {
+    match stage.rows("alpha", &VALUES) {
         Ok(rows) => assert!(rows.len() >= confirmed, "{story}: it answers with {} of {confirmed} rows", rows.len()),
         Err(_) => assert!(!victims.is_empty() && bad > 1, "{story}: it waits for one bad disk"),
     }

@@ -43,7 +43,7 @@ static ORDER: Workflow<Vec<Part>, ()> = Workflow::new("shop", "order");
 static SHIP: Workflow<String, ()> = Workflow::new("depot", "ship");
 static APPROVAL: Signal<()> = Signal::new("approval");
 
-static HOLDS: Table<()> = Table::new("holds");
+static HOLDS: Table<()> = Table::nested("holds");
 static HOLD: Handler<String, ()> = Handler::new("bank", "hold", |state, name| {
     state.put(&HOLDS, &name, &());
     Ok(())

@@ -83,12 +83,6 @@ pub struct ShardReport {
     /// For such a shard that does not serve yet, the rows that it has got so far.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub filling_rows: Option<u64>,
-    /// The tables, counters and pools in which it has seen a row used for several keys. It is not split while there are any.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub shared_tables: Vec<String>,
-    /// For a new shard that stays empty for that reason, the shard that keeps its keys.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub refused_by: Option<String>,
 }
 
 /// `GET /v1/recoveries`
@@ -164,8 +158,6 @@ impl ShardReport {
             waiting_for_memory: Some(status.waiting_for_memory).filter(|&runs| runs > 0),
             split_from: layout.parent(status.shard).map(|(parent, _)| layout.shard(parent).name.clone()),
             filling_rows: status.filling,
-            shared_tables: status.shared_tables.clone(),
-            refused_by: status.refused_by.map(|shard| layout.shard(shard).name.clone()),
         }
     }
 }
@@ -196,7 +188,7 @@ mod tests {
         let layout = Layout::plan(&["a", "b", "c"].map(String::from), &[]).unwrap();
         let status = r#"{"shard": 0, "incarnation": 1, "replicas": [0, 1, 2], "caught_up": true, "waiting_for": [],
             "unchecked": [1], "diverged": [], "stopped": [], "unwell": [], "unsaved_entries": 0, "undecided_actions": 0,
-            "waiting_for_memory": 0, "shared_tables": []}"#;
+            "waiting_for_memory": 0}"#;
         let report = ShardReport::new(&layout, &serde_json::from_str(status).unwrap());
         assert_eq!(report.unchecked, [report.replicas[1].clone()]);
     }

@@ -20,7 +20,6 @@ pub fn status(report: &ClusterReport) -> String {
             (Some(_), _) if shard.filling_rows.is_some() => "FILLING",
             (Some(_), false) => "NOT CAUGHT UP",
             (Some(_), true) if shard.waiting_for_memory.is_some() => "SHORT OF MEMORY",
-            (Some(_), true) if shard.refused_by.is_some() => "SPLIT REFUSED",
             (Some(_), true) => "ok",
         };
         [

@@ -138,7 +138,7 @@ fn main() -> ExitCode {
         poison::an_abort_that_another_thread_sends_to_the_whole_process_blames_no_step,
         poison::a_node_that_must_restart_and_has_lost_its_program_ends,
         reshaping::shards_split_under_load_and_the_first_flags_still_resume_the_cluster,
-        reshaping::grow_refuses_to_split_a_shard_whose_keys_share_a_row_and_changes_nothing,
+        reshaping::a_step_that_uses_another_keys_row_pauses_its_run_and_holds_up_no_split,
         reshaping::a_machine_is_added_and_another_drained_under_load,
         reshaping::three_more_machines_become_a_second_copyset_with_half_of_the_leaders,
         reshaping::a_rolling_restart_under_load_brings_every_node_onto_the_new_build,

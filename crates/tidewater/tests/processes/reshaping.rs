@@ -123,15 +123,15 @@ pub fn shards_split_under_load_and_the_first_flags_still_resume_the_cluster() {
     assert_eq!(nodes.values().flatten().map(|node| node.outside_calls).sum::<u64>(), 0);
 }
 
-pub fn grow_refuses_to_split_a_shard_whose_keys_share_a_row_and_changes_nothing() {
+pub fn a_step_that_uses_another_keys_row_pauses_its_run_and_holds_up_no_split() {
     let site = Site::new();
     let (_up, info) = site.up("--shards 1");
-    (0..5).for_each(|order| assert_eq!(insist(&info, "PUT", &format!("/orders/gift-{order}")), "sent"));
-    site.run("grow --machines 4 --shards stock=2").ends_with(1, "stock/0 cannot be split: rows of `ribbons`");
-    assert_eq!(get::<ClusterReport>(&info, "/v1/cluster").shards.len(), 3);
+    assert_eq!(insist(&info, "PUT", "/orders/plain"), "sent");
+    assert_eq!(http("PUT", &format!("{}/orders/gift-0", info.ingress[0]), &info.token).0, 503);
+    site.run("workflows list").ends_with(0, "uses the row `red` of `ribbons`");
 
-    site.run("grow --shards orders=2").ends_with(0, "placing shards: 4 of 4");
-    site.run("grow --shards stock=2 --forget-shared-rows stock").ends_with(0, "placing shards: 5 of 5");
+    site.run("grow --shards stock=2").ends_with(0, "placing shards: 4 of 4");
+    assert_eq!(ask(&info, "GET", "/taken"), r#"["plain"]"#);
 }
 
 pub fn a_machine_is_added_and_another_drained_under_load() {

@@ -6,14 +6,14 @@ use axum::response::IntoResponse;
 use futures_util::{StreamExt, stream};
 use hyper::header::CONTENT_TYPE;
 use tidewater::{
-    Client, ClientError, Scan, Value,
+    Client, ClientError, RowName, Scan, Value,
     http::{Body, Problem},
 };
 use tokio::time::{Instant, sleep};
 
 use super::Reply;
 use crate::{
-    services::{car, cart, checkout_in, confirmation, fraud, hotel, loyalty, payment, pricing, seat_hold},
+    services::{car, cart, checkout_of, confirmation, fraud, hotel, loyalty, payment, pricing, seat_hold},
     wire::{END_LINE, RecordLine},
 };
 
@@ -39,7 +39,7 @@ pub async fn get(client: &Client, service: &str) -> Reply {
 /// Reads a page only when the client has taken the one before. If the first fails, the reply is a 503. If a later one
 /// does, the status has gone out already, so the stream stops short of its end line.
 async fn list<Record: Value + Send>(mut scan: Scan<Record>) -> Reply {
-    let first = lines(scan.next_page().await?.unwrap_or_default());
+    let first = lines(scan.next_rows().await?.unwrap_or_default());
     let rest = stream::unfold(Some(scan), async |scan| {
         let mut scan = scan?;
         match insist(&mut scan).await.ok()? {
@@ -51,10 +51,10 @@ async fn list<Record: Value + Send>(mut scan: Scan<Record>) -> Reply {
     Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(chunks)).into_response())
 }
 
-async fn insist<Record: Value>(scan: &mut Scan<Record>) -> Result<Option<Vec<(String, Record)>>, ClientError> {
+async fn insist<Record: Value>(scan: &mut Scan<Record>) -> Result<Option<Vec<(RowName, Record)>>, ClientError> {
     let deadline = Instant::now() + PATIENCE;
     loop {
-        match scan.next_page().await {
+        match scan.next_rows().await {
             Err(ClientError::Unavailable(_)) if Instant::now() < deadline => {}
             page => return page,
         }
@@ -62,10 +62,10 @@ async fn insist<Record: Value>(scan: &mut Scan<Record>) -> Result<Option<Vec<(St
     }
 }
 
-fn lines<Record: Value>(page: Vec<(String, Record)>) -> Vec<u8> {
+fn lines<Record: Value>(page: Vec<(RowName, Record)>) -> Vec<u8> {
     let mut lines = vec![];
-    for (key, record) in page {
-        let line = RecordLine { checkout: checkout_in(&key).into(), record };
+    for (row, record) in page {
+        let line = RecordLine { checkout: checkout_of(&row).into(), record };
         serde_json::to_writer(&mut lines, &line).expect("a record is valid JSON");
         lines.push(b'\n');
     }

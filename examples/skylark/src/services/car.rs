@@ -3,7 +3,7 @@
 use tidewater::{Failure, Handler, State, Table};
 
 use super::{
-    keys::record_key,
+    records::record_name,
     rentals::{self, Refusal},
     turns::{self, Turn},
 };
@@ -14,7 +14,7 @@ use crate::{
 };
 
 pub const SERVICE: &str = "car";
-pub const RECORDS: Table<CarRecord> = Table::new("records");
+pub const RECORDS: Table<CarRecord> = Table::nested("records");
 
 /// The car's is the last price, so this step's result is what there is to pay.
 pub const HOLD: Handler<Trip, Charge> = Handler::new(SERVICE, "hold", hold);
@@ -29,17 +29,17 @@ fn hold(state: &mut State, mut trip: Trip) -> Result<Charge, Failure> {
             Refusal::Unknown => Reason::UnknownCar,
             Refusal::AllHeld => Reason::NoCar,
         })?;
-        state.put(&RECORDS, &record_key(state, &trip.checkout), &CarRecord { car });
+        state.put(&RECORDS, &record_name(state, &trip.checkout), &CarRecord { car });
     }
     let Trip { checkout, card, flight, seats, subtotal, points, .. } = trip;
     Ok(Charge { checkout, card, amount: subtotal.saturating_sub(points), flight, seats })
 }
 
 fn release(state: &mut State, checkout: Checkout) -> Result<(), Failure> {
-    let key = record_key(state, &checkout.id);
-    if let Some(CarRecord { car }) = state.get(&RECORDS, &key) {
+    let name = record_name(state, &checkout.id);
+    if let Some(CarRecord { car }) = state.get(&RECORDS, &name) {
         rentals::release(state, &car);
-        state.delete(&RECORDS, &key);
+        state.delete(&RECORDS, &name);
     }
     Ok(())
 }

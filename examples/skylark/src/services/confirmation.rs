@@ -2,20 +2,20 @@
 
 use tidewater::{Failure, Handler, RunId, State, Table};
 
-use super::keys::record_key;
+use super::records::name_under_checkout;
 use crate::{
     order::{Booking, Paid},
     wire::{ConfirmationRecord, Id},
 };
 
 pub const SERVICE: &str = "confirmation";
-pub const RECORDS: Table<ConfirmationRecord> = Table::new("records");
+pub const RECORDS: Table<ConfirmationRecord> = Table::nested("records");
 
 pub const CONFIRM: Handler<Paid, Booking> = Handler::new(SERVICE, "confirm", confirm);
 
-fn confirm(state: &mut State, Paid { checkout, seats, amount }: Paid) -> Result<Booking, Failure> {
+fn confirm(state: &mut State, Paid { seats, amount, .. }: Paid) -> Result<Booking, Failure> {
     let record = ConfirmationRecord { booking: booking_code(state.step().expect("only a workflow confirms").run) };
-    state.put(&RECORDS, &record_key(state, &checkout), &record);
+    state.put(&RECORDS, &name_under_checkout(state), &record);
     Ok(Booking { code: record.booking, seats, amount })
 }
 

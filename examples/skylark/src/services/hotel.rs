@@ -3,7 +3,7 @@
 use tidewater::{Failure, Handler, State, Table};
 
 use super::{
-    keys::record_key,
+    records::record_name,
     rentals::{self, Refusal},
     turns::{self, Turn},
 };
@@ -13,7 +13,7 @@ use crate::{
 };
 
 pub const SERVICE: &str = "hotel";
-pub const RECORDS: Table<HotelRecord> = Table::new("records");
+pub const RECORDS: Table<HotelRecord> = Table::nested("records");
 
 pub const HOLD: Handler<Trip, Trip> = Handler::new(SERVICE, "hold", hold);
 pub const RELEASE: Handler<Checkout, ()> = Handler::new(SERVICE, "release", release);
@@ -27,16 +27,16 @@ fn hold(state: &mut State, mut trip: Trip) -> Result<Trip, Failure> {
             Refusal::Unknown => Reason::UnknownHotel,
             Refusal::AllHeld => Reason::NoRoom,
         })?;
-        state.put(&RECORDS, &record_key(state, &trip.checkout), &HotelRecord { hotel });
+        state.put(&RECORDS, &record_name(state, &trip.checkout), &HotelRecord { hotel });
     }
     Ok(trip)
 }
 
 fn release(state: &mut State, checkout: Checkout) -> Result<(), Failure> {
-    let key = record_key(state, &checkout.id);
-    if let Some(HotelRecord { hotel }) = state.get(&RECORDS, &key) {
+    let name = record_name(state, &checkout.id);
+    if let Some(HotelRecord { hotel }) = state.get(&RECORDS, &name) {
         rentals::release(state, &hotel);
-        state.delete(&RECORDS, &key);
+        state.delete(&RECORDS, &name);
     }
     Ok(())
 }

@@ -2,7 +2,7 @@
 
 use tidewater::{Counter, Failure, Handler, State, Table};
 
-use super::keys::record_key;
+use super::records::record_name;
 use crate::{
     order::{Checkout, Trip},
     wire::{Id, LoyaltyRecord, Reason},
@@ -10,7 +10,7 @@ use crate::{
 
 pub const SERVICE: &str = "loyalty";
 pub const OPENING_BALANCE: u64 = 1000;
-pub const RECORDS: Table<LoyaltyRecord> = Table::new("records");
+pub const RECORDS: Table<LoyaltyRecord> = Table::nested("records");
 const SPENT: Counter = Counter::new("spent");
 
 pub const SPEND: Handler<Trip, Trip> = Handler::new(SERVICE, "spend", spend);
@@ -24,15 +24,15 @@ fn spend(state: &mut State, mut trip: Trip) -> Result<Trip, Failure> {
     } else if points > OPENING_BALANCE || !state.take(&SPENT, &traveler, points, OPENING_BALANCE) {
         return Err(Reason::NotEnoughPoints.into());
     }
-    state.put(&RECORDS, &record_key(state, &trip.checkout), &LoyaltyRecord { traveler, points });
+    state.put(&RECORDS, &record_name(state, &trip.checkout), &LoyaltyRecord { traveler, points });
     Ok(trip)
 }
 
 fn refund(state: &mut State, checkout: Checkout) -> Result<(), Failure> {
-    let key = record_key(state, &checkout.id);
-    if let Some(LoyaltyRecord { traveler, points }) = state.get(&RECORDS, &key) {
+    let name = record_name(state, &checkout.id);
+    if let Some(LoyaltyRecord { traveler, points }) = state.get(&RECORDS, &name) {
         state.give_back(&SPENT, &traveler, points);
-        state.delete(&RECORDS, &key);
+        state.delete(&RECORDS, &name);
     }
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! The nine services, each with its own state.
 //!
-//! Whatever strangers share (seats, rooms, cars) is in escrow, and whatever a checkout writes is under its own key. So
+//! Whatever strangers share (seats, rooms, cars) is in escrow, and whatever a checkout writes has a name of its own. So
 //! no checkout depends on another's unsaved work, and a crash rewinds only those whose own work was lost.
 
 pub mod car;
@@ -8,15 +8,15 @@ pub mod cart;
 pub mod confirmation;
 pub mod fraud;
 pub mod hotel;
-mod keys;
 pub mod loyalty;
 pub mod payment;
 pub mod pricing;
+mod records;
 mod rentals;
 pub mod seat_hold;
 mod turns;
 
-pub use keys::checkout_in;
+pub use records::checkout_of;
 use tidewater::Failure;
 pub use turns::Turn;
 

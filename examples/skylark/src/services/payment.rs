@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use tidewater::{Effect, Failure, Outside, State, Table, Unclear};
 
-use super::keys::record_key;
+use super::records::name_under_checkout;
 use crate::{
     gateway::{Charge, ChargeStatus},
     order::Paid,
@@ -14,8 +14,10 @@ use crate::{
 };
 
 pub const SERVICE: &str = "payment";
-/// The first charge with each id is kept under the bare id, so that a later one can find it.
-pub const RECORDS: Table<PaymentRecord> = Table::new("records");
+/// A scan of this table lists every charge, those in `FIRST_RECORDS` too.
+pub const RECORDS: Table<PaymentRecord> = Table::nested("records");
+/// The first charge with each id is named by the id alone, so that a later one finds it with one read.
+const FIRST_RECORDS: Table<PaymentRecord> = Table::new(RECORDS.name());
 
 pub const CHARGE: Effect<Charge, Answer, Paid> = Effect::new(SERVICE, "charge", record).with_small_results();
 
@@ -54,7 +56,7 @@ impl<Gateway: Outside<Charge, ChargeStatus>> Outside<Charge, Answer> for Asking<
 
 fn record(state: &mut State, charge: Charge, answer: Answer) -> Result<Paid, Failure> {
     let Charge { checkout, amount, seats, .. } = charge;
-    let is_reused = state.get(&RECORDS, &checkout).is_some();
+    let is_reused = state.get(&FIRST_RECORDS, &checkout).is_some();
     let status = match answer {
         Answer::ToResolve(status) if is_reused && status != ChargeStatus::Closed => {
             return Err(Failure::new(
@@ -63,8 +65,12 @@ fn record(state: &mut State, charge: Charge, answer: Answer) -> Result<Paid, Fai
         }
         Answer::ToCharge(status) | Answer::ToResolve(status) => status,
     };
-    let key = if is_reused { &record_key(state, &checkout) } else { checkout.as_str() };
-    state.put(&RECORDS, key, &PaymentRecord { amount, status });
+    let record = PaymentRecord { amount, status };
+    if is_reused {
+        state.put(&RECORDS, &name_under_checkout(state), &record);
+    } else {
+        state.put(&FIRST_RECORDS, &checkout, &record);
+    }
     match status {
         ChargeStatus::Approved => Ok(Paid { checkout, seats, amount }),
         ChargeStatus::Declined => Err(Failure::from(Reason::Declined).keeping_writes()),

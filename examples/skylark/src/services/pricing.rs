@@ -3,7 +3,7 @@
 use tidewater::{Failure, Handler, State, Table};
 
 use super::{
-    keys::record_key,
+    records::record_name,
     turns::{self, Turn},
 };
 use crate::{
@@ -12,7 +12,7 @@ use crate::{
 };
 
 pub const SERVICE: &str = "pricing";
-pub const RECORDS: Table<PricingRecord> = Table::new("records");
+pub const RECORDS: Table<PricingRecord> = Table::nested("records");
 /// A flight with no row here still has its opening price.
 const PRICES: Table<Cents> = Table::new("prices");
 
@@ -24,7 +24,7 @@ pub const SHOW: Handler<Id, Option<Cents>> = Handler::new(SERVICE, "show", show)
 
 fn quote(state: &mut State, (trip, opening_price): (Trip, Cents)) -> Result<Trip, Failure> {
     let fare = state.get(&PRICES, &trip.flight).unwrap_or(opening_price) * trip.seats.len() as u64;
-    state.put(&RECORDS, &record_key(state, &trip.checkout), &PricingRecord { fare });
+    state.put(&RECORDS, &record_name(state, &trip.checkout), &PricingRecord { fare });
     Ok(Trip { subtotal: fare, ..trip })
 }
 

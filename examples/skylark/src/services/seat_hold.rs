@@ -3,14 +3,14 @@
 use serde::{Deserialize, Serialize};
 use tidewater::{Failure, Handler, Pool, State, Table};
 
-use super::{Turn, keep_capacity, keys::record_key};
+use super::{Turn, keep_capacity, records::record_name};
 use crate::{
     order::{Checkout, Order, Seating, Trip},
     wire::{Cents, Id, Reason, SeatRecord, Seats, Stock},
 };
 
 pub const SERVICE: &str = "seat-hold";
-pub const RECORDS: Table<SeatRecord> = Table::new("records");
+pub const RECORDS: Table<SeatRecord> = Table::nested("records");
 const FLIGHTS: Table<Flight> = Table::new("flights");
 const SEATS: Pool = Pool::new("seats");
 
@@ -36,7 +36,7 @@ fn hold(state: &mut State, Checkout { id, order }: Checkout) -> Result<(Trip, Ce
     let Order { traveler, card, flight, seats, hotel, car, points } = order;
     let Flight { capacity, opening_price, .. } = state.get(&FLIGHTS, &flight).ok_or(Reason::UnknownFlight)?;
     let record = SeatRecord { seats: take_seats(state, &flight, capacity, seats)?, flight };
-    state.put(&RECORDS, &record_key(state, &id), &record);
+    state.put(&RECORDS, &record_name(state, &id), &record);
     let SeatRecord { flight, seats } = record;
     Ok((Trip { checkout: id, traveler, card, flight, seats, hotel, car, points, subtotal: 0 }, opening_price))
 }
@@ -57,10 +57,10 @@ fn take_seats(state: &mut State, flight: &str, capacity: u32, seating: Seating) 
 }
 
 fn release(state: &mut State, checkout: Checkout) -> Result<(), Failure> {
-    let key = record_key(state, &checkout.id);
-    if let Some(SeatRecord { flight, seats }) = state.get(&RECORDS, &key) {
+    let name = record_name(state, &checkout.id);
+    if let Some(SeatRecord { flight, seats }) = state.get(&RECORDS, &name) {
         state.put_back(&SEATS, &flight, &seats);
-        state.delete(&RECORDS, &key);
+        state.delete(&RECORDS, &name);
     }
     Ok(())
 }

@@ -8,7 +8,7 @@ use std::{
 use skylark::{
     gateway::ChargeStatus,
     order::{Booking, Order},
-    services::{car, cart, checkout_in, confirmation, fraud, hotel, loyalty, payment, pricing, seat_hold},
+    services::{car, cart, checkout_of, confirmation, fraud, hotel, loyalty, payment, pricing, seat_hold},
     wire::{Id, Reason},
     workflows::checkout::Ending,
 };
@@ -119,14 +119,10 @@ impl Books<'_> {
         fact: impl Fn(Record) -> Fact,
         due: impl Fn(&Ending) -> Option<Fact>,
     ) -> Result<(), Violation> {
-        let (mut rows, mut found) = (BTreeMap::new(), BTreeMap::new());
-        for shard in self.cluster.layout().service(service).expect("Skylark has this service").shards.clone() {
-            rows.extend(self.cluster.scan(shard, table.name())?);
-        }
-        for (key, bytes) in rows {
-            let record = fact(value::decode(&bytes).expect("a record decodes"));
-            let other = found.insert(checkout_in(&key).to_string(), record);
-            agree(&format!("{service}'s other record of {key}"), other, None)?;
+        let mut found = BTreeMap::new();
+        for (row, record) in self.cluster.rows(service, table)? {
+            let other = found.insert(checkout_of(&row).to_string(), fact(record));
+            agree(&format!("{service}'s other record of {row:?}"), other, None)?;
         }
         for (id, ending) in self.checkouts {
             agree(&format!("{service}'s record of {id}"), found.remove(id), due(ending))?;

@@ -3,7 +3,7 @@
 mod audit;
 mod guests;
 
-use old_folders::Site;
+use old_folders::{Site, eventually};
 
 const LODGE: &str = env!("CARGO_BIN_EXE_lodge");
 
@@ -58,8 +58,27 @@ fn released_runs_whose_inputs_are_kept_as_digests_finish() {
 }
 
 #[test]
-fn a_released_cluster_whose_keys_shared_a_row_loses_nothing() {
-    finish("6f4629af/shared-row");
+fn a_released_cluster_whose_keys_shared_a_row_pauses_those_steps_and_loses_nothing() {
+    let site = Site::unpack(LODGE, "6f4629af/shared-row");
+    let (runs, old_calls, cluster) = (site.runs(), site.outside().calls(), site.up(""));
+    guests::check_that_none_is_lost(&cluster, &runs);
+    for id in runs.keys().filter(|id| id.starts_with("suite")) {
+        cluster.json("PUT", &format!("/v1/workflows/desk/stay/{id}/signals/go/first"), &" go".into());
+    }
+    let paused = || cluster.get("/v1/runs").to_string().matches("the row `suite` of `suites`").count();
+    eventually("both guests are paused", || (paused() == 2).then_some(()));
+    // The release refused to split this shard. The row is there for the key that names it, before a split and after.
+    assert_eq!(cluster.get("/v1/queries/rooms/suite/suite"), 2);
+    site.run("grow --dir cluster --shards 4");
+    assert_eq!(cluster.get("/v1/queries/rooms/suite/suite"), 2);
+    cluster.stop();
+
+    std::fs::write(site.path("own-suites"), "").unwrap();
+    let cluster = site.up("");
+    let outcomes = guests::finish(&cluster, &runs);
+    guests::check_outcomes(&runs, &outcomes);
+    audit::check_rooms(&cluster, &outcomes);
+    audit::check_calls(&runs, &outcomes, &old_calls, &site.outside().calls());
 }
 
 #[test]

@@ -31,6 +31,7 @@ pub use self::{
 use super::{
     chain::{listener, next_hop, origin},
     executor::{Executor, Footprint, Job, Then},
+    workflows::report_refusal,
 };
 pub use crate::message::{IntentId, Testimony};
 use crate::{
@@ -391,7 +392,11 @@ impl Effects {
             (outcome, footprint) => {
                 let call = self.end(step);
                 self.rooms.answered(handler, call.called.map_or(0, |called| context.now - called));
-                self.conclude(call, outcome, footprint, executor, context);
+                match footprint.refusal {
+                    // The intent stays, so the step's next copy asks the outside for the answer again.
+                    Some(why) => report_refusal(executor.shard(), &call.chain, why, context),
+                    None => self.conclude(call, outcome, footprint, executor, context),
+                }
             }
         }
     }

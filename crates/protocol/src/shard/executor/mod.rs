@@ -1,6 +1,7 @@
 //! The only writer of a leader's log and state machine. It runs ahead of the disks, and so it keeps the barrier too.
 //!
 //! - [`steps`] runs a handler in a [`transaction`] over [`versions`] and [`escrow`], and hands its result on.
+//! - [`flat_rows`] finds the rows that were written before their table was nested.
 //! - [`large_results`] puts off those that it has no memory for, and [`queries`] reads for clients.
 //! - [`open_entry`] gathers what is logged, and [`timeline`] times some of it for operators.
 //! - [`waiting`] is this shard's barrier, [`parked`] bounds the steps at it, and [`notices`] opens those of other shards.
@@ -9,13 +10,13 @@
 //! It knows nothing of running workflows, open calls or splits. Their owners call it, and it never calls them.
 
 mod escrow;
+mod flat_rows;
 mod gossip;
 mod large_results;
 mod notices;
 mod open_entry;
 mod parked;
 mod queries;
-mod sharing;
 mod steps;
 mod timeline;
 mod touched;
@@ -30,8 +31,8 @@ use bytes::Bytes;
 use smallvec::smallvec;
 
 use self::{
-    large_results::LargeResults, open_entry::OpenEntry, parked::Parked, sharing::Deleted, timeline::Timeline,
-    verdicts::Sweeps, versions::Versions,
+    large_results::LargeResults, open_entry::OpenEntry, parked::Parked, timeline::Timeline, verdicts::Sweeps,
+    versions::Versions,
 };
 pub use self::{
     large_results::{ResultBytes, SMALL_RESULT_BYTES},
@@ -56,7 +57,6 @@ pub struct Executor {
     /// Kept for its capacity.
     scratch: Vec<u8>,
     versions: Versions,
-    deleted: Deleted,
     barrier: Barrier<Then>,
     parked: Parked,
     large_results: LargeResults,
@@ -82,7 +82,6 @@ impl Executor {
             open: OpenEntry::default(),
             scratch: vec![],
             versions,
-            deleted: Deleted::default(),
             barrier: Barrier::default(),
             parked: Parked::default(),
             watchers: BTreeSet::new(),
@@ -226,9 +225,5 @@ impl Executor {
 
     pub fn take_changed_keys(&mut self) -> impl Iterator<Item = Bytes> + use<> {
         self.state_machine.rows.take_watched_changes()
-    }
-
-    pub fn take_staying_keys(&mut self) -> impl Iterator<Item = Bytes> + use<> {
-        self.state_machine.rows.take_staying_changes()
     }
 }

@@ -1,17 +1,15 @@
 //! Reading for clients. Every answer is either a settled fact that can never change, or waits at the barrier.
 
-use bytes::Bytes;
-
 use super::{Executor, Job, Then, versions::written_key};
 use crate::{
-    HandlerId, Response, ShardRequest, Slot, Trace,
-    application::table_prefix,
+    HandlerId, Response, Scan, ShardRequest, Slot, Trace,
     backup::Terms,
     codec,
     context::{Context, StoreReader},
     message::ClientId,
+    row_key::{self, Kind},
     speculation::Tag,
-    state_machine::{EndedRun, Ending, key_after},
+    state_machine::{EndedRun, Ending},
 };
 
 impl Executor {
@@ -19,12 +17,13 @@ impl Executor {
     pub fn query(
         &mut self,
         client: ClientId,
-        (handler, slot): (HandlerId, Slot),
+        (handler, key, slot): (HandlerId, &str, Slot),
         input: &[u8],
         request: ShardRequest,
         context: &mut Context,
     ) {
-        let (outcome, read) = self.execute(Job { handler, slot, step: None, has_waited: false }, (input, &[]), context);
+        let job = Job { handler, key, slot, step: None, has_waited: false };
+        let (outcome, read) = self.execute(job, (input, &[]), context);
         let point = self.fresh_point(context);
         if let Some(transcript) = read.transcript {
             context.trace(|| Trace::Queried { point, handler, transcript });
@@ -33,9 +32,9 @@ impl Executor {
         self.wait(read.tag.with(point), false, then, context);
     }
 
-    pub fn begin_scan(&mut self, client: ClientId, table: String, after: Option<String>, context: &mut Context) {
-        let tag = self.undecided_in(&table).with(self.fresh_point(context));
-        self.wait(tag, false, Then::Scan { client, table, after }, context);
+    pub fn begin_scan(&mut self, client: ClientId, scan: Scan, context: &mut Context) {
+        let tag = self.undecided_in(&scan.table).with(self.fresh_point(context));
+        self.wait(tag, false, Then::Scan { client, scan }, context);
     }
 
     /// How the workflow with this key ended, and what a restore has listed if it put the id in doubt.
@@ -64,7 +63,7 @@ impl Executor {
     }
 
     fn undecided_in(&self, table: &str) -> Tag {
-        let (prefix, mut tag) = (table_prefix(table), Tag::default());
+        let (prefix, mut tag) = (row_key::flat(table, Kind::Table, ""), Tag::default());
         for action in self.state_machine.head.undecided.values() {
             if action.view().writes().any(|(write, _)| written_key(&write).is_some_and(|key| key.starts_with(&prefix)))
             {
@@ -75,13 +74,12 @@ impl Executor {
     }
 
     /// All that the table held undecided when the request came has been decided since.
-    pub fn answer_scan(&self, client: ClientId, table: &str, after: Option<String>, context: &mut Context) {
-        let prefix = table_prefix(table);
-        let first = after.map_or_else(|| prefix.clone(), |after| key_after(&[&prefix, after.as_bytes()].concat()));
-        let (slots, bytes) = (self.state_machine.slots(&context.layout), context.settings.chunk_bytes / 2);
-        let (rows, more) = self.state_machine.rows.page(slots, &prefix, &first, bytes, &mut context.store);
-        let named = |(key, value): (Bytes, Bytes)| (String::from_utf8_lossy(&key[prefix.len()..]).into_owned(), value);
+    pub fn answer_scan(&self, client: ClientId, scan: &Scan, context: &mut Context) {
+        let (env, _, store) = context.for_reading();
+        let (slots, bytes) = (self.state_machine.slots(&env.layout), env.settings.chunk_bytes / 2);
+        let is_own_key = |key: &str| slots.contains(env.layout.slot_of(self.shard, key));
+        let (rows, more) = self.state_machine.rows.page_of_table(scan, (slots, is_own_key), bytes, store);
         let children = context.layout.children(self.shard, self.state_machine.head.share.depth).collect();
-        context.respond(client, Response::Page { rows: rows.into_iter().map(named).collect(), more, children });
+        context.respond(client, Response::Page { rows, more, children });
     }
 }

@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{
     Action, Failure, HandlerId, Outcome, ShardId, Slot, State, StepId, Transcript,
-    application::check_size,
+    application::{Access, check_size},
     context::{Context, Environment},
     message::{ChainResult, Handoff, LeaderMessage, Return},
     quarantine::Ruling,
@@ -23,18 +23,19 @@ use crate::{
 };
 
 /// What a handler is run for.
-pub struct Job {
+pub struct Job<'a> {
     pub handler: HandlerId,
+    pub key: &'a str,
     pub slot: Slot,
     /// `None` for a query.
     pub step: Option<StepId>,
     pub has_waited: bool,
 }
 
-impl Job {
-    pub fn step(chain: &Handoff) -> Job {
-        let hop = next_hop(chain);
-        Job { handler: hop.handler, slot: hop.slot, step: Some(chain.step()), has_waited: chain.has_waited }
+impl Job<'_> {
+    pub fn step(chain: &Handoff) -> Job<'_> {
+        let (hop, key) = (next_hop(chain), chain.keys.first());
+        Job { handler: hop.handler, key, slot: hop.slot, step: Some(chain.step()), has_waited: chain.has_waited }
     }
 }
 
@@ -45,25 +46,31 @@ impl Executor {
         self.versions.dedup(step).map(|number| self.state_machine.head.undecided[number].full_tag())
     }
 
-    /// For a step that has not run before.
-    pub fn run_handler(&mut self, mut chain: Box<Handoff>, context: &mut Context) {
+    /// For a step that has not run before. If this build refuses it, gives it back with the reason.
+    pub fn run_handler(
+        &mut self,
+        mut chain: Box<Handoff>,
+        context: &mut Context,
+    ) -> Result<(), (Box<Handoff>, String)> {
         match self.execute(Job::step(&chain), (&chain.input, &[]), context) {
             (_, Footprint { wait_for: Some(tag), .. }) => {
                 chain.has_waited = true;
                 self.park(chain, tag, context);
             }
+            (_, Footprint { refusal: Some(why), .. }) => return Err((chain, why)),
             (outcome, _) if !self.has_memory_for(&chain, size_of(&outcome), context) => {}
             (outcome, footprint) => {
                 self.log_step(&mut chain, &outcome, footprint, context);
                 self.hand_on(chain, outcome, context);
             }
         }
+        Ok(())
     }
 
     /// Runs a handler on its input and, for an effect, the outside's answer. Its action is not logged yet.
     pub fn execute(
         &mut self,
-        Job { handler, slot, step, has_waited }: Job,
+        Job { handler, key, slot, step, has_waited }: Job,
         (input, answer): (&[u8], &[u8]),
         context: &mut Context,
     ) -> (Outcome, Footprint) {
@@ -78,28 +85,25 @@ impl Executor {
         let (env, fates, store) = context.for_reading();
         let (application, is_traced) = (&env.application, env.settings.trace);
         let (state_machine, versions) = (&mut self.state_machine, &self.versions);
-        let mut transaction = Transaction {
-            state_machine,
-            versions,
-            env,
-            fates,
-            store,
-            footprint: Footprint::default(),
-            touched: Default::default(),
-            has_waited,
+        let mut transaction =
+            Transaction { state_machine, versions, env, fates, store, footprint: Footprint::default(), has_waited };
+        let run = |access: &mut dyn Access| {
+            application.run_step(handler, &mut State { access, step, key, slot }, input, answer)
         };
         let mut outcome = if is_traced {
-            let transcript = Transcript::record(application, handler, step, (input, answer), &mut transaction);
+            let transcript = Transcript::record((input, answer), &mut transaction, run);
             transaction.footprint.transcript.insert(Box::new(transcript)).outcome.clone()
         } else {
-            application.run_step(handler, &mut State { access: &mut transaction, step }, input, answer)
+            run(&mut transaction)
         };
-        let Transaction { mut footprint, touched, .. } = transaction;
+        let mut footprint = transaction.footprint;
         let written: usize = footprint.writes.iter().map(Write::size).sum();
         let returned = outcome.as_ref().map_or(0, |output| output.len());
-        let sharing = self.note_sharing(&touched, slot, context);
-        footprint.transcript.iter_mut().filter(|_| sharing.is_err()).for_each(|transcript| transcript.uses.clear());
-        if let Err(failure) = sharing.and(check_size("what the step writes and returns", written + returned)) {
+        let checked = match &footprint.refusal {
+            Some(why) => Err(Failure::defect(format!("`{}` {why}", application.name_of(handler)))),
+            None => check_size("what the step writes and returns", written + returned),
+        };
+        if let Err(failure) = checked {
             outcome = Err(if context.application.is_effect(handler) { failure.after_call() } else { failure });
             footprint.transcript.iter_mut().for_each(|transcript| transcript.outcome = outcome.clone());
         }
@@ -123,7 +127,6 @@ impl Executor {
         let dedup = DedupRecord::Done { handler, outcome: outcome.clone() };
         writes.push(Write::Remember { position: step.position, dedup });
         let (tag, slot) = (chain.trail.tag.clone(), next_hop(chain).slot);
-        self.note_deletions(&writes, slot);
         let record = Record { tag, after: used, origin: Some(origin(&chain.trail)), writes, slot };
         self.act(
             record,
@@ -145,6 +148,7 @@ impl Executor {
 
     pub fn hand_on(&mut self, mut chain: Box<Handoff>, outcome: Outcome, context: &mut Context) {
         let hop = chain.ahead.pop().expect("a chain on its way has a step ahead");
+        chain.keys.drop_first();
         (chain.trail.previous, chain.trail.action_count) = (self.shard, self.action_count());
         chain.has_waited = false;
         chain.done += u32::from(outcome.is_ok());

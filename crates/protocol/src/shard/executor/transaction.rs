@@ -8,6 +8,7 @@ use crate::{
     Outcome, Transcript,
     application::{Access, VALUE_BYTES},
     context::{Environment, StoreReader},
+    row_key::Kind,
     speculation::{Fate, Fates, Tag},
     state_machine::{Items, StateMachine, Write, Writes},
 };
@@ -37,6 +38,8 @@ pub struct Footprint {
     /// If set, a step's run counts for nothing, and is repeated once this is decided. A query need not wait, since it
     /// leaves nothing behind that others could build on.
     pub wait_for: Option<Tag>,
+    /// If set, this build cannot carry the step out, and says why. Nothing is logged, and the step is sent again.
+    pub refusal: Option<String>,
     /// Only while tracing.
     pub transcript: Option<Box<Transcript>>,
 }
@@ -58,19 +61,11 @@ pub struct Transaction<'a> {
     pub fates: &'a Fates,
     pub store: &'a mut StoreReader,
     pub footprint: Footprint,
-    /// Every key that it has read or written, some more than once.
-    pub touched: SmallVec<[Bytes; 4]>,
     /// Whether an earlier run of this step has waited for all that was stale then.
     pub has_waited: bool,
 }
 
 impl<'a> Transaction<'a> {
-    fn touch(&mut self, key: &Bytes) {
-        if self.touched.last() != Some(key) {
-            self.touched.push(key.clone());
-        }
-    }
-
     pub fn writers(&self, key: &[u8]) -> Option<&'a Writers> {
         self.versions.writers(key)
     }
@@ -122,6 +117,22 @@ impl<'a> Transaction<'a> {
         self.build_on(newest);
         Some(newest)
     }
+
+    fn read(&mut self, key: &[u8]) -> Option<Bytes> {
+        if let Some(own) = last_set(&self.footprint.writes, key) {
+            return own.clone();
+        }
+        match self.read_version(key) {
+            Some(writer) => last_set(&self.state_machine.head.undecided[writer].record().writes, key)?.clone(),
+            None => self.state_machine.rows.get(key, self.store),
+        }
+    }
+
+    fn write(&mut self, key: Bytes, value: Option<Bytes>) {
+        // A write also depends on its key's undecided versions, which keeps them in one line. It never reads the store.
+        self.read_version(&key);
+        self.footprint.writes.push(Write::Set { key, value });
+    }
 }
 
 fn last_set<'a>(writes: &'a [Write], sought: &[u8]) -> Option<&'a Option<Bytes>> {
@@ -133,25 +144,20 @@ fn last_set<'a>(writes: &'a [Write], sought: &[u8]) -> Option<&'a Option<Bytes>>
 
 impl Access for Transaction<'_> {
     fn get(&mut self, key: &Bytes) -> Option<Bytes> {
-        self.touch(key);
-        if let Some(own) = last_set(&self.footprint.writes, key) {
-            return own.clone();
-        }
-        match self.read_version(key) {
-            Some(writer) => last_set(&self.state_machine.head.undecided[writer].record().writes, key)?.clone(),
-            None => self.state_machine.rows.get(key, self.store),
-        }
+        self.read(key).or_else(|| self.flat_row_of(key, Kind::Table).and_then(|flat| self.read(&flat)))
     }
 
     fn set(&mut self, key: Bytes, value: Option<Bytes>) {
-        self.touch(&key);
-        // A write also reads its key, which keeps each key's versions in one line.
-        self.read_version(&key);
-        self.footprint.writes.push(Write::Set { key, value });
+        if value.is_none()
+            && let Some(flat) = self.flat_row_of(&key, Kind::Table)
+        {
+            self.write(flat, None);
+        }
+        self.write(key, value);
     }
 
     fn take(&mut self, key: Bytes, amount: i64, limit: i64) -> bool {
-        self.touch(&key);
+        let key = self.escrow_row(key, Kind::Counter);
         let fits = self.fits(&key, amount.into(), limit.into());
         if fits && amount != 0 {
             self.footprint.writes.push(Write::Add { key, amount });
@@ -160,20 +166,20 @@ impl Access for Transaction<'_> {
     }
 
     fn give_back(&mut self, key: Bytes, amount: i64) {
-        self.touch(&key);
+        let key = self.escrow_row(key, Kind::Counter);
         if amount != 0 {
             self.footprint.writes.push(Write::Add { key, amount: -amount });
         }
     }
 
     fn used(&mut self, key: &Bytes) -> i64 {
-        self.touch(key);
+        let key = &self.escrow_row(key.clone(), Kind::Counter);
         let used = self.state_machine.rows.counter(key, self.store) + self.exact_change(key);
         used.clamp(i64::MIN.into(), i64::MAX.into()) as i64
     }
 
     fn take_any(&mut self, key: Bytes, count: usize, capacity: u32) -> Option<Vec<u32>> {
-        self.touch(&key);
+        let key = self.escrow_row(key, Kind::Pool);
         if count > capacity as usize {
             return None;
         }
@@ -185,7 +191,7 @@ impl Access for Transaction<'_> {
     }
 
     fn take_these(&mut self, key: Bytes, items: &[u32]) -> bool {
-        self.touch(&key);
+        let key = self.escrow_row(key, Kind::Pool);
         let mut sorted = Items::from_slice(items);
         sorted.sort_unstable();
         let is_repeated = sorted.windows(2).any(|pair| pair[0] == pair[1]);
@@ -197,15 +203,19 @@ impl Access for Transaction<'_> {
     }
 
     fn put_back(&mut self, key: Bytes, items: &[u32]) {
-        self.touch(&key);
+        let key = self.escrow_row(key, Kind::Pool);
         let held = self.held_among(&key, items);
         self.mark(key, held, false);
     }
 
     fn taken(&mut self, key: &Bytes) -> u64 {
-        self.touch(key);
+        let key = &self.escrow_row(key.clone(), Kind::Pool);
         let settled: u64 =
             self.state_machine.rows.pool(key, self.store).iter().map(|range| range.end - range.start).sum();
         (i128::from(settled) + self.exact_change(key)) as u64
+    }
+
+    fn refuse(&mut self, why: &str) {
+        self.footprint.refusal.get_or_insert_with(|| why.into());
     }
 }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use super::Executor;
 use crate::{
-    Message, NodeId, Response, RunId, ShardId, ShardRequest, StepId,
+    Message, NodeId, Response, RunId, Scan, ShardId, ShardRequest, StepId,
     context::Context,
     message::{ClientId, Handoff, LeaderMessage},
     speculation::{Fate, Fates, Tag},
@@ -45,8 +45,7 @@ pub enum Then {
     },
     Scan {
         client: ClientId,
-        table: String,
-        after: Option<String>,
+        scan: Scan,
     },
     Send {
         to: NodeId,

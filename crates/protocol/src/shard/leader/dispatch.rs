@@ -9,7 +9,7 @@ use crate::{
     shard::{
         chain::{next_hop, trail_of, without_tag},
         executor::Then,
-        workflows::refuse_unsupported,
+        workflows::{refuse_unsupported, report_refusal},
     },
     speculation::Fate,
     state_machine::DedupRecord,
@@ -72,7 +72,11 @@ impl Leader {
             (None, Some(kind @ (StepKind::AtMostOnce | StepKind::Idempotent))) => {
                 effects.intend(chain, kind, executor, context);
             }
-            (None, Some(StepKind::Handler)) => executor.run_handler(chain, context),
+            (None, Some(StepKind::Handler)) => {
+                if let Err((chain, why)) = executor.run_handler(chain, context) {
+                    report_refusal(executor.shard(), &chain, why, context);
+                }
+            }
         }
     }
 
@@ -100,11 +104,10 @@ impl Leader {
             ShardRequest::Knock { ids, .. } => workflows.answer_knock(client, &ids, context),
             ShardRequest::Timeline(of) => context.respond(client, executor.timeline.answer(of, context)),
             ShardRequest::List(from) => workflows.list_runs(client, from, executor, context),
-            ShardRequest::Query { handler, slot, ref input } => {
-                executor.query(client, (handler, slot), &input.clone(), request, context)
+            ShardRequest::Query { handler, ref key, slot, ref input } => {
+                executor.query(client, (handler, key, slot), input, request.clone(), context)
             }
-            ShardRequest::Scan { table, after } => executor.begin_scan(client, table, after, context),
-            ShardRequest::ForgetSharedTables => executor.forget_sharing(client, context),
+            ShardRequest::Scan(scan) => executor.begin_scan(client, scan, context),
             ShardRequest::Recoveries
             | ShardRequest::Drain { .. }
             | ShardRequest::Drained
@@ -159,11 +162,11 @@ impl Leader {
                 self.pass_barrier(Then::Ask { client, request }, false, context);
             }
             (Then::Ask { client, request }, _) => self.answer(client, request, context),
-            (Then::Scan { client, table, after }, true) if !split.has_unsaved_release(executor, &context.fates) => {
-                executor.answer_scan(client, &table, after, context);
+            (Then::Scan { client, scan }, true) if !split.has_unsaved_release(executor, &context.fates) => {
+                executor.answer_scan(client, &scan, context);
             }
-            (Then::Scan { client, table, after }, _) => {
-                self.answer(client, ShardRequest::Scan { table, after }, context);
+            (Then::Scan { client, scan }, _) => {
+                self.answer(client, ShardRequest::Scan(scan), context);
             }
             (Then::Send { to, message }, true) => context.send(to, message),
             // The rollback that the same cut caused has dealt with the rest.

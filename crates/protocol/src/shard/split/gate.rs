@@ -39,7 +39,7 @@ impl Split {
     ) -> Option<ShardRequest> {
         let slot = request.slot(self.shard, &context.layout).unwrap_or(self.open.anchor());
         if !self.is_open_for(slot) && matches!(request, ShardRequest::List(_)) {
-            // A new shard's workflows are still its parent's, and stay so if that refuses to be split.
+            // A new shard's workflows are still its parent's.
             context.respond(client, Response::Runs { runs: vec![], next: None });
         } else if !self.is_open_for(slot) {
             let request = LeaderMessage::Request { client, request };

@@ -12,7 +12,7 @@ use crate::{
     context::{Context, Environment},
     message::LeaderMessage,
     shard::{batch::take_about, effects::Effects, executor::Executor, workflows::Workflows},
-    state_machine::{Attempt, Piece, Rows, ShareChange, Walk},
+    state_machine::{Attempt, Piece, ShareChange, Walk},
 };
 
 /// The slots freeze once a round of copying leaves few changed rows behind, or else after this many rounds.
@@ -68,7 +68,8 @@ impl Giving {
     }
 
     /// A batch takes a flush, so small ones would fall behind a busy shard for ever. This fills a larger one over many turns.
-    fn keep_pace(&mut self, rows: &Rows, context: &mut Context) {
+    fn keep_pace(&mut self, executor: &Executor, context: &mut Context) {
+        let rows = &executor.state_machine().rows;
         let Stage::Copying(walk) = &mut self.stage else { return };
         let (limit, (pieces, size)) = (context.settings.chunk_bytes / 8, &mut self.read_ahead);
         for _ in 0..MOST_READS_IN_A_TURN {
@@ -78,7 +79,7 @@ impl Giving {
             if PACE * (rows.watched_bytes() - self.bytes_matched) < limit || *size >= 4 * context.settings.chunk_bytes {
                 break;
             }
-            let read = next_rows(walk, self.moving, limit, rows, &mut context.store);
+            let read = next_rows(walk, self.moving, limit, executor, context);
             *size += read.iter().map(Piece::size).sum::<usize>();
             pieces.extend(read);
             self.bytes_matched += limit / PACE;
@@ -116,7 +117,7 @@ impl Split {
             Some((_, turn)) if turn < depth => {
                 return tell_once_saved(child, SplitMessage::Released, executor, context);
             }
-            Some((_, turn)) if turn == depth && executor.head().share.shared_tables.is_empty() => {}
+            Some((_, turn)) if turn == depth => {}
             _ => return,
         }
         let mut giving = self.giving.take().unwrap_or_else(|| self.begin_giving(child, effects, executor, context));
@@ -166,12 +167,8 @@ impl Split {
         executor: &mut Executor,
         context: &mut Context,
     ) {
-        // It is asked in every turn, so the release is never logged after such a note.
-        if !executor.head().share.shared_tables.is_empty() {
-            return self.stop_giving(executor, context);
-        }
         let is_ready = |giving: &mut Box<Giving>| giving.has_begun && giving.unconfirmed.is_none();
-        self.giving.iter_mut().for_each(|giving| giving.keep_pace(&executor.state_machine().rows, context));
+        self.giving.iter_mut().for_each(|giving| giving.keep_pace(executor, context));
         let Some(mut giving) = self.giving.take_if(is_ready) else { return };
         // It goes before anything that is read later, so the child gets each row's versions in order.
         if !giving.read_ahead.0.is_empty() {
@@ -193,8 +190,8 @@ impl Split {
         match &mut giving.stage {
             Stage::Copying(walk) if !walk.is_over() => {
                 // Small batches keep this turn, and so the shard's other work, from being held up for long.
-                let (limit, rows) = (context.settings.chunk_bytes / 8, &executor.state_machine().rows);
-                let batch = next_rows(walk, giving.moving, limit, rows, &mut context.store);
+                let limit = context.settings.chunk_bytes / 8;
+                let batch = next_rows(walk, giving.moving, limit, executor, context);
                 giving.send(batch, context);
             }
             Stage::Finishing(pieces) if pieces.is_empty() => {
@@ -213,7 +210,7 @@ impl Split {
     fn end_round(&mut self, giving: &mut Giving, executor: &mut Executor, context: &mut Context) {
         let few = context.settings.chunk_bytes / 512;
         if executor.state_machine().rows.watched_changes() > few && giving.rounds < MOST_ROUNDS {
-            giving.stage = Stage::Copying(executor.take_changed_keys().chain(executor.take_staying_keys()).collect());
+            giving.stage = Stage::Copying(executor.take_changed_keys().collect());
             giving.rounds += u32::from(context.now >= giving.deadline);
         } else if context.now >= giving.deadline {
             self.open = context.layout.slots(self.shard, executor.head().share.depth + 1);

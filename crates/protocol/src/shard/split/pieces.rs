@@ -2,28 +2,25 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
-
 use crate::{
     Slots,
-    context::{Context, StoreReader},
+    context::Context,
     shard::{effects::Effects, executor::Executor, workflows::Workflows},
     speculation::{Fate, Fates, Tag},
-    state_machine::{AWAY, Head, Piece, Rows, Start, Walk, is_in},
+    state_machine::{Head, Piece, Start, Walk, is_needed_by},
 };
 
-/// The slots that stay go on writing through a freeze, however long. Their names must not keep it from ending.
-const MOST_LAST_NAMES: usize = 4_096;
-
-/// Of the application's rows that stay, the child gets the keys, so that it does not take them for absent.
-pub fn next_rows(walk: &mut Walk, moving: Slots, limit: usize, rows: &Rows, store: &mut StoreReader) -> Vec<Piece> {
-    let piece = |(key, value): (Bytes, Option<Bytes>)| match value {
-        Some(staying) if !is_in(moving, &staying) => {
-            (!key.starts_with(Start::KEYS)).then_some(Piece::Row(key, Some(AWAY)))
-        }
-        value => Some(Piece::Row(key, value)),
-    };
-    walk.next(rows, limit, store).into_iter().filter_map(piece).collect()
+pub fn next_rows(
+    walk: &mut Walk,
+    moving: Slots,
+    limit: usize,
+    executor: &Executor,
+    context: &mut Context,
+) -> Vec<Piece> {
+    let mut rows = walk.next(&executor.state_machine().rows, limit, &mut context.store);
+    let slot_of = |name: &str| context.layout.slot_of(executor.shard(), name);
+    rows.retain(|(key, value)| value.as_ref().is_none_or(|value| is_needed_by(moving, key, value, slot_of)));
+    rows.into_iter().map(|(key, value)| Piece::Row(key, value)).collect()
 }
 
 fn steps_on(slots: Slots, head: &Head) -> impl Iterator<Item = Tag> {
@@ -48,10 +45,8 @@ pub fn last_pieces(
     executor: &mut Executor,
     context: &mut Context,
 ) -> VecDeque<Piece> {
-    let staying = executor.take_staying_keys().take(MOST_LAST_NAMES);
-    let mut changed: Walk = executor.take_changed_keys().chain(staying).collect();
-    let mut pieces =
-        VecDeque::from(next_rows(&mut changed, moving, usize::MAX, &executor.state_machine().rows, &mut context.store));
+    let mut changed: Walk = executor.take_changed_keys().collect();
+    let mut pieces = VecDeque::from(next_rows(&mut changed, moving, usize::MAX, executor, context));
     let head = executor.head();
     pieces.push_back(Piece::Age { age: workflows.age(context), given_retention: head.aging.given_retention });
     pieces.extend(head.watermarks.values().cloned().map(Piece::LowWatermark));

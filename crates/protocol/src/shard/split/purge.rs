@@ -1,13 +1,11 @@
 //! Deleting the rows of slots that a shard does not own: what it has given away, or got from an abandoned attempt.
-//! Scans leave them out already, so there is no hurry. A row that was given away leaves its key behind, as [`AWAY`].
-
-use bytes::Bytes;
+//! Scans leave them out already, so there is no hurry.
 
 use super::{Split, change_share};
 use crate::{
     context::Context,
     shard::executor::Executor,
-    state_machine::{AWAY, ShareChange, is_in},
+    state_machine::{ShareChange, is_needed_by},
 };
 
 impl Split {
@@ -19,9 +17,9 @@ impl Split {
         let rows =
             walk.next(&executor.state_machine().rows, context.settings.chunk_bytes / 4, &mut context.store).into_iter();
         let owned = executor.state_machine().slots(&context.layout);
-        let has_given = executor.state_machine().is_serving(&context.layout);
-        let is_stray = |value: &Bytes| if *value == AWAY { !has_given } else { !is_in(owned, value) };
-        let strays = rows.filter(|(_, value)| value.as_ref().is_some_and(is_stray));
+        let slot_of = |name: &str| context.layout.slot_of(self.shard, name);
+        let strays =
+            rows.filter(|(key, value)| value.as_ref().is_some_and(|it| !is_needed_by(owned, key, it, slot_of)));
         let (keys, is_last) = (strays.map(|(key, _)| key).collect(), walk.is_over());
         change_share(ShareChange::Purge { keys, is_last }, executor, context);
         executor.fresh_point(context);

@@ -41,7 +41,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 pub use self::large_endings::LargeEndings;
-pub use self::unsupported::{Unsupported, refuse_unsupported, report_defect};
+pub use self::unsupported::{Unsupported, refuse_unsupported, report_defect, report_refusal};
 use self::{
     child_room::ChildRoom,
     precedence::Precedence,

@@ -104,12 +104,14 @@ impl Workflows {
                 outside: 0,
             };
             let (first, input, resends) = (ahead[ahead.len() - 1].shard, sent.command.input.clone(), sent.resends);
+            let keys = sent.command.keys.clone();
             // A leader that has been stopped may have been replaced, so a repeat is no newer word that the run lives.
             let (due, stamp) = (sent.due, stamp(sent.first_sent, context));
             self.slice.spend(ahead.len() + input.len() / BYTES_OF_A_UNIT, context);
             let chain = Handoff {
                 trail,
                 ahead,
+                keys,
                 done: 0,
                 bytes_handed_on: 0,
                 input,

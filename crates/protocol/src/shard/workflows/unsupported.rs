@@ -1,4 +1,5 @@
-//! Steps that a shard's build cannot carry out, as happens in the middle of an upgrade, or if `resolve` panics.
+//! Steps that a shard's build cannot carry out, as happens in the middle of an upgrade, if `resolve` panics, or if a handler
+//! uses another key's row.
 //!
 //! Such a step has no outcome: another build may have begun it, and the next may finish it. So nothing is logged, and
 //! its workflow shows as paused and goes on sending it.
@@ -20,8 +21,16 @@ pub struct Unsupported {
     position: u32,
     handler: HandlerId,
     pub by: ShardId,
-    /// Of an effect whose outside it cannot ask. Without one, it lacks the step.
-    defect: Option<String>,
+    cause: Cause,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Cause {
+    LacksStep,
+    /// The effect's outside cannot be asked, for this defect.
+    CannotResolve(String),
+    /// The handler began, and its [`State`](crate::State) stopped it.
+    Refused(String),
 }
 
 /// Why a chain is getting nowhere.
@@ -42,16 +51,20 @@ impl Obstacle {
 }
 
 pub fn refuse_unsupported(by: ShardId, chain: &Handoff, context: &mut Context) {
-    tell_home(by, chain, None, context);
+    tell_home(by, chain, Cause::LacksStep, context);
 }
 
 pub fn report_defect(by: ShardId, chain: &Handoff, defect: &Failure, context: &mut Context) {
-    tell_home(by, chain, Some(defect.reason().into()), context);
+    tell_home(by, chain, Cause::CannotResolve(defect.reason().into()), context);
 }
 
-fn tell_home(by: ShardId, chain: &Handoff, defect: Option<String>, context: &mut Context) {
+pub fn report_refusal(by: ShardId, chain: &Handoff, why: String, context: &mut Context) {
+    tell_home(by, chain, Cause::Refused(why), context);
+}
+
+fn tell_home(by: ShardId, chain: &Handoff, cause: Cause, context: &mut Context) {
     let (run, position, handler) = (chain.trail.run, chain.trail.position, next_hop(chain).handler);
-    let refusal = Unsupported { run, position, handler, by, defect };
+    let refusal = Unsupported { run, position, handler, by, cause };
     context.send_to_leader(run.home, LeaderMessage::Unsupported(refusal));
 }
 
@@ -60,9 +73,12 @@ impl Workflows {
         let Some(run) = self.live.get_mut(&refusal.run) else { return };
         let Some(sent) = run.progress.sent.iter_mut().find(|sent| sent.position == refusal.position) else { return };
         let (shard, step) = (&context.layout.shard(refusal.by).name, context.application.name_of(refusal.handler));
-        let why = match refusal.defect {
-            Some(defect) => format!("the build that leads {shard} cannot learn what came of `{step}`: {defect}"),
-            None => {
+        let why = match refusal.cause {
+            Cause::Refused(why) => format!("on {shard}, `{step}` {why}"),
+            Cause::CannotResolve(defect) => {
+                format!("the build that leads {shard} cannot learn what came of `{step}`: {defect}")
+            }
+            Cause::LacksStep => {
                 format!("the build that leads {shard} lacks `{step}`, or has it as another kind of step than began")
             }
         };

@@ -6,16 +6,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashSet;
 
 use super::{DecodedPool, Rows, key_after};
-use crate::{Slot, Slots, codec, state_machine::Start, store_reader::StoreReader};
-
-/// Stands for a row that a split has left on the other side. It has no label, so it is in no shard's scans.
-pub const AWAY: Bytes = Bytes::new();
-
-#[derive(Clone, Copy)]
-pub enum Label {
-    Slot(Slot),
-    Away,
-}
+use crate::{Slot, Slots, codec, row_key::flat_name, store_reader::StoreReader};
 
 pub fn labelled(value: &[u8], slot: Slot) -> Bytes {
     [value, &[slot]].concat().into()
@@ -30,12 +21,18 @@ pub fn is_in(slots: Slots, labelled: &[u8]) -> bool {
     labelled.last().is_some_and(|&slot| slots.contains(slot))
 }
 
+/// Whether a step in one of these slots may read the row, so that a shard with those slots must have it.
+///
+/// In format 13 a flat row could have any name. It belongs to its label if its table is now nested, and to its name if its
+/// steps are now sent there. Only the code knows which, so a split that parts the two gives the row to both sides.
+pub fn is_needed_by(slots: Slots, key: &[u8], labelled: &[u8], slot_of: impl Fn(&str) -> Slot) -> bool {
+    is_in(slots, labelled) || (!labelled.is_empty() && flat_name(key).is_some_and(|name| slots.contains(slot_of(name))))
+}
+
 /// The keys that some slots have changed, while those slots are being copied.
 pub(super) struct Watch {
     slots: Slots,
     changed: FxHashSet<Bytes>,
-    /// The application's rows that other slots have changed. Some may be new, and their names are copied too.
-    staying: FxHashSet<Bytes>,
     /// About how much any slot has written meanwhile. A walk through the store meets all of that.
     bytes: usize,
 }
@@ -86,15 +83,13 @@ impl Walk {
 }
 
 impl Rows {
-    /// `None` if there is no such row.
-    pub fn label(&mut self, key: &[u8], store: &mut StoreReader) -> Option<Label> {
-        if let Some(slot) = self.pools.get(key).and_then(|pool| pool.label) {
-            return Some(Label::Slot(slot));
-        }
-        let label = |row: Option<&[u8]>| Some(row?.last().map_or(Label::Away, |&slot| Label::Slot(slot)));
-        // A key that is only written is unlikely to be read soon, so it takes no place in the cache.
-        let cached = self.cache.read(key, label);
-        cached.unwrap_or_else(|| label(self.unsaved(key).unwrap_or_else(|| store.get(self.shard, key)).as_deref()))
+    /// That of a table's or a counter's row, if there is one.
+    pub fn label(&mut self, key: &[u8], store: &mut StoreReader) -> Option<Slot> {
+        self.read(key, store, |_, label| label)
+    }
+
+    pub fn label_of_pool(&mut self, key: &[u8], store: &mut StoreReader) -> Option<Slot> {
+        self.pool_entry(key, store).label
     }
 
     /// Meets every row that exists now and is not deleted meanwhile.
@@ -127,8 +122,7 @@ impl Rows {
 
     /// Starts or stops noting which keys these slots change.
     pub fn watch(&mut self, slots: Option<Slots>) {
-        self.watch =
-            slots.map(|slots| Watch { slots, changed: FxHashSet::default(), staying: FxHashSet::default(), bytes: 0 });
+        self.watch = slots.map(|slots| Watch { slots, changed: FxHashSet::default(), bytes: 0 });
     }
 
     pub(super) fn note_change(&mut self, key: &[u8], bytes: usize, slot: Slot) {
@@ -136,8 +130,6 @@ impl Rows {
         watch.bytes += key.len() + bytes;
         if watch.slots.contains(slot) {
             watch.changed.insert(Bytes::copy_from_slice(key));
-        } else if !key.starts_with(Start::KEYS) {
-            watch.staying.insert(Bytes::copy_from_slice(key));
         }
     }
 
@@ -146,14 +138,10 @@ impl Rows {
     }
 
     pub fn watched_changes(&self) -> usize {
-        self.watch.as_ref().map_or(0, |watch| watch.changed.len() + watch.staying.len())
+        self.watch.as_ref().map_or(0, |watch| watch.changed.len())
     }
 
     pub fn take_watched_changes(&mut self) -> impl Iterator<Item = Bytes> + use<> {
         self.watch.as_mut().map(|watch| std::mem::take(&mut watch.changed)).into_iter().flatten()
-    }
-
-    pub fn take_staying_changes(&mut self) -> impl Iterator<Item = Bytes> + use<> {
-        self.watch.as_mut().map(|watch| std::mem::take(&mut watch.staying)).into_iter().flatten()
     }
 }

@@ -2,9 +2,10 @@
 
 mod cache;
 mod labels;
+mod pages;
 mod taken;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -14,10 +15,10 @@ use self::{
     labels::{Watch, unlabelled},
 };
 pub use self::{
-    labels::{AWAY, Label, Walk, is_in, labelled},
+    labels::{Walk, is_in, is_needed_by, labelled},
     taken::Taken,
 };
-use crate::{ChangedRows, Row, ShardId, Slot, Slots, codec, store_reader::StoreReader};
+use crate::{ChangedRows, ShardId, Slot, codec, store_reader::StoreReader};
 
 const DECODED_POOLS: usize = 50_000;
 
@@ -60,17 +61,22 @@ impl Rows {
 
     /// For a key that is unlikely to be read again.
     pub fn get_once(&self, key: &[u8], store: &mut StoreReader) -> Option<Bytes> {
-        self.unsaved(key).unwrap_or_else(|| store.get(self.shard, key)).map(unlabelled)
+        self.labelled_once(key, store).map(unlabelled)
+    }
+
+    /// Format 13 left an empty value in place of each row that a split had given to the other side.
+    fn labelled_once(&self, key: &[u8], store: &mut StoreReader) -> Option<Bytes> {
+        self.unsaved(key).unwrap_or_else(|| store.get(self.shard, key)).filter(|row| !row.is_empty())
     }
 
     pub fn get(&mut self, key: &[u8], store: &mut StoreReader) -> Option<Bytes> {
-        self.read(key, store, Bytes::copy_from_slice)
+        self.read(key, store, |value, _| Bytes::copy_from_slice(value))
     }
 
-    fn read<T>(&mut self, key: &[u8], store: &mut StoreReader, reader: impl Fn(&[u8]) -> T) -> Option<T> {
-        let read = |labelled: Option<&[u8]>| labelled?.split_last().map(|(_, value)| reader(value));
+    fn read<T>(&mut self, key: &[u8], store: &mut StoreReader, reader: impl Fn(&[u8], Slot) -> T) -> Option<T> {
+        let read = |labelled: Option<&[u8]>| labelled?.split_last().map(|(&label, value)| reader(value, label));
         self.cache.read(key, read).unwrap_or_else(|| {
-            let value = self.unsaved(key).unwrap_or_else(|| store.get(self.shard, key));
+            let value = self.labelled_once(key, store);
             self.cache.insert(key, value.as_deref(), store);
             read(value.as_deref())
         })
@@ -87,7 +93,7 @@ impl Rows {
     }
 
     pub fn counter(&mut self, key: &[u8], store: &mut StoreReader) -> i128 {
-        self.read(key, store, codec::decode).and_then(|sum| store.decoded(self.shard, sum)).unwrap_or(0)
+        self.read(key, store, |sum, _| codec::decode(sum)).and_then(|sum| store.decoded(self.shard, sum)).unwrap_or(0)
     }
 
     pub fn add(&mut self, key: &[u8], amount: i64, slot: Slot, store: &mut StoreReader) {
@@ -97,7 +103,7 @@ impl Rows {
 
     fn pool_entry(&mut self, key: &[u8], store: &mut StoreReader) -> &mut DecodedPool {
         if !self.pools.contains_key(key) {
-            let row = self.unsaved(key).unwrap_or_else(|| store.get(self.shard, key)).filter(|row| *row != AWAY);
+            let row = self.labelled_once(key, store);
             let label = row.as_ref().and_then(|row| row.last().copied());
             let taken =
                 row.and_then(|row| store.decoded(self.shard, codec::decode(&unlabelled(row)))).unwrap_or_default();
@@ -117,40 +123,6 @@ impl Rows {
         *label = Some(slot);
         pool.mark(items, taken);
         self.changed_pools.extend(is_first_change.then(|| Bytes::copy_from_slice(key)));
-    }
-
-    /// Up to about `limit` bytes of these slots' rows with this prefix, from `first` upward, and whether more may follow.
-    pub fn page(
-        &self,
-        slots: Slots,
-        prefix: &[u8],
-        first: &[u8],
-        limit: usize,
-        store: &mut StoreReader,
-    ) -> (Vec<Row>, bool) {
-        let mut stored = store.view(self.shard, first).rows;
-        let (mut page, mut size) = (BTreeMap::new(), 0);
-        while size < limit
-            && let Some((key, value)) = stored.next().and_then(|row| store.check(row))
-            && key.starts_with(prefix)
-        {
-            size += key.len() + value.len();
-            page.insert(key, Some(value));
-        }
-        let stopped_at = page.last_key_value().filter(|_| size >= limit).map(|(key, _)| key.clone());
-        for (key, value) in self.all_unsaved() {
-            if key.starts_with(prefix) && key >= first && stopped_at.as_ref().is_none_or(|last| key <= last) {
-                page.insert(Bytes::copy_from_slice(key), owned(value));
-            }
-        }
-        let shown =
-            |(key, value): (Bytes, Option<Bytes>)| Some((key, unlabelled(value.filter(|it| is_in(slots, it))?)));
-        let rows: Vec<Row> = page.into_iter().filter_map(shown).collect();
-        match stopped_at {
-            // A page of nothing but deleted rows would leave the caller no key to go on from.
-            Some(last) if rows.is_empty() => self.page(slots, prefix, &key_after(&last), limit, store),
-            _ => (rows, stopped_at.is_some()),
-        }
     }
 
     pub fn changes(&self) -> usize {

@@ -9,7 +9,7 @@ use axum::{
     http::StatusCode,
     routing::{get, post},
 };
-use tidewater_protocol::{NodeId, Request, Response, ShardId, ShardRequest, codec};
+use tidewater_protocol::{NodeId, Request, Response, ShardRequest, codec};
 
 use super::Operator;
 use crate::{
@@ -20,7 +20,6 @@ use crate::{
 
 pub const SHAPE: &str = "/v1/cluster/shape";
 pub const DRAINED: &str = "/v1/cluster/drained";
-pub const FORGET_SHARED_ROWS: &str = "/v1/cluster/forget-shared-rows";
 pub const REBALANCE: &str = "/v1/cluster/rebalance";
 pub const RESTART: &str = "/v1/cluster/restart";
 
@@ -36,7 +35,6 @@ pub fn routes() -> Router<Ingress> {
         .route("/v1/machines/{name}/drain", post(|operator, name| drain(operator, name, true)))
         .route("/v1/machines/{name}/undrain", post(|operator, name| drain(operator, name, false)))
         .route("/v1/machines/{name}/decommission", post(decommission))
-        .route(FORGET_SHARED_ROWS, post(forget_shared_rows))
         .route(REBALANCE, post(rebalance))
         .route(RESTART, post(restart))
 }
@@ -56,13 +54,6 @@ async fn grow(Operator(client): Operator, body: Body<Proposal>) -> Result<Json<T
         client.node().adopt(codec::decode(&winner).map_err(|_| mismatch())?).await.map_err(ClientError::from)?;
     }
     Ok(Json(client.node().shape().clone()))
-}
-
-async fn forget_shared_rows(Operator(client): Operator, body: Body<ShardId>) -> Result<Json<()>, Problem> {
-    match client.ask(Request::Shard(read(body)?, ShardRequest::ForgetSharedTables)).await? {
-        Response::Done => Ok(Json(())),
-        _ => Err(Problem::not_found("there is no such shard")),
-    }
 }
 
 async fn drained(Operator(client): Operator) -> Result<Json<Vec<NodeId>>, Problem> {

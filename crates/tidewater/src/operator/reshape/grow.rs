@@ -24,14 +24,10 @@ pub struct GrowArgs {
     /// For any other: its cluster file, with a new `[[growth]]` section at the end
     #[arg(long, conflicts_with_all = ["machines", "shards"])]
     config: Option<PathBuf>,
-    /// Let this service be split though it once used a row for several keys, as its code no longer does
-    #[arg(long, value_name = "SERVICE")]
-    forget_shared_rows: Option<String>,
 }
 
 impl Session {
     pub(super) fn grow(&mut self, args: &GrowArgs) -> Result<(), Error> {
-        args.forget_shared_rows.iter().try_for_each(|service| self.forget_shared_rows(service))?;
         match (&args.config, self.is_local) {
             (None, true) => self.grow_locally(args)?,
             (Some(file), false) => self.grow_by_file(file)?,
@@ -40,8 +36,7 @@ impl Session {
             }
             (Some(_), true) => return Err(Error::CannotGrow("it has no cluster file, so give --machines or --shards")),
         }
-        self.rebalance()?;
-        self.demand_no_refused_split()
+        self.rebalance()
     }
 
     fn grow_locally(&mut self, args: &GrowArgs) -> Result<(), Error> {
@@ -92,7 +87,6 @@ impl Session {
     fn propose(&mut self, proposal: &Proposal) -> Result<(), Error> {
         let wanted = proposal.apply_to(&self.shape)?;
         self.check_founders(&wanted)?;
-        self.demand_splittable(&wanted.layout)?;
         let in_force: Topology = self.remote.post_json(SHAPE, proposal)?;
         if in_force.layout != wanted.layout || !in_force.machines().eq(wanted.machines()) {
             return Err(Error::CannotGrow("another growth came first; look at `status`, and try again"));

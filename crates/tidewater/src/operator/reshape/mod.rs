@@ -6,7 +6,6 @@ mod drain;
 mod grow;
 mod progress;
 mod restart;
-mod shared_rows;
 
 use std::time::Duration;
 

@@ -6,11 +6,13 @@ mod outside;
 mod rooms;
 mod stay;
 
-use std::process::ExitCode;
+use std::{path::Path, process::ExitCode};
 
 use tidewater::{Application, Program};
 
 fn main() -> ExitCode {
+    // A test makes this file to deploy the later build.
+    let take_suite = if Path::new("own-suites").exists() { &rooms::TAKE_OWN_SUITE } else { &rooms::TAKE_SUITE };
     let application = Application::new()
         .workflow(&stay::STAY, stay::stay)
         .handler(&rooms::HOLD)
@@ -19,7 +21,8 @@ fn main() -> ExitCode {
         .handler(&rooms::FREE_BED)
         .handler(&rooms::RING)
         .handler(&rooms::STORE)
-        .handler(&rooms::TAKE_SUITE)
+        .handler(take_suite)
+        .handler(&rooms::SUITE)
         .handler(&rooms::LEDGER)
         .handler(&rooms::BEDS_TAKEN)
         .effect(&outside::CHARGE, outside::Bank)
@@ -31,5 +34,6 @@ fn main() -> ExitCode {
         .expose_signal(&stay::STAY, &stay::NOTE)
         .expose_query(&rooms::LEDGER)
         .expose_query(&rooms::BEDS_TAKEN)
+        .expose_query(&rooms::SUITE)
         .main()
 }

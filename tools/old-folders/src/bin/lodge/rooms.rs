@@ -74,6 +74,15 @@ pub static TAKE_SUITE: Handler<String, u64> = Handler::new("rooms", "take-suite"
     Ok(guests)
 });
 
+/// The same step in a later build, which keeps to the rule.
+pub static TAKE_OWN_SUITE: Handler<String, u64> = Handler::new("rooms", "take-suite", |state, guest| {
+    state.put(&SUITES, &guest, &1);
+    Ok(1)
+});
+
+pub static SUITE: Handler<String, Option<u64>> =
+    Handler::new("rooms", "suite", |state, key| Ok(state.get(&SUITES, &key)));
+
 pub static LEDGER: Handler<String, Ledger> = Handler::new("rooms", "ledger", |state, guest| {
     Ok(Ledger { lockers: state.taken(&LOCKERS, &guest), ..state.get(&LEDGERS, &guest).unwrap_or_default() })
 });

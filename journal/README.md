@@ -76,6 +76,8 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [supervision](supervision.md) | What `up` owns |
 | [growth](growth.md) | Growing, draining and restarting under load |
 | [backup](backup.md) | A consistent backup, and a restore that charges nobody twice |
+| [restore-lists](restore-lists.md) | Which calls a restore doubts, and when that doubt ends |
+| [old-folders](old-folders.md) | Testing each build against the folders that a release wrote |
 | [observability](observability.md) | Watching a cluster without slowing it |
 | [recovery-reports](recovery-reports.md) | Counting what a failover lost, and timing it |
 | [security](security.md) | TLS, tokens and fuzzing |

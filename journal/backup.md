@@ -28,6 +28,8 @@ Ids that began after the backup can only come from outside. A table of them woul
 and need its own splitting and expiry. So each is a bare stamp under the key where its ending would be. Failing such
 an id outright was simpler, but would tell a traveler who has paid that they have not.
 
+Since [the lists were made strict](restore-lists.md), a run in the backup is in doubt only for its listed calls and the chains that it had under way.
+
 ## Figures
 
 Skylark, two shards a service, 10,000 checkouts a second for 20 s, 8 ms flush, on tmpfs. Other work loaded the 32-core

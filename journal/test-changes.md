@@ -980,3 +980,16 @@ These await someone else's verdict. Sharing a row between keys is now refused, s
 | Tables whose rows have free names are declared `nested`: in `parked_copies`, `busy_split`, `careless`, `errands`, `large_state`, `undos` and `seeds/releases`. `founding` and `young_shards` count `rows`, and not `table`. | The same rows and assertions. `table` now refuses two rows of one name, where it kept one. |
 | In `a_run_that_waited_behind_a_crowd_under_an_earlier_build…`, the 200 holds go to the key of their release. | They shared one row from 200 keys. The service has one shard, so the steps run where they did. |
 | The mutations `replay-ignores-keys` and `scan-names-an-unsaved-child` follow their lines. | The same mutations. |
+
+## A restore's lists
+
+[The page](restore-lists.md) has the rules. No limit, timing or seed changed.
+
+| change | reason |
+|---|---|
+| The story `another_order_is_not_confirmed_though_the_gateway_does_not_compare`, an expected failure, is now `a_list_of_bare_ids_is_refused_unless_the_operator_trusts_it`. | Its list is refused now. `a_list_with_each_charges_terms_needs_no_gateway_that_compares` still sends the dearer order. |
+| Stories and process tests that listed plain ids list calls, or give `--trust-bare-ids`. So does the independent check. `a_damaged_backup_an_unknown_workflow_…` has a line in its list, which was empty. Their assertions are the same. | Plain lines and empty lists are refused. |
+| `backup::a_child_started_after_the_restore_shares_its_parents_doubt` lists the parent, and `restore_doubts::a_call_whose_input_is_in_the_backup_…` uses listed ids. Their assertions are the same. | An unlisted run in the backup is no longer in doubt. |
+| Three tests in `restore_families` expect `called`, and not `resolved`, of the run that has nothing listed. | The same. That doubt is what stopped subscriptions. Their listed runs are held to all that they were. |
+| The tests of `backup/lists.rs` are in `lines.rs`. `no_id_is_missed_…` reads objects, and no longer demands five readings of a plain line. | Plain lines are refused. |
+| The tests of `terms.rs` ask `look_up`, where they asked `allow`. | The same cases and answers. |

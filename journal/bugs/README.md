@@ -22,7 +22,6 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 
 | kind | bug |
 |---|---|
-| Wrong answer | [After a restore, a checkout was confirmed on another order's charge](restore-other-charge.md) |
 | Wrong answer | [Three founders that were installed afresh began a second, empty cluster](second-founding.md) |
 | Wrong answer | [Some values came back changed, and were not refused](skipped-field-comes-back.md) |
 | Wrong answer | [After an upgrade, a start that differed in a field which is skipped while empty joined the first](skipped-field-joins.md) |
@@ -95,6 +94,8 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [A checkout that an operator had killed answered 422 for ever, though it was charged and booked](killed-checkout-422.md) |
 | Wrong answer | [One leap in a thread's processor time could convict innocent code](leap-in-processor-time.md) |
 | Wrong answer | [A run far past its journal's limit left seats held, and did not say so](limit-strands-steps.md) |
+| Wrong answer | [After a restore, a checkout was confirmed on another order's charge](restore-other-charge.md) |
+| Wrong answer | [A restore charged twice, took lists that compared nothing, and stopped subscriptions for good](../restore-lists.md) |
 | Wrong answer | [A restore took a JSON array for one id, and the listed ids called outside again](list-as-json-array.md) |
 | Wrong answer | [After a restore, a listed child called again when its parent's id was used again](listed-child-calls-again.md) |
 | Wrong answer | [After a restore, a call that was listed with 100 did not agree with an input of 100.0](listed-whole-number.md) |

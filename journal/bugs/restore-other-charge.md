@@ -1,6 +1,6 @@
 # After a restore, a checkout was confirmed on another order's charge
 
-**Partly mended.** Wrong answer.
+**Mended.** Wrong answer.
 
 ## How it showed
 
@@ -33,9 +33,10 @@ The first form of this fix demanded `"same": true`. That was worse than the bug.
 the independent check's `backup` had 8,649 of 8,650 travelers who sent the same order again charged and not booked. Ending every
 listed id with a failure would do the same.
 
-## What is left
+## Bare ids
 
-A list of bare ids, together with a gateway that does not compare. An order is then still confirmed on another's charge, so list the terms.
+With a list of bare ids and a gateway that does not compare, an order is still confirmed on another's charge. So `restore` [refuses such a list](../restore-lists.md)
+unless it is given `--trust-bare-ids`, which says so.
 
 Nothing can tell the two orders apart there. Take two lost clusters with one backup: in one Ada paid 100, and in the other 4,500,000 for the very order that
 she now sends. The backup, the list, her request and every answer of the gateway are the same bytes in both, since a resolve names only the checkout and a second charge is forbidden. So the restored cluster
@@ -45,12 +46,13 @@ does the same in both, and has three choices:
 - **Say that it does not know.** That is no wrong answer, and it was tried: the first form of this fix. It left 8,649 of 8,650 honest travelers charged, with their seats
   given back. `a_checkout_in_doubt_is_booked_on_its_charge_though_the_gateway_does_not_compare` and the control of the test below now forbid it. Pausing them instead would hold every one for an operator who knows no more.
 - **Refuse bare ids at the restore.** An operator who has the terms can already give them. One whose outside reports only ids would be left with `--nothing-in-doubt`, which charges again.
+  The flag answers that, and this is the choice that was made.
 
 ## Test
 
 `features/restore_terms.rs` in the simulator, and `a_call_whose_input_is_in_the_backup_is_resolved_with_no_need_to_compare` beside it.
-Skylark's `backup.rs`: `a_checkout_in_doubt_is_confirmed_only_on_a_charge_with_its_own_terms`. The last four stories in
-`checks/stories/stories/restores.py`, of which `another_order_is_not_confirmed_…` lists bare ids and is expected to fail.
+Skylark's `backup.rs`: `a_checkout_in_doubt_is_confirmed_only_on_a_charge_with_its_own_terms`. The stories about lists in
+`tools/stories/stories/restores.py`.
 
 ## Cost
 

@@ -101,6 +101,8 @@ pub struct OutsideCall {
     pub input: Bytes,
     /// Of what the input means, if the effect is idempotent.
     pub(crate) digest: u64,
+    /// The key under which a restore's list says that it was made before.
+    pub(crate) listed_key: Option<String>,
     /// Its run is in doubt since a restore, so whatever was called before may have had another input.
     pub(crate) is_restored: bool,
     /// Whom to blame if it ends the process.
@@ -115,7 +117,8 @@ impl OutsideCall {
     /// The step alone would not do: after a restore, a run may take another course and make another call at that step.
     pub(crate) fn idempotency_key(&self) -> String {
         let StepId { run: RunId { home, incarnation, serial }, position } = self.step;
-        format!("{}-{incarnation}-{serial}-{position}-{:08x}{:016x}", home.0, self.effect.0, self.digest)
+        let own = || format!("{}-{incarnation}-{serial}-{position}-{:08x}{:016x}", home.0, self.effect.0, self.digest);
+        self.listed_key.clone().unwrap_or_else(own)
     }
 }
 

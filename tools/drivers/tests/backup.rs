@@ -84,7 +84,12 @@ async fn a_restore_keeps_what_was_acknowledged_and_charges_nobody_again() {
     // The gateway is outside the cluster, and remembers everything.
     let (old_log, log) = (cluster.dir().join("gateway.jsonl"), cluster.dir().join("restored/gateway.jsonl"));
     let charged = charges(&old_log);
-    std::fs::write(cluster.dir().join("charged"), charged.join("\n")).unwrap();
+    let line = |id| json!({"id": id, "effect": "payment/charge", "input": {"card": "c", "amount": 200, "flight": "f"}});
+    std::fs::write(
+        cluster.dir().join("charged"),
+        charged.iter().map(|id| format!("{}\n", line(id))).collect::<String>(),
+    )
+    .unwrap();
     let restore =
         format!("restore --from {dir}/backup --dir {dir}/restored --in-doubt checkout/checkout={dir}/charged");
     assert!(succeeds(restore).await);
@@ -130,9 +135,10 @@ async fn a_checkout_in_doubt_is_confirmed_only_on_a_charge_with_its_own_terms() 
     }
     cluster.stop();
 
-    std::fs::write(cluster.dir().join("charged"), ids.join("\n")).unwrap();
-    let restore =
-        format!("restore --from {dir}/backup --dir {dir}/restored --in-doubt checkout/checkout={dir}/charged");
+    std::fs::write(cluster.dir().join("charged"), ids.map(|id| json!({"id": id}).to_string()).join("\n")).unwrap();
+    let restore = format!(
+        "restore --from {dir}/backup --dir {dir}/restored --in-doubt checkout/checkout={dir}/charged --trust-bare-ids"
+    );
     assert!(succeeds(restore).await);
     std::fs::copy(cluster.dir().join("gateway.jsonl"), cluster.dir().join("restored/gateway.jsonl")).unwrap();
     let api = &cluster.start_instead(&cluster.dir().join("restored")).await;

@@ -154,9 +154,16 @@ fn a_released_backup_that_was_made_under_load_serves_checkouts_with_its_books_ba
     let cluster = site.up("");
     let before: Runs = serde_json::from_slice(&fs::read(site.path("before-backup.json")).unwrap()).unwrap();
     check_outcomes_are_kept(&cluster, &before);
-    let checkouts = sell_on(&cluster, &site.runs());
+    let mut checkouts = sell_on(&cluster, &site.runs());
+    // Checkouts that are sent again come in another order, so the last seats or points may go to others than were
+    // charged for them. Those end in doubt, and their books are those of the refusal that the doubt quotes.
+    let unbooked = check_charges(&site, &checkouts);
+    assert!(unbooked.iter().all(|id| checkouts[id].1["status"] == "in_doubt" && !before.contains_key(id)));
+    for (_, outcome) in checkouts.values_mut().filter(|(_, outcome)| outcome["status"] == "in_doubt") {
+        let detail = outcome["detail"].as_str().unwrap();
+        outcome["reason"] =
+            detail.split(r#""Err":""#).nth(1).and_then(|rest| rest.split('"').next()).expect(detail).into();
+    }
     check_records(&cluster, &checkouts);
     check_stock_and_points(&cluster, &checkouts);
-    // Checkouts that are sent again come in another order, so the last seats may go to others than were charged for them.
-    assert!(check_charges(&site, &checkouts).iter().all(|id| !before.contains_key(id)));
 }

@@ -84,8 +84,12 @@ func Backup(s *Saboteur) {
 func (c *Cluster) Restore(folder string, called []string) error {
 	kill(c.Nodes)
 	list := c.folder + ".called"
-	must(os.WriteFile(list, []byte(strings.Join(called, "\n")+"\n"), 0o600))
-	restore := exec.Command(c.program, "restore", "--from", c.folder+".backup", "--dir", folder, "--in-doubt", "checkout/checkout="+list)
+	var lines strings.Builder
+	for _, id := range called {
+		fmt.Fprintf(&lines, "{\"id\": %q}\n", id)
+	}
+	must(os.WriteFile(list, []byte(lines.String()), 0o600))
+	restore := exec.Command(c.program, "restore", "--from", c.folder+".backup", "--dir", folder, "--in-doubt", "checkout/checkout="+list, "--trust-bare-ids")
 	if output, err := restore.CombinedOutput(); err != nil {
 		return fmt.Errorf("restore: %w: %s", err, output)
 	}

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import subprocess
 from pathlib import Path
 
 from harness import *
@@ -10,7 +11,7 @@ BACKUP = "backup"
 
 
 def bare_id(charge):
-    return charge["checkout"]
+    return json.dumps({"id": charge["checkout"]})
 
 
 def with_terms(charge):
@@ -18,10 +19,11 @@ def with_terms(charge):
     return json.dumps({"id": charge["checkout"], "effect": "payment/charge", "input": terms})
 
 
-def restore(shop, gateway, machines, line=bare_id):
+def restore(shop, gateway, machines, line=with_terms):
     """As the documents say: every id that was charged is in doubt, and the cluster's id gets the mark that `restore` asks for."""
     Path("charged").write_text("".join(line(it) + "\n" for it in gateway.charges()))
-    words = ["restore", "--from", BACKUP, "--in-doubt", "checkout/checkout=charged", "--config", shop.file, "--machine"]
+    trust = ["--trust-bare-ids"] if line is bare_id else []
+    words = ["restore", "--from", BACKUP, "--in-doubt", "checkout/checkout=charged", *trust, "--config", shop.file, "--machine"]
     mark = shop.command(*words, "m0", must=False).stderr.split("with `")[1].split("`")[0]
     shop.edit('"\nsecret_file', mark + '"\nsecret_file')
     for it in machines:
@@ -144,8 +146,65 @@ def a_list_with_each_charges_terms_needs_no_gateway_that_compares(is_control):
     send_again_after_a_restore(PlainGateway(), is_control, with_terms)
 
 
-@known_issue("journal/bugs/restore-other-charge.md", "the gateway has charged")
+def lose_after_one_booking(capacity=100):
+    """Ada books after the backup, and the cluster is lost."""
+    old = Machines(3, "old").start(0, 1, 2).ready()
+    stock(old, capacity=capacity)
+    old.command("backup", "--out", BACKUP)
+    book(old, "ada")
+    old.kill()
+    return old
+
+
+def refuse_a_list(is_control, text, advice):
+    """`text` makes a list from Ada's charge. The control lists it as the guide says, and sends her order again."""
+    gateway = PlainGateway()
+    old = lose_after_one_booking()
+    if is_control:
+        new = Machines(3, "new")
+        restore(new, gateway, (0, 1, 2))
+        _, reply = new.start(0, 1, 2).ready().insist("PUT", "/v1/checkouts/ada", order("ada"))
+        charges = len(gateway.charges("ada"))
+        return demand((reply.get("status"), charges) == ("confirmed", 1), f"she is told {reply} after {charges} charges")
+    Path("charged").write_text(text(gateway.charges("ada")[0]))
+    words = ["restore", "--from", BACKUP, "--dir", "new", "--in-doubt", "checkout/checkout=charged"]
+    done = subprocess.run([old.program, *words], capture_output=True, text=True)
+    demand(done.returncode == 1 and advice in done.stderr, f"`restore` exits with {done.returncode}, and says {done.stderr}")
+    demand(not Path("new").exists(), "the refusal has left a folder")
+
+
 @story(seconds=15)
-def another_order_is_not_confirmed_though_the_gateway_does_not_compare(is_control):
-    """Control: the same order."""
-    send_again_after_a_restore(PlainGateway(), is_control)
+def a_list_of_bare_ids_is_refused_unless_the_operator_trusts_it(is_control):
+    """Control: the list has each charge's terms."""
+    refuse_a_list(is_control, bare_id, "--trust-bare-ids")
+
+
+@story(seconds=15)
+def a_list_that_is_a_csv_export_is_refused(is_control):
+    """Control: the list is as the guide says."""
+    refuse_a_list(is_control, lambda it: f"id,amount\n{it['checkout']},{it['body']['amount']}\n", "not a JSON object")
+
+
+@story(seconds=15)
+def a_list_that_came_out_empty_is_refused(is_control):
+    """Control: the list is as the guide says."""
+    refuse_a_list(is_control, lambda it: "", "--nothing-in-doubt")
+
+
+@story(seconds=15)
+def a_list_whose_field_is_mistyped_is_refused(is_control):
+    """`jq '{price}'` gives null for a field that is not there. Control: the list is as the guide says."""
+    refuse_a_list(is_control, lambda it: with_terms(it).replace(f'"amount": {it["body"]["amount"]}', '"price": null'), "input.price")
+
+
+@story(seconds=15)
+def a_listed_order_that_finds_the_flight_sold_out_ends_in_doubt(is_control):
+    """Bob takes Ada's seat after the restore. Control: there is a seat for each."""
+    gateway = Gateway()
+    lose_after_one_booking(capacity=2 if is_control else 1)
+    new = Machines(3, "new")
+    restore(new, gateway, (0, 1, 2))
+    book(new.start(0, 1, 2).ready(), "bob")
+    _, reply = new.insist("PUT", "/v1/checkouts/ada", order("ada"))
+    demand(reply.get("status") == ("confirmed" if is_control else "in_doubt"), f"she has been charged, and is told {reply}")
+    demand(len(gateway.charges("ada")) == 1, "she is charged again")

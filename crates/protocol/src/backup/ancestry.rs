@@ -58,11 +58,15 @@ pub(super) struct Legacies(BTreeMap<Ancestor, Terms>);
 impl Legacies {
     pub fn add(&mut self, workflow: HandlerId, id: &str, terms: &Terms) {
         let listed = Ancestor::new(workflow, id);
-        [listed, listed.without_id()].into_iter().for_each(|it| self.0.entry(it).or_default().inherit(terms));
+        for ancestor in [listed, listed.without_id()] {
+            let legacy = self.0.entry(ancestor).or_default();
+            legacy.add(terms);
+            legacy.bound();
+        }
     }
 
-    /// Gives the run the terms of all that are its ancestors, or may be.
-    pub fn hand_down_to(&self, start: &mut Start) {
-        start.ancestors.0.iter().filter_map(|it| self.0.get(it)).for_each(|terms| start.terms.inherit(terms));
+    /// Adds the terms of all that are among these ancestors, or may be.
+    pub fn hand_down(&self, ancestors: &Ancestors, heir: &mut Terms) {
+        ancestors.0.iter().filter_map(|it| self.0.get(it)).for_each(|terms| heir.inherit(terms));
     }
 }

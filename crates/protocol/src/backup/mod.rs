@@ -5,14 +5,18 @@
 //! that shard's capture too. Together they are what a power loss could have left, and [`restore`] treats them as such.
 
 mod ancestry;
+mod reckoning;
 mod restore;
 mod terms;
 
 pub use ancestry::Ancestors;
 use bytes::Bytes;
+pub use reckoning::Met;
+pub(crate) use reckoning::Reckoning;
 pub use restore::{Restoration, RestoreError, ShardRestoration};
 use serde::{Deserialize, Serialize};
-pub use terms::Terms;
+pub(crate) use terms::Listing;
+pub use terms::{ListedCall, Terms};
 
 use crate::{Depth, Incarnation, Micros, Row, ShardId};
 

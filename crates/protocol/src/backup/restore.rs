@@ -1,7 +1,7 @@
 //! Turning captures into the stores of a new cluster.
 //!
-//! The old cluster went on after the backup, and the outside remembers what it did. So every run that may have got
-//! further there is put *in doubt*, which sends its effects through `resolve` and never through `call`.
+//! The old cluster went on after the backup, and the outside remembers what it did. So the calls that the operator
+//! lists, and those of the chains that were under way, are put *in doubt*: they go through `resolve`, and never `call`.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -10,11 +10,11 @@ use std::{
 
 use bytes::Bytes;
 
-use super::{Capture, Part, Terms, ancestry::Legacies};
+use super::{Capture, ListedCall, Part, Terms, ancestry::Legacies};
 use crate::{
-    ChangedRows, HandlerId, Incarnation, Layout, Micros, Settings, ShardId, Slot, StoreChange, codec,
+    ChangedRows, HandlerId, Incarnation, Layout, Micros, RunId, Settings, ShardId, Slot, StoreChange, codec,
     log::{EntryId, Members},
-    state_machine::{DedupRecord, Doubt, EndedRun, Ending, Head, Presence, Start, Write, labelled},
+    state_machine::{DedupRecord, Doubt, EndedRun, Ending, Head, Presence, Record, Start, Write, labelled},
 };
 
 /// A restored cluster starts in one of this many ranges of terms, each of this many terms.
@@ -26,8 +26,13 @@ pub enum RestoreError {
     NoSuchWorkflow { name: String, known: Vec<String> },
     #[error("the backup has no effect named `{name}`; choose from {}, or give --new-workflows if it was deployed since", known.join(", "))]
     NoSuchEffect { name: String, known: Vec<String> },
-    #[error("the inputs that are listed for `{0}` have over {most} bytes; list only the fields that matter", most = Terms::MOST_BYTES)]
+    #[error("the calls that are listed for `{0}` take over {most} bytes; list only those since the backup, and the fields that matter", most = Terms::MOST_BYTES)]
     LongTerms(String),
+    #[error(
+        "`{0}` is listed with different calls of one effect; give each an `identity`, with the fields of its input that \
+         tell it from the others"
+    )]
+    AmbiguousTerms(String),
     #[error("this build cannot read the backup ({0}); restore it with the build that made it")]
     Unreadable(#[from] codec::DecodeError),
 }
@@ -55,18 +60,22 @@ impl Restoration {
         Restoration { layout: layout.clone(), captures, term, in_doubt: BTreeMap::new(), legacies: Legacies::default() }
     }
 
-    /// If a workflow is ever started under one of these ids, it is in doubt. Ids that had ended keep their endings.
+    /// Puts every call of these bare ids in doubt, and those of their descendants. Ids that had ended keep their endings.
     ///
     /// The workflow need not be [in the backup](Self::check_workflow), since it may have been deployed afterwards.
     pub fn doubt<'a>(&mut self, workflow: &str, ids: impl Iterator<Item = &'a str>) -> Result<(), RestoreError> {
-        self.list(workflow, ids, &Terms::default())
+        self.list(workflow, ids, &Terms::bare())
     }
 
-    /// Puts the id in doubt, and says that it has called this effect, such as `payment/charge`, with an input that had
-    /// the fields of this JSON. The outside's answer is then not used for an input that lacks them.
-    pub fn doubt_call(&mut self, (workflow, id): (&str, &str), effect: &str, input: &str) -> Result<(), RestoreError> {
-        let (service, name) = effect.split_once('/').ok_or_else(|| self.no_such_effect(effect))?;
-        self.list(workflow, [id].into_iter(), &Terms::of(HandlerId::of(service, name), input))
+    /// [`list_call`](Self::list_call), for a call that has neither an identity nor a key.
+    pub fn doubt_call(&mut self, run: (&str, &str), effect: &str, input: &str) -> Result<(), RestoreError> {
+        self.list_call(run, ListedCall { effect, input, ..ListedCall::default() })
+    }
+
+    /// Says that the run with this workflow and id, or a descendant, has made this call.
+    pub fn list_call(&mut self, (workflow, id): (&str, &str), call: ListedCall) -> Result<(), RestoreError> {
+        let (service, name) = call.effect.split_once('/').ok_or_else(|| self.no_such_effect(call.effect))?;
+        self.list(workflow, [id].into_iter(), &Terms::of(HandlerId::of(service, name), call))
     }
 
     fn list<'a>(
@@ -85,7 +94,10 @@ impl Restoration {
                 let marks = self.in_doubt.entry(shard).or_default();
                 let (_, all) = marks.entry(Start::key(handler, id)).or_insert((slot, Terms::default()));
                 all.add(terms);
-                if all.bytes() > Terms::MOST_BYTES { Err(RestoreError::LongTerms(id.into())) } else { Ok(()) }
+                if all.bytes() > Terms::MOST_BYTES {
+                    return Err(RestoreError::LongTerms(id.into()));
+                }
+                if all.is_ambiguous() { Err(RestoreError::AmbiguousTerms(id.into())) } else { Ok(()) }
             };
             let (mut shard, slot) = self.layout.address_of(service, id).expect("its service was captured");
             while let Some(heir) = self.layout.heir(shard, self.captures[&shard].depth, slot) {
@@ -94,9 +106,7 @@ impl Restoration {
                 shard = heir;
             }
             mark(shard, slot)?;
-            if !terms.is_empty() {
-                self.legacies.add(handler, id, terms);
-            }
+            self.legacies.add(handler, id, terms);
         }
         Ok(())
     }
@@ -113,12 +123,17 @@ impl Restoration {
         if is_known { Ok(()) } else { Err(self.no_such_effect(name)) }
     }
 
+    /// The names of all effects that the backup's build had.
+    pub fn effects(&self) -> Vec<String> {
+        self.known(|capture| &capture.effects)
+    }
+
     fn no_such_workflow(&self, name: &str) -> RestoreError {
         RestoreError::NoSuchWorkflow { name: name.into(), known: self.known(|capture| &capture.workflows) }
     }
 
     fn no_such_effect(&self, name: &str) -> RestoreError {
-        RestoreError::NoSuchEffect { name: name.into(), known: self.known(|capture| &capture.effects) }
+        RestoreError::NoSuchEffect { name: name.into(), known: self.effects() }
     }
 
     fn known(&self, names: fn(&Capture) -> &Vec<String>) -> Vec<String> {
@@ -189,7 +204,8 @@ impl ShardRestoration<'_> {
         };
         let mut label = row;
         let mut ended: EndedRun = codec::take(&mut label)?;
-        ended.listed.get_or_insert_default().add(terms);
+        ended.listed = Some(ended.listed.map(Terms::or_bare).unwrap_or_default());
+        ended.listed.iter_mut().for_each(|listed| listed.add(terms));
         Ok(Some([&Ending::stamped_from(&codec::encode(&ended), age), label].concat().into()))
     }
 
@@ -230,23 +246,36 @@ impl EntryId {
 }
 
 fn doubt_live_runs(head: &mut Head, listed: &Listed, legacies: &Legacies) {
-    let doubt = |start: &mut Start| {
-        start.doubt = start.doubt.max(Doubt::Continued);
-        legacies.hand_down_to(start);
-        if let Some((_, terms)) = listed.get(&start.key) {
-            start.is_listed = true;
-            start.terms.add(terms);
+    let mut asked: BTreeMap<RunId, u32> = head.runs.iter().map(|(&id, run)| (id, run.step_digest.steps)).collect();
+    for Record { origin, writes, .. } in head.undecided.values_mut().map(|action| action.record()) {
+        for (write, origin) in writes.iter().zip(origin.iter().cycle()) {
+            if let Write::Asked(digest) = write {
+                let steps = asked.entry(origin.run).or_default();
+                *steps = digest.steps.max(*steps);
+            }
         }
+    }
+    let doubt = |run: RunId, start: &mut Start| {
+        let own = listed.get(&start.key).map(|(_, terms)| terms.clone());
+        start.is_listed |= own.is_some();
+        let mut terms = own.unwrap_or_default();
+        legacies.hand_down(&start.ancestors, &mut terms);
+        start.terms.add(&terms);
+        start.doubt = match start.doubt {
+            _ if start.terms.is_open_ended() => Doubt::BegunAgain,
+            Doubt::None | Doubt::Before(_) => Doubt::Before(asked.get(&run).copied().unwrap_or(0)),
+            lasting => lasting,
+        };
     };
     // The cluster went on after its backup, and may have made those calls under later intents.
     head.never_called.clear();
-    head.runs.values_mut().for_each(|run| doubt(&mut run.start));
+    head.runs.iter_mut().for_each(|(&id, run)| doubt(id, &mut run.start));
     for action in head.undecided.values_mut() {
         let mut record = action.record();
-        match record.writes.first_mut() {
-            Some(Write::Start(start)) => doubt(start),
+        match (record.writes.first_mut(), record.origin) {
+            (Some(Write::Start(start)), Some(origin)) => doubt(origin.run, start),
             // It may have been rolled back since, and the step done again with another input.
-            Some(Write::Remember { dedup: DedupRecord::Intent { caller, .. }, .. }) => caller.is_restored = true,
+            (Some(Write::Remember { dedup: DedupRecord::Intent { caller, .. }, .. }), _) => caller.is_restored = true,
             _ => continue,
         }
         action.replace_record(&record);

@@ -265,8 +265,9 @@ pub struct Trail {
     pub tier: u8,
     /// Whether it is served although memory is short, so that some run can end.
     pub goes_first: bool,
-    /// Whether the run is in doubt since a restore, so that its effects may only be resolved.
+    /// Whether the chain is in doubt since a restore, so that its effects may only be resolved.
     pub doubt: Doubt,
+    /// The calls that are listed for the run, with marks on those that it has met.
     pub terms: Terms,
     /// Those of the child that the step would start. Empty for any other step.
     pub ancestors: Ancestors,

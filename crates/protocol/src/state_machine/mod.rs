@@ -258,9 +258,14 @@ impl StateMachine {
                     );
                 }
                 // A line after the end would be a leader's mistake, but once committed it must not stop every replica.
-                Write::Journal { .. } | Write::Occurred(_) | Write::Chain { .. } | Write::Asked(_) | Write::End(_)
+                Write::Journal { .. }
+                | Write::Occurred(_)
+                | Write::Chain { .. }
+                | Write::Met(_)
+                | Write::Asked(_)
+                | Write::End(_)
                     if !self.head.runs.contains_key(&run()?) => {}
-                Write::Journal { .. } | Write::Occurred(_) | Write::Chain { .. } => {
+                Write::Journal { .. } | Write::Occurred(_) | Write::Chain { .. } | Write::Met(_) => {
                     self.saved_run(run()?).journal.extend_from_slice(encoded)
                 }
                 Write::Asked(step_digest) => self.saved_run(run()?).step_digest = step_digest,

@@ -8,7 +8,7 @@ use super::{LowWatermark, ShareChange, StepDigest};
 use crate::{
     Failure, HandlerId, Micros, NodeId, Occurrence, Outcome, Point, RunId, SECOND, Settings, ShardId, Slot, StepId,
     application::StepKind,
-    backup::{Ancestors, Terms},
+    backup::{Ancestors, Met, Terms},
     codec,
     message::{ChainResult, IntentId},
     speculation::Tag,
@@ -148,6 +148,8 @@ pub enum Write<B = Bytes> {
         steps: SmallVec<[HandlerId; 4]>,
         input: GivenInput<B>,
     },
+    /// Follows the result of a chain that has come upon calls that a restore had listed.
+    Met(Box<Met>),
 }
 
 /// What a journal keeps of a chain's first input.
@@ -251,20 +253,33 @@ pub struct Start {
     pub is_listed: bool,
 }
 
-/// Whether the cluster that this one was restored from may have made a run's outside calls already.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// Which of a run's calls the cluster that this one was restored from may have made, beside those that are listed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Doubt {
+    #[default]
     None,
-    /// The run was in the backup, so it has the idempotency keys that it had then.
+    /// Any, under the idempotency keys that they still have. A chain that was under way in the backup has this, and so
+    /// has a whole run that was restored in format 13.
     Continued,
-    /// Another run may have done its work, under keys that are lost.
+    /// Any, under keys that are lost.
     BegunAgain,
+    /// Those of the steps below this position, which the run had asked for in the backup.
+    Before(u32),
 }
 
 impl Doubt {
-    /// For a run that begins now.
-    pub fn of_new_run(may_have_run: bool) -> Doubt {
-        if may_have_run { Doubt::BegunAgain } else { Doubt::None }
+    /// For a run that begins now, with what a restore has listed for its id and the doubt of the step that starts it.
+    pub fn of_new_run(listed: &Terms, parent: Doubt) -> Doubt {
+        if listed.is_open_ended() || parent.is_some() { Doubt::BegunAgain } else { Doubt::None }
+    }
+
+    /// A child calls nothing by being started, and answers for its own steps.
+    pub fn of_chain(self, position: u32, is_child: bool) -> Doubt {
+        match self {
+            Doubt::Before(steps) if position < steps && !is_child => Doubt::Continued,
+            Doubt::Before(_) => Doubt::None,
+            lasting => lasting,
+        }
     }
 
     pub fn is_some(self) -> bool {
@@ -329,7 +344,7 @@ impl Ending {
     /// `None` if the row is an ending.
     pub fn doubt_in(mut row: &[u8]) -> Option<Terms> {
         let (_stamp, outcome): (u32, u32) = codec::take(&mut row).ok()?;
-        (outcome == Self::NO_OUTCOME).then(|| codec::decode(row).ok())?
+        (outcome == Self::NO_OUTCOME).then(|| codec::decode(row).ok().map(Terms::or_bare))?
     }
 }
 

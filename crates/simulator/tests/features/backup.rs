@@ -91,8 +91,12 @@ fn restore(old: &Cluster, backup: &Backup) -> Cluster {
 }
 
 fn restore_with(old: &Cluster, backup: &Backup, deliveries_in_doubt: &[&str]) -> Cluster {
+    restore_listing(old, backup, "orders/deliver", deliveries_in_doubt)
+}
+
+fn restore_listing(old: &Cluster, backup: &Backup, workflow: &str, ids: &[&str]) -> Cluster {
     let mut restoration = Restoration::new(old.layout(), backup.iter().map(|(capture, _)| capture.clone()), "new");
-    restoration.doubt("orders/deliver", deliveries_in_doubt.iter().copied()).unwrap();
+    restoration.doubt(workflow, ids.iter().copied()).unwrap();
     let (layout, application) = (old.layout().clone(), application().into());
     let (settings, conditions) = (Settings::default(), Conditions::default());
     Cluster::restore(
@@ -108,7 +112,7 @@ fn a_child_started_after_the_restore_shares_its_parents_doubt() {
     parent.start(&mut old, &());
     let backup = old.back_up(|_| ()).unwrap();
 
-    let mut new = restore(&old, &backup);
+    let mut new = restore_listing(&old, &backup, "orders/parent", &["parent"]);
     stage::cut_power(&mut new);
     new.insist(&PARENT.signal(new.layout(), "parent", &GO, "1", &())).unwrap();
     newcomer.start(&mut new, &());

@@ -65,7 +65,7 @@ fn a_descendant_that_was_in_the_backup_is_held_to_the_terms_that_are_listed_for_
         let mut new = restore(&old, &backup, &[("orders/order", "same"), ("orders/order", "dearer")]);
         let agent = |id| format!("{id}{}", "+".repeat(plan.len())).leak();
         assert_eq!(pay(&mut new, agent("same"), 100).unwrap(), "resolved");
-        assert_eq!(pay(&mut new, agent("unlisted"), 7).unwrap(), "resolved");
+        assert_eq!(pay(&mut new, agent("unlisted"), 7).unwrap(), "called");
         let failure = pay(&mut new, agent("dearer"), 4_500_000).expect_err("it passed for paid");
         assert!(failure.is_in_doubt() && failure.reason().contains("another input"), "{plan}: {failure}");
     }
@@ -96,14 +96,14 @@ fn pay_at_the_end_of_a_line(length: usize, listed: &[(&str, &str)]) -> Vec<Resul
 fn and_if_the_listed_ancestor_is_one_of_those_between() {
     let outcomes = pay_at_the_end_of_a_line(5, &[("agents/agent", "a++"), ("agents/agent", "stranger")]);
     assert!(outcomes[0].as_ref().expect_err("it passed for paid").is_in_doubt());
-    assert_eq!(outcomes[1].as_deref(), Ok("resolved"));
+    assert_eq!(outcomes[1].as_deref(), Ok("called"));
 }
 
 #[test]
 fn a_line_that_is_too_long_to_name_is_held_to_the_terms_of_all_who_may_be_in_it() {
     let listed = [("orders/order", "stranger"), ("orders/order", "a"), ("agents/agent", "a+"), ("agents/agent", "a++")];
     let outcomes = pay_at_the_end_of_a_line(40, &listed);
-    assert_eq!(outcomes[0].as_deref(), Ok("resolved"));
+    assert_eq!(outcomes[0].as_deref(), Ok("called"));
     assert!(outcomes[1..].iter().all(|it| it.as_ref().expect_err("it passed for paid").is_in_doubt()));
 }
 

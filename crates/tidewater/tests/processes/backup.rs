@@ -9,9 +9,12 @@ use std::{
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 use tidewater_node::Place;
-use tidewater_protocol::{Capture, Layout, codec};
+use tidewater_protocol::{Application, Capture, Layout, codec};
 
-use crate::harness::{Process, Site, ask, eventually, free_ports, is_private, leader, shop, signal};
+use crate::{
+    harness::{Process, Site, ask, eventually, free_ports, is_private, leader, shop, signal},
+    poison,
+};
 
 type Damage = fn(&mut Vec<u8>);
 
@@ -50,14 +53,52 @@ pub fn a_damaged_backup_an_unknown_workflow_and_a_used_folder_are_refused() {
     new.run(&restore).ends_with(1, "is in format 1 and this build reads format");
     fs::write(&manifest, sound).unwrap();
 
-    fs::write(&ids, "").unwrap();
+    fs::write(&ids, r#"{"id": "late", "effect": "stock/send", "input": "late"}"#).unwrap();
     new.run(&format!("restore --from {backup}")).ends_with(2, "--in-doubt");
     new.run(&format!("restore --from {backup} --in-doubt orders/odrer={ids}")).ends_with(1, "choose from orders/order");
     let for_new = |workflow| format!("restore --from {backup} --new-workflows --in-doubt {workflow}={ids}");
     new.run(&for_new("odrers/refund")).ends_with(1, "choose from orders/order");
     assert!(!new.dir().exists());
     old.run(&restore).ends_with(1, "it holds a cluster");
-    new.run(&for_new("orders/refund")).ends_with(0, "Restored");
+    new.run(&format!("{} --uncalled {}", for_new("orders/refund"), other_effects())).ends_with(0, "Restored");
+}
+
+/// All but the one that orders call.
+fn other_effects() -> String {
+    let application = poison::add_to(Application::new());
+    application.effects().into_iter().map(|effect| application.name_of(effect)).collect::<Vec<_>>().join(",")
+}
+
+pub fn a_list_that_could_let_a_call_be_repeated_is_refused_and_a_sound_one_is_counted() {
+    let (old, new) = (Site::new(), Site::new());
+    let ((up, info), backup, list) = (old.up(""), old.beside("backup"), old.beside("list"));
+    back_up(&old, &backup);
+    assert_eq!(ask(&info, "PUT", "/orders/late"), "sent");
+    up.stop(Signal::SIGTERM);
+    let restore = |text: &str, flags: &str| {
+        fs::write(&list, text).unwrap();
+        new.run(&format!("restore --from {backup} --in-doubt orders/order={list} {flags}"))
+    };
+    let (line, uncalled) =
+        (r#"{"id": "late", "effect": "stock/send", "input": "late"}"#, format!("--uncalled {}", other_effects()));
+    for (text, advice) in [
+        ("id,amount\nlate,100\n", "line 1 is not a JSON object"),
+        ("\n", "--nothing-in-doubt"),
+        (r#"{"id": "late"}"#, "--trust-bare-ids"),
+        (&line.replace(r#"input": "late""#, r#"input": {"ordre": null}"#), "a null for `input.ordre`"),
+        (&line.replace("send", "snd"), "no effect named `stock/snd`"),
+        (&format!("{line}\n{}", line.replace(r#"input": "late""#, r#"input": "other""#)), "`identity`"),
+    ] {
+        restore(text, &uncalled).ends_with(1, advice);
+    }
+    restore(line, "").ends_with(1, "give `--uncalled ");
+    restore(line, &format!("{uncalled},stock/snd")).ends_with(1, "no effect named `stock/snd`");
+    restore(line, "--nothing-in-doubt").ends_with(2, "cannot be used with");
+    assert!(!new.dir().exists());
+
+    restore(&format!("\u{feff}{line}\r\n\r\n"), &uncalled).ends_with(0, "Ids listed: 1. Calls listed: 1.");
+    let (_up, info) = new.up("");
+    assert_eq!(["late", "new"].map(|order| ask(&info, "PUT", &format!("/orders/{order}"))), ["resolved", "sent"]);
 }
 
 /// Changes the manifest, and gives it the checksum that it then needs.
@@ -203,8 +244,9 @@ pub fn three_machines_are_restored_under_a_new_id_and_resolve_the_ids_in_doubt()
     ask(&info, "PUT", "/orders/after");
     ups.into_iter().for_each(|up| up.stop(Signal::SIGTERM));
 
-    fs::write(&ids, "before\nafter\n").unwrap();
-    let restore = format!("restore --from {backup} --in-doubt orders/order={ids} --config {file} --machine");
+    fs::write(&ids, "{\"id\": \"before\"}\n{\"id\": \"after\"}\n").unwrap();
+    let restore =
+        format!("restore --from {backup} --in-doubt orders/order={ids} --trust-bare-ids --config {file} --machine");
     let mut refused = new[0].run(&format!("{restore} m0"));
     assert!(!refused.wait().success());
     let mark = refused.output().split('`').nth(3).expect("it names the end of the id").to_owned();

@@ -34,6 +34,7 @@ fn main() -> ExitCode {
     }
     let trials = trials![
         backup::a_damaged_backup_an_unknown_workflow_and_a_used_folder_are_refused,
+        backup::a_list_that_could_let_a_call_be_repeated_is_refused_and_a_sound_one_is_counted,
         backup::a_forged_backup_is_refused_before_anything_is_touched,
         backup::a_restore_changes_nothing_elsewhere_and_nothing_at_all_when_it_refuses,
         backup::a_backup_during_failovers_is_whole_or_leaves_nothing,

@@ -3,7 +3,9 @@
 mod audit;
 mod guests;
 
-use old_folders::{Site, eventually};
+use guests::Outcomes;
+use old_folders::{Runs, Site, eventually, outside::Call};
+use serde_json::json;
 
 const LODGE: &str = env!("CARGO_BIN_EXE_lodge");
 
@@ -93,32 +95,37 @@ fn a_released_cluster_can_be_split_by_this_build_with_its_runs_in_flight() {
     audit::check_calls(&runs, &outcomes, &old_calls, &site.outside().calls());
 }
 
-/// A restore leaves runs in doubt, so they need not end as they would have. No card may be charged again.
-fn finish_restored(site: &Site) {
+/// Gives the runs as the restored cluster has them. The late round was lost with the old one, and starts anew.
+fn finish_restored(site: &Site) -> (Runs, Outcomes) {
     let (mut runs, old_calls, cluster) = (site.runs(), site.outside().calls(), site.up(""));
-    // The late round was lost with the old cluster, and starts anew.
     runs.retain(|id, _| id != "killed-late");
     runs.iter_mut().filter(|(id, _)| id.ends_with("late")).for_each(|(_, run)| run.reply = None);
     guests::check_that_none_is_lost(&cluster, &runs);
     let outcomes = guests::finish(&cluster, &runs);
-    assert_eq!(outcomes["signal-early"]["output"], "paid 104 go");
     audit::check_rooms(&cluster, &outcomes);
     audit::check_calls(&runs, &outcomes, &old_calls, &site.outside().calls());
+    (runs, outcomes)
 }
 
 #[test]
-fn a_released_backup_is_restored_and_repeats_no_call() {
+fn a_released_backup_is_restored_and_finishes_its_runs() {
     let site = Site::unpack(LODGE, "6f4629af/backup");
-    let line = |call: old_folders::outside::Call| {
+    let line = |call: Call| {
         let effect = if call.key.is_some() { format!("mail/{}", call.kind) } else { "bank/charge".into() };
-        format!("{}\n", serde_json::json!({"id": call.guest, "effect": effect, "input": {"amount": call.amount}}))
+        format!("{}\n", json!({"id": call.guest, "effect": effect, "input": {"amount": call.amount}, "key": call.key}))
     };
     std::fs::write(site.path("list"), site.outside().calls().into_iter().map(line).collect::<String>()).unwrap();
     site.run("restore --from backup --dir cluster --in-doubt desk/stay=list");
-    finish_restored(&site);
+    let (mut runs, outcomes) = finish_restored(&site);
+    // The first is cancelled here, where it slept in the lost cluster. The second's charge never arrived there.
+    runs.retain(|id, _| !["nap-late", "unsent-charge-late"].contains(&id.as_str()));
+    guests::check_outcomes(&runs, &outcomes);
 }
 
+/// The release put every run in its backup in doubt, and they stay so.
 #[test]
 fn a_cluster_that_the_release_has_restored_repeats_no_call() {
-    finish_restored(&Site::unpack(LODGE, "6f4629af/restored"));
+    let (_, outcomes) = finish_restored(&Site::unpack(LODGE, "6f4629af/restored"));
+    assert_eq!(outcomes["signal-early"]["output"], "paid 104 go");
+    assert_eq!(outcomes["timeout-early"]["reason"], "closed");
 }

@@ -3,12 +3,13 @@
 //! Only the incarnation that logged an intent may make its call, and it does so from the barrier alone. When it ends,
 //! its calls become [`past`] ones. In a [`takeover`], the next leader holds [`inquiries`], and logs an intent of its own
 //! if [`Testimony`] shows that the call was never made. A leader that sees its end coming logs that testimony beforehand.
-//! Every other path leads to `resolve`, and so does any run that a
-//! restore has put in doubt. No call is made without [`clearance`] from its run's home.
+//! Every other path leads to `resolve`, and so does a call that a
+//! restore has [`listed`]. No call is made without [`clearance`] from its run's home.
 
 mod clearance;
 mod held_calls;
 mod inquiries;
+mod listed;
 mod past;
 mod rooms;
 mod takeover;
@@ -38,10 +39,11 @@ use crate::{
     Action, Failure, HandlerId, Input, MILLISECOND, Micros, Outcome, Output, OutsideCall, OutsideKind, Point, RunId,
     SECOND, Slots, StepId,
     application::StepKind,
+    backup::Listing,
     context::{Context, Environment},
     message::{Handoff, Hop},
     speculation::Tag,
-    state_machine::{Caller, DedupRecord, Doubt, Record, Write},
+    state_machine::{Caller, DedupRecord, Record, Write},
     visit::Errand,
 };
 
@@ -128,14 +130,14 @@ fn lateness(chain: &Handoff, env: &Environment) -> Option<Failure> {
     env.application.call_limits(effect).is_late(chain.arrived, env.now).then(|| {
         let why =
             format!("`{}` passed its deadline, waiting behind other calls or steps", env.application.name_of(effect));
-        if chain.trail.doubt.is_some() { Failure::in_doubt(why) } else { Failure::retryable(why) }
+        if chain.may_have_called() { Failure::in_doubt(why) } else { Failure::retryable(why) }
     })
 }
 
 impl Effects {
     fn begin(&mut self, chain: Box<Handoff>, intent: Option<Intent>, digest: u64, env: &Environment) {
         let call = Call {
-            is_restored: chain.trail.doubt.is_some(),
+            is_restored: chain.may_have_called(),
             chain,
             intent,
             digest,
@@ -196,10 +198,6 @@ impl Effects {
             return;
         } else if let Some(failure) = lateness(&chain, context) {
             return executor.refuse_step(chain, failure, context);
-        } else if trail.doubt == Doubt::BegunAgain && context.application.call_limits(handler).needs_first_key {
-            let effect = context.application.name_of(handler);
-            let why = format!("`{effect}` may have been called before the restore, under a key that is lost");
-            return executor.refuse_step(chain, Failure::in_doubt(why), context);
         } else if self.rooms.is_full(handler, context) {
             return self.rooms.queue(chain, context);
         } else if !trail.tag.points().is_empty() && self.rooms.is_crowded(handler, context) {
@@ -208,7 +206,6 @@ impl Effects {
             return executor.park(chain, unsaved, context);
         }
         let Some(mut chain) = self.if_cleared(chain, executor, context) else { return };
-        let trail = &chain.trail;
         let (application, input) = (&context.application, &chain.input);
         let read = || (application.check_input(handler, input), application.digest_for_key(handler, input));
         let (checked, digest) =
@@ -216,7 +213,7 @@ impl Effects {
                 Ok(read) => read,
                 Err(ruling) if ruling.is_final => {
                     let why = ruling.explain(&application.name_of(handler));
-                    let failure = if trail.doubt.is_some() { Failure::in_doubt(why) } else { Failure::defect(why) };
+                    let failure = if chain.may_have_called() { Failure::in_doubt(why) } else { Failure::defect(why) };
                     return executor.refuse_step(chain, failure, context);
                 }
                 Err(_) => {
@@ -225,7 +222,7 @@ impl Effects {
                 }
             };
         // Now is the last time at which the step can simply fail. With an intent, it would need the outside's word.
-        if let (Err(failure), false) = (checked, trail.doubt.is_some()) {
+        if let (Err(failure), false) = (checked, chain.may_have_called()) {
             return executor.refuse_step(chain, failure, context);
         }
         if !executor.set_memory_aside_for(&chain, context) {
@@ -247,7 +244,7 @@ impl Effects {
     ) -> Intent {
         let (step, Hop { handler, slot, .. }, point) = (chain.step(), next_hop(chain), executor.point());
         let (caller, is_dependent) =
-            (Caller { node: context.id, point, is_restored: chain.trail.doubt.is_some() }, !tag.points().is_empty());
+            (Caller { node: context.id, point, is_restored: chain.may_have_called() }, !tag.points().is_empty());
         let dedup = DedupRecord::Intent { handler, kind, input: chain.input.clone(), digest, caller };
         let writes = smallvec![Write::Remember { position: step.position, dedup }];
         let record = Record { tag: tag.clone(), origin: Some(origin(&chain.trail)), writes, slot, ..Record::default() };
@@ -273,7 +270,7 @@ impl Effects {
             self.clearances.renew(&call.chain, (executor.shard(), executor.incarnation()), context);
             self.uncleared.push((step, intent, context.now));
         } else if is_durable {
-            let kind = if call.chain.trail.doubt.is_some() { OutsideKind::Resolve } else { OutsideKind::Call };
+            let kind = if call.chain.may_have_called() { OutsideKind::Resolve } else { OutsideKind::Call };
             executor.settle_released(step.run, intent, context);
             match lateness(&call.chain, context).filter(|_| !executor.head().is_over(step.run)) {
                 Some(failure) => self.give_up(step, failure, executor, context),
@@ -301,8 +298,10 @@ impl Effects {
         }
         let Call { chain, digest, is_restored, longest_attempt, .. } = self.note_attempt(step, context);
         let (effect, is_restored) = (next_hop(chain).handler, *is_restored);
-        if is_restored && !chain.trail.terms.allow(effect, &chain.input) {
+        if is_restored && chain.listing() == Listing::OtherTerms {
             return self.refuse_other_terms(step, effect, executor, context);
+        } else if is_restored && let Some(failure) = chain.lost_key(context) {
+            return self.give_up(step, failure, executor, context);
         }
         let ticket = context.new_ticket(executor.shard());
         let limits = context.application.call_limits(effect);
@@ -315,6 +314,7 @@ impl Effects {
             kind,
             input: chain.input.clone(),
             digest: *digest,
+            listed_key: if is_restored { chain.listed_key() } else { None },
             is_restored,
             errand,
             time_limit,

@@ -87,7 +87,8 @@ impl Effects {
         // intent is this incarnation's and was not withdrawn, it has called, and the record of the answer was rolled back.
         let is_uncalled = executor.head().never_called.contains(&IntentId { step, point: caller.point });
         let is_own = (caller.point.shard, caller.point.incarnation) == (executor.shard(), executor.incarnation());
-        if kind == StepKind::Idempotent || chain.trail.doubt.is_some() || (is_own && !is_uncalled) {
+        if kind == StepKind::Idempotent || caller.is_restored || chain.trail.doubt.is_some() || (is_own && !is_uncalled)
+        {
             chain.arrived = context.now;
             let chain =
                 if kind == StepKind::Idempotent { self.if_cleared(chain, executor, context) } else { Some(chain) };

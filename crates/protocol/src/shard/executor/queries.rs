@@ -43,7 +43,7 @@ impl Executor {
         match row.as_deref().and_then(Ending::doubt_in) {
             None => {
                 let ended: Option<EndedRun> = row.and_then(|row| store.decoded(self.shard, codec::decode(&row)));
-                let listed = ended.as_ref().and_then(|ended| ended.listed.clone());
+                let listed = ended.as_ref().and_then(|ended| ended.listed.clone()).map(Terms::or_bare);
                 (ended, listed)
             }
             listed => (None, listed),

@@ -101,8 +101,8 @@ impl Workflows {
                 Ok(None) => return,
                 Err(failure) => return executor.refuse_step(chain, failure, context),
             };
-            let doubt = Doubt::of_new_run(listed.is_some() || chain.trail.doubt.is_some());
             let mut terms = listed.unwrap_or_default();
+            let doubt = Doubt::of_new_run(&terms, chain.trail.doubt);
             terms.inherit(&chain.trail.terms);
             let (parent, ancestors) = (Some(asker), chain.trail.ancestors.clone());
             let start =

@@ -65,7 +65,7 @@ impl Workflows {
                     parent_key: Bytes::new(),
                     ancestors: Default::default(),
                     tier: 0,
-                    doubt: Doubt::of_new_run(listed.is_some()),
+                    doubt: listed.as_ref().map_or(Doubt::None, |terms| Doubt::of_new_run(terms, Doubt::None)),
                     terms: listed.unwrap_or_default(),
                     is_listed: false,
                 });

@@ -8,6 +8,7 @@ use super::{inputs::Inputs, unsupported::Obstacle};
 use crate::{
     Application, Failure, Micros, Outcome, ShardId,
     application::{Command, Execution, Occurrence},
+    backup::Reckoning,
     context::{Context, Environment},
     message::ChainResult,
     message::Hop,
@@ -36,6 +37,8 @@ pub struct Progress {
     pub step_digest: StepDigest,
     pub journaled_digest: StepDigest,
     pub inputs: Inputs,
+    /// Only if a restore has listed calls for it.
+    pub(crate) reckoning: Option<Box<Reckoning>>,
     pub lines: u32,
     /// The code's work in a slice's units, and how much of it has been taken from a slice.
     pub work: usize,
@@ -116,6 +119,7 @@ impl Progress {
             if let Some(first) = first_input {
                 execution.keep_first_input(position, &mut command, first);
             }
+            self.reckoning.iter_mut().for_each(|it| it.note_chain(position, &command.hops));
             self.sent.push(Box::new(Sent {
                 position,
                 command,
@@ -148,6 +152,7 @@ impl Progress {
 
     /// Adds to an action's writes what a replay must know of the code's latest run.
     pub fn record_digest(&mut self, writes: &mut Writes) {
+        writes.extend(self.reckoning.as_mut().and_then(|it| it.take_news()).map(Write::Met));
         let mut step_digest = self.journaled_digest;
         if let Some(execution) = &self.execution {
             writes.extend(execution.patches().take_fresh().into_iter().map(|patch| Write::Occurred(Box::new(patch))));
@@ -183,6 +188,7 @@ impl Progress {
         self.lines += 1;
         let sent = self.sent.remove(awaited);
         execution.deliver(position, &sent.command, result.clone());
+        self.reckoning.iter_mut().for_each(|it| it.note_result(position, &sent.command.hops, result));
         // A child that was only joined is not cancelled, and its wait gets no answer of its own.
         if result.outcome.as_ref().is_err_and(Failure::is_cancelled)
             && let Some(joined) = sent.command.cancels()

@@ -93,6 +93,10 @@ impl Replay {
                 progress.tag_chains_from(std::mem::replace(&mut self.steps, step_digest.steps));
                 return Ok(());
             }
+            Write::Met(met) => {
+                progress.reckoning.iter_mut().for_each(|reckoning| reckoning.replay((*met).clone()));
+                return Ok(());
+            }
             _ if !write.wakes_code() => return Ok(()),
             Write::Occurred(occurrence) if !progress.witness(&occurrence) => {
                 return Err(format!("its journal has {occurrence} at line {}, but its code does not", progress.lines));

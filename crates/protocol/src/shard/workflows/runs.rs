@@ -7,7 +7,9 @@ use super::{
     tracing::trace_advance,
 };
 use crate::{
-    Event, Response, RunId, codec,
+    Event, Response, RunId,
+    backup::Reckoning,
+    codec,
     context::Context,
     message::{Handoff, Return},
     shard::{
@@ -62,7 +64,8 @@ impl Workflows {
         let (home, Run { start, progress, .. }) = (self.shard, self.run(id));
         let (begun, input_bytes) = (Progress::begin(home, start, context), start.input.len());
         let hindrance = begun.as_ref().err().copied();
-        *progress = Progress { inputs: Inputs::new(start.input.clone()), ..begun.unwrap_or_default() };
+        let (inputs, reckoning) = (Inputs::new(start.input.clone()), Reckoning::of(start));
+        *progress = Progress { inputs, reckoning, ..begun.unwrap_or_default() };
         self.slice.spend(input_bytes / BYTES_OF_A_UNIT, context);
         if let Some(hindrance) = hindrance {
             self.pause_unbegun(id, hindrance, context);
@@ -93,6 +96,9 @@ impl Workflows {
         self.note_memory_found(&sent, &result, context);
         let run = self.live.get_mut(&trail.run).expect("the run is live");
         run.discarded |= trail.discarded;
+        if let Some(reckoning) = &mut run.progress.reckoning {
+            reckoning.bring_home(trail.position, &trail.terms, run.progress.step_digest.steps);
+        }
         run.progress.tag.merge(&trail.tag);
         run.progress.unannounced |= !trail.announced || trail.listener != self.shard;
         // How long a child takes says nothing about the cluster.
@@ -144,6 +150,10 @@ impl Workflows {
         // An ended run is never replayed, so its last result need not be kept.
         let mut writes: Writes = cause.into_iter().filter(|it| !ended || matches!(it, Write::Start(_))).collect();
         if let Some(outcome) = progress.returned.take_if(|_| ended) {
+            let outcome = match &progress.reckoning {
+                Some(reckoning) => reckoning.check(outcome, &start.terms, &context.application),
+                None => outcome,
+            };
             let ending = Ending { ended_at, outcome, rollbacks: discarded.count_ones() };
             writes.push(Write::End(codec::encode(progress.ending.insert(ending))));
         } else {

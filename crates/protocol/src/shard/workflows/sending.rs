@@ -85,6 +85,7 @@ impl Workflows {
             let is_near = listener == home || context.is_here(context.leader_of(listener), listener);
             let announced = sent.tag.points().len() == own.iter().len() || (is_near && !progress.unannounced);
             let (position, tag, attempt) = (sent.position, sent.tag.clone(), *attempt);
+            let is_child = sent.is_child(context);
             let trail = Trail {
                 run: id,
                 position,
@@ -95,9 +96,9 @@ impl Workflows {
                 announced,
                 tier: start.tier,
                 goes_first: sent.went_first,
-                doubt: start.doubt,
-                terms: start.terms.clone(),
-                ancestors: if sent.is_child(context) { Ancestors::of_children_of(start) } else { Ancestors::default() },
+                doubt: start.doubt.of_chain(position, is_child),
+                terms: progress.reckoning.as_ref().map(|it| it.terms_for(position, &start.terms)).unwrap_or_default(),
+                ancestors: if is_child { Ancestors::of_children_of(start) } else { Ancestors::default() },
                 attempt,
                 discarded: 0,
                 sent_at: context.now as u32,

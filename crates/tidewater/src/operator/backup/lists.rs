@@ -1,88 +1,96 @@
-//! Reading a list of ids that are in doubt.
+//! What the operator tells `restore` of the calls that were made after the backup.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, fs, path::PathBuf};
 
-use serde::Deserialize;
-use serde_json::value::RawValue;
+use tidewater_protocol::Restoration;
 
-/// A line that also says what its id has called, and with what.
-#[derive(Debug, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ListedCall {
-    pub id: String,
-    pub effect: String,
-    /// As it is written, since a `Value` would round a long number.
-    pub input: Box<RawValue>,
+use super::lines::{self, Line};
+use crate::Error;
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(group = clap::ArgGroup::new("doubt").required(true).args(["in_doubt", "nothing_in_doubt"]))]
+pub struct ListArgs {
+    /// A workflow, such as `orders/place`, and a file with every outside call that its runs have made since the backup
+    /// began, one on each line: `{"id": ID, "effect": "SERVICE/NAME", "input": FIELDS}`. Add the `"key"` of an idempotent
+    /// call, and an `"identity"` if a run calls one effect several times. Those calls are then not made again. Give it
+    /// once for each workflow
+    #[arg(long, value_name = "WORKFLOW=FILE", value_parser = workflow_and_file)]
+    in_doubt: Vec<(String, PathBuf)>,
+    /// Effects that no list names, because they have not been called since the backup began, or may be called again
+    #[arg(long, value_name = "EFFECT", value_delimiter = ',', conflicts_with = "nothing_in_doubt")]
+    uncalled: Vec<String>,
+    /// Say that of every effect. Any call that was made all the same may be made a second time
+    #[arg(long)]
+    nothing_in_doubt: bool,
+    /// Accept lines with only an `"id"`. Another order under such an id may then be confirmed on the first one's call
+    #[arg(long, conflicts_with = "nothing_in_doubt")]
+    trust_bare_ids: bool,
+    /// Accept lists for workflows and effects that the backup does not know, because they were deployed after it
+    #[arg(long, requires = "in_doubt")]
+    new_workflows: bool,
 }
 
-fn call_in(line: &str) -> Option<&str> {
-    Some(line.trim_start_matches('\u{feff}').trim()).filter(|line| line.starts_with(['{', '[']))
+fn workflow_and_file(text: &str) -> Result<(String, PathBuf), &'static str> {
+    text.split_once('=').map(|(workflow, file)| (workflow.into(), file.into())).ok_or("write it as WORKFLOW=FILE")
 }
 
-/// A line that only looks like a call is refused. Taken for an id, it would leave the real one free to call again.
-pub fn calls_in(list: &str) -> impl Iterator<Item = Result<ListedCall, String>> {
-    (1..).zip(list.split('\n')).filter_map(|(number, line)| {
-        let line = call_in(line)?;
-        if line.starts_with('[') {
-            return Some(Err(format!(
-                "line {number} begins a JSON array; give each id or call a line of its own, as `jq -c '.[]'` does, \
-                 and write an id that begins with a bracket as a JSON string"
-            )));
-        }
-        Some(serde_json::from_str(line).map_err(|why| {
-            format!(
-                "line {number} is not a whole JSON object with `id`, `effect` and `input` ({why}); \
-                 write an id that begins with a brace as a JSON string"
-            )
-        }))
-    })
-}
+/// Workflows, each with the lines of its list.
+pub struct Lists(Vec<(String, Vec<Line>)>);
 
-/// Every id that the other lines may stand for. One that is missed is called again, and one too many is most likely never sent.
-pub fn ids_in(list: &str) -> BTreeSet<String> {
-    let readings = |line: &str| {
-        let bare = line.trim_start_matches('\u{feff}');
-        let plain = [line, bare, bare.strip_suffix('\r').unwrap_or(bare), bare.trim()].map(String::from);
-        plain.into_iter().chain(serde_json::from_str(bare).ok())
-    };
-    list.split('\n').filter(|line| call_in(line).is_none()).flat_map(readings).filter(|id| !id.is_empty()).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn no_id_is_missed_for_a_byte_order_mark_a_line_end_a_space_or_quotes() {
-        let ids = ids_in("\u{feff}first\r\n padded \n\"two\\nlines\"\nreturn\r\n\nlast");
-        assert!(["first", "padded", " padded ", "two\nlines", "return\r", "last"].iter().all(|id| ids.contains(*id)));
-        assert_eq!(ids_in("plain\n").len(), 1);
+impl ListArgs {
+    pub fn read(&self) -> Result<Lists, Error> {
+        let read = |(workflow, file): &(String, PathBuf)| {
+            let lines = lines::read(&fs::read_to_string(file).map_err(Error::file(file))?, self.trust_bare_ids);
+            Ok((workflow.clone(), lines.map_err(|why| Error::Refused(format!("in {}, {why}", file.display())))?))
+        };
+        self.in_doubt.iter().map(read).collect::<Result<_, _>>().map(Lists)
     }
 
-    #[test]
-    fn a_json_array_is_refused_and_not_taken_for_one_id() {
-        for list in
-            [r#"["ada","bob"]"#, r#"[{"id": "ada", "effect": "bank/pay", "input": 7}]"#, "[\n\"ada\",\n\"bob\"\n]"]
-        {
-            assert!(calls_in(list).any(|line| line.is_err()), "{list} was taken for ids");
+    pub fn apply(&self, lists: &Lists, restoration: &mut Restoration) -> Result<(), Error> {
+        let effects: BTreeSet<_> = lists.lines().filter_map(|(_, line)| Some(line.call()?.effect)).collect();
+        if !self.new_workflows {
+            lists.0.iter().try_for_each(|(workflow, _)| restoration.check_workflow(workflow))?;
+            let mut named = effects.iter().copied().chain(self.uncalled.iter().map(String::as_str));
+            named.try_for_each(|effect| restoration.check_effect(effect))?;
         }
-        assert!(calls_in(r#"["ada","bank/pay",7]"#).all(|line| line.is_err()));
-        assert!(ids_in(r#""[odd]""#).contains("[odd]"));
+        for (workflow, line) in lists.lines() {
+            match line.call() {
+                Some(call) => restoration.list_call((workflow, &line.id), call)?,
+                None => restoration.doubt(workflow, [line.id.as_str()].into_iter())?,
+            }
+        }
+        // A bare id does not say which effects it stands for.
+        if self.nothing_in_doubt || lists.lines().any(|(_, line)| line.call().is_none()) {
+            return Ok(());
+        }
+        let mut missing = restoration.effects();
+        missing.retain(|effect| !effects.contains(effect.as_str()) && !self.uncalled.contains(effect));
+        if missing.is_empty() {
+            return Ok(());
+        }
+        Err(Error::Refused(format!(
+            "a call that is not listed is made again, and no list has a call of {}; list those, or give `--uncalled {}` \
+             if there have been none since the backup began",
+            missing.join(" or "),
+            missing.join(",")
+        )))
+    }
+}
+
+impl Lists {
+    fn lines(&self) -> impl Iterator<Item = (&str, &Line)> {
+        self.0.iter().flat_map(|(workflow, lines)| lines.iter().map(move |line| (workflow.as_str(), line)))
     }
 
-    #[test]
-    fn a_listed_number_keeps_every_digit() {
-        let line = r#"{"id": "ada", "effect": "bank/pay", "input": 100000000000000000001}"#;
-        assert_eq!(calls_in(line).next().unwrap().unwrap().input.to_string(), "100000000000000000001");
+    /// The same for files that differ only in their line ends, blank lines or byte order marks.
+    pub fn text(&self) -> String {
+        serde_json::to_string(&self.0).expect("it is plain data")
     }
 
-    #[test]
-    fn a_line_that_begins_with_a_brace_is_a_whole_call_or_an_error() {
-        let list = "bare\n{\"id\": \"ada\", \"effect\": \"bank/pay\", \"input\": 7}\r\n\"{odd\"";
-        assert_eq!(calls_in(list).map(|call| call.unwrap().id).collect::<Vec<_>>(), ["ada"]);
-        assert!(ids_in(list).contains("{odd") && !ids_in(list).iter().any(|id| id.contains("ada")));
-        for line in ["{", r#"{"checkout": "ada"}"#, r#"{"id": "ada", "input": 7}"#] {
-            assert!(calls_in(line).next().unwrap().unwrap_err().starts_with("line 1 is not"));
-        }
+    /// For the operator to compare with the outside's own count.
+    pub fn summary(&self) -> String {
+        let ids: BTreeSet<_> = self.lines().map(|(workflow, line)| (workflow, &line.id)).collect();
+        let calls = self.lines().filter(|(_, line)| line.call().is_some()).count();
+        format!("Ids listed: {}. Calls listed: {calls}.", ids.len())
     }
 }

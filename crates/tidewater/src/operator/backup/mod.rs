@@ -1,6 +1,7 @@
 //! The `backup` and `restore` commands. `docs/backup.md` says what they promise.
 
 mod files;
+mod lines;
 mod lists;
 mod restore;
 

@@ -12,7 +12,7 @@ use tidewater_storage::{Disk, DiskConfig};
 
 use super::{
     files::{Manifest, SavedShard},
-    lists,
+    lists::{ListArgs, Lists},
 };
 use crate::{
     Error,
@@ -20,11 +20,7 @@ use crate::{
     operator::print,
 };
 
-/// Workflows, each with the text of its list of ids.
-type Lists = Vec<(String, String)>;
-
 #[derive(Clone, Debug, clap::Args)]
-#[command(group = clap::ArgGroup::new("doubt").required(true).args(["in_doubt", "nothing_in_doubt"]))]
 pub struct RestoreArgs {
     /// The folder that `backup` made
     #[arg(long)]
@@ -32,27 +28,14 @@ pub struct RestoreArgs {
     /// The new cluster's folder, to be given to `up` afterwards
     #[arg(long)]
     dir: PathBuf,
-    /// A workflow, such as `orders/place`, and a file with one id on each line: those that may have called outside since
-    /// the backup. If they are sent again, their calls are resolved and not repeated. Give it once for each workflow.
-    /// Better than a bare id is `{"id": ID, "effect": "SERVICE/NAME", "input": FIELDS}`: that call's answer is then not used for another input
-    #[arg(long, value_name = "WORKFLOW=FILE", value_parser = workflow_and_file)]
-    in_doubt: Vec<(String, PathBuf)>,
-    /// Accept lists for workflows and effects that the backup does not know, because they were deployed after it
-    #[arg(long, requires = "in_doubt")]
-    new_workflows: bool,
-    /// Accept that a workflow started after the backup calls outside a second time if its id is sent again
-    #[arg(long)]
-    nothing_in_doubt: bool,
+    #[command(flatten)]
+    lists: ListArgs,
     /// The new cluster's file. Restore on every machine before `up` on any [default: all nodes on this host]
     #[arg(long, requires = "machine")]
     config: Option<PathBuf>,
     /// This machine's name in that file
     #[arg(long, requires = "config")]
     machine: Option<String>,
-}
-
-fn workflow_and_file(text: &str) -> Result<(String, PathBuf), &'static str> {
-    text.split_once('=').map(|(workflow, file)| (workflow.into(), file.into())).ok_or("write it as WORKFLOW=FILE")
 }
 
 impl RestoreArgs {
@@ -84,7 +67,7 @@ impl RestoreArgs {
 
     /// It covers other machines' shards too, so that a bad backup is refused everywhere and changes nothing.
     fn rehearse(&self, services: &[ServicePlan]) -> Result<(Manifest, Plan, Restoration), Error> {
-        let (manifest, lists) = (Manifest::read(&self.from)?, self.read_lists()?);
+        let (manifest, lists) = (Manifest::read(&self.from)?, self.lists.read()?);
         let mut plan = match self.config.as_ref().zip(self.machine.as_ref()) {
             Some((config, machine)) => plan_machine(config, machine, services, &manifest, &lists)?,
             None => plan_locally(&manifest)?,
@@ -95,28 +78,10 @@ impl RestoreArgs {
         plan.tuning.retention_hours.get_or_insert(hours);
         let captures = manifest.shards.iter().map(|shard| shard.capture.clone());
         let mut restoration = Restoration::new(&plan.layout, captures, &plan.cluster);
-        for (workflow, ids) in &lists {
-            if !self.new_workflows {
-                restoration.check_workflow(workflow)?;
-            }
-            restoration.doubt(workflow, lists::ids_in(ids).iter().map(String::as_str))?;
-            for call in lists::calls_in(ids) {
-                let call = call.map_err(|why| Error::Refused(format!("in the list for `{workflow}`, {why}")))?;
-                if !self.new_workflows {
-                    restoration.check_effect(&call.effect)?;
-                }
-                restoration.doubt_call((workflow, &call.id), &call.effect, call.input.get())?;
-            }
-        }
+        self.lists.apply(&lists, &mut restoration)?;
         manifest.shards.iter().try_for_each(|saved| self.each_change(saved, &restoration, |_| Ok(())))?;
+        print(&lists.summary());
         Ok((manifest, plan, restoration))
-    }
-
-    fn read_lists(&self) -> Result<Lists, Error> {
-        let read = |(workflow, file): &(String, PathBuf)| {
-            Ok((workflow.clone(), fs::read_to_string(file).map_err(Error::file(file))?))
-        };
-        self.in_doubt.iter().map(read).collect()
     }
 
     /// Every shard goes back to its founders, since nodes expect to find it there. The coordinator then moves it on.
@@ -166,7 +131,7 @@ fn plan_machine(
 ) -> Result<Plan, Error> {
     // Only ports depend on the application, and `up` works those out again.
     let plan = ClusterFile::read(config)?.plan(machine, &Application::new(), services)?;
-    let source = blake3::hash(&codec::encode(&(manifest.checksum(), lists))).to_hex();
+    let source = blake3::hash(&codec::encode(&(manifest.checksum(), lists.text()))).to_hex();
     let mark = restored::mark(manifest.shards.len(), &source[..12]);
     if plan.layout != manifest.shape.layout {
         let advice = "give the cluster file the machine names, domains, shards and growth that the old one had";

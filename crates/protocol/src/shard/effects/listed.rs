@@ -1,0 +1,60 @@
+//! What a restore means for a step that calls outside.
+
+use crate::{
+    Failure,
+    backup::Listing,
+    context::Environment,
+    message::Handoff,
+    shard::chain::next_hop,
+    state_machine::{DedupRecord, Doubt},
+};
+
+impl Handoff {
+    pub(super) fn listing(&self) -> Listing<'_> {
+        if self.trail.terms.is_empty() {
+            return Listing::Unlisted;
+        }
+        self.trail.terms.look_up(self.step().position, next_hop(self).handler, &self.input)
+    }
+
+    /// Whether a lost cluster may have made the next step's call, so that this one may only ask about it.
+    pub(crate) fn may_have_called(&self) -> bool {
+        self.trail.doubt.is_some() || self.listing() != Listing::Unlisted
+    }
+
+    /// Marks the listed call that the next step has come to, given what its shard remembers of the step.
+    pub(crate) fn meet_listed_call(&mut self, dedup: Option<&DedupRecord>) {
+        if self.trail.terms.is_empty() {
+            return;
+        }
+        let may_be_older = match dedup {
+            Some(DedupRecord::Intent { caller, .. }) => !caller.is_restored,
+            Some(_) => self.trail.doubt.is_some(),
+            None => false,
+        };
+        let (step, effect) = (self.step().position, next_hop(self).handler);
+        self.trail.terms.meet(step, effect, &self.input, may_be_older);
+    }
+
+    pub(super) fn listed_key(&self) -> Option<String> {
+        match self.listing() {
+            Listing::Same { key } => key.map(Into::into),
+            _ => None,
+        }
+    }
+
+    /// An idempotent call may be repeated only under the key that it had. A key follows from the run and the input, and
+    /// either may have changed, so only the list can give it.
+    pub(super) fn lost_key(&self, env: &Environment) -> Option<Failure> {
+        let is_lost = match self.listing() {
+            Listing::Same { key } => key.is_none(),
+            Listing::Unlisted => self.trail.doubt == Doubt::BegunAgain,
+            Listing::OtherTerms => false,
+        };
+        let effect = next_hop(self).handler;
+        (is_lost && env.application.call_limits(effect).needs_first_key).then(|| {
+            let effect = env.application.name_of(effect);
+            Failure::in_doubt(format!("`{effect}` may have been called before the restore, and its key was not listed"))
+        })
+    }
+}

@@ -74,6 +74,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | | |
 |---|---|
 | [supervision](supervision.md) | What `up` owns |
+| [init](init.md) | Who founds a cluster, and where its layout is kept |
 | [growth](growth.md) | Growing, draining and restarting under load |
 | [backup](backup.md) | A consistent backup, and a restore that charges nobody twice |
 | [restore-lists](restore-lists.md) | Which calls a restore doubts, and when that doubt ends |

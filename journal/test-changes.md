@@ -993,3 +993,19 @@ These await someone else's verdict. Sharing a row between keys is now refused, s
 | Three tests in `restore_families` expect `called`, and not `resolved`, of the run that has nothing listed. | The same. That doubt is what stopped subscriptions. Their listed runs are held to all that they were. |
 | The tests of `backup/lists.rs` are in `lines.rs`. `no_id_is_missed_…` reads objects, and no longer demands five readings of a plain line. | Plain lines are refused. |
 | The tests of `terms.rs` ask `look_up`, where they asked `allow`. | The same cases and answers. |
+
+## Founding by `init`
+
+No limit, timing or seed was changed. Every test that starts a cluster from a file now runs `init`, and so does the simulator. Tests on one host that had the default 8 ms now ask for it.
+
+| change | reason |
+|---|---|
+| Removed: the four tests of `up/first_start.rs`. | The note of growth is gone. |
+| Removed: `links/tests/membership.rs`, `a_growth_that_only_a_file_tells_of_is_taught_to_nobody`. | Links have no such rule now. A draft that is ahead has another id, which `cluster/file/tests.rs` asserts. `a_file_that_is_ahead_of_the_cluster_does_not_grow_it` keeps the promise. |
+| `growth_keeps_the_cluster_and_every_address_…` became `growth_keeps_every_address_…`, and expects two drafts' ids to differ. | The same. A cluster that exists keeps its stored id. |
+| `a_cluster_that_has_never_had_work_begins_again_…` became `an_emptied_cluster_on_one_host_is_begun_again_by_neither_up_nor_init`. | `unused` is gone. Its second half, the halt, is kept. |
+| `machines_without_their_whole_folders_…_once_the_first_start_is_long_past` became `founding::machines_without_their_whole_folders_…_go_on_when_those_are_back`. | It needs no date. It and `founders_that_have_lost_only_their_folders_…` expect a wait for `init`, with 503s, in place of `HALTED`. |
+| `a_new_machine_whose_file_has_the_same_totals_in_fewer_growths_is_refused` became `…_takes_the_clusters_layout`. `a_machine_whose_file_is_ahead_of_a_cluster_that_needs_it_is_told_the_way_in` became `…_gets_in`. | Such a machine fetches the layout. The tests demand that it serves, with the cluster's layout or data, where they demanded a refusal in its log. |
+| `a_file_that_is_ahead_of_the_cluster_does_not_grow_it` waits for the machine to serve, and `grow_refuses_a_stale_file_…` for `up` to say that it waits for `grow`. | Both waited for that same refusal. Their assertions are unchanged. |
+| `scenarios/slips.rs` spares no disk. Its old form is the second sweep, with a stray `init`. `second_lives.rs` and `commit_probe.rs` run `init` where they begin again. | Stricter. |
+| The story `…afresh_and_cut_off…` has lost its mark. `a_folder_from_an_earlier_life_…` begins its second life with `init`, and not with `unused`. | The same demands. |

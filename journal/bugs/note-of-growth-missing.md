@@ -1,6 +1,6 @@
 # The note of growth was never written under our systemd unit, and clusters that shared a folder could lose theirs
 
-**Mended.** Wrong answer.
+**Mended.** Wrong answer. The note and its tests have since given way to [`init`](../init.md).
 
 ## How it showed
 

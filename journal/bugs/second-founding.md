@@ -1,6 +1,6 @@
 # Three founders that were installed afresh began a second, empty cluster
 
-**Partly mended.** Wrong answer.
+**Mended,** by [`init`](../init.md). The date and the note that follow are gone. Wrong answer.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ had. They founded a cluster, which answered 404 for a confirmed checkout and cha
 Before a founding, the commit probe asks every node in the founders' layout, and that had only themselves. Nor would they
 listen to nodes that they had not heard of.
 
-## Fix
+## The first fix
 
 They [now listen](left-behind.md). Every node of a grown cluster knocks at the coordinator's founders four times a second, for
 ever, drained or not. A node whose layout comes only from a file answers no commit probe for its first 1.5 s. So if any node of the
@@ -34,7 +34,7 @@ A machine that has lost only its folder can tell at any time. A founder's `up` t
 that counts as the date does. A cluster that has never grown leaves none, so it can still be wiped and begun again with its file.
 The note has a line for each cluster, and is [only ever added to](note-of-growth-missing.md), which our systemd unit allows.
 
-## What is left
+## What that left
 
 The three may start in that first week, or with a file that has no such day, while every later machine is off, or cut off from them. And they lack the note: they were installed
 afresh, or may not write it, or were down from before the growth. Compare that with the cluster's true first start.
@@ -51,10 +51,10 @@ probe asks the later machines, and waits for them. [The guide](../../docs/growin
 ## Test
 
 `processes/membership.rs`: `founders_that_are_installed_afresh_with_their_old_file_join_the_cluster_that_has_left_them`.
-Also `founders_that_have_lost_only_their_folders_…`, `a_second_cluster_that_was_begun_while_the_first_was_off_does_it_no_harm`, and in `processes/disks.rs`
-`machines_without_their_whole_folders_found_no_cluster_once_the_first_start_is_long_past`. What is left is shown by `checks/stories/run afresh_and_cut_off`, which is expected to fail.
+Also `founders_that_have_lost_only_their_folders_…`, `a_second_cluster_that_was_begun_while_the_first_was_off_does_it_no_harm`, and
+`processes/founding.rs`. What that left is shown by `tools/stories/run afresh_and_cut_off without_their_volumes`, which pass now.
 
-## Cost
+## What the first fix cost
 
 A first start from a cluster file takes 1.5 s longer, and one from a file that is over a week old needs its date moved. A grown cluster sends twelve small frames or dials a second from each node.
 Its founders write one small file outside their folders, which must be deleted before a cluster with the same id is begun there again.

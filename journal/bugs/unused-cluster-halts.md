@@ -1,6 +1,6 @@
 # A cluster that had never had work halted once all its data was emptied
 
-**Mended.** Hang.
+**Withdrawn** with [`init`](../init.md): the file `unused` and its test are gone, and an emptied cluster no longer begins again by itself.
 
 ## How it showed
 

@@ -28,9 +28,9 @@ pub struct NodeConfig {
 
 /// What a node learns of its cluster outside any shard's log, and must still know at its next start.
 pub struct Membership {
-    /// The cluster is known to have reached the node's shape. Otherwise only a cluster file says so.
-    pub is_shape_confirmed: bool,
-    /// Keeps a confirmed shape durably.
+    /// The cluster is known to have been founded, with the node's shape or an earlier version of it.
+    pub is_founded: bool,
+    /// Keeps the shape of a founded cluster durably.
     pub save_shape: Save<Topology>,
     pub tenancies: Generations,
     pub save_tenancies: Save<Generations>,
@@ -40,7 +40,7 @@ pub struct Membership {
 impl Default for Membership {
     fn default() -> Membership {
         Membership {
-            is_shape_confirmed: true,
+            is_founded: true,
             save_shape: Box::new(|_| Ok(())),
             tenancies: Generations::default(),
             save_tenancies: Box::new(|_| Ok(())),

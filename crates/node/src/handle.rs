@@ -1,7 +1,7 @@
 //! The way into a running node, from any thread.
 
 use std::{
-    sync::{Arc, LazyLock, OnceLock, atomic::Ordering::Relaxed},
+    sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -57,11 +57,8 @@ pub(crate) struct Shared {
     pub quarantine: Arc<Quarantine>,
     /// Of the threads that have run the application's routes.
     pub route_posts: Mutex<Vec<Post>>,
-    before_first_change: OnceLock<Chore>,
+    pub founded_cluster: OnceLock<String>,
 }
-
-/// Done once, by whoever comes first, while any others wait.
-type Chore = LazyLock<(), Box<dyn FnOnce() + Send>>;
 
 impl Handle {
     pub(crate) fn new(node: NodeId, shape: Topology, threads: usize, memory: usize) -> Handle {
@@ -80,27 +77,16 @@ impl Handle {
             clock: Clock::start(),
             quarantine,
             route_posts,
-            before_first_change: OnceLock::new(),
+            founded_cluster: OnceLock::new(),
         }))
-    }
-
-    /// Has this done before the first request that gives the cluster something to remember. It should be quick.
-    pub fn before_first_change(&self, chore: impl FnOnce() + Send + 'static) {
-        self.0.before_first_change.get_or_init(|| Chore::new(Box::new(chore)));
     }
 
     /// Answers in bounded time.
     pub async fn request(&self, request: Request) -> Response {
-        use ShardRequest::{Decommission, Drain, Grow, Start};
-        if let Some(chore) = self.0.before_first_change.get()
-            && matches!(request, Request::Shard(_, Start { .. } | Grow { .. } | Drain { .. } | Decommission { .. }))
-        {
-            LazyLock::force(chore);
-        }
         if matches!(request, Request::Shard(_, ShardRequest::Order { .. })) {
             return self.counted(Box::pin(self.give_order(request)).await);
         }
-        let Request::Shard(root, Start { workflow, ref id, .. }) = request else {
+        let Request::Shard(root, ShardRequest::Start { workflow, ref id, .. }) = request else {
             return self.counted(self.pass_on(request).await);
         };
         let (came, home) = (Instant::now(), self.home_of(root, id));
@@ -221,6 +207,11 @@ impl Handle {
     /// The newest that this node knows.
     pub fn shape(&self) -> &Topology {
         self.0.shapes.newest()
+    }
+
+    /// The cluster's id, once this node knows that it has been founded. Until then its shape is only a draft.
+    pub fn founded_cluster(&self) -> Option<&str> {
+        self.0.founded_cluster.get().map(String::as_str)
     }
 
     /// Makes a shape that the coordinator has agreed to this node's, and through it every node's.

@@ -28,6 +28,9 @@ pub enum Request {
     OverrideInDoubt(ShardId),
     /// Asks every shard to hand over to its preferred leader. Answers [`Response::Done`] once the orders are sent.
     Rebalance,
+    /// Orders a new cluster to begin, if all its nodes are up and none knows of an earlier one. Answers as `Inspect`
+    /// does. The order soon lapses, so send it again until the coordinator has a leader.
+    Init,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

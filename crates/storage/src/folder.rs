@@ -156,6 +156,12 @@ pub fn has_data(folder: &Path) -> io::Result<bool> {
     folder.join(IDENTITY).try_exists()
 }
 
+/// Whether the folder is stamped with this cluster's id. One that cannot be read is not.
+pub fn belongs_to(folder: &Path, cluster: &str) -> bool {
+    let line = format!("cluster {}", cluster.escape_debug());
+    fs::read_to_string(folder.join(IDENTITY)).is_ok_and(|identity| identity.lines().any(|it| it == line))
+}
+
 /// For a folder that is known to have had data. If it has none now, it opens as a damaged one and not as a new one, so
 /// that three such do not found a cluster.
 pub fn take_for_lost_if_empty(folder: &Path) -> io::Result<()> {

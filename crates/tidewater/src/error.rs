@@ -35,6 +35,9 @@ pub enum Error {
     /// `up` was asked for another cluster than the one in its folder.
     #[error("the cluster in {dir} was created with {created}, not {asked}; ask for what it has, or use a new folder")]
     Conflict { dir: PathBuf, created: String, asked: String },
+    /// The build has a service that the cluster does not.
+    #[error("this build has the service `{0}`, and the cluster does not; run a build without it")]
+    NewService(String),
     /// `up` was given a folder that a restore has not finished filling.
     #[error("a restore into {0} has not finished; run `restore` on it again, unless that is still running")]
     UnfinishedRestore(PathBuf),

@@ -13,11 +13,11 @@ use std::{
 };
 
 use hyper::service::{Service, service_fn};
-use tidewater_node::{ClusterKey, Departure, Host, NodeConfig};
+use tidewater_node::{ClusterKey, Departure, Host, NodeConfig, Tls};
 
 use crate::{
     Application, Client, Error, NodeId, ShardId,
-    cluster::{Folder, PidFile, Place, Plan, membership},
+    cluster::{Certificates, Folder, PidFile, Place, Plan, Stage, check_services, membership},
     http::{Ingress, Request, Routes, Token, guarded, operator},
     own_path::own_path,
     rerun::{Rerun, note_from_last_life},
@@ -68,7 +68,8 @@ pub fn run_node<R: Routes>(
     let folder = Folder::at(&args.dir)?;
     let (plan, secret) = (membership::plan_for(&folder, &args.name)?, folder.secret()?);
     let (id, place) = args.find_in(&plan)?;
-    let tls = plan.tls.then(|| folder.certificates().load(plan.certified_machine(), place.listen.ip())).transpose()?;
+    check_services(&plan.layout, application.services().iter().copied())?;
+    let tls = plan.tls.then(|| load_certificates(&folder, &plan, place)).transpose()?;
     folder.keep_up("run")?;
     let running = PidFile::claim(&folder.pid_file(&args.name), &args.name, PREDECESSOR_GONE)?;
     running.sign(std::process::id());
@@ -76,9 +77,8 @@ pub fn run_node<R: Routes>(
 
     let (data, has_had_data) = (folder.data(&args.name), folder.has_had_data(&args.name)?);
     // The mark may have gone with the data. But the plan tells too, and nothing begins without the coordinator.
-    let has_founded = !plan.is_unconfirmed && plan.layout.shard(ShardId::COORDINATOR).founders.contains(&id);
-    let is_unused = plan.machine.is_none() && folder.is_unused();
-    if (has_had_data || has_founded) && !is_unused {
+    let has_founded = plan.stage == Stage::Founded && plan.layout.shard(ShardId::COORDINATOR).founders.contains(&id);
+    if has_had_data || has_founded {
         tidewater_storage::take_for_lost_if_empty(&data).map_err(Error::file(&data))?;
     }
 
@@ -109,25 +109,24 @@ pub fn run_node<R: Routes>(
     stopping::on_signal(stop, host.signs_of_life()).map_err(Error::System)?;
     let token = Token::new(&secret.operator_token(), &secret.client_token());
     let checker = token.clone();
-    host.serve_http(
-        move |headers| checker.caller(headers).is_ok(),
-        |handle| {
-            if is_unused {
-                handle.before_first_change(move || note_use(&folder));
-            }
-            answerer(handle, token, routes)
-        },
-    )?;
+    host.serve_http(move |headers| checker.caller(headers).is_ok(), |handle| answerer(handle, token, routes))?;
     Err(Error::System(match host.run() {
         Departure::Restart => rerun.with_note(&[]),
         Departure::Stop => stopping::end(),
     }))
 }
 
-fn note_use(folder: &Folder) {
-    if let Err(error) = folder.note_use() {
-        tracing::error!(%error, "the cluster has work now. Remove `unused`, or it would begin again if all its data were away");
+/// A node takes up renewed certificates whenever it starts, so that `restart` brings them in. If they cannot be used it
+/// does not start, and a rolling restart stops there.
+fn load_certificates(folder: &Folder, plan: &Plan, place: &Place) -> Result<Tls, Error> {
+    let (own, machine, address) = (folder.certificates(), plan.certified_machine(), place.listen.ip());
+    let Some(issued) = plan.issued_certificates.clone().map(Certificates) else { return own.load(machine, address) };
+    // Another of the machine's nodes may be halfway through the copy.
+    let _held = folder.lock()?;
+    if issued.has_news_for(&own, machine) || own.load(machine, address).is_err() {
+        issued.copy_to(&own, machine, address)?;
     }
+    own.load(machine, address)
 }
 
 /// A disk that fails at the first start is tried again while the process runs, so its data may come later.

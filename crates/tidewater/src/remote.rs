@@ -10,7 +10,7 @@ use ureq::{
 
 use crate::{
     Error,
-    cluster::{Folder, Plan},
+    cluster::{Folder, Plan, Secret},
 };
 
 pub struct Remote {
@@ -22,6 +22,11 @@ pub struct Remote {
 
 impl Remote {
     pub fn new(plan: &Plan, folder: &Folder) -> Result<Remote, Error> {
+        Remote::with_secret(plan, folder, &folder.secret()?)
+    }
+
+    /// For a folder in which the plan and the secret have not been saved yet.
+    pub fn with_secret(plan: &Plan, folder: &Folder, secret: &Secret) -> Result<Remote, Error> {
         let mut places: Vec<_> = plan.places.iter().collect();
         places.sort_by_key(|place| !plan.is_local(place));
         let answered_within = Duration::from_micros(plan.tuning.settings().request_timeout()) + Duration::from_secs(1);
@@ -34,14 +39,18 @@ impl Remote {
         Ok(Remote {
             agent: config.build().into(),
             ingresses: places.iter().filter_map(|place| plan.ingress_url(place)).collect(),
-            token: folder.secret()?.operator_token(),
+            token: secret.operator_token(),
         })
     }
 
-    /// Leaves this machine's own ingresses for last.
-    pub fn asking_elsewhere_first(mut self, plan: &Plan) -> Remote {
-        self.ingresses.rotate_left(plan.local_nodes().filter(|(_, place)| place.ingress.is_some()).count());
-        self
+    /// One for each ingress, which asks no other.
+    pub fn each_ingress(&self) -> impl Iterator<Item = Remote> {
+        let alone = |url: &String| Remote {
+            agent: self.agent.clone(),
+            ingresses: vec![url.clone()],
+            token: self.token.clone(),
+        };
+        self.ingresses.iter().map(alone)
     }
 
     pub fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {

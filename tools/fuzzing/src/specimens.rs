@@ -5,8 +5,8 @@ use std::sync::{Arc, LazyLock};
 use bytes::Bytes;
 use tidewater_protocol::{
     Application, Applier, Boot, Event, Failure, Flow, Handler, Input, Layout, MILLISECOND, Message, Micros, Node,
-    NodeId, Output, Recovered, Response, Router, SECOND, ServicePlan, Settings, ShardId, ShardStatus, ShardThread,
-    Store, StoreChange, StoreError, StoreView, Table, Until, Workflow,
+    NodeId, Output, Recovered, Request, Response, Router, SECOND, ServicePlan, Settings, ShardId, ShardStatus,
+    ShardThread, Store, StoreChange, StoreError, StoreView, Table, Until, Workflow,
 };
 
 const STEP: Micros = 5 * MILLISECOND;
@@ -80,7 +80,7 @@ impl TinyCluster {
         let nodes = LAYOUT.node_ids().map(|id| boot(id, Recovered::default()).expect("it is new")).collect();
         TinyCluster {
             nodes,
-            inputs: vec![],
+            inputs: vec![(worker(), Input::Request { ticket: u64::MAX - 1, request: Request::Init })],
             ended_workflows: 0,
             starts_workflows: true,
             specimens: Specimens::default(),

@@ -2,6 +2,7 @@
 //!
 //! - [`calls`]: how an outside call passes from one leader to the next.
 //! - [`founding`]: how empty disks found a new shard, and no other.
+//! - [`init`]: how a cluster begins on an operator's order, and not again.
 //! - [`rejoin`]: how a replica with a disk that may be old or empty earns back its vote.
 //! - [`rollback`]: how shards decide speculative actions while leaders crash.
 //!
@@ -10,6 +11,7 @@
 
 pub mod calls;
 pub mod founding;
+pub mod init;
 pub mod rejoin;
 pub mod rollback;
 mod search;

@@ -77,8 +77,8 @@ class OneHost(Cluster):
     """A cluster under one `up`, which is started at once. `limits` are options of `prlimit`, for each of its processes."""
 
     def __init__(self, program_name, *flags, name="cluster", limits=()):
-        # Left to itself `up` would choose these by the cores, and the story would differ from host to host.
-        for flag, usual in (("--shards", "1"), ("--threads", "1")):
+        # Left to itself `up` would choose the first two by the cores, and the story would differ from host to host.
+        for flag, usual in (("--shards", "1"), ("--threads", "1"), ("--flush-ms", "8")):
             flags += () if flag in flags else (flag, usual)
         self.program, self.name, self.flags, self.limits, self.by_hand = program(program_name), name, flags, limits, {}
         self.resume()
@@ -138,6 +138,7 @@ class Machines(Cluster):
         self.hosts, self.names = [f"127.0.0.{2 + it}" for it in range(16)], [f"node-{it}" for it in range(16)]
         words = ["init-cluster", ",".join(self.hosts[:count]), "--out", self.file, "--shards", str(shards)]
         subprocess.run([self.program, *words], check=True, capture_output=True)
+        self.has_init = False
         self.edit("flush_ms = 0", f"flush_ms = {flush_ms}\nthreads = {threads}\n{settings}")
 
     def folder(self, node):
@@ -166,8 +167,16 @@ class Machines(Cluster):
             self.ups[it] = spawn(f"{self.name}-m{it}", self.program, "up", *words, *flags, **environment)
         return self
 
+    def init(self):
+        """Runs `init` beside the first machine that is up, and does not wait for it. Only the first call does anything."""
+        if not self.has_init:
+            spawn(f"{self.name}-init", self.program, "init", "--dir", self.folder(next(iter(self.ups))))
+        self.has_init = True
+        return self
+
     def becomes_ready(self):
         """Whether every `up` that was started says so within a minute, and every shard then catches up within another."""
+        self.init()
         paths = [self.folder(it) / "cluster.json" for it in self.ups]
         if not within(60, paths[0].exists):
             return False

@@ -1,6 +1,7 @@
 """Folders that go away, damaged files, and slow disks."""
 
 import os
+import json
 import shutil
 import subprocess
 import time
@@ -136,14 +137,18 @@ def a_folder_from_an_earlier_life_replaces_no_sound_replica(is_control):
     def restart(meanwhile=lambda: None, may_stop=False):
         hello.kill(0, 1, 2)
         meanwhile()
+        is_emptied = not hello.data(0).exists()
         hello.start(0, 1, 2)
+        if is_emptied:
+            hello.command("init")
         within(20, hello.is_well) if may_stop else need("every shard to catch up", hello.is_well)
 
     def empty():
         for node in (0, 1, 2):
             shutil.rmtree(hello.data(node))
         shutil.rmtree(hello.folder() / "had-data", ignore_errors=True)
-        (hello.folder() / "unused").touch()
+        plan = hello.folder() / "plan.json"
+        plan.write_text(json.dumps({**json.loads(plan.read_text()), "stage": "draft"}))
 
     def keep_a_copy_and_begin_again():
         shutil.copytree(hello.data(2), "copy")

@@ -45,7 +45,6 @@ def install_the_founders_afresh(with_newest_file, is_cut_off):
     shop.kill(0, 1, 2)
     for it in (0, 1, 2):
         shutil.rmtree(shop.folder(it))
-        Path(f"m{it}.grown").unlink(missing_ok=True)
     if is_cut_off:
         cut(shop.hosts[:3], shop.hosts[3:6])
     shop.start(0, 1, 2, file=None if with_newest_file else first_file)
@@ -57,13 +56,30 @@ def install_the_founders_afresh(with_newest_file, is_cut_off):
     demand(len(gateway.charges("ada")) == 1, "a retry at m0 was charged again")
 
 
+@story(seconds=30)
+def machines_that_all_boot_without_their_volumes_found_no_second_cluster(is_control):
+    """No growth and no partition, with the file as `init-cluster` wrote it. Control: two of the three have theirs."""
+    gateway, shop = Gateway(), Machines(3).start(0, 1, 2).ready()
+    stock(shop)
+    book(shop, "ada")
+    shop.kill()
+    for it in (0,) if is_control else (0, 1, 2):
+        shop.folder(it).rename(f"unmounted-{it}")
+    shop.start(0, 1, 2)
+    time.sleep(8)
+
+    status = shop.insist("GET", "/v1/checkouts/ada", seconds=5)[0]
+    demand(status == (200 if is_control else 503), f"m0 answers {status} for a confirmed checkout")
+    shop.insist("PUT", "/v1/checkouts/ada", order("ada"), seconds=5)
+    demand(len(gateway.charges("ada")) == 1, "a retry was charged again")
+
+
 @story(seconds=25)
 def founders_that_are_installed_afresh_found_no_second_cluster(is_control):
     """All three are drained, wiped, and started with the file that they always had. Control: with the newest file."""
     install_the_founders_afresh(with_newest_file=is_control, is_cut_off=False)
 
 
-@known_issue("journal/bugs/second-founding.md", "m0 answers 404")
 @story(seconds=30, needs=["nft"])
 def founders_that_are_installed_afresh_and_cut_off_found_no_second_cluster(is_control):
     """The same, while no later machine can reach them. Control: with the newest file."""

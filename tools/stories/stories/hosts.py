@@ -12,7 +12,7 @@ from harness import *
 @story(seconds=70, needs=["faketime"])
 def a_machine_whose_clock_says_1970_rejoins(is_control):
     """Three machines with TLS lose their power, and one comes back with a flat battery. Control: its clock says 1980."""
-    shop = Machines(3).start(0, 1, 2, flags=["--tls"])
+    shop = Machines(3).start(0, 1, 2, flags=["--tls"]).init()
     need("the cluster to start", (shop.folder(0) / "cluster.json").exists)
     time.sleep(2)
     shop.kill()
@@ -31,12 +31,12 @@ def a_machine_whose_clock_says_1970_rejoins(is_control):
 @story(seconds=15, needs=["nft"])
 def a_cluster_with_tls_restarts_across_a_cut_link(is_control):
     """The power comes back with one link cut, so each recovery election needs a relay. Control: the link is sound."""
-    shop = Machines(3).start(0, 1, 2, flags=["--tls"])
+    shop = Machines(3).start(0, 1, 2, flags=["--tls"]).init()
     need("the cluster to start", (shop.folder(0) / "cluster.json").exists)
     shop.kill()
     if not is_control:
         cut([shop.hosts[0]], [shop.hosts[1]])
-    shop.start(0, 1, 2, flags=["--tls"])
+    shop.start(0, 1, 2, flags=["--tls"]).init()
 
     def all_are_led():
         time.sleep(1)

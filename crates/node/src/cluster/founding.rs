@@ -1,6 +1,6 @@
 //! Telling a cluster from a second one that was begun with the same file.
 //!
-//! Founders that start empty and hear nobody else must begin a cluster. If there was one already, the two must never
+//! `init` begins a cluster on founders that are empty and hear nobody else. If there was one already, the two must never
 //! meet: they use the same ids and terms for different things. So a cluster is known by the folders that its coordinator's
 //! three founders had when it began. That spreads with the [tenancies](crate::cluster::generation), ahead of any message.
 

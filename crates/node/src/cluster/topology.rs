@@ -6,7 +6,7 @@
 use std::{net::SocketAddr, sync::OnceLock};
 
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{Layout, LayoutError, NodeId};
+use tidewater_protocol::{Layout, LayoutError, LayoutV1, NodeId, codec};
 
 /// One that is read, be it from a peer, a backup or over HTTP, has passed [`Topology::check`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +53,20 @@ impl Topology {
         if self.places.len() == self.layout.nodes.len() { self.layout.check() } else { Err(LayoutError::Unsound) }
     }
 
+    /// The form that the coordinator stores and a backup's checksum covers. Like [`Layout::frozen_bytes`], it never changes.
+    pub fn frozen_bytes(&self) -> Vec<u8> {
+        let mut bytes = self.layout.frozen_bytes().to_vec();
+        let place = |Place { machine, listen, ingress }| (machine, listen, ingress);
+        codec::append(&Vec::from_iter(self.places.iter().cloned().map(place)), &mut bytes);
+        bytes
+    }
+
+    pub fn from_frozen_bytes(bytes: &[u8]) -> Result<Topology, LayoutError> {
+        let (layout, places): (LayoutV1, Vec<_>) = codec::decode(bytes).map_err(|_| LayoutError::Unsound)?;
+        let place = |(machine, listen, ingress)| Place { machine, listen, ingress };
+        Unchecked { layout: layout.into(), places: places.into_iter().map(place).collect() }.try_into()
+    }
+
     /// The name of each node's machine. Unlike its host, that never changes.
     pub fn machines(&self) -> impl Iterator<Item = &String> {
         self.places.iter().map(|place| &place.machine)
@@ -97,8 +111,6 @@ impl Shapes {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_protocol::codec;
-
     use super::*;
 
     #[test]

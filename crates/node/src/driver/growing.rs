@@ -21,8 +21,7 @@ impl Driver<'_> {
             return Ok(());
         }
         let shape = shape.keeping(&known.places);
-        (self.host.config.membership.save_shape)(&shape).map_err(Fault::Topology)?;
-        self.host.config.membership.is_shape_confirmed = true;
+        self.save_as_founded(&shape)?;
         tracing::info!(
             layout_version,
             nodes = shape.places.len(),
@@ -37,9 +36,8 @@ impl Driver<'_> {
         Ok(())
     }
 
-    /// A node with an unconfirmed shape has no link with one that is behind it. So if the coordinator is heard, or is
-    /// here, the cluster has come this far.
-    pub(super) fn confirm_shape_by(&mut self, now: Micros, message: &Message) -> Result<(), Fault> {
+    /// If the coordinator is heard, or is here, the cluster has been founded. Its id names the shape that it began with.
+    pub(super) fn note_founding_by(&mut self, now: Micros, message: &Message) -> Result<(), Fault> {
         if !matches!(message, Message::StatusReply(_)) {
             return Ok(());
         }
@@ -49,12 +47,17 @@ impl Driver<'_> {
             let founders = &self.host.handle.shape().layout.shard(ShardId::COORDINATOR).founders;
             self.take_tenancies(now, &tenancies.founded_by(founders))?;
         }
-        let membership = &mut self.host.config.membership;
-        if !membership.is_shape_confirmed {
-            (membership.save_shape)(self.host.handle.shape()).map_err(Fault::Topology)?;
-            membership.is_shape_confirmed = true;
-            self.tell_links_the_shape();
+        if !self.host.config.membership.is_founded {
+            self.save_as_founded(self.host.handle.clone().shape())?;
         }
+        Ok(())
+    }
+
+    fn save_as_founded(&mut self, shape: &Topology) -> Result<(), Fault> {
+        let config = &mut self.host.config;
+        (config.membership.save_shape)(shape).map_err(Fault::Topology)?;
+        config.membership.is_founded = true;
+        self.host.handle.0.founded_cluster.get_or_init(|| config.key.cluster.clone());
         Ok(())
     }
 
@@ -84,10 +87,9 @@ impl Driver<'_> {
     }
 
     pub(super) fn introduce_to_links(&mut self) -> Result<(), Fault> {
-        let membership = &self.host.config.membership;
-        if membership.is_shape_confirmed {
+        if self.host.config.membership.is_founded {
             // The disk may be a new one.
-            (membership.save_shape)(self.host.handle.shape()).map_err(Fault::Topology)?;
+            self.save_as_founded(self.host.handle.clone().shape())?;
         }
         self.tell_links_the_shape();
         self.tell_links_the_tenancies(self.host.clock.now());
@@ -95,9 +97,9 @@ impl Driver<'_> {
     }
 
     fn tell_links_the_shape(&mut self) {
-        let (shape, is_confirmed) = (self.host.handle.shape(), self.host.config.membership.is_shape_confirmed);
+        let shape = self.host.handle.shape();
         if shape.layout.version > 0 {
-            self.links.lock().grow(shape, is_confirmed, &Frame::Topology(Box::new(shape.clone())));
+            self.links.lock().grow(shape, &Frame::Topology(Box::new(shape.clone())));
         }
     }
 

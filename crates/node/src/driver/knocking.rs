@@ -1,8 +1,8 @@
 //! Telling of a growth to nodes that would never ask, because they know of none of those who could answer.
 //!
-//! The coordinator's founders matter most. Installed afresh, with the cluster file that they always had, they look to
-//! themselves like a cluster that has never run. So the nodes of a grown cluster keep knocking at their addresses, and a
-//! node that has only a file to go by listens for that before it lets a cluster be founded.
+//! A machine that was down while all its peers were replaced is one. The coordinator's founders are others, if they are
+//! installed afresh with the cluster file that they always had. So the nodes of a grown cluster keep knocking at the
+//! others' addresses. A node that knows of no cluster listens for that before it answers the probe of a stray `init`.
 
 use tidewater_protocol::{MILLISECOND, Message, Micros, NodeId, SECOND, ShardId};
 
@@ -31,7 +31,7 @@ impl Driver<'_> {
     /// Says when it is next due.
     pub(super) fn knock_if_due(&mut self, now: Micros) -> Micros {
         let (layout, config) = (&self.host.handle.shape().layout, &self.host.config);
-        if layout.version == 0 || !config.membership.is_shape_confirmed {
+        if layout.version == 0 || !config.membership.is_founded {
             return Micros::MAX;
         } else if now < self.knocking.due {
             return self.knocking.due;
@@ -49,7 +49,7 @@ impl Driver<'_> {
     /// No coordinator is founded without answers to its probe, which is sent again until they come.
     pub(super) fn is_too_early_for(&self, message: &Message, now: Micros) -> bool {
         matches!(message, Message::CommitProbe { .. })
-            && !self.host.config.membership.is_shape_confirmed
+            && !self.host.config.membership.is_founded
             && now < self.knocking.booted + LISTEN_FOR
     }
 }

@@ -63,7 +63,7 @@ pub enum Fault {
     Disk(#[from] DiskError),
     #[error(transparent)]
     Store(#[from] StoreError),
-    #[error("the cluster has grown, and its new shape cannot be saved: {0}")]
+    #[error("the cluster's layout cannot be saved: {0}")]
     Topology(io::Error),
     #[error("a node has a new host, and that cannot be saved: {0}")]
     Generations(io::Error),
@@ -266,7 +266,7 @@ impl<'host> Driver<'host> {
                 Heard::From(sender, Frame::Message(message)) => {
                     let Some(input) = self.detours.receive(sender, message, now) else { continue };
                     if let Input::Message { message, .. } = &input {
-                        self.confirm_shape_by(now, message)?;
+                        self.note_founding_by(now, message)?;
                         if self.is_too_early_for(message, now) {
                             continue;
                         }
@@ -336,7 +336,7 @@ impl<'host> Driver<'host> {
 
     fn carry_out(&mut self, now: Micros, output: Output) -> Result<(), Fault> {
         if let Output::Send { message, .. } = &output {
-            self.confirm_shape_by(now, message)?;
+            self.note_founding_by(now, message)?;
         }
         let Host { handle, counters, .. } = &mut *self.host;
         match output {

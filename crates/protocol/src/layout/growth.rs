@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{Layout, LayoutError, NodeLayout, REPLICAS, ShardLayout, Slot};
-use crate::{NodeId, ShardId, codec};
+use crate::{NodeId, ShardId};
 
 /// One step of growth.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,11 +63,6 @@ impl Layout {
     /// Whether both are versions of one layout, so that an id means the same in each.
     pub fn agrees_with(&self, other: &Layout) -> bool {
         self == other || self.extends(other) || other.extends(self)
-    }
-
-    /// Tells this layout, and the growths that led to it, from any other.
-    pub fn digest(&self) -> u64 {
-        xxhash_rust::xxh3::xxh3_64(&codec::encode(self))
     }
 }
 

@@ -6,11 +6,13 @@ mod shared;
 mod slots;
 mod soundness;
 mod spreading;
+mod v1;
 
 pub use growth::Growth;
 use serde::{Deserialize, Serialize};
 pub use slots::{Depth, Slot, Slots, grown_shard_number, shard_number};
 pub use soundness::check_file_name;
+pub use v1::LayoutV1;
 
 use crate::{NodeId, ShardId};
 
@@ -31,7 +33,7 @@ pub struct ServicePlan {
     pub beside: Option<String>,
 }
 
-/// A cluster's services, shards and nodes.
+/// A cluster's services, shards and nodes. It is planned once, and from then on is stored, and changed only by growth.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
     /// How often it has grown.

@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 pub use self::{
     coordinator::{Bookmark, Order, Registration, Status, StatusReply},
     raft::{RaftKind, RaftMessage},
-    replica::{CatchUp, Chunk, Contents, Grant, OverrideOrder, RecoveryElection, ReplicaMessage, Report},
+    replica::{CatchUp, Chunk, Contents, Grant, InitOrder, OverrideOrder, RecoveryElection, ReplicaMessage, Report},
     replica_status::{Holdings, ReplicaStatus},
     testimony::{IntentId, Testimony},
     watermark::LowWatermark,

@@ -59,6 +59,8 @@ pub enum ReplicaMessage {
     Excuse,
     /// A request for a vote, or its answer, that may go by a relay.
     Ballot(RaftMessage),
+    /// To the coordinator's first founder, which may then begin the cluster.
+    Init(InitOrder),
 }
 
 /// From a replica that may not vote, or has no leader.
@@ -155,6 +157,14 @@ pub struct OverrideOrder {
     pub seen_at: Micros,
     /// Of all replicas that answered, members or not.
     pub highest_term: Incarnation,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InitOrder {
+    /// The boot id of each of the coordinator's replicas, as they answered the node that gave the order, sorted by node.
+    pub boots: Vec<(NodeId, u64)>,
+    /// When the receiver answered, by its own clock.
+    pub seen_at: Micros,
 }
 
 impl ReplicaMessage {

@@ -127,6 +127,11 @@ impl ShardThread {
             }
             Request::Shard(shard, request) => self.clients.submit(ticket, shard, request, context),
             Request::Inspect => self.inspection.get_or_insert_with(|| Inspection::begin(context)).tickets.push(ticket),
+            Request::Init => {
+                let inspection = self.inspection.get_or_insert_with(|| Inspection::begin(context));
+                inspection.tickets.push(ticket);
+                inspection.orders_init = true;
+            }
             Request::Rebalance => {
                 context.emit(Output::Respond { ticket, response: Response::Done });
                 self.rebalance();

@@ -7,7 +7,7 @@ use crate::{
     HealthFault, Loss, MILLISECOND, Message, Micros, NodeId, NotOverridden, Output, Response, ShardId, ShardStatus,
     ThreadId,
     context::Context,
-    message::{ReplicaMessage, ReplicaStatus},
+    message::{InitOrder, ReplicaMessage, ReplicaStatus},
 };
 
 /// A node that takes longer to answer counts as down.
@@ -20,6 +20,8 @@ pub struct Inspection {
     pub tickets: Vec<u64>,
     /// The tickets of operators who want these shards restarted, if the answers allow it, and whether even in doubt.
     pub overrides: Vec<(u64, ShardId, bool)>,
+    /// Whether an operator wants the cluster founded.
+    pub orders_init: bool,
     /// The nodes that are not waited for any more, since their links have broken.
     lost: BTreeSet<NodeId>,
     /// The nodes that have not answered in full, each with a bit for each of its threads that has.
@@ -38,6 +40,7 @@ impl Inspection {
             ends: context.now + TIMEOUT,
             tickets: vec![],
             overrides: vec![],
+            orders_init: false,
             lost: BTreeSet::new(),
             silent,
             replicas,
@@ -74,8 +77,25 @@ impl Inspection {
             let response = ordered.map_or_else(Response::NotOverridden, |()| Response::Done);
             context.emit(Output::Respond { ticket, response });
         }
+        if self.orders_init {
+            self.order_init(context);
+        }
         let respond = |ticket| Output::Respond { ticket, response: Response::Cluster(shards.clone()) };
         self.tickets.into_iter().map(respond).for_each(|output| context.emit(output));
+    }
+
+    /// Among empty logs the first founder stands. It does the checking, by a probe of every node.
+    fn order_init(&self, context: &mut Context) {
+        let shard = ShardId::COORDINATOR;
+        let caller = context.layout.shard(shard).founders[0];
+        let replicas = self.replicas[usize::from(shard.0)].iter();
+        let leaderless: BTreeMap<_, _> =
+            replicas.filter_map(|(node, it)| Some((*node, it.holdings.as_ref()?))).collect();
+        if let Some(holdings) = leaderless.get(&caller) {
+            let boots = leaderless.iter().map(|(&node, it)| (node, it.boot)).collect();
+            let message = ReplicaMessage::Init(InitOrder { boots, seen_at: holdings.at });
+            context.send(caller, Message::ForReplica { shard, message });
+        }
     }
 
     fn order_override(&self, shard: ShardId, accepts_doubt: bool, context: &mut Context) -> Result<(), NotOverridden> {

@@ -21,6 +21,7 @@ impl ShardThread {
         if let Some(inspection) = &mut self.inspection {
             let earlier = std::mem::replace(inspection, Inspection::begin(context));
             (inspection.tickets, inspection.overrides) = (earlier.tickets, earlier.overrides);
+            inspection.orders_init = earlier.orders_init;
         }
         for shard in new_shards {
             if layout.shard(shard).founders.iter().any(|&node| context.is_here(node, shard)) {

@@ -37,6 +37,11 @@ impl Replica {
             }
             ReplicaMessage::Granted(grant) => recovery.count_grant(from, grant, consensus, context),
             ReplicaMessage::Registered(registration) => self.take_registration(*registration, context),
+            ReplicaMessage::Init(order) => {
+                if recovery.take_init(order, consensus, context) {
+                    self.call_recovery_election_if_due(context);
+                }
+            }
             ReplicaMessage::Override(order) => {
                 if recovery.take_override(order, consensus, context) {
                     self.call_recovery_election_if_due(context);

@@ -15,6 +15,7 @@ mod growth;
 mod handicaps;
 mod host;
 mod inbox;
+mod init;
 mod narration;
 mod network;
 mod outputs;
@@ -102,6 +103,7 @@ pub struct Cluster {
     last_late_call: Micros,
     /// Likewise the last message that was delayed or repeated.
     last_straggler: Micros,
+    is_init_running: bool,
     history: History,
 }
 
@@ -117,10 +119,11 @@ enum Due {
     Apply(BootId, tidewater_protocol::Batch),
     StoreApply(BootId, ShardId),
     StoreSync(BootId, ShardId),
+    Init(usize),
 }
 
 impl Cluster {
-    /// Starts every node, on an empty disk.
+    /// Starts every node, on an empty disk, and [`init`](Self::init).
     pub fn start(blueprint: Blueprint) -> Cluster {
         let Blueprint { seed, layout, application, settings, conditions, narration } = blueprint;
         let mut dice = Dice::new(seed);
@@ -145,6 +148,7 @@ impl Cluster {
             now: 0,
             last_late_call: 0,
             last_straggler: 0,
+            is_init_running: false,
             conditions,
             layout,
             application,
@@ -152,6 +156,7 @@ impl Cluster {
             dice,
         };
         cluster.layout.node_ids().for_each(|node| cluster.restart(node));
+        cluster.init();
         cluster
     }
 
@@ -260,6 +265,7 @@ impl Cluster {
     fn carry_on(&mut self, due: Due) {
         match due {
             Due::Arrival(packet) => self.arrive(packet),
+            Due::Init(turn) => self.order_init(turn),
             Due::Departure(from, to) => self.depart(from, to),
             Due::Sent(from, to, class) => self.end_sending(from, to, class),
             Due::OutsideArrival(call) => self.arrive_outside(call),

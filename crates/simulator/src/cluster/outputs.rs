@@ -1,6 +1,6 @@
 //! Carrying out what a node asks of its host, or dying halfway through.
 
-use tidewater_protocol::{Event, HealthFault, NodeId, Output, StoreChange};
+use tidewater_protocol::{Event, HealthFault, NodeId, Output, ShardId, StoreChange};
 
 use super::{BootId, Cluster};
 use crate::Observation;
@@ -105,6 +105,7 @@ impl Cluster {
             Event::Leading { shard, incarnation } => {
                 let newest = &mut self.leaders[usize::from(shard.0)];
                 *newest = (*newest).max(Some((*incarnation, node)));
+                self.is_init_running &= *shard != ShardId::COORDINATOR;
             }
             Event::PeerHealth { ailment: Some(HealthFault::SlowAnswers), .. } => self.coverage.mark("peer found slow"),
             Event::PeerHealth { ailment: Some(HealthFault::SlowDisk), .. } => self.coverage.mark("disk found slow"),

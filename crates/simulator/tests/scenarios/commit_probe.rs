@@ -167,6 +167,7 @@ fn a_new_cluster_is_founded_only_once_all_of_its_nodes_are_up() {
     nodes.iter().for_each(|&node| stage.replace_disk(node, DiskCopy::default()));
     let begun = stage.history().len();
     nodes.iter().filter(|&&node| node != late).for_each(|&node| stage.restart(node));
+    stage.init();
     stage.run_for(20 * SECOND);
     assert!(!stage.history().events(begun).any(|(_, event)| matches!(event, Event::Leading { .. })));
     assert_eq!(stage.status(COORDINATOR).waiting_for, [late]);

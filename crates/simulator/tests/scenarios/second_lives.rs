@@ -18,7 +18,9 @@ fn begin_afresh(stage: &mut Stage, nodes: &[NodeId]) {
     nodes.iter().for_each(|&node| stage.kill(node));
     nodes.iter().for_each(|&node| stage.replace_disk(node, DiskCopy::default()));
     nodes.iter().for_each(|&node| stage.restart(node));
+    stage.init();
     stage.run_for(5 * SECOND);
+    stage.stop_init();
 }
 
 /// The first life saves twenty rows, and the second three. Then one replica gets its disk from the first, and it alone
@@ -124,7 +126,7 @@ fn a_disk_from_an_earlier_life_finds_no_voters_among_nodes_that_hold_nothing() {
 }
 
 /// Three of six machines come up without their disks, and they had the coordinator and the shard with the row. Nothing has
-/// ever moved or failed over, so the other three have heard no news of either.
+/// ever moved or failed over, so the other three have heard no news of either. An operator takes the cluster for new.
 #[test]
 fn founders_without_their_disks_found_nothing_beside_machines_that_have_served() {
     for all_restart in [false, true] {
@@ -138,6 +140,7 @@ fn founders_without_their_disks_found_nothing_beside_machines_that_have_served()
         nodes.iter().filter(|node| all_restart || founders.contains(node)).for_each(|&node| stage.crash(node));
         founders.iter().for_each(|&node| stage.replace_disk(node, DiskCopy::default()));
         nodes.iter().for_each(|&node| stage.restart(node));
+        stage.init();
         stage.run_for(5 * SECOND);
         assert!(stage.scan(shard, "values").is_err(), "it answers without the row");
         assert_eq!(stage.status(ShardId::COORDINATOR).halted, Some(Loss::LogsEndEarly));

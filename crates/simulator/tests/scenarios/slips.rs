@@ -10,7 +10,7 @@ use crate::stage::*;
 
 const SHARDS: [ShardId; 3] = [ALPHA, BETA, GAMMA];
 
-fn slip(seed: u64) {
+fn slip(seed: u64, shares: &[f64], has_stray_init: bool) {
     let mut dice = Dice::new(seed);
     let settings = Settings { replace_after: SECOND, checkpoint_interval: SECOND, ..Settings::default() };
     let mut stage = Stage::on_shared_nodes(dice.pick(&[3, 4, 5, 6, 7, 9]), dice.pick(&[1, 2]), settings);
@@ -33,10 +33,10 @@ fn slip(seed: u64) {
     let wait = dice.magnitude(100..=SECOND);
     stage.run_for(wait);
 
-    let (share, kind, all_restart) = (dice.pick(&[0.3, 0.5, 0.8]), dice.below(3), dice.chance(0.5));
-    // With no disk left that has ever had a replica, it is a first start.
-    let spared = stage.members(dice.pick(&SHARDS))[dice.below(3)];
-    let victims: Vec<NodeId> = nodes.iter().copied().filter(|&node| node != spared && dice.chance(share)).collect();
+    let (share, kind, all_restart) = (dice.pick(shares), dice.below(3), dice.chance(0.5));
+    // An `init` begins the cluster again if no disk is left that has ever had a replica. Nothing else does.
+    let spared = has_stray_init.then(|| stage.members(dice.pick(&SHARDS))[dice.below(3)]);
+    let victims: Vec<NodeId> = nodes.iter().copied().filter(|&it| Some(it) != spared && dice.chance(share)).collect();
     nodes.iter().filter(|node| all_restart || victims.contains(node)).for_each(|&node| stage.crash(node));
     for &node in &victims {
         match kind {
@@ -46,6 +46,9 @@ fn slip(seed: u64) {
         }
     }
     nodes.iter().for_each(|&node| stage.restart(node));
+    if has_stray_init {
+        stage.init();
+    }
     stage.run_for(5 * SECOND);
     for shard in SHARDS {
         match stage.scan(shard, "values") {
@@ -56,8 +59,17 @@ fn slip(seed: u64) {
 }
 
 /// `TIDEWATER_SLIPS` gives another number of seeds.
+fn seeds() -> std::ops::Range<u64> {
+    0..env::var("TIDEWATER_SLIPS").map_or(12, |count| count.parse().unwrap())
+}
+
 #[test]
 #[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn no_shard_answers_without_its_rows_whichever_disks_are_taken() {
-    (0..env::var("TIDEWATER_SLIPS").map_or(12, |count| count.parse().unwrap())).for_each(slip);
+    seeds().for_each(|seed| slip(seed, &[0.5, 0.8, 1.0], false));
+}
+
+#[test]
+fn a_stray_init_makes_no_shard_answer_without_its_rows_while_one_disk_is_left() {
+    seeds().for_each(|seed| slip(seed, &[0.3, 0.5, 0.8], true));
 }

@@ -64,11 +64,22 @@ impl Certificates {
         self.issue(Certificates::LOOPBACK, addresses.chain(["localhost".into()]).collect())
     }
 
-    /// Copies what one machine needs, and no other key.
-    pub fn copy_to(&self, other: &Certificates, machine: &str) -> Result<(), Error> {
+    /// Copies what one machine needs, and no other key. It copies nothing that the machine could not use at its `address`.
+    pub fn copy_to(&self, other: &Certificates, machine: &str, address: IpAddr) -> Result<(), Error> {
+        self.load(machine, address)?;
+        if let Some(expiry) = self.expiry(machine).filter(Expiry::is_past) {
+            return Err(self.error(format!("the certificate of machine {machine} {expiry}")));
+        }
         other.create_folder()?;
         let mut names = machine_files(machine).into_iter().chain([AUTHORITY.into()]);
         names.try_for_each(|name| other.write(&name, &self.read(&name)?))
+    }
+
+    /// Whether this folder has another certificate than `copy`, for the machine or for the authority.
+    pub fn has_news_for(&self, copy: &Certificates, machine: &str) -> bool {
+        let [certificate, _] = machine_files(machine);
+        let differs = |name: &str| self.0.join(name).exists() && self.read(name).ok() != copy.read(name).ok();
+        differs(&certificate) || differs(AUTHORITY)
     }
 
     pub fn load(&self, machine: &str, address: IpAddr) -> Result<Tls, Error> {

@@ -38,5 +38,5 @@ fn machine_warning(machine: &str, expiry: Option<Expiry>) -> Option<String> {
 
 fn warning(holder: &str, expiry: Option<Expiry>) -> Option<String> {
     let expiry = expiry.filter(Expiry::is_past_or_soon)?;
-    Some(format!("warning: the certificate of {holder} {expiry}; replace it, and start `up` again where it is used"))
+    Some(format!("warning: the certificate of {holder} {expiry}; replace it, and run `restart --rolling`"))
 }

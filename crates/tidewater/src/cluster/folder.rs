@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! plan.json       layout, addresses and settings: what a node needs in order to start
-//! plan.lock       held by a node while it rewrites the plan, after the cluster has grown
+//! plan.lock       held by whoever rewrites the plan or the certificates while the cluster runs
 //! hosts/NAME      with a cluster file: which host speaks for each node, as far as this one has heard
 //! secret          readable by its owner alone
 //! certificates/   with TLS: the authority's, and this machine's with its key
@@ -12,23 +12,20 @@
 //! logs/NAME.log
 //! nodes/NAME/     all that a node saves
 //! had-data/NAME   says that this node is not new, from outside its data, which may be moved or unmounted
-//! unused          on one host, until the cluster is first given work: it has nothing to lose, and may begin again
 //! .nodes.draft/   there from the start of a restore until it becomes `nodes`
 //! ```
 
 use std::{
     fs, io,
     path::{Path, PathBuf},
-    thread,
 };
 
 use serde::Serialize;
 
-use super::{Certificates, ClusterInfo, Plan, Secret, Topology, private_file};
+use super::{Certificates, ClusterInfo, Plan, Secret, Stage, Topology, private_file, random_hex};
 use crate::Error;
 
 const HAD_DATA: &str = "had-data";
-const UNUSED: &str = "unused";
 
 #[derive(Clone)]
 pub struct Folder(PathBuf);
@@ -79,20 +76,18 @@ impl Folder {
         private_file::sync_path(&self.0).map_err(Error::file(&self.0))
     }
 
-    pub fn is_unused(&self) -> bool {
-        self.0.join(UNUSED).exists()
-    }
-
-    /// Only for a new cluster that has all its ingresses in this folder, since others could be given work unseen.
-    pub fn note_unused(&self) -> Result<(), Error> {
-        private_file::replace(&self.0, UNUSED, b"")
-    }
-
-    /// It needs no room on the disk, and does not wait for a sync.
-    pub fn note_use(&self) -> Result<(), Error> {
-        self.remove(UNUSED)?;
-        let folder = self.0.clone();
-        thread::Builder::new().spawn(move || private_file::sync_path(&folder)).map(drop).map_err(Error::System)
+    /// Clears the way for another plan's nodes. The draft's have served nothing, but are only moved, in case they have.
+    pub fn set_draft_aside(&self, draft: &Plan) -> Result<(), Error> {
+        for (node, _) in draft.local_nodes() {
+            let name = &draft.layout.node(node).name;
+            let data = self.data(name);
+            if tidewater_storage::belongs_to(&data, &draft.cluster) {
+                self.remove(&format!("{HAD_DATA}/{name}"))?;
+                let aside = self.data(&format!("{name}.draft-{}", random_hex::<4>()));
+                fs::rename(&data, aside).map_err(Error::file(&data))?;
+            }
+        }
+        private_file::sync_path(&self.data("")).map_err(Error::file(&self.0))
     }
 
     pub fn restore_draft(&self) -> PathBuf {
@@ -146,23 +141,33 @@ impl Folder {
     /// The plan goes last, because it is what says that a cluster exists.
     pub fn save(&self, plan: &Plan, secret: &Secret) -> Result<(), Error> {
         private_file::replace(&self.0, "secret", secret.text().as_bytes())?;
+        self.save_plan(plan)
+    }
+
+    pub fn save_plan(&self, plan: &Plan) -> Result<(), Error> {
         self.replace_json("plan.json", plan)
     }
 
     /// All of the folder's nodes do this at about the same time, and most find it done.
-    pub fn save_confirmed(&self, shape: &Topology) -> Result<(), Error> {
-        let is_behind = |plan: &Plan| (plan.layout.version, !plan.is_unconfirmed) < (shape.layout.version, true);
+    pub fn save_founded(&self, shape: &Topology) -> Result<(), Error> {
+        let is_behind =
+            |plan: &Plan| (plan.layout.version, plan.stage == Stage::Founded) < (shape.layout.version, true);
         let outdated = || self.plan().map(|plan| Some(plan).filter(is_behind));
         if outdated()?.is_none() {
             return Ok(());
         }
-        let path = self.0.join("plan.lock");
-        let held = private_file::open_lock(&path)?;
-        held.lock().map_err(Error::file(&path))?;
+        let _held = self.lock()?;
         let Some(mut plan) = outdated()? else { return Ok(()) };
         plan.reshape(shape.clone());
-        plan.is_unconfirmed = false;
-        self.replace_json("plan.json", &plan)
+        plan.stage = Stage::Founded;
+        self.save_plan(&plan)
+    }
+
+    /// Keeps the folder's other processes from rewriting its files, until the result is dropped.
+    pub fn lock(&self) -> Result<fs::File, Error> {
+        let path = self.0.join("plan.lock");
+        let held = private_file::open_lock(&path)?;
+        held.lock().map(|()| held).map_err(Error::file(&path))
     }
 
     pub fn publish(&self, info: &ClusterInfo) -> Result<(), Error> {

@@ -1,6 +1,7 @@
-//! `plan.json`: the cluster's shape, addresses and settings.
+//! `plan.json`: the cluster's shape, addresses and settings. Once the cluster is founded, this is where its layout is
+//! kept, and neither a cluster file nor a new build changes it.
 
-use std::{collections::BTreeMap, io, net::SocketAddr, ops::RangeInclusive};
+use std::{collections::BTreeMap, io, net::SocketAddr, ops::RangeInclusive, path::PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
@@ -8,8 +9,9 @@ use tidewater_protocol::{
 };
 
 use super::{Certificates, Place, Topology, restored};
+use crate::Error;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Plan {
     format: u32,
     /// Marks the cluster's disks and links.
@@ -19,13 +21,27 @@ pub struct Plan {
     pub layout: Layout,
     /// In the order of the layout's nodes.
     pub places: Vec<Place>,
-    /// The layout comes from a cluster file, and no node here has heard yet that the cluster has it.
-    pub is_unconfirmed: bool,
+    pub stage: Stage,
     pub companions: BTreeMap<String, SocketAddr>,
     pub tuning: Tuning,
     /// Whether links and ingresses use TLS.
     #[serde(default)]
     pub tls: bool,
+    /// With a cluster file and TLS, the folder from which this machine's certificate was copied.
+    #[serde(default)]
+    pub issued_certificates: Option<PathBuf>,
+}
+
+/// How far a cluster has come, as this machine knows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    /// The layout is the one that `init` would found. It gives way to that of a cluster that turns out to exist.
+    Draft,
+    /// The layout and the data are a backup's, and the cluster waits for `init`.
+    Restored,
+    /// The cluster has had a coordinator.
+    Founded,
 }
 
 /// The settings that may change each time that the cluster starts. `None` leaves the default.
@@ -46,11 +62,11 @@ pub struct Tuning {
 }
 
 impl Plan {
-    const FORMAT: u32 = 4;
+    const FORMAT: u32 = 5;
 
-    pub fn new(cluster: String, machine: Option<String>, layout: Layout, places: Vec<Place>) -> Plan {
-        let ((companions, tuning), is_unconfirmed) = (Default::default(), machine.is_some());
-        Plan { format: Plan::FORMAT, cluster, machine, layout, places, is_unconfirmed, companions, tuning, tls: false }
+    pub fn new(cluster: String, machine: Option<String>, Topology { layout, places }: Topology, stage: Stage) -> Plan {
+        let (format, (companions, tuning, tls, issued_certificates)) = (Plan::FORMAT, Default::default());
+        Plan { format, cluster, machine, layout, places, stage, companions, tuning, tls, issued_certificates }
     }
 
     pub fn parse(json: &[u8]) -> io::Result<Plan> {
@@ -58,17 +74,35 @@ impl Plan {
         struct Header {
             format: u32,
         }
-        match serde_json::from_slice(json)? {
-            Header { format: Plan::FORMAT } => {
-                let plan: Plan = serde_json::from_slice(json)?;
-                let checked = plan.shape().check().and(check_file_name(plan.certified_machine()));
-                checked.map(|()| plan).map_err(io::Error::other)
+        let plan: Plan = match serde_json::from_slice(json)? {
+            Header { format: Plan::FORMAT } => serde_json::from_slice(json)?,
+            Header { format: 4 } => Plan::from_format_4(json)?,
+            Header { format } => {
+                return Err(io::Error::other(format!(
+                    "it is in format {format} and this build reads formats 4 and {}; run the build that wrote it",
+                    Plan::FORMAT
+                )));
             }
-            Header { format } => Err(io::Error::other(format!(
-                "it is in format {format} and this build reads format {}; run the build that wrote it",
-                Plan::FORMAT
-            ))),
+        };
+        let checked = plan.shape().check().and(check_file_name(plan.certified_machine()));
+        checked.map(|()| plan).map_err(io::Error::other)
+    }
+
+    /// That format has a flag in place of the stage.
+    fn from_format_4(json: &[u8]) -> serde_json::Result<Plan> {
+        #[derive(Deserialize)]
+        struct Format4 {
+            cluster: String,
+            is_unconfirmed: bool,
         }
+        let stage = match serde_json::from_slice(json)? {
+            Format4 { is_unconfirmed: false, .. } => Stage::Founded,
+            Format4 { cluster, .. } if restored::shards_in(&cluster) > 0 => Stage::Restored,
+            Format4 { .. } => Stage::Draft,
+        };
+        let mut fields: serde_json::Map<_, _> = serde_json::from_slice(json)?;
+        fields.extend([("format".into(), Plan::FORMAT.into()), ("stage".into(), serde_json::to_value(stage)?)]);
+        serde_json::from_value(fields.into())
     }
 
     pub fn settings(&self) -> Settings {
@@ -81,6 +115,11 @@ impl Plan {
 
     pub fn reshape(&mut self, shape: Topology) {
         (self.layout, self.places) = (shape.layout, shape.places);
+    }
+
+    /// Whether the cluster is founded, and has this machine in it. Without shared nodes, a machine need not have a node.
+    pub fn has_joined(&self) -> bool {
+        self.stage == Stage::Founded && (self.local_nodes().next().is_some() || self.layout.copysets.is_empty())
     }
 
     /// The name on the certificate files that this folder's nodes use.
@@ -143,7 +182,7 @@ impl Tuning {
     pub fn settings(&self) -> Settings {
         let default = Settings::default();
         Settings {
-            flush: self.flush_ms.map_or(default.flush, |count| count * MILLISECOND),
+            flush: self.flush_ms.unwrap_or(0) * MILLISECOND,
             flush_depth: self.flush_depth.map_or(default.flush_depth, |depth| depth as usize),
             election_timeout: self.election_ms.map_or(default.election_timeout, |count| count * MILLISECOND),
             replace_after: self.replace_after_s.map_or(default.replace_after, |count| count * SECOND),
@@ -161,7 +200,39 @@ pub fn is_ingress(node: &NodeLayout, layout: &Layout, application: &Application)
     node.service.is_none_or(|service| application.runs_workflows(&layout.services[service].name))
 }
 
+/// Fails if a build has a service that the cluster lacks, since its workflows could send that service's steps nowhere.
+pub fn check_services<'a>(layout: &Layout, mut services: impl Iterator<Item = &'a str>) -> Result<(), Error> {
+    services.find(|name| layout.service(name).is_none()).map_or(Ok(()), |name| Err(Error::NewService(name.into())))
+}
+
 /// Tells layouts apart, briefly.
 pub fn digest(layout: &Layout) -> String {
-    blake3::hash(&tidewater_protocol::codec::encode(layout)).to_hex()[..8].into()
+    blake3::hash(&layout.frozen_bytes()).to_hex()[..8].into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_flush_is_delayed_unless_that_is_asked_for() {
+        assert_eq!(Tuning::default().settings().flush, 0);
+        assert_eq!(Tuning { flush_ms: Some(8), ..Tuning::default() }.settings().flush, 8 * MILLISECOND);
+    }
+
+    #[test]
+    fn a_plan_in_format_4_keeps_its_id_and_layout_and_gets_a_stage() {
+        let layout = Layout::plan(&["a", "b", "c"].map(String::from), &[]).unwrap();
+        let places = vec![Place { machine: "a".into(), listen: ([127, 0, 0, 1], 1).into(), ingress: None }; 3];
+        for (cluster, is_unconfirmed, stage) in [
+            ("shop-0a1b2c3d", false, Stage::Founded),
+            ("shop-0a1b2c3d", true, Stage::Draft),
+            ("shop-restored2-9f8e-0a1b2c3d", true, Stage::Restored),
+        ] {
+            let json = serde_json::json!({"format": 4, "cluster": cluster, "machine": "a", "layout": layout, "places": places,
+                "is_unconfirmed": is_unconfirmed, "companions": {}, "tuning": {"no_speculation": false}});
+            let plan = Plan::parse(json.to_string().as_bytes()).unwrap();
+            assert_eq!((plan.format, &*plan.cluster, &plan.layout, plan.stage), (5, cluster, &layout, stage));
+        }
+    }
 }

@@ -1,112 +1,90 @@
-//! The `init-cluster` command: a cluster file, a secret and certificates, from a list of hosts.
+//! `init`: the order without which no cluster begins. It may be interrupted, run again, or run on several machines.
 
 use std::{
-    fs::File,
-    io::Write,
-    path::{Path, PathBuf},
+    thread,
+    time::{Duration, Instant},
 };
 
-use tidewater_protocol::{Layout, ServicePlan};
-
+use super::Target;
 use crate::{
-    Counts, Error,
-    cluster::{ClusterFile, Secret, day_in, random_hex, resize},
+    ClusterInfo, Error,
+    cluster::{Folder, Plan, Stage, restored},
+    http::{operator::reshaping::INIT, reports::ClusterReport},
+    remote::Remote,
 };
 
-/// Long enough to set machines up, and short beside a cluster's life.
-const DAYS_TO_START: i64 = 7;
+const ORDER_EVERY: Duration = Duration::from_millis(100);
+const EXPLAIN_EVERY: Duration = Duration::from_secs(5);
+/// For this machine's `up`, which may have been started a moment ago. The other machines are waited for without limit.
+const PATIENCE_WITH_UP: Duration = Duration::from_secs(30);
 
-#[derive(Clone, Debug, clap::Args)]
-pub struct InitArgs {
-    /// Names or addresses. Write HOST@DOMAIN for hosts that may fail together, such as those in one rack
-    #[arg(required = true, value_delimiter = ',')]
-    hosts: Vec<String>,
-    /// The file to write. The secret and the certificates go beside it
-    #[arg(long, default_value = "cluster.toml")]
-    out: PathBuf,
-    /// Shards for each service: `4`, or `orders=5,stock=4` [default: one for every two hosts, or more]
-    #[arg(long)]
-    shards: Option<Counts>,
-    /// Give services processes of their own, written like --shards [default: all share one node on each host]
-    #[arg(long)]
-    nodes: Option<Counts>,
-    /// Each host's nodes listen on the ports from this one upward
-    #[arg(long, default_value_t = 7000, value_parser = clap::value_parser!(u16).range(1..))]
-    base_port: u16,
+enum Progress {
+    Waiting(String),
+    Serving,
+    /// It had begun before this command gave an order.
+    FoundedEarlier,
 }
 
-impl InitArgs {
-    /// Returns what to tell the operator.
-    pub fn write(&self, defaults: &[ServicePlan]) -> Result<String, Error> {
-        let spread = |service: &ServicePlan| {
-            let shards = service.shards.max(self.hosts.len().div_ceil(2));
-            ServicePlan { shards, ..service.clone() }
+impl Target {
+    pub(super) fn init(&self) -> Result<(), Error> {
+        let (folder, mut has_ordered) = (Folder::at(&self.dir)?, false);
+        let (mut answered, mut explained) = (Instant::now(), Instant::now());
+        let (status, words) = loop {
+            let obstacle = match order(&folder, &mut has_ordered) {
+                Ok(Progress::Serving) => break ("founded", "The cluster is founded, and serves."),
+                Ok(Progress::FoundedEarlier) => break ("exists", "The cluster exists already. Nothing was changed."),
+                Ok(Progress::Waiting(obstacle)) => {
+                    answered = Instant::now();
+                    obstacle
+                }
+                Err(error @ (Error::NoCluster(_) | Error::Unreachable(_))) if answered.elapsed() < PATIENCE_WITH_UP => {
+                    error.to_string()
+                }
+                Err(error) => return Err(error),
+            };
+            if explained.elapsed() >= EXPLAIN_EVERY {
+                eprintln!("still waiting: {obstacle}");
+                explained = Instant::now();
+            }
+            thread::sleep(ORDER_EVERY);
         };
-        let services = resize(&defaults.iter().map(spread).collect::<Vec<_>>(), &self.shards, &self.nodes)?;
-        let domains: Vec<_> = self.machines().map(|(name, _, domain)| domain.map_or(name, Into::into)).collect();
-        let layout = Layout::plan(&domains, &services)?;
-
-        let secret_file = self.out.with_extension("secret");
-        let secret_name = secret_file.file_name().unwrap_or_default().to_string_lossy();
-        if let Some(taken) = [&self.out, &secret_file].into_iter().find(|path| path.exists()) {
-            return Err(Error::file(taken)(std::io::Error::other("it exists; remove it, or choose another --out")));
+        // A script goes on to read it. `up` writes it within moments, unless the nodes were started by hand.
+        let served = Instant::now();
+        while has_ordered && ClusterInfo::read(folder.path()).is_err() && served.elapsed() < EXPLAIN_EVERY {
+            thread::sleep(ORDER_EVERY);
         }
-        Secret::generate().write_new(&secret_file)?;
-        let text = self.text(&secret_name, &services);
-        File::create_new(&self.out)
-            .and_then(|mut file| file.write_all(text.as_bytes()))
-            .map_err(Error::file(&self.out))?;
-        Ok(format!(
-            "Wrote {out} ({} nodes on {} machines) and {}.\n\
-             Copy both to every machine. {}\n\
-             Then on each run: up --dir DIR --config {out} --machine NAME",
-            layout.nodes.len(),
-            self.hosts.len(),
-            secret_file.display(),
-            certify(&self.out)?,
-            out = self.out.display(),
-        ))
-    }
-
-    /// Each machine's name, host and failure domain.
-    fn machines(&self) -> impl Iterator<Item = (String, &str, Option<&str>)> {
-        self.hosts.iter().enumerate().map(|(number, host)| match host.split_once('@') {
-            Some((host, domain)) => (format!("m{number}"), host, Some(domain)),
-            None => (format!("m{number}"), host.as_str(), None),
-        })
-    }
-
-    fn text(&self, secret_name: &str, services: &[ServicePlan]) -> String {
-        let quoted = |text: &str| toml::Value::from(text).to_string();
-        let machine = |(name, host, domain): (String, &str, Option<&str>)| {
-            let domain = domain.map(|domain| format!(", domain = {}", quoted(domain))).unwrap_or_default();
-            format!("  {{ name = {}, host = {}{domain} }},\n", quoted(&name), quoted(host))
-        };
-        let counts = |count: fn(&ServicePlan) -> usize| -> String {
-            let counted = services.iter().filter(|service| count(service) > 0);
-            counted.map(|service| format!("{} = {}\n", quoted(&service.name), count(service))).collect()
-        };
-        format!(
-            include_str!("cluster.toml.in"),
-            id = random_hex::<6>(),
-            secret_file = quoted(secret_name),
-            certificates = quoted(&Path::new(secret_name).with_extension("certificates").to_string_lossy()),
-            base_port = self.base_port,
-            first_start_by = day_in(DAYS_TO_START),
-            machines = self.machines().map(machine).collect::<String>(),
-            shards = counts(|service| service.shards),
-            nodes = counts(|service| service.nodes),
-        )
+        self.print(&serde_json::json!({"status": status}), |_| words.into());
+        Ok(())
     }
 }
 
-/// Returns what to tell the operator.
-pub fn certify(cluster_file: &Path) -> Result<String, Error> {
-    let file = ClusterFile::read(cluster_file)?;
-    Ok(format!(
-        "Certificates for {} machines are in {}.\n\
-         Each machine needs that folder, with authority.pem and its own two files. Keep authority.key off them.",
-        file.issue_certificates()?,
-        file.certificates().0.display(),
-    ))
+/// The plan is read each time, since `up` gives up a draft if it finds a cluster.
+fn order(folder: &Folder, has_ordered: &mut bool) -> Result<Progress, Error> {
+    let plan = folder.plan()?;
+    let report: ClusterReport = Remote::new(&plan, folder)?.post(INIT)?;
+    let coordinator = report.shards.first().ok_or_else(|| Error::Unreachable("its report has no shards".into()))?;
+    if let Some(why) = &coordinator.halted {
+        return Err(Error::Refused(format!(
+            "nothing was changed: this cluster is not new, and its coordinator has halted, because {why}. Bring its \
+             folders back, or restore a backup. To give its data up, empty every machine's folder before you start any"
+        )));
+    } else if coordinator.incarnation == 0 {
+        *has_ordered = true;
+        return Ok(Progress::Waiting(awaited(&plan, &coordinator.waiting_for)));
+    } else if !*has_ordered && plan.stage != Stage::Restored {
+        return Ok(Progress::FoundedEarlier);
+    }
+    Ok(match report.unhealthy().count() {
+        0 => Progress::Serving,
+        count => Progress::Waiting(restored::advice(&plan, &report).unwrap_or(format!("{count} shards are starting"))),
+    })
+}
+
+fn awaited(plan: &Plan, nodes: &[String]) -> String {
+    let places = plan.layout.nodes.iter().zip(&plan.places).filter(|(node, _)| nodes.contains(&node.name));
+    let machines = std::collections::BTreeSet::from_iter(places.map(|(_, place)| place.machine.as_str()));
+    match Vec::from_iter(machines).join(", ") {
+        none if none.is_empty() => "every node is being asked whether it knows of an earlier cluster".into(),
+        machines => format!("no answer from {machines}; start `up` there, with the same file, or see the nodes' logs"),
+    }
 }

@@ -1,7 +1,9 @@
 //! The commands that an operator runs beside a cluster.
 
+pub(crate) mod advice;
 mod backup;
 mod init;
+mod init_cluster;
 mod overriding;
 mod reshape;
 mod tables;
@@ -11,7 +13,7 @@ mod workflows;
 use std::{io::Write, path::PathBuf};
 
 use backup::{BackupArgs, RestoreArgs};
-use init::InitArgs;
+use init_cluster::InitClusterArgs;
 use overriding::OverrideArgs;
 use reshape::ReshapeCommand;
 use serde::{Serialize, de::DeserializeOwned};
@@ -20,7 +22,7 @@ use workflows::WorkflowCommand;
 
 use crate::{
     Error, ServicePlan,
-    cluster::{Folder, expiry, restored},
+    cluster::{Folder, expiry},
     http::reports::{ClusterReport, CountersReport, RecoveriesReport},
     printable::printable,
     remote::Remote,
@@ -52,7 +54,9 @@ pub enum OperatorCommand {
     /// Make a new, stopped cluster from a backup
     Restore(RestoreArgs),
     /// Write a cluster file, a secret and certificates for a list of hosts
-    InitCluster(InitArgs),
+    InitCluster(InitClusterArgs),
+    /// Begin a new or restored cluster. Run it once, on any one machine, beside its `up`. It waits for the others
+    Init(Target),
     /// Give every machine of a cluster file a new certificate: after adding a machine, or changing a host
     Certificates {
         /// The cluster file. Its authority is kept if there is one, so old certificates stay valid
@@ -81,11 +85,12 @@ impl OperatorCommand {
             Self::Watch(command) => command.run(),
             Self::Workflows(command) => command.run(),
             Self::Override(args) => args.run(),
-            Self::Reshape(command) => command.run(),
+            Self::Reshape(command) => command.run(services),
             Self::Backup(args) => args.run(),
             Self::Restore(args) => args.run(services),
             Self::InitCluster(args) => args.write(services).map(|advice| print(&advice)),
-            Self::Certificates { config } => init::certify(&config).map(|advice| print(&advice)),
+            Self::Init(target) => target.init(),
+            Self::Certificates { config } => init_cluster::certify(&config).map(|advice| print(&advice)),
         }
     }
 }
@@ -113,7 +118,10 @@ impl Target {
             tables::refusals(&counters).iter().for_each(|line| eprintln!("{line}"));
             tables::set_aside(&counters).for_each(|line| eprintln!("{line}"));
         }
-        report.iter().filter_map(|report| restored::advice(&plan, report)).for_each(|advice| eprintln!("{advice}"));
+        report
+            .iter()
+            .filter_map(|report| advice::on_start(&plan, &folder, report))
+            .for_each(|advice| eprintln!("{advice}"));
         expiry::all_warnings(&plan, &folder).iter().for_each(|warning| eprintln!("{warning}"));
         match report?.unhealthy().count() {
             0 => Ok(()),

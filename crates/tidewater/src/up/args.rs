@@ -22,7 +22,7 @@ pub struct UpArgs {
     /// all share one node on each machine]
     #[arg(long)]
     pub nodes: Option<Counts>,
-    /// Make every disk flush take this long; 0 is the real disk alone [default: 8]
+    /// Make every disk flush take this long; 0 is the real disk alone [default: 0]
     #[arg(long, value_parser = value_parser!(u64).range(Tuning::FLUSH_MS))]
     pub flush_ms: Option<u64>,
     /// Flushes that a node may have in flight at once [default: 16]

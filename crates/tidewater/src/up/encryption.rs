@@ -2,9 +2,7 @@
 
 use std::{thread, time::Duration};
 
-use tidewater_node::Expiry;
-
-use super::{Requested, UpArgs, say};
+use super::{UpArgs, say};
 use crate::{
     Error,
     cluster::{Certificates, ClusterFile, Folder, Plan, expiry},
@@ -13,19 +11,24 @@ use crate::{
 const WARN_EVERY: Duration = Duration::from_secs(24 * 3_600);
 
 /// A cluster that has used TLS goes on doing so, and one off loopback starts to, unless the operator says otherwise.
-pub fn settle(requested: &Requested, saved: Option<&Plan>, args: &UpArgs, folder: &Folder) -> Result<bool, Error> {
-    let from_file = match requested {
-        Requested::Machine(plan, _) => Some(&**plan),
-        Requested::Local(_) => None,
-    };
-    let is_exposed = from_file.is_some_and(|plan| plan.places.iter().any(|place| !place.listen.ip().is_loopback()));
-    let uses_tls = args.tls || (!args.no_tls && (is_exposed || saved.is_some_and(|saved| saved.tls)));
-    if uses_tls {
-        install(from_file, args, &folder.certificates())?;
-    } else if is_exposed {
-        say(format_args!("warning: with --no-tls, the network can read and alter all traffic, tokens included"));
+pub fn settle(plan: &mut Plan, file: Option<&ClusterFile>, args: &UpArgs, folder: &Folder) -> Result<(), Error> {
+    let is_exposed = plan.places.iter().any(|place| !place.listen.ip().is_loopback());
+    plan.tls = args.tls || (!args.no_tls && (is_exposed || plan.tls));
+    plan.issued_certificates = None;
+    let own = folder.certificates();
+    match (plan.tls, file.zip(plan.machine.as_ref())) {
+        (true, Some((file, machine))) => {
+            let issued = file.certificates();
+            issued.copy_to(&own, machine, file.host_of(machine)?)?;
+            plan.issued_certificates = Some(std::path::absolute(&issued.0).map_err(Error::file(&issued.0))?);
+        }
+        (true, None) if own.load(Certificates::LOOPBACK, [127, 0, 0, 1].into()).is_err() => own.issue_for_loopback()?,
+        (false, _) if is_exposed => {
+            say(format_args!("warning: with --no-tls, the network can read and alter all traffic, tokens included"));
+        }
+        _ => {}
     }
-    Ok(uses_tls)
+    Ok(())
 }
 
 /// At once and then daily, since `up` may run for longer than a certificate lasts.
@@ -37,20 +40,4 @@ pub fn keep_warning_of_expiry(plan: &Plan, folder: &Folder) {
             thread::sleep(WARN_EVERY);
         }
     });
-}
-
-fn install(from_file: Option<&Plan>, args: &UpArgs, own: &Certificates) -> Result<(), Error> {
-    match (from_file, &args.config, &args.machine) {
-        (Some(plan), Some(path), Some(machine)) => {
-            let issued = ClusterFile::read(path)?.certificates();
-            plan.local_nodes().take(1).try_for_each(|(_, place)| issued.load(machine, place.listen.ip()).map(drop))?;
-            if let Some(expiry) = issued.expiry(machine).filter(Expiry::is_past) {
-                let problem = format!("the certificate of machine {machine} {expiry}");
-                return Err(Error::Certificates { folder: issued.0, problem });
-            }
-            issued.copy_to(own, machine)
-        }
-        _ if own.load(Certificates::LOOPBACK, [127, 0, 0, 1].into()).is_ok() => Ok(()),
-        _ => own.issue_for_loopback(),
-    }
 }

@@ -5,7 +5,7 @@ mod child;
 #[cfg(target_os = "linux")]
 mod disk_core;
 mod encryption;
-mod first_start;
+mod joining;
 mod planning;
 mod readiness;
 mod roster;
@@ -15,7 +15,7 @@ use std::{
     fmt,
     io::Write,
     net::{Ipv4Addr, SocketAddr},
-    path::{Path, PathBuf},
+    path::Path,
     time::Duration,
 };
 
@@ -28,20 +28,18 @@ use supervisor::Supervisor;
 
 use crate::{
     Application, ClusterInfo, Error, ServicePlan,
-    cluster::{Folder, PidFile, Plan, Ports, Secret},
+    cluster::{ClusterFile, Folder, PidFile, Plan, Ports, Secret},
     own_path::own_path,
-    remote::Remote,
 };
 
 /// A cluster that is ready to start. Its folder is locked until this is dropped.
 pub struct Up {
     folder: Folder,
-    cluster_file: Option<PathBuf>,
+    cluster_file: Option<ClusterFile>,
     plan: Plan,
     secret: Secret,
     program: String,
     restarts: bool,
-    is_new_on_one_host: bool,
     node_arguments: Vec<String>,
     companions: Vec<Child>,
     published: serde_json::Map<String, serde_json::Value>,
@@ -55,8 +53,8 @@ impl Up {
     /// `services` is the layout that they get unless the operator asks for another; one that it leaves out gets one
     /// shard. Services that run workflows in `application` become ingresses.
     pub fn prepare(args: &UpArgs, application: &Application, services: &[ServicePlan]) -> Result<Up, Error> {
-        let mut requested = Requested::new(args, application, services)?;
         let folder = Folder::at(&args.dir)?;
+        let requested = Requested::new(args, application, services, &folder)?;
         folder.create()?;
         let what = format!("`up` on {}", folder.path().display());
         let running = PidFile::claim(&folder.up_pid_file(), &what, Duration::from_millis(500))?;
@@ -69,25 +67,18 @@ impl Up {
         if saved.is_none() && args.config.is_none() && folder.has_any_node_had_data()? {
             return Err(Error::PlanMissing(folder.path().into()));
         }
-        saved.iter().for_each(|saved| requested.follow(saved));
-        saved.iter().try_for_each(|saved| requested.check_against(saved, args, &folder))?;
+        saved.iter().try_for_each(|saved| requested.check_against(saved, &folder))?;
         folder.unpublish()?;
         child::stop_strays(&folder)?;
-        let tls = encryption::settle(&requested, saved.as_ref(), args, &folder)?;
-        let (mut ports, is_new) = (Ports::default(), saved.is_none());
-        let (mut plan, secret) = requested.into_plan(saved, application, &folder, &mut ports)?;
-        (plan.tuning, plan.tls) = (args.tuning().or(plan.tuning), tls);
-        if is_new {
-            first_start::rule_out_if_too_late(args, &plan, &folder)?;
-        }
+        let mut ports = Ports::default();
+        let (plan, secret) = requested.plan(saved, &folder, &mut ports)?;
         Ok(Up {
             folder,
-            cluster_file: args.config.clone(),
+            cluster_file: requested.file.map(|(file, _)| file),
             plan,
             secret,
             program: own_path()?.display().to_string(),
             restarts: !args.no_restart,
-            is_new_on_one_host: is_new && args.config.is_none(),
             node_arguments: vec![],
             companions: vec![],
             published: Default::default(),
@@ -130,10 +121,6 @@ impl Up {
 
     /// Starts everything, and looks after it until SIGINT or SIGTERM. Call it outside any async runtime.
     pub fn run(self) -> Result<(), Error> {
-        // First, since a plan without it is that of a cluster that has had work.
-        if self.is_new_on_one_host {
-            self.folder.note_unused()?;
-        }
         self.folder.save(&self.plan, &self.secret)?;
         if self.plan.tls {
             encryption::keep_warning_of_expiry(&self.plan, &self.folder);
@@ -149,8 +136,7 @@ impl Up {
             extra: self.published,
         };
         let companions = self.companions.iter().filter_map(|child| self.plan.companions.get(&child.name).copied());
-        let awaited = self.plan.local_nodes().filter_map(|(_, place)| place.ingress).chain(companions).collect();
-        let remote = Remote::new(&self.plan, &self.folder)?;
+        let (companions, folder) = (companions.collect(), self.folder.clone());
         let nodes = info.nodes.iter().map(|node| Child::node(node.name.clone(), node.command.clone()));
         let children = nodes.chain(self.companions).collect();
 
@@ -159,8 +145,12 @@ impl Up {
             info.nodes.len(),
             self.folder.path().display()
         ));
+        if let Some(reason) = readiness::why_not_joined(&self.plan, &self.folder) {
+            say(format_args!("{reason}"));
+        }
         let supervisor = Supervisor {
             folder: self.folder,
+            cluster: self.plan.cluster.clone(),
             cluster_file: self.cluster_file,
             roster,
             children,
@@ -169,7 +159,7 @@ impl Up {
         };
         #[cfg(target_os = "linux")]
         disk_core::guard();
-        supervisor.run(move || readiness::wait(&self.plan, &remote, awaited))
+        supervisor.run(move || readiness::wait(&folder, self.plan, companions))
     }
 }
 

@@ -2,60 +2,70 @@
 
 use tidewater_protocol::{Application, Layout, REPLICAS, ServicePlan};
 
-use super::UpArgs;
+use super::{UpArgs, encryption, joining};
 use crate::{
     Error,
-    cluster::{ClusterFile, Folder, Plan, Ports, Secret, digest, is_ingress, random_hex, resize},
+    cluster::{
+        ClusterFile, Folder, Plan, Ports, Secret, Stage, Topology, check_services, is_ingress, membership, random_hex,
+        resize,
+    },
 };
 
 /// What the operator asks for. Making one checks the flags and the cluster file, and changes nothing.
-pub enum Requested {
-    /// The whole cluster on this host.
-    Local(Layout),
-    /// One machine of a cluster file.
-    Machine(Box<Plan>, Secret),
+pub struct Requested<'a> {
+    args: &'a UpArgs,
+    application: &'a Application,
+    /// The application's, with the counts that the flags give.
+    services: Vec<ServicePlan>,
+    /// Without one, the whole cluster runs on this host.
+    pub file: Option<(ClusterFile, &'a str)>,
 }
 
-impl Requested {
-    pub fn new(args: &UpArgs, application: &Application, defaults: &[ServicePlan]) -> Result<Requested, Error> {
-        let defaults = with_every_service(application, defaults);
-        if !defaults.iter().any(|service| application.runs_workflows(&service.name)) {
+impl<'a> Requested<'a> {
+    pub fn new(
+        args: &'a UpArgs,
+        application: &'a Application,
+        defaults: &[ServicePlan],
+        folder: &Folder,
+    ) -> Result<Requested<'a>, Error> {
+        let services = resize(&with_every_service(application, defaults), &args.shards, &args.nodes)?;
+        if !services.iter().any(|service| application.runs_workflows(&service.name)) {
             return Err(Error::NoWorkflow);
         }
-        if let Some((path, machine)) = args.config.as_ref().zip(args.machine.as_ref()) {
-            let file = ClusterFile::read(path)?;
-            return Ok(Requested::Machine(Box::new(file.plan(machine, application, &defaults)?), file.secret()?));
+        let file = args.config.as_deref().map(ClusterFile::read).transpose()?.zip(args.machine.as_deref());
+        let requested = Requested { args, application, services, file };
+        match &requested.file {
+            None => drop(requested.local_layout()?),
+            Some((file, machine)) => {
+                file.host_of(machine).and(file.tuning()).and(file.secret())?;
+                if !folder.path().exists() {
+                    file.draft(machine, application, &requested.services)?;
+                }
+            }
         }
-        let machines = args.machines.map_or(REPLICAS, usize::from);
-        let machines: Vec<_> = (0..machines).map(|number| format!("m{number}")).collect();
-        Ok(Requested::Local(Layout::plan(&machines, &resize(&defaults, &args.shards, &args.nodes)?)?))
+        Ok(requested)
     }
 
-    /// Only `grow` grows a cluster. So a machine resumes in the shape that it last heard of, whether its copy of the
-    /// cluster file is behind that or ahead of it.
-    pub fn follow(&mut self, saved: &Plan) {
-        if let Requested::Machine(plan, _) = self
-            && plan.layout.agrees_with(&saved.layout)
-        {
-            plan.reshape(saved.shape().keeping(&plan.places));
-        }
+    fn local_layout(&self) -> Result<Layout, Error> {
+        let machines = self.args.machines.map_or(REPLICAS, usize::from);
+        let machines: Vec<_> = (0..machines).map(|number| format!("m{number}")).collect();
+        Ok(Layout::plan(&machines, &self.services)?)
     }
 
     /// Fails if the folder holds a cluster that is not the one wished for.
-    pub fn check_against(&self, saved: &Plan, args: &UpArgs, folder: &Folder) -> Result<(), Error> {
-        let differences = match (self, &saved.machine) {
-            (Requested::Local(layout), None) => local_differences(&saved.layout, layout, args),
-            (Requested::Local(_), Some(_)) => vec![["a cluster file".into(), "without one".into()]],
-            (Requested::Machine(..), None) => vec![["all its nodes on this host".into(), "a cluster file".into()]],
-            (Requested::Machine(plan, _), Some(_)) => vec![
-                [saved, plan].map(|plan| format!("the id, machines and shards that make `{}`", plan.cluster)),
-                [saved, plan].map(|plan| format!("growth that ends in layout {}", digest(&plan.layout))),
-                [saved, plan].map(|plan| format!("--machine {}", plan.machine.as_deref().unwrap_or_default())),
-                [saved, plan].map(|plan| {
-                    let names = plan.local_nodes().map(|(node, _)| plan.layout.node(node).name.as_str());
-                    format!("the nodes {}", names.collect::<Vec<_>>().join(", "))
-                }),
-            ],
+    pub fn check_against(&self, saved: &Plan, folder: &Folder) -> Result<(), Error> {
+        let differences = match (&self.file, &saved.machine) {
+            (None, None) => local_differences(&saved.layout, &self.local_layout()?, self.args),
+            (None, Some(_)) => vec![["a cluster file".into(), "without one".into()]],
+            (Some(_), None) => vec![["all its nodes on this host".into(), "a cluster file".into()]],
+            (Some(_), Some(_)) if saved.stage == Stage::Draft => vec![],
+            (Some((file, _)), Some(_)) if !file.is_for(&saved.cluster) => {
+                vec![[format!("the id that makes `{}`", saved.cluster), format!("`{}`", file.id())]]
+            }
+            (Some((file, machine)), Some(saved_machine)) => {
+                file.check_against(&saved.shape())?;
+                vec![[saved_machine, *machine].map(|machine| format!("--machine {machine}"))]
+            }
         };
         match differences.into_iter().find(|[created, asked]| created != asked) {
             Some([created, asked]) => Err(Error::Conflict { dir: folder.path().into(), created, asked }),
@@ -65,30 +75,51 @@ impl Requested {
 
     /// Fails if one of the plan's ports is in use. Of the saved settings only the retention stays, because what a
     /// shorter one lets expire is gone for good.
-    pub fn into_plan(
-        self,
-        saved: Option<Plan>,
-        application: &Application,
-        folder: &Folder,
-        ports: &mut Ports,
-    ) -> Result<(Plan, Secret), Error> {
-        let (plan, secret) = match (self, saved) {
-            (Requested::Local(layout), None) => {
-                return Ok((place_locally(layout, application, ports)?, Secret::generate()));
+    pub fn plan(&self, saved: Option<Plan>, folder: &Folder, ports: &mut Ports) -> Result<(Plan, Secret), Error> {
+        let (mut plan, secret) = match (&self.file, &saved) {
+            (None, None) => (place_locally(self.local_layout()?, self.application, ports)?, Secret::generate()),
+            (None, Some(saved)) => {
+                check_services(&saved.layout, self.services.iter().map(|service| &*service.name))?;
+                (saved.clone(), folder.secret()?)
             }
-            (Requested::Local(_), Some(mut saved)) => {
-                saved.tuning = saved.tuning.inherited();
-                (saved, folder.secret()?)
-            }
-            (Requested::Machine(mut plan, secret), saved) => {
-                plan.is_unconfirmed = saved.as_ref().is_none_or(|saved| saved.is_unconfirmed);
-                plan.tuning = plan.tuning.or(saved.as_ref().map(|saved| saved.tuning.inherited()).unwrap_or_default());
-                plan.companions = saved.map(|saved| saved.companions).unwrap_or_default();
-                (*plan, secret)
-            }
+            (Some((file, machine)), _) => (self.machine_plan(file, machine, saved.as_ref(), folder)?, file.secret()?),
         };
+        let file = self.file.as_ref().map(|(file, _)| file);
+        plan.tuning = self.args.tuning().or(file.map(ClusterFile::tuning).transpose()?.unwrap_or_default());
+        if let Some(saved) = &saved {
+            plan.tuning = plan.tuning.or(saved.tuning.inherited());
+            (plan.companions, plan.tls) = (saved.companions.clone(), saved.tls);
+        }
+        encryption::settle(&mut plan, file, self.args, folder)?;
         plan.local_addresses().try_for_each(|address| ports.reclaim(address))?;
+        if let Some(joined) = file.map(|file| joining::look(&plan, file, folder, &secret)).transpose()?.flatten() {
+            joined.local_addresses().try_for_each(|address| ports.reclaim(address))?;
+            plan = joined;
+        }
+        if let Some(draft) = saved.filter(|saved| saved.cluster != plan.cluster) {
+            folder.set_draft_aside(&draft)?;
+        }
         Ok((plan, secret))
+    }
+
+    /// Only `grow` grows a cluster. So a machine resumes in the shape that it has stored, whether its copy of the cluster
+    /// file is behind that or ahead of it.
+    fn machine_plan(
+        &self,
+        file: &ClusterFile,
+        machine: &str,
+        saved: Option<&Plan>,
+        folder: &Folder,
+    ) -> Result<Plan, Error> {
+        let in_plan = saved.filter(|it| it.stage != Stage::Draft).map(|it| (it.cluster.clone(), it.shape(), it.stage));
+        let in_data = || {
+            let found = membership::clusters_in_data(folder).filter(|it| file.is_for(&it.cluster));
+            found.max_by_key(|it| it.shape.layout.version).map(|it| (it.cluster, it.shape, Stage::Founded))
+        };
+        match in_plan.or_else(in_data) {
+            Some((cluster, shape, stage)) => file.plan(cluster, machine, shape, stage),
+            None => file.draft(machine, self.application, &self.services),
+        }
     }
 }
 
@@ -102,21 +133,16 @@ pub fn with_every_service(application: &Application, defaults: &[ServicePlan]) -
 /// Each figure that the flags fix, as it was created and as it is asked for. Defaults follow the host, so may differ.
 fn local_differences(saved: &Layout, wished: &Layout, args: &UpArgs) -> Vec<[String; 2]> {
     let both = |describe: &dyn Fn(&Layout) -> String| [saved, wished].map(describe);
-    let services = both(&|layout| {
-        let mut names: Vec<_> = layout.services.iter().map(|service| service.name.as_str()).collect();
-        names.sort_unstable();
-        format!("the services {}", names.join(", "))
-    });
     // The flags that created a cluster must still resume it after it has grown.
     let figure = |flag: String, count: &dyn Fn(&Layout) -> usize| {
         let least = if saved.version > 0 { count(saved) } else { 0 };
         both(&|layout| format!("{flag}{}", count(layout).max(least)))
     };
-    let mut figures = vec![services];
+    let mut figures = vec![];
     if args.machines.is_some() {
         figures.push(figure("--machines ".into(), &|layout| layout.machines.len()));
     }
-    for name in wished.services[1..].iter().map(|service| &service.name) {
+    for name in wished.services[1..].iter().map(|service| &service.name).filter(|name| saved.service(name).is_some()) {
         if args.shards.as_ref().is_some_and(|counts| counts.of(name).is_some()) {
             let shards = |layout: &Layout| layout.service(name).map_or(0, |service| service.shards.len());
             figures.push(figure(format!("--shards {name}="), &shards));
@@ -135,5 +161,5 @@ fn place_locally(layout: Layout, application: &Application, ports: &mut Ports) -
     for node in &layout.nodes {
         places.push(ports.place(&layout, node.machine, is_ingress(node, &layout, application))?);
     }
-    Ok(Plan::new(random_hex::<16>(), None, layout, places))
+    Ok(Plan::new(random_hex::<16>(), None, Topology { layout, places }, Stage::Draft))
 }

@@ -1,4 +1,4 @@
-//! Waits until a starting cluster takes requests.
+//! Waits until a starting cluster takes requests. On one host, it also runs `init` for a cluster that has never begun.
 
 use std::{
     net::{SocketAddr, TcpStream},
@@ -8,8 +8,10 @@ use std::{
 
 use super::say;
 use crate::{
-    cluster::{Plan, restored},
-    http::reports::ClusterReport,
+    Error,
+    cluster::{Folder, Plan, Stage},
+    http::{operator::reshaping::INIT, reports::ClusterReport},
+    operator::advice,
     remote::Remote,
 };
 
@@ -17,9 +19,10 @@ const ASK_EVERY: Duration = Duration::from_millis(50);
 const EXPLAIN_EVERY: Duration = Duration::from_secs(10);
 
 /// It never gives up, because the cluster's other machines may be started at any time.
-pub fn wait(plan: &Plan, remote: &Remote, mut not_listening: Vec<SocketAddr>) {
+pub fn wait(folder: &Folder, plan: Plan, companions: Vec<SocketAddr>) {
+    let mut waiter = Waiter { folder, plan, companions, listening: vec![], remote: None };
     let mut explained = Instant::now();
-    while let Some(obstacle) = obstacle(plan, remote, &mut not_listening) {
+    while let Some(obstacle) = waiter.obstacle().unwrap_or_else(|error| Some(error.to_string())) {
         if explained.elapsed() >= EXPLAIN_EVERY {
             say(format_args!("still waiting: {obstacle}"));
             explained = Instant::now();
@@ -28,17 +31,51 @@ pub fn wait(plan: &Plan, remote: &Remote, mut not_listening: Vec<SocketAddr>) {
     }
 }
 
-fn obstacle(plan: &Plan, remote: &Remote, not_listening: &mut Vec<SocketAddr>) -> Option<String> {
-    not_listening.retain(|address| TcpStream::connect_timeout(address, Duration::from_secs(1)).is_err());
-    if let Some(address) = not_listening.first() {
-        return Some(format!("nothing listens on {address} yet"));
-    }
-    match remote.get::<ClusterReport>("/v1/cluster") {
-        Ok(report) => report.unhealthy().next().map(|shard| {
-            let (count, replicas) = (report.unhealthy().count(), shard.replicas.join(", "));
-            let look = || format!("{count} shards are not ready, such as {}; see the logs of {replicas}", shard.name);
-            restored::advice(plan, &report).unwrap_or_else(look)
-        }),
-        Err(error) => Some(error.to_string()),
+/// What the operator must do before a machine of a cluster file can serve, if anything.
+pub fn why_not_joined(plan: &Plan, folder: &Folder) -> Option<String> {
+    let machine = plan.machine.as_ref().filter(|_| !plan.has_joined())?;
+    Some(match plan.stage {
+        Stage::Founded => format!("the cluster has no machine {machine} yet; run `grow` with the file that adds it"),
+        _ => advice::not_founded(plan, folder),
+    })
+}
+
+struct Waiter<'a> {
+    folder: &'a Folder,
+    plan: Plan,
+    companions: Vec<SocketAddr>,
+    listening: Vec<SocketAddr>,
+    remote: Option<Remote>,
+}
+
+impl Waiter<'_> {
+    fn obstacle(&mut self) -> Result<Option<String>, Error> {
+        if !self.plan.has_joined() {
+            let earlier = std::mem::replace(&mut self.plan, self.folder.plan()?);
+            self.remote.take_if(|_| earlier.places != self.plan.places);
+        }
+        let (plan, folder) = (&self.plan, self.folder);
+        for address in plan.local_nodes().filter_map(|(_, place)| place.ingress).chain(self.companions.clone()) {
+            if !self.listening.contains(&address) {
+                match TcpStream::connect_timeout(&address, Duration::from_secs(1)) {
+                    Ok(_) => self.listening.push(address),
+                    Err(_) => return Ok(Some(format!("nothing listens on {address} yet"))),
+                }
+            }
+        }
+        let remote = match &mut self.remote {
+            Some(remote) => remote,
+            none => none.insert(Remote::new(plan, folder)?),
+        };
+        // All of such a cluster is in this folder, so no other machine can know that it is not new.
+        let is_new_on_one_host = plan.machine.is_none() && plan.stage != Stage::Founded;
+        let report: ClusterReport = if is_new_on_one_host { remote.post(INIT) } else { remote.get("/v1/cluster") }?;
+        let Some(shard) = report.unhealthy().next() else {
+            return Ok((!plan.has_joined())
+                .then(|| why_not_joined(plan, folder).unwrap_or("the plan is not saved yet".into())));
+        };
+        let (count, replicas) = (report.unhealthy().count(), shard.replicas.join(", "));
+        let look = || format!("{count} shards are not ready, such as {}; see the logs of {replicas}", shard.name);
+        Ok(Some(advice::on_start(plan, folder, &report).filter(|_| !is_new_on_one_host).unwrap_or_else(look)))
     }
 }

@@ -1,7 +1,6 @@
 //! Keeps a cluster's processes running, and `cluster.json` true, until told to stop.
 
 use std::{
-    path::PathBuf,
     sync::mpsc::{self, Receiver, SyncSender},
     thread,
     time::{Duration, Instant},
@@ -15,13 +14,13 @@ use signal_hook::{
 
 use super::{
     child::Child,
-    first_start,
+    joining,
     roster::{Roster, watch_plan},
     say,
 };
 use crate::{
     ClusterInfo, Error,
-    cluster::{Folder, Plan},
+    cluster::{ClusterFile, Folder, Plan, Stage},
 };
 
 /// How long a process has to end by itself, before it is killed.
@@ -33,13 +32,17 @@ enum Event {
     Ready,
     ChildChanged,
     Planned(Box<Plan>),
+    /// Another machine has told of a founded cluster.
+    Found(Result<Box<Plan>, Error>),
     Stop,
 }
 
 /// Dropping it stops every child.
 pub struct Supervisor {
     pub folder: Folder,
-    pub cluster_file: Option<PathBuf>,
+    /// The id of the cluster whose nodes it runs.
+    pub cluster: String,
+    pub cluster_file: Option<ClusterFile>,
     pub roster: Roster,
     /// The nodes come first, in the order of `info`.
     pub children: Vec<Child>,
@@ -54,6 +57,11 @@ impl Supervisor {
         self.children.iter_mut().rev().try_for_each(|child| child.start(&self.folder))?;
         let (folder, plans) = (self.folder.clone(), sender.clone());
         thread::spawn(move || watch_plan(&folder, |plan| plans.send(Event::Planned(Box::new(plan))).is_ok()));
+        if let Some(file) = self.cluster_file.take() {
+            let (folder, sender) = (self.folder.clone(), sender.clone());
+            let take = move |found: Result<Plan, Error>| sender.send(Event::Found(found.map(Box::new))).is_ok();
+            thread::spawn(move || joining::keep_looking(&file, &folder, take));
+        }
         thread::spawn(move || {
             wait_until_ready();
             sender.send(Event::Ready).ok();
@@ -65,12 +73,16 @@ impl Supervisor {
             match self.next_event(&events) {
                 Some(Event::Stop) => return Ok(()),
                 Some(Event::Ready) => {
+                    // It may have overtaken the news of the plan.
+                    self.folder.plan().into_iter().for_each(|plan| _ = self.follow(&plan));
+                    self.restart_due();
                     self.publish()?;
                     self.announce();
                     is_ready = true;
                 }
                 Some(Event::ChildChanged) => self.reap(is_ready)?,
                 Some(Event::Planned(plan)) => has_news = self.follow(&plan),
+                Some(Event::Found(plan)) => has_news = self.join(&*plan?)?,
                 None => {}
             }
             if (self.restart_due() || has_news) && is_ready {
@@ -86,13 +98,39 @@ impl Supervisor {
         say(format_args!("the console is at {}/console", self.info.ingress[0]));
     }
 
+    /// Takes up the plan of a founded cluster. Nodes that run another draft are ended, and the cluster's own are started.
+    fn join(&mut self, plan: &Plan) -> Result<bool, Error> {
+        if plan.cluster == self.cluster {
+            self.folder.save_founded(&plan.shape())?;
+            return Ok(false);
+        }
+        // No node can mark the draft as founded while this is held.
+        let _held = self.folder.lock()?;
+        let draft = self.folder.plan()?;
+        if draft.stage != Stage::Draft {
+            return Ok(false);
+        }
+        say(format_args!("the cluster {} exists; joining it, in its own layout", plan.cluster));
+        let nodes = self.info.nodes.len();
+        self.end_children(nodes, Signal::SIGKILL);
+        self.children.drain(..nodes);
+        self.info.nodes.clear();
+        self.folder.set_draft_aside(&draft)?;
+        self.folder.save_plan(plan)?;
+        self.cluster.clone_from(&plan.cluster);
+        Ok(self.follow(plan))
+    }
+
     /// Says whether the cluster has grown in a way that `cluster.json` should show.
     fn follow(&mut self, plan: &Plan) -> bool {
-        self.cluster_file.iter().for_each(|file| first_start::note_growth(file, plan));
+        // It was read before the draft was given up.
+        if plan.cluster != self.cluster {
+            return false;
+        }
         let known = self.info.nodes.len();
         self.roster.reclaim_ports(plan, known);
         for node in self.roster.nodes(plan, known) {
-            say(format_args!("the cluster has grown; starting {}", node.name));
+            say(format_args!("the layout has changed; starting {}", node.name));
             let mut child = Child::node(node.name.clone(), node.command.clone());
             child.start_at = Some(Instant::now());
             self.children.insert(self.info.nodes.len(), child);

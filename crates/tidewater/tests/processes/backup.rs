@@ -235,6 +235,7 @@ pub fn three_machines_are_restored_under_a_new_id_and_resolve_the_ids_in_doubt()
         .ends_with(0, "Wrote");
     let start = |sites: &[Site; 3]| {
         let mut ups = [0, 1, 2].map(|number| sites[number].run(&format!("up --config {file} --machine m{number}")));
+        sites[0].init();
         let [info, ..] = [0, 1, 2].map(|number| sites[number].ready(&mut ups[number]));
         (ups, info)
     };

@@ -93,20 +93,15 @@ pub fn nor_if_it_is_all_that_is_left_on_each_of_several_machines() {
     wait_until_halted(&machines.sites[0]);
 }
 
-pub fn a_cluster_that_has_never_had_work_begins_again_from_empty_folders_and_is_guarded_from_then_on() {
+pub fn an_emptied_cluster_on_one_host_is_begun_again_by_neither_up_nor_init() {
     let site = Site::new();
     let (up, info) = site.up("--shards 1");
-    let stop_and_empty = |up: Process| {
-        up.stop(SIGTERM);
-        info.nodes.iter().for_each(|node| fs::remove_dir_all(&node.data).unwrap());
-    };
-    stop_and_empty(up);
-    let (up, info) = site.up("");
-    ask(&info, "PUT", "/orders/first");
+    up.stop(SIGTERM);
+    info.nodes.iter().for_each(|node| fs::remove_dir_all(&node.data).unwrap());
 
-    stop_and_empty(up);
     let _up = site.run("up");
     wait_until_halted(&site);
+    site.run("init").ends_with(1, "this cluster is not new");
 }
 
 pub fn a_node_whose_disk_failed_at_first_is_known_to_have_had_data_all_the_same() {
@@ -130,26 +125,6 @@ pub fn one_machine_that_has_lost_the_folder_of_all_its_data_heals_unaided() {
     fs::remove_dir_all(machines.sites[2].dir().join("nodes")).unwrap();
     let mut ups = [0, 1, 2].map(|number| machines.start(number, &machines.first_file));
     assert_eq!(ask(&machines.sites[2].ready(&mut ups[2]), "GET", "/taken"), r#"["first"]"#);
-}
-
-/// As when no machine has mounted it, or all are given the wrong `--dir`. One machine is the control.
-pub fn machines_without_their_whole_folders_found_no_cluster_once_the_first_start_is_long_past() {
-    let (machines, mut ups, info) = Machines::found(3);
-    ask(&info, "PUT", "/orders/first");
-    let text = fs::read_to_string(&machines.first_file).unwrap();
-    let date = text.lines().find(|line| line.starts_with("first_start_by")).unwrap();
-    fs::write(&machines.first_file, text.replace(date, "first_start_by = 2020-01-01")).unwrap();
-    let mut restart_without = |numbers: &[usize]| {
-        ups.drain(..).for_each(|up| up.stop(SIGTERM));
-        numbers.iter().for_each(|&number| fs::remove_dir_all(machines.sites[number].dir()).unwrap());
-        ups.extend([0, 1, 2].map(|number| machines.start(number, &machines.first_file)));
-    };
-
-    restart_without(&[2]);
-    machines.sites[2].wait_for_status(0);
-    assert_eq!(ask(&info, "GET", "/taken"), r#"["first"]"#);
-    restart_without(&[0, 1, 2]);
-    wait_until_halted(&machines.sites[0]);
 }
 
 pub fn rot_in_a_table_that_nobody_reads_is_mended_at_the_start_and_so_meets_no_later_fault() {

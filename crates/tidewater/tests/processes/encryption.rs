@@ -2,14 +2,23 @@
 
 use std::{
     fs,
+    net::{SocketAddr, TcpStream},
     path::Path,
     time::{Duration, SystemTime},
 };
 
 use nix::sys::signal::Signal;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
+use rustls::{
+    ClientConfig, ClientConnection, RootCertStore,
+    pki_types::{CertificateDer, pem::PemObject},
+};
+use tidewater::ClusterInfo;
 
-use crate::harness::{Site, eventually, free_ports, http, is_private, shop, signal};
+use crate::{
+    harness::{Site, eventually, free_ports, http, is_private, shop, signal},
+    membership::Machines,
+};
 
 pub fn a_local_cluster_uses_tls_from_when_it_is_asked_until_it_is_told_not_to() {
     let site = Site::new();
@@ -34,6 +43,7 @@ pub fn machines_get_their_own_key_alone_and_no_secret_is_ever_logged() {
     eventually("both have their certificates", || ups.iter().all(|up| up.output().contains("starting")).then_some(()));
     shop(["certificates", "--config", &file]).ends_with(0, "Certificates for 3 machines");
     ups.push(start(2));
+    sites[2].init();
 
     for (number, (site, up)) in sites.iter().zip(&mut ups).enumerate() {
         let info = site.ready(up);
@@ -90,6 +100,7 @@ pub fn up_and_status_tell_of_certificates_that_have_expired_or_soon_will() {
 
     [("m0", 10), ("m1", 100), ("m2", 100)].into_iter().for_each(|(machine, days)| certify(machine, now + days * DAY));
     let mut ups = [0, 1, 2].map(start);
+    sites[0].init();
     sites.iter().zip(&mut ups).for_each(|(site, up)| drop(site.ready(up)));
     let status_says = |number: usize, words: &str| {
         eventually(words, || {
@@ -111,4 +122,41 @@ pub fn up_and_status_tell_of_certificates_that_have_expired_or_soon_will() {
     }
     sites[0].info().nodes.iter().for_each(|node| signal(node.pid, Signal::SIGKILL));
     (0..2).for_each(|number| drop(status_says(number, "machine m0 expired on")));
+}
+
+pub fn a_rolling_restart_brings_in_new_certificates_and_stops_at_a_machine_that_cannot_use_its_own() {
+    let machines = Machines::new(3);
+    let (file, sites) = (&machines.first_file, &machines.sites);
+    let mut ups = [0, 1, 2].map(|number| sites[number].run(&format!("up --tls --config {file} --machine m{number}")));
+    sites[0].init();
+    let infos = [0, 1, 2].map(|number| sites[number].ready(&mut ups[number]));
+    let issued = |name: &str| sites[0].beside(&format!("cluster.certificates/machine-{name}"));
+    let shows_the_newest = |number: usize| {
+        let newest = CertificateDer::from_pem_file(issued(&format!("m{number}.pem"))).unwrap();
+        shown_certificate(&infos[number]) == newest
+    };
+
+    shop(["certificates", "--config", file]).ends_with(0, "Certificates for 3 machines");
+    assert_eq!([0, 1, 2].map(shows_the_newest), [false; 3]);
+    sites[0].run("restart --rolling").ends_with(0, "restarting m2: 1 of 1");
+    assert_eq!([0, 1, 2].map(shows_the_newest), [true; 3]);
+
+    shop(["certificates", "--config", file]).ends_with(0, "Certificates for 3 machines");
+    fs::copy(issued("m2.key"), issued("m1.key")).unwrap();
+    sites[0].run("restart --rolling --patience-s 10").ends_with(3, "restarting m1: 0 of 1; node-1 is down");
+    machines.wait_for_log(1, "cannot use the certificates");
+    assert_eq!([0, 2].map(shows_the_newest), [true, false]);
+}
+
+/// What the ingress of this machine's node shows a client.
+fn shown_certificate(info: &ClusterInfo) -> CertificateDer<'static> {
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_file(info.authority.as_ref().unwrap()).unwrap()).unwrap();
+    let config = ClientConfig::builder_with_provider(tidewater_node::cryptography());
+    let config =
+        config.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots).with_no_client_auth();
+    let address: SocketAddr = info.nodes[0].ingress.as_ref().unwrap().trim_start_matches("https://").parse().unwrap();
+    let mut connection = ClientConnection::new(config.into(), address.ip().into()).unwrap();
+    connection.complete_io(&mut TcpStream::connect(address).unwrap()).unwrap();
+    connection.peer_certificates().unwrap()[0].clone()
 }

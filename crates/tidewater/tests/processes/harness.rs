@@ -157,10 +157,22 @@ impl Site {
         Process::start_with_ports(&command, self.port_block)
     }
 
+    /// Likewise, as the other build of the shop that this environment variable selects.
+    pub fn run_as(&self, build: &str, command: &str) -> Process {
+        let command = shop_command(command.split_whitespace().chain(["--dir", self.dir().to_str().unwrap()]));
+        Process::start_with_ports(&[vec!["env".into(), format!("{build}=1")], command].concat(), self.port_block)
+    }
+
     pub fn up(&self, flags: &str) -> (Process, ClusterInfo) {
         let mut up = self.run(&format!("up {flags}"));
         let info = self.ready(&mut up);
         (up, info)
+    }
+
+    /// Begins the cluster that this machine's `up` has been started for.
+    #[track_caller]
+    pub fn init(&self) {
+        self.run("init").ends_with(0, "The cluster is founded");
     }
 
     pub fn ready(&self, up: &mut Process) -> ClusterInfo {

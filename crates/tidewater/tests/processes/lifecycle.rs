@@ -220,6 +220,7 @@ pub fn three_machines_form_a_cluster_from_one_file() {
         .ends_with(0, "3 nodes on 3 machines");
 
     let mut ups = [0, 1, 2].map(|number| sites[number].run(&format!("up --config {file} --machine m{number}")));
+    sites[1].init();
     let infos = [0, 1, 2].map(|number| sites[number].ready(&mut ups[number]));
     for (number, info) in infos.iter().enumerate() {
         assert_eq!((&info.ingress, &info.token), (&infos[0].ingress, &infos[0].token));

@@ -4,6 +4,7 @@ mod backup;
 mod disks;
 mod encryption;
 mod files;
+mod founding;
 mod harness;
 mod lifecycle;
 mod membership;
@@ -47,15 +48,23 @@ fn main() -> ExitCode {
         disks::nor_do_they_if_they_cannot_tell_whether_they_have_had_data,
         disks::nor_if_the_plan_is_all_that_is_left,
         disks::nor_if_it_is_all_that_is_left_on_each_of_several_machines,
-        disks::a_cluster_that_has_never_had_work_begins_again_from_empty_folders_and_is_guarded_from_then_on,
+        disks::an_emptied_cluster_on_one_host_is_begun_again_by_neither_up_nor_init,
         disks::a_node_whose_disk_failed_at_first_is_known_to_have_had_data_all_the_same,
         disks::one_machine_that_has_lost_the_folder_of_all_its_data_heals_unaided,
-        disks::machines_without_their_whole_folders_found_no_cluster_once_the_first_start_is_long_past,
         disks::rot_in_a_table_that_nobody_reads_is_mended_at_the_start_and_so_meets_no_later_fault,
         encryption::a_local_cluster_uses_tls_from_when_it_is_asked_until_it_is_told_not_to,
         encryption::machines_get_their_own_key_alone_and_no_secret_is_ever_logged,
         encryption::off_loopback_up_demands_certificates_for_the_machines_address,
         encryption::up_and_status_tell_of_certificates_that_have_expired_or_soon_will,
+        encryption::a_rolling_restart_brings_in_new_certificates_and_stops_at_a_machine_that_cannot_use_its_own,
+        founding::init_waits_for_its_own_up_and_for_the_last_machine,
+        founding::init_may_be_run_on_every_machine_at_once_and_again_later,
+        founding::machines_without_their_whole_folders_found_no_cluster_and_go_on_when_those_are_back,
+        founding::a_stray_init_founds_nothing_while_one_machine_has_its_folder,
+        founding::a_file_that_is_edited_before_init_gives_the_cluster_and_one_edited_afterwards_is_refused,
+        founding::a_build_that_lists_its_services_otherwise_opens_the_cluster_and_joins_it_with_nothing,
+        founding::machines_that_have_kept_only_their_data_find_their_layout_in_it,
+        founding::a_first_up_on_one_host_that_is_killed_before_the_cluster_begins_is_finished_by_the_next,
         lifecycle::a_folder_that_is_put_back_after_its_node_ran_on_another_has_no_vote,
         lifecycle::a_cluster_resumes_with_its_state_addresses_and_token,
         files::calls_go_on_while_an_outsides_idle_connections_keep_its_node_near_the_limit,
@@ -74,14 +83,14 @@ fn main() -> ExitCode {
         lifecycle::a_route_that_panics_fails_only_its_own_request_and_says_why,
         lifecycle::a_damaged_table_is_rebuilt_while_its_node_goes_on_with_the_other_shards,
         lifecycle::three_machines_form_a_cluster_from_one_file,
-        membership::a_new_machine_whose_file_has_the_same_totals_in_fewer_growths_is_refused,
+        membership::a_new_machine_whose_file_has_the_same_totals_in_fewer_growths_takes_the_clusters_layout,
         membership::a_file_that_is_ahead_of_the_cluster_does_not_grow_it,
         membership::founders_that_are_installed_afresh_with_their_old_file_join_the_cluster_that_has_left_them,
         membership::a_machine_that_was_away_while_all_its_peers_were_replaced_rejoins,
         membership::a_machines_old_host_is_refused_for_good_once_it_has_had_a_new_one,
         membership::a_flipped_bit_in_one_machines_list_of_hosts_ousts_no_other,
         membership::a_list_of_hosts_that_is_lost_while_its_node_runs_is_saved_again,
-        membership::a_machine_whose_file_is_ahead_of_a_cluster_that_needs_it_is_told_the_way_in,
+        membership::a_machine_whose_file_is_ahead_of_a_cluster_that_needs_it_gets_in,
         membership::a_plan_from_before_a_growth_is_brought_up_to_the_data,
         membership::founders_that_have_lost_only_their_folders_begin_no_second_cluster_while_the_first_is_off,
         membership::a_second_cluster_that_was_begun_while_the_first_was_off_does_it_no_harm,

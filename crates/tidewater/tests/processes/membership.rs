@@ -15,13 +15,19 @@ pub struct Machines {
 }
 
 impl Machines {
-    pub fn found(most: usize) -> (Machines, Vec<Process>, ClusterInfo) {
+    /// The file names the first three. None of them is up.
+    pub fn new(most: usize) -> Machines {
         let sites: Vec<_> = (0..most).map(|_| Site::new()).collect();
         let (first_file, base_port) = (sites[0].beside("cluster.toml"), free_ports().to_string());
         shop(["init-cluster", "127.0.0.1,127.0.0.1,127.0.0.1", "--base-port", &base_port, "--out", &first_file])
             .ends_with(0, "Wrote");
-        let machines = Machines { sites, first_file };
+        Machines { sites, first_file }
+    }
+
+    pub fn found(most: usize) -> (Machines, Vec<Process>, ClusterInfo) {
+        let machines = Machines::new(most);
         let mut ups: Vec<_> = (0..3).map(|number| machines.start(number, &machines.first_file)).collect();
+        machines.sites[0].init();
         let [info, ..] = [0, 1, 2].map(|number| machines.sites[number].ready(&mut ups[number]));
         (machines, ups, info)
     }
@@ -49,19 +55,22 @@ impl Machines {
     }
 }
 
-fn shard_count(info: &ClusterInfo) -> usize {
+pub fn shard_count(info: &ClusterInfo) -> usize {
     serde_json::from_str::<ClusterReport>(&ask(info, "GET", "/v1/cluster")).unwrap().shards.len()
 }
 
-pub fn a_new_machine_whose_file_has_the_same_totals_in_fewer_growths_is_refused() {
+pub fn a_new_machine_whose_file_has_the_same_totals_in_fewer_growths_takes_the_clusters_layout() {
     let (machines, _ups, info) = Machines::found(4);
     let growths: [(&[usize], _); 3] = [(&[], "shards.stock = 3"), (&[], "shards.orders = 3"), (&[3], "")];
     machines.sites[0].run(&format!("grow --config {}", machines.file("two.toml", &growths[..2]))).ends_with(0, "");
     let _grow = machines.sites[0].run(&format!("grow --config {}", machines.file("three.toml", &growths)));
-    let _up = machines.start(3, &machines.file("other.toml", &[(&[3], "shards = { orders = 3, stock = 3 }")]));
+    let mut up = machines.start(3, &machines.file("other.toml", &[(&[3], "shards = { orders = 3, stock = 3 }")]));
 
-    machines.wait_for_log(3, "refused a link: it has grown in another way");
     assert_eq!(ask(&info, "PUT", "/orders/first"), "sent");
+    let mut own = machines.sites[3].ready(&mut up);
+    own.ingress.drain(..3);
+    assert_eq!(ask(&own, "GET", "/v1/cluster/shape"), ask(&info, "GET", "/v1/cluster/shape"));
+    assert_eq!(ask(&own, "GET", "/taken"), r#"["first"]"#);
 }
 
 pub fn a_file_that_is_ahead_of_the_cluster_does_not_grow_it() {
@@ -69,8 +78,8 @@ pub fn a_file_that_is_ahead_of_the_cluster_does_not_grow_it() {
     let (shards, ahead) = (shard_count(&info), machines.file("ahead.toml", &[(&[], "shards.stock = 3")]));
     ups.remove(2).stop(Signal::SIGTERM);
     fs::remove_dir_all(machines.sites[2].dir()).unwrap();
-    let _up = machines.start(2, &ahead);
-    machines.wait_for_log(2, "a growth that the cluster has not made");
+    let mut up = machines.start(2, &ahead);
+    machines.sites[2].ready(&mut up);
     assert_eq!(shard_count(&info), shards);
 
     machines.sites[0].run(&format!("grow --config {ahead}")).ends_with(0, "");
@@ -148,7 +157,7 @@ pub fn grow_refuses_a_stale_file_and_works_from_the_new_machine() {
 
     let grown = machines.file("grown.toml", &[split, (&[3], "")]);
     let mut up = machines.start(3, &grown);
-    machines.wait_for_log(3, "a growth that the cluster has not made");
+    eventually("it waits", || up.output().contains("has no machine m3 yet; run `grow`").then_some(()));
     machines.sites[3].run(&format!("grow --config {grown}")).ends_with(0, "");
     machines.sites[3].ready(&mut up);
 }
@@ -180,22 +189,17 @@ pub fn a_new_shard_whose_founder_has_only_just_died_is_started_as_the_command_ad
     assert_eq!(ask(&info, "GET", "/taken"), r#"["first"]"#);
 }
 
-fn note_of_growth(machines: &Machines, number: usize) -> std::path::PathBuf {
-    std::path::Path::new(&machines.first_file).with_file_name(format!("m{number}.grown"))
-}
-
 pub fn founders_that_have_lost_only_their_folders_begin_no_second_cluster_while_the_first_is_off() {
     let (machines, founders, info) = Machines::found(6);
     ask(&info, "PUT", "/orders/first");
     let grown = machines.file("grown.toml", &[(&[3, 4, 5], r#"without = ["m0", "m1", "m2"]"#)]);
     let others = [3, 4, 5].map(|number| machines.start(number, &grown));
     machines.sites[0].run(&format!("grow --config {grown}")).ends_with(0, "");
-    eventually("all have noted it", || (0..3).all(|number| note_of_growth(&machines, number).exists()).then_some(()));
     founders.into_iter().chain(others).for_each(|up| up.stop(Signal::SIGTERM));
 
     (0..3).for_each(|number| fs::remove_dir_all(machines.sites[number].dir()).unwrap());
     let mut founders = [0, 1, 2].map(|number| machines.start(number, &machines.first_file));
-    crate::disks::wait_until_halted(&machines.sites[0]);
+    crate::founding::assert_waits_for_init(&machines);
     let _others = [3, 4, 5].map(|number| machines.start(number, &grown));
     assert_eq!(ask(&machines.sites[0].ready(&mut founders[0]), "GET", "/taken"), r#"["first"]"#);
 }
@@ -210,8 +214,8 @@ pub fn a_second_cluster_that_was_begun_while_the_first_was_off_does_it_no_harm()
     founders.into_iter().chain(others).for_each(|up| up.stop(Signal::SIGTERM));
 
     (0..3).for_each(|number| fs::remove_dir_all(machines.sites[number].dir()).unwrap());
-    (0..3).for_each(|number| _ = fs::remove_file(note_of_growth(&machines, number)));
     let mut founders = [0, 1, 2].map(|number| machines.start(number, &machines.first_file));
+    machines.sites[0].init();
     ask(&machines.sites[0].ready(&mut founders[0]), "PUT", "/orders/second");
     let mut others = [3, 4, 5].map(|number| machines.start(number, &grown));
     for number in [0, 3] {
@@ -250,18 +254,18 @@ pub fn a_list_of_hosts_that_is_lost_while_its_node_runs_is_saved_again() {
     assert_eq!(ask(&machines.sites[2].ready(&mut up), "GET", "/taken"), r#"["first"]"#);
 }
 
-pub fn a_machine_whose_file_is_ahead_of_a_cluster_that_needs_it_is_told_the_way_in() {
+pub fn a_machine_whose_file_is_ahead_of_a_cluster_that_needs_it_gets_in() {
     let (machines, ups, info) = Machines::found(3);
     ask(&info, "PUT", "/orders/first");
     ups.into_iter().for_each(|up| up.stop(Signal::SIGTERM));
     fs::remove_dir_all(machines.sites[2].dir()).unwrap();
     let ahead = machines.file("ahead.toml", &[(&[], "shards.stock = 3")]);
-    let [_first, _second, wiped] = [0, 1, 2].map(|number| machines.start(number, &ahead));
-    machines.wait_for_log(2, "start it in an empty folder with the file as it was before that growth");
+    // Alone, it can only run a draft.
+    let mut wiped = machines.start(2, &ahead);
+    machines.wait_for_log(2, "booting");
 
-    wiped.stop(Signal::SIGTERM);
-    fs::remove_dir_all(machines.sites[2].dir()).unwrap();
-    let mut up = machines.start(2, &machines.first_file);
-    assert_eq!(ask(&machines.sites[2].ready(&mut up), "GET", "/taken"), r#"["first"]"#);
+    let _others = [0, 1].map(|number| machines.start(number, &ahead));
+    assert_eq!(ask(&machines.sites[2].ready(&mut wiped), "GET", "/taken"), r#"["first"]"#);
+    assert!(wiped.output().contains("exists; joining it"), "{}", wiped.output());
     machines.sites[2].run(&format!("grow --config {ahead}")).ends_with(0, "");
 }

@@ -203,6 +203,7 @@ pub fn a_machine_that_slept_through_the_growth_catches_up_with_its_old_cluster_f
     fs::write(&new, fs::read_to_string(&old).unwrap() + growth).unwrap();
     let start = |number: usize, file: &str| sites[number].run(&format!("up --config {file} --machine m{number}"));
     let mut ups = [0, 1, 2].map(|number| start(number, &old));
+    sites[0].init();
     let [info, ..] = [0, 1, 2].map(|number| sites[number].ready(&mut ups[number]));
     let ([_first, _second, third], crowd) = (ups, Crowd::gather(&info));
 

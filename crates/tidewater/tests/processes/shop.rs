@@ -111,10 +111,17 @@ enum Command {
 pub fn main() -> ExitCode {
     let application = Application::new().workflow(&ORDER, order).handler(&TAKE).effect(&SEND, Courier);
     let application = poison::add_to(application.workflow(&WISH, wish));
-    let services =
+    let mut services =
         ["orders", "stock"].map(|name| tidewater::ServicePlan { name: name.into(), shards: 2, nodes: 0, beside: None });
+    if std::env::var_os("SHOP_SERVICES_REVERSED").is_some() {
+        services.reverse();
+    }
     let done = match Command::parse() {
-        Command::Up(args) => Up::prepare(&args, &application, &services).and_then(Up::run),
+        Command::Up(mut args) => {
+            // The tests on one host need work to stay unsaved for a while.
+            args.flush_ms = args.flush_ms.or(args.config.is_none().then_some(8));
+            Up::prepare(&args, &application, &services).and_then(Up::run)
+        }
         Command::Node(args) => run_node(&args, application, routes),
         Command::Operator(command) => command.run(&services),
     };

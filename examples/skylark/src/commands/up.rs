@@ -10,7 +10,13 @@ use crate::{
     layout,
 };
 
+/// On one host Skylark shows what speculation gains on slow disks, so it asks for a delay that the library never adds.
+const FLUSH_MS_ON_ONE_HOST: u64 = 8;
+
 #[derive(clap::Args)]
+#[command(mut_arg("flush_ms", |flag| flag.help(
+    "Make every disk flush take this long; 0 is the real disk alone [default: 8 on one host, and 0 with --config]"
+)))]
 pub struct Arguments {
     #[command(flatten)]
     up: UpArgs,
@@ -25,7 +31,10 @@ pub struct Arguments {
     await_steps: bool,
 }
 
-pub fn run(arguments: Arguments) -> Result<(), Error> {
+pub fn run(mut arguments: Arguments) -> Result<(), Error> {
+    if arguments.up.config.is_none() {
+        arguments.up.flush_ms.get_or_insert(FLUSH_MS_ON_ONE_HOST);
+    }
     let mut up = Up::prepare(&arguments.up, &application(NoGateway), &layout::plan_for_this_host())?;
     let gateway = match arguments.gateway.as_slice() {
         [] => add_fake_gateway(&mut up)?,

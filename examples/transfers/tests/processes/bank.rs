@@ -39,6 +39,10 @@ impl Bank {
     pub fn open(flags: &str) -> Bank {
         let (dir, mut up) = (TempDir::new().unwrap(), Command::new(PROGRAM));
         let up = up.args(["up", "--dir"]).arg(dir.path()).args(flags.split_whitespace()).process_group(0);
+        // Kills must find unsaved work.
+        if !flags.contains("--flush-ms") {
+            up.args(["--flush-ms", "8"]);
+        }
         let info = ClusterInfo::default();
         let mut bank = Bank { up: up.spawn().unwrap(), dir, info };
         bank.info = eventually("the cluster is ready", || ClusterInfo::read(bank.dir.path()).ok());

@@ -41,10 +41,6 @@ pub enum Refusal {
     #[error("it has grown in another way than this node; give every machine the same cluster file")]
     OtherGrowth,
     #[error(
-        "one of the two has a cluster file with a growth that the cluster has not made; run `grow` with that file, or if the cluster cannot serve without that machine, start it in an empty folder with the file as it was before that growth"
-    )]
-    NotGrown,
-    #[error(
         "it belongs to another cluster that was begun with the same file; stop all machines of the one that is not wanted, and then start them in empty folders, with the newest file"
     )]
     OtherFounding,
@@ -79,20 +75,18 @@ pub struct Identity {
 pub struct LayoutVersion {
     /// Of each version so far. The first needs none, because the cluster's name vouches for it.
     digests: Arc<[u64]>,
-    /// The cluster is known to have reached it. Otherwise only a cluster file says so.
-    is_confirmed: bool,
 }
 
 impl Default for LayoutVersion {
     fn default() -> LayoutVersion {
-        LayoutVersion { digests: [0].into(), is_confirmed: true }
+        LayoutVersion { digests: [0].into() }
     }
 }
 
 impl LayoutVersion {
-    pub fn of(layout: &Layout, is_confirmed: bool) -> LayoutVersion {
+    pub fn of(layout: &Layout) -> LayoutVersion {
         let grown = layout.ancestors.iter().copied().chain([layout.digest()]).skip(1);
-        LayoutVersion { digests: [0].into_iter().chain(grown).collect(), is_confirmed }
+        LayoutVersion { digests: [0].into_iter().chain(grown).collect() }
     }
 
     pub fn number(&self) -> u32 {
@@ -101,11 +95,7 @@ impl LayoutVersion {
 
     /// A peer that is further on does the judging.
     fn objection_to(&self, number: u32, digest: u64) -> Option<Objection> {
-        if *self.digests.get(number as usize)? != digest {
-            Some(Objection::OtherGrowth)
-        } else {
-            (number < self.number() && !self.is_confirmed).then_some(Objection::NotGrown)
-        }
+        (*self.digests.get(number as usize)? != digest).then_some(Objection::OtherGrowth)
     }
 }
 
@@ -113,13 +103,11 @@ impl LayoutVersion {
 enum Objection {
     OtherFounding,
     OtherGrowth,
-    NotGrown,
     FormerHost,
 }
 
 impl Objection {
-    const ALL: [Objection; 4] =
-        [Objection::OtherFounding, Objection::OtherGrowth, Objection::NotGrown, Objection::FormerHost];
+    const ALL: [Objection; 3] = [Objection::OtherFounding, Objection::OtherGrowth, Objection::FormerHost];
 
     fn in_place_of(self, proof: blake3::Hash) -> blake3::Hash {
         blake3::keyed_hash(proof.as_bytes(), &[self as u8])
@@ -129,7 +117,6 @@ impl Objection {
         match self {
             Objection::OtherFounding => Refusal::OtherFounding,
             Objection::OtherGrowth => Refusal::OtherGrowth,
-            Objection::NotGrown => Refusal::NotGrown,
             Objection::FormerHost if is_own => Refusal::FormerHost,
             Objection::FormerHost => Refusal::Replaced,
         }

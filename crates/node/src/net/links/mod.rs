@@ -112,10 +112,10 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
     }
 
     /// From now on, a peer that is not known to have this shape is sent `preface` ahead of anything else.
-    pub fn grow(&mut self, shape: &Topology, is_confirmed: bool, preface: &T) {
+    pub fn grow(&mut self, shape: &Topology, preface: &T) {
         self.identity.addresses = shape.places.iter().map(|place| place.listen).collect();
         self.peers.resize_with(self.identity.addresses.len(), Peer::default);
-        self.identity.layout_version = LayoutVersion::of(&shape.layout, is_confirmed);
+        self.identity.layout_version = LayoutVersion::of(&shape.layout);
         self.reception.expect(&self.identity);
         self.preface.clear();
         assert!(frame::append(preface, &mut self.preface), "the largest layout fits a frame");

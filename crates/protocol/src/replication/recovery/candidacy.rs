@@ -113,7 +113,7 @@ impl Recovery {
     /// Whether this replica has a log to go on from, or may bootstrap the shard.
     pub fn may_start(&self, consensus: &Consensus, context: &Context) -> bool {
         let known = context.fates.descriptor(self.shard).incarnation;
-        // For the coordinator's own shard, the commit probe decides instead.
+        // For the coordinator's own shard, an operator's order and the commit probe decide instead.
         consensus.last().index > 0 || (self.elections.may_bootstrap && known == 0) || self.shard == ShardId::COORDINATOR
     }
 

@@ -55,6 +55,11 @@ impl CommitProbe {
         self.boots.extend((round == self.round).then_some((from, boot)));
     }
 
+    /// No answer so far counts for the next election.
+    pub(super) fn start_over(&mut self) {
+        self.boot_ids = None;
+    }
+
     fn begin_round(&mut self, round: u64) {
         self.earlier_boots.append(&mut self.boots);
         (self.round, self.ask_again) = (round, 0);

@@ -153,7 +153,10 @@ impl Recovery {
         let order = self.overrides.in_force(consensus, context);
         if let Some(loss) = self.loss_in_sight(&own, &voters, order.is_some(), consensus, context) {
             self.elections.objection = Some((loss, context.now));
-        } else if order.is_some() || self.are_still_members(&voters, consensus, membership, context) {
+        } else if order.is_some()
+            || (self.are_still_members(&voters, consensus, membership, context)
+                && !self.lacks_init(&voters, consensus, context))
+        {
             self.call_election(own, voters, order, consensus, context);
         }
     }

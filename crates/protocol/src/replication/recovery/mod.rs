@@ -7,7 +7,7 @@
 //! - [`rejoin`] is that replica's side of catching up, and [`admission`] the leader's, within a [`catch_up_window`].
 //! - A recovery [`election`] restarts a group in which too few may vote. [`candidacy`] decides who calls one, and
 //!   [`stall`] says why nobody does. In the coordinator's shard a [`commit_probe`] comes first.
-//! - An operator's [`overrides`] let such an election do without a voter.
+//! - An operator's [`overrides`] let such an election do without a voter, and a cluster's very first one needs an [`init`].
 //! - A replica that finds a [`divergence`] from the others stops, and [`preservation`] keeps what it would otherwise drop.
 //! - [`acknowledgements`] remembers what this boot has acknowledged, which tells whether an external call was made.
 
@@ -18,6 +18,7 @@ mod catch_up_window;
 mod commit_probe;
 mod divergence;
 mod election;
+mod init;
 mod overrides;
 mod preservation;
 mod rejoin;
@@ -29,7 +30,12 @@ pub use self::{
 };
 use self::{admission::Admissions, election::Elections};
 use super::consensus::Consensus;
-use crate::{Micros, NodeId, ShardId, context::Context, log::EntryId, message::Report};
+use crate::{
+    Micros, NodeId, ShardId,
+    context::Context,
+    log::EntryId,
+    message::{InitOrder, Report},
+};
 
 pub struct Recovery {
     shard: ShardId,
@@ -52,6 +58,7 @@ pub struct Recovery {
     admissions: Admissions,
     elections: Elections,
     overrides: Overrides,
+    init: Option<InitOrder>,
     commit_probe: CommitProbe,
     acknowledgements: Acknowledgements,
 }
@@ -72,6 +79,7 @@ impl Recovery {
             admissions: Admissions::default(),
             elections: Elections::default(),
             overrides: Overrides::default(),
+            init: None,
             commit_probe: CommitProbe::default(),
             acknowledgements: Acknowledgements::default(),
         }

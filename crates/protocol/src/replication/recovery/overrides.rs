@@ -17,7 +17,7 @@ use crate::{
 /// How far an override's term lies above all known ones, to be clear of any that a missing replica may have used.
 pub const OVERRIDE_TERMS: Range<Incarnation> = 1 << 20..1 << 24;
 /// For how long after a replica was looked at an order to it holds. Others may have come up since.
-const ORDER_LASTS: Micros = 5 * SECOND;
+pub(super) const ORDER_LASTS: Micros = 5 * SECOND;
 
 #[derive(Default)]
 pub struct Overrides {

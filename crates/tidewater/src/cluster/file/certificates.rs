@@ -13,7 +13,7 @@ impl ClusterFile {
 
     /// Gives every machine a new certificate from the same authority, and says how many there are.
     pub fn issue_certificates(&self) -> Result<usize, Error> {
-        let machines = self.machines_at(self.versions());
+        let machines = self.machines_after(self.sections());
         for Machine { name, host, .. } in &machines {
             // A name may resolve only on the machines themselves. If so, `up` says that the address is lacking.
             let addresses = (host.get_ref().as_str(), 0).to_socket_addrs().into_iter().flatten();

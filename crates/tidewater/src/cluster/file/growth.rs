@@ -1,9 +1,9 @@
-//! The `[[growth]]` sections of a cluster file. Each makes one version of the layout, so they are only ever appended.
+//! The `[[growth]]` sections of a cluster file. Each is one step from the layout that the cluster has.
 
-use std::net::{IpAddr, SocketAddr};
+use std::{net::IpAddr, ops::Range};
 
 use serde::Deserialize;
-use tidewater_protocol::{Application, Growth, ServiceLayout, ServicePlan};
+use tidewater_protocol::{Growth, NodeId};
 use toml::Spanned;
 
 use super::{ClusterFile, Machine, PerService};
@@ -12,7 +12,7 @@ use crate::{
     cluster::{Newcomer, Place, Proposal, Topology},
 };
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Section {
     #[serde(default)]
@@ -24,87 +24,112 @@ pub struct Section {
     without: Vec<Spanned<String>>,
 }
 
-impl ClusterFile {
-    pub fn versions(&self) -> u32 {
-        self.contents.growth.len() as u32
-    }
-
-    pub(super) fn machines_at(&self, layout_version: u32) -> Vec<&Machine> {
-        let added =
-            self.contents.growth[..layout_version as usize].iter().flat_map(|section| &section.get_ref().machines);
-        self.machines().iter().chain(added).collect()
-    }
-
-    /// Whether this is that cluster's file, and its first sections are the growths that gave the cluster this shape.
-    pub fn leads_to(&self, cluster: &str, shape: &Topology) -> Result<bool, Error> {
-        let services = &shape.layout.services;
-        let service = |it: &ServiceLayout| {
-            let beside = it.beside.map(|earlier| services[earlier].name.clone());
-            ServicePlan { name: it.name.clone(), shards: 1, nodes: 0, beside }
+impl Section {
+    /// Whether the cluster has all that this asks for.
+    fn is_applied_in(&self, shape: &Topology) -> bool {
+        let layout = &shape.layout;
+        let has_shards = |(name, count): (&String, &Spanned<u64>)| {
+            layout.service(name).is_some_and(|service| service.shards.len() as u64 >= *count.get_ref())
         };
-        let services: Vec<_> = services[1..].iter().map(service).collect();
-        let Some(any) = self.machines().first() else { return Ok(false) };
-        let plan = self.plan(any.name.get_ref(), &Application::new(), &services)?;
-        let has_its_machines = plan.shape().machines().take(shape.places.len()).eq(shape.machines());
-        Ok(plan.cluster == cluster && plan.layout.agrees_with(&shape.layout) && has_its_machines)
+        let is_used = |node: &NodeId| {
+            layout.copysets.contains(node) || layout.shards.iter().any(|it| it.preferred.contains(node))
+        };
+        self.machines.iter().all(|machine| machine.is_in(shape))
+            && self.shards.iter().all(has_shards)
+            && !self.without.iter().any(|machine| shape.nodes_on(machine.get_ref()).iter().any(is_used))
+    }
+}
+
+impl ClusterFile {
+    pub(super) fn sections(&self) -> usize {
+        self.contents.growth.len()
     }
 
-    /// The step that follows this shape, if the file has one.
-    pub fn proposal(&self, shape: &Topology) -> Result<Option<Proposal>, Error> {
-        let layout_version = shape.layout.version + 1;
-        let Some(sections) = self.contents.growth.get(..layout_version as usize) else { return Ok(None) };
-        let machines = self.machines_at(layout_version);
-        let hosts = self.resolve_hosts(&machines)?;
-        let left_out = self.left_out(sections, &machines)?;
-        let in_use: Vec<_> = machines.into_iter().zip(hosts).filter(|(it, _)| !left_out.contains(&&it.name)).collect();
+    fn first_sections(&self, count: usize) -> impl Iterator<Item = &Section> {
+        self.contents.growth[..count].iter().map(Spanned::get_ref)
+    }
 
-        let section = &sections[sections.len() - 1];
-        let mut growth = Growth::default();
-        growth.machines.extend(section.get_ref().machines.iter().map(Machine::domain).cloned());
-        growth.shards.extend(section.get_ref().shards.iter().map(|(name, it)| (name.clone(), *it.get_ref() as usize)));
-        let is_left_out = |place: &Place| left_out.iter().any(|name| *name.get_ref() == place.machine);
-        let nodes = shape.layout.node_ids().zip(&shape.places);
-        growth.without.extend(nodes.filter(|(_, place)| is_left_out(place)).map(|(node, _)| node));
-        match Proposal::new(shape, growth, |newcomer| self.place(newcomer, &in_use)) {
-            Err(Error::Layout(error)) => Err(self.error(section.span(), error.to_string())),
-            made => made.map(Some),
+    pub(super) fn machines_after(&self, sections: usize) -> Vec<&Machine> {
+        self.machines().iter().chain(self.first_sections(sections).flat_map(|section| &section.machines)).collect()
+    }
+
+    /// The sections that the cluster has yet to apply. Fails if it has grown in a way that the earlier ones do not tell
+    /// of, since the later ones were then written for another cluster than this has become.
+    pub fn pending_sections(&self, shape: &Topology) -> Result<Range<usize>, Error> {
+        self.check_against(shape)?;
+        let applied = self.first_sections(self.sections()).take_while(|it| it.is_applied_in(shape)).count();
+        match self.unlisted_growth(applied, shape)? {
+            None => Ok(applied..self.sections()),
+            Some(growth) => Err(Error::Refused(format!(
+                "nothing was changed: it has not grown as this file says, since {growth}; append the section to the \
+                 cluster's newest file"
+            ))),
         }
     }
 
-    fn left_out<'a>(
-        &self,
-        sections: &'a [Spanned<Section>],
-        machines: &[&Machine],
-    ) -> Result<Vec<&'a Spanned<String>>, Error> {
+    fn unlisted_growth(&self, sections: usize, shape: &Topology) -> Result<Option<String>, Error> {
+        let (layout, machines, left_out) =
+            (&shape.layout, self.machines_after(sections), self.left_out(sections, shape)?);
+        for service in &layout.services {
+            let counts =
+                [self.contents.shards.get_ref()].into_iter().chain(self.first_sections(sections).map(|it| &it.shards));
+            let (listed, has) = (counts.filter_map(|counts| counts.get(&service.name)).last(), service.shards.len());
+            if let Some(listed) = listed.filter(|listed| *listed.get_ref() != has as u64) {
+                return Ok(Some(format!("`{}` has {has} shards, not {listed}", service.name)));
+            }
+        }
+        for (node, Place { machine, .. }) in layout.node_ids().zip(&shape.places) {
+            if machines.iter().all(|listed| listed.name.get_ref() != machine) {
+                return Ok(Some(format!("it has the machine `{machine}`")));
+            } else if layout.node(node).service.is_none()
+                && !layout.copysets.contains(&node)
+                && !left_out.contains(&node)
+            {
+                return Ok(Some(format!("it has left out the machine `{machine}`")));
+            }
+        }
+        Ok(None)
+    }
+
+    /// What the section with this index makes of the shape.
+    pub fn proposal(&self, index: usize, shape: &Topology) -> Result<Proposal, Error> {
+        let section = &self.contents.growth[index];
+        let growth = Growth {
+            machines: section.get_ref().machines.iter().map(Machine::domain).cloned().collect(),
+            shards: section.get_ref().shards.iter().map(|(name, it)| (name.clone(), *it.get_ref() as usize)).collect(),
+            without: self.left_out(index + 1, shape)?.into_iter().collect(),
+        };
+        let mut in_use = self.hosts(index + 1)?;
+        in_use.retain(|(machine, _)| self.first_sections(index + 1).all(|it| !it.without.contains(&machine.name)));
+        match Proposal::new(shape, growth, |newcomer| self.place(newcomer, &in_use)) {
+            Err(Error::Layout(error)) => Err(self.error(section.span(), error.to_string())),
+            made => made,
+        }
+    }
+
+    /// The nodes of the machines that the first so many sections leave out.
+    fn left_out(&self, sections: usize, shape: &Topology) -> Result<Vec<NodeId>, Error> {
+        let machines = self.machines_after(sections);
         let known = || machines.iter().map(|machine| machine.name.get_ref());
-        let names: Vec<_> = sections.iter().flat_map(|section| &section.get_ref().without).collect();
+        let names: Vec<_> = self.first_sections(sections).flat_map(|section| &section.without).collect();
         match names.iter().find(|name| !known().any(|known| known == name.get_ref())) {
             Some(name) => Err(self.error(name.span(), Error::unknown("machine", name.get_ref(), known()).to_string())),
-            None => Ok(names),
+            None => Ok(names.iter().flat_map(|name| shape.nodes_on(name.get_ref())).collect()),
         }
     }
 
     /// On the machine of its domain that has the fewest nodes, at the next ports there.
     fn place(&self, newcomer: Newcomer, machines: &[(&Machine, IpAddr)]) -> Result<Place, Error> {
         let Newcomer { layout, machine, is_ingress, taken } = newcomer;
-        let (domain, base_port) = (&layout.machines[machine], &self.contents.base_port);
+        let domain = &layout.machines[machine];
         let nodes_on = |machine: &Machine| taken.iter().filter(|it| it.machine == *machine.name.get_ref()).count();
         let candidates = machines.iter().filter(|(machine, _)| machine.domain() == domain);
-        let &(machine, host) = candidates.min_by_key(|(machine, _)| nodes_on(machine)).ok_or_else(|| {
+        let &host = candidates.min_by_key(|(machine, _)| nodes_on(machine)).ok_or_else(|| {
             self.error(
                 self.contents.machines.span(),
                 format!("the cluster has a domain `{domain}`, and this file none"),
             )
         })?;
-
-        let used = taken.iter().flat_map(Place::addresses);
-        let last = used.filter(|address| address.ip() == host).map(|address| u32::from(address.port())).max();
-        let first = last.map_or((*base_port.get_ref()).into(), |last| last + 1);
-        let address = |port: u32| match u16::try_from(port) {
-            Ok(port) => Ok(SocketAddr::new(host, port)),
-            Err(_) => Err(self.error(base_port.span(), "the nodes' ports must all be from 1 to 65535".into())),
-        };
-        let (listen, ingress) = (address(first)?, is_ingress.then(|| address(first + 1)).transpose()?);
-        Ok(Place { machine: machine.name.get_ref().clone(), listen, ingress })
+        self.next_place(host, is_ingress, taken)
     }
 }

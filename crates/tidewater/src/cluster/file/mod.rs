@@ -1,30 +1,37 @@
-//! The cluster file: one TOML file, the same on every machine, from which each works out the same plan.
+//! The cluster file: one TOML file, the same on every machine.
+//!
+//! It says what a new cluster is to be, in a [`draft`], and how one is to [grow](growth). For a cluster that exists, the
+//! layout is stored, and the file gives only the [`addresses`], the secret and the settings.
 
+mod addresses;
 mod certificates;
+mod draft;
 mod growth;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::BTreeMap,
     fs,
-    net::{IpAddr, SocketAddr, ToSocketAddrs},
     ops::{Range, RangeInclusive},
     path::{Path, PathBuf},
 };
 
-use serde::Deserialize;
-use tidewater_protocol::{Application, Layout, LayoutError, ServicePlan, check_file_name};
+use serde::{Deserialize, de::IgnoredAny};
+use tidewater_protocol::check_file_name;
 use toml::Spanned;
 
-use super::{Place, Plan, Secret, Tuning, digest, is_ingress};
+use super::{Plan, Secret, Stage, Topology, Tuning, digest};
 use crate::Error;
 
+#[derive(Clone)]
 pub struct ClusterFile {
     path: PathBuf,
     text: String,
     contents: Contents,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Contents {
     id: String,
@@ -32,7 +39,9 @@ struct Contents {
     #[serde(default = "certificates::default_folder")]
     certificates: PathBuf,
     base_port: Spanned<u16>,
-    first_start_by: Option<toml::value::Date>,
+    /// Older files have it, and it means nothing now.
+    #[serde(default, rename = "first_start_by")]
+    _first_start_by: IgnoredAny,
     flush_ms: Option<Spanned<u64>>,
     flush_depth: Option<Spanned<u64>>,
     election_ms: Option<Spanned<u64>>,
@@ -49,7 +58,7 @@ struct Contents {
 
 type PerService = BTreeMap<String, Spanned<u64>>;
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Machine {
     name: Spanned<String>,
@@ -62,6 +71,15 @@ impl Machine {
     fn domain(&self) -> &String {
         self.domain.as_ref().unwrap_or(self.name.get_ref())
     }
+
+    /// A cluster without shared nodes may have a machine with no node, and then knows only its domain.
+    fn is_in(&self, shape: &Topology) -> bool {
+        let layout = &shape.layout;
+        match shape.nodes_on(self.name.get_ref()).first() {
+            Some(&node) => layout.machines[layout.node(node).machine] == *self.domain(),
+            None => layout.copysets.is_empty() && layout.machines.contains(self.domain()),
+        }
+    }
 }
 
 impl ClusterFile {
@@ -73,7 +91,7 @@ impl ClusterFile {
         let contents = toml::from_str(&text)
             .map_err(|error| located(path, &text, error.span().unwrap_or_default(), error.message().into()))?;
         let file = ClusterFile { path: path.into(), text, contents };
-        for Machine { name, .. } in file.machines_at(file.versions()) {
+        for Machine { name, .. } in file.machines_after(file.sections()) {
             check_file_name(name.get_ref()).map_err(|error| file.error(name.span(), error.to_string()))?;
         }
         Ok(file)
@@ -84,34 +102,61 @@ impl ClusterFile {
         Secret::read(&self.path.with_file_name("").join(&self.contents.secret_file))
     }
 
-    /// The last day on which this file begins a cluster, if that has passed.
-    pub fn missed_first_start(&self) -> Option<toml::value::Date> {
-        self.contents.first_start_by.filter(|&last_day| last_day < day_in(0))
+    pub fn id(&self) -> &str {
+        &self.contents.id
     }
 
-    /// Of `defaults` only the names and the pairings are used: their counts may differ from machine to machine.
-    pub fn plan(&self, machine: &str, application: &Application, defaults: &[ServicePlan]) -> Result<Plan, Error> {
-        let names = self.machines_at(self.versions()).into_iter().map(|machine| machine.name.get_ref());
-        if !names.clone().any(|name| name == machine) {
-            return Err(Error::unknown("machine", machine, names));
-        }
-        let layout = self.layout(defaults)?;
-        let places = self.places(&layout, application)?;
-        // Machines that disagree about the layout must refuse one another.
-        let mut plan =
-            Plan::new(format!("{}-{}", self.contents.id, digest(&layout)), Some(machine.into()), layout, places);
+    /// The id of a cluster that begins in this shape. Machines that disagree about that must refuse one another.
+    pub fn cluster_id(&self, first: &Topology) -> String {
+        format!("{}-{}", self.id(), digest(&first.layout))
+    }
+
+    /// One machine's plan for a cluster in this shape, with this file's addresses and settings.
+    pub fn plan(&self, cluster: String, machine: &str, shape: Topology, stage: Stage) -> Result<Plan, Error> {
+        let mut plan = Plan::new(cluster, Some(machine.into()), self.with_addresses(shape)?, stage);
         plan.tuning = self.tuning()?;
-        while let Some(proposal) = self.proposal(&plan.shape())? {
-            plan.reshape(proposal.apply_to(&plan.shape())?);
-        }
         Ok(plan)
+    }
+
+    /// Whether a cluster with this id was begun with this file, or with an earlier or later copy of it.
+    pub fn is_for(&self, cluster: &str) -> bool {
+        cluster.rsplit_once('-').is_some_and(|(id, _)| id == self.id())
+    }
+
+    /// Fails at a line that says otherwise than the cluster began. An edit there would change nothing, in silence.
+    pub fn check_against(&self, shape: &Topology) -> Result<(), Error> {
+        let (Contents { shards, nodes, .. }, layout) = (&self.contents, &shape.layout);
+        let refuse = |span, fact: String| {
+            Err(self
+                .error(span, format!("{fact}; leave this part as it was, and make changes in `[[growth]]` sections")))
+        };
+        for (name, count) in shards.get_ref() {
+            match layout.service(name) {
+                None => return refuse(count.span(), format!("the cluster did not begin with a service `{name}`")),
+                Some(service) if service.roots as u64 != *count.get_ref() => {
+                    return refuse(count.span(), format!("`{name}` began with {} shards", service.roots));
+                }
+                Some(service) if service.is_shared == nodes.contains_key(name) => {
+                    let kind = if service.is_shared { "shared nodes" } else { "nodes of its own" };
+                    return refuse(nodes.get(name).unwrap_or(count).span(), format!("`{name}` runs on {kind}"));
+                }
+                Some(_) => {}
+            }
+        }
+        match self.machines().iter().find(|machine| !machine.is_in(shape)) {
+            Some(it) => refuse(
+                it.name.span(),
+                format!("the cluster has no machine `{}` in the domain `{}`", it.name, it.domain()),
+            ),
+            None => Ok(()),
+        }
     }
 
     fn machines(&self) -> &[Machine] {
         self.contents.machines.get_ref()
     }
 
-    fn tuning(&self) -> Result<Tuning, Error> {
+    pub fn tuning(&self) -> Result<Tuning, Error> {
         let check = |value: &Option<_>, allowed| value.as_ref().map(|value| self.within(value, allowed)).transpose();
         Ok(Tuning {
             flush_ms: check(&self.contents.flush_ms, Tuning::FLUSH_MS)?,
@@ -122,80 +167,6 @@ impl ClusterFile {
             threads: check(&self.contents.threads, Tuning::THREADS)?,
             ..Tuning::default()
         })
-    }
-
-    fn layout(&self, defaults: &[ServicePlan]) -> Result<Layout, Error> {
-        self.resolve_hosts(&self.machines_at(self.versions()))?;
-        let domains: Vec<String> = self.machines().iter().map(Machine::domain).cloned().collect();
-        Layout::plan(&domains, &self.services(defaults)?).map_err(|error| match error {
-            LayoutError::TooFewMachines(count) => self.error(
-                self.contents.machines.span(),
-                format!("a shard's three replicas need three failure domains, and these machines are in {count}"),
-            ),
-            other => self.error(self.contents.shards.span(), other.to_string()),
-        })
-    }
-
-    fn services(&self, defaults: &[ServicePlan]) -> Result<Vec<ServicePlan>, Error> {
-        let Contents { shards, nodes, .. } = &self.contents;
-        let known = defaults.iter().map(|service| &service.name);
-        let mut named = shards.get_ref().iter().chain(nodes);
-        if let Some((name, count)) = named.find(|(name, _)| !known.clone().any(|known| known == *name)) {
-            return Err(self.error(count.span(), Error::unknown("service", name, known).to_string()));
-        }
-        let count = |value| self.within(value, 1..=u64::from(u16::MAX)).map(|count| count as usize);
-        let service = |default: &ServicePlan| {
-            let missing = || self.error(shards.span(), format!("add the number of shards for `{}`", default.name));
-            let shards = count(shards.get_ref().get(&default.name).ok_or_else(missing)?)?;
-            Ok(ServicePlan { shards, nodes: nodes.get(&default.name).map_or(Ok(0), count)?, ..default.clone() })
-        };
-        defaults.iter().map(service).collect()
-    }
-
-    /// Deals each domain's nodes out to its machines in turn, and numbers each host's ports upward from the base.
-    fn places(&self, layout: &Layout, application: &Application) -> Result<Vec<Place>, Error> {
-        let hosts: Vec<_> = self.machines().iter().zip(self.resolve_hosts(&self.machines_at(0))?).collect();
-        let in_domain = |domain| hosts.iter().filter(move |(machine, _)| machine.domain() == domain).cycle();
-        let mut turns: Vec<_> = layout.machines.iter().map(in_domain).collect();
-        let (base_port, mut ports) = (&self.contents.base_port, BTreeMap::new());
-        let mut next_address = |host: IpAddr| {
-            let port = ports.entry(host).or_insert(*base_port.get_ref()..=u16::MAX).next().filter(|&port| port > 0);
-            let no_room = || self.error(base_port.span(), "the nodes' ports must all be from 1 to 65535".into());
-            port.map(|port| SocketAddr::new(host, port)).ok_or_else(no_room)
-        };
-        let mut places = vec![];
-        for node in &layout.nodes {
-            let &(machine, host) = turns[node.machine].next().expect("every domain has a machine");
-            let is_ingress = is_ingress(node, layout, application);
-            let (listen, ingress) = (next_address(host)?, is_ingress.then(|| next_address(host)).transpose()?);
-            places.push(Place { machine: machine.name.get_ref().clone(), listen, ingress });
-        }
-        Ok(places)
-    }
-
-    fn resolve_hosts(&self, machines: &[&Machine]) -> Result<Vec<IpAddr>, Error> {
-        let mut addresses: Vec<IpAddr> = vec![];
-        for (index, Machine { name, host, .. }) in machines.iter().enumerate() {
-            if machines[..index].iter().any(|earlier| earlier.name == *name) {
-                return Err(self.error(name.span(), format!("machine `{name}` is named twice")));
-            }
-            // Every machine must make the same choice among a name's addresses. IPv4 sorts first.
-            let found = (host.get_ref().as_str(), 0).to_socket_addrs().ok().and_then(|all| all.map(|at| at.ip()).min());
-            let problem = match found {
-                None => "does not resolve; check its spelling, or write its address",
-                Some(address)
-                    if addresses.first().is_some_and(|first| first.is_loopback() != address.is_loopback()) =>
-                {
-                    "and the first host are not both loopback addresses, nor both real ones; write the real addresses"
-                }
-                Some(address) => {
-                    addresses.push(address);
-                    continue;
-                }
-            };
-            return Err(self.error(host.span(), format!("`{host}` {problem}")));
-        }
-        Ok(addresses)
     }
 
     fn within(&self, value: &Spanned<u64>, allowed: RangeInclusive<u64>) -> Result<u64, Error> {
@@ -209,95 +180,7 @@ impl ClusterFile {
     }
 }
 
-/// In UTC, so many days from now.
-pub fn day_in(days: i64) -> toml::value::Date {
-    let day = time::OffsetDateTime::now_utc().saturating_add(time::Duration::days(days));
-    toml::value::Date { year: day.year() as u16, month: day.month().into(), day: day.day() }
-}
-
 fn located(path: &Path, text: &str, span: Range<usize>, problem: String) -> Error {
     let line = 1 + text.bytes().take(span.start).filter(|&byte| byte == b'\n').count();
     Error::ClusterFile { path: path.into(), line, problem }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const FILE: &str = r#"id = "test"
-secret_file = "secret"
-base_port = 7000
-flush_ms = 5
-machines = [
-  { name = "a", host = "10.0.0.1", domain = "left" },
-  { name = "b", host = "10.0.0.2", domain = "left" },
-  { name = "c", host = "10.0.0.3" },
-  { name = "d", host = "10.0.0.4" },
-]
-[shards]
-orders = 6
-"#;
-
-    fn plan(text: &str) -> Result<Plan, Error> {
-        let orders = ServicePlan { name: "orders".into(), shards: 1, nodes: 1, beside: None };
-        ClusterFile::parse(Path::new("cluster.toml"), text.into())?.plan("a", &Application::new(), &[orders])
-    }
-
-    #[test]
-    fn machines_in_one_domain_share_its_nodes_but_never_a_shard() {
-        let plan = plan(FILE).unwrap();
-        let on_left = |node: &&tidewater_protocol::NodeId| plan.places[usize::from(node.0)].machine.as_str() < "c";
-
-        assert!(plan.layout.shards.iter().all(|shard| shard.founders.iter().filter(on_left).count() == 1));
-        assert!(["a", "b", "c", "d"].iter().all(|name| plan.places.iter().any(|place| place.machine == *name)));
-        let local: Vec<_> = plan.local_addresses().map(|address| address.to_string()).collect();
-        assert_eq!(local, ["10.0.0.1:7000", "10.0.0.1:7001"]);
-    }
-
-    #[test]
-    fn another_layout_is_another_cluster() {
-        assert_ne!(plan(FILE).unwrap().cluster, plan(&FILE.replace("orders = 6", "orders = 7")).unwrap().cluster);
-    }
-
-    #[test]
-    fn growth_keeps_the_cluster_and_every_address_and_uses_the_new_machine() {
-        let section = "[[growth]]\nmachines = [{ name = \"e\", host = \"10.0.0.5\" }]\nshards = { orders = 9 }";
-        let (before, after) = (plan(FILE).unwrap(), plan(&format!("{FILE}{section}")).unwrap());
-
-        assert_eq!(after.cluster, before.cluster);
-        assert!(after.layout.extends(&before.layout) && after.places.starts_with(&before.places));
-        assert!(after.places.iter().any(|place| place.listen.to_string() == "10.0.0.5:7000"));
-        let addresses: std::collections::BTreeSet<_> = after.places.iter().map(|place| place.listen).collect();
-        assert_eq!(addresses.len(), after.layout.nodes.len());
-    }
-
-    #[test]
-    fn a_machine_that_joins_an_old_domain_gets_a_node_and_its_share_of_leaders() {
-        let section = "[[growth]]\nmachines = [{ name = \"e\", host = \"10.0.0.5\", domain = \"left\" }]";
-        let Plan { layout, places, .. } = plan(&format!("{FILE}{section}")).unwrap();
-
-        assert!(places.iter().map(|place| &place.machine).eq(["a", "c", "d", "b", "e"]));
-        assert!(layout.shards.iter().any(|shard| places[usize::from(shard.preferred[0].0)].machine == "e"));
-    }
-
-    #[test]
-    fn each_mistake_is_reported_with_its_line() {
-        for (right, wrong, expected) in [
-            ("flush_ms = 5", "flush_ms = 5000", "line 4: this must be from 0 to 1000"),
-            ("flush_ms = 5", "flush = 5", "line 4: unknown field `flush`"),
-            ("flush_ms = 5", "flush_ms = ", "line 4: "),
-            ("7000", "65535", "line 3: the nodes' ports"),
-            ("name = \"d\"", "name = \"c\"", "line 9: machine `c` is named twice"),
-            ("name = \"d\"", "name = \"/../../d\"", "line 9: \"/../../d\" cannot be a name"),
-            ("10.0.0.3\"", "10.0.0.3\", domain = \"left\"", "line 5: a shard's three replicas"),
-            ("10.0.0.3", "127.0.1.1", "line 8: `127.0.1.1` and the first host"),
-            ("orders = 6", "order = 6", "line 12: there is no service named `order`"),
-            ("orders = 6", "orders = 6\n[[growth]]\nshards.orders = 5", "line 13: service `orders` has 6 shards"),
-            ("orders = 6", "orders = 6\n[[growth]]\nwithout = [\"z\"]", "line 14: there is no machine named `z`"),
-            ("orders = 6", "", "line 11: add the number of shards for `orders`"),
-        ] {
-            let message = plan(&FILE.replace(right, wrong)).err().expect(wrong).to_string();
-            assert!(message.contains(expected), "{wrong}: {message}");
-        }
-    }
 }

@@ -9,15 +9,17 @@ use axum::{
     http::StatusCode,
     routing::{get, post},
 };
-use tidewater_protocol::{NodeId, Request, Response, ShardRequest, codec};
+use tidewater_protocol::{NodeId, Request, Response, ShardRequest};
 
 use super::Operator;
 use crate::{
     Client, ClientError,
-    cluster::{Proposal, Topology},
-    http::{Ingress, Problem},
+    cluster::{Proposal, Topology, peers::Founded},
+    http::{Ingress, Problem, reports::ClusterReport},
 };
 
+pub const INIT: &str = "/v1/cluster/init";
+pub const FOUNDED: &str = "/v1/cluster/founded";
 pub const SHAPE: &str = "/v1/cluster/shape";
 pub const DRAINED: &str = "/v1/cluster/drained";
 pub const REBALANCE: &str = "/v1/cluster/rebalance";
@@ -30,6 +32,8 @@ type Body<T> = Result<Json<T>, JsonRejection>;
 
 pub fn routes() -> Router<Ingress> {
     Router::new()
+        .route(INIT, post(init))
+        .route(FOUNDED, get(founded))
         .route(SHAPE, get(async |Operator(client): Operator| Json(client.node().shape().clone())).post(grow))
         .route(DRAINED, get(drained))
         .route("/v1/machines/{name}/drain", post(|operator, name| drain(operator, name, true)))
@@ -37,6 +41,19 @@ pub fn routes() -> Router<Ingress> {
         .route("/v1/machines/{name}/decommission", post(decommission))
         .route(REBALANCE, post(rebalance))
         .route(RESTART, post(restart))
+}
+
+/// Answers as `GET /v1/cluster` does. It must be sent again until the coordinator has a leader.
+async fn init(Operator(client): Operator) -> Result<Json<ClusterReport>, Problem> {
+    let Response::Cluster(shards) = client.ask(Request::Init).await? else { return Err(mismatch()) };
+    Ok(Json(ClusterReport::new(client.layout(), &shards)))
+}
+
+/// It needs no coordinator, since that may be waiting for the very machine that asks.
+async fn founded(Operator(client): Operator) -> Result<Json<Founded>, Problem> {
+    let cluster =
+        client.node().founded_cluster().ok_or_else(|| Problem::not_found("this node knows of no cluster yet"))?;
+    Ok(Json(Founded { cluster: cluster.into(), shape: client.node().shape().clone() }))
 }
 
 /// Answers with the shape in force afterwards, which is another's if that was proposed first.
@@ -49,9 +66,14 @@ async fn grow(Operator(client): Operator, body: Body<Proposal>) -> Result<Json<T
         if grown.places.len() != grown.layout.nodes.len() {
             return Err(Problem::bad_request("each new node needs one place; use the `grow` command"));
         }
-        let request = ShardRequest::Grow { layout_version: proposal.layout_version, proposal: codec::encode(&grown) };
+        let request =
+            ShardRequest::Grow { layout_version: proposal.layout_version, proposal: grown.frozen_bytes().into() };
         let Response::Answer(Ok(winner)) = client.ask_coordinator(request).await? else { return Err(mismatch()) };
-        client.node().adopt(codec::decode(&winner).map_err(|_| mismatch())?).await.map_err(ClientError::from)?;
+        client
+            .node()
+            .adopt(Topology::from_frozen_bytes(&winner).map_err(|_| mismatch())?)
+            .await
+            .map_err(ClientError::from)?;
     }
     Ok(Json(client.node().shape().clone()))
 }

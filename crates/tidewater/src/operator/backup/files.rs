@@ -49,7 +49,9 @@ struct Sealed<M> {
 
 impl Manifest {
     pub fn checksum(&self) -> String {
-        blake3::hash(&codec::encode(self)).to_string()
+        let Manifest { began_micros, shape, shards } = self;
+        blake3::hash(&[&codec::encode(began_micros)[..], &shape.frozen_bytes(), &codec::encode(shards)].concat())
+            .to_string()
     }
 
     pub fn write(&self, folder: &Path) -> Result<(), Error> {

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use tidewater_protocol::{Application, NodeId, Restoration, SECOND, ServicePlan, ShardId, StoreChange, codec};
+use tidewater_protocol::{NodeId, Restoration, SECOND, ServicePlan, ShardId, StoreChange, codec};
 use tidewater_storage::{Disk, DiskConfig};
 
 use super::{
@@ -16,7 +16,10 @@ use super::{
 };
 use crate::{
     Error,
-    cluster::{ClusterFile, Folder, PidFile, Plan, Ports, Secret, Tuning, private_file, random_hex, restored},
+    cluster::{
+        ClusterFile, Folder, PidFile, Plan, Ports, Secret, Stage, Topology, Tuning, check_services, private_file,
+        random_hex, restored,
+    },
     operator::print,
 };
 
@@ -61,7 +64,9 @@ impl RestoreArgs {
         // The data takes its place in one step, which is also the one that lets `up` in.
         let place = || fs::rename(&draft, folder.data("")).and_then(|()| private_file::sync_path(folder.path()));
         place().map_err(Error::file(&draft))?;
-        print(&format!("Restored. Once the old cluster has stopped for good, run `up` on {}.", self.dir.display()));
+        let (dir, init) =
+            (self.dir.display(), if self.config.is_some() { ", and then `init` on one machine" } else { "" });
+        print(&format!("Restored. Once the old cluster has stopped for good, run `up` on {dir}{init}."));
         Ok(())
     }
 
@@ -69,9 +74,10 @@ impl RestoreArgs {
     fn rehearse(&self, services: &[ServicePlan]) -> Result<(Manifest, Plan, Restoration), Error> {
         let (manifest, lists) = (Manifest::read(&self.from)?, self.lists.read()?);
         let mut plan = match self.config.as_ref().zip(self.machine.as_ref()) {
-            Some((config, machine)) => plan_machine(config, machine, services, &manifest, &lists)?,
+            Some((config, machine)) => plan_machine(config, machine, &manifest, &lists)?,
             None => plan_locally(&manifest)?,
         };
+        check_services(&plan.layout, services.iter().map(|service| &*service.name))?;
         let retention = manifest.shards.iter().map(|shard| shard.capture.retention).max().unwrap_or_default();
         let hours =
             (retention / (3_600 * SECOND)).clamp(*Tuning::RETENTION_HOURS.start(), *Tuning::RETENTION_HOURS.end());
@@ -117,29 +123,20 @@ fn plan_locally(manifest: &Manifest) -> Result<Plan, Error> {
     let old = layout.nodes.iter().zip(&manifest.shape.places);
     let places = old.map(|(node, place)| ports.place(layout, node.machine, place.ingress.is_some()));
     let cluster = format!("local{}", restored::mark(manifest.shards.len(), &random_hex::<16>()));
-    Ok(Plan::new(cluster, None, layout.clone(), places.collect::<Result<_, _>>()?))
+    let shape = Topology { layout: layout.clone(), places: places.collect::<Result<_, _>>()? };
+    Ok(Plan::new(cluster, None, shape, Stage::Restored))
 }
 
 /// The cluster's id must name the backup and the lists. So the new cluster refuses the old one's nodes and disks, and
 /// machines that were restored from different things refuse one another.
-fn plan_machine(
-    config: &Path,
-    machine: &str,
-    services: &[ServicePlan],
-    manifest: &Manifest,
-    lists: &Lists,
-) -> Result<Plan, Error> {
-    // Only ports depend on the application, and `up` works those out again.
-    let plan = ClusterFile::read(config)?.plan(machine, &Application::new(), services)?;
+fn plan_machine(config: &Path, machine: &str, manifest: &Manifest, lists: &Lists) -> Result<Plan, Error> {
+    let file = ClusterFile::read(config)?;
     let source = blake3::hash(&codec::encode(&(manifest.checksum(), lists.text()))).to_hex();
     let mark = restored::mark(manifest.shards.len(), &source[..12]);
-    if plan.layout != manifest.shape.layout {
-        let advice = "give the cluster file the machine names, domains, shards and growth that the old one had";
-        Err(Error::Refused(advice.into()))
-    } else if !plan.cluster.rsplit_once('-').is_some_and(|(id, _)| id.ends_with(&mark)) {
-        Err(Error::Refused(format!("end the cluster file's `id` with `{mark}`, on every machine")))
-    } else {
-        Ok(plan)
+    let plan = file.plan_for_backup(machine, &manifest.shape)?;
+    match file.id().ends_with(&mark) {
+        true => Ok(plan),
+        false => Err(Error::Refused(format!("end the cluster file's `id` with `{mark}`, on every machine"))),
     }
 }
 

@@ -69,13 +69,11 @@ impl Session {
 
     fn grow_by_file(&mut self, path: &Path) -> Result<(), Error> {
         let file = ClusterFile::read(path)?;
-        if file.versions() < self.shape.layout.version {
-            return Err(Error::CannotGrow("it has grown more often than this file says; use its newest file"));
+        if !file.is_for(&self.cluster) {
+            return Err(Error::CannotGrow("this file has another `id`; append the section to the cluster's own file"));
         }
-        if !file.leads_to(&self.cluster, &self.shape)? {
-            return Err(Error::CannotGrow("it has not grown as this file says; append the section to its newest file"));
-        }
-        while let Some(proposal) = file.proposal(&self.shape)? {
+        for section in file.pending_sections(&self.shape)? {
+            let proposal = file.proposal(section, &self.shape)?;
             if self.drained()?.iter().any(|node| !proposal.growth.without.contains(node)) {
                 return Err(Error::CannotGrow("a machine is drained; undrain it, or name it in `without = [...]`"));
             }

@@ -9,7 +9,7 @@ mod restart;
 
 use std::time::Duration;
 
-use tidewater_protocol::NodeId;
+use tidewater_protocol::{NodeId, ServicePlan};
 
 use self::{grow::GrowArgs, progress::Survey};
 use super::{Remote, Target};
@@ -86,14 +86,14 @@ struct Session {
 }
 
 impl ReshapeCommand {
-    pub(super) fn run(self) -> Result<(), Error> {
+    pub(super) fn run(self, services: &[ServicePlan]) -> Result<(), Error> {
         match self {
             Self::Grow { args, watch } => Session::open(watch)?.grow(&args),
             Self::Drain { machine, watch } => Session::open(watch)?.drain(&machine),
             Self::Undrain { machine, watch } => Session::open(watch)?.undrain(&machine),
             Self::Decommission { machine, watch } => Session::open(watch)?.decommission(&machine),
             Self::Rebalance(watch) => Session::open(watch)?.rebalance(),
-            Self::Restart { machine, watch, .. } => Session::open(watch)?.restart(machine.as_deref()),
+            Self::Restart { machine, watch, .. } => Session::open(watch)?.restart(machine.as_deref(), services),
         }
     }
 }
@@ -103,8 +103,6 @@ impl Session {
         let folder = Folder::at(&target.dir)?;
         let plan = folder.plan()?;
         let remote = Remote::new(&plan, &folder)?;
-        // A machine that has yet to be let in knows only what its file says, and would take a growth for done.
-        let remote = if plan.is_unconfirmed { remote.asking_elsewhere_first(&plan) } else { remote };
         let (shape, timeout) = (remote.get(SHAPE)?, Duration::from_secs(patience_s));
         Ok(Session {
             remote,

@@ -1,10 +1,11 @@
 //! `restart`. No shard has two replicas on one machine, so with one machine away at a time each keeps its quorum.
 
-use tidewater_protocol::{NodeId, REPLICAS};
+use tidewater_protocol::{NodeId, REPLICAS, ServicePlan};
 
 use super::{Session, unreadiness};
 use crate::{
     Error,
+    cluster::check_services,
     http::{
         operator::reshaping::{RESTART, RestartOrder},
         reports::{ClusterReport, CountersReport, HealthFault, ShardReport},
@@ -13,7 +14,9 @@ use crate::{
 
 impl Session {
     /// If a machine does not come back, as with a broken build, this goes no further.
-    pub(super) fn restart(&self, only: Option<&str>) -> Result<(), Error> {
+    pub(super) fn restart(&self, only: Option<&str>, services: &[ServicePlan]) -> Result<(), Error> {
+        // As a rule this command is the new build, so no machine need go down to show that it cannot start.
+        check_services(&self.shape.layout, services.iter().map(|service| &*service.name))?;
         let machines = only.map_or_else(|| self.machines().into_iter().map(String::as_str).collect(), |it| vec![it]);
         let may_be_off = if only.is_none() { self.drained()? } else { vec![] };
         for machine in machines {

@@ -3,13 +3,13 @@
 use super::*;
 
 /// With one new machine in each growth.
-fn grow_by(end: &mut End, new_machines: &[&str], is_confirmed: bool) {
+fn grow_by(end: &mut End, new_machines: &[&str]) {
     let first = Layout::plan(&["a", "b", "c"].map(String::from), &[]).unwrap();
     let grow =
         |layout: Layout, name: &&str| layout.grown(&Growth { machines: vec![name.to_string()], ..Growth::default() });
     let layout = new_machines.iter().try_fold(first, grow).unwrap();
     let places = end.links.identity.addresses.iter().map(|&listen| Place { machine: "".into(), listen, ingress: None });
-    end.links.grow(&Topology { layout, places: places.collect() }, is_confirmed, &"the new shape".into());
+    end.links.grow(&Topology { layout, places: places.collect() }, &"the new shape".into());
 }
 
 #[track_caller]
@@ -23,17 +23,8 @@ fn assert_refused<const N: usize>(ends: &mut [End; N], dialler: usize, to: NodeI
 fn another_growth_is_refused_whichever_end_is_further_on_and_whichever_dials() {
     for (dialler, to) in [(0, BOB), (1, ANN)] {
         let mut ends = pair_with(key("ours", 1));
-        grow_by(&mut ends[0], &["d", "e"], true);
-        grow_by(&mut ends[1], &["e"], true);
-        assert_refused(&mut ends, dialler, to);
-    }
-}
-
-#[test]
-fn a_growth_that_only_a_file_tells_of_is_taught_to_nobody() {
-    for (dialler, to) in [(0, BOB), (1, ANN)] {
-        let mut ends = pair_with(key("ours", 1));
-        grow_by(&mut ends[0], &["d"], false);
+        grow_by(&mut ends[0], &["d", "e"]);
+        grow_by(&mut ends[1], &["e"]);
         assert_refused(&mut ends, dialler, to);
     }
 }
@@ -43,7 +34,7 @@ fn a_node_of_a_later_growth_can_tell_of_that_and_of_nothing_else() {
     let ([ann, bob], listener) = (pair_with(key("ours", 1)), socket::listen(([127, 0, 0, 1], 0).into()).unwrap());
     let addresses = [ann.address(), bob.address(), listener.local_addr().unwrap()];
     let mut ends = [End::new(NodeId(2), key("ours", 1), addresses.into(), listener), bob];
-    grow_by(&mut ends[0], &["d"], true);
+    grow_by(&mut ends[0], &["d"]);
     ends[0].say(BOB, "hello");
     run_until(&mut ends, |[newcomer, bob]| !bob.heard.is_empty() && newcomer.counters.open_links == 0);
     assert_eq!(ends[1].heard, [Heard::Herald("the new shape".into())]);

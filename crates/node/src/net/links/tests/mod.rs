@@ -313,7 +313,7 @@ fn grow_to(end: &mut End, new_machine: &str, addresses: &[SocketAddr]) {
     let first = Layout::plan(&["a", "b", "c"].map(String::from), &[]).unwrap();
     let layout = first.grown(&Growth { machines: vec![new_machine.into()], ..Growth::default() }).unwrap();
     let places = addresses.iter().map(|&listen| Place { machine: String::new(), listen, ingress: None });
-    end.links.grow(&Topology { layout, places: places.collect() }, true, &"the new shape".into());
+    end.links.grow(&Topology { layout, places: places.collect() }, &"the new shape".into());
 }
 
 #[test]

@@ -1,0 +1,134 @@
+//! What a cluster file makes of a new cluster, and of one that exists.
+
+use tidewater_protocol::{Application, ServicePlan};
+
+use super::*;
+
+const FILE: &str = r#"id = "test"
+secret_file = "secret"
+base_port = 7000
+flush_ms = 5
+machines = [
+  { name = "a", host = "10.0.0.1", domain = "left" },
+  { name = "b", host = "10.0.0.2", domain = "left" },
+  { name = "c", host = "10.0.0.3" },
+  { name = "d", host = "10.0.0.4" },
+]
+[shards]
+orders = 6
+"#;
+
+fn plan(text: &str) -> Result<Plan, Error> {
+    let orders = ServicePlan { name: "orders".into(), shards: 1, nodes: 1, beside: None };
+    ClusterFile::parse(Path::new("cluster.toml"), text.into())?.draft("a", &Application::new(), &[orders])
+}
+
+#[test]
+fn machines_in_one_domain_share_its_nodes_but_never_a_shard() {
+    let plan = plan(FILE).unwrap();
+    let on_left = |node: &&tidewater_protocol::NodeId| plan.places[usize::from(node.0)].machine.as_str() < "c";
+
+    assert!(plan.layout.shards.iter().all(|shard| shard.founders.iter().filter(on_left).count() == 1));
+    assert!(["a", "b", "c", "d"].iter().all(|name| plan.places.iter().any(|place| place.machine == *name)));
+    let local: Vec<_> = plan.local_addresses().map(|address| address.to_string()).collect();
+    assert_eq!(local, ["10.0.0.1:7000", "10.0.0.1:7001"]);
+}
+
+#[test]
+fn another_layout_is_another_cluster() {
+    assert_ne!(plan(FILE).unwrap().cluster, plan(&FILE.replace("orders = 6", "orders = 7")).unwrap().cluster);
+}
+
+#[test]
+fn growth_keeps_every_address_and_uses_the_new_machine() {
+    let section = "[[growth]]\nmachines = [{ name = \"e\", host = \"10.0.0.5\" }]\nshards = { orders = 9 }";
+    let (before, after) = (plan(FILE).unwrap(), plan(&format!("{FILE}{section}")).unwrap());
+
+    assert_ne!(after.cluster, before.cluster, "a draft that is ahead must get no link with the cluster");
+    assert!(after.layout.extends(&before.layout) && after.places.starts_with(&before.places));
+    assert!(after.places.iter().any(|place| place.listen.to_string() == "10.0.0.5:7000"));
+    let addresses: std::collections::BTreeSet<_> = after.places.iter().map(|place| place.listen).collect();
+    assert_eq!(addresses.len(), after.layout.nodes.len());
+}
+
+#[test]
+fn a_machine_that_joins_an_old_domain_gets_a_node_and_its_share_of_leaders() {
+    let section = "[[growth]]\nmachines = [{ name = \"e\", host = \"10.0.0.5\", domain = \"left\" }]";
+    let Plan { layout, places, .. } = plan(&format!("{FILE}{section}")).unwrap();
+
+    assert!(places.iter().map(|place| &place.machine).eq(["a", "c", "d", "b", "e"]));
+    assert!(layout.shards.iter().any(|shard| places[usize::from(shard.preferred[0].0)].machine == "e"));
+}
+
+#[test]
+fn each_mistake_is_reported_with_its_line() {
+    for (right, wrong, expected) in [
+        ("flush_ms = 5", "flush_ms = 5000", "line 4: this must be from 0 to 1000"),
+        ("flush_ms = 5", "flush = 5", "line 4: unknown field `flush`"),
+        ("flush_ms = 5", "flush_ms = ", "line 4: "),
+        ("7000", "65535", "line 3: the nodes' ports"),
+        ("name = \"d\"", "name = \"c\"", "line 9: machine `c` is named twice"),
+        ("name = \"d\"", "name = \"/../../d\"", "line 9: \"/../../d\" cannot be a name"),
+        ("10.0.0.3\"", "10.0.0.3\", domain = \"left\"", "line 5: a shard's three replicas"),
+        ("10.0.0.3", "127.0.1.1", "line 8: `127.0.1.1` and the first host"),
+        ("orders = 6", "order = 6", "line 12: there is no service named `order`"),
+        ("orders = 6", "orders = 6\n[[growth]]\nshards.orders = 5", "line 13: service `orders` has 6 shards"),
+        ("orders = 6", "orders = 6\n[[growth]]\nwithout = [\"z\"]", "line 14: there is no machine named `z`"),
+        ("orders = 6", "", "line 11: add the number of shards for `orders`"),
+    ] {
+        let message = plan(&FILE.replace(right, wrong)).err().expect(wrong).to_string();
+        assert!(message.contains(expected), "{wrong}: {message}");
+    }
+}
+
+fn file(text: &str) -> ClusterFile {
+    ClusterFile::parse(Path::new("cluster.toml"), text.into()).unwrap()
+}
+
+#[test]
+fn a_file_with_a_date_for_the_first_start_still_opens() {
+    assert_eq!(plan(&format!("first_start_by = 2020-01-01\n{FILE}")).unwrap().cluster, plan(FILE).unwrap().cluster);
+}
+
+#[test]
+fn a_stored_shape_takes_new_hosts_from_the_file_and_keeps_those_that_it_does_not_name() {
+    let grown =
+        plan(&format!("{FILE}[[growth]]\nmachines = [{{ name = \"e\", host = \"10.0.0.5\" }}]")).unwrap().shape();
+    let moved = file(&FILE.replace("10.0.0.3", "10.0.0.9")).with_addresses(grown.clone()).unwrap();
+
+    assert_eq!(moved.layout, grown.layout);
+    let listens: Vec<_> = moved.places.iter().map(|place| place.listen.to_string()).collect();
+    assert_eq!(listens, [1, 9, 4, 2, 5].map(|host| format!("10.0.0.{host}:7000")));
+}
+
+#[test]
+fn an_edit_of_how_the_cluster_began_is_reported_with_its_line() {
+    let shape = plan(FILE).unwrap().shape();
+    file(FILE).check_against(&shape).unwrap();
+    for (right, wrong, expected) in [
+        ("orders = 6", "orders = 7", "line 12: `orders` began with 6 shards"),
+        ("orders = 6", "orders = 6\nextra = 1", "line 13: the cluster did not begin with a service `extra`"),
+        ("orders = 6", "orders = 6\n[nodes]\norders = 6", "line 14: `orders` runs on shared nodes"),
+        ("name = \"d\"", "name = \"e\"", "line 9: the cluster has no machine `e`"),
+        ("domain = \"left\"", "domain = \"right\"", "line 6: the cluster has no machine `a` in the domain `right`"),
+    ] {
+        let message = file(&FILE.replace(right, wrong)).check_against(&shape).expect_err(wrong).to_string();
+        assert!(message.contains(expected), "{wrong}: {message}");
+    }
+}
+
+#[test]
+fn only_a_file_that_has_all_of_the_clusters_growth_may_add_to_it() {
+    const MACHINE: &str = "[[growth]]\nmachines = [{ name = \"e\", host = \"10.0.0.5\" }]\n";
+    const SHARDS: &str = "[[growth]]\nshards.orders = 9\n";
+    const WITHOUT: &str = "[[growth]]\nwithout = [\"b\"]\n";
+    let text = |sections: &[&str]| format!("{FILE}{}", sections.concat());
+    let shape = plan(&text(&[MACHINE, SHARDS, WITHOUT])).unwrap().shape();
+    let pending = |sections: &[&str]| file(&text(sections)).pending_sections(&shape).map_err(|it| it.to_string());
+
+    assert_eq!(pending(&[MACHINE, SHARDS, WITHOUT]), Ok(3..3));
+    assert_eq!(pending(&[MACHINE, SHARDS, WITHOUT, "[[growth]]\nshards.orders = 12"]), Ok(3..4));
+    assert!(pending(&[SHARDS, WITHOUT]).unwrap_err().contains("it has the machine `e`"));
+    assert!(pending(&[MACHINE, WITHOUT]).unwrap_err().contains("`orders` has 9 shards, not 6"));
+    assert!(pending(&[MACHINE, SHARDS]).unwrap_err().contains("it has left out the machine `b`"));
+}

@@ -1,0 +1,33 @@
+//! Fetching a cluster's layout from its other machines, for a machine that has none or has missed a growth.
+
+use std::{sync::mpsc, thread};
+
+use serde::{Deserialize, Serialize};
+
+use super::{Plan, Topology};
+use crate::{http::operator::reshaping::FOUNDED, remote::Remote};
+
+/// What a machine must be told in order to take part in a cluster that exists.
+#[derive(Serialize, Deserialize)]
+pub struct Founded {
+    pub cluster: String,
+    pub shape: Topology,
+}
+
+impl Founded {
+    pub fn extends(&self, plan: &Plan) -> bool {
+        self.cluster == plan.cluster && self.shape.layout.extends(&plan.layout)
+    }
+}
+
+/// The first answer that `is_wanted`. Every ingress is asked at once, since any may be down, paused or behind.
+pub fn ask(remote: &Remote, is_wanted: impl Fn(&Founded) -> bool) -> Option<Founded> {
+    let (sender, answers) = mpsc::channel();
+    for ingress in remote.each_ingress() {
+        let sender = sender.clone();
+        // An ingress for which no thread can be had counts as silent.
+        thread::Builder::new().spawn(move || ingress.get(FOUNDED).map(|founded| sender.send(founded).ok())).ok();
+    }
+    drop(sender);
+    answers.into_iter().find(is_wanted)
+}

@@ -1,0 +1,109 @@
+//! The `init-cluster` command: a cluster file, a secret and certificates, from a list of hosts.
+
+use std::{
+    fs::File,
+    io::Write,
+    path::{Path, PathBuf},
+};
+
+use tidewater_protocol::{Layout, ServicePlan};
+
+use crate::{
+    Counts, Error,
+    cluster::{ClusterFile, Secret, random_hex, resize},
+};
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct InitClusterArgs {
+    /// Names or addresses. Write HOST@DOMAIN for hosts that may fail together, such as those in one rack
+    #[arg(required = true, value_delimiter = ',')]
+    hosts: Vec<String>,
+    /// The file to write. The secret and the certificates go beside it
+    #[arg(long, default_value = "cluster.toml")]
+    out: PathBuf,
+    /// Shards for each service: `4`, or `orders=5,stock=4` [default: one for every two hosts, or more]
+    #[arg(long)]
+    shards: Option<Counts>,
+    /// Give services processes of their own, written like --shards [default: all share one node on each host]
+    #[arg(long)]
+    nodes: Option<Counts>,
+    /// Each host's nodes listen on the ports from this one upward
+    #[arg(long, default_value_t = 7000, value_parser = clap::value_parser!(u16).range(1..))]
+    base_port: u16,
+}
+
+impl InitClusterArgs {
+    /// Returns what to tell the operator.
+    pub fn write(&self, defaults: &[ServicePlan]) -> Result<String, Error> {
+        let spread = |service: &ServicePlan| {
+            let shards = service.shards.max(self.hosts.len().div_ceil(2));
+            ServicePlan { shards, ..service.clone() }
+        };
+        let services = resize(&defaults.iter().map(spread).collect::<Vec<_>>(), &self.shards, &self.nodes)?;
+        let domains: Vec<_> = self.machines().map(|(name, _, domain)| domain.map_or(name, Into::into)).collect();
+        let layout = Layout::plan(&domains, &services)?;
+
+        let secret_file = self.out.with_extension("secret");
+        let secret_name = secret_file.file_name().unwrap_or_default().to_string_lossy();
+        if let Some(taken) = [&self.out, &secret_file].into_iter().find(|path| path.exists()) {
+            return Err(Error::file(taken)(std::io::Error::other("it exists; remove it, or choose another --out")));
+        }
+        Secret::generate().write_new(&secret_file)?;
+        let text = self.text(&secret_name, &services);
+        File::create_new(&self.out)
+            .and_then(|mut file| file.write_all(text.as_bytes()))
+            .map_err(Error::file(&self.out))?;
+        Ok(format!(
+            "Wrote {out} ({} nodes on {} machines) and {}.\n\
+             Copy both to every machine. {}\n\
+             Then on each run: up --dir DIR --config {out} --machine NAME\n\
+             And then, on any one of them and only this once: init --dir DIR",
+            layout.nodes.len(),
+            self.hosts.len(),
+            secret_file.display(),
+            certify(&self.out)?,
+            out = self.out.display(),
+        ))
+    }
+
+    /// Each machine's name, host and failure domain.
+    fn machines(&self) -> impl Iterator<Item = (String, &str, Option<&str>)> {
+        self.hosts.iter().enumerate().map(|(number, host)| match host.split_once('@') {
+            Some((host, domain)) => (format!("m{number}"), host, Some(domain)),
+            None => (format!("m{number}"), host.as_str(), None),
+        })
+    }
+
+    fn text(&self, secret_name: &str, services: &[ServicePlan]) -> String {
+        let quoted = |text: &str| toml::Value::from(text).to_string();
+        let machine = |(name, host, domain): (String, &str, Option<&str>)| {
+            let domain = domain.map(|domain| format!(", domain = {}", quoted(domain))).unwrap_or_default();
+            format!("  {{ name = {}, host = {}{domain} }},\n", quoted(&name), quoted(host))
+        };
+        let counts = |count: fn(&ServicePlan) -> usize| -> String {
+            let counted = services.iter().filter(|service| count(service) > 0);
+            counted.map(|service| format!("{} = {}\n", quoted(&service.name), count(service))).collect()
+        };
+        format!(
+            include_str!("cluster.toml.in"),
+            id = random_hex::<6>(),
+            secret_file = quoted(secret_name),
+            certificates = quoted(&Path::new(secret_name).with_extension("certificates").to_string_lossy()),
+            base_port = self.base_port,
+            machines = self.machines().map(machine).collect::<String>(),
+            shards = counts(|service| service.shards),
+            nodes = counts(|service| service.nodes),
+        )
+    }
+}
+
+/// Returns what to tell the operator.
+pub fn certify(cluster_file: &Path) -> Result<String, Error> {
+    let file = ClusterFile::read(cluster_file)?;
+    Ok(format!(
+        "Certificates for {} machines are in {}.\n\
+         Each machine needs that folder, with authority.pem and its own two files. Keep authority.key off them.",
+        file.issue_certificates()?,
+        file.certificates().0.display(),
+    ))
+}

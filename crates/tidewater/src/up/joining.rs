@@ -1,0 +1,47 @@
+//! How a machine that is not in a founded cluster finds one: it asks the other machines of its file for their layout.
+//!
+//! That is a machine that has come back with nothing, or one that `grow` is about to add. While none of the others knows
+//! of a cluster either, the machine runs a draft, which waits for `init`.
+
+use std::{thread, time::Duration};
+
+use crate::{
+    Error,
+    cluster::{ClusterFile, Folder, Plan, Secret, Stage, peers},
+    remote::Remote,
+};
+
+/// For each ingress that is asked, so that a large cluster's machines do not swamp one another.
+const PAUSE: Duration = Duration::from_millis(50);
+
+/// The plan with the layout of a founded cluster, if it needs one and another machine has that.
+pub fn look(plan: &Plan, file: &ClusterFile, folder: &Folder, secret: &Secret) -> Result<Option<Plan>, Error> {
+    if !is_looking(plan) {
+        return Ok(None);
+    }
+    let is_news =
+        |it: &peers::Founded| if plan.stage == Stage::Draft { file.is_for(&it.cluster) } else { it.extends(plan) };
+    let Some(found) = peers::ask(&Remote::with_secret(plan, folder, secret)?, is_news) else { return Ok(None) };
+    let mut joined = plan.clone();
+    (joined.cluster, joined.stage) = (found.cluster, Stage::Founded);
+    joined.reshape(file.with_addresses(found.shape)?);
+    Ok(Some(joined))
+}
+
+/// Passes on what each [`look`] finds, until the machine has nodes in a founded cluster or `take` wants no more.
+pub fn keep_looking(file: &ClusterFile, folder: &Folder, mut take: impl FnMut(Result<Plan, Error>) -> bool) {
+    let mut pause = PAUSE;
+    loop {
+        thread::sleep(pause);
+        let (Ok(plan), Ok(secret)) = (folder.plan(), folder.secret()) else { continue };
+        if !is_looking(&plan) || look(&plan, file, folder, &secret).transpose().is_some_and(|found| !take(found)) {
+            return;
+        }
+        pause = PAUSE * plan.ingress_urls().len().max(1) as u32;
+    }
+}
+
+/// A machine with nodes of its own hears of each growth over their links.
+fn is_looking(plan: &Plan) -> bool {
+    plan.stage == Stage::Draft || plan.local_nodes().next().is_none()
+}

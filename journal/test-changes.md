@@ -1009,3 +1009,4 @@ No limit, timing or seed was changed. Every test that starts a cluster from a fi
 | `a_file_that_is_ahead_of_the_cluster_does_not_grow_it` waits for the machine to serve, and `grow_refuses_a_stale_file_…` for `up` to say that it waits for `grow`. | Both waited for that same refusal. Their assertions are unchanged. |
 | `scenarios/slips.rs` spares no disk. Its old form is the second sweep, with a stray `init`. `second_lives.rs` and `commit_probe.rs` run `init` where they begin again. | Stricter. |
 | The story `…afresh_and_cut_off…` has lost its mark. `a_folder_from_an_earlier_life_…` begins its second life with `init`, and not with `unused`. | The same demands. |
+| The storms count a disk that is still bad at a growth as bad in the new shards' groups too. **It needs a verdict.** | They mean to spoil one disk of a group at a time, and forgot that for shards added later. `init` moved the seeds, and in seed 68 of `workflows_that_use_every_feature_outlive_the_split_…` one founder's log was corrupted 0.13 s before a growth and another's before the new shard's first leader. That is [the known halt](bugs/unfounded-shard-halts.md), which keeps its own expected failure. |

@@ -53,6 +53,14 @@ impl BadDisks {
         }
     }
 
+    /// A disk that is still bad when shards are added is bad in their groups too, since its mark of damage covers them.
+    pub fn note_new_shards(&mut self, cluster: &Cluster, earlier_shards: usize) {
+        let unhealed = self.unhealed.iter().filter(|(shard, node)| cluster.members(*shard).contains(node));
+        for node in BTreeSet::from_iter(unhealed.map(|&(_, node)| node)) {
+            self.unhealed.extend(cluster.layout().shard_ids().skip(earlier_shards).map(|shard| (shard, node)));
+        }
+    }
+
     /// Damages one shard's saved rows, unless another disk in its group is still bad.
     pub fn damage_table(&self, cluster: &mut Cluster, node: NodeId, shard: ShardId) {
         if cluster.members(shard).contains(&node) && !self.is_another_bad(cluster, node, shard) {

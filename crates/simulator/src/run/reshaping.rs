@@ -65,6 +65,7 @@ impl<W: Workload> Run<W> {
             }
         }
         self.cluster.grow(&growth, first).expect("the growth is within the limits");
+        self.bad_disks.note_new_shards(&self.cluster, layout.shards.len());
     }
 
     /// A stage of a split lasts a few flushes, so neither work nor faults would often meet it by chance.

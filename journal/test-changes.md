@@ -1010,3 +1010,22 @@ No limit, timing or seed was changed. Every test that starts a cluster from a fi
 | `scenarios/slips.rs` spares no disk. Its old form is the second sweep, with a stray `init`. `second_lives.rs` and `commit_probe.rs` run `init` where they begin again. | Stricter. |
 | The story `…afresh_and_cut_off…` has lost its mark. `a_folder_from_an_earlier_life_…` begins its second life with `init`, and not with `unused`. | The same demands. |
 | The storms count a disk that is still bad at a growth as bad in the new shards' groups too. **It needs a verdict.** | They mean to spoil one disk of a group at a time, and forgot that for shards added later. `init` moved the seeds, and in seed 68 of `workflows_that_use_every_feature_outlive_the_split_…` one founder's log was corrupted 0.13 s before a growth and another's before the new shard's first leader. That is [the known halt](bugs/unfounded-shard-halts.md), which keeps its own expected failure. |
+
+## Kills by recall
+
+A kill used to end its run at once, and now [ends it when its steps are closed](recalls.md). The leases are deleted. All are in `scenarios/late_calls.rs` unless a file is named.
+
+| test | change | why |
+|---|---|---|
+| `nor_by_a_leader_that_was_stopped_and_replaced`, now `a_leader_that_was_stopped_and_replaced_calls_in_vain_after_a_kill` | Its mark is off. It demands that the late call arrives and is refused, where it demanded that none arrives. | Nothing can keep a stopped process from sending. `resolve` is the fence. |
+| `nor_is_a_call_made_that_was_past_its_last_check`, now `a_kill_does_not_end_its_run_before_a_call_that_is_about_to_leave` | Its mark is off. It demands that the run does not end before the call, and says that it happened. | The same. |
+| `nor_does_a_shard_that_was_itself_stopped…`, `nor_for_a_step_that_it_had_not_read_yet`, `nor_after_a_stop_of_a_few_seconds`, `nor_if_the_kill_is_answered_by…` (two), `nor_by_such_a_shard_when…`, now five tests that begin `a_kill_waits_for_a_stopped_shard…` or `a_kill_goes_on_waiting…` | They demanded no call after the kill's answer. They demand that the run does not end while the shard is away, and that its ending is true. | A stopped shard may call before it hears. The promise is now about the run's end. |
+| `nor_by_a_shard_that_was_split_from_the_caller…`, `nor_on_the_word_of…` (two), `control_it_calls_if_that_kill_is_rolled_back` | Renamed, and they still count the same calls. The step is kept from its shard until that has been recalled, where the lease used to hold it there. | The lease is gone. |
+| The three tests of `calls_after_a_kill` | The first two run with a kill and with `Abandon`; the control with `Abandon`. | Stricter. Only abandoning relies on the news that the control brings. |
+| `a_kill_waits_for_no_stopped_shard_that_could_not_call`, now `abandoning_waits_for_no_stopped_shard`; `news_of_a_kill_that_was_lost…`; `dead_outside::neither_a_retry_nor_a_late_copy…` | `Abandon` for `Kill`. | That is the old kill. A new test has a kill that need not wait. |
+| `a_kill_does_not_wait_for_those_of_other_runs…`, `a_new_leader_holds_up_no_kill…`, the two of `split_behind_dead_outside::kill_during_a_freeze` | The kill is answered `Done`. The last three also wait for the end, and the first of those releases its held call. The limits are the same. | The answer has changed. |
+| `a_call_that_waits_for_its_silent_home_is_not_closed_by_a_crash`, renamed; `a_home_whose_answers_are_very_slow…` | The call is made while the home is silent, and the caller never hands over. | Stricter: calls no longer wait for their homes. |
+| Five of `features/killing.rs`, and `dead_outside::a_kill_ends_what_cancelling_cannot…` | The expected words are the new lists. The last kills and then abandons. | They say more. |
+| Skylark's `a_checkout_that_is_killed_after_its_charge…`; the story `a_killed_checkout_is_not_charged_a_minute_later` | The kill answers 202 until the gateway or the shard is back. The demands are kept, and the ending is checked. | The same. |
+| The generated workload, and `features/workload.rs` | Some of their kills abandon. | For the new checker, `true_kills`. |
+| `reshaping.rs`, `assert_no_harm_was_done` | A `resolve` is no harm if its run was killed. | A kill closes calls on purpose. For any other run it still is. |

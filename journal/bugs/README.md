@@ -31,7 +31,6 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [Code that hung while it held the lock of the log was never blamed](hang-with-the-log-locked.md) |
 | Hang | [In a shortage of memory, runs that race two children could wait for ever](race-in-a-shortage.md) |
 | Hang | [After a slow spell of the outside, a home let in one workflow at a time](shut-window.md) |
-| Broken promise | [A killed run's card was charged ten minutes after the kill](call-after-kill.md) |
 | Broken promise | [A cold start is refused with room to spare, if the outside takes seconds to answer](cold-start-refused.md) |
 | Broken promise | [Crashes can fail more than one checkout in a hundred as `payment_unresolved`](crashes-leave-many-unresolved.md) |
 | Broken promise | [A leader whose steps were sometimes slow never gave way, however unwell its node](excused-for-everything.md) |
@@ -226,6 +225,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [No backup could be made once one row passed 10 MiB](backup-of-large-row.md) |
 | Broken promise | [The checks of a bad link missed their time limits on a crowded host](bad-link-on-a-crowded-host.md) |
 | Broken promise | [One unreadable sector in a table restarted the whole node for ever](bad-sector.md) |
+| Broken promise | [A killed run's card was charged ten minutes after the kill](call-after-kill.md) |
 | Broken promise | [A slow outside call was blamed for a crash on any thread of its node](call-blamed-for-any-crash.md) |
 | Broken promise | [The simulator failed an upgrade that added a field to a step's input](checkers-refuse-new-field.md) |
 | Broken promise | [Ctrl-C on a machine's `up` was a crash, and failed checkouts](ctrl-c.md) |

@@ -1,6 +1,9 @@
 # A killed run's card was charged ten minutes after the kill
 
-**Partly mended.** Broken promise.
+**Mended.** Broken promise.
+
+A kill now [recalls its steps](../recalls.md), and ends the run only once they are closed. The leases that this page describes are deleted, and
+the two cases that they left pass. Telling every shard remains, for `--abandon`.
 
 ## How it showed
 
@@ -10,7 +13,7 @@ A run was stuck behind a stopped shard, and an operator killed it. When the shar
 
 Nothing told a service of a kill. It heard only from a later chain of the same home, or by asking about a settled dedup record.
 
-## Fix
+## The first fix
 
 The home logs the kill. Once the run's end has settled, it sends every shard a low watermark that passes the run, each second, until that
 shard says that it has saved it. Then it logs that all have. A new leader of the home goes on from the log.
@@ -43,7 +46,7 @@ This only puts calls off, so none is made twice. But a crash closes a call that 
 has saved the news, or that word is 8 s old. So a run that has long been stuck is answered at once, as is one whose shards are well. For a paused run, and for
 kills that an earlier leader has left untold, all shards count, from that moment. The run's outcome can be read before this, and lists the steps as in doubt.
 
-## What is left
+## What that left
 
 A call that has passed its check can wait in its process, which may be stopped, or have a queue for a slow outside. Nothing closes that. A process that is stopped between its last check
 and its write cannot know, and the home cannot tell it from one that is dead. So either a kill waits for ever for a dead process, or that write can follow it.
@@ -58,9 +61,9 @@ intents too, so a request timed out while a machine was added and another draine
 
 ## Test
 
-`scenarios/late_calls.rs`, down to `news_of_a_kill_that_was_lost_…`.
+`scenarios/late_calls.rs`, down to `news_of_a_kill_that_was_lost_…`, and `features/recalls.rs`.
 
-## Cost
+## What the first fix cost
 
 One entry in every shard for a kill, or for a second's kills. Four new messages, two new items in the log, a new field in the head, and four bytes
 in each chain. A step that was first sent over 4 s ago waits for a round trip and a flush, and makes no call while its home is stopped.

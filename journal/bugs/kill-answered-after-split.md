@@ -1,6 +1,6 @@
 # A kill was answered too soon if a shard was split just then, and a call followed
 
-**Mended.** Broken promise.
+**Mended.** Broken promise. The code that caused it has since been [deleted](../recalls.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # In a stream of kills, none was answered
 
-**Mended.** Hang.
+**Mended.** Hang. The code that caused it has since been [deleted](../recalls.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Behind a very slow home, a shard that makes calls handed over its lead again and again
 
-**Mended.** Hang.
+**Mended.** Hang. The code that caused it has since been [deleted](../recalls.md).
 
 ## How it showed
 

@@ -26,13 +26,13 @@ pub enum Class {
 
 impl Message {
     pub fn class(&self) -> Class {
-        use LeaderMessage::{AskKills, Kills, KillsAnswered, Order, Register, Status, Testimony, Watch};
+        use LeaderMessage::{Kills, Order, Recall, Register, Status, Testimony, Watch};
         match self {
             Message::ForLeader { message: Watch(_) | Status(_) | Order(_) | Register(_), .. } => Class::Urgent,
             // A call is closed if this is late, and the open calls bound it. It may hold a large answer, though.
             Message::ForLeader { message: Testimony(_), .. } => Class::Log,
             // It must pass the chains that it is to stop.
-            Message::ForLeader { message: Kills(_) | AskKills(_) | KillsAnswered(_), .. } => Class::Log,
+            Message::ForLeader { message: Kills(_) | Recall(_), .. } => Class::Log,
             Message::ForLeader { .. } | Message::Response { .. } => Class::Work,
             Message::ForReplica { message, .. } => match message {
                 ReplicaMessage::Raft(raft) if raft.kind == RaftKind::Append => Class::Log,

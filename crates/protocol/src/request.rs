@@ -163,8 +163,11 @@ pub enum RunOrder {
     Cancel,
     /// Replays a paused workflow.
     Resume,
-    /// Ends a workflow in any state, and undoes nothing. Answers `Ended`, with a failure that says what is left.
+    /// Stops a workflow in any state, and undoes nothing. It ends once its steps under way are closed, with a failure that
+    /// says what became of each. Answers `Ended` if it had none, and otherwise `Done`.
     Kill,
+    /// Kills it and ends it at once, though a step under way may still happen. Answers `Ended`.
+    Abandon,
     /// Answers `Runs`, with this one and its journal.
     Describe,
 }
@@ -203,6 +206,7 @@ pub struct RunReport {
 pub enum RunState {
     Running { waiting_for: Vec<String>, is_cancelled: bool },
     Paused { why: String },
+    Killing { waiting_for: Vec<String> },
     Ended { failure: Option<Failure> },
 }
 

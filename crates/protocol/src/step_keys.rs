@@ -37,6 +37,15 @@ impl KeysBuilder {
 }
 
 impl Keys {
+    /// For a chain of one step.
+    pub fn single(key: &str) -> Keys {
+        Keys(codec::encode(&key))
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &str> {
+        codec::decode_all(&self.0).map_while(Result::ok)
+    }
+
     /// The key of the next step.
     pub fn first(&self) -> &str {
         codec::take(&mut &self.0[..]).unwrap_or_default()

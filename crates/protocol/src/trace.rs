@@ -81,8 +81,10 @@ pub enum Cause {
         position: u32,
         outcome: Outcome,
     },
-    /// New code found the journal complete, or an operator killed the run.
+    /// New code found the journal complete, or a kill ended the run.
     Replay,
+    /// An operator killed the run while it had steps under way.
+    Kill,
 }
 
 impl Cause {

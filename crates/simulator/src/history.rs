@@ -1,6 +1,6 @@
 //! Everything that was seen of a run, in the order in which it happened. The checkers read nothing else.
 
-use tidewater_protocol::{Event, Micros, NodeId, OutsideCall, Point, Request, Response};
+use tidewater_protocol::{Event, Micros, NodeId, OutsideCall, Point, Request, Response, StepId};
 
 /// A place in a [`History`]. Of two moments, the smaller came first, even within one microsecond.
 pub type Moment = usize;
@@ -36,6 +36,8 @@ pub enum Observation {
     },
     /// A call left for the outside.
     CalledOutside(OutsideCall),
+    /// This step's call, or a `resolve` of it, arrived there. Its node is the one that it left.
+    ReachedOutside(StepId),
 }
 
 /// An observation, with its time and place.

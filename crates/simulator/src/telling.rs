@@ -21,6 +21,7 @@ impl Display for Observation {
             Observation::Asked { ticket, request } => write!(out, "is asked {}: {request:?}", ticket.0),
             Observation::Answered { ticket, response } => write!(out, "answers {}: {response:?}", ticket.0),
             Observation::CalledOutside(call) => write!(out, "goes outside: {:?} {:?}", call.kind, call.input),
+            Observation::ReachedOutside(step) => write!(out, "is heard outside about step {}", Brief(step)),
         }
     }
 }
@@ -50,6 +51,7 @@ impl Display for Brief<&Action> {
                     Cause::Adoption { by, .. } => write!(out, "is started by step {}", Brief(by))?,
                     Cause::Occurrence(occurrence) => write!(out, "gets {occurrence}")?,
                     Cause::Replay => write!(out, "is replayed")?,
+                    Cause::Kill => write!(out, "is killed")?,
                 }
                 sent.iter().try_for_each(|(position, _)| write!(out, ", sends step {position}"))?;
                 ending.iter().try_for_each(|ending| write!(out, ", ends: {}", Brief(ending)))

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Event, Growth, Layout, MILLISECOND, Micros, NodeId, OutsideKind, SECOND, ServicePlan, Settings, ShardId,
-    ShardRequest, SplitStage, Trace,
+    Action, Cause, Event, Growth, Layout, MILLISECOND, Micros, NodeId, OutsideKind, SECOND, ServicePlan, Settings,
+    ShardId, ShardRequest, SplitStage, Trace,
 };
 use tidewater_simulator::{
     Blueprint, Cluster, Conditions, Dice, Observation, Request, Reshaped, Response, Workload, check,
@@ -69,11 +69,18 @@ impl Busy {
         self.workload.audit(&mut self.cluster, &endings).unwrap();
         assert_eq!(check(&mut self.cluster), []);
         assert_eq!(self.cluster.coverage.count("action lost"), 0);
+        let killed = |(_, event): (_, &Event)| {
+            let Event::Trace(Trace::Acted { action, .. }) = event else { return None };
+            if let Action::Advance { run, cause: Cause::Kill, .. } = **action { Some(run) } else { None }
+        };
+        let killed: Vec<_> = self.cluster.history().events(0).filter_map(killed).collect();
         for sighting in self.cluster.history().iter() {
             let is_harm = match &sighting.observation {
                 Observation::Reported(Event::Trace(Trace::Discarded { .. })) => true,
                 Observation::Answered { response, .. } => matches!(response, Response::Unavailable(_)),
-                Observation::CalledOutside(call) => call.kind == OutsideKind::Resolve,
+                Observation::CalledOutside(call) => {
+                    call.kind == OutsideKind::Resolve && !killed.contains(&call.step.run)
+                }
                 _ => false,
             };
             assert!(!is_harm, "{sighting:?}");

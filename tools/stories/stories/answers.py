@@ -109,11 +109,14 @@ def a_killed_checkout_is_not_charged_a_minute_later(is_control):
     shop.send(signal.SIGSTOP, *followers)
     need("the checkout to start", lambda: shop.ask_any("PUT", "/v1/checkouts/stuck", order("stuck"), headers=at_once)[0] == 202)
     time.sleep(2)
-    shop.command("workflows", "kill", "checkout/checkout", "stuck")
+    first = shop.command("workflows", "kill", "checkout/checkout", "stuck", must=False)
+    demand(first.returncode == 1 and "waits to close" in first.stdout, "the kill did not wait for the car shard")
     time.sleep(60)
     need("a charge that waits for the car shard", lambda: not gateway.charges("stuck"), seconds=0)
     shop.send(signal.SIGCONT, *followers)
     demand(not within(8, lambda: gateway.charges("stuck")), "the card was charged a minute after the kill was answered")
+    ending = shop.command("workflows", "kill", "checkout/checkout", "stuck").stdout
+    demand("`payment/charge`" in ending.partition("Did not happen")[2], "the ending does not rule the charge out")
 
 
 @story(seconds=170)

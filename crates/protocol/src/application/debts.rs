@@ -101,6 +101,11 @@ impl Debts {
         })
     }
 
+    /// Each undo that has been sent and is not back, with its own position.
+    pub fn under_way(&self) -> impl Iterator<Item = (u32, HandlerId)> {
+        self.sent.iter().map(|(&position, debt)| (position, debt.undo.hop.handler))
+    }
+
     pub(super) fn name(&mut self, undo: Target, input: Bytes, position: u32) {
         self.owed.push(Debt { naming: Some(Naming { number: self.named, position }), ..Debt::new(undo, input) });
         self.named += 1;

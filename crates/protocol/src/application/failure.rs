@@ -99,6 +99,11 @@ impl Failure {
         Failure { reason, keeps_writes: false, kind: Kind::Killed }
     }
 
+    /// The outcome of a step that was closed before it ran. No workflow's code sees it.
+    pub(crate) fn recalled() -> Failure {
+        Failure::killed("its run was killed before it ran".into())
+    }
+
     pub(crate) fn over_limit(reason: impl Into<String>) -> Failure {
         Failure { kind: Kind::OverLimit, ..Failure::new(reason) }
     }

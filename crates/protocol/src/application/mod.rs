@@ -31,7 +31,6 @@ pub(crate) use branch::Relation;
 pub use call_queue::{CallQueue, queued};
 pub use chain::{Chain, Step};
 pub use child::{ChildStep, Purpose};
-pub(crate) use debts::Debts;
 pub(crate) use effect::CallLimits;
 pub use effect::{Effect, Idempotent, Outside, Unclear};
 pub use failure::Failure;

@@ -237,6 +237,10 @@ impl Application {
     }
 
     /// `None` if this build lacks it.
+    pub(crate) fn service_of(&self, id: HandlerId) -> Option<&str> {
+        self.registered.get(&id).map(|found| found.service)
+    }
+
     pub(crate) fn kind_of(&self, id: HandlerId) -> Option<StepKind> {
         self.registered.get(&id).map(|found| found.kind)
     }

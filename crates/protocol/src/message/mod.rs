@@ -24,14 +24,14 @@ use crate::{
     Failure, HandlerId, Layout, Micros, NodeId, Point, Response, RunId, ShardId, ShardRequest, Slot, StepId, ThreadId,
     backup::{Ancestors, Terms},
     codec,
-    state_machine::Doubt,
+    state_machine::{Doubt, Start},
 };
 pub use crate::{
     detour::Parcel,
     health::{Ping, Pong},
     log::{Entry, EntryId, Members, Payload},
     quarantine::Verdicts,
-    shard::{KillsAnswer, Question, Round, SplitMessage, Unsupported},
+    shard::{Recall, Recalled, Round, SplitMessage, Unsupported},
     speculation::{ShardDescriptor, Tag},
     step_keys::Keys,
     tallies::ActionCount,
@@ -145,15 +145,15 @@ pub enum LeaderMessage {
     Register(Box<Registration>),
     /// About an intent that an earlier leader logged.
     Testimony(Box<(IntentId, Testimony)>),
-    /// From a home, to every shard: a low watermark that passes the runs that were killed there.
+    /// From a home, to every shard: a low watermark that passes the runs that were abandoned there.
     Kills(Box<(Round, LowWatermark)>),
     KillsHeard {
         round: Round,
         by: ShardId,
     },
-    /// From a shard whose word of this home is too old to call on.
-    AskKills(Question),
-    KillsAnswered(Box<KillsAnswer>),
+    /// From the home of a killed run, to the shard of a step that was under way.
+    Recall(Recall),
+    Recalled(Box<Recalled>),
 }
 
 /// The point, and all before it in its incarnation, is durable.
@@ -201,18 +201,39 @@ pub struct Handoff {
     pub watermark: RunId,
     /// How often the workflow has sent this chain before without an answer.
     pub resends: u8,
-    /// When its leader first sent it, in milliseconds of the home's wall clock and wrapping around. Its run was live then.
-    #[serde(with = "postcard::fixint::le")]
-    pub sent: u32,
     /// When it reached the leader that has it, by that node's clock. An effect's deadline counts from then.
     #[serde(skip)]
     pub arrived: Micros,
     /// Its step has been run here, and had to wait for stale work.
     #[serde(skip)]
     pub has_waited: bool,
+    /// Its run has been killed, so its step may only be closed.
+    #[serde(skip)]
+    pub is_recalled: bool,
+    /// It stands for a step of a paused run, whose key is not known.
+    #[serde(skip)]
+    pub lacks_key: bool,
 }
 
 impl Handoff {
+    /// A chain that is leaving its home.
+    pub fn new(trail: Trail, (ahead, keys): (Hops, Keys), input: Bytes, watermark: RunId) -> Handoff {
+        Handoff {
+            trail,
+            ahead,
+            keys,
+            done: 0,
+            bytes_handed_on: 0,
+            input,
+            watermark,
+            resends: 0,
+            arrived: 0,
+            has_waited: false,
+            is_recalled: false,
+            lacks_key: false,
+        }
+    }
+
     pub fn step(&self) -> StepId {
         StepId { run: self.trail.run, position: self.trail.position.wrapping_add(self.done) }
     }
@@ -280,6 +301,30 @@ pub struct Trail {
     pub sent_at: u32,
     /// How long it has waited for outside calls since.
     pub outside: u32,
+}
+
+impl Trail {
+    /// For a chain that depends on nothing, and whose next barrier is its home's.
+    pub(crate) fn new(run: RunId, position: u32, start: &Start, action_count: ActionCount) -> Trail {
+        Trail {
+            run,
+            position,
+            tag: Tag::default(),
+            previous: run.home,
+            action_count,
+            listener: run.home,
+            announced: false,
+            tier: start.tier,
+            goes_first: false,
+            doubt: start.doubt.of_chain(position, false),
+            terms: Terms::default(),
+            ancestors: Ancestors::default(),
+            attempt: 0,
+            discarded: 0,
+            sent_at: 0,
+            outside: 0,
+        }
+    }
 }
 
 impl Message {
@@ -350,7 +395,7 @@ impl LeaderMessage {
             named.chain([trail.run.home, trail.previous, trail.listener]).all(|shard| layout.has_shard(shard))
         };
         match self {
-            LeaderMessage::Chain(chain) => {
+            LeaderMessage::Chain(chain) | LeaderMessage::Recall(Recall { chain, .. }) => {
                 trail_fits(&chain.trail)
                     && chain.watermark.home == chain.trail.run.home
                     && chain.ahead.last().is_some_and(|hop| hop.shard == to)
@@ -370,10 +415,7 @@ impl LeaderMessage {
             LeaderMessage::Status(status) => status.fits(layout),
             LeaderMessage::Testimony(_) | LeaderMessage::KillsHeard { .. } => true,
             LeaderMessage::Kills(kills) => layout.has_shard(kills.1.below.home),
-            LeaderMessage::AskKills(question) => layout.has_shard(question.asker),
-            LeaderMessage::KillsAnswered(answer) => {
-                answer.kills.as_ref().is_none_or(|it| layout.has_shard(it.below.home))
-            }
+            LeaderMessage::Recalled(answer) => answer.ask_also.iter().all(|&shard| layout.has_shard(shard)),
             LeaderMessage::Order(order) => order.fits(layout),
             LeaderMessage::Register(registration) => registration.descriptor.fits(layout),
         }

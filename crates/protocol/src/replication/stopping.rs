@@ -3,7 +3,6 @@
 //! What a leader knows of its calls dies with its process, and when every machine stops there is nobody to tell. So one
 //! that sees a stop coming, its own or its quorum's, withdraws the calls that it has not made, and says so in its log.
 //! So does one whose followers have all fallen silent: it may crash before it has a successor.
-//! And so does one whose calls wait for a silent home, since a crash at any time in that wait would close them.
 
 use super::Replica;
 use crate::{HealthFault, NodeId, context::Context};
@@ -33,10 +32,7 @@ impl Replica {
 
     /// Without its followers it would soon be deposed, and could log nothing by the time that its own turn came.
     pub(super) fn mind_stops(&mut self, context: &Context) {
-        // Only a successor can make a call that was withdrawn, so a lone replica goes on waiting.
-        let is_stranded = self.leading.as_ref().is_some_and(|leader| leader.has_stranded_calls(context))
-            && self.other_voters(context).next().is_some();
-        if context.is_leaving || self.is_deserted(context) || is_stranded {
+        if context.is_leaving || self.is_deserted(context) {
             self.withdraw_calls(context);
         } else if self.leader().is_some_and(|leader| !leader.try_to_go_on_calling()) {
             let staying = self.successors(context.id, context).into_iter().filter(|&it| !is_stopping(it, context));

@@ -1,19 +1,14 @@
-//! Telling every shard that a run was killed.
+//! Telling every shard that a run was abandoned.
 //!
-//! Any other run ends with no chain under way, so nothing hangs on when a service hears of it. A killed one may have a
-//! chain stuck anywhere, for any time. Its home therefore keeps the kill in its log until every shard has saved a low
+//! Any other run ends with no chain under way, so nothing hangs on when a service hears of it. An abandoned one may have
+//! a chain stuck anywhere, for any time. Its home therefore keeps the kill in its log until every shard has saved a low
 //! watermark that passes it.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{
-    effects::{KillsAnswer, Question},
-    executor::Executor,
-    watermarks::log_if_higher,
-    workflows::Workflows,
-};
+use super::{executor::Executor, watermarks::log_if_higher, workflows::Workflows};
 use crate::{
     Incarnation, Message, Micros, RunId, SECOND, ShardId,
     context::Context,
@@ -56,19 +51,11 @@ impl Kills {
         }
     }
 
-    pub fn note_heard(
-        &mut self,
-        (round, by): (Round, ShardId),
-        workflows: &mut Workflows,
-        executor: &mut Executor,
-        context: &mut Context,
-    ) {
+    pub fn note_heard(&mut self, (round, by): (Round, ShardId), executor: &mut Executor, context: &mut Context) {
         if round != self.round || self.layout_version != context.layout.version || !self.unheard.remove(&by) {
             return;
         }
-        workflows.kill_replies.note_heard(by, &self.runs, context);
         if self.unheard.is_empty() {
-            workflows.kill_replies.note_all_heard(&self.runs, context);
             executor.log(Item::KillsHeard(std::mem::take(&mut self.runs)), context);
             self.due = 0;
         }
@@ -78,16 +65,6 @@ impl Kills {
 /// Until its end has settled, a kill may be rolled back.
 fn untold(workflows: &Workflows, executor: &Executor) -> Vec<RunId> {
     executor.head().killed.iter().copied().filter(|&run| !workflows.is_live(run)).collect()
-}
-
-/// The answer waits for an entry to be saved, or a leader that has been replaced would miss its successor's kills.
-pub fn answer(question: Question, workflows: &mut Workflows, executor: &mut Executor, context: &mut Context) {
-    workflows.kill_replies.note_vouched(question.asker, context);
-    let kills = untold(workflows, executor).last().map(|&last| workflows.watermark_through(last));
-    let unsettled = executor.head().killed.iter().copied().filter(|&run| workflows.is_ending(run)).collect();
-    let answer = KillsAnswer { home: executor.shard(), question, kills, unsettled };
-    let (shard, message) = (question.asker, LeaderMessage::KillsAnswered(Box::new(answer)));
-    executor.send_once_saved(context.leader_of(shard), Message::ForLeader { shard, sender: None, message }, context);
 }
 
 /// In any shard. From this moment it runs no step of those runs, and makes none of their calls.

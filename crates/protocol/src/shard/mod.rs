@@ -8,7 +8,8 @@
 //! | [`leader`] | the parts below, and the work that is held back | all of them, by dispatching | |
 //! | [`split`] | the open slots, and a copy under way | executor, workflows, effects | |
 //! | [`watermarks`] | those heard and not logged yet | executor | effects |
-//! | [`kills`] | who has yet to hear of them | executor | workflows |
+//! | [`kills`] | who has yet to hear of abandoned runs | executor | workflows |
+//! | [`recall`] | nothing | executor, effects | split, workflows |
 //! | [`backup`] | a hold, and a capture | executor | |
 //! | [`workflows`] | the live runs, their alarms, the shard's age, their [`admission`] | executor | |
 //! | [`effects`] | the open outside calls, and their backlog | executor | |
@@ -22,19 +23,20 @@ mod batch;
 mod chain;
 mod effects;
 mod executor;
-mod kill_replies;
 mod kills;
 mod leader;
 mod queue;
+mod recall;
 mod split;
 mod watermarks;
 mod workflows;
 
 pub use self::{
-    effects::{KillsAnswer, PastCalls, Question},
+    effects::PastCalls,
     executor::ResultBytes,
     kills::Round,
     leader::Leader,
+    recall::{Recall, Recalled},
     split::SplitMessage,
     workflows::Unsupported,
 };

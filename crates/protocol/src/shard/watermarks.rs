@@ -71,7 +71,7 @@ impl Watermarks {
         }
         self.last_look = context.now;
         let before = std::mem::take(&mut self.oldest);
-        // A step that waits for room has no dedup record yet. If its run is killed, it must not make its call hours
+        // A step that waits for room has no dedup record yet. If its run is abandoned, it must not make its call hours
         // later.
         let waiting = effects.waiting_runs();
         for home in context.layout.shard_ids() {

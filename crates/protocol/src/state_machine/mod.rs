@@ -7,8 +7,10 @@
 //! - [`record`] is what the log holds. An action is [`undecided`], and [`numbered`], until its verdict.
 //! - [`rows`] holds what has settled.
 //! - A [`LowWatermark`] says which runs are over, and a [`step_digest`] which steps a run has asked for.
+//! - A [`kill`] is the last line of a run's journal.
 //! - [`share`] says which keys are this shard's.
 
+mod kill;
 mod numbered;
 mod record;
 mod rows;
@@ -19,6 +21,7 @@ mod undecided;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+pub use kill::{Address, Kill, UndosLeft};
 use numbered::Numbered;
 pub use record::{
     Aging, Caller, DedupRecord, Doubt, EndedRun, Ending, GivenInput, Item, Items, Origin, Record, Start, Write, Writes,
@@ -83,7 +86,7 @@ pub struct Head {
     pub discarded: BTreeMap<RunId, u64>,
     /// This shard's own runs, as far as they are settled.
     pub runs: BTreeMap<RunId, SavedRun>,
-    /// Those that were killed, until every shard has heard.
+    /// Those that were abandoned, until every shard has heard.
     pub killed: BTreeSet<RunId>,
     pub aging: Aging,
     pub share: Share,
@@ -262,10 +265,11 @@ impl StateMachine {
                 | Write::Occurred(_)
                 | Write::Chain { .. }
                 | Write::Met(_)
+                | Write::Killed(_)
                 | Write::Asked(_)
                 | Write::End(_)
                     if !self.head.runs.contains_key(&run()?) => {}
-                Write::Journal { .. } | Write::Occurred(_) | Write::Chain { .. } | Write::Met(_) => {
+                Write::Journal { .. } | Write::Occurred(_) | Write::Chain { .. } | Write::Met(_) | Write::Killed(_) => {
                     self.saved_run(run()?).journal.extend_from_slice(encoded)
                 }
                 Write::Asked(step_digest) => self.saved_run(run()?).step_digest = step_digest,

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{LowWatermark, ShareChange, StepDigest};
+use super::{Kill, LowWatermark, ShareChange, StepDigest};
 use crate::{
     Failure, HandlerId, Micros, NodeId, Occurrence, Outcome, Point, RunId, SECOND, Settings, ShardId, Slot, StepId,
     application::StepKind,
@@ -31,7 +31,7 @@ pub enum Item<'a> {
     Share(Box<ShareChange>),
     /// The calls of these intents have not been made, and never will be.
     NeverCalled(Vec<IntentId>),
-    /// Every shard must be told when this run is over.
+    /// The run was abandoned with steps under way, so every shard must be told when it is over.
     Killed(RunId),
     KillsHeard(Vec<RunId>),
 }
@@ -85,7 +85,14 @@ impl Record {
     pub fn advances_run(&self) -> bool {
         matches!(
             self.writes.first(),
-            Some(Write::Start(_) | Write::Journal { .. } | Write::Occurred(_) | Write::Asked(_) | Write::End(_))
+            Some(
+                Write::Start(_)
+                    | Write::Journal { .. }
+                    | Write::Occurred(_)
+                    | Write::Asked(_)
+                    | Write::Killed(_)
+                    | Write::End(_)
+            )
         )
     }
 }
@@ -150,6 +157,7 @@ pub enum Write<B = Bytes> {
     },
     /// Follows the result of a chain that has come upon calls that a restore had listed.
     Met(Box<Met>),
+    Killed(Box<Kill>),
 }
 
 /// What a journal keeps of a chain's first input.

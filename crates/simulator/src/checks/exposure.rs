@@ -107,7 +107,7 @@ fn carries_out(act: &Act, order: &RunOrder) -> bool {
         (RunOrder::Signal { name, id, .. }, Cause::Occurrence(Occurrence::Signal { name: kind, id: taken, .. })) => {
             (name, id) == (kind, taken)
         }
-        (RunOrder::Cancel, Cause::Occurrence(Occurrence::Cancelled { .. })) => true,
+        (RunOrder::Cancel, Cause::Occurrence(Occurrence::Cancelled { .. })) | (RunOrder::Kill, Cause::Kill) => true,
         _ => false,
     }
 }

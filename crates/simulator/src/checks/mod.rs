@@ -17,6 +17,7 @@ mod refusals;
 mod replay;
 mod saved_stays_saved;
 mod tally;
+mod true_kills;
 
 use std::fmt;
 
@@ -71,9 +72,10 @@ impl fmt::Display for Violation {
 /// An error describes the first breach found.
 type Checker = fn(&Evidence) -> Result<(), String>;
 
-const CHECKERS: [(Promise, Checker); 9] = [
+const CHECKERS: [(Promise, Checker); 10] = [
     (Promise::NeverUndone, never_undone::check),
     (Promise::FinishesOnce, finishes_once::check),
+    (Promise::FinishesOnce, true_kills::check),
     (Promise::NoOrphanSurvives, no_orphan_survives::check),
     (Promise::SavedStaysSaved, saved_stays_saved::check),
     (Promise::NothingEarly, nothing_early::check),

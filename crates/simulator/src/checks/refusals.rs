@@ -46,7 +46,10 @@ fn carries_out(act: &Act, request: &Request) -> bool {
                 Cause::Occurrence(Occurrence::Signal { name: kind, id: taken, .. }),
             ) => (name, id) == (kind, taken),
             (RunOrder::Cancel, Cause::Occurrence(Occurrence::Cancelled { by: None })) => true,
-            (RunOrder::Kill, Cause::Replay) => matches!(ending, Some(Err(failure)) if failure.is_killed()),
+            (RunOrder::Kill, Cause::Kill) => true,
+            (RunOrder::Kill | RunOrder::Abandon, Cause::Replay) => {
+                matches!(ending, Some(Err(failure)) if failure.is_killed())
+            }
             _ => false,
         },
         _ => false,

@@ -3,7 +3,10 @@
 use rustc_hash::FxHashSet;
 use tidewater_protocol::{Action, Awaitable, Cause, Event, Occurrence, OutsideKind, Response, SplitStage};
 
-use super::evidence::{Act, Evidence, Verdict};
+use super::{
+    evidence::{Act, Evidence, Verdict},
+    true_kills::{DID_NOT_HAPPEN, FAILED, HAPPENED, MAY_STILL_HAPPEN, ending_of_a_kill, verdicts_in},
+};
 use crate::{Coverage, Observation};
 
 pub(super) fn tally(evidence: &Evidence) -> Coverage {
@@ -44,6 +47,18 @@ pub(super) fn tally(evidence: &Evidence) -> Coverage {
 
 fn tally_act(act: &Act, evidence: &Evidence, coverage: &mut Coverage) {
     coverage.mark("action");
+    for verdict in ending_of_a_kill(act).into_iter().flat_map(|reason| verdicts_in(reason).into_values()) {
+        coverage.mark(match verdict {
+            HAPPENED | FAILED => "killed run's step had run",
+            DID_NOT_HAPPEN => "killed run's step had not run",
+            MAY_STILL_HAPPEN => "killed run's step left open",
+            _ => "killed run's step in doubt",
+        });
+    }
+    coverage.add(
+        "kill with steps to recall",
+        usize::from(matches!(act.action(), Some(Action::Advance { cause: Cause::Kill, .. }))),
+    );
     if let Some(Action::Advance { cause, .. }) = act.action()
         && (act.is_lost || act.was(Verdict::Discarded))
     {
@@ -53,6 +68,7 @@ fn tally_act(act: &Act, evidence: &Evidence, coverage: &mut Coverage) {
             Cause::Occurrence(Occurrence::Granted { .. }) => "time or randomness undone",
             Cause::Occurrence(Occurrence::Signal { .. }) => "signal undone",
             Cause::Occurrence(Occurrence::Cancelled { .. }) => "cancellation undone",
+            Cause::Kill => "kill undone",
             _ => "other workflow action undone",
         });
     }

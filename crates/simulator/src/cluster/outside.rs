@@ -8,6 +8,7 @@ use std::{
 use tidewater_protocol::{Input, MILLISECOND, Micros, NodeId, OutsideCall, SECOND};
 
 use super::{BootId, Cluster, Due};
+use crate::Observation;
 
 /// How long a caller waits for an answer that never comes.
 const GIVE_UP_AFTER: Micros = 400 * MILLISECOND;
@@ -17,6 +18,7 @@ const LATEST_CALL: Micros = 3 * SECOND;
 
 pub(super) struct CallUnderWay {
     call: OutsideCall,
+    from: NodeId,
     /// Who waits for the answer, and under which ticket.
     caller: Option<(BootId, u64)>,
     left: Micros,
@@ -41,7 +43,7 @@ impl Cluster {
     }
 
     pub(super) fn call_outside(&mut self, boot_id: BootId, ticket: u64, call: OutsideCall) {
-        let awaited = CallUnderWay { call, caller: Some((boot_id, ticket)), left: self.now };
+        let awaited = CallUnderWay { call, from: boot_id.node, caller: Some((boot_id, ticket)), left: self.now };
         if let Some(held) = &mut self.host_mut(boot_id.node).held_calls {
             held.push(awaited);
         } else if self.dice.chance(self.conditions.outside_trouble) {
@@ -58,7 +60,8 @@ impl Cluster {
         }
     }
 
-    pub(super) fn arrive_outside(&mut self, CallUnderWay { call, caller, left }: CallUnderWay) {
+    pub(super) fn arrive_outside(&mut self, CallUnderWay { call, from, caller, left }: CallUnderWay) {
+        self.observe(from, Observation::ReachedOutside(call.step));
         let dropped_at = left.saturating_add(call.time_limit.as_micros().try_into().unwrap_or(Micros::MAX));
         let answering = pin!(self.application.call_outside(call));
         let Poll::Ready(answer) = answering.poll(&mut Context::from_waker(Waker::noop())) else {

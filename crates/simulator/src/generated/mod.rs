@@ -54,7 +54,8 @@ impl Workload for Generated {
             let table = if dice.chance(0.8) { &VALUES } else { &OWN_VALUES };
             return Request::Shard(shard, ShardRequest::Scan(table.scan_after(None)));
         } else if dice.chance(self.kill_chance) {
-            return WORKFLOW.order(layout, &format!("w{}", self.started.saturating_sub(dice.below(3))), RunOrder::Kill);
+            let order = if dice.chance(0.2) { RunOrder::Abandon } else { RunOrder::Kill };
+            return WORKFLOW.order(layout, &format!("w{}", self.started.saturating_sub(dice.below(3))), order);
         }
         // Now and then an id is used again, with another script.
         self.started += usize::from(!dice.chance(0.02));

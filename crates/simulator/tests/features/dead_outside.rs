@@ -149,9 +149,12 @@ fn a_kill_ends_what_cancelling_cannot_and_says_what_is_left() {
     run.start(&mut cluster, &());
     cluster.run_for(SECOND);
 
-    let Response::Ended { outcome: Err(failure), .. } = run.order(&mut cluster, RunOrder::Kill) else { panic!() };
-    let left = "`order` was killed by an operator. In doubt (1): step 1 `desk/pay`. Undos not run (1): `desk/release`. \
-                Children left running (1): `home/ship` `parcel`.";
+    assert_eq!(run.order(&mut cluster, RunOrder::Kill), Response::Done);
+    cluster.run_for(SECOND);
+    let Response::Ended { outcome: Err(failure), .. } = run.order(&mut cluster, RunOrder::Abandon) else { panic!() };
+    let left = "`order` was killed by an operator. In doubt, and may still happen (1): step 1 `desk/pay`. \
+                Undos not run (1): `desk/release`. Children left running (1): `home/ship` `parcel`. \
+                Happened (1): step 0 `desk/hold`.";
     assert_eq!((failure.is_killed(), failure.reason()), (true, left));
     assert_eq!(Role(SHIP, "parcel").poll(&mut cluster), Response::Running);
 
@@ -190,7 +193,7 @@ fn neither_a_retry_nor_a_late_copy_makes_the_call_of_a_killed_run_again() {
     let (sender, sleeper) = (cluster.leader(HOME).unwrap(), cluster.leader(DESK).unwrap());
     cluster.set_links(&[sender], &[sleeper], Link::Held);
     cluster.run_for(2 * SECOND);
-    run.order(&mut cluster, RunOrder::Kill);
+    run.order(&mut cluster, RunOrder::Abandon);
 
     // The desk forgets the run, on the word of the home's next leader, and only then do the copies arrive.
     cluster.pause(sender);

@@ -52,7 +52,8 @@ fn the_undos_of_a_chain_under_way_are_listed() {
     let report = report_on(|flow, ()| flow.call(&HOLD, "", &()).undo_with(&RELEASE).then(&MAIL, "").into_future());
     assert_eq!(
         report,
-        "In doubt (1): step 0 `desk/hold > desk/mail`. Undos owed if their steps happened (1): `desk/release` of step 0."
+        "In doubt, and may still happen (1): step 1 `desk/mail` (its call got no clear answer). \
+         Undos not run (1): `desk/release`. Happened (1): step 0 `desk/hold`."
     );
 }
 
@@ -65,10 +66,14 @@ fn a_chain_that_came_back_after_its_timeout_is_listed_by_how_far_it_got() {
         flow.timeout(Duration::from_secs(1), &mut kept).await?;
         flow.signal(&NEVER).await
     });
+    // The pauses between attempts are random.
+    let (before, after) = (report.split_once("answer in ").unwrap().0, report.split_once(" attempts").unwrap().1);
     assert_eq!(
-        report,
-        "In doubt (1): step 1 `desk/fax`. Undos not run (1): `desk/release`. \
-         Undos owed if their steps happened (1): `desk/release` of step 1."
+        format!("{before}answer in N attempts{after}"),
+        "In doubt, and may still happen (1): step 1 `desk/fax` (`desk/fax` got no clear answer in N attempts, and gave \
+         up; the outside may have acted). Undos not run (1): `desk/release`. \
+         Undos owed if their steps happened (1): `desk/release` of step 1. \
+         Happened (1): step 0 `desk/hold`. Did not happen (1): step 2 `desk/hold`."
     );
 }
 
@@ -79,7 +84,11 @@ fn an_undo_that_failed_beside_one_that_is_stuck_is_listed() {
         flow.undo_with(&REFUSE, "", &());
         Err(Failure::new("sold out"))
     });
-    assert_eq!(report, "In doubt (1): step 1 `desk/mail`. Undos that failed (1): step 0 `desk/refuse`.");
+    assert_eq!(
+        report,
+        "In doubt, and may still happen (1): step 1 `desk/mail` (its call got no clear answer). \
+         Undos that failed (1): step 0 `desk/refuse`. Failed (1): step 0 `desk/refuse` (no)."
+    );
 }
 
 #[test]
@@ -90,8 +99,9 @@ fn a_paused_run_lists_every_step_of_its_chains() {
     });
     assert_eq!(
         report,
-        "It was paused, so its undos are not known. In doubt (1): step 0 `desk/mail`. \
-         Not undone (2): step 1 `desk/hold`, step 2 `desk/hold`."
+        "In doubt, and may still happen (1): step 0 `desk/mail` (its call got no clear answer). \
+         It was paused, so its undos and its children's ids are not known. Failed (1): step 3 `desk/refuse` (no). \
+         Happened (2): step 1 `desk/hold`, step 2 `desk/hold`."
     );
 }
 
@@ -110,5 +120,8 @@ fn a_child_that_ended_in_doubt_after_its_timeout_is_listed() {
         flow.timeout(Duration::from_secs(1), flow.child(&CLERK, "clerk", &())).await?;
         flow.signal(&NEVER).await
     });
-    assert_eq!(report, "In doubt (1): step 0 `home/clerk`.");
+    assert_eq!(
+        report,
+        "In doubt (1): step 0 `home/clerk`. Happened (1): step 1 `home/clerk` (its start or cancellation)."
+    );
 }

@@ -71,7 +71,9 @@ impl Workload for Errands {
                 let word = dice.within(0..=2);
                 NEAR.signal(layout, &recent, dice.pick(&[&WORD, &WORD, &WORD, &NOISE]), &word.to_string(), &word)
             }
-            3 if dice.chance(0.2) => NEAR.order(layout, &recent, RunOrder::Kill),
+            3 if dice.chance(0.2) => {
+                NEAR.order(layout, &recent, dice.pick(&[&RunOrder::Kill, &RunOrder::Kill, &RunOrder::Abandon]).clone())
+            }
             3 => NEAR.order(layout, &recent, RunOrder::Cancel),
             4 if dice.chance(0.5) => NEAR.order(layout, &recent, RunOrder::Describe),
             4 => Request::Shard(dice.pick(&layout.services[1].shards), ShardRequest::List(Cursor::Live(None))),

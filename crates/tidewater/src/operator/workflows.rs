@@ -8,6 +8,9 @@ use crate::{
     http::reports::{OrderReport, WorkflowReport, WorkflowsReport},
 };
 
+const NOT_ENDED: &str = "it has not ended yet, and does so by itself once those shards and their outsides answer. Run this \
+                         again to see its ending; or, if they are gone for good, add --abandon";
+
 #[derive(Clone, Debug, clap::Subcommand)]
 pub enum WorkflowCommand {
     /// List the workflows that have not ended
@@ -20,8 +23,8 @@ pub enum WorkflowCommand {
     Cancel(One),
     /// Replay a paused workflow. Starting a mended build does this by itself
     Resume(One),
-    /// End a workflow in any state, undoing nothing, and say what is left undone or in doubt. Try `cancel` first
-    Kill(One),
+    /// Stop a workflow in any state, undoing nothing, and say of each step whether it happened. Try `cancel` first
+    Kill(KillArgs),
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -30,7 +33,7 @@ pub struct ListArgs {
     #[arg(long)]
     ended: bool,
     /// List only those in this state
-    #[arg(long, value_parser = ["running", "cancelling", "paused", "succeeded", "failed", "cancelled"])]
+    #[arg(long, value_parser = ["running", "cancelling", "paused", "killing", "succeeded", "failed", "cancelled"])]
     state: Option<String>,
     /// The most to list
     #[arg(long, default_value_t = 100)]
@@ -50,6 +53,15 @@ pub struct One {
     target: Target,
 }
 
+#[derive(Clone, Debug, clap::Args)]
+pub struct KillArgs {
+    #[command(flatten)]
+    one: One,
+    /// End it now, without waiting for an outside or a shard that is gone. A step under way may then still happen
+    #[arg(long)]
+    abandon: bool,
+}
+
 fn parse_workflow(text: &str) -> Result<(String, String), &'static str> {
     text.split_once('/').map(|(service, name)| (service.into(), name.into())).ok_or("write it as SERVICE/NAME")
 }
@@ -62,7 +74,7 @@ impl WorkflowCommand {
             Self::Timeline(one) => one.target.show(&format!("{}/timeline", one.path()), tables::timeline).map(drop),
             Self::Cancel(one) => one.order("cancel", "It is cancelled, and ends once its steps are undone."),
             Self::Resume(one) => one.order("resume", "It is running."),
-            Self::Kill(one) => one.kill(),
+            Self::Kill(KillArgs { one, abandon }) => one.kill(abandon),
         }
     }
 }
@@ -94,13 +106,16 @@ impl One {
         format!("/v1/runs/{service}/{name}/{id}")
     }
 
-    fn kill(&self) -> Result<(), Error> {
-        let report: WorkflowReport = self.target.remote()?.post(&format!("{}/kill", self.path()))?;
+    /// It fails until the run has ended, so that a script does not go on to mend what may still change.
+    fn kill(&self, abandon: bool) -> Result<(), Error> {
+        let report: WorkflowReport = self.target.remote()?.post(&format!("{}/kill?abandon={abandon}", self.path()))?;
+        let is_killing = report.state == "killing";
         self.target.print(&report, |report| match &report.reason {
             Some(reason) => format!("It has failed: {reason}"),
+            None if is_killing => format!("It is killed, and waits to close {}.", report.waiting_for.join("; ")),
             None => format!("It had already ended, as {}.", report.state),
         });
-        Ok(())
+        if is_killing { Err(Error::Refused(NOT_ENDED.into())) } else { Ok(()) }
     }
 
     fn order(&self, order: &str, done: &str) -> Result<(), Error> {

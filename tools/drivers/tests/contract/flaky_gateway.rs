@@ -1,6 +1,7 @@
 //! Checkouts against a gateway that misbehaves.
 
 use std::{
+    process::Command,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -15,7 +16,7 @@ use serde_json::{Value, json};
 use skylark::gateway::{ChargeStatus, fake::FakeGateway};
 
 use crate::{
-    harness::{Cluster, Reply, eventually},
+    harness::{Cluster, PROGRAM, Reply, eventually},
     open_shop, order,
 };
 
@@ -82,12 +83,38 @@ async fn a_checkout_that_is_killed_after_its_charge_is_in_doubt_and_not_refused(
     cluster.set_gateway_faults(json!([{"fault": "fail_after", "probability": 1}])).await;
     api.begin_checkout("k", &order(json!({}))).await.json(202);
     eventually("the charge arrives", async || (cluster.charges("k") > 0).then_some(())).await;
-    assert_eq!(Reply::to(api.request(Method::POST, "/v1/runs/checkout/checkout/k/kill")).await.status, 200);
+    let killing = Reply::to(api.request(Method::POST, "/v1/runs/checkout/checkout/k/kill")).await.json(202);
+    assert_eq!(killing["state"], "killing");
+    cluster.set_gateway_faults(json!([])).await;
 
     let outcome = api.outcome("k").await;
     assert_eq!(outcome["status"], "in_doubt");
-    assert!(outcome["detail"].as_str().unwrap().contains("payment/charge"), "{outcome}");
+    let steps = "step 7 `payment/charge`. Did not happen (1): step 8 `confirmation/confirm`.";
+    assert!(outcome["detail"].as_str().unwrap().ends_with(steps), "{outcome}");
     assert_eq!(api.checkout("k", &order(json!({}))).await, outcome);
+}
+
+#[tokio::test]
+async fn a_kill_behind_a_dead_gateway_fails_until_it_is_given_again_with_abandon() {
+    let cluster = open_shop(&[]).await;
+    cluster.set_gateway_faults(json!([{"fault": "fail_after", "probability": 1}])).await;
+    cluster.api.begin_checkout("k", &order(json!({}))).await.json(202);
+    eventually("the charge arrives", async || (cluster.charges("k") > 0).then_some(())).await;
+    let operate = async |words: &str| {
+        let mut command = Command::new(PROGRAM);
+        command.arg("workflows").args(words.split(' ')).arg("--dir").arg(cluster.dir());
+        let output = tokio::task::spawn_blocking(move || command.output().unwrap()).await.unwrap();
+        (output.status.code(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+    };
+
+    let (code, said) = operate("kill checkout/checkout k").await;
+    assert!(code == Some(1) && said.contains("`payment/charge` on payment/") && said.contains("--abandon"), "{said}");
+    assert!(operate("list --state killing").await.1.contains("checkout/checkout"));
+    let mistyped = cluster.api.request(Method::POST, "/v1/runs/checkout/checkout/k/kill?abandoned=true");
+    Reply::to(mistyped).await.assert_problem(400);
+
+    let (code, said) = operate("kill checkout/checkout k --abandon").await;
+    assert!(code == Some(0) && said.contains("may still happen (1): step 7 `payment/charge`."), "{said}");
 }
 
 /// Returns how long the stop took.

@@ -55,6 +55,28 @@ fn a_released_cluster_that_was_killed_with_calls_in_flight_finishes_its_runs() {
 }
 
 #[test]
+fn a_kill_closes_the_calls_that_a_released_cluster_left_open() {
+    let site = Site::unpack(LODGE, "6f4629af/killed");
+    site.outside().begin_outage();
+    let (runs, cluster) = (site.runs(), site.up(""));
+    let said = |id: &str| match guests::name_in(id) {
+        "unanswered-charge" => Some("step 2 `bank/charge`. Did not happen (1): step 3 `mail/receipt`."),
+        "unsent-charge" => Some("Failed (1): step 2 `bank/charge` (closed)."),
+        _ => None,
+    };
+    let stuck: Vec<_> = runs.keys().filter_map(|id| Some((format!("/v1/runs/desk/stay/{id}"), said(id)?))).collect();
+    assert!(stuck.len() >= 2);
+    let kill = |path| cluster.json("POST", &format!("{path}/kill"), &serde_json::Value::Null);
+    stuck.iter().for_each(|(path, _)| assert_eq!(kill(path)["state"], "killing"));
+
+    site.outside().end_outage();
+    for (path, words) in &stuck {
+        let reason = old_folders::eventually("it has ended", || kill(path)["reason"].as_str().map(String::from));
+        assert!(reason.contains(words), "{reason}");
+    }
+}
+
+#[test]
 fn released_runs_whose_inputs_are_kept_as_digests_finish() {
     finish("6f4629af/digests");
 }

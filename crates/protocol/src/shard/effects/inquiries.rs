@@ -87,6 +87,10 @@ impl Inquiries {
         self.open.contains_key(&step)
     }
 
+    pub fn recall(&mut self, step: StepId) {
+        self.open.entry(step).and_modify(|inquiry| inquiry.chain.is_recalled = true);
+    }
+
     pub fn any_on(&self, slots: Slots) -> bool {
         self.open.values().any(|inquiry| slots.contains(next_hop(&inquiry.chain).slot))
     }

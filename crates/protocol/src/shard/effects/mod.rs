@@ -4,13 +4,12 @@
 //! its calls become [`past`] ones. In a [`takeover`], the next leader holds [`inquiries`], and logs an intent of its own
 //! if [`Testimony`] shows that the call was never made. A leader that sees its end coming logs that testimony beforehand.
 //! Every other path leads to `resolve`, and so does a call that a
-//! restore has [`listed`]. No call is made without [`clearance`] from its run's home.
+//! restore has [`listed`]. A kill closes a call by [`recalling`] it.
 
-mod clearance;
-mod held_calls;
 mod inquiries;
 mod listed;
 mod past;
+mod recalling;
 mod rooms;
 mod takeover;
 
@@ -20,14 +19,11 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use smallvec::smallvec;
 
+pub use self::past::PastCalls;
 use self::{
-    clearance::{Clearances, Need},
     inquiries::Inquiries,
+    recalling::{reason_not_to_repeat, unrecorded},
     rooms::Rooms,
-};
-pub use self::{
-    clearance::{KillsAnswer, Question, stamp, word_lasts},
-    past::PastCalls,
 };
 use super::{
     chain::{listener, next_hop, origin},
@@ -58,10 +54,6 @@ pub struct Effects {
     unclear: Vec<(Micros, StepId)>,
     rooms: Rooms,
     inquiries: Inquiries,
-    clearances: Clearances,
-    /// Calls whose barrier has opened and that wait for clearance, each with its intent's number and since when.
-    uncleared: Vec<(StepId, u64, Micros)>,
-    next_renewal: Micros,
     /// The longest that a call has taken to be answered at its first attempt, since a split last began.
     longest: Micros,
     /// The leader or its quorum is about to stop, so a step that needs an intent is dropped. It will be sent again.
@@ -113,6 +105,9 @@ impl Call {
     }
 
     fn reason_to_give_up(&self, env: &Environment) -> Option<Failure> {
+        if let Some(failure) = reason_not_to_repeat(&self.chain, env) {
+            return Some(failure);
+        }
         let (effect, attempts) = (next_hop(&self.chain).handler, self.unclear_answers);
         let limits = env.application.call_limits(effect);
         (!limits.allows_more_than(attempts) || limits.is_late(self.chain.arrived, env.now)).then(|| {
@@ -167,7 +162,7 @@ impl Effects {
 
     /// A step that need wait no longer.
     pub fn next_from_backlog(&mut self, env: &Environment) -> Option<Box<Handoff>> {
-        self.clearances.next_cleared(env).or_else(|| self.rooms.next_due(env))
+        self.rooms.next_due(env)
     }
 
     pub fn longest_call(&self) -> Micros {
@@ -192,7 +187,7 @@ impl Effects {
         dropped.into_iter().for_each(|step| drop(self.end(step)));
     }
 
-    pub fn intend(&mut self, chain: Box<Handoff>, kind: StepKind, executor: &mut Executor, context: &mut Context) {
+    pub fn intend(&mut self, mut chain: Box<Handoff>, kind: StepKind, executor: &mut Executor, context: &mut Context) {
         let (handler, trail) = (next_hop(&chain).handler, &chain.trail);
         if self.is_withdrawn {
             return;
@@ -205,7 +200,6 @@ impl Effects {
             let unsaved = trail.tag.clone();
             return executor.park(chain, unsaved, context);
         }
-        let Some(mut chain) = self.if_cleared(chain, executor, context) else { return };
         let (application, input) = (&context.application, &chain.input);
         let read = || (application.check_input(handler, input), application.digest_for_key(handler, input));
         let (checked, digest) =
@@ -265,14 +259,11 @@ impl Effects {
         let Some(call) = self.open.get(&step).filter(|call| call.intent.is_some_and(|it| it.number == intent)) else {
             return;
         };
-        if is_durable && !self.clearances.allow(&call.chain, Need::Call, context) && !executor.head().is_over(step.run)
-        {
-            self.clearances.renew(&call.chain, (executor.shard(), executor.incarnation()), context);
-            self.uncleared.push((step, intent, context.now));
-        } else if is_durable {
+        if is_durable {
             let kind = if call.chain.may_have_called() { OutsideKind::Resolve } else { OutsideKind::Call };
             executor.settle_released(step.run, intent, context);
-            match lateness(&call.chain, context).filter(|_| !executor.head().is_over(step.run)) {
+            let refusal = call.chain.is_recalled.then(Failure::recalled).or_else(|| lateness(&call.chain, context));
+            match refusal.filter(|_| !executor.head().is_over(step.run)) {
                 Some(failure) => self.give_up(step, failure, executor, context),
                 None => self.call_outside(step, kind, executor, context),
             }
@@ -293,7 +284,7 @@ impl Effects {
 
     fn call_outside(&mut self, step: StepId, kind: OutsideKind, executor: &mut Executor, context: &mut Context) {
         if executor.head().is_over(step.run) {
-            // It was killed, and nobody wants the answer.
+            // It was abandoned, and nobody wants the answer.
             return drop(self.end(step));
         }
         let Call { chain, digest, is_restored, longest_attempt, .. } = self.note_attempt(step, context);
@@ -333,6 +324,7 @@ impl Effects {
     /// Whatever the outside said, it would be about the lost cluster's call and not about this one.
     fn refuse_other_terms(&mut self, step: StepId, effect: HandlerId, executor: &mut Executor, context: &mut Context) {
         if let Some(answer) = context.application.answer_to_other_terms(effect) {
+            self.open.entry(step).and_modify(|call| call.is_answered = true);
             return executor.wait(Tag::default(), true, Then::Record { step, answer }, context);
         }
         let why = format!("`{}` was called with another input before the restore", context.application.name_of(effect));
@@ -367,7 +359,7 @@ impl Effects {
         for (at, step) in std::mem::take(&mut self.unclear) {
             if let Some(failure) = self.open[&step].reason_to_give_up(context) {
                 self.give_up(step, failure, executor, context);
-            } else if at <= context.now && self.may_ask_again(step, executor, context) {
+            } else if at <= context.now {
                 self.call_outside(step, OutsideKind::Resolve, executor, context);
             } else {
                 self.unclear.push((at, step));
@@ -383,6 +375,9 @@ impl Effects {
 
     pub fn record_answer(&mut self, step: StepId, answer: Bytes, executor: &mut Executor, context: &mut Context) {
         let chain = &mut self.open.get_mut(&step).expect("a call stays open until its answer is logged").chain;
+        if chain.lacks_key {
+            return self.give_up(step, unrecorded(&answer), executor, context);
+        }
         let (handler, input) = (next_hop(chain).handler, chain.input.clone());
         match executor.execute(Job::step(chain), (&input, &answer), context) {
             (_, Footprint { wait_for: Some(tag), .. }) => {
@@ -393,6 +388,11 @@ impl Effects {
                 let call = self.end(step);
                 self.rooms.answered(handler, call.called.map_or(0, |called| context.now - called));
                 match footprint.refusal {
+                    Some(_) if call.chain.is_recalled => {
+                        let outcome = Err(unrecorded(&answer));
+                        let footprint = Footprint::of_refusal(&input, &outcome, context);
+                        self.conclude(call, outcome, footprint, executor, context);
+                    }
                     // The intent stays, so the step's next copy asks the outside for the answer again.
                     Some(why) => report_refusal(executor.shard(), &call.chain, why, context),
                     None => self.conclude(call, outcome, footprint, executor, context),

@@ -4,11 +4,11 @@ use bytes::Bytes;
 
 use super::{
     Call, Effects, IntentId, PastCalls, Testimony,
-    clearance::Need,
     inquiries::{Finding, Inquiry},
+    recalling::reason_not_to_repeat,
 };
 use crate::{
-    HandlerId, NodeId, OutsideKind, ShardId,
+    Failure, HandlerId, NodeId, OutsideKind, ShardId,
     application::StepKind,
     context::{Context, Environment},
     message::{Handoff, LeaderMessage},
@@ -32,7 +32,6 @@ impl Effects {
             self.end(intent.step);
             past.add(intent, None);
         }
-        self.uncleared.clear();
         self.is_withdrawn = true;
         self.is_withdrawn_for_good |= !intents.is_empty();
         executor.log_never_called(intents, env);
@@ -90,12 +89,13 @@ impl Effects {
         if kind == StepKind::Idempotent || caller.is_restored || chain.trail.doubt.is_some() || (is_own && !is_uncalled)
         {
             chain.arrived = context.now;
-            let chain =
-                if kind == StepKind::Idempotent { self.if_cleared(chain, executor, context) } else { Some(chain) };
-            let Some(chain) = chain else { return };
+            let refusal = reason_not_to_repeat(&chain, context);
             self.begin(chain, None, digest, context);
             self.open.entry(step).and_modify(|call| call.is_restored = caller.is_restored);
-            return self.call_outside(step, OutsideKind::Resolve, executor, context);
+            return match refusal {
+                Some(failure) => self.give_up(step, failure, executor, context),
+                None => self.call_outside(step, OutsideKind::Resolve, executor, context),
+            };
         }
         let shard = (executor.shard(), executor.head());
         if let Some((inquiry, finding)) = self.inquiries.begin(chain, digest, caller, shard, context) {
@@ -130,15 +130,15 @@ impl Effects {
         let step = chain.step();
         chain.trail.outside = chain.trail.outside.saturating_add((context.now - since) as u32);
         match finding {
+            Finding::NeverCalled if chain.is_recalled => {
+                self.begin(chain, None, digest, context);
+                self.give_up(step, Failure::recalled(), executor, context);
+            }
             Finding::NeverCalled if self.is_withdrawn => executor.log_never_called(vec![intent], context),
             // A new intent may be large, so the step comes again when there is room. Its witness may be gone by then.
             Finding::NeverCalled if executor.is_entry_full() => {
                 executor.log_never_called(vec![intent], context);
                 executor.wait(Tag::default(), true, Then::Step(chain), context);
-            }
-            Finding::NeverCalled if !self.clearances.allow(&chain, Need::Intent, context) => {
-                executor.log_never_called(vec![intent], context);
-                self.if_cleared(chain, executor, context);
             }
             // With an intent of its own, or the next leader would be told the same and call again. That rests on
             // the settled one alone, and not on whichever message came asking.
@@ -150,6 +150,7 @@ impl Effects {
             Finding::Answered(answer) if fits(executor.shard(), next_hop(&chain).handler, &answer, context) => {
                 self.begin(chain, None, digest, context);
                 self.note_attempt(step, context);
+                self.open.entry(step).and_modify(|call| call.is_answered = true);
                 executor.wait(Tag::default(), true, Then::Record { step, answer }, context);
             }
             // Another build's answer may be of another type. Its call has ended, so asking again closes nothing.

@@ -6,7 +6,7 @@ use super::Executor;
 use crate::{
     Message, NodeId, Response, RunId, Scan, ShardId, ShardRequest, StepId,
     context::Context,
-    message::{ClientId, Handoff, LeaderMessage},
+    message::{ClientId, Handoff, LeaderMessage, Recall},
     speculation::{Fate, Fates, Tag},
 };
 
@@ -32,6 +32,10 @@ pub enum Then {
         run: RunId,
         end: u64,
     },
+    /// The run's kill is durable.
+    BeginRecalls(RunId),
+    /// A recall is looked at again, now that its step's record is decided.
+    Recall(Recall),
     /// Sends a client its answer, or starts over if what the answer was read from is lost.
     Respond {
         client: ClientId,
@@ -56,11 +60,12 @@ pub enum Then {
 impl Then {
     /// Whether it looks at the shard's state once more, and so must find the verdicts up to date.
     pub fn reads_again(&self) -> bool {
-        matches!(self, Then::Step(_) | Then::Record { .. } | Then::Scan { .. } | Then::Ask { .. })
+        matches!(self, Then::Step(_) | Then::Record { .. } | Then::Recall(_) | Then::Scan { .. } | Then::Ask { .. })
     }
 
-    fn is_for_client(&self) -> bool {
-        matches!(self, Then::Respond { .. } | Then::Ask { .. } | Then::Scan { .. })
+    /// Whether its sender asks again if it gets no answer.
+    fn is_a_request(&self) -> bool {
+        matches!(self, Then::Recall(_) | Then::Respond { .. } | Then::Ask { .. } | Then::Scan { .. })
     }
 }
 
@@ -91,8 +96,8 @@ impl Executor {
 
     /// Asks again for the notices that are overdue.
     pub fn tend_waiters(&mut self, context: &mut Context) {
-        // Their ingresses have given up by now. Kept, they would pile up for as long as a shard upstream is down.
-        self.barrier.abandon(context.now.saturating_sub(context.settings.request_timeout()), Then::is_for_client);
+        // Their senders have given up by now. Kept, they would pile up for as long as a shard upstream is down.
+        self.barrier.abandon(context.now.saturating_sub(context.settings.request_timeout()), Then::is_a_request);
         let overdue = self.barrier.awaited_since(context.now.saturating_sub(context.settings.ask_after()));
         context.chase(overdue, self.shard);
     }

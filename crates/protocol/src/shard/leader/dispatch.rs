@@ -2,18 +2,18 @@
 
 use super::Leader;
 use crate::{
-    HandlerId, Response, RunOrder, ShardRequest, StartInput, Until,
+    HandlerId, Response, ShardRequest, StartInput, Until,
     application::StepKind,
     context::Context,
     message::{ClientId, Handoff, LeaderMessage},
     shard::{
         chain::{next_hop, trail_of, without_tag},
         executor::Then,
+        recall::close_step,
         workflows::{refuse_unsupported, report_refusal},
     },
     speculation::Fate,
     state_machine::DedupRecord,
-    state_machine::Start,
 };
 
 impl Leader {
@@ -148,16 +148,8 @@ impl Leader {
             (Then::PassOn { to, message }, true) => context.send_to_leader(to, without_tag(message)),
             (Then::Call { step, intent }, _) => effects.make_call(step, intent, is_durable, executor, context),
             (Then::Finish { run, end }, true) => workflows.finish(run, end, executor, context),
-            (
-                Then::Respond {
-                    client,
-                    response,
-                    request: Some(ShardRequest::Order { workflow, id, order: RunOrder::Kill, .. }),
-                },
-                true,
-            ) => {
-                workflows.kill_replies.send(client, Start::key(workflow, &id), response, context);
-            }
+            (Then::BeginRecalls(run), true) => workflows.begin_recalls(run, executor, context),
+            (Then::Recall(recall), _) => close_step(recall, (split, workflows), effects, executor, context),
             (Then::Respond { client, response, .. }, true) => context.respond(client, response),
             (Then::Respond { client, request: Some(request), .. }, false) => {
                 self.pass_barrier(Then::Ask { client, request }, false, context);

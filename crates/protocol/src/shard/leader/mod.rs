@@ -15,6 +15,7 @@ use super::{
     executor::Executor,
     kills::{self, Kills},
     queue::Queue,
+    recall::close_step,
     split::Split,
     watermarks::Watermarks,
     workflows::Workflows,
@@ -81,13 +82,17 @@ impl Leader {
             }
             LeaderMessage::AskWatermark { asker } => workflows.tell_watermark(asker, context),
             // It may pass a run that is still live in its own shard's capture. Low watermarks are sent again.
-            LeaderMessage::LowWatermark(_) | LeaderMessage::Kills(_) | LeaderMessage::KillsAnswered(_)
-                if backup.is_holding() => {}
+            LeaderMessage::LowWatermark(_) | LeaderMessage::Kills(_) if backup.is_holding() => {}
+            // An ending must not be captured without the refusals that it reports. Recalls are sent again too.
+            LeaderMessage::Recall(_) | LeaderMessage::Recalled(_) if backup.is_holding() => {}
             LeaderMessage::LowWatermark(watermark) => watermarks.note(watermark),
             LeaderMessage::Kills(news) => kills::hear(*news, executor, context),
-            LeaderMessage::KillsHeard { round, by } => kills.note_heard((round, by), workflows, executor, context),
-            LeaderMessage::AskKills(question) => kills::answer(question, workflows, executor, context),
-            LeaderMessage::KillsAnswered(answer) => effects.hear_of_kills(*answer, executor, context),
+            LeaderMessage::KillsHeard { round, by } => kills.note_heard((round, by), executor, context),
+            LeaderMessage::Recall(recall) => {
+                watermarks.note_step_of(recall.chain.trail.run);
+                close_step(recall, (split, workflows), effects, executor, context);
+            }
+            LeaderMessage::Recalled(answer) => workflows.take_recalled(*answer, executor, context),
             LeaderMessage::Split(_) if !takes_work => {}
             LeaderMessage::Split(message) => {
                 split.receive(*message, effects, workflows, executor, context);
@@ -156,7 +161,6 @@ impl Leader {
         self.watermarks.ask_if_stalled(&self.executor, &self.effects, context);
         self.kills.tell_if_due(&self.workflows, &self.executor, context);
         self.workflows.expire_endings(self.takes_work(context), &mut self.executor, context);
-        self.effects.renew_clearances(&self.executor, context);
         self.effects.resolve_unclear_calls(&mut self.executor, context);
         self.effects.tend_inquiries(&mut self.executor, context);
         self.split.tick(self.takes_work(context), &self.effects, &mut self.executor, context);

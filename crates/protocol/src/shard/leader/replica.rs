@@ -82,10 +82,6 @@ impl Leader {
         self.effects.withdraw(past, &mut self.executor, env);
     }
 
-    pub fn has_stranded_calls(&self, env: &Environment) -> bool {
-        self.effects.has_stranded_calls(env)
-    }
-
     pub fn has_withdrawn_calls(&self) -> bool {
         self.effects.is_withdrawn()
     }

@@ -54,7 +54,6 @@ impl Split {
         change_share(ShareChange::Serve, executor, context);
         executor.fresh_point(context);
         workflows.inherit_age(&executor.head().aging, context);
-        workflows.kill_replies.note_split(context);
         self.reopen(executor, context);
         report(self.shard, SplitStage::Serving, context);
     }

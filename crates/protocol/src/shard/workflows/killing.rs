@@ -1,65 +1,256 @@
-//! Ending a run without its code's help, and saying what that leaves behind.
+//! Ending a run without its code's help.
 //!
-//! A kill is an end like any other, so it needs no rule of its own. The id stays taken, nothing is sent again, and once
-//! the low watermark passes the run, services refuse its late steps and stop asking the outside about its calls.
-//! [`kills`](crate::shard::kills) sees to it that they all hear.
+//! A kill is a line in the run's journal, after which no code runs and no chain is sent. Once that line is durable, the
+//! home [recalls](crate::shard::recall) every step that was under way, and the run ends when all have been answered for.
+//! The answers are final, so they are kept only in memory: a new leader asks again.
+//!
+//! Abandoning ends the run with the answers that have come. [`kills`](crate::shard::kills) then tells every shard.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Workflows, backlog::journal_of, progress::Sent};
+use bytes::Bytes;
+use smallvec::smallvec;
+
+use super::{Workflows, kill_report::Steps, progress::Progress};
 use crate::{
-    Application, Failure, HandlerId, RunId,
-    application::{ChildStep, Debts, Purpose, StepKind, list},
-    codec,
+    Failure, HandlerId, Micros, RunId, ShardId, Slot,
     context::{Context, Environment},
-    message::ChainResult,
-    shard::executor::Executor,
-    state_machine::{Head, Item, LowWatermark, Write},
+    message::{Handoff, Hop, Keys, LeaderMessage, Trail},
+    shard::{
+        chain::next_hop,
+        executor::{Executor, Then},
+        recall::{Finding, Recall, Recalled},
+    },
+    state_machine::{Address, Item, Kill, LowWatermark, Start, UndosLeft, Write},
 };
 
-impl Workflows {
-    /// What is left goes in the run's ending, so that it is as durable as the kill, and a retry finds it.
-    pub(super) fn kill(&mut self, id: RunId, executor: &mut Executor, context: &mut Context) {
-        let (run, chains) = (&self.live[&id], Chains::of(id, executor.head(), &context.application));
-        let left = match &run.progress.execution {
-            Some(execution) => chains.left_by_run(&run.progress.sent, &execution.debts()),
-            None => chains.left_by_paused_run(),
+/// A run between its kill and its end.
+pub struct Killing {
+    kill: Kill,
+    /// The steps whose answers are not all in, by position.
+    open: BTreeMap<u32, OpenStep>,
+    found: BTreeMap<u32, Finding>,
+    /// When to ask again. `None` until the kill is known to be durable.
+    due: Option<Micros>,
+}
+
+struct OpenStep {
+    handler: HandlerId,
+    address: Option<Address>,
+    /// The positions of its chain's first step, and of the one after its last.
+    chain: (u32, u32),
+    unanswered: BTreeSet<ShardId>,
+    answered: BTreeSet<ShardId>,
+    finding: Finding,
+}
+
+impl Killing {
+    pub fn new(kill: Kill) -> Box<Killing> {
+        Box::new(Killing { kill, open: BTreeMap::new(), found: BTreeMap::new(), due: None })
+    }
+
+    /// For an operator.
+    pub fn waiting_for(&self, env: &Environment) -> impl Iterator<Item = String> {
+        self.open.iter().map(|(position, step)| {
+            let shards: Vec<_> = step.unanswered.iter().map(|&it| env.layout.shard(it).name.as_str()).collect();
+            format!("step {position} `{}` on {}", env.application.name_of(step.handler), shards.join(", "))
+        })
+    }
+
+    fn take_answer(&mut self, Recalled { step, by, finding, ask_also }: Recalled) {
+        let position = step.position;
+        let Some(open) = self.open.get_mut(&position).filter(|open| open.unanswered.contains(&by)) else { return };
+        open.answered.insert(by);
+        open.unanswered.extend(ask_also);
+        open.unanswered.retain(|shard| !open.answered.contains(shard));
+        open.finding = finding.max(open.finding.clone());
+        if !open.unanswered.is_empty() {
+            return;
+        }
+        // A step runs only if all before it in its chain have succeeded, so a stopped shard need not always be heard.
+        let OpenStep { chain: (first, end), finding, .. } = self.open.remove(&position).expect("it was just found");
+        let (others, implied) = match finding {
+            Finding::Succeeded => (first..position, Finding::Succeeded),
+            _ => (position + 1..end, Finding::NotDone),
         };
-        let reason = format!("`{:.100}` was killed by an operator.{left}", run.start.id());
-        self.slice.spend(run.progress.lines as usize, context);
-        self.note_callers(id, context);
+        self.found.extend(self.open.extract_if(others, |_, _| true).map(|(other, _)| (other, implied.clone())));
+        self.found.insert(position, finding);
+    }
+}
+
+impl Progress {
+    fn describe_kill(&self) -> Kill {
+        let Some(execution) = &self.execution else { return Kill::OfPausedRun };
+        let open_steps = self.sent.iter().flat_map(|sent| {
+            let address = |(hop, key): (&Hop, &str)| Address { root: hop.shard, slot: hop.slot, key: key.into() };
+            (sent.position..).zip(sent.command.hops.iter().zip(sent.command.keys.iter()).map(address))
+        });
+        let debts = execution.debts();
+        let undos = UndosLeft {
+            not_run: debts.not_run().collect(),
+            pending: debts.pending().map(|(position, step, undo)| (position + step, undo)).collect(),
+            sent: debts.under_way().collect(),
+            failed: debts.failures().map(|(position, undo, _)| (position, undo)).collect(),
+        };
+        Kill::OfRunningCode { open_steps: open_steps.collect(), undos }
+    }
+}
+
+impl Workflows {
+    /// Ends the run at once if it has nothing under way, or is abandoned.
+    pub(super) fn kill(&mut self, id: RunId, is_abandoned: bool, executor: &mut Executor, context: &mut Context) {
+        let steps = self.steps_of(id, executor, context);
         let progress = &mut self.run(id).progress;
-        (progress.execution, progress.returned) = (None, Some(Err(Failure::killed(reason))));
+        let killing = progress.killing.take().unwrap_or_else(|| Killing::new(progress.describe_kill()));
+        (progress.execution, progress.returned, progress.paused) = (None, None, None);
+        // The report covers the calls that a restore has listed, and alike under every leader.
+        progress.reckoning = None;
         progress.sent.clear();
+        let is_any_open = steps.open_chains(&killing.kill).next().is_some();
+        if is_any_open && !is_abandoned {
+            let line = Write::Killed(Box::new(killing.kill.clone()));
+            progress.killing = Some(killing);
+            let origin = self.own_origin(id);
+            return self.advance(origin, Some(line), executor, context);
+        }
+        if is_any_open {
+            executor.log(Item::Killed(id), context);
+        }
+        self.end_killed_run(id, &killing, &steps, executor, context);
+    }
+
+    fn steps_of(&mut self, id: RunId, executor: &Executor, env: &Environment) -> Steps {
+        self.slice.spend(self.live[&id].progress.lines as usize, env);
+        Steps::of(id, executor.head())
+    }
+
+    /// What is left goes in the run's ending, so that it is as durable as the kill, and a retry finds it.
+    fn end_killed_run(
+        &mut self,
+        id: RunId,
+        killing: &Killing,
+        steps: &Steps,
+        executor: &mut Executor,
+        context: &mut Context,
+    ) {
+        self.recalling.remove(&id);
+        let run = self.run(id);
+        let reason = steps.report(&run.start, &killing.kill, &killing.found, &context.application);
+        run.progress.returned = Some(Err(Failure::killed(reason)));
         let origin = self.own_origin(id);
-        executor.log(Item::Killed(id), context);
         self.advance(origin, None, executor, context);
     }
 
-    /// Any shard of an effect's service may have the step, since a split may have moved it.
-    fn note_callers(&mut self, id: RunId, env: &Environment) {
-        let (progress, killed) = (&self.live[&id].progress, (id, Some(self.live[&id].start.key.clone())));
-        if progress.execution.is_none() {
-            return self.kill_replies.note_any_caller(&killed, env);
+    /// A kill that may yet be rolled back must fence nothing.
+    pub(super) fn recall_once_saved(&mut self, id: RunId, executor: &mut Executor, context: &mut Context) {
+        executor.wait(self.live[&id].progress.tag.clone(), false, Then::BeginRecalls(id), context);
+    }
+
+    pub fn begin_recalls(&mut self, id: RunId, executor: &mut Executor, context: &mut Context) {
+        if self.killing(id).is_none_or(|killing| killing.due.is_some()) {
+            return;
         }
-        let is_effect =
-            |handler| matches!(env.application.kind_of(handler), Some(StepKind::AtMostOnce | StepKind::Idempotent));
-        for sent in &progress.sent {
-            // An earlier leader may have sent one that this one has not.
-            let at = if sent.due == 0 { env.now } else { sent.first_sent };
-            let effects = sent.command.hops.iter().filter(|hop| is_effect(hop.handler));
-            let shards = effects.flat_map(|hop| &env.layout.service_of(hop.shard).shards);
-            shards.for_each(|&shard| self.kill_replies.note_caller(shard, &killed, at, env));
+        let steps = self.steps_of(id, executor, context);
+        let Killing { kill, open, due, .. } = self.killing(id).expect("it was just found");
+        for (first, handlers) in steps.open_chains(kill) {
+            for (position, &handler) in (first..).zip(handlers) {
+                let address = kill.address_of(position).cloned();
+                let unanswered = match &address {
+                    Some(address) => [context.owner(address.root, address.slot)].into(),
+                    None => roots_for(handler, context),
+                };
+                let (chain, answered) = ((first, first + handlers.len() as u32), BTreeSet::new());
+                let finding = Finding::NotDone;
+                open.insert(position, OpenStep { handler, address, chain, unanswered, answered, finding });
+            }
         }
+        *due = Some(context.now + context.settings.resend_after());
+        self.recalling.insert(id);
+        self.send_recalls(id, |_| true, executor, context);
+    }
+
+    fn killing(&mut self, id: RunId) -> Option<&mut Killing> {
+        self.live.get_mut(&id)?.progress.killing.as_deref_mut()
+    }
+
+    pub(super) fn repeat_recalls(&mut self, executor: &Executor, context: &mut Context) {
+        for id in self.recalling.clone() {
+            let has_time = self.has_time(context);
+            match self.killing(id) {
+                Some(Killing { due: Some(due), open, .. }) if *due <= context.now && has_time => {
+                    *due = context.now + 2 * context.settings.resend_after();
+                    let silent: BTreeSet<_> = open.values().flat_map(|step| &step.unanswered).collect();
+                    silent.into_iter().for_each(|&shard| context.locate(shard));
+                    self.send_recalls(id, |_| true, executor, context);
+                }
+                Some(_) => {}
+                None => _ = self.recalling.remove(&id),
+            }
+        }
+    }
+
+    /// A shard does not answer a recall while the step's call is open. The chain's return says that it is closed.
+    pub(super) fn recall_returned_chain(
+        &mut self,
+        trail: &Trail,
+        succeeded: u32,
+        executor: &Executor,
+        context: &mut Context,
+    ) {
+        let reached = trail.position..=trail.position.saturating_add(succeeded);
+        self.send_recalls(trail.run, |position| reached.contains(&position), executor, context);
+    }
+
+    fn send_recalls(&mut self, id: RunId, wanted: impl Fn(u32) -> bool, executor: &Executor, context: &mut Context) {
+        let (run, watermark) = (&self.live[&id], self.plain_watermark());
+        let open = run.progress.killing.iter().flat_map(|killing| &killing.open);
+        let mut sent = 0;
+        for (&position, step) in open.filter(|(position, _)| wanted(**position)) {
+            for &shard in &step.unanswered {
+                let (slot, key) = match &step.address {
+                    Some(address) => (address.slot, address.key.as_str()),
+                    None => (anchor_of(shard, context), ""),
+                };
+                let trail = Trail::new(id, position, &run.start, executor.action_count());
+                let trail = Trail { terms: run.start.terms.clone(), ..trail };
+                let hop = (smallvec![Hop { handler: step.handler, shard, slot }], Keys::single(key));
+                let chain = Handoff::new(trail, hop, Bytes::new(), watermark);
+                let recall = Recall { chain: Box::new(chain), has_key: step.address.is_some() };
+                context.send_to_leader(shard, LeaderMessage::Recall(recall));
+                sent += 1;
+            }
+        }
+        self.slice.spend(sent, context);
+    }
+
+    pub fn take_recalled(&mut self, answer: Recalled, executor: &mut Executor, context: &mut Context) {
+        let (step, has_heirs) = (answer.step, !answer.ask_also.is_empty());
+        let Some(killing) = self.killing(step.run).filter(|killing| killing.due.is_some()) else { return };
+        killing.take_answer(answer);
+        if killing.open.is_empty() {
+            let killing = self.run(step.run).progress.killing.take().expect("it was just found");
+            let steps = self.steps_of(step.run, executor, context);
+            self.end_killed_run(step.run, &killing, &steps, executor, context);
+        } else if has_heirs {
+            self.send_recalls(step.run, |position| position == step.position, executor, context);
+        }
+    }
+
+    /// On the child's home, once the recalled step can no longer start it. `None` while the child's start is undecided.
+    pub fn find_recalled_child(&self, step: &Handoff, executor: &Executor, context: &mut Context) -> Option<Finding> {
+        let key = Start::key(next_hop(step).handler, step.keys.first());
+        if executor.head().share.delegated.contains_key(&key) {
+            return Some(Finding::ChildRunning);
+        } else if let Some(&child) = self.by_key.get(&key) {
+            return self.doubt_about_start(child, executor.head()).is_none().then_some(Finding::ChildRunning);
+        }
+        let (ended, _) = executor.past_of(&key, &mut context.store);
+        let own = ended.filter(|ended| ended.parent.is_some_and(|parent| parent.run == step.trail.run));
+        Some(own.map_or(Finding::NotDone, |ended| Finding::of(&ended.ending.outcome)))
     }
 
     pub fn is_live(&self, id: RunId) -> bool {
         self.live.contains_key(&id)
-    }
-
-    /// Its end is logged and has not settled.
-    pub fn is_ending(&self, id: RunId) -> bool {
-        self.live.get(&id).is_some_and(|run| run.progress.ending.is_some())
     }
 
     /// It passes every run up to `last` that is not live.
@@ -69,82 +260,14 @@ impl Workflows {
     }
 }
 
-/// All that a run's journal says it has sent, by position.
-struct Chains<'a> {
-    steps: BTreeMap<u32, Vec<HandlerId>>,
-    results: BTreeMap<u32, ChainResult>,
-    application: &'a Application,
+/// The first shards of the handler's service, or of all if this build lacks it. Each names those split from it.
+fn roots_for(handler: HandlerId, env: &Environment) -> BTreeSet<ShardId> {
+    let service = env.application.service_of(handler).and_then(|name| env.layout.service(name));
+    let shards = service.map_or_else(|| env.layout.shard_ids().collect(), |service| service.shards.clone());
+    shards.into_iter().filter(|&shard| shard != ShardId::COORDINATOR).map(|shard| env.layout.root(shard)).collect()
 }
 
-impl<'a> Chains<'a> {
-    fn of(id: RunId, head: &Head, application: &'a Application) -> Chains<'a> {
-        let (mut chains, mut next) = (Chains { steps: BTreeMap::new(), results: BTreeMap::new(), application }, 0);
-        for (write, _) in journal_of(head, id) {
-            match write {
-                Write::Chain { steps, .. } => {
-                    chains.steps.insert(next, steps.to_vec());
-                    next += steps.len() as u32;
-                }
-                Write::Journal { position, result } => drop(chains.results.insert(position, result)),
-                _ => {}
-            }
-        }
-        chains
-    }
-
-    fn left_by_run(&self, under_way: &[Box<Sent>], debts: &Debts) -> String {
-        let name = |undo| format!("`{}`", self.application.name_of(undo));
-        let (mut not_run, mut maybe_owed): (Vec<_>, _) = (debts.not_run().map(name).collect(), vec![]);
-        for (position, step, undo) in debts.pending() {
-            match self.results.get(&position) {
-                Some(result) if step < result.succeeded => not_run.push(name(undo)),
-                Some(result) if step > result.succeeded || !is_in_doubt(result) => {}
-                _ => maybe_owed.push(format!("{} of step {}", name(undo), position + step)),
-            }
-        }
-        let failed = debts.failures().map(|(position, undo, _)| self.name(position, &[undo]));
-        [
-            list("In doubt", self.in_doubt(|first| !self.application.is_workflow(first))),
-            list("Undos not run", not_run),
-            list("Undos owed if their steps happened", maybe_owed),
-            list("Undos that failed", failed),
-            list("Children left running", under_way.iter().filter_map(|sent| self.child(sent))),
-        ]
-        .concat()
-    }
-
-    /// Only its code could name its undos and its children's ids.
-    fn left_by_paused_run(&self) -> String {
-        let done = self.steps.iter().flat_map(|(position, steps)| {
-            let succeeded = self.results.get(position).map_or(0, |result| result.succeeded as usize);
-            (*position..).zip(steps).take(succeeded).map(|(position, &step)| self.name(position, &[step]))
-        });
-        let lists = [list("In doubt", self.in_doubt(|_| true)), list("Not undone", done)].concat();
-        format!(" It was paused, so its undos are not known.{lists}")
-    }
-
-    /// The wanted chains that are not back, and the effects and children that ended in doubt. Code that timed out has
-    /// heard of neither.
-    fn in_doubt(&self, is_wanted: impl Fn(HandlerId) -> bool) -> impl Iterator<Item = String> {
-        self.steps.iter().filter_map(move |(&position, steps)| match self.results.get(&position) {
-            None => is_wanted(steps[0]).then(|| self.name(position, steps)),
-            Some(result) => is_in_doubt(result).then(|| self.name(position + result.succeeded, &[result.last])),
-        })
-    }
-
-    fn child(&self, Sent { command, .. }: &Sent) -> Option<String> {
-        let workflow = Some(command.hops[0].handler).filter(|&first| self.application.is_workflow(first))?;
-        let ChildStep { id, purpose, .. } = codec::decode(&command.input).ok()?;
-        // Beside a cancellation, the wait for the same child is under way too.
-        (purpose != Purpose::Cancel).then(|| format!("`{}` `{id}`", self.application.name_of(workflow)))
-    }
-
-    fn name(&self, position: u32, steps: &[HandlerId]) -> String {
-        let steps: Vec<_> = steps.iter().map(|&step| self.application.name_of(step)).collect();
-        format!("step {position} `{}`", steps.join(" > "))
-    }
-}
-
-fn is_in_doubt(result: &ChainResult) -> bool {
-    result.outcome.as_ref().is_err_and(|failure| failure.is_in_doubt() || failure.is_killed())
+/// The slot that a shard never gives away.
+fn anchor_of(shard: ShardId, env: &Environment) -> Slot {
+    env.layout.slots(shard, 0).anchor()
 }

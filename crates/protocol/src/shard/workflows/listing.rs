@@ -98,6 +98,10 @@ fn summarise(run: &Run, shortage: Option<String>, env: &Environment) -> RunRepor
     let state = match (&progress.ending, progress.why_paused()) {
         (Some(ending), _) => RunState::Ended { failure: ending.outcome.clone().err() },
         (None, Some(why)) => RunState::Paused { why: why.into() },
+        (None, None) if let Some(killing) = &progress.killing => {
+            let lines = killing.waiting_for(env).take(SHOWN);
+            RunState::Killing { waiting_for: lines.map(|line| shorten(line, LINE_BYTES)).collect() }
+        }
         (None, None) => {
             let name = |hop: &Hop| env.application.name_of(hop.handler);
             let chains =

@@ -5,7 +5,7 @@
 //! - A [`mod@slice`] bounds what they do in one turn, so runs wait in a [`backlog`] to be replayed.
 //! - [`rollback`] rewinds the runs whose work was discarded.
 //! - [`alarms`], [`children`] and [`orders`] bring them time, other workflows, and signals. [`killing`] ends them by
-//!   force.
+//!   force, with a [`kill_report`].
 //! - [`clients`] start and await them, while there is [`room`], and [`listing`] shows them to operators.
 //!   In a [`shortage`] of memory, most of them wait, and a few have [`precedence`].
 //! - [`unsupported`] steps pause them, [`retention`] forgets them, and [`tracing`] describes them to the simulator.
@@ -16,6 +16,7 @@ mod child_room;
 mod children;
 mod clients;
 mod inputs;
+mod kill_report;
 mod killing;
 mod large_endings;
 mod listing;
@@ -52,7 +53,6 @@ use self::{
     shortage::Shortages,
     slice::Slice,
 };
-use super::kill_replies::KillReplies;
 use super::{
     admission::{Admission, Place, Waiter},
     executor::Executor,
@@ -99,7 +99,8 @@ pub struct Workflows {
     retention: Retention,
     admission: Admission,
     resending: Resending,
-    pub kill_replies: KillReplies,
+    /// The killed runs whose steps are being recalled.
+    recalling: BTreeSet<RunId>,
 }
 
 pub struct Run {
@@ -185,13 +186,8 @@ impl Workflows {
             retention: Retention::take_over(executor, context),
             admission: Admission::new(executor.shard(), context),
             resending: Resending::default(),
-            kill_replies: KillReplies::default(),
+            recalling: BTreeSet::new(),
         };
-        executor.head().killed.iter().for_each(|&run| workflows.kill_replies.note_any_caller(&(run, None), context));
-        if context.layout.parent(workflows.shard).is_some() {
-            // A new leader cannot tell how long ago its shard was split off.
-            workflows.kill_replies.note_split(context);
-        }
         // Replaying the rewound runs ahead of the rest would send chains whose low watermark passes runs not yet
         // listed.
         workflows.decide(executor, context);
@@ -201,13 +197,13 @@ impl Workflows {
 
     pub fn tick(&mut self, executor: &mut Executor, context: &mut Context) {
         self.tend_shortages(executor, context);
+        self.repeat_recalls(executor, context);
         self.send_overdue_chains(executor, context);
         self.strand_waiting_ends(context);
         self.admission.tick(context);
         self.room.follow_layout(self.shard, context);
         self.alarms_rung = 0;
         self.child_room.warn_if_due(self.shard, context);
-        self.kill_replies.send_if_due(context);
     }
 
     pub fn begin_turn(&mut self, env: &Environment) {

@@ -33,9 +33,6 @@ impl Workflows {
         let Some(run) = self.unfinished_run(&key, executor, context) else {
             let Some((ended, _)) = past_for(client, &key, executor, context) else { return };
             return match ended {
-                Some(EndedRun { ending: Ending { outcome, rollbacks, .. }, .. }) if order == RunOrder::Kill => {
-                    self.kill_replies.send_again(client, key, Response::Ended { outcome, rollbacks }, context);
-                }
                 Some(EndedRun { ending: Ending { outcome, rollbacks, .. }, .. }) => {
                     context.respond(client, Response::Ended { outcome, rollbacks });
                 }
@@ -49,7 +46,8 @@ impl Workflows {
             return executor.wait(doubt, false, Then::Ask { client, request }, context);
         }
         let target = Aim { home: self.shard, incarnation: self.incarnation, execution: self.run(run).execution };
-        let needs_aim = matches!(order, RunOrder::Signal { .. } | RunOrder::Cancel | RunOrder::Kill);
+        let needs_aim =
+            matches!(order, RunOrder::Signal { .. } | RunOrder::Cancel | RunOrder::Kill | RunOrder::Abandon);
         let response = match needs_no_change(&order, &self.run(run).progress) {
             Some(response) => response,
             None if !self.has_room_for(run, &order, context) => Response::Unavailable(Unavailable::Full),
@@ -104,10 +102,11 @@ impl Workflows {
                     return refuse(&format!("it paused again: {why}"));
                 }
             }
-            RunOrder::Kill => {
-                self.kill(id, executor, context);
-                let Ending { outcome, rollbacks, .. } = self.run(id).progress.ending.clone().expect("it was killed");
-                return Response::Ended { outcome, rollbacks };
+            RunOrder::Kill | RunOrder::Abandon => {
+                self.kill(id, order == RunOrder::Abandon, executor, context);
+                if let Some(Ending { outcome, rollbacks, .. }) = self.run(id).progress.ending.clone() {
+                    return Response::Ended { outcome, rollbacks };
+                }
             }
             RunOrder::Describe => {
                 let report = self.describe_run(id, executor.head(), context);
@@ -127,8 +126,12 @@ fn needs_no_change(order: &RunOrder, progress: &Progress) -> Option<Response> {
         {
             Some(Response::Done)
         }
+        RunOrder::Cancel if progress.is_cancelled => Some(Response::Done),
+        RunOrder::Kill if progress.killing.is_some() => Some(Response::Done),
+        RunOrder::Signal { .. } | RunOrder::Cancel | RunOrder::Resume if progress.killing.is_some() => {
+            Some(refuse("the workflow has been killed, and ends once its steps under way are closed"))
+        }
         RunOrder::Signal { name, id, value } => refuse_signal(name, name.len() + id.len(), value, progress),
-        RunOrder::Cancel if !progress.can_be_cancelled() => Some(Response::Done),
         // No replay helps a run that waits for another shard's build.
         RunOrder::Resume if progress.paused.is_none() => Some(progress.why_paused().map_or(Response::Done, |why| {
             refuse(&format!("it is still paused, and goes on by itself once this is mended: {why}"))

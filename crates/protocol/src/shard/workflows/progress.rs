@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use smallvec::SmallVec;
 
-use super::{inputs::Inputs, unsupported::Obstacle};
+use super::{inputs::Inputs, killing::Killing, unsupported::Obstacle};
 use crate::{
     Application, Failure, Micros, Outcome, ShardId,
     application::{Command, Execution, Occurrence},
@@ -23,9 +23,10 @@ pub const LOOKS_OF_A_UNIT: usize = 16;
 
 #[derive(Default)]
 pub struct Progress {
-    /// `None` while the run is paused.
+    /// `None` while the run is paused, and once it is killed.
     pub execution: Option<Execution>,
     pub paused: Option<String>,
+    pub killing: Option<Box<Killing>>,
     /// The run's newest action, and all that it depends on.
     pub newest: Option<u64>,
     pub tag: Tag,
@@ -210,7 +211,7 @@ impl Progress {
     }
 
     pub fn can_be_cancelled(&self) -> bool {
-        !self.is_cancelled && self.ending.is_none()
+        !self.is_cancelled && self.ending.is_none() && self.killing.is_none()
     }
 
     pub fn is_finished(&self) -> bool {

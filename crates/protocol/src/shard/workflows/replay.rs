@@ -3,12 +3,15 @@
 //! The code may not be the code that wrote the journal. It must ask for the very same steps, with the same keys and
 //! inputs, and for no more. The run is then as if this code had run it from the start. Otherwise it is paused.
 
-use super::{Workflows, backlog::Line, progress::Progress};
+use super::{Workflows, backlog::Line, killing::Killing, progress::Progress};
 use crate::{Application, RunId, codec, context::Context, shard::executor::Executor, state_machine::Write};
 
 impl Workflows {
     pub(super) fn begin_replay(&mut self, id: RunId, journal: Vec<Line>, context: &mut Context) -> Box<Replay> {
-        self.begin(id, context);
+        // A killed run's code may be what brings nodes down, and its journal has all that is needed.
+        if !journal.iter().any(|(write, _)| matches!(write, Write::Killed(_))) {
+            self.begin(id, context);
+        }
         Box::new(Replay::new(journal, std::mem::take(&mut self.run(id).progress)))
     }
 
@@ -95,6 +98,10 @@ impl Replay {
             }
             Write::Met(met) => {
                 progress.reckoning.iter_mut().for_each(|reckoning| reckoning.replay((*met).clone()));
+                return Ok(());
+            }
+            Write::Killed(kill) => {
+                progress.killing = Some(Killing::new(*kill));
                 return Ok(());
             }
             _ if !write.wakes_code() => return Ok(()),

@@ -87,8 +87,9 @@ impl Workflows {
             // The end of the replay sends the chain again, and gets the same result.
             return;
         }
-        if !self.is_live(trail.run) {
-            return;
+        let Some(run) = self.live.get(&trail.run) else { return };
+        if run.progress.killing.is_some() {
+            return self.recall_returned_chain(&trail, result.succeeded, executor, context);
         } else if let Some(shortage) = self.shortage_for(trail.run, result.size(), context) {
             return self.put_off_chain(trail.run, trail.position, shortage, context);
         }
@@ -186,6 +187,8 @@ impl Workflows {
                 self.tell_parents(id, executor, context);
             }
             executor.wait(tag, announced, Then::Finish { run: id, end }, context);
+        } else if progress.killing.is_some() {
+            self.recall_once_saved(id, executor, context);
         } else {
             self.send_chains(id, |sent| sent.due == 0, executor, context);
             self.pass_on_precedence(id, executor, context);

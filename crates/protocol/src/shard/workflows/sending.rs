@@ -12,7 +12,7 @@ use crate::{
     context::{Context, Environment},
     message::{Handoff, Hops, LeaderMessage, Trail},
     resend_budget::ResendBudget,
-    shard::{chain::listener, effects::stamp, executor::Executor},
+    shard::{chain::listener, executor::Executor},
 };
 
 /// A chain that took longer was held up by an outage, which says nothing about the next.
@@ -87,41 +87,21 @@ impl Workflows {
             let (position, tag, attempt) = (sent.position, sent.tag.clone(), *attempt);
             let is_child = sent.is_child(context);
             let trail = Trail {
-                run: id,
-                position,
                 tag,
-                previous: home,
-                action_count,
                 listener,
                 announced,
-                tier: start.tier,
                 goes_first: sent.went_first,
                 doubt: start.doubt.of_chain(position, is_child),
                 terms: progress.reckoning.as_ref().map(|it| it.terms_for(position, &start.terms)).unwrap_or_default(),
                 ancestors: if is_child { Ancestors::of_children_of(start) } else { Ancestors::default() },
                 attempt,
-                discarded: 0,
                 sent_at: context.now as u32,
-                outside: 0,
+                ..Trail::new(id, position, start, action_count)
             };
             let (first, input, resends) = (ahead[ahead.len() - 1].shard, sent.command.input.clone(), sent.resends);
-            let keys = sent.command.keys.clone();
-            // A leader that has been stopped may have been replaced, so a repeat is no newer word that the run lives.
-            let (due, stamp) = (sent.due, stamp(sent.first_sent, context));
+            let (due, keys) = (sent.due, sent.command.keys.clone());
             self.slice.spend(ahead.len() + input.len() / BYTES_OF_A_UNIT, context);
-            let chain = Handoff {
-                trail,
-                ahead,
-                keys,
-                done: 0,
-                bytes_handed_on: 0,
-                input,
-                watermark,
-                resends,
-                sent: stamp,
-                arrived: 0,
-                has_waited: false,
-            };
+            let chain = Handoff { resends, ..Handoff::new(trail, (ahead, keys), input, watermark) };
             if Some(id) <= self.stalled_through {
                 self.agenda.insert((due, id));
             }

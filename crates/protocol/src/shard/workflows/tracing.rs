@@ -27,6 +27,7 @@ pub fn trace_advance(
             let position = position + succeeded - u32::from(outcome.is_ok());
             Cause::Result { position, outcome: outcome.clone().map_err(Failure::of_step) }
         }
+        Some(Write::Killed(_)) => Cause::Kill,
         _ => Cause::Replay,
     };
     let unsent = progress.sent.iter().map(Box::as_ref).filter(|sent| sent.due == 0);

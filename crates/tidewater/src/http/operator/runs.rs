@@ -1,13 +1,17 @@
 //! The operator's routes about workflows. They reach every workflow, exposed or not, but can start none.
 
+use std::time::Duration;
+
 use axum::{
     Json, Router,
     extract::{Path, rejection::PathRejection},
+    http::StatusCode,
     routing::{get, post},
 };
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
-    Cursor, HandlerId, JournalLine, Request, Response, RunOrder, RunReport, RunState, ShardId, ShardRequest, codec,
+    Cursor, HandlerId, JournalLine, Request, Response, RunOrder, RunReport, RunState, ShardId, ShardRequest, Until,
+    codec,
 };
 
 use super::{Operator, OperatorWith};
@@ -15,6 +19,9 @@ use crate::{
     Client, ClientError, Delivery,
     http::{Ingress, Problem, no_body::NoBody},
 };
+
+/// A kill waits this long for its run's end, which is ample unless a shard or an outside is away.
+const KILL_WAITS: Duration = Duration::from_secs(2);
 
 /// `GET /v1/runs?ended=BOOL&from=NEXT`
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,18 +32,18 @@ pub struct WorkflowsReport {
     pub next: Option<String>,
 }
 
-/// `GET /v1/runs/{service}/{name}/{id}`, and `POST /v1/runs/{service}/{name}/{id}/kill`
+/// `GET /v1/runs/{service}/{name}/{id}`, and `POST /v1/runs/{service}/{name}/{id}/kill?abandon=BOOL`
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WorkflowReport {
     /// Its service and name, such as `orders/place`.
     pub workflow: String,
     /// The id that it was started under.
     pub id: String,
-    /// `running`, `cancelling`, `paused`, `succeeded`, `failed` or `cancelled`.
+    /// `running`, `cancelling`, `paused`, `killing`, `succeeded`, `failed` or `cancelled`.
     pub state: String,
     /// Why it is paused, or has failed.
     pub reason: Option<String>,
-    /// Its steps, timers and signals that are outstanding, in words.
+    /// Its steps, timers and signals that are outstanding, in words. If it is being killed, the steps not yet closed.
     pub waiting_for: Vec<String>,
     /// The times that its work was discarded and done again.
     pub rollbacks: u32,
@@ -57,6 +64,13 @@ struct Page {
     #[serde(default)]
     ended: bool,
     from: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Killing {
+    #[serde(default)]
+    abandon: bool,
 }
 
 pub(super) fn routes() -> Router<Ingress> {
@@ -85,10 +99,12 @@ async fn list(
     Ok(Json(WorkflowsReport { workflows: runs.into_iter().map(WorkflowReport::from).collect(), next }))
 }
 
-type RunPath = Result<Path<(String, String, String)>, PathRejection>;
+/// A service, a workflow and an id.
+type RunName = (String, String, String);
+type RunPath = Result<Path<RunName>, PathRejection>;
 
 async fn show(Operator(client): Operator, path: RunPath) -> Result<Json<WorkflowReport>, Problem> {
-    report_after(RunOrder::Describe, client, path).await
+    Ok(Json(describe(&client, &path?.0).await?.into()))
 }
 
 /// A child's id may be empty, which the last segment of a route may not.
@@ -96,25 +112,45 @@ async fn show_unnamed(
     Operator(client): Operator,
     path: Result<Path<(String, String)>, PathRejection>,
 ) -> Result<Json<WorkflowReport>, Problem> {
-    let path = path.map(|Path((service, name))| Path((service, name, String::new())));
-    report_after(RunOrder::Describe, client, path).await
+    let Path((service, name)) = path?;
+    Ok(Json(describe(&client, &(service, name, String::new())).await?.into()))
 }
 
-async fn kill(Operator(client): Operator, path: RunPath, _: NoBody) -> Result<Json<WorkflowReport>, Problem> {
-    report_after(RunOrder::Kill, client, path).await
+/// Answers 202 if the kill is durable but the run has not ended yet.
+async fn kill(
+    OperatorWith(client, Killing { abandon }): OperatorWith<Killing>,
+    path: RunPath,
+    _: NoBody,
+) -> Result<(StatusCode, Json<WorkflowReport>), Problem> {
+    let Path(run) = path?;
+    let ((service, name, id), order) = (&run, if abandon { RunOrder::Abandon } else { RunOrder::Kill });
+    let mut response = client.ask(request(&client, service, name, id, order)?).await?;
+    if response == Response::Done {
+        let look = ShardRequest::Look { workflow: HandlerId::of(service, name), id: id.clone(), until: Until::Ended };
+        let end = client.ask(Request::Shard(home(&client, service, id)?, look));
+        response = match tokio::time::timeout(KILL_WAITS, end).await {
+            Ok(Ok(ended @ Response::Ended { .. })) => ended,
+            _ => client.ask(request(&client, service, name, id, RunOrder::Describe)?).await?,
+        };
+    }
+    let report = report_in(response, &run)?;
+    let status = if matches!(report.state, RunState::Ended { .. }) { StatusCode::OK } else { StatusCode::ACCEPTED };
+    Ok((status, Json(report.into())))
 }
 
-async fn report_after(order: RunOrder, client: Client, path: RunPath) -> Result<Json<WorkflowReport>, Problem> {
-    let Path((service, name, id)) = path?;
-    let run = match client.ask(request(&client, &service, &name, &id, order)?).await? {
-        Response::Runs { mut runs, .. } => runs.pop().ok_or(ClientError::Mismatch)?,
+async fn describe(client: &Client, run @ (service, name, id): &RunName) -> Result<RunReport, ClientError> {
+    report_in(client.ask(request(client, service, name, id, RunOrder::Describe)?).await?, run)
+}
+
+fn report_in(response: Response, (service, name, id): &RunName) -> Result<RunReport, ClientError> {
+    match response {
+        Response::Runs { mut runs, .. } => runs.pop().ok_or(ClientError::Mismatch),
         Response::Ended { outcome, rollbacks } => {
-            let state = RunState::Ended { failure: outcome.err() };
-            RunReport { workflow: format!("{service}/{name}"), id, state, rollbacks, journal: vec![] }
+            let (workflow, state) = (format!("{service}/{name}"), RunState::Ended { failure: outcome.err() });
+            Ok(RunReport { workflow, id: id.clone(), state, rollbacks, journal: vec![] })
         }
-        _ => return Err(ClientError::NotFound.into()),
-    };
-    Ok(Json(run.into()))
+        _ => Err(ClientError::NotFound),
+    }
 }
 
 async fn give_order(
@@ -131,10 +167,13 @@ async fn give_order(
     Ok(Json(OrderReport { delivery: client.deliver(request(&client, &service, &name, &id, order)?).await? }))
 }
 
+fn home(client: &Client, service: &str, id: &str) -> Result<ShardId, ClientError> {
+    Ok(client.layout().address_of(service, id).ok_or(ClientError::NotFound)?.0)
+}
+
 fn request(client: &Client, service: &str, name: &str, id: &str, order: RunOrder) -> Result<Request, ClientError> {
-    let (shard, _) = client.layout().address_of(service, id).ok_or(ClientError::NotFound)?;
     Ok(Request::Shard(
-        shard,
+        home(client, service, id)?,
         ShardRequest::Order { workflow: HandlerId::of(service, name), id: id.into(), order, aim: None },
     ))
 }
@@ -144,6 +183,7 @@ impl From<RunReport> for WorkflowReport {
         let (state, reason, waiting_for) = match state {
             RunState::Running { waiting_for, is_cancelled: false } => ("running", None, waiting_for),
             RunState::Running { waiting_for, is_cancelled: true } => ("cancelling", None, waiting_for),
+            RunState::Killing { waiting_for } => ("killing", None, waiting_for),
             RunState::Paused { why } => ("paused", Some(why), vec![]),
             RunState::Ended { failure: None } => ("succeeded", None, vec![]),
             RunState::Ended { failure: Some(failure) } if failure.is_cancelled() => ("cancelled", None, vec![]),

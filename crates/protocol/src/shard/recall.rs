@@ -1,0 +1,129 @@
+//! Closing one step of a killed run, on the shard that it was sent to, and saying whether it happened.
+//!
+//! The dedup record is the fence. A step that has none gets a refusal, which any late copy of its chain then meets. One
+//! with an intent is closed by [`effects`](super::effects). The home is answered only from a settled outcome, which is
+//! final, so the answer needs no tag and any later leader gives the same.
+//!
+//! Each step is recalled by itself, and not along its chain, so that a stopped shard delays no fence further on.
+
+use serde::{Deserialize, Serialize};
+use smallvec::smallvec;
+
+use super::{
+    chain::{next_hop, origin},
+    effects::Effects,
+    executor::{Executor, Then},
+    split::Split,
+    workflows::Workflows,
+};
+use crate::{
+    Action, Failure, ShardId, StepId,
+    application::shorten,
+    context::Context,
+    message::{Handoff, Hop, LeaderMessage},
+    state_machine::{DedupRecord, Record, Write},
+};
+
+/// A kill's ending may quote thousands of reasons.
+const REASON_BYTES: usize = 200;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Recall {
+    /// The step as a chain of one, with no input.
+    pub chain: Box<Handoff>,
+    /// A paused run does not know its steps' keys, so it asks every shard of their services.
+    pub has_key: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Recalled {
+    pub step: StepId,
+    pub by: ShardId,
+    pub finding: Finding,
+    /// The shards that have been split from this one, and may have the step.
+    pub ask_also: Vec<ShardId>,
+}
+
+/// What became of a step. Several shards may answer for one, and then the greatest answer is that of its owner, or
+/// claims less than the owner's does.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Finding {
+    /// It has not run on this shard, and never will.
+    NotDone,
+    InDoubt(String),
+    Failed(String),
+    ChildRunning,
+    Succeeded,
+}
+
+impl Finding {
+    pub fn of<Output>(outcome: &Result<Output, Failure>) -> Finding {
+        let reason = |failure: &Failure| shorten(failure.reason().into(), REASON_BYTES);
+        match outcome {
+            Ok(_) => Finding::Succeeded,
+            Err(failure) if *failure == Failure::recalled() => Finding::NotDone,
+            Err(failure) if failure.is_in_doubt() || failure.is_killed() => Finding::InDoubt(reason(failure)),
+            Err(failure) => Finding::Failed(reason(failure)),
+        }
+    }
+}
+
+/// The home repeats a recall until it is answered, so one that cannot be answered yet may be dropped.
+pub fn close_step(
+    mut recall: Recall,
+    (split, workflows): (&Split, &Workflows),
+    effects: &mut Effects,
+    executor: &mut Executor,
+    context: &mut Context,
+) {
+    let (step, Hop { handler, slot, .. }) = (recall.chain.step(), next_hop(&recall.chain));
+    effects.recall_open_call(step, executor, context);
+    if executor.head().is_over(step.run) || split.has_unsaved_release(executor, &context.fates) {
+        return;
+    }
+    let (shard, depth) = (executor.shard(), executor.head().share.depth);
+    let heirs: Vec<ShardId> = match recall.has_key {
+        true => context.layout.heir(shard, depth, slot).into_iter().collect(),
+        false => context.layout.children(shard, depth).collect(),
+    };
+    let finding = if recall.has_key && !heirs.is_empty() {
+        Finding::NotDone
+    } else if !split.is_open_for(slot) {
+        return;
+    } else if let Some(undecided) = executor.doubt_about_step(step) {
+        return executor.wait(undecided, false, Then::Recall(recall), context);
+    } else {
+        match executor.head().dedup_records.get(&step).cloned() {
+            Some(DedupRecord::Done { outcome, .. }) => Finding::of(&outcome),
+            Some(DedupRecord::Intent { handler: begun, kind, input, digest, caller }) => {
+                // Only a build that has the effect as it began can close its call.
+                if (begun, Some(kind)) == (handler, context.application.kind_of(handler)) {
+                    (recall.chain.is_recalled, recall.chain.lacks_key) = (true, !recall.has_key);
+                    effects.take_over_call(recall.chain, (input, digest), (kind, caller), executor, context);
+                }
+                return;
+            }
+            Some(DedupRecord::Joined { .. }) | None => return fence(recall, executor, context),
+        }
+    };
+    // A child leaves no dedup record when it starts, so the fence says only that it cannot start from now on.
+    let is_child = recall.has_key && heirs.is_empty() && context.application.is_workflow(handler);
+    let finding = match finding {
+        Finding::NotDone if is_child => workflows.find_recalled_child(&recall.chain, executor, context),
+        finding => Some(finding),
+    };
+    let Some(finding) = finding else { return };
+    let answer = Recalled { step, by: shard, finding, ask_also: heirs };
+    context.send_to_leader(step.run.home, LeaderMessage::Recalled(Box::new(answer)));
+}
+
+/// The kill is durable, so the refusal depends on nothing. The recall is looked at again once that is saved.
+fn fence(recall: Recall, executor: &mut Executor, context: &mut Context) {
+    let (chain, point) = (&recall.chain, executor.point());
+    let Hop { handler, slot, .. } = next_hop(chain);
+    let dedup = DedupRecord::Done { handler, outcome: Err(Failure::recalled()) };
+    let writes = smallvec![Write::Remember { position: chain.step().position, dedup }];
+    let record = Record { origin: Some(origin(&chain.trail)), writes, slot, ..Record::default() };
+    executor.act(record, || Action::Note, context);
+    executor.wait(point.into(), true, Then::Recall(recall), context);
+}

@@ -1,0 +1,195 @@
+//! The words of a killed run's ending: what became of each of its steps, and what is left to mend.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::backlog::journal_of;
+use crate::{
+    Application, HandlerId, RunId,
+    application::{StepKind, VALUE_BYTES, list, shorten},
+    shard::recall::Finding,
+    state_machine::{Head, Kill, Start, Write},
+};
+
+/// All that a run's journal says it has sent.
+#[derive(Default)]
+pub struct Steps {
+    /// By the position of their first steps.
+    chains: BTreeMap<u32, Vec<HandlerId>>,
+    /// What became of each step of the chains that have come back.
+    returned: BTreeMap<u32, Finding>,
+    /// The positions that gave no value, as the start and the cancellation of a child do.
+    receipts: BTreeSet<u32>,
+}
+
+/// The lists of an ending, each of steps in the order of their positions.
+#[derive(Default)]
+struct Lists {
+    may_still_happen: Vec<String>,
+    in_doubt: Vec<String>,
+    children: BTreeSet<String>,
+    failed: Vec<String>,
+    happened: Vec<String>,
+    not_done: Vec<String>,
+}
+
+impl Steps {
+    pub fn of(id: RunId, head: &Head) -> Steps {
+        let (mut steps, mut next) = (Steps::default(), 0);
+        for (write, _) in journal_of(head, id) {
+            match write {
+                Write::Chain { steps: handlers, .. } => {
+                    steps.chains.insert(next, handlers.to_vec());
+                    next += handlers.len() as u32;
+                }
+                Write::Journal { position, result } => {
+                    let findings = std::iter::repeat_n(Finding::Succeeded, result.succeeded as usize)
+                        .chain([Finding::of(&result.outcome)])
+                        .chain(std::iter::repeat(Finding::NotDone));
+                    let length = steps.chains.get(&position).map_or(0, Vec::len);
+                    steps.returned.extend((position..).zip(findings).take(length));
+                    steps.receipts.extend(result.outcome.is_ok_and(|value| value.is_empty()).then_some(position));
+                }
+                _ => {}
+            }
+        }
+        steps
+    }
+
+    /// The chains that must be recalled, with their positions. The wait for a child that was only joined ends with no
+    /// line of its own, so running code knows better than the journal.
+    pub fn open_chains(&self, kill: &Kill) -> impl Iterator<Item = (u32, &[HandlerId])> {
+        let chains = self.chains.iter().map(|(&first, handlers)| (first, &handlers[..]));
+        chains.filter(move |&(first, _)| match kill {
+            Kill::OfPausedRun => !self.returned.contains_key(&first),
+            Kill::OfRunningCode { .. } => kill.address_of(first).is_some(),
+        })
+    }
+
+    /// `found` has the answers to the recalls. A step of an open chain that has none was abandoned.
+    pub fn report(
+        &self,
+        start: &Start,
+        kill: &Kill,
+        found: &BTreeMap<u32, Finding>,
+        application: &Application,
+    ) -> String {
+        let findings = self.findings(start, kill, found, application);
+        let mut lists = Lists::default();
+        for (&position, (handler, finding)) in &findings {
+            if self.receipts.contains(&position) && application.is_workflow(*handler) {
+                lists
+                    .happened
+                    .push(format!("{} (its start or cancellation)", name_step((position, *handler), application)));
+            } else {
+                lists.add((position, *handler), finding.as_ref(), kill, application);
+            }
+        }
+        let Lists { may_still_happen, in_doubt, children, failed, happened, not_done } = lists;
+        let parts = [
+            format!("`{:.100}` was killed by an operator.", start.id()),
+            if may_have_called(start, u32::MAX) { AFTER_A_RESTORE.into() } else { String::new() },
+            list("In doubt, and may still happen", may_still_happen),
+            list("In doubt", in_doubt),
+            undos(kill, |position| findings.get(&position)?.1.as_ref(), application),
+            list("Children left running", children),
+            list("Failed", failed),
+            list("Happened", happened),
+            list("Did not happen", not_done),
+        ];
+        shorten(parts.concat(), VALUE_BYTES)
+    }
+
+    fn findings(
+        &self,
+        start: &Start,
+        kill: &Kill,
+        found: &BTreeMap<u32, Finding>,
+        application: &Application,
+    ) -> BTreeMap<u32, (HandlerId, Option<Finding>)> {
+        let open: BTreeSet<u32> = self.open_chains(kill).map(|(first, _)| first).collect();
+        let mut findings = BTreeMap::new();
+        for (first, handlers) in &self.chains {
+            for (position, &handler) in (*first..).zip(handlers) {
+                let kind = application.kind_of(handler);
+                let may_be_child = matches!(kind, Some(StepKind::Workflow) | None);
+                let finding = match self.returned.get(&position).or(found.get(&position)) {
+                    Some(Finding::NotDone) if may_have_called(start, position) && kind != Some(StepKind::Handler) => {
+                        Some(Finding::InDoubt("not done since the restore".into()))
+                    }
+                    // Only its id could tell whether a child has started.
+                    Some(Finding::NotDone)
+                        if may_be_child && open.contains(first) && kill.address_of(position).is_none() =>
+                    {
+                        Some(Finding::InDoubt("it may be a child that has started".into()))
+                    }
+                    None if !open.contains(first) => Some(Finding::NotDone),
+                    finding => finding.cloned(),
+                };
+                findings.insert(position, (handler, finding));
+            }
+        }
+        findings
+    }
+}
+
+/// Whether a cluster that was lost may have made a call for the run's step at this position.
+fn may_have_called(start: &Start, position: u32) -> bool {
+    start.doubt.of_chain(position, false).is_some() || !start.terms.is_empty()
+}
+
+const AFTER_A_RESTORE: &str =
+    " The cluster that this one was restored from may have made more calls for it: see the restore's list.";
+
+impl Lists {
+    fn add(&mut self, step: (u32, HandlerId), finding: Option<&Finding>, kill: &Kill, application: &Application) {
+        let (name, kind) = (name_step(step, application), application.kind_of(step.1));
+        let is_child = kind == Some(StepKind::Workflow);
+        let id = kill.address_of(step.0).filter(|_| is_child).map_or(String::new(), |it| format!(" `{}`", it.key));
+        // A child's own ending has its reason, which may be a list of steps like this one.
+        let with = |why: &str| if is_child { format!("{name}{id}") } else { format!("{name} ({why})") };
+        match finding {
+            None => self.may_still_happen.push(format!("{name}{id}")),
+            // An idempotent call has no `resolve`, so nothing fences an attempt that is still on its way.
+            Some(Finding::InDoubt(why)) if matches!(kind, Some(StepKind::Idempotent) | None) => {
+                self.may_still_happen.push(with(why));
+            }
+            Some(Finding::InDoubt(why)) => self.in_doubt.push(with(why)),
+            Some(Finding::ChildRunning) => _ = self.children.insert(format!("`{}`{id}", application.name_of(step.1))),
+            Some(Finding::Failed(why)) => self.failed.push(with(why)),
+            Some(Finding::Succeeded) => self.happened.push(format!("{name}{id}")),
+            Some(Finding::NotDone) => self.not_done.push(format!("{name}{id}")),
+        }
+    }
+}
+
+fn undos<'a>(kill: &Kill, finding_at: impl Fn(u32) -> Option<&'a Finding>, application: &Application) -> String {
+    let Kill::OfRunningCode { undos, .. } = kill else {
+        return " It was paused, so its undos and its children's ids are not known.".into();
+    };
+    let name = |undo| format!("`{}`", application.name_of(undo));
+    let (mut not_run, mut maybe_owed, mut failed) = (undos.not_run.clone(), vec![], undos.failed.clone());
+    for &(position, undo) in &undos.pending {
+        match finding_at(position) {
+            Some(Finding::Succeeded) => not_run.push(undo),
+            Some(Finding::NotDone | Finding::Failed(_)) => {}
+            _ => maybe_owed.push(format!("{} of step {position}", name(undo))),
+        }
+    }
+    for &(position, undo) in &undos.sent {
+        match finding_at(position) {
+            Some(Finding::NotDone) => not_run.push(undo),
+            Some(Finding::Failed(_)) => failed.push((position, undo)),
+            _ => {}
+        }
+    }
+    [
+        list("Undos not run", not_run.into_iter().map(name)),
+        list("Undos owed if their steps happened", maybe_owed),
+        list("Undos that failed", failed.into_iter().map(|step| name_step(step, application))),
+    ]
+    .concat()
+}
+
+fn name_step((position, handler): (u32, HandlerId), application: &Application) -> String {
+    format!("step {position} `{}`", application.name_of(handler))
+}

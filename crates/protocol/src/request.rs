@@ -6,7 +6,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
     BackupStep, Beat, Failure, HandlerId, HealthFault, Incarnation, Layout, Loss, Micros, NodeId, NotOverridden,
-    RowName, RunId, ShardId, Slot, TimelineOf, WallTime, application::check_size, codec, row_key::KEY_BYTES,
+    RowName, RunId, SentStep, ShardId, Slot, TimelineOf, WallTime, application::check_size, codec, row_key::KEY_BYTES,
     value::BodyDigest,
 };
 
@@ -44,7 +44,7 @@ pub enum ShardRequest {
     Order { workflow: HandlerId, id: String, order: RunOrder, aim: Option<Aim> },
     /// Answers `Runs`, without their journals.
     List(Cursor),
-    /// Answers `Timeline`.
+    /// Answers `Timeline` or `SentSteps`.
     Timeline(TimelineOf),
     /// Runs a handler and drops its writes. Answers `Answer`.
     Query { handler: HandlerId, key: String, slot: Slot, input: Bytes },
@@ -107,7 +107,7 @@ impl ShardRequest {
             | ShardRequest::Timeline(TimelineOf::Workflow { workflow, id } | TimelineOf::Coming { workflow, id })
             | ShardRequest::Order { workflow, id, .. } => Some((*workflow, id)),
             ShardRequest::List(_)
-            | ShardRequest::Timeline(TimelineOf::Runs(_) | TimelineOf::Latest { .. })
+            | ShardRequest::Timeline(TimelineOf::Runs(_) | TimelineOf::StepsOf(_) | TimelineOf::Latest { .. })
             | ShardRequest::Query { .. }
             | ShardRequest::Scan(_)
             | ShardRequest::Recoveries
@@ -253,6 +253,8 @@ pub enum Response {
     },
     /// Each with a name for what was done.
     Timeline(Vec<(String, Beat)>),
+    /// Each with its handler's name.
+    SentSteps(Vec<(String, SentStep)>),
     Cluster(Vec<ShardStatus>),
     Recoveries(Vec<Recovery>),
     Drained(Vec<NodeId>),

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{HandlerId, RunId, WallTime};
+use crate::{HandlerId, RunId, ShardId, WallTime};
 
 /// Ask the workflow's home first. Its answer names the run, by which the other shards know it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,6 +13,8 @@ pub enum TimelineOf {
     },
     /// In rising order.
     Runs(Vec<RunId>),
+    /// For their home, in rising order. Answers `SentSteps`, which tell what the other shards should remember.
+    StepsOf(Vec<RunId>),
     /// The starts of this home's latest timed runs, newest first, each named `SERVICE/NAME/ID`.
     Latest {
         most: u16,
@@ -41,8 +43,33 @@ pub struct Beat {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BeatKind {
     Start,
-    Step { position: u32, handler: HandlerId },
-    Intent { position: u32, handler: HandlerId },
+    Step {
+        position: u32,
+        handler: HandlerId,
+    },
+    Intent {
+        position: u32,
+        handler: HandlerId,
+    },
     Advance,
+    /// The refusal of a step whose run was killed.
+    Recalled {
+        position: u32,
+        handler: HandlerId,
+    },
     End,
+}
+
+/// A step that a home has sent, and that has run or may have. Children are left out, having timelines of their own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SentStep {
+    pub run: RunId,
+    pub position: u32,
+    /// The position of its chain's first step.
+    pub chain: u32,
+    pub handler: HandlerId,
+    pub is_effect: bool,
+    pub shard: ShardId,
+    /// `None` until its chain is back.
+    pub has_succeeded: Option<bool>,
 }

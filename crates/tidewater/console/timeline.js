@@ -33,7 +33,10 @@ async function show(wanted) {
 
 const explain = (error) => byId("timeline").replaceChildren(note(error.message));
 
-function draw({ actions, silent }) {
+const listSteps = (heading, steps) =>
+  steps.length ? [note(`${heading}: ${steps.map(({ what, shard }) => `${what} on ${shard}`).join(", ")}.`)] : [];
+
+function draw({ actions, missing, awaited, silent }) {
   const [width, height] = [byId("timeline").clientWidth, TOP + ROW * actions.length];
   const moments = actions.flatMap((it) => [it.ran_ms, it.durable_ms, it.passed_barrier_ms, it.discarded_ms]);
   const times = ticks(Math.max(...moments), 7);
@@ -48,6 +51,7 @@ function draw({ actions, silent }) {
   );
   const rows = actions.map((action, index) => row(action, x, TOP + ROW * (index + 0.5)));
   byId("timeline").replaceChildren(
+    ...listSteps("Incomplete. These steps have run, but no leader has their times", missing),
     canvas(width, height, "A workflow's timeline", grid, barriers, rows),
     legend({
       ran: "ran",
@@ -56,6 +60,7 @@ function draw({ actions, silent }) {
       passed: "passed the barrier",
       discarded: "discarded",
     }),
+    ...listSteps("Sent, and not known to have run", awaited),
     ...silent.map((shard) => note(`${shard} did not answer.`)),
   );
 }

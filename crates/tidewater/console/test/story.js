@@ -113,6 +113,21 @@ async function aCheckoutPassesTheBarrierTwice() {
   assert.equal((await all("#timeline circle.passed")).length, 2);
 }
 
+async function aTimelineNamesTheStepThatACrashedLeaderTookWithIt() {
+  const timelineOf = (name) => cluster.get(`/v1/runs/${name}/timeline`);
+  const name = await eventually("a timeline outlives the crash of one of its shards", async () => {
+    const names = (await cluster.get("/v1/timelines")).timelines.map(({ workflow, id }) => `${workflow}/${id}`);
+    await sleep(1000);
+    const isHot = ({ actions }) => actions?.length === 12 && actions.some((it) => it.shard === HOT);
+    const name = names[(await Promise.all(names.map(timelineOf))).findIndex(isHot)];
+    if (name) await cluster.crash(HOT);
+    return name && (await timelineOf(name)).actions && name;
+  });
+  await page.locator("#wanted").fill(name);
+  await page.keyboard.press("Enter");
+  await shows("#timeline", new RegExp(`^Incomplete.*seat-hold/hold on ${HOT}`));
+}
+
 async function aPausedNodeMarksItsMachine() {
   // The page and `Cluster.get` use the last ingress and the first.
   const { name, machine } = cluster.info.nodes.filter((node) => node.ingress)[1];
@@ -157,6 +172,7 @@ try {
     aCrashIsDrawnAsAGraph,
     aCheckoutPassesTheBarrierTwice,
     takeScreenshot,
+    aTimelineNamesTheStepThatACrashedLeaderTookWithIt,
     aPausedNodeMarksItsMachine,
     theTokenStaysUnderItsPathPrefix,
   ]) {

@@ -12,7 +12,7 @@ pub use super::operator::{
     watching::{
         graph::{Dependency, GraphReport, TouchedShard},
         stages::{CourseReport, StageReport, StagesReport},
-        timeline::{ActionReport, TimelineReport},
+        timeline::{ActionReport, TimelineReport, UntimedStep},
     },
 };
 

@@ -148,7 +148,15 @@ pub fn timeline(report: &TimelineReport) -> String {
         [it.what.clone(), it.shard.clone(), ran, durable, passed, discarded]
     });
     let actions = table(["action", "shard", "ran, ms", "durable", "passed the barrier", "discarded"], rows);
-    report.silent.iter().fold(actions, |text, shard| format!("{text}\n{shard} did not answer."))
+    let gaps = [
+        ("INCOMPLETE. These steps have run, but no leader has their times", &report.missing),
+        ("Sent, and not known to have run", &report.awaited),
+    ];
+    let text = gaps.into_iter().filter(|(_, steps)| !steps.is_empty()).fold(actions, |text, (heading, steps)| {
+        let steps: Vec<_> = steps.iter().map(|step| format!("{} on {}", step.what, step.shard)).collect();
+        format!("{text}\n{heading}: {}.", steps.join(", "))
+    });
+    report.silent.iter().fold(text, |text, shard| format!("{text}\n{shard} did not answer."))
 }
 
 pub fn table<const COLUMNS: usize>(header: [&str; COLUMNS], rows: impl Iterator<Item = [String; COLUMNS]>) -> String {

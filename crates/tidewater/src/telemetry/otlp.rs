@@ -61,7 +61,9 @@ fn spans(traced: &Traced, actions: &[Action], layout: &Layout) -> Vec<Value> {
     let ended = actions.iter().map(|action| last_moment(&action.beat)).max().unwrap_or_default();
     let mut workflow = span(&traced.name, SERVER, actions[0].beat.ran, ended);
     (workflow["spanId"], workflow["parentSpanId"]) = (json!(root), json!(caller));
-    workflow["attributes"] = json!([attribute("tidewater.workflow.id", &traced.id)]);
+    let mut attributes = vec![attribute("tidewater.workflow.id", &traced.id)];
+    attributes.extend((!traced.missing.is_empty()).then(|| attribute("tidewater.missing", &traced.missing.join(", "))));
+    workflow["attributes"] = json!(attributes);
 
     let mut spans = vec![workflow];
     for Action { what, shard, beat } in actions {

@@ -47,6 +47,8 @@ pub(super) struct Traced {
     /// Such as `orders/place`.
     pub name: String,
     pub id: String,
+    /// The steps that have run and have no span. It is filled in when the timeline is gathered.
+    pub missing: Vec<String>,
     workflow: HandlerId,
     home: ShardId,
     since: Instant,
@@ -87,7 +89,15 @@ impl Trace<'_> {
         };
         let coming = beats(client, home, TimelineOf::Coming { workflow, id: id.clone() });
         // A full queue drops the trace, never the request.
-        let traced = Traced { parent: self.parent, name, workflow, id: id.clone(), home, since: Instant::now() };
+        let traced = Traced {
+            parent: self.parent,
+            name,
+            workflow,
+            id: id.clone(),
+            missing: vec![],
+            home,
+            since: Instant::now(),
+        };
         self.tracer.0.to_export.try_send(traced).ok();
         // Both take the same link, in this order, so the start waits for no round trip.
         join(coming, client.ask(request)).await.1
@@ -101,8 +111,12 @@ async fn export(client: Client, collector: Collector, mut arriving: mpsc::Receiv
         waiting.extend(std::iter::from_fn(|| arriving.try_recv().ok()).take(MOST_WAITING - waiting.len()));
         let ripe = take_ripe(&client, &mut waiting).await;
         if !ripe.is_empty() {
-            let mut runs = gather(&client, ripe.iter().map(|(run, _)| *run).collect()).await.runs;
-            let traces: Vec<_> = ripe.into_iter().filter_map(|(run, it)| Some((it, runs.remove(&run)?))).collect();
+            let mut gathered = gather(&client, ripe.iter().map(|(run, _)| *run).collect()).await;
+            let trace = |(run, traced)| {
+                let missing = gathered.missing(run).map(|gap| gap.what.clone()).collect();
+                Some((Traced { missing, ..traced }, gathered.runs.remove(&run)?))
+            };
+            let traces: Vec<_> = ripe.into_iter().filter_map(trace).collect();
             // Writing the spans takes milliseconds, which the requests on this thread must not wait for.
             let (client, collector) = (client.clone(), collector.clone());
             tokio::task::spawn_blocking(move || collector.send(client.layout(), &traces)).await.ok();

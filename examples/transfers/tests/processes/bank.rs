@@ -79,6 +79,12 @@ impl Bank {
         })
     }
 
+    /// What an operator's command prints for people to read.
+    pub fn print(&self, command: &str) -> String {
+        let output = Command::new(PROGRAM).args(command.split(' ')).arg("--dir").arg(self.dir.path()).output().unwrap();
+        String::from_utf8(output.stdout).unwrap()
+    }
+
     /// Gives an operator's command's exit code, and what it printed with `--json`.
     pub fn operate(&self, command: &str) -> (i32, Value) {
         let mut program = Command::new(PROGRAM);

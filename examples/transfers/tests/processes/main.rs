@@ -136,6 +136,21 @@ fn an_operator_who_kills_a_workflow_is_told_what_was_not_undone() {
 }
 
 #[test]
+fn a_timeline_names_the_steps_that_a_replaced_leader_took_with_it() {
+    let bank = bank_with_accounts("--shards 1 --nodes 3");
+    bank.ask("PUT", &format!("{TRANSFERS}/rent"), pay(7));
+    let timeline = || bank.operate("workflows timeline bank/transfer rent").1;
+    assert_eq!((&timeline()["missing"], &timeline()["awaited"]), (&json!([]), &json!([])));
+
+    bank.kill_all("accounts");
+    let after = eventually("there is a new leader", || Some(timeline()).filter(|it| it["silent"] == json!([])));
+    let step = |step, what| json!({"step": step, "what": what, "shard": "accounts/0"});
+    assert_eq!(after["missing"], json!([step(0, "accounts/debit"), step(1, "accounts/credit")]), "{after}");
+    let printed = bank.print("workflows timeline bank/transfer rent");
+    assert!(printed.contains("INCOMPLETE") && printed.contains("accounts/debit on accounts/0"), "{printed}");
+}
+
+#[test]
 fn a_timeline_shows_steps_running_ahead_of_the_disk_and_the_end_waiting_for_it() {
     let bank = bank_with_accounts("--flush-ms 200");
     bank.ask("PUT", &format!("{TRANSFERS}/rent"), pay(7));

@@ -2,14 +2,17 @@
 //!
 //! A home picks a run by the serial number that it gives it, so every shard can tell with no flag in any message or
 //! record. The times stay in this leader's memory, and nothing depends on them.
+//!
+//! A replaced leader takes its times with it. So a home also notes which steps it has sent, and a gap can be named.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 
 use crate::{
-    Beat, BeatKind, HandlerId, Response, RunId, Settings, TimelineOf,
-    context::Environment,
+    Beat, BeatKind, Failure, HandlerId, Response, RunId, SentStep, Settings, TimelineOf,
+    context::{Context, Environment},
+    message::Hop,
     state_machine::{DedupRecord, Record, Start, Write},
 };
 
@@ -42,7 +45,13 @@ struct Entry {
     /// The workflow and its id, if this is its start.
     started: Option<(HandlerId, Box<str>)>,
     beat: Beat,
+    /// If it is a home's action, the steps that it sent and the chain whose result it took.
+    sent: Vec<SentStep>,
+    returned: Option<ReturnedChain>,
 }
+
+/// The position of a chain's first step, and how many of its steps succeeded.
+pub type ReturnedChain = (u32, u32);
 
 fn is_timed(run: RunId) -> bool {
     run.serial.is_multiple_of(STRIDE)
@@ -75,9 +84,44 @@ impl Timeline {
         };
         let (kind, ran) = (kind_of(record), env.wall_time());
         let beat = Beat { run, kind, ran, flushed: None, durable: None, passed: None, discarded: None };
-        self.entries.push_back(Entry { number, index, started, beat });
+        self.entries.push_back(Entry { number, index, started, beat, sent: vec![], returned: None });
         self.unsaved = (self.unsaved + 1).min(MOST_BEATS);
         self.unflushed = (self.unflushed + 1).min(MOST_BEATS);
+    }
+
+    /// For the action of this run that has just been logged. Each chain is given with its position.
+    pub fn note_chains<'a>(
+        &mut self,
+        run: RunId,
+        returned: Option<ReturnedChain>,
+        sent: impl Iterator<Item = (u32, &'a [Hop])>,
+        context: &Context,
+    ) {
+        let Some(entry) = self.entries.back_mut().filter(|_| is_timed(run)) else { return };
+        entry.returned = returned;
+        for (chain, hops) in sent.filter(|(_, hops)| !context.application.is_workflow(hops[0].handler)) {
+            entry.sent.extend((chain..).zip(hops).map(|(position, hop)| {
+                let (handler, shard) = (hop.handler, context.owner(hop.shard, hop.slot));
+                let is_effect = context.application.is_effect(handler);
+                SentStep { run, position, chain, handler, is_effect, shard, has_succeeded: None }
+            }));
+        }
+    }
+
+    fn steps_of(&self, runs: &[RunId]) -> impl Iterator<Item = SentStep> {
+        let is_wanted = |entry: &&Entry| entry.beat.discarded.is_none() && runs.binary_search(&entry.beat.run).is_ok();
+        let entries = self.entries.iter().filter(is_wanted);
+        let returned = |entry: &Entry| entry.returned.map(|(chain, succeeded)| ((entry.beat.run, chain), succeeded));
+        let returned: BTreeMap<_, _> = entries.clone().filter_map(returned).collect();
+        // Mended code that gets past a pause sends the run's open chains again.
+        let sent: BTreeMap<_, _> =
+            entries.flat_map(|entry| &entry.sent).map(|&it| ((it.run, it.position), it)).collect();
+        sent.into_values().filter_map(move |step| {
+            // The step after the last that succeeded has failed, and no later one has run.
+            let failed = returned.get(&(step.run, step.chain)).map(|succeeded| step.chain + succeeded);
+            let has_succeeded = failed.map(|failed| step.position < failed);
+            failed.is_none_or(|failed| step.position <= failed).then_some(SentStep { has_succeeded, ..step })
+        })
     }
 
     /// This leader's own disk holds its log up to `index`.
@@ -131,6 +175,10 @@ impl Timeline {
         let runs = match of {
             TimelineOf::Workflow { workflow, id } => self.newest_run(workflow, &id).into_iter().collect(),
             TimelineOf::Runs(runs) => runs,
+            TimelineOf::StepsOf(runs) => {
+                let named = self.steps_of(&runs).map(|step| (env.application.name_of(step.handler), step));
+                return Response::SentSteps(named.collect());
+            }
             TimelineOf::Latest { most } => {
                 return Response::Timeline(self.latest_starts(env).take(most.into()).collect());
             }
@@ -147,6 +195,7 @@ impl Timeline {
             BeatKind::End => "end".into(),
             BeatKind::Step { handler, .. } => env.application.name_of(handler),
             BeatKind::Intent { handler, .. } => format!("{} (intent)", env.application.name_of(handler)),
+            BeatKind::Recalled { handler, .. } => format!("{} (recalled)", env.application.name_of(handler)),
         };
         Response::Timeline(beats.map(|beat| (name(beat.kind), beat)).collect())
     }
@@ -156,6 +205,11 @@ fn kind_of(record: &Record) -> BeatKind {
     match (record.writes.first(), record.writes.last()) {
         (_, Some(&Write::Remember { position, dedup: DedupRecord::Intent { handler, .. } })) => {
             BeatKind::Intent { position, handler }
+        }
+        (_, Some(&Write::Remember { position, dedup: DedupRecord::Done { handler, outcome: Err(ref failure) } }))
+            if *failure == Failure::recalled() =>
+        {
+            BeatKind::Recalled { position, handler }
         }
         (
             _,

@@ -148,6 +148,10 @@ impl Workflows {
             }
             cause => cause,
         };
+        let returned = match &cause {
+            Some(Write::Journal { position, result }) => Some((*position, result.succeeded)),
+            _ => None,
+        };
         // An ended run is never replayed, so its last result need not be kept.
         let mut writes: Writes = cause.into_iter().filter(|it| !ended || matches!(it, Write::Start(_))).collect();
         if let Some(outcome) = progress.returned.take_if(|_| ended) {
@@ -163,7 +167,10 @@ impl Workflows {
         let after = progress.newest.into_iter().collect();
         let record = Record { tag: progress.tag.clone(), after, origin: Some(origin), writes, slot: 0 };
         let number = executor.act(record, || action.expect("it was made for the trace"), context);
-        self.run(id).progress.newest = Some(number);
+        let progress = &mut self.run(id).progress;
+        progress.newest = Some(number);
+        let fresh = progress.sent.iter().filter(|sent| sent.due == 0);
+        executor.timeline.note_chains(id, returned, fresh.map(|it| (it.position, &it.command.hops[..])), context);
         self.carry_on(id, executor, context);
     }
 

@@ -52,10 +52,10 @@ type Stage<'a> = (&'a str, &'static str);
 
 pub(super) async fn stages(Operator(client): Operator) -> Json<StagesReport> {
     let starts = latest_starts(&client, SAMPLES).await;
-    let runs = gather(&client, starts.iter().map(|(_, start)| start.run).collect()).await.runs;
+    let gathered = gather(&client, starts.iter().map(|(_, start)| start.run).collect()).await;
     let mut courses = BTreeMap::<_, Vec<Vec<Micros>>>::new();
-    for (name, start) in &starts {
-        if let Some(spent) = runs.get(&start.run).and_then(|actions| break_down(actions)) {
+    for (name, start) in starts.iter().filter(|(_, start)| gathered.missing(start.run).next().is_none()) {
+        if let Some(spent) = gathered.runs.get(&start.run).and_then(|actions| break_down(actions)) {
             let (stages, times): (Vec<_>, _) = spent.into_iter().unzip();
             courses.entry((workflow_and_id(name).0, stages)).or_default().push(times);
         }

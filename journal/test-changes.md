@@ -1029,3 +1029,4 @@ A kill used to end its run at once, and now [ends it when its steps are closed](
 | Skylark's `a_checkout_that_is_killed_after_its_charge…`; the story `a_killed_checkout_is_not_charged_a_minute_later` | The kill answers 202 until the gateway or the shard is back. The demands are kept, and the ending is checked. | The same. |
 | The generated workload, and `features/workload.rs` | Some of their kills abandon. | For the new checker, `true_kills`. |
 | `reshaping.rs`, `assert_no_harm_was_done` | A `resolve` is no harm if its run was killed. | A kill closes calls on purpose. For any other run it still is. |
+| `run/faults.rs` | Three in ten losses of unsaved work also crash nodes as they roll back. | With the leases gone, the seeds moved, and none of the 100 reached `action discarded again after a failover`, though all kept every promise. That path was met only by chance, [as before](#short-turns). Now each of six hundreds of seeds reaches it. The seeds and the demand are the same. |

@@ -86,8 +86,17 @@ impl<W: Workload> Run<W> {
         let victim = self.dice.pick(&victims);
         match fault {
             Fault::Crash => self.follow_up(Sequel::Crash(victims)),
-            Fault::LoseUnsavedWork => self.lose_unsaved_work(shard),
-            Fault::CrashOnOccasion => self.lie_in_wait(),
+            Fault::LoseUnsavedWork => {
+                self.lose_unsaved_work(shard);
+                // A rollback lasts a flush, so a crash would seldom meet one by chance.
+                if self.dice.chance(0.3) {
+                    self.lie_in_wait(Occasion::Rollback);
+                }
+            }
+            Fault::CrashOnOccasion => {
+                let occasion = self.dice.pick(&Occasion::ALL);
+                self.lie_in_wait(occasion);
+            }
             Fault::Pause => {
                 victims.iter().for_each(|&node| self.cluster.pause(node));
                 self.mend_later(Sequel::Resume(victims));
@@ -237,8 +246,7 @@ impl<W: Workload> Run<W> {
         self.plan(span, Plan::FollowUp(Sequel::MendLink(one, other)));
     }
 
-    fn lie_in_wait(&mut self) {
-        let occasion = self.dice.pick(&Occasion::ALL);
+    fn lie_in_wait(&mut self, occasion: Occasion) {
         let share =
             if matches!(occasion, Occasion::Flush | Occasion::Checkpoint | Occasion::Trim) { 0.15 } else { 0.7 };
         let marked: Vec<NodeId> = self.cluster.nodes().into_iter().filter(|_| self.dice.chance(share)).collect();

@@ -3,10 +3,10 @@
 use std::sync::{Arc, Mutex};
 
 use tidewater_protocol::{
-    Application, Effect, Failure, Flow, Growth, Handler, Idempotent, MILLISECOND, NodeId, Outside, Response, RunOrder,
-    RunState, SECOND, Settings, ShardId, Signal, Table, Unclear, Workflow, grown_shard_number,
+    Application, Effect, Failure, Flow, Growth, Handler, Idempotent, MILLISECOND, NodeId, Outside, Response,
+    Restoration, RunOrder, RunState, SECOND, Settings, ShardId, Signal, Table, Unclear, Workflow, grown_shard_number,
 };
-use tidewater_simulator::{Cluster, Link, check};
+use tidewater_simulator::{Blueprint, Cluster, Conditions, Link, check, narration};
 
 use crate::stage::{self, Role};
 
@@ -88,12 +88,15 @@ async fn pay_and_panic(flow: Flow, (): ()) -> Result<(), Failure> {
     std::panic::resume_unwind(Box::new("not written yet"))
 }
 
-fn stage<F: Future<Output = Result<(), Failure>> + 'static>(code: fn(Flow, ()) -> F, bank: &Bank) -> Cluster {
+fn build<F: Future<Output = Result<(), Failure>> + 'static>(code: fn(Flow, ()) -> F, bank: &Bank) -> Application {
     let application = Application::new().workflow(&ORDER, code).handler(&HOLD).handler(&RELEASE);
     let application =
         application.effect(&PAY, bank.clone()).effect(&MISFILE, bank.clone()).idempotent_effect(&MAIL, Mailer);
-    let application = application.workflow(&SHIP, |flow, ()| async move { flow.signal(&GO).await });
-    let mut cluster = stage::start(application, Settings::default());
+    application.workflow(&SHIP, |flow, ()| async move { flow.signal(&GO).await })
+}
+
+fn stage<F: Future<Output = Result<(), Failure>> + 'static>(code: fn(Flow, ()) -> F, bank: &Bank) -> Cluster {
+    let mut cluster = stage::start(build(code, bank), Settings::default());
     cluster.run_for(2 * SECOND);
     cluster
 }
@@ -156,6 +159,23 @@ fn a_kill_outlasts_a_power_cut_and_a_split_of_the_calling_shard() {
     assert_eq!(report(&mut cluster), PAID);
     cluster.come_to_rest().unwrap();
     assert_eq!(check(&mut cluster), []);
+}
+
+#[test]
+fn a_kill_goes_on_after_a_restore_and_does_not_rule_out_a_call_of_the_lost_cluster() {
+    let code = |flow: Flow, ()| flow.call(&PAY, "key", &()).then(&MAIL, "key").then(&HOLD, "key").into_future();
+    let (mut old, bank) = kill_in_doubt(code, Fault::LosesAnswers);
+    let backup = old.back_up(|_| ()).unwrap();
+    let restoration = Restoration::new(old.layout(), backup.iter().map(|(capture, _)| capture.clone()), "new");
+    let (layout, settings, application) = (old.layout().clone(), old.settings().clone(), build(code, &bank).into());
+    let blueprint =
+        Blueprint { seed: 2, layout, application, settings, conditions: Conditions::default(), narration: narration() };
+    bank.set(Fault::Mended);
+    assert_eq!(
+        report(&mut Cluster::restore(blueprint, &backup, &restoration)),
+        "In doubt, and may still happen (1): step 1 `desk/mail` (not done since the restore). \
+         Happened (1): step 0 `desk/pay`. Did not happen (1): step 2 `desk/hold`."
+    );
 }
 
 #[test]

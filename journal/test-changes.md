@@ -1030,3 +1030,22 @@ A kill used to end its run at once, and now [ends it when its steps are closed](
 | The generated workload, and `features/workload.rs` | Some of their kills abandon. | For the new checker, `true_kills`. |
 | `reshaping.rs`, `assert_no_harm_was_done` | A `resolve` is no harm if its run was killed. | A kill closes calls on purpose. For any other run it still is. |
 | `run/faults.rs` | Three in ten losses of unsaved work also crash nodes as they roll back. | With the leases gone, the seeds moved, and none of the 100 reached `action discarded again after a failover`, though all kept every promise. That path was met only by chance, [as before](#short-turns). Now each of six hundreds of seeds reaches it. The seeds and the demand are the same. |
+
+## A value is read back as it is written
+
+These await someone else's verdict. The probing of serde is gone, and the same input is an equal value.
+
+| change | reason |
+|---|---|
+| The marks are off three expected failures in `value/tests`: the flattened `None`, the untagged tuple, and the field left out by hand. | Mended. The first two now demand a refusal, where they took either that or the right value. |
+| Refusals in `value/tests` and `features/values.rs` expect other words. | The same values are refused. The reason no longer names the kind of loss, since one comparison finds them all. An unreadable input is refused by its workflow, and so never reaches the outside's shard. |
+| `Range(Some(7), None)` must come back. | It was refused, though it is sound. |
+| `value/meaning/*tests.rs` are now `value/tests/{equality,moved_fields,skipped_fields}.rs`. There, and in `other_bodies.rs`, a filled new field is a conflict where it joined, and a value that has moved is a conflict where it got 503. A filled field that the type lacks gives no answer, where it joined. | The new rule. No input that was told apart now joins. |
+| Removed: `a_body_with_its_sets_in_another_order_joins_though_a_default_has_changed`, `a_field_that_an_earlier_build_skipped_counts_and_one_that_it_lacked_does_not`, the check of the length of the marks in white space, and the lines that compared with no type. On real processes, a body with its set reordered and a default of the time expects 409, and not 202. | They test the second digest of a body and the marks, which are gone. Two readings of such a body are unequal values. |
+| `but_a_field_that_is_made_anew_at_each_reading_still_does_not_count` became `a_value_with_a_field_that_is_made_anew_at_each_reading_is_refused`. | Such a value comes back changed. |
+| `fields_can_be_added_removed_and_reordered` declares its removed field. | Dropping it undeclared is the bug. |
+| In `a_new_optional_field_pauses_nothing…` the new field is `None`. In `upgraded_undos.rs`, a build that fills or lacks the field must pause the run, and the same beds must then come back under the first build. The two tests of a first input that is kept use a `Removed` field. | Filling a new field needs a patch. |
+| `an_effect_whose_input_panics_fails_before_it_calls…` has the mended workflow beside the mined effect. The minefield has mines in `PartialEq` too. | The workflow's own read-back would meet the mine first. The assertions are the same. |
+| The simulator's checkers take two inputs that the build cannot read for the same only if they are the same JSON. | Stricter: they used to overlook the order of arrays there. |
+| In `poison.rs`, the input that overflows the stack as it is compared does so in `==`, and the one that does as it is checked is sent as a `String`. | Reading back would meet the stunt at the ingress, or in the workflow. The assertions are the same. |
+| `an_unchanged_request_joins_though_its_default_is_the_time…` sends no `?wait=false` with its signals. | That route has no such parameter, and now says so. |

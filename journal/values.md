@@ -1,6 +1,7 @@
 # Encoding an application's values
 
 Values were postcard, then CBOR through a mapping of our own, and [are now JSON](#json-after-all). The first three sections tell of the second choice.
+The survey and the comparison of the last section have since given way to [a round trip](values-read-back.md).
 
 **Problem.** Values were encoded with postcard, like the runtime's own messages. It writes neither names nor types, so a
 field with `skip_serializing_if` shifted all those after it: an order of quantity 1 became one of 2, with a coupon. Tagged

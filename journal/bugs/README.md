@@ -22,8 +22,6 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 
 | kind | bug |
 |---|---|
-| Wrong answer | [Some values came back changed, and were not refused](skipped-field-comes-back.md) |
-| Wrong answer | [After an upgrade, a start that differed in a field which is skipped while empty joined the first](skipped-field-joins.md) |
 | Security | [A peer that has the cluster's secret can speak in another node's name](named-sender.md) |
 | Crash | [A small node with very many shards that all move the largest values can still run out of memory](limits-add-up.md) |
 | Crash | [An endless handler, a stack overflow or a double panic stopped every service](poisonous-run.md) |
@@ -100,6 +98,10 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [Two long numbers passed for the same if they rounded to one float](long-numbers-pass-for-same.md) |
 | Wrong answer | [After a number became a struct or a list, or a skipped field was renamed, any other value in it joined the first](moved-value-joins.md) |
 | Wrong answer | [Three founders that were installed afresh began a second, empty cluster](second-founding.md) |
+| Wrong answer | [Some values came back changed, and were not refused](skipped-field-comes-back.md) |
+| Wrong answer | [After an upgrade, a start that differed in a field which is skipped while empty joined the first](skipped-field-joins.md) |
+| Wrong answer | [A rolling upgrade dropped a new field, and debited 100 for 70](upgrade-drops-field.md) |
+| Wrong answer | [A long integer in a body was rounded, with a 200](long-integer-rounded.md) |
 | Wrong answer | [The note of growth was never written under our systemd unit, and clusters that shared a folder could lose theirs](note-of-growth-missing.md) |
 | Wrong answer | [A cluster whose folder had kept only its plain files began again empty](only-the-plan-left.md) |
 | Wrong answer | [A body in another order joined, if its type made something else of that order](order-taken-for-default.md) |

@@ -1,6 +1,6 @@
 # Some values came back changed, and were not refused
 
-**Partly mended.** Wrong answer.
+**Mended.** Wrong answer.
 
 ## How it showed
 
@@ -27,7 +27,7 @@ skipped again. An untagged variant is written as a plain tuple, and was not chec
 Such a variant may also skip a default of its own choosing, such as `Speed::Usual`, which no guess finds. If it writes one item, none is needed. A variant of one
 field is no tuple, so it has more, and if an empty array in its place comes back as an empty tuple, it can skip the first. It is then refused.
 
-## What is left
+## What was left
 
 Two kinds of value are still changed. Name such fields, and do not flatten an `Option` of something that can write nothing.
 
@@ -46,11 +46,15 @@ The distances between those addresses were tried, since they need no such base. 
 That made `and_in_one_that_still_writes_two_fields` pass. But three fields of one size that skip the first still came back changed. And a sound tuple that is written by hand from a `Box` and a `Vec`
 was refused 52 times in 10,000, as the allocator chose, which a replay cannot bear. It was undone.
 
+## The second fix
+
+Two kinds of value stayed changed: a flattened `None` whose `Some` writes no field either, and an untagged variant that skips a default of its own and still writes two items. Serde shows neither to a serializer. Both are refused now that [each value is read back and compared](../values-read-back.md), which needs `PartialEq` of every value. The counting and probing of the section above are gone.
+
 ## Test
 
 `a_skipped_field_that_would_come_back_with_a_value_is_refused` and the two after it, and `short_tuples.rs`, in `value/tests`.
 
-## Cost
+## Cost of the first fix
 
 A value with a tuple struct or a tuple variant of two or more fields is read once as it is written, and once more for each such type in it: up to
 nine times inside an untagged enum. One that skips only its last field was sound, and is now refused. What is stored of it can still be read.

@@ -1,6 +1,6 @@
 # After an upgrade, a start that differed in a field which is skipped while empty joined the first
 
-**Partly mended.** Wrong answer.
+**Mended.** Wrong answer.
 
 ## How it showed
 
@@ -29,7 +29,7 @@ Two more ways were found:
 - **An upgrade added or removed `skip_serializing_if`.** The field then seemed to be one that a build lacked, and an order with a coupon joined one without. Now a field
   that one build names as skipped, and the other writes, counts with all that is in it.
 
-## What is left
+## What was left
 
 The first build left the field out without telling serde, in a `Serialize` that is written by hand. A later build then writes it always, or skips it by
 `skip_field`. An id is sent again with that field filled, and joins. Call `skip_field`. The test is `also_once_a_later_build_writes_it_otherwise`.
@@ -37,12 +37,15 @@ The first build left the field out without telling serde, in a `Serialize` that 
 No fix is possible. That writer made the very calls of one that lacks the field, so all that is stored is the same for both. To refuse this start is to refuse every retry that fills a field which
 is really new, in every type. A struct with a flattened field does leave a mark, so [there it is refused](moved-value-joins.md).
 
+## The second fix
+
+The last case was a first build that left the field out in a `Serialize` written by hand, which no stored byte shows. It was thought to have no fix, since refusing that start refuses every retry that fills a new field. That is now the rule: [the same input is an equal value](../values-read-back.md). The marks in white space are gone, and so is all that the section above describes.
+
 ## Test
 
-The three in `features/other_bodies.rs`, and `a_field_that_an_earlier_build_skipped_counts_and_one_that_it_lacked_does_not` in `value/meaning/tests.rs`.
-`value/meaning/skip_tests.rs` has the later two.
+`features/other_bodies.rs`, and `value/tests/skipped_fields.rs`.
 
-## Cost
+## Cost of the first fix
 
 A workflow's input, or a signal, is 16 bytes longer for each field that it skips, which counts towards an input's 1 MiB. Skylark's checkouts skip none. Writing any value hashes its keys.
 

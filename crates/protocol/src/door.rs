@@ -1,6 +1,6 @@
 //! The one way into an application's code, so that a panic there harms only its own run or request.
 //!
-//! That code is more than its handlers: it is every `Serialize`, `Deserialize`, `Drop`, future and waker that it
+//! That code is more than its handlers: it is every `Serialize`, `Deserialize`, `PartialEq`, `Drop`, future and waker that it
 //! brings. So whatever the runtime keeps of an application's, it keeps [`Guarded`], which has no other way in.
 //!
 //! A panic in a *use* comes out as a [`Failure`]. A panic in a *drop* is only printed: the work that the value belonged

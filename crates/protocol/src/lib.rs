@@ -90,4 +90,4 @@ pub use speculation::Point;
 pub use stalls::{Loss, NotOverridden};
 pub use timeline::*;
 pub use trace::*;
-pub use value::Value;
+pub use value::{Removed, Value};

@@ -297,6 +297,10 @@ pub enum Unavailable {
         "this id is taken, and this build cannot tell whether by the same input; look at its run, or try again under a build that reads both"
     )]
     UnreadableInput,
+    #[error(
+        "a value has a filled field that this build would drop; try again under a build that has the field, or declares it `Removed`"
+    )]
+    UnknownField,
 }
 
 /// How one shard stands, as its replicas tell it.

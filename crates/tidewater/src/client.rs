@@ -266,5 +266,6 @@ fn decode_outcome<Output: Value>(outcome: Outcome) -> Result<Result<Output, Fail
 }
 
 fn decode<V: Value>(bytes: &[u8]) -> Result<V, ClientError> {
-    value::decode(bytes).map_err(|_| ClientError::Mismatch)
+    value::decode(bytes)
+        .map_err(|why| if why.is_loss() { Unavailable::UnknownField.into() } else { ClientError::Mismatch })
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Failure, Flow, Value, Workflow,
     compensation::Round,
-    failure::{decode_result, encode_for_child},
+    failure::{decode_result, encode},
     route::{InputType, Target},
 };
 use crate::{Outcome, codec, state_machine::Start, value::Reader};
@@ -96,7 +96,7 @@ impl Flow {
         self.begin_wait().await;
         self.check_cancelled()?;
         self.refuse_if(self.is_overtaken(built))?;
-        let step = self.child_step(id, encode_for_child(input)?, purpose);
+        let step = self.child_step(id, encode(input)?, purpose);
         self.admit_child(id, &step.input).await;
         Ok((self.child_target(workflow, id), step))
     }

@@ -183,10 +183,6 @@ pub(crate) fn encode<T: Value>(value: &T) -> Result<Bytes, Failure> {
     value::encode(value).map_err(|error| Failure::defect(error.to_string()))
 }
 
-pub(crate) fn encode_for_child<T: Value>(input: &T) -> Result<Bytes, Failure> {
-    value::encode_for_child(input).map_err(|error| Failure::defect(error.to_string()))
-}
-
 pub(crate) fn encode_from_client<T: Value>(value: &T) -> Result<Bytes, Failure> {
     value::encode_from_client(value).map_err(|error| Failure::defect(error.to_string()))
 }

@@ -14,15 +14,15 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    CallLimits, CallQueue, Effect, Execution, Failure, Flow, Handler, Idempotent, Outside, State, Unclear, Value,
-    Workflow, check_size,
+    CallLimits, CallQueue, Effect, Execution, Failure, Flow, Handler, Idempotent, Outside, Refusal, State, Unclear,
+    Value, Workflow, check_size,
     failure::{decode, encode, encode_and_drop},
     flow::WorkflowFuture,
 };
 use crate::{
     HandlerId, Layout, Outcome, OutsideCall, OutsideKind,
     door::{self, Guarded},
-    value::{self, Bodies, BodyDigest, Reader},
+    value::{self, Reader},
     visit::Errand,
 };
 
@@ -31,7 +31,7 @@ type OutsideFuture = Pin<Box<dyn Future<Output = Result<Option<Bytes>, Failure>>
 type RunStep = Box<dyn Fn(&mut State, &[u8], &[u8]) -> Outcome + Send + Sync>;
 type CallOutside = Box<dyn Fn(OutsideCall) -> OutsideFuture + Send + Sync>;
 type BeginWorkflow = Box<dyn Fn(Flow, Bytes) -> WorkflowFuture + Send + Sync>;
-type ReadInput = fn(&[u8]) -> Result<(), Failure>;
+type ReadInput = fn(&[u8]) -> Result<(), value::Error>;
 type FitsAnswer = fn(&[u8]) -> bool;
 
 /// How a build carries out a step.
@@ -42,6 +42,24 @@ pub enum StepKind {
     AtMostOnce,
     Idempotent,
     Workflow,
+}
+
+/// Why a step cannot be given its input.
+pub(crate) enum InputFault {
+    /// This build would drop part of it, so the step waits for another.
+    Loss(Refusal),
+    /// The step fails.
+    Defect(Failure),
+}
+
+impl From<value::Error> for InputFault {
+    fn from(error: value::Error) -> InputFault {
+        if error.is_loss() {
+            InputFault::Loss(Refusal::of_loss("its input", &error))
+        } else {
+            InputFault::Defect(Failure::defect(error.to_string()))
+        }
+    }
 }
 
 enum Code {
@@ -79,7 +97,10 @@ impl Application {
     /// Adds a handler, and with it its service.
     pub fn handler<Input: Value, Output: Value>(self, handler: &Handler<Input, Output>) -> Self {
         let run = handler.run;
-        let run: RunStep = Box::new(move |state, input, _| encode_and_drop(run(state, decode(input)?)?));
+        let run: RunStep = Box::new(move |state, input, _| {
+            let input = decode_step_input(input, state)?;
+            encode_and_drop(run(state, input)?)
+        });
         self.register::<Input>(handler.service, handler.name, StepKind::Handler, Code::Handler(run))
     }
 
@@ -133,7 +154,7 @@ impl Application {
         self.with_small_results.extend(effect.has_small_results.then_some(effect.id));
         let record = effect.record;
         let run: RunStep = Box::new(move |state, input, answer| {
-            let (input, answer) = (Guarded::new(decode(input)?), decode_answer(answer)?);
+            let (input, answer) = (Guarded::new(decode_step_input(input, state)?), decode_answer(answer)?);
             encode_and_drop(input.consume(|input| record(state, input, answer))??)
         });
         let call: CallOutside = Box::new(move |call| {
@@ -145,7 +166,7 @@ impl Application {
                 async move { Ok(calling.await.ok().map(|answer| encode_and_drop(answer).unwrap_or_else(no_answer))) },
             )
         });
-        let read: ReadInput = |input| decode::<Input>(input).map(drop);
+        let read: ReadInput = |input| value::decode::<Input>(input).map(drop);
         let fits: FitsAnswer = |answer| decode::<Answer>(answer).and_then(encode_and_drop).is_ok_and(|it| it == answer);
         self.register::<Input>(effect.service, effect.name, kind, Code::Effect(run, call, fits, read))
     }
@@ -161,10 +182,11 @@ impl Application {
     {
         let begin: BeginWorkflow = Box::new(move |flow, input| {
             Box::pin(async move {
-                let outcome = flow.within_limits(code(flow.clone(), decode(&input)?)).await.and_then(|output| {
-                    let output = Guarded::new(output).with(encode).unwrap_or_else(door::pass_on)?;
-                    check_size("the workflow's output", output.len()).map(|()| output)
-                });
+                let outcome =
+                    flow.within_limits(code(flow.clone(), decode_workflow_input(&input)?)).await.and_then(|output| {
+                        let output = Guarded::new(output).with(encode).unwrap_or_else(door::pass_on)?;
+                        check_size("the workflow's output", output.len()).map(|()| output)
+                    });
                 match outcome {
                     Ok(_) => flow.finish_losers().await,
                     Err(_) => flow.wind_up().await,
@@ -301,22 +323,18 @@ impl Application {
     }
 
     /// Whether the effect's outside could be given this input.
-    pub(crate) fn check_input(&self, effect: HandlerId, input: &[u8]) -> Result<(), Failure> {
-        self.enter(effect, |code| if let Code::Effect(.., read) = code { Some(read(input)) } else { None })?
+    pub(crate) fn check_input(&self, effect: HandlerId, input: &[u8]) -> Result<(), InputFault> {
+        let read = self.enter(effect, |code| if let Code::Effect(.., read) = code { Some(read(input)) } else { None });
+        read.map_err(InputFault::Defect)?.map_err(InputFault::from)
     }
 
-    /// Whether both inputs may have come from one request.
-    pub(crate) fn is_same_input(&self, workflow: HandlerId, left: &[u8], right: &[u8], bodies: Bodies) -> Option<bool> {
-        let by_type = self.registered.get(&workflow).and_then(|found| found.input.is_one_request(left, right, bodies));
-        by_type.or_else(|| BodyDigest::of(left)?.is_same_as(BodyDigest::of(right)?).then_some(true))
-    }
-
-    /// For the simulator's checkers: whether two inputs differ at most in the order of their maps and sets, and in
-    /// fields that one of two builds lacks.
+    /// Whether two inputs are equal values, or the same JSON. `None` if this build cannot tell.
     #[doc(hidden)]
-    pub fn is_same_value(&self, handler: HandlerId, left: &[u8], right: &[u8]) -> bool {
-        let by_type = || self.registered.get(&handler)?.input.reads_alike(left, right);
-        left == right || by_type().unwrap_or_else(|| value::same(left, right))
+    pub fn is_same_input(&self, id: HandlerId, left: &[u8], right: &[u8]) -> Option<bool> {
+        match self.registered.get(&id) {
+            Some(found) => found.input.equal(left, right),
+            None => value::is_same_json(left, right).then_some(true),
+        }
     }
 
     /// None of the workflow's own code runs yet.
@@ -327,6 +345,21 @@ impl Application {
         });
         execution.ok()
     }
+}
+
+fn decode_step_input<Input: Value>(input: &[u8], state: &mut State) -> Result<Input, Failure> {
+    value::decode(input).map_err(|error| match error.into() {
+        InputFault::Loss(loss) => state.refuse(loss),
+        InputFault::Defect(failure) => failure,
+    })
+}
+
+/// An input that this build would drop part of pauses the run.
+fn decode_workflow_input<Input: Value>(input: &[u8]) -> Result<Input, Failure> {
+    value::decode(input).map_err(|error| match error.into() {
+        InputFault::Loss(loss) => door::pass_on(Failure::defect(format!("it {}", loss.why))),
+        InputFault::Defect(failure) => failure,
+    })
 }
 
 /// No encoded value begins with this byte.

@@ -3,7 +3,7 @@
 //! A row is named by that key, or nested under it. No step can reach another key's row, so no answer depends on which
 //! keys share a shard.
 
-use std::marker::PhantomData;
+use std::{fmt::Display, marker::PhantomData};
 
 use bytes::Bytes;
 
@@ -92,7 +92,21 @@ pub(crate) trait Access {
     fn put_back(&mut self, key: Bytes, items: &[u32]);
     fn taken(&mut self, key: &Bytes) -> u64;
     /// Notes that this run of the handler must count for nothing.
-    fn refuse(&mut self, why: &str);
+    fn refuse(&mut self, refusal: Refusal);
+}
+
+/// Why a run of a handler counts for nothing.
+pub(crate) struct Refusal {
+    /// It completes a sentence that begins with the handler's name.
+    pub why: String,
+    /// This build would drop part of a value, which passes with an upgrade. Otherwise the handler is at fault.
+    pub is_loss: bool,
+}
+
+impl Refusal {
+    pub fn of_loss(what: impl Display, error: &value::Error) -> Refusal {
+        Refusal { why: format!("waits for another build, since {what} is {error}"), is_loss: true }
+    }
 }
 
 /// What a handler reads and writes through. It reaches only the rows of the key that the step was sent to.
@@ -119,7 +133,13 @@ impl<'a> State<'a> {
     pub fn get<V: Value>(&mut self, table: &Table<V>, name: &str) -> Option<V> {
         let row = self.row(table.declared, name);
         let bytes = self.access.get(&row)?;
-        Some(value::decode(&bytes).unwrap_or_else(|error| panic!("a row of `{}` is {error}", table.name())))
+        match value::decode(&bytes) {
+            Ok(value) => Some(value),
+            Err(error) if error.is_loss() => {
+                self.refuse(Refusal::of_loss(format!("a row of `{}`", table.name()), &error))
+            }
+            Err(error) => panic!("a row of `{}` is {error}", table.name()),
+        }
     }
 
     /// Writes a row, in place of any that has this name.
@@ -181,11 +201,11 @@ impl<'a> State<'a> {
     }
 
     /// Ends the handler with no outcome, for what only another build can do right. A step's run pauses, and a query fails.
-    /// `why` completes a sentence that begins with the handler's name.
     #[cold]
-    pub(crate) fn refuse(&mut self, why: String) -> ! {
-        self.access.refuse(&why);
-        match door::pass_on::<std::convert::Infallible>(Failure::defect(why)) {}
+    pub(crate) fn refuse(&mut self, refusal: Refusal) -> ! {
+        let failure = Failure::defect(&refusal.why);
+        self.access.refuse(refusal);
+        match door::pass_on::<std::convert::Infallible>(failure) {}
     }
 
     fn row(&mut self, Declared { table, kind, is_nested }: Declared, name: &str) -> Bytes {
@@ -197,11 +217,12 @@ impl<'a> State<'a> {
         } else if name == key {
             row_key::flat(table, kind, name)
         } else {
-            self.refuse(format!(
+            let why = format!(
                 "was sent to the key `{key}`, and uses the row `{name}` of `{table}`, which is another key's. If keys share \
                  that row, send all of its steps to the key `{name}`. If each key has rows of its own, declare `{table}` \
                  with `{kind:?}::nested`"
-            ))
+            );
+            self.refuse(Refusal { why, is_loss: false })
         }
     }
 }

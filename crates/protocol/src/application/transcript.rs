@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use super::Access;
+use super::{Access, Refusal};
 use crate::Outcome;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -102,7 +102,7 @@ impl Access for Recorder<'_> {
         taken
     }
 
-    fn refuse(&mut self, why: &str) {
-        self.access.refuse(why);
+    fn refuse(&mut self, refusal: Refusal) {
+        self.access.refuse(refusal);
     }
 }

@@ -3,25 +3,21 @@
 //! `serde_json::Value` will not do: it rounds an integer of 128 bits, so that two ids can become one. Nor will a visitor,
 //! since what that is told of a number depends on which of `serde_json`'s features any crate in the build has turned on.
 
-use std::{collections::BTreeMap, fmt};
+use std::{collections::BTreeMap, fmt, marker::PhantomData};
 
+use rustc_hash::FxHashSet;
 use serde::de::IgnoredAny;
 use xxhash_rust::xxh3::xxh3_64_with_seed as hash;
 
 /// As deep as `serde_json` reads.
 const DEEPEST: usize = 128;
 
-/// One place in a type. All the parts of a value that have the same place are written and read by the same code.
-pub(super) type Place = u64;
-
-/// Only a tree that was [made from a typed value](super::outline) has places.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub(super) enum Json {
+    /// As it is written, in one spelling.
     Scalar(String),
-    /// A list or a set has a place, and a tuple has none.
-    Array(Vec<Json>, Option<Place>),
-    /// A struct has a place, and a map has none.
-    Object(BTreeMap<String, Json>, Option<Place>),
+    Array(Vec<Json>),
+    Object(BTreeMap<String, Json>),
 }
 
 impl Json {
@@ -31,61 +27,94 @@ impl Json {
         take_value(&mut text, DEEPEST)
     }
 
-    /// The same for any order of the arrays that `is_unordered` picks.
-    pub fn digest(&self, is_unordered: &impl Fn(Option<Place>) -> bool) -> u64 {
-        self.digest_each(is_unordered, &mut |_, _| {})
-    }
-
-    /// Also shows each array and object to `visit`, with the digests of its parts.
-    pub fn digest_each(
-        &self,
-        is_unordered: &impl Fn(Option<Place>) -> bool,
-        visit: &mut impl FnMut(&Json, &[u64]),
-    ) -> u64 {
-        let mut parts: Vec<u64> = self.parts().map(|part| part.digest_each(is_unordered, visit)).collect();
+    /// Stored starts, journals and intents hold these digests, so their values must not change.
+    pub fn digest(&self) -> u64 {
         match self {
             // An integer stays the same when its type becomes a float.
             Json::Scalar(text) => hash(text.strip_suffix(".0").unwrap_or(text).as_bytes(), 0),
-            Json::Array(_, place) => {
-                visit(self, &parts);
-                if is_unordered(*place) {
-                    parts.sort_unstable();
-                }
-                digest_in_order(&parts)
-            }
-            Json::Object(entries, _) => {
-                visit(self, &parts);
-                entries.keys().zip(parts).fold(2, |digest, (key, value)| mix(hash(key.as_bytes(), digest), value))
+            Json::Array(items) => items.iter().map(Json::digest).fold(1, mix),
+            Json::Object(entries) => {
+                entries.iter().fold(2, |digest, (key, value)| mix(hash(key.as_bytes(), digest), value.digest()))
             }
         }
     }
 
-    pub fn parts(&self) -> impl Iterator<Item = &Json> {
-        let (items, entries) = match self {
-            Json::Scalar(_) => (None, None),
-            Json::Array(items, _) => (Some(items), None),
-            Json::Object(entries, _) => (None, Some(entries)),
-        };
-        items.into_iter().flatten().chain(entries.into_iter().flat_map(BTreeMap::values))
+    pub fn scalar(&self) -> Option<&str> {
+        if let Json::Scalar(text) = self { Some(text) } else { None }
     }
 
-    /// Shows every part to `visit`, and then the whole.
-    pub fn each<'a>(&'a self, visit: &mut impl FnMut(&'a Json)) {
-        self.parts().for_each(|part| part.each(visit));
-        visit(self);
+    pub fn number(&self) -> Option<&str> {
+        self.scalar().filter(|text| text.starts_with(|first: char| first == '-' || first.is_ascii_digit()))
     }
 
-    /// A copy in which `change` has been at every part, and then at the whole.
-    pub fn changed(&self, change: &impl Fn(&mut Json)) -> Json {
-        let mut copy = match self {
+    /// Empty unless it is an array.
+    pub fn items(&self) -> &[Json] {
+        if let Json::Array(items) = self { items } else { &[] }
+    }
+
+    /// Empty unless it is an object.
+    pub fn fields(&self) -> impl Iterator<Item = (&str, &Json)> {
+        self.entries().into_iter().flatten().map(|(name, field)| (name.as_str(), field))
+    }
+
+    pub fn field(&self, name: &str) -> Option<&Json> {
+        self.entries()?.get(name)
+    }
+
+    fn entries(&self) -> Option<&BTreeMap<String, Json>> {
+        if let Json::Object(entries) = self { Some(entries) } else { None }
+    }
+
+    /// The whole, and every part of it at any depth.
+    pub fn descendants(&self) -> impl Iterator<Item = &Json> {
+        let (mut first, mut unvisited) = (Some(self), vec![]);
+        std::iter::from_fn(move || {
+            let part = first.take().or_else(|| unvisited.pop())?;
+            unvisited.extend(part.items().iter().chain(part.fields().map(|(_, field)| field)));
+            Some(part)
+        })
+    }
+
+    /// A copy that is made from the leaves up. `edit` is given each part with its copy, and leaves it out by giving `None`.
+    pub fn edited(&self, edit: &impl Fn(&Json, Json) -> Option<Json>) -> Json {
+        self.edited_part(edit).unwrap_or_else(|| Json::Scalar("null".into()))
+    }
+
+    fn edited_part(&self, edit: &impl Fn(&Json, Json) -> Option<Json>) -> Option<Json> {
+        let copy = match self {
             Json::Scalar(_) => self.clone(),
-            Json::Array(items, place) => Json::Array(items.iter().map(|it| it.changed(change)).collect(), *place),
-            Json::Object(entries, place) => {
-                Json::Object(entries.iter().map(|(key, it)| (key.clone(), it.changed(change))).collect(), *place)
-            }
+            Json::Array(items) => Json::Array(items.iter().filter_map(|item| item.edited_part(edit)).collect()),
+            Json::Object(entries) => Json::Object(
+                entries.iter().filter_map(|(key, value)| Some((key.clone(), value.edited_part(edit)?))).collect(),
+            ),
         };
-        change(&mut copy);
-        copy
+        edit(self, copy)
+    }
+}
+
+/// Some parts of one tree, known by where they are and not by what they hold.
+#[derive(Default)]
+pub(super) struct Parts<'a>(FxHashSet<*const Json>, PhantomData<&'a Json>);
+
+impl<'a> Parts<'a> {
+    pub fn contains(&self, part: &Json) -> bool {
+        self.0.contains(&std::ptr::from_ref(part))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+impl<'a> Extend<&'a Json> for Parts<'a> {
+    fn extend<I: IntoIterator<Item = &'a Json>>(&mut self, parts: I) {
+        self.0.extend(parts.into_iter().map(std::ptr::from_ref));
+    }
+}
+
+impl<'a> FromIterator<&'a Json> for Parts<'a> {
+    fn from_iter<I: IntoIterator<Item = &'a Json>>(parts: I) -> Parts<'a> {
+        Parts(parts.into_iter().map(std::ptr::from_ref).collect(), PhantomData)
     }
 }
 
@@ -93,21 +122,17 @@ pub(super) fn mix(digest: u64, more: u64) -> u64 {
     hash(&more.to_le_bytes(), digest)
 }
 
-pub(super) fn digest_in_order(items: &[u64]) -> u64 {
-    items.iter().copied().fold(1, mix)
-}
-
 impl fmt::Display for Json {
     fn fmt(&self, to: &mut fmt::Formatter) -> fmt::Result {
         let comma = |index| if index == 0 { "" } else { "," };
         match self {
             Json::Scalar(text) => to.write_str(text),
-            Json::Array(items, _) => {
+            Json::Array(items) => {
                 to.write_str("[")?;
                 items.iter().enumerate().try_for_each(|(index, item)| write!(to, "{}{item}", comma(index)))?;
                 to.write_str("]")
             }
-            Json::Object(entries, _) => {
+            Json::Object(entries) => {
                 to.write_str("{")?;
                 for (index, (key, value)) in entries.iter().enumerate() {
                     write!(to, "{}{}:{value}", comma(index), quoted(key))?;
@@ -135,7 +160,7 @@ fn take_value(text: &mut &str, levels: usize) -> Option<Json> {
     } else if !matches!(first, b'[' | b'{') {
         let word;
         (word, *text) = text.split_at(text.find([' ', '\t', '\r', '\n', ',', ']', '}']).unwrap_or(text.len()));
-        let is_float = !first.is_ascii_lowercase() && word.contains(['.', 'e', 'E']);
+        let is_float = !first.is_ascii_lowercase() && is_float(word);
         return Some(Json::Scalar(is_float.then(|| one_spelling(word)).flatten().unwrap_or_else(|| word.into())));
     }
     let (levels, mut items, mut entries) = (levels.checked_sub(1)?, vec![], BTreeMap::new());
@@ -148,7 +173,7 @@ fn take_value(text: &mut &str, levels: usize) -> Option<Json> {
         }
     }
     *text = &text[1..];
-    Some(if first == b'[' { Json::Array(items, None) } else { Json::Object(entries, None) })
+    Some(if first == b'[' { Json::Array(items) } else { Json::Object(entries) })
 }
 
 /// That of a float, if it is written as one would be. Any other number keeps all its digits, since its type may.
@@ -158,7 +183,12 @@ fn one_spelling(number: &str) -> Option<String> {
     Some(float.filter(|float| digits_and_exponent(float).as_ref() == Some(&exact)).unwrap_or(exact))
 }
 
-fn digits_and_exponent(number: &str) -> Option<String> {
+pub(super) fn is_float(number: &str) -> bool {
+    number.contains(['.', 'e', 'E'])
+}
+
+/// The same for every way to write one number, with no digit lost.
+pub(super) fn digits_and_exponent(number: &str) -> Option<String> {
     let (sign, number) = number.split_at(usize::from(number.starts_with('-')));
     let (mantissa, exponent) = number.split_once(['e', 'E']).unwrap_or((number, "0"));
     let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));

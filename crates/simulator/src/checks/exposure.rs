@@ -7,6 +7,7 @@ use tidewater_protocol::{
 
 use super::{
     evidence::{Act, ActId, Exchange, Work},
+    is_same_input,
     lineage::Source,
 };
 use crate::{History, Moment, Observation};
@@ -90,7 +91,7 @@ fn is_the_start_shown(act: &Act, request: &ShardRequest, response: &Response, ap
     let Some(started) = cause.first_input() else { return false };
     match request {
         ShardRequest::Start { workflow, input, .. } => {
-            let is_same = input.value.as_ref().is_some_and(|it| application.is_same_value(*workflow, it, started));
+            let is_same = input.value.as_ref().is_some_and(|it| is_same_input(application, *workflow, it, started));
             is_same != (*response == Response::Conflict)
         }
         _ => true,

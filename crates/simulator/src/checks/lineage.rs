@@ -11,6 +11,7 @@ use tidewater_protocol::{
 
 use super::{
     evidence::{Act, ActId, Verdict},
+    is_same_input,
     logs::Logs,
 };
 use crate::Moment;
@@ -141,7 +142,7 @@ impl<'a> Past<'a> {
 
     /// A replay encodes its inputs afresh, so their maps and sets may come in another order.
     fn trace_message(&self, act: &Act, acts: &[Act], application: &Application, lineage: &mut Lineage) {
-        let same = |handler, left: &[u8], right: &[u8]| application.is_same_value(handler, left, right);
+        let same = |handler, left: &[u8], right: &[u8]| is_same_input(application, handler, left, right);
         match act.action() {
             Some(Action::Advance { cause: Cause::Start { .. }, .. } | Action::Note) | None => {}
             Some(Action::Advance { id, cause: Cause::Adoption { by, input }, .. }) => {
@@ -203,7 +204,7 @@ impl<'a> Past<'a> {
                 let Some(Action::Advance { cause, ending, .. }) = acts[line].action() else { continue };
                 let started_with = cause.first_input();
                 let is_conflict = outcome.is_err()
-                    && started_with.is_some_and(|input| !application.is_same_value(workflow, input, &child.input));
+                    && started_with.is_some_and(|input| !is_same_input(application, workflow, input, &child.input));
                 let is_receipt = is_conflict || child.purpose != Purpose::AwaitEnd;
                 let gave_it = if is_receipt { started_with.is_some() } else { ending.as_ref() == Some(outcome) };
                 source.extend(gave_it.then_some(line));

@@ -21,6 +21,8 @@ mod true_kills;
 
 use std::fmt;
 
+use tidewater_protocol::{Application, HandlerId};
+
 use self::evidence::Evidence;
 use crate::Cluster;
 
@@ -110,3 +112,8 @@ macro_rules! demand {
     };
 }
 use demand;
+
+/// Two inputs that the build cannot read are the same only if they are the same JSON.
+fn is_same_input(application: &Application, id: HandlerId, left: &[u8], right: &[u8]) -> bool {
+    application.is_same_input(id, left, right) == Some(true)
+}

@@ -158,7 +158,7 @@ fn an_effect_that_makes_too_much_of_its_answer_says_that_the_outside_may_have_ac
 }
 
 #[test]
-fn a_new_optional_field_pauses_nothing_in_either_direction_and_nor_do_maps_and_sets() {
+fn a_new_field_that_is_none_pauses_nothing_in_either_direction_and_nor_do_maps_and_sets() {
     #[derive(PartialEq, Serialize, Deserialize)]
     struct Old {
         cents: HashMap<u32, u32>,
@@ -193,7 +193,7 @@ fn a_new_optional_field_pauses_nothing_in_either_direction_and_nor_do_maps_and_s
     };
     let new = Application::new().effect(&NEW, bank.clone()).workflow(&BILL, |flow, ()| {
         let old = Flat { cents: (0..8).map(|it| it.to_string()).zip(1..).collect(), tags: (0..8).collect() };
-        bill(flow, &NEW, New { note: Some("thanks".into()), old })
+        bill(flow, &NEW, New { note: None, old })
     });
 
     let (mut cluster, run) = (stage::start(old(), Settings::default()), Role(BILL, "may"));

@@ -3,9 +3,7 @@
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use serde::{Deserialize, Deserializer, Serialize};
-use tidewater_protocol::{
-    Application, Response, SECOND, Settings, ShardId, Signal, StartInput, Until, Value, Workflow,
-};
+use tidewater_protocol::{Application, Response, Settings, Signal, StartInput, Until, Value, Workflow};
 use tidewater_simulator::{
     Cluster,
     value::{self, BodyDigest},
@@ -40,9 +38,13 @@ fn build<Input: Value>() -> Application {
 /// As a generated route of that build would.
 fn joins<Input: Value>(cluster: &mut Cluster, id: &str, body: &str) -> bool {
     let value = value::encode(&value::decode::<Input>(body.as_bytes()).unwrap()).unwrap();
-    let input = StartInput { body: BodyDigest::of_read(body.as_bytes(), &value), value: Some(value) };
+    let input = StartInput { body: BodyDigest::of(body.as_bytes()), value: Some(value) };
     let answer = cluster.insist(&order::<Input>().start_encoded(cluster.layout(), id, input, Until::Ended));
-    matches!(answer.unwrap(), Response::Ended { .. })
+    match answer.unwrap() {
+        Response::Ended { .. } => true,
+        Response::Conflict => false,
+        other => panic!("{body} neither joined nor was a conflict: {other:?}"),
+    }
 }
 
 #[test]
@@ -60,7 +62,7 @@ fn a_new_field_does_not_hide_an_old_one_that_is_skipped_while_it_is_empty() {
 }
 
 #[test]
-fn nor_in_a_start_that_has_no_body() {
+fn a_new_field_hides_no_skipped_one_in_a_start_that_has_no_body() {
     let mut cluster = stage::start(build::<Old>(), Settings::default());
     stage::Role(order(), "one").start(&mut cluster, &Old { item: "kite".into(), coupon: None });
     cluster.deploy(build::<New>());
@@ -71,7 +73,7 @@ fn nor_in_a_start_that_has_no_body() {
 }
 
 #[test]
-fn nor_in_a_childs() {
+fn a_new_field_hides_no_skipped_one_in_a_childs_input() {
     const PARENT: Workflow<(), ()> = Workflow::new("shop", "parent");
     let old = build::<Old>().workflow(&PARENT, |flow, ()| async move {
         flow.child(&order(), "one", &Old { item: "kite".into(), coupon: None }).await
@@ -93,7 +95,7 @@ fn nor_in_a_childs() {
 }
 
 #[test]
-fn what_a_signal_says_of_skipped_fields_does_not_count_towards_its_size() {
+fn a_field_that_a_signal_skips_does_not_count_towards_its_size() {
     const NOTE: Signal<Old> = Signal::new("note");
     let application =
         Application::new().workflow(&order(), |flow, ()| async move { flow.signal(&NOTE).await.map(drop) });
@@ -120,10 +122,7 @@ fn pay_again_as<Next: Value>(same: &str, other: &str) {
     assert!(joins::<Next>(&mut cluster, "one", same));
 
     let start = order::<Next>().start(cluster.layout(), "one", &value::decode(other.as_bytes()).unwrap(), Until::Ended);
-    let ticket = cluster.submit(cluster.leader(ShardId(1)).unwrap(), start);
-    cluster.run_for(10 * SECOND);
-    let answer = cluster.response(ticket).unwrap();
-    assert!(matches!(answer, Response::Unavailable(_)), "a payment of 999 was answered with {answer:?}");
+    assert_eq!(cluster.insist(&start), Ok(Response::Conflict));
 }
 
 #[test]
@@ -137,7 +136,7 @@ fn a_field_that_is_read_under_its_former_name_does_not_let_any_sum_join() {
 }
 
 #[test]
-fn nor_does_one_that_is_now_written_as_text() {
+fn a_field_that_is_now_written_as_text_does_not_let_any_sum_join() {
     #[derive(PartialEq, Serialize, Deserialize)]
     struct Decimal {
         #[serde(deserialize_with = "as_text")]
@@ -159,7 +158,7 @@ fn nor_does_one_that_is_now_written_as_text() {
 }
 
 #[test]
-fn but_a_field_that_is_made_anew_at_each_reading_still_does_not_count() {
+fn a_value_with_a_field_that_is_made_anew_at_each_reading_is_refused() {
     static READINGS: AtomicU32 = AtomicU32::new(0);
     fn next_reading() -> u32 {
         READINGS.fetch_add(1, Relaxed)
@@ -170,8 +169,67 @@ fn but_a_field_that_is_made_anew_at_each_reading_still_does_not_count() {
         #[serde(skip_deserializing, default = "next_reading")]
         stamp: u32,
     }
-    let mut cluster = stage::start(build::<Stamped>(), Settings::default());
-    assert!(joins::<Stamped>(&mut cluster, "one", r#"{"amount": 100}"#));
-    let mut start = |amount| stage::Role(order(), "one").start(&mut cluster, &Stamped { amount, stamp: u32::MAX });
-    assert!(matches!([start(100), start(999)], [Response::Ended { .. }, Response::Conflict]));
+    assert!(refusal_of::<Stamped>(r#"{"amount": 100}"#).contains("reads back as another value"));
+}
+
+/// Why a generated route would not start a run with this body.
+fn refusal_of<Input: Value>(body: &str) -> String {
+    value::encode_from_client(&value::decode::<Input>(body.as_bytes()).unwrap()).unwrap_err().to_string()
+}
+
+#[test]
+fn a_field_that_a_client_sends_and_that_is_never_written_out_is_refused() {
+    #[derive(PartialEq, Serialize, Deserialize)]
+    struct Order {
+        #[serde(skip_serializing)]
+        gift_card: Option<u32>,
+    }
+    assert!(refusal_of::<Order>(r#"{"gift_card": 50}"#).contains("reads back as another value"));
+}
+
+#[test]
+fn a_field_that_a_client_sends_and_that_is_written_under_another_name_is_refused() {
+    #[derive(PartialEq, Serialize, Deserialize)]
+    #[serde(rename_all(serialize = "camelCase"))]
+    struct Order {
+        gift_card: Option<u32>,
+    }
+    assert!(refusal_of::<Order>(r#"{"gift_card": 50}"#).contains("reads back as another value"));
+}
+
+#[test]
+fn control_a_plain_field_that_a_client_sends_reaches_the_workflow() {
+    #[derive(PartialEq, Serialize, Deserialize)]
+    struct Order {
+        gift_card: Option<u32>,
+    }
+    const ECHO: Workflow<Order, Option<u32>> = Workflow::new("shop", "order");
+    let application = Application::new().workflow(&ECHO, |_, order| async move { Ok(order.gift_card) });
+    let mut cluster = stage::start(application, Settings::default());
+    assert!(joins::<Order>(&mut cluster, "one", r#"{"gift_card": 50}"#));
+    assert_eq!(stage::Role(ECHO, "one").result(&mut cluster), Ok(Some(50)));
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct PaymentTo {
+    amount: u32,
+    payee: Option<String>,
+}
+
+fn payment_to_bob_joins_one_to_nobody<First: Value>() -> bool {
+    let mut cluster = stage::start(build::<First>(), Settings::default());
+    assert!(joins::<First>(&mut cluster, "one", r#"{"amount": 100}"#));
+    cluster.deploy(build::<PaymentTo>());
+    stage::cut_power(&mut cluster);
+    joins::<PaymentTo>(&mut cluster, "one", r#"{"amount": 100, "payee": "bob"}"#)
+}
+
+#[test]
+fn another_body_is_a_conflict_though_it_differs_in_a_new_field() {
+    assert!(!payment_to_bob_joins_one_to_nobody::<Payment>(), "a payment to Bob was told that it had succeeded");
+}
+
+#[test]
+fn control_another_body_is_a_conflict_if_the_first_build_had_its_field() {
+    assert!(!payment_to_bob_joins_one_to_nobody::<PaymentTo>());
 }

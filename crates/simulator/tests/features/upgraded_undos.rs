@@ -1,7 +1,9 @@
-//! An undo is given what its step was given, though the next build would have filled a new field in.
+//! An undo is given what its step was given, though the next build has added a field to that input, or removed one.
 
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{Application, Counter, Failure, Flow, Handler, RunOrder, SECOND, Settings, ShardId, Workflow};
+use tidewater_protocol::{
+    Application, Counter, Failure, Flow, Handler, Removed, RunOrder, RunState, SECOND, Settings, ShardId, Workflow,
+};
 
 use crate::stage::{self, Role};
 
@@ -14,6 +16,13 @@ struct Old {
 struct New {
     night: String,
     beds: Option<u64>,
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Newest {
+    night: String,
+    #[serde(default, skip_serializing)]
+    beds: Removed,
 }
 
 const LODGE: ShardId = ShardId(2);
@@ -31,6 +40,8 @@ static TAKEN: Handler<String, i64> = Handler::new("lodge", "taken", |state, nigh
 // Only the workflow differs between the builds, as when the lodge's leader is upgraded first.
 static OLD_HOLD: Handler<Old, bool> = Handler::new("lodge", "hold", |_, _| unreachable!());
 static OLD_RELEASE: Handler<Old, ()> = Handler::new("lodge", "release", |_, _| unreachable!());
+static NEWEST_HOLD: Handler<Newest, bool> = Handler::new("lodge", "hold", |_, _| unreachable!());
+static NEWEST_RELEASE: Handler<Newest, ()> = Handler::new("lodge", "release", |_, _| unreachable!());
 
 async fn one_bed(flow: Flow, _guests: u64) -> Result<(), Failure> {
     flow.call(&OLD_HOLD, "friday", &Old { night: "friday".into() }).undo_with(&OLD_RELEASE).await?;
@@ -42,41 +53,72 @@ async fn a_bed_each(flow: Flow, guests: u64) -> Result<(), Failure> {
     flow.sleep(std::time::Duration::MAX).await
 }
 
-fn build(is_new: bool) -> Application {
-    let desk = Application::new();
-    let desk = if is_new { desk.workflow(&BOOK, a_bed_each) } else { desk.workflow(&BOOK, one_bed) };
+async fn one_bed_again(flow: Flow, _guests: u64) -> Result<(), Failure> {
+    let stay = Newest { night: "friday".into(), beds: Removed };
+    flow.call(&NEWEST_HOLD, "friday", &stay).undo_with(&NEWEST_RELEASE).await?;
+    flow.sleep(std::time::Duration::MAX).await
+}
+
+#[derive(Clone, Copy)]
+enum Build {
+    Old,
+    New,
+    Newest,
+}
+
+fn build(build: Build) -> Application {
+    let desk = match build {
+        Build::Old => Application::new().workflow(&BOOK, one_bed),
+        Build::New => Application::new().workflow(&BOOK, a_bed_each),
+        Build::Newest => Application::new().workflow(&BOOK, one_bed_again),
+    };
     desk.handler(&HOLD).handler(&RELEASE).handler(&TAKEN)
 }
 
-/// Three guests book under one build and cancel under the other. Gives the beds that are taken before and after that.
-fn beds_taken(begins_in_new: bool, is_lodge_down: bool) -> [i64; 2] {
-    let (mut cluster, booking) = (stage::start(build(begins_in_new), Settings::default()), Role(BOOK, "ada"));
+/// Three guests book under one build and cancel under another, or under the first again if that one pauses their run.
+/// Gives whether it did, and the beds that are taken before and after the cancellation.
+fn beds_taken(first: Build, second: Build, is_lodge_down: bool) -> (bool, [i64; 2]) {
+    let (mut cluster, booking) = (stage::start(build(first), Settings::default()), Role(BOOK, "ada"));
     cluster.run_for(3 * SECOND);
     cluster.members(LODGE).into_iter().filter(|_| is_lodge_down).for_each(|node| cluster.crash(node));
     booking.start(&mut cluster, &3);
     cluster.run_for(SECOND);
-    cluster.deploy(build(!begins_in_new));
-    stage::cut_power(&mut cluster);
-    cluster.run_for(5 * SECOND);
+    let mut is_paused_by = |next| {
+        cluster.deploy(build(next));
+        stage::cut_power(&mut cluster);
+        cluster.run_for(5 * SECOND);
+        matches!(booking.describe(&mut cluster).state, RunState::Paused { why } if why.contains("another input"))
+    };
+    let was_paused = is_paused_by(second);
+    assert!(!was_paused || !is_paused_by(first));
 
     let before = cluster.query(&TAKEN, "friday", &"friday".into()).unwrap().unwrap();
     booking.order(&mut cluster, RunOrder::Cancel);
     assert!(booking.result(&mut cluster).unwrap_err().is_cancelled());
-    [before, cluster.query(&TAKEN, "friday", &"friday".into()).unwrap().unwrap()]
+    (was_paused, [before, cluster.query(&TAKEN, "friday", &"friday".into()).unwrap().unwrap()])
 }
 
 #[test]
-fn an_undo_gives_back_no_more_than_its_step_took_under_the_build_before() {
-    assert_eq!(beds_taken(false, false), [1, 0]);
+fn a_build_that_fills_a_new_field_with_no_patch_pauses_the_run_so_that_its_undo_gives_back_no_more() {
+    for is_lodge_down in [false, true] {
+        assert_eq!(beds_taken(Build::Old, Build::New, is_lodge_down), (true, [1, 0]));
+    }
 }
 
 #[test]
-fn and_no_less_if_the_upgrade_is_taken_back() {
-    assert_eq!(beds_taken(true, false), [3, 0]);
+fn a_build_that_lacks_a_filled_field_pauses_the_run_so_that_its_undo_gives_back_no_less() {
+    for is_lodge_down in [false, true] {
+        assert_eq!(beds_taken(Build::New, Build::Old, is_lodge_down), (true, [3, 0]));
+    }
+}
+
+#[test]
+fn an_undo_is_given_a_field_that_its_step_had_though_the_next_build_has_removed_it() {
+    assert_eq!(beds_taken(Build::New, Build::Newest, false), (false, [3, 0]));
 }
 
 /// Its home cannot know whether the first copy arrived, so every copy must be the same.
 #[test]
 fn a_step_that_is_sent_again_by_another_build_has_its_first_input_too() {
-    assert_eq!([beds_taken(false, true), beds_taken(true, true)], [[1, 0], [3, 0]]);
+    assert_eq!(beds_taken(Build::New, Build::Newest, true), (false, [3, 0]));
 }

@@ -176,7 +176,7 @@ fn an_output_that_json_would_lose_fails_its_run_with_the_reason() {
     let (mut cluster, ratio) = (stage::start(application, Settings::default()), Role(RATIO, "one"));
     ratio.start(&mut cluster, &(1.0, 0.0));
     let failure = ratio.result(&mut cluster).unwrap_err();
-    assert!(failure.is_defect() && failure.reason().ends_with("JSON has no number inf"), "{failure}");
+    assert!(failure.is_defect() && failure.reason().contains("an infinity"), "{failure}");
 }
 
 static PARENT: Workflow<(), ()> = Workflow::new("parents", "parent");
@@ -282,7 +282,10 @@ fn a_value_that_cannot_be_encoded_or_decoded_fails_its_run_with_the_reason() {
     for id in ["step's input", "step's output", "row", "child's input", "outside's answer", "output"] {
         fails_with(id, "Awkward cannot be encoded: the enum variant Awkward::Unwritable cannot be serialized");
     }
-    fails_with("outside's input", "Awkward: unknown variant `Unreadable`");
+    fails_with(
+        "outside's input",
+        "Awkward cannot be encoded: its JSON does not read back (unknown variant `Unreadable`",
+    );
     assert!(OTHER.try_start(cluster.layout(), "", &Unwritable, Until::Ended).unwrap_err().is_defect());
 }
 

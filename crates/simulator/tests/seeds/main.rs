@@ -1,5 +1,6 @@
 //! Random applications through random faults.
 
+mod new_fields;
 mod releases;
 
 use tidewater_simulator::{
@@ -49,6 +50,15 @@ fn mixed_builds_keep_every_promise() {
     let rare_paths = ["paused for a missing handler", "paused for want of a patch", "upgrade taken back"];
     for rare in rare_paths {
         assert!(coverage.count(rare) > 0, "no seed reached `{rare}`");
+    }
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn builds_that_differ_in_a_field_keep_every_promise() {
+    let Some(coverage) = sweep::<new_fields::NewFields>(0..40) else { return };
+    for pause in new_fields::PAUSES {
+        assert!(coverage.count(pause) > 0, "no seed paused a run with `{pause}`");
     }
 }
 

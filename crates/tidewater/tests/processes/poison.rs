@@ -30,20 +30,31 @@ static PHONE: Effect<String, (), ()> = Effect::new("stock", "phone", |_, _, ()| 
 
 pub static WELCOME: Workflow<Touchy, ()> = Workflow::new("orders", "welcome");
 static WRITE: Effect<Touchy, (), ()> = Effect::new("stock", "write", |_, _, ()| Ok(()));
+/// The workflow's name for it. A workflow reads back what it writes, so a `Touchy` would not get as far as the effect.
+static WRITE_TEXT: Effect<String, (), ()> = Effect::new("stock", "write", |_, _, ()| Ok(()));
 
-/// Reading it performs its stunt. One that ends in `when stored` gets past the ingress, which drops those words.
-#[derive(PartialEq, Serialize, Deserialize, JsonSchema)]
+/// Reading it performs its stunt. One that ends in `when compared` gets past the ingress, and waits for another value.
+#[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(from = "String")]
 pub struct Touchy(String);
 
+const WHEN_COMPARED: &str = " when compared";
+
 impl From<String> for Touchy {
     fn from(text: String) -> Touchy {
-        match text.strip_suffix(" when stored") {
-            Some(stunt) => return Touchy(stunt.into()),
-            None if text == "calm" => {}
-            None => perform(&text),
+        if text != "calm" && !text.ends_with(WHEN_COMPARED) {
+            perform(&text);
         }
         Touchy(text)
+    }
+}
+
+impl PartialEq for Touchy {
+    fn eq(&self, other: &Touchy) -> bool {
+        if self.0 != other.0 {
+            [self, other].into_iter().filter_map(|it| it.0.strip_suffix(WHEN_COMPARED)).for_each(perform);
+        }
+        self.0 == other.0
     }
 }
 
@@ -93,7 +104,7 @@ async fn stunt(flow: Flow, order: String) -> Result<(), Failure> {
     match order.split_once(' ').expect("it says who does what") {
         ("handler", stunt) => flow.call(&PERFORM, "key", &stunt.into()).await?,
         ("outside", stunt) => flow.call(&PHONE, "key", &stunt.into()).await?,
-        ("input", stunt) => flow.call(&WRITE, "key", &Touchy(stunt.into())).await?,
+        ("input", stunt) => flow.call(&WRITE_TEXT, "key", &stunt.into()).await?,
         (_, stunt) => perform(stunt),
     }
     Ok(())
@@ -566,7 +577,7 @@ pub fn a_retry_whose_input_overflows_the_stack_as_it_is_compared_is_refused() {
     let (site, _up, info) = start();
     let url = format!("{}/v1/workflows/orders/welcome/one", info.ingress[0]);
     eventually("the run ends", || (http_with_body("PUT", &url, &info.token, r#""calm""#).0 == 200).then_some(()));
-    welcome_until_refused(&info, "recurses when stored", &Unavailable::UnreadableInput.to_string());
+    welcome_until_refused(&info, "recurses when compared", &Unavailable::UnreadableInput.to_string());
     the_rest_goes_on(&site, &info);
 }
 

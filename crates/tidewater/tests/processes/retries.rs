@@ -47,7 +47,8 @@ pub fn an_unchanged_request_joins_though_its_default_is_the_time_or_the_next_bui
     let ((_up, info), upgrade) = (site.up(""), site.beside("upgrade"));
     let wish = |item| json!({"item": item, "upgrade": upgrade});
     let put = |path: &str, body: Value| {
-        let url = format!("{}/v1/workflows/orders/wish/{path}?wait=false", info.ingress[0]);
+        let options = if path.contains("/signals/") { "" } else { "?wait=false" };
+        let url = format!("{}/v1/workflows/orders/wish/{path}{options}", info.ingress[0]);
         let send = || http_with_body("PUT", &url, &info.token, &body.to_string()).0;
         eventually("there is an answer", || Some(send()).filter(|status| ![0, 503].contains(status)))
     };
@@ -73,8 +74,9 @@ pub fn an_order_that_the_type_turns_into_something_else_is_not_taken_for_a_defau
     let put = |id, colours: [&str; 2], size: Value| {
         put_wish(&info, id, &json!({"item": "rug", "upgrade": "", "colours": colours, "size": size})).0
     };
+    // Another body is read anew, and is given another time.
     let (colours, reordered) = (["red", "blue"], ["blue", "red"]);
-    assert_eq!([put("one", colours, json!("2x3")), put("one", reordered, json!("2x3"))], [202, 202]);
+    assert_eq!([put("one", colours, json!("2x3")), put("one", reordered, json!("2x3"))], [202, 409]);
     assert_eq!([[2, 3], [2, 3], [3, 2]].map(|size| put("two", colours, json!(size))), [202, 202, 409]);
 }
 
@@ -85,4 +87,43 @@ pub fn a_failure_that_may_have_left_work_behind_says_so() {
     site.run("workflows kill orders/wish one").ends_with(0, "");
     let (status, answer) = put_wish(&info, "one", &wish);
     assert_eq!((status, &answer["status"], &answer["in_doubt"]), (200, &json!("failed"), &json!(true)));
+}
+
+pub static ECHO: Workflow<Value, Value> = Workflow::new("orders", "echo");
+
+pub fn a_body_keeps_every_digit_and_every_field_or_is_refused() {
+    let site = Site::new();
+    let (_up, info) = site.up("");
+    let put = |path: &str, body: &str| {
+        let url = format!("{}/v1/workflows/orders/{path}", info.ingress[0]);
+        let send = || http_with_body("PUT", &url, &info.token, body);
+        eventually("there is an answer", || Some(send()).filter(|it| ![0, 503].contains(&it.0)))
+    };
+    let says = |(status, answer): (u16, String), expected: u16, words: &str| {
+        assert!(status == expected && answer.contains(words), "{status}: {answer}");
+    };
+    let long = "123456789012345678901234567891";
+    says(put("echo/one", &format!(r#"{{"units":{long}}}"#)), 400, &format!("the integer {long} would be rounded"));
+    says(put("echo/one", r#"{"units":18446744073709551615}"#), 200, r#"{"units":18446744073709551615}"#);
+
+    let misspelt = r#"{"item": "kite", "upgrade": "", "colors": ["red"]}"#;
+    says(put("wish/one?wait=false", misspelt), 400, "the field `colors` is filled");
+    says(put("wish/one?wait=false", &misspelt.replace("colors", "colours")), 202, "running");
+    says(put("wish/one/signals/amend/first", misspelt), 400, "the field `colors` is filled");
+}
+
+pub fn a_body_as_an_editor_saves_it_is_the_same_input_and_a_compressed_one_is_told_why_not() {
+    let site = Site::new();
+    let (_up, info) = site.up("");
+    let url = format!("{}/v1/workflows/orders/echo/one", info.ingress[0]);
+    for body in ["\u{feff}{\r\n  \"units\": 7\r\n}\r\n\r\n", r#"{"units":7}"#] {
+        let send = || Some(http_with_body("PUT", &url, &info.token, body)).filter(|it| ![0, 503].contains(&it.0));
+        let (status, answer) = eventually("there is an answer", send);
+        assert!(status == 200 && answer.contains(r#""output":{"units":7}"#), "{status}: {answer}");
+    }
+    let request = ureq::put(&url).config().http_status_as_error(false).proxy(None).build();
+    let request = request.header("authorization", format!("Bearer {}", info.token)).header("content-encoding", "gzip");
+    let mut answer = request.send(&[0x1f, 0x8b, 8][..]).unwrap();
+    assert_eq!(answer.status(), 415);
+    assert!(answer.body_mut().read_to_string().unwrap().contains("uncompressed"));
 }

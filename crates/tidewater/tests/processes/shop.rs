@@ -17,7 +17,7 @@ use tidewater::{
 
 use crate::{
     poison,
-    retries::{AMEND, WISH, wish},
+    retries::{AMEND, ECHO, WISH, wish},
 };
 
 static TAKEN: Table<()> = Table::new("taken");
@@ -63,6 +63,7 @@ fn routes(ingress: Ingress) -> Router {
     let wishes = Api::default()
         .workflow(&poison::STUNT)
         .workflow(&poison::WELCOME)
+        .workflow(&ECHO)
         .workflow(&WISH)
         .signal(&WISH, &AMEND)
         .routes(ingress.clone());
@@ -110,7 +111,7 @@ enum Command {
 
 pub fn main() -> ExitCode {
     let application = Application::new().workflow(&ORDER, order).handler(&TAKE).effect(&SEND, Courier);
-    let application = poison::add_to(application.workflow(&WISH, wish));
+    let application = poison::add_to(application.workflow(&WISH, wish).workflow(&ECHO, |_, input| async { Ok(input) }));
     let mut services =
         ["orders", "stock"].map(|name| tidewater::ServicePlan { name: name.into(), shards: 2, nodes: 0, beside: None });
     if std::env::var_os("SHOP_SERVICES_REVERSED").is_some() {

@@ -34,7 +34,7 @@ pub use crate::message::{IntentId, Testimony};
 use crate::{
     Action, Failure, HandlerId, Input, MILLISECOND, Micros, Outcome, Output, OutsideCall, OutsideKind, Point, RunId,
     SECOND, Slots, StepId,
-    application::StepKind,
+    application::{InputFault, StepKind},
     backup::Listing,
     context::{Context, Environment},
     message::{Handoff, Hop},
@@ -215,9 +215,13 @@ impl Effects {
                     return executor.park(chain, soon.into(), context);
                 }
             };
-        // Now is the last time at which the step can simply fail. With an intent, it would need the outside's word.
-        if let (Err(failure), false) = (checked, chain.may_have_called()) {
-            return executor.refuse_step(chain, failure, context);
+        match checked {
+            Err(InputFault::Loss(loss)) => return report_refusal(executor.shard(), &chain, loss.why, context),
+            // Now is the last time at which the step can simply fail. With an intent, it would need the outside's word.
+            Err(InputFault::Defect(failure)) if !chain.may_have_called() => {
+                return executor.refuse_step(chain, failure, context);
+            }
+            _ => {}
         }
         if !executor.set_memory_aside_for(&chain, context) {
             return;
@@ -394,7 +398,7 @@ impl Effects {
                         self.conclude(call, outcome, footprint, executor, context);
                     }
                     // The intent stays, so the step's next copy asks the outside for the answer again.
-                    Some(why) => report_refusal(executor.shard(), &call.chain, why, context),
+                    Some(refusal) => report_refusal(executor.shard(), &call.chain, refusal.why, context),
                     None => self.conclude(call, outcome, footprint, executor, context),
                 }
             }

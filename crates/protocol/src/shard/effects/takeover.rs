@@ -9,13 +9,13 @@ use super::{
 };
 use crate::{
     Failure, HandlerId, NodeId, OutsideKind, ShardId,
-    application::StepKind,
+    application::{InputFault, StepKind},
     context::{Context, Environment},
     message::{Handoff, LeaderMessage},
     shard::{
         chain::next_hop,
         executor::{Executor, Then},
-        workflows::report_defect,
+        workflows::{report_defect, report_refusal},
     },
     speculation::Tag,
     state_machine::Caller,
@@ -79,6 +79,9 @@ impl Effects {
             return call.defect.iter().for_each(|defect| report_defect(executor.shard(), &chain, defect, context));
         } else if self.inquiries.is_open(step) {
             return;
+        }
+        if let Some(why) = loss_in_input(executor.shard(), next_hop(&chain).handler, &intended, context) {
+            return report_refusal(executor.shard(), &chain, why, context);
         }
         chain.input = intended;
         chain.trail.announced = false;
@@ -159,6 +162,15 @@ impl Effects {
                 self.call_outside(step, OutsideKind::Resolve, executor, context);
             }
         }
+    }
+}
+
+/// A build that would drop part of another's intent must not use up its attempts, nor have its call closed.
+fn loss_in_input(shard: ShardId, effect: HandlerId, input: &[u8], env: &Environment) -> Option<String> {
+    let read = || env.application.check_input(effect, input);
+    match env.quarantine.attempt(Errand::new(shard, effect, &[input]), env.now, read) {
+        Ok(Err(InputFault::Loss(loss))) => Some(loss.why),
+        _ => None,
     }
 }
 

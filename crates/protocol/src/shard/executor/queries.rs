@@ -2,7 +2,7 @@
 
 use super::{Executor, Job, Then, versions::written_key};
 use crate::{
-    HandlerId, Response, Scan, ShardRequest, Slot, Trace,
+    HandlerId, Response, Scan, ShardRequest, Slot, Trace, Unavailable,
     backup::Terms,
     codec,
     context::{Context, StoreReader},
@@ -24,6 +24,9 @@ impl Executor {
     ) {
         let job = Job { handler, key, slot, step: None, has_waited: false };
         let (outcome, read) = self.execute(job, (input, &[]), context);
+        if read.refusal.is_some_and(|refusal| refusal.is_loss) {
+            return context.respond(client, Response::Unavailable(Unavailable::UnknownField));
+        }
         let point = self.fresh_point(context);
         if let Some(transcript) = read.transcript {
             context.trace(|| Trace::Queried { point, handler, transcript });

@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{
     Action, Failure, HandlerId, Outcome, ShardId, Slot, State, StepId, Transcript,
-    application::{Access, check_size},
+    application::{Access, Refusal, check_size},
     context::{Context, Environment},
     message::{ChainResult, Handoff, LeaderMessage, Return},
     quarantine::Ruling,
@@ -57,7 +57,7 @@ impl Executor {
                 chain.has_waited = true;
                 self.park(chain, tag, context);
             }
-            (_, Footprint { refusal: Some(why), .. }) => return Err((chain, why)),
+            (_, Footprint { refusal: Some(refusal), .. }) => return Err((chain, refusal.why)),
             (outcome, _) if !self.has_memory_for(&chain, size_of(&outcome), context) => {}
             (outcome, footprint) => {
                 self.log_step(&mut chain, &outcome, footprint, context);
@@ -100,7 +100,7 @@ impl Executor {
         let written: usize = footprint.writes.iter().map(Write::size).sum();
         let returned = outcome.as_ref().map_or(0, |output| output.len());
         let checked = match &footprint.refusal {
-            Some(why) => Err(Failure::defect(format!("`{}` {why}", application.name_of(handler)))),
+            Some(Refusal { why, .. }) => Err(Failure::defect(format!("`{}` {why}", application.name_of(handler)))),
             None => check_size("what the step writes and returns", written + returned),
         };
         if let Err(failure) = checked {

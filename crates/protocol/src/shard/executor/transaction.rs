@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use super::versions::{Versions, Writers};
 use crate::{
     Outcome, Transcript,
-    application::{Access, VALUE_BYTES},
+    application::{Access, Refusal, VALUE_BYTES},
     context::{Environment, StoreReader},
     row_key::Kind,
     speculation::{Fate, Fates, Tag},
@@ -39,7 +39,7 @@ pub struct Footprint {
     /// leaves nothing behind that others could build on.
     pub wait_for: Option<Tag>,
     /// If set, this build cannot carry the step out, and says why. Nothing is logged, and the step is sent again.
-    pub refusal: Option<String>,
+    pub refusal: Option<Refusal>,
     /// Only while tracing.
     pub transcript: Option<Box<Transcript>>,
 }
@@ -215,7 +215,7 @@ impl Access for Transaction<'_> {
         (i128::from(settled) + self.exact_change(key)) as u64
     }
 
-    fn refuse(&mut self, why: &str) {
-        self.footprint.refusal.get_or_insert_with(|| why.into());
+    fn refuse(&mut self, refusal: Refusal) {
+        self.footprint.refusal.get_or_insert(refusal);
     }
 }

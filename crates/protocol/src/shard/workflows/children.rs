@@ -20,7 +20,6 @@ use crate::{
     },
     speculation::Tag,
     state_machine::{DedupRecord, Doubt, EndedRun, Head, Record, Start, Write},
-    value::Bodies,
 };
 
 /// Parents that are told of one child's end. Any others find it when they ask again.
@@ -45,7 +44,7 @@ impl Workflows {
             if parent == Some(asker) {
                 return None;
             }
-            match is_same_input((home, workflow), [&input, started_with], Bodies::Unknown, env) {
+            match is_same_input((home, workflow), [&input, started_with], env) {
                 Some(true) => None,
                 Some(false) => Some(Failure::new(format!("the id `{id}` belongs to a workflow with another input"))),
                 None => Some(Failure::in_doubt(format!(

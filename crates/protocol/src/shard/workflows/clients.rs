@@ -15,7 +15,7 @@ use crate::{
     },
     speculation::Tag,
     state_machine::{Doubt, EndedRun, Ending, Start},
-    value::{Bodies, BodyDigest},
+    value::BodyDigest,
     visit::Errand,
 };
 
@@ -165,23 +165,19 @@ fn is_retry(
     context: &Context,
 ) -> Option<bool> {
     let Some(sent) = sent else { return Some(true) };
-    let bodies = match sent.body.zip(body) {
-        Some((sent, first)) if sent.is_same_as(first) => return Some(true),
-        Some((sent, first)) if sent.has_parts_of(first) => Bodies::Reordered,
-        Some(_) => Bodies::Different,
-        None => Bodies::Unknown,
-    };
-    sent.value.map_or(Some(false), |value| is_same_input((home, workflow), [&value, input], bodies, context))
+    if sent.body.is_some() && sent.body == body {
+        return Some(true);
+    }
+    sent.value.map_or(Some(false), |value| is_same_input((home, workflow), [&value, input], context))
 }
 
 /// The input's own type reads both, and changed copies of them, so this too can cost a node its process.
 pub(super) fn is_same_input(
     (home, workflow): (ShardId, HandlerId),
     [sent, first]: [&[u8]; 2],
-    bodies: Bodies,
     env: &Environment,
 ) -> Option<bool> {
-    let compare = || env.application.is_same_input(workflow, sent, first, bodies);
+    let compare = || env.application.is_same_input(workflow, sent, first);
     env.quarantine.attempt(Errand::new(home, workflow, &[sent, first]), env.now, compare).ok()?
 }
 

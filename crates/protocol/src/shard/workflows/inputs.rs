@@ -25,7 +25,7 @@ pub struct Inputs {
     whole_bytes: usize,
     /// Those in the journal that a replay has yet to reach.
     expected: VecDeque<GivenInput>,
-    /// Of the inputs whose meaning has been looked into since that was last counted.
+    /// Of the inputs that a type has been asked about since that was last counted.
     read_bytes: usize,
 }
 
@@ -34,7 +34,7 @@ impl Inputs {
         Inputs { started_with, ..Inputs::default() }
     }
 
-    /// A workflow's input may be followed by white space, which a step's is not.
+    /// A workflow's input that an earlier version stored may be followed by white space.
     fn is_as_started(&self, value: &[u8]) -> bool {
         value.trim_ascii_end() == self.started_with.trim_ascii_end()
     }
@@ -65,7 +65,7 @@ impl Inputs {
     }
 
     /// Takes the code's next chain. An error says that the journal has another. Gives the journal's input if that
-    /// agrees without being the same bytes.
+    /// is equal without being the same bytes.
     pub fn compare(&mut self, command: &Command) -> Result<Option<Bytes>, &'static str> {
         let Some(expected) = self.expected.pop_front() else { return Ok(None) };
         let (value, reader) = command.value();
@@ -78,12 +78,18 @@ impl Inputs {
             return Ok(None);
         }
         self.read_bytes += value.len();
-        let (agrees, first) = match expected {
-            GivenInput::AsStarted => (reader.agrees(&self.started_with, &value), Some(self.started_with.clone())),
-            GivenInput::Whole(earlier) => (reader.agrees(&earlier, &value), Some(earlier)),
-            GivenInput::Digest { meaning, .. } => (reader.digest(&value) == meaning, None),
+        let (is_equal, first) = match expected {
+            GivenInput::AsStarted => (reader.equal(&self.started_with, &value), Some(self.started_with.clone())),
+            GivenInput::Whole(earlier) => (reader.equal(&earlier, &value), Some(earlier)),
+            GivenInput::Digest { meaning, .. } => (Some(reader.digest(&value) == meaning), None),
         };
-        if agrees { Ok(first) } else { Err("its journal has another input there") }
+        match is_equal {
+            Some(true) => Ok(first),
+            Some(false) => Err("its journal has another input there"),
+            None => {
+                Err("its journal has another input there, which this build cannot read without dropping part of it")
+            }
+        }
     }
 
     pub fn take_work(&mut self) -> usize {

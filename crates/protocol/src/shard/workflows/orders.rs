@@ -144,8 +144,7 @@ fn refuse_signal(name: &str, labels: usize, value: &[u8], progress: &Progress) -
     let Some(execution) = &progress.execution else {
         return Some(refuse("the workflow is paused, and takes signals again once it is mended"));
     };
-    // The white space after it is none of the sender's.
-    if labels + value.trim_ascii_end().len() > LARGEST_SIGNAL_BYTES {
+    if labels + value.len() > LARGEST_SIGNAL_BYTES {
         Some(refuse("a signal may have 64 KiB at most"))
     } else if !execution.usage().has_room_for_line(labels + value.len()) {
         Some(refuse("the workflow's journal is full"))

@@ -1,9 +1,14 @@
+mod equality;
+mod losses;
+mod moved_fields;
 mod near_misses;
 mod properties;
 mod short_tuples;
+mod skipped_fields;
+mod stored_digests;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    collections::{BTreeMap, HashMap, HashSet},
     fmt::Debug,
     net::IpAddr,
 };
@@ -11,7 +16,10 @@ use std::{
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeSeq};
 use serde_json::{json, value::RawValue};
 
-use super::{survey::DEEPEST, *};
+use super::*;
+
+const CHANGED: &str = "reads back as another value";
+const UNREADABLE: &str = "does not read back";
 
 #[track_caller]
 fn comes_back<T: Value + Debug + PartialEq>(value: T) {
@@ -27,7 +35,7 @@ fn is_refused<T: Value>(value: T, words: &str) {
 /// `RawValue` has no `PartialEq`.
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(transparent)]
-pub(super) struct Raw(Box<RawValue>);
+struct Raw(Box<RawValue>);
 
 impl PartialEq for Raw {
     fn eq(&self, other: &Raw) -> bool {
@@ -35,19 +43,16 @@ impl PartialEq for Raw {
     }
 }
 
-impl Reader {
-    /// Whether a start is spared a conflict.
-    pub(super) fn may_be_one_request(self, left: &[u8], right: &[u8], bodies: Bodies) -> bool {
-        self.is_one_request(left, right, bodies) != Some(false)
-    }
-}
-
-pub(super) fn same_as<T: Value>(left: &[u8], right: &[u8]) -> bool {
-    Reader::of::<T>().may_be_one_request(left, right, Bodies::Unknown)
+/// `None` is neither a join nor a conflict.
+#[track_caller]
+fn equal_as<T: Value>(left: &[u8], right: &[u8]) -> Option<bool> {
+    let reader = Reader::of::<T>();
+    assert_eq!(reader.equal(left, right), reader.equal(right, left));
+    reader.equal(left, right)
 }
 
 fn are_same<T: Value>(left: &T, right: &T) -> bool {
-    same(&encode(left).unwrap(), &encode(right).unwrap())
+    equal_as::<T>(&encode(left).unwrap(), &encode(right).unwrap()).unwrap()
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -140,33 +145,33 @@ fn numbers_keep_every_bit() {
 
 #[test]
 fn numbers_that_json_lacks_are_refused() {
-    is_refused(Some(f64::INFINITY), "JSON has no number inf");
-    is_refused([f32::NEG_INFINITY], "JSON has no number -inf");
-    is_refused(HashMap::from([(1, f64::NAN)]), "JSON has no number NaN");
+    is_refused(Some(f64::INFINITY), CHANGED);
+    is_refused([f32::NEG_INFINITY], UNREADABLE);
+    is_refused(HashMap::from([(1, f64::NAN)]), UNREADABLE);
 }
 
 #[test]
 fn a_key_is_a_string_a_number_or_a_boolean_and_comes_once() {
     comes_back(HashMap::from([(1u64, 'a'), (u64::MAX, 'b')]));
     comes_back(HashMap::from([(true, HashMap::from([("\"true\"".to_string(), 1), ("true".into(), 2)]))]));
-    is_refused(BTreeMap::from([((1, 2), 3)]), "JSON has no key like [1,2]");
-    is_refused(BTreeMap::from([(None, 0), (Some(1), 1)]), "JSON has no key like null");
-    is_refused(Flattened { line: Line::default(), rest: [("gift".into(), None)].into() }, "the key \"gift\" twice");
+    is_refused(BTreeMap::from([((1, 2), 3)]), "key must be a string");
+    is_refused(BTreeMap::from([(None, 0), (Some(1), 1)]), "key must be a string");
+    is_refused(Flattened { line: Line::default(), rest: [("gift".into(), None)].into() }, UNREADABLE);
 
     #[derive(PartialEq, Serialize, Deserialize)]
     #[serde(tag = "quantity")]
     enum Clash {
         Line(Line),
     }
-    is_refused(Clash::Line(Line::default()), "the key \"quantity\" twice");
+    is_refused(Clash::Line(Line::default()), UNREADABLE);
 }
 
 #[test]
 fn some_of_a_null_is_refused_if_it_would_come_back_as_none() {
-    is_refused([None, Some(())], "would not give back `Some` of a null");
-    is_refused(Some(Some(None::<u8>)), "would not give back `Some` of a null");
-    is_refused(Some(json!(null)), "would not give back `Some` of a null");
-    is_refused(Some(Raw(RawValue::NULL.to_owned())), "would not give back raw JSON");
+    is_refused([None, Some(())], CHANGED);
+    is_refused(Some(Some(None::<u8>)), CHANGED);
+    is_refused(Some(json!(null)), CHANGED);
+    is_refused(Some(Raw(RawValue::NULL.to_owned())), CHANGED);
     comes_back([None, Some(Some(1))]);
 }
 
@@ -178,9 +183,9 @@ fn what_a_tagged_or_untagged_enum_could_not_read_again_is_refused() {
     enum Tagged<T> {
         Only { inner: T },
     }
-    is_refused(Tagged::Only { inner: BTreeMap::from([(7, 2)]) }, "could not be read again");
-    is_refused(Tagged::Only { inner: u128::MAX }, "could not be read again");
-    is_refused(Tagged::Only { inner: Raw(RawValue::TRUE.to_owned()) }, "could not be read again");
+    is_refused(Tagged::Only { inner: BTreeMap::from([(7, 2)]) }, UNREADABLE);
+    is_refused(Tagged::Only { inner: u128::MAX }, UNREADABLE);
+    is_refused(Tagged::Only { inner: Raw(RawValue::TRUE.to_owned()) }, UNREADABLE);
 
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
     #[serde(untagged)]
@@ -190,9 +195,9 @@ fn what_a_tagged_or_untagged_enum_could_not_read_again_is_refused() {
     }
     let bytes = || serde_bytes::ByteBuf::from(*b"hi");
     comes_back(Either::<String, _>::Right(bytes()));
-    is_refused(Either::<Vec<u8>, _>::Right(bytes()), "would not give back a string of bytes");
-    is_refused(Either::<f64, _>::Right(u128::MAX), "would not give back an integer of 128 bits");
-    is_refused(Either::<HashMap<String, u8>, _>::Right(HashMap::from([(7, 2)])), "key that is not a string");
+    is_refused(Either::<Vec<u8>, _>::Right(bytes()), CHANGED);
+    is_refused(Either::<f64, _>::Right(u128::MAX), CHANGED);
+    is_refused(Either::<HashMap<String, u8>, _>::Right(HashMap::from([(7, 2)])), CHANGED);
 }
 
 #[test]
@@ -202,21 +207,21 @@ fn a_skipped_field_that_has_no_default_is_refused() {
         #[serde(skip_serializing_if = "Vec::is_empty")]
         tags: Vec<u8>,
     }
-    is_refused(Careless { tags: vec![] }, "could not be read again: missing field `tags`");
+    is_refused(Careless { tags: vec![] }, "does not read back (missing field `tags`");
 
     #[derive(PartialEq, Serialize, Deserialize)]
     struct Around {
         #[serde(flatten)]
         careless: Careless,
     }
-    is_refused(Around { careless: Careless { tags: vec![] } }, "could not be read again: missing field `tags`");
+    is_refused(Around { careless: Careless { tags: vec![] } }, "does not read back (missing field `tags`");
 }
 
 #[test]
 fn a_skipped_field_that_would_come_back_with_a_value_is_refused() {
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
     struct Pair(#[serde(default, skip_serializing_if = "Option::is_none")] Option<u8>, #[serde(default)] u8);
-    is_refused(Pair(None, 7), "a field that it lacks");
+    is_refused(Pair(None, 7), CHANGED);
     comes_back(Pair(Some(1), 7));
 
     let rest = [("coupon".into(), 2)].into();
@@ -227,7 +232,7 @@ fn a_skipped_field_that_would_come_back_with_a_value_is_refused() {
         #[serde(flatten)]
         rest: BTreeMap<String, u8>,
     }
-    is_refused(Shadowed { coupon: None, rest }, "a field that it lacks");
+    is_refused(Shadowed { coupon: None, rest }, CHANGED);
 
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
     struct Note {
@@ -238,7 +243,7 @@ fn a_skipped_field_that_would_come_back_with_a_value_is_refused() {
         #[serde(flatten)]
         note: Option<Note>,
     }
-    is_refused(Parcel { note: None }, "a field that it lacks");
+    is_refused(Parcel { note: None }, CHANGED);
     comes_back(Parcel { note: Some(Note { text: None }) });
 }
 
@@ -249,14 +254,12 @@ fn a_tuple_struct_that_can_skip_either_field_keeps_them_apart() {
         #[serde(default, skip_serializing_if = "Option::is_none")] Option<u8>,
         #[serde(default, skip_serializing_if = "Option::is_none")] Option<u8>,
     );
-    let Ok(text) = encode(&Range(None, Some(7))) else { return };
-    let back: Range = decode(&text).unwrap();
-    assert!(back == Range(None, Some(7)), "it came back as {back:?}");
+    is_refused(Range(None, Some(7)), CHANGED);
+    comes_back(Range(Some(7), None));
 }
 
 #[test]
-#[should_panic(expected = "it came back as")] // Known issue: journal/bugs/skipped-field-comes-back.md
-fn a_flattened_none_of_a_struct_with_no_fields_stays_none() {
+fn a_flattened_none_that_would_come_back_as_some_is_refused() {
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
     struct Fragile {}
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -264,9 +267,37 @@ fn a_flattened_none_of_a_struct_with_no_fields_stays_none() {
         #[serde(flatten)]
         care: Option<Fragile>,
     }
-    let Ok(text) = encode(&Parcel { care: None }) else { return };
-    let back: Parcel = decode(&text).unwrap();
-    assert!(back == Parcel { care: None }, "it came back as {back:?}");
+    is_refused(Parcel { care: None }, CHANGED);
+    comes_back(Parcel { care: Some(Fragile {}) });
+}
+
+#[test]
+fn a_filled_field_that_is_never_written_or_is_written_under_another_name_is_refused() {
+    #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+    #[serde(rename_all(serialize = "camelCase"))]
+    struct Order {
+        #[serde(skip_serializing)]
+        code: Option<u32>,
+        #[serde(skip)]
+        sum: u32,
+        gift_card: Option<u32>,
+    }
+    is_refused(Order { code: Some(1), ..Order::default() }, CHANGED);
+    is_refused(Order { sum: 1, ..Order::default() }, CHANGED);
+    is_refused(Order { gift_card: Some(1), ..Order::default() }, CHANGED);
+    comes_back(Order::default());
+}
+
+#[test]
+fn an_untagged_variant_that_an_earlier_one_hides_is_refused() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Payment {
+        Plain { amount: u32 },
+        Tipped { amount: u32, tip: u32 },
+    }
+    is_refused(Payment::Tipped { amount: 1, tip: 2 }, CHANGED);
+    comes_back(Payment::Plain { amount: 1 });
 }
 
 #[test]
@@ -281,7 +312,7 @@ fn a_field_that_tells_absent_from_null_as_in_json_comes_back() {
         name: Option<Option<serde_json::Value>>,
     }
     comes_back([None, Some(None), Some(Some(json!("ada")))].map(|name| Patch { name }));
-    is_refused((Patch { name: Some(None) }, Some(())), "would not give back `Some` of a null");
+    is_refused((Patch { name: Some(None) }, Some(())), CHANGED);
 }
 
 #[test]
@@ -307,34 +338,35 @@ fn fields_can_be_added_removed_and_reordered() {
         dropped: (u128, HashSet<u8>),
         quantity: u8,
     }
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct After {
+        quantity: u8,
+        added: Option<u8>,
+        #[serde(default, skip_serializing)]
+        dropped: Removed,
+    }
     let before = encode(&Before { dropped: (u128::MAX, [1].into()), quantity: 3 }).unwrap();
-    assert_eq!(decode(&before), Ok(Line { quantity: 3, ..Line::default() }));
+    assert_eq!(decode(&before), Ok(After { quantity: 3, added: None, dropped: Removed }));
 }
 
 #[test]
-fn inputs_differ_only_in_a_part_that_this_build_would_write_as_it_is() {
-    let joins = |left: &str, right: &str| {
-        let [one_way, other_way] = [[left, right], [right, left]].map(|[a, b]| same_as::<Line>(a.as_ref(), b.as_ref()));
-        assert_eq!(one_way, other_way);
-        one_way
-    };
-    let now = r#"{"quantity":3,"gift":1}"#;
-    assert!(!joins(now, r#"{"quantity":3,"gift":0}"#));
-    assert!(!joins(now, r#"{"quantity":3,"gift":1,"coupon":1}"#));
-    assert!(joins(now, r#"{"quantity":3}"#), "a build without gifts would have dropped this one");
-    assert!(!joins(now, r#"{"quantity":4}"#));
-    assert!(joins(now, r#"{"quantity":3,"gift":1,"removed":1}"#));
-    assert!(joins(now, r#"{"quantity":"three"}"#), "this build cannot tell what that meant");
-    assert!(same_as::<f64>(&encode(&0.1f32).unwrap(), &encode(&0.1f64).unwrap()));
-    assert!(same_as::<f64>(&encode(&1).unwrap(), &encode(&1.0).unwrap()));
+fn two_inputs_are_the_same_if_this_build_reads_all_of_both_as_equal_values() {
+    let joins = |other: &str| equal_as::<Line>(br#"{"quantity":3,"gift":1}"#, other.as_ref());
+    assert_eq!(joins(r#"{"gift":1,"quantity":3,"coupon":null,"tags":[],"unknown":null}"#), Some(true));
+    for other in [r#"{"quantity":3,"gift":0}"#, r#"{"quantity":3,"gift":1,"coupon":1}"#, r#"{"quantity":3}"#] {
+        assert_eq!(joins(other), Some(false), "{other}");
+    }
+    assert_eq!(joins(r#"{"quantity":3,"gift":1,"unknown":1}"#), None);
+    assert_eq!(joins(r#"{"quantity":"three"}"#), None);
+    assert_eq!(equal_as::<f64>(&encode(&0.1f32).unwrap(), &encode(&0.1f64).unwrap()), Some(true));
+    assert_eq!(equal_as::<f64>(&encode(&1).unwrap(), &encode(&1.0).unwrap()), Some(true));
 }
 
 #[test]
-fn the_order_of_objects_and_arrays_means_nothing() {
+fn the_order_of_maps_and_sets_means_nothing() {
     let sets = || (0..20).map(|key| (key, vec![(key..40).collect::<HashSet<u8>>()])).collect::<HashMap<_, _>>();
     assert_ne!(encode(&sets()), encode(&sets()));
     assert!(are_same(&sets(), &sets()));
-    assert!(same(&encode(&BTreeSet::from([1, 2, 3])).unwrap(), &encode(&HashSet::from([3, 2, 1])).unwrap()));
 }
 
 #[test]
@@ -358,18 +390,18 @@ fn whatever_is_shallow_enough_to_encode_can_be_read_and_compared() {
     let tree = |depth| (0..depth).fold(Tree::Leaf, |tree, _| Tree::Branch { only: Box::new(tree) });
     let deepest = encode(&tree(DEEPEST / 2)).unwrap();
     assert!(decode::<Tree>(&deepest).is_ok() && decode::<serde_json::Value>(&deepest).is_ok());
-    assert!(!same_as::<Tree>(&deepest, &encode(&tree(DEEPEST / 2 - 1)).unwrap()));
+    assert_eq!(equal_as::<Tree>(&deepest, &encode(&tree(DEEPEST / 2 - 1)).unwrap()), Some(false));
     is_refused(tree(DEEPEST / 2 + 1), "Tree cannot be encoded: it is nested more than 100 levels deep");
 
     #[derive(PartialEq, Serialize, Deserialize)]
     struct Endless(Option<Box<Endless>>);
-    is_refused((0..1_000).fold(Endless(None), |inner, _| Endless(Some(inner.into()))), "more than 400 options");
+    is_refused((0..1_000).fold(Endless(None), |inner, _| Endless(Some(inner.into()))), CHANGED);
 }
 
 #[test]
 fn hostile_bytes_are_only_an_error() {
     for bytes in [b"[".repeat(1 << 20), b"{\"\":".repeat(1 << 20), b"1 1".into(), b"\"\xff\"".into(), vec![]] {
-        assert!(decode::<serde_json::Value>(&bytes).is_err() && !same(&bytes, b"1"));
+        assert!(decode::<serde_json::Value>(&bytes).is_err() && equal_as::<u8>(&bytes, b"1").is_none());
     }
     let valid = encode(&json!({"a": [1, -1, 0.1, null, "text", {"b": [true]}]})).unwrap();
     let mut random = fastrand::Rng::with_seed(1);
@@ -377,7 +409,9 @@ fn hostile_bytes_are_only_an_error() {
         let mut bytes = valid.to_vec();
         bytes[random.usize(..valid.len())] = random.u8(..);
         bytes.truncate(random.usize(..2 * valid.len()));
-        same_as::<serde_json::Value>(&bytes, &valid);
+        equal_as::<serde_json::Value>(&bytes, &valid);
+        _ = decode::<Line>(&bytes);
+        Reader::of::<serde_json::Value>().digest(&bytes);
     }
 }
 
@@ -390,7 +424,7 @@ fn a_value_is_plain_json() {
 
 #[test]
 fn the_key_that_would_come_back_as_what_its_string_holds_is_refused() {
-    is_refused(json!({"$serde_json::private::RawValue": "1"}), "reserves the key");
+    is_refused(json!({"$serde_json::private::RawValue": "1"}), CHANGED);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::value::{Bodies, BodyDigest, Reader, Value, encode};
+use crate::value::{Reader, Value, encode};
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "type", content = "with")]
@@ -93,7 +93,7 @@ impl Tape {
 }
 
 /// A start, a replay and an idempotency key must each take two values for the same just when they are equal.
-fn only_equals_are_the_same<T: Value + PartialEq + Debug>(draw: fn(&mut Tape) -> T) {
+fn only_equals_are_the_same<T: Value + Debug>(draw: fn(&mut Tape) -> T) {
     let (mut dice, reader) = (fastrand::Rng::with_seed(1), Reader::of::<Vec<T>>());
     for _ in 0..2_000 {
         let first: Vec<u8> = (0..40).map(|_| dice.u8(..6)).collect();
@@ -105,33 +105,27 @@ fn only_equals_are_the_same<T: Value + PartialEq + Debug>(draw: fn(&mut Tape) ->
         }
         let [one, other]: [Vec<T>; 2] = [first, second].map(|tape| Tape(tape.into_iter()).many(draw));
         let [left, right] = [&one, &other].map(|value| encode(value).unwrap());
-        let is_reordered = BodyDigest::of(&left).unwrap().has_parts_of(BodyDigest::of(&right).unwrap());
-        let verdicts = [
-            reader.may_be_one_request(&left, &right, Bodies::Unknown),
-            reader.may_be_one_request(&left, &right, if is_reordered { Bodies::Reordered } else { Bodies::Unknown }),
-            reader.agrees(&left, &right),
-            reader.digest(&left) == reader.digest(&right),
-        ];
-        assert_eq!(verdicts, [one == other; 4], "{one:?} and {other:?}");
+        let verdicts = [reader.equal(&left, &right).unwrap(), reader.digest(&left) == reader.digest(&right)];
+        assert_eq!(verdicts, [one == other; 2], "{one:?} and {other:?}");
     }
 }
 
 #[test]
-fn with_an_adjacent_tag() {
+fn only_equals_are_the_same_with_an_adjacent_tag() {
     only_equals_are_the_same(Tape::adjacent);
 }
 
 #[test]
-fn with_an_internal_tag() {
+fn only_equals_are_the_same_with_an_internal_tag() {
     only_equals_are_the_same(Tape::internal);
 }
 
 #[test]
-fn with_no_tag() {
+fn only_equals_are_the_same_with_no_tag() {
     only_equals_are_the_same(Tape::untagged);
 }
 
 #[test]
-fn flattened() {
+fn only_equals_are_the_same_when_flattened() {
     only_equals_are_the_same(Tape::flattened);
 }

@@ -11,7 +11,7 @@ use proptest::{
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::same_as;
+use super::equal_as;
 use crate::value::{Reader, decode, encode};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -98,13 +98,15 @@ proptest! {
     fn a_request_that_is_sent_again_joins_under_any_build(value in values()) {
         let Ok(first) = encode(&value) else { return Ok(()) };
         let again = encode(&decode::<Any>(&first).unwrap()).unwrap();
-        prop_assert!(same_as::<Any>(&first, &again));
-        prop_assert!(Reader::of::<Any>().agrees(&first, &again));
+        prop_assert!(equal_as::<Any>(&first, &again) == Some(true));
         prop_assert_eq!(Reader::of::<Any>().digest(&first), Reader::of::<Any>().digest(&again));
         // To this type every array is a list. So it is given the request again, and not another type's writing of it.
-        let untyped = encode(&decode::<serde_json::Value>(&first).unwrap()).unwrap();
-        prop_assert!(same_as::<serde_json::Value>(&first, &untyped));
-        prop_assert!(same_as::<u8>(&first, &again));
-        prop_assert!(!same_as::<(Any, u8)>(&encode(&(value.clone(), 1)).unwrap(), &encode(&(value, 2)).unwrap()));
+        match decode::<serde_json::Value>(&first) {
+            Ok(untyped) => prop_assert_eq!(equal_as::<serde_json::Value>(&first, &encode(&untyped).unwrap()), Some(true)),
+            Err(why) => prop_assert!(why.is_loss() && why.to_string().ends_with("would be rounded"), "{why}"),
+        }
+        prop_assert_ne!(equal_as::<u8>(&first, &again), Some(false));
+        let [one, other] = [1, 2].map(|last| encode(&(value.clone(), last)).unwrap());
+        prop_assert_eq!(equal_as::<(Any, u8)>(&one, &other), Some(false));
     }
 }

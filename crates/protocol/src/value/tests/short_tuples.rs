@@ -1,8 +1,7 @@
-//! Tuple structs and variants that skip a field are refused wherever they are, and those that skip none are not.
+//! Tuple structs and variants that would come back with one field in another's place are refused wherever they are,
+//! and no others.
 
 use super::*;
-
-const WHY: &str = "skips a field";
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 struct Range(
@@ -60,33 +59,30 @@ fn a_skipped_place_is_found_behind_other_arrays_and_inside_what_serde_buffers() 
         Filter(Filter),
     }
     let filter = |last| Filter::Price { near: vec![Point(1, 2)], ranges: vec![Range(Some(1), Some(2)), last] };
-    is_refused(((1, 2), Vec::<u8>::new(), filter(Range(None, Some(7)))), WHY);
-    is_refused(Any::Filter(filter(Range(None, Some(7)))), WHY);
+    is_refused(((1, 2), Vec::<u8>::new(), filter(Range(None, Some(7)))), CHANGED);
+    is_refused(Any::Filter(filter(Range(None, Some(7)))), CHANGED);
     comes_back(Any::Filter(filter(Range(Some(3), Some(7)))));
     comes_back(filter(Range(None, None)));
 }
 
 #[test]
-fn so_is_one_in_a_variant_however_that_is_tagged() {
-    is_refused(Tagged::Stops(vec![], vec![7]), WHY);
-    is_refused(Adjacent::Stops(vec![], vec![7]), WHY);
-    is_refused(Untagged::Stops(vec![], vec![7]), WHY);
-    is_refused(Tagged::Legs(Speed::Usual, Speed::Fast), WHY);
-    is_refused(Adjacent::Legs(Speed::Usual, Speed::Fast), WHY);
+fn a_skipped_place_in_a_variant_is_refused_however_that_is_tagged() {
+    is_refused(Tagged::Stops(vec![], vec![7]), CHANGED);
+    is_refused(Adjacent::Stops(vec![], vec![7]), CHANGED);
+    is_refused(Untagged::Stops(vec![], vec![7]), CHANGED);
+    is_refused(Tagged::Legs(Speed::Usual, Speed::Fast), CHANGED);
+    is_refused(Adjacent::Legs(Speed::Usual, Speed::Fast), CHANGED);
     comes_back((Tagged::Legs(Speed::Fast, Speed::Fast), Adjacent::Stops(vec![1], vec![7])));
     comes_back(Untagged::Stops(vec![1], vec![7]));
 }
 
 #[test]
-fn and_in_an_untagged_variant_that_skips_a_value_of_its_own_choosing() {
-    let Ok(text) = encode(&Untagged::Legs(Speed::Usual, Speed::Fast)) else { return };
-    let back: Untagged = decode(&text).unwrap();
-    assert!(back == Untagged::Legs(Speed::Usual, Speed::Fast), "it came back as {back:?}");
+fn an_untagged_variant_that_skips_a_value_of_its_own_choosing_is_refused() {
+    is_refused(Untagged::Legs(Speed::Usual, Speed::Fast), CHANGED);
 }
 
 #[test]
-#[should_panic(expected = "it came back as")] // Known issue: journal/bugs/skipped-field-comes-back.md
-fn and_in_one_that_still_writes_two_fields() {
+fn an_untagged_variant_that_skips_a_field_and_still_writes_two_is_refused() {
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
     #[serde(untagged)]
     enum Trip {
@@ -96,9 +92,7 @@ fn and_in_one_that_still_writes_two_fields() {
             #[serde(default, skip_serializing_if = "is_usual")] Speed,
         ),
     }
-    let Ok(text) = encode(&Trip::Legs(1, Speed::Usual, Speed::Fast)) else { return };
-    let back: Trip = decode(&text).unwrap();
-    assert!(back == Trip::Legs(1, Speed::Usual, Speed::Fast), "it came back as {back:?}");
+    is_refused(Trip::Legs(1, Speed::Usual, Speed::Fast), CHANGED);
 }
 
 #[test]
@@ -112,7 +106,7 @@ fn a_single_item_is_refused_only_if_its_variant_could_have_skipped_it() {
     }
     comes_back(vec![Sizes::One([1]), Sizes::Cached("big".into(), 0), Sizes::Many(vec![]), Sizes::Many(vec![1, 2])]);
     comes_back((Untagged::Stops(vec![], vec![]), Untagged::Legs(Speed::Fast, Speed::Fast), Box::new((1,))));
-    is_refused(vec![Untagged::Stops(vec![], vec![]), Untagged::Legs(Speed::Usual, Speed::Fast)], WHY);
+    is_refused(vec![Untagged::Stops(vec![], vec![]), Untagged::Legs(Speed::Usual, Speed::Fast)], CHANGED);
 }
 
 #[test]
@@ -145,7 +139,7 @@ fn a_tuple_that_skips_nothing_is_not_refused_because_a_longer_one_would_be_read_
 }
 
 #[test]
-fn nor_because_it_is_read_through_a_list() {
+fn a_tuple_that_skips_nothing_is_not_refused_because_it_is_read_through_a_list() {
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
     #[serde(try_from = "Vec<T>")]
     struct Pair<T>(T, T);
@@ -160,5 +154,5 @@ fn nor_because_it_is_read_through_a_list() {
     comes_back(Pair("north".to_string(), "a,\"]".to_string()));
     comes_back(vec![Pair(Point(1, 2), Point(3, 4))]);
     comes_back(Pair(Speed::Usual, Speed::Fast));
-    is_refused(vec![Pair(Range(Some(1), Some(2)), Range(None, Some(7)))], WHY);
+    is_refused(vec![Pair(Range(Some(1), Some(2)), Range(None, Some(7)))], CHANGED);
 }

@@ -11,8 +11,8 @@ use std::{
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-const TRAVELLING: &[&str] = &["Serialize", "Deserialize", "Drop"];
-const RETURNED: &[&str] = &["Serialize", "Deserialize", "Drop", "Serialize and Drop"];
+const TRAVELLING: &[&str] = &["Serialize", "Deserialize", "PartialEq", "Drop"];
+const RETURNED: &[&str] = &["Serialize", "Deserialize", "PartialEq", "Drop", "Serialize and Drop"];
 
 /// Each role that a mine has on its way through a run, with what is done to it there.
 const ROLES: [(&str, &[&str]); 16] = [
@@ -55,7 +55,6 @@ pub struct Fuse {
 }
 
 /// A mended build has the same code, but its mines are not live.
-#[derive(PartialEq)]
 pub struct Mine<const IS_LIVE: bool>(pub Fuse);
 
 impl<const IS_LIVE: bool> Mine<IS_LIVE> {
@@ -88,6 +87,13 @@ impl<const IS_LIVE: bool> Serialize for Mine<IS_LIVE> {
 impl<'de, const IS_LIVE: bool> Deserialize<'de> for Mine<IS_LIVE> {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         Fuse::deserialize(from).map(Mine).inspect(|mine: &Self| mine.tread("Deserialize"))
+    }
+}
+
+impl<const IS_LIVE: bool> PartialEq for Mine<IS_LIVE> {
+    fn eq(&self, other: &Self) -> bool {
+        self.tread("PartialEq");
+        self.0 == other.0
     }
 }
 

@@ -49,7 +49,11 @@ fn a_panic_anywhere_harms_only_its_own_run() {
 
 #[test]
 fn an_effect_whose_input_panics_fails_before_it_calls_and_the_run_is_undone() {
-    let (mut cluster, bank) = order_mined_at("call's input: Deserialize");
+    // A workflow reads back what it writes, so only one of another build gets such an input as far as the effect.
+    let bank = Bank::default();
+    let mut cluster = stage::start(Mended::without_payment().effect(&Live::CHARGE, bank.clone()), Settings::default());
+    let place = "call's input: Deserialize".into();
+    ORDER.start(&mut cluster, &Mine(Fuse { run: ORDER.1.into(), role: "input".into(), place, has_echo: false }));
     let failure = failure(&mut cluster).unwrap();
     assert_eq!(failure.reason(), "panicked: call's input: Deserialize");
     assert!(failure.is_defect() && !failure.is_in_doubt());

@@ -34,7 +34,7 @@ impl<const IS_LIVE: bool> Shop<IS_LIVE> {
         state.delete(&Self::HELD, &mine.0.run);
         Ok(())
     });
-    const CHARGE: Effect<Mine<IS_LIVE>, Option<Mine<IS_LIVE>>, Mine<IS_LIVE>> =
+    pub const CHARGE: Effect<Mine<IS_LIVE>, Option<Mine<IS_LIVE>>, Mine<IS_LIVE>> =
         Effect::new("payment", "charge", |_, _, answer| {
             let answer = answer.ok_or(Failure::new(DECLINED))?;
             answer.tread("record");
@@ -42,8 +42,12 @@ impl<const IS_LIVE: bool> Shop<IS_LIVE> {
         });
 
     pub fn build(bank: &Bank) -> Application {
+        Self::without_payment().effect(&Self::CHARGE, bank.clone())
+    }
+
+    pub fn without_payment() -> Application {
         let application = Application::new().workflow(&Self::ORDER, Self::order).workflow(&Self::PACK, Self::pack);
-        application.handler(&Self::HOLD).handler(&Self::RELEASE).effect(&Self::CHARGE, bank.clone())
+        application.handler(&Self::HOLD).handler(&Self::RELEASE)
     }
 
     async fn order(flow: Flow, mine: Mine<IS_LIVE>) -> Result<Mine<IS_LIVE>, Failure> {

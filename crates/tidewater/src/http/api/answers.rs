@@ -1,22 +1,21 @@
 //! What the exposed routes do.
 
 use axum::{
-    body::Bytes,
     extract::{
         Path, Query, State,
-        rejection::{BytesRejection, PathRejection, QueryRejection},
+        rejection::{PathRejection, QueryRejection},
     },
     http::StatusCode,
     response::{IntoResponse, Response},
 };
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{
-    RunOrder, StartInput,
-    value::{self, BodyDigest},
-};
+use tidewater_protocol::{RunOrder, StartInput};
 
-use super::Json;
+use super::{
+    Json,
+    body::{Body, Sent},
+};
 use crate::{
     Client, ClientError, Delivery, Handler, Progress, Signal, Unavailable, Until, Workflow,
     http::{Problem, no_body::NoBody},
@@ -26,7 +25,6 @@ use crate::{
 pub const LONGEST_ID: usize = 200;
 
 type Segments<T> = Result<Path<T>, PathRejection>;
-type Body = Result<Bytes, BytesRejection>;
 type Answer = Result<Response, Problem>;
 
 #[derive(Deserialize)]
@@ -155,34 +153,6 @@ async fn start_and_report<T, Sending: Future<Output = Result<T, ClientError>>>(
 fn checked(id: String) -> Result<String, Problem> {
     let too_long = || Problem::bad_request(format!("an id or a key has at most {LONGEST_ID} characters"));
     if id.chars().count() <= LONGEST_ID { Ok(id) } else { Err(too_long()) }
-}
-
-/// A request's body. JSON that this build cannot read is not refused yet, since another build may have taken it.
-struct Sent {
-    value: Result<Bytes, Problem>,
-    digest: Option<BodyDigest>,
-}
-
-impl Sent {
-    /// No body stands for `null`, which is the JSON of `()`.
-    fn read<T: Json>(body: Body) -> Result<Sent, Problem> {
-        let body = body.map_err(|refusal| Problem::new(refusal.status(), refusal.body_text()))?;
-        let body: &[u8] = if body.is_empty() { b"null" } else { &body };
-        let value = value::decode::<T>(body).and_then(|value| value::encode_from_client(&value));
-        let digest = value.as_ref().map_or_else(|_| BodyDigest::of(body), |value| BodyDigest::of_read(body, value));
-        match (value.map_err(|why| Problem::bad_request(format!("the body is malformed: {why}"))), digest) {
-            (Err(malformed), None) => Err(malformed),
-            (value, digest) => Ok(Sent { value, digest }),
-        }
-    }
-
-    /// If the cluster refuses a body that could not be read, then it is no retry, and its own fault is the reason.
-    fn explain<T>(self, answer: Result<T, ClientError>) -> Result<T, Problem> {
-        answer.map_err(|error| match self.value {
-            Err(malformed) if !matches!(error, ClientError::Unavailable(_)) => malformed,
-            _ => error.into(),
-        })
-    }
 }
 
 fn reply<Output: Json>(progress: Progress<Output>) -> Response {

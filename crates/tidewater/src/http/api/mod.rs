@@ -1,6 +1,7 @@
 //! Workflows, signals and queries as JSON over HTTP, for those that an application chooses to expose.
 
 mod answers;
+mod body;
 mod openapi;
 
 use axum::{

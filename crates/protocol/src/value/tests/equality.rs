@@ -1,3 +1,5 @@
+//! Which inputs are the same to a start, to a replay and to an idempotency key.
+
 use std::{
     cell::Cell,
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
@@ -5,13 +7,13 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use super::{Reader, Value};
-use crate::value::{Bodies, encode, encode_from_client, tests::same_as};
+use super::{Raw, equal_as};
+use crate::value::{Reader, Value, encode};
 
-/// Whether a replay would let it through, and whether its idempotency key would stay.
+/// Whether a start or a replay would let it through, and whether its idempotency key would stay.
 fn compare<T: Value>(earlier: &str, now: &str) -> (bool, bool) {
     let (reader, earlier, now) = (Reader::of::<T>(), earlier.as_bytes(), now.as_bytes());
-    (reader.agrees(earlier, now), reader.digest(earlier) == reader.digest(now))
+    (equal_as::<T>(earlier, now) == Some(true), reader.digest(earlier) == reader.digest(now))
 }
 
 const SAME: (bool, bool) = (true, true);
@@ -34,14 +36,13 @@ fn order_counts_in_lists_and_tuples_but_not_in_sets_and_maps() {
 
 #[test]
 fn every_digit_counts_in_a_type_that_keeps_it() {
-    type Exact = crate::value::tests::Raw;
     for (one, other) in [("1.000000000000000001", "1.0"), ("1e-400", "0.0"), ("9007199254740993.0", "9007199254740992")]
     {
-        assert_eq!(compare::<Exact>(one, other), OTHER, "{one} passed for {other}");
-        assert!(!is_same::<Exact>(one, other) && !crate::value::same(one.as_bytes(), other.as_bytes()));
+        assert_eq!(compare::<Raw>(one, other), OTHER, "{one} passed for {other}");
+        assert!(!is_same::<Raw>(one, other));
     }
-    assert_eq!(compare::<Exact>("1.000000000000000001", "0.10000000000000000010e1"), SAME);
-    assert_eq!(compare::<Exact>("1e2", "100.00"), SAME);
+    assert_eq!(compare::<Raw>("1.000000000000000001", "0.10000000000000000010e1"), SAME);
+    assert_eq!(compare::<Raw>("1e2", "100.00"), SAME);
     assert!(is_same::<f64>("0.1", "0.10000000000000001"));
 }
 
@@ -71,10 +72,11 @@ struct Payment {
 }
 
 #[test]
-fn a_field_that_the_type_has_gained_or_lost_makes_no_other_call() {
+fn a_field_that_the_type_has_gained_or_lost_makes_another_call_only_if_it_is_filled() {
     assert_eq!(compare::<Payment>(r#"{"cents":5}"#, r#"{"tip":0,"note":null,"cents":5.0}"#), SAME);
-    assert_eq!(compare::<Payment>(r#"{"cents":5,"gone":1}"#, r#"{"cents":5}"#), SAME);
-    assert!(compare::<Vec<Payment>>(r#"[{"cents":5}]"#, r#"[{"cents":5,"note":"May","tip":1}]"#).0);
+    assert_eq!(compare::<Payment>(r#"{"cents":5,"gone":null}"#, r#"{"cents":5}"#), SAME);
+    assert_eq!(compare::<Payment>(r#"{"cents":5,"gone":1}"#, r#"{"cents":5}"#), OTHER);
+    assert_eq!(compare::<Vec<Payment>>(r#"[{"cents":5}]"#, r#"[{"cents":5,"note":"May","tip":1}]"#), OTHER);
 
     #[derive(PartialEq, Serialize, Deserialize)]
     struct Before {
@@ -95,7 +97,7 @@ fn an_entry_that_could_have_been_written_before_makes_another_call() {
 }
 
 #[test]
-fn a_value_too_large_to_probe_throughout_still_has_one_digest_in_any_order() {
+fn a_value_with_many_sets_and_lists_has_one_digest_in_any_order() {
     type Rosters = HashMap<u32, (Vec<u32>, HashSet<(u32, u32)>, Option<u8>)>;
     let mut dice = fastrand::Rng::with_seed(1);
     for _ in 0..100 {
@@ -113,9 +115,8 @@ fn a_value_too_large_to_probe_throughout_still_has_one_digest_in_any_order() {
 fn integers_of_128_bits_differ_in_their_last_digit_and_hide_no_order() {
     let (reader, id) = (Reader::of::<(u128, Vec<u8>)>(), 1u128 << 100);
     let [first, next, reversed] = [(id, [1, 2]), (id + 1, [1, 2]), (id, [2, 1])].map(|value| encode(&value).unwrap());
-    assert!(!reader.agrees(&first, &next) && reader.digest(&first) != reader.digest(&next));
-    assert!(!reader.agrees(&first, &reversed) && reader.digest(&first) != reader.digest(&reversed));
-    assert!(!same_as::<(u128, Vec<u8>)>(&first, &next));
+    assert!(reader.equal(&first, &next) == Some(false) && reader.digest(&first) != reader.digest(&next));
+    assert!(reader.equal(&first, &reversed) == Some(false) && reader.digest(&first) != reader.digest(&reversed));
 }
 
 #[test]
@@ -131,8 +132,8 @@ fn one_reversed_pair_is_noticed_among_thousands_of_pairs_and_sets() {
             .unwrap()
     };
     let reader = Reader::of::<Vec<Transfer>>();
-    assert!(reader.agrees(&batch(2_000), &batch(2_000)));
-    assert!(!reader.agrees(&batch(2_000), &batch(2_001)));
+    assert_eq!(reader.equal(&batch(2_000), &batch(2_000)), Some(true));
+    assert_eq!(reader.equal(&batch(2_000), &batch(2_001)), Some(false));
 }
 
 #[test]
@@ -140,8 +141,8 @@ fn the_keys_of_a_large_map_count_though_its_values_are_zero() {
     let freeze =
         |accounts: std::ops::Range<u32>| encode(&HashMap::<_, _>::from_iter(accounts.map(|it| (it, 0)))).unwrap();
     let reader = Reader::of::<HashMap<u32, u32>>();
-    assert!(reader.agrees(&freeze(0..40), &freeze(0..40)));
-    assert!(!reader.agrees(&freeze(0..40), &freeze(40..80)));
+    assert_eq!(reader.equal(&freeze(0..40), &freeze(0..40)), Some(true));
+    assert_eq!(reader.equal(&freeze(0..40), &freeze(40..80)), Some(false));
     assert_ne!(reader.digest(&freeze(0..40)), reader.digest(&freeze(40..80)));
 }
 
@@ -184,9 +185,8 @@ fn a_grid_of_zeros_is_read_only_a_few_times() {
 /// Whether a start, a replay and a key all take the two for the same. It is asked often, as hash sets are left to chance.
 #[track_caller]
 fn is_same<T: Value>(earlier: &str, now: &str) -> bool {
-    let verdict = || (same_as::<T>(earlier.as_bytes(), now.as_bytes()), compare::<T>(earlier, now));
-    let is_same = verdict().0;
-    (0..100).for_each(|_| assert_eq!(verdict(), (is_same, (is_same, is_same))));
+    let is_same = compare::<T>(earlier, now).0;
+    (0..100).for_each(|_| assert_eq!(compare::<T>(earlier, now), (is_same, is_same)));
     is_same
 }
 
@@ -268,57 +268,12 @@ fn one_reversed_list_among_thousands_of_sets_changes_the_key() {
 
 #[test]
 fn a_field_that_items_have_gained_hides_nothing_else_in_them() {
-    let (old, new) = (r#"{"cents":5.0}"#, |cents| format!(r#"{{"cents":{cents}.0,"note":"May","tip":0}}"#));
-    let joins = |left: String, right: String| same_as::<Vec<Payment>>(left.as_bytes(), right.as_bytes());
-    assert!(joins(format!("[{old}]"), format!("[{}]", new(5))));
-    assert!(!joins(format!("[{old}]"), format!("[{}]", new(6))));
-    assert!(!joins(format!("[{old}]"), format!("[{0},{0}]", new(5))));
+    let (old, new) = (r#"{"cents":5.0}"#, |cents| format!(r#"{{"cents":{cents}.0,"note":null,"tip":0}}"#));
+    assert!(is_same::<Vec<Payment>>(&format!("[{old}]"), &format!("[{}]", new(5))));
+    assert!(!is_same::<Vec<Payment>>(&format!("[{old}]"), &format!("[{}]", new(6))));
+    assert!(!is_same::<Vec<Payment>>(&format!("[{old}]"), &format!("[{0},{0}]", new(5))));
 
-    let joins = |left: String, right: String| same_as::<HashMap<u8, Payment>>(left.as_bytes(), right.as_bytes());
-    assert!(joins(format!(r#"{{"1":{old}}}"#), format!(r#"{{"1":{}}}"#, new(5))));
-    assert!(!joins(format!(r#"{{"1":{old}}}"#), format!(r#"{{"2":{}}}"#, new(5))));
-}
-
-#[test]
-fn a_body_with_its_sets_in_another_order_joins_though_a_default_has_changed() {
-    type Stamped = (HashSet<u8>, (u8, u8), u32);
-    let joins =
-        |now: &str| Reader::of::<Stamped>().may_be_one_request(b"[[1,2],[3,4],100]", now.as_ref(), Bodies::Reordered);
-    assert!(joins("[[2,1],[3,4],101]"));
-    assert!(!joins("[[2,1],[4,3],101]"));
-}
-
-#[test]
-fn a_field_that_an_earlier_build_skipped_counts_and_one_that_it_lacked_does_not() {
-    #[derive(Default, PartialEq, Serialize, Deserialize)]
-    struct Old {
-        #[serde(skip_serializing_if = "Option::is_none")]
-        coupon: Option<u8>,
-    }
-    #[derive(Default, PartialEq, Serialize, Deserialize)]
-    struct Flattened {
-        #[serde(flatten)]
-        old: Old,
-    }
-    #[derive(Default, PartialEq, Serialize, Deserialize)]
-    struct New {
-        #[serde(skip_serializing_if = "Option::is_none")]
-        coupon: Option<u8>,
-        #[serde(skip_serializing_if = "Option::is_none")]
-        ribbon: Option<u8>,
-        #[serde(default)]
-        is_gift: bool,
-    }
-    let joins = |first: &[u8], coupon, ribbon| {
-        let second = encode_from_client(&New { coupon, ribbon, is_gift: false }).unwrap();
-        let compare = |left, right| Reader::of::<New>().is_one_request(left, right, Bodies::Unknown).unwrap();
-        assert_eq!(compare(first, &second), compare(&second, first));
-        compare(first, &second)
-    };
-    let first = encode_from_client(&Old::default()).unwrap();
-    assert!(joins(&first, None, None) && joins(&first, None, Some(1)));
-    assert!(!joins(&first, Some(1), None) && !joins(&first, Some(1), Some(1)));
-
-    let first = encode_from_client(&Flattened::default()).unwrap();
-    assert!(joins(&first, None, None) && !joins(&first, Some(1), None));
+    let by_number = |number, payment: &str| format!(r#"{{"{number}":{payment}}}"#);
+    assert!(is_same::<HashMap<u8, Payment>>(&by_number(1, old), &by_number(1, &new(5))));
+    assert!(!is_same::<HashMap<u8, Payment>>(&by_number(1, old), &by_number(2, &new(5))));
 }

@@ -2,18 +2,15 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Reader, Value};
-use crate::value::{Bodies, decode, encode_from_client};
+use super::equal_as;
+use crate::value::{Value, decode, encode_from_client};
 
 /// `None` is neither a join nor a conflict.
 fn joins<Old: Value, New: Value>(first: &str, second: &str) -> Option<bool> {
     fn written<T: Value>(body: &str) -> bytes::Bytes {
         encode_from_client(&decode::<T>(body.as_bytes()).unwrap()).unwrap()
     }
-    let (first, second) = (written::<Old>(first), written::<New>(second));
-    let compare = |left, right| Reader::of::<New>().is_one_request(left, right, Bodies::Unknown);
-    assert_eq!(compare(&first, &second), compare(&second, &first));
-    compare(&first, &second)
+    equal_as::<New>(&written::<Old>(first), &written::<New>(second))
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -33,11 +30,11 @@ fn a_field_that_was_skipped_and_has_been_renamed_is_not_taken_for_a_new_one() {
     }
     let again = |body| joins::<Order, Renamed>(r#"{"item":1}"#, body);
     assert_eq!([again(r#"{"item":1}"#), again(r#"{"item":2}"#)], [Some(true), Some(false)]);
-    assert_eq!(again(r#"{"item":1,"coupon":50}"#), None);
+    assert_eq!(again(r#"{"item":1,"coupon":50}"#), Some(false));
 }
 
 #[test]
-fn nor_if_it_is_still_skipped_beside_one_that_is_new() {
+fn a_renamed_field_counts_though_it_is_skipped_beside_a_new_one() {
     #[derive(PartialEq, Serialize, Deserialize)]
     struct Renamed {
         item: u8,
@@ -47,16 +44,16 @@ fn nor_if_it_is_still_skipped_beside_one_that_is_new() {
     }
     let again = |first, body| joins::<Order, Renamed>(first, body);
     assert_eq!(again(r#"{"item":1}"#, r#"{"item":1}"#), Some(true));
-    assert_eq!(again(r#"{"item":1}"#, r#"{"item":1,"coupon":50}"#), None);
+    assert_eq!(again(r#"{"item":1}"#, r#"{"item":1,"coupon":50}"#), Some(false));
     assert_eq!(again(r#"{"item":1,"coupon":50}"#, r#"{"item":1,"coupon":50}"#), Some(true));
-    assert_eq!(again(r#"{"item":1,"coupon":50}"#, r#"{"item":1}"#), None);
+    assert_eq!(again(r#"{"item":1,"coupon":50}"#, r#"{"item":1}"#), Some(false));
 
     #[derive(PartialEq, Serialize, Deserialize)]
     struct NeverSkipped {
         item: u8,
         coupon: Option<u8>,
     }
-    assert_eq!(joins::<NeverSkipped, Renamed>(r#"{"item":1}"#, r#"{"item":1,"coupon":50}"#), None);
+    assert_eq!(joins::<NeverSkipped, Renamed>(r#"{"item":1}"#, r#"{"item":1,"coupon":50}"#), Some(false));
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -101,18 +98,18 @@ impl From<[u32; 1]> for Money {
 fn a_number_that_has_become_a_struct_does_not_let_any_sum_join() {
     let again = |body| joins::<Payment<u32>, Payment<Widened<Money>>>(r#"{"amount":100}"#, body);
     assert_eq!(again(r#"{"amount":{"cents":100,"currency":"EUR"}}"#), Some(true));
-    assert_eq!(again(r#"{"amount":999}"#), None);
+    assert_eq!(again(r#"{"amount":999}"#), Some(false));
 }
 
 #[test]
-fn nor_does_one_that_has_become_a_list() {
+fn a_number_that_has_become_a_list_does_not_let_any_sum_join() {
     let again = |body| joins::<Payment<u32>, Payment<Widened<Vec<u32>>>>(r#"{"amount":100}"#, body);
-    assert_eq!([again(r#"{"amount":[100]}"#), again(r#"{"amount":[999]}"#)], [Some(true), None]);
+    assert_eq!([again(r#"{"amount":[100]}"#), again(r#"{"amount":[999]}"#)], [Some(true), Some(false)]);
 }
 
 #[test]
-fn nor_does_a_replay_take_any_sum_for_it() {
-    let agrees = |now: &str| Reader::of::<Payment<Widened<Money>>>().agrees(br#"{"amount":100}"#, now.as_bytes());
+fn a_replay_does_not_take_any_sum_for_a_number_that_has_become_a_struct() {
+    let agrees = |now: &str| equal_as::<Payment<Widened<Money>>>(br#"{"amount":100}"#, now.as_bytes()).unwrap();
     assert!(agrees(r#"{"amount":{"cents":100,"currency":"EUR"}}"#));
     assert!(!agrees(r#"{"amount":{"cents":999,"currency":"EUR"}}"#));
 }
@@ -133,7 +130,7 @@ fn a_field_that_one_variant_gains_does_not_hide_its_namesake_in_another() {
     }
     let order = |seats| format!(r#"[{{"kind":"Seat","count":{seats}}},{{"kind":"Meal"}}]"#);
     let again = |seats| joins::<Vec<Old>, Vec<New>>(&order(1), &order(seats));
-    assert_eq!([again(1), again(9)], [Some(true), None]);
+    assert_eq!([again(1), again(9)], [Some(true), Some(false)]);
 }
 
 #[test]
@@ -150,5 +147,5 @@ fn a_field_that_a_flattened_struct_may_have_skipped_is_not_taken_for_a_new_one()
     }
     let again = |body| joins::<Flattened, Plain>(r#"{"item":1}"#, body);
     assert_eq!([again(r#"{"item":1}"#), again(r#"{"item":2}"#)], [Some(true), Some(false)]);
-    assert_eq!(again(r#"{"item":1,"coupon":50}"#), None);
+    assert_eq!(again(r#"{"item":1,"coupon":50}"#), Some(false));
 }

@@ -4,14 +4,11 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize, Serializer, ser::SerializeStruct};
 
-use super::{Reader, Value};
-use crate::value::{Bodies, encode_from_client};
+use super::equal_as;
+use crate::value::{Value, encode_from_client};
 
 fn joins<Old: Value, New: Value>(first: Old, second: New) -> bool {
-    let (first, second) = (encode_from_client(&first).unwrap(), encode_from_client(&second).unwrap());
-    let compare = |left, right| Reader::of::<New>().is_one_request(left, right, Bodies::Unknown).unwrap();
-    assert_eq!(compare(&first, &second), compare(&second, &first));
-    compare(&first, &second)
+    equal_as::<New>(&encode_from_client(&first).unwrap(), &encode_from_client(&second).unwrap()).unwrap()
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -50,13 +47,14 @@ fn new<Flight, Hotel>(flight: Flight, hotel: Hotel) -> New<Flight, Hotel> {
 }
 
 #[test]
-fn a_new_field_does_not_count_though_one_of_its_name_was_skipped_elsewhere() {
-    assert!(joins(Old { flight: SKIPPED, hotel: Lacks {} }, new(SKIPPED, FILLED)));
+fn a_filled_field_counts_whether_the_first_build_skipped_it_or_lacked_it() {
+    assert!(joins(Old { flight: SKIPPED, hotel: Lacks {} }, new(SKIPPED, SKIPPED)));
+    assert!(!joins(Old { flight: SKIPPED, hotel: Lacks {} }, new(SKIPPED, FILLED)));
     assert!(!joins(Old { flight: SKIPPED, hotel: Lacks {} }, new(FILLED, SKIPPED)));
 }
 
 #[test]
-fn nor_does_a_field_that_is_skipped_excuse_one_of_its_name_elsewhere() {
+fn a_field_that_is_skipped_does_not_excuse_one_of_its_name_elsewhere() {
     #[derive(PartialEq, Serialize, Deserialize)]
     #[serde(untagged)]
     enum Fare {
@@ -76,7 +74,7 @@ fn a_field_counts_if_only_the_first_build_skips_it() {
 }
 
 #[test]
-fn or_only_the_second() {
+fn a_field_counts_if_only_the_second_build_skips_it() {
     assert!(joins(Writes { coupon: None }, SKIPPED));
     assert!(!joins(Writes { coupon: None }, FILLED));
 }
@@ -104,8 +102,6 @@ fn a_skipped_field_is_found_again_inside_variants_lists_and_maps_of_any_size() {
             |first| BTreeMap::from_iter((0..length).map(|day| (day, vec![leg(if day == 0 { first } else { None })])));
         let old = || Old { flight: trip(None), hotel: () };
         assert!(joins(old(), new(trip(None), ())) && !joins(old(), new(trip(Some(1)), ())));
-        let written = encode_from_client(&old()).unwrap();
-        assert!(written.len() - written.trim_ascii_end().len() <= 16);
     }
 }
 
@@ -131,7 +127,6 @@ fn a_field_that_is_left_out_by_hand_counts() {
 }
 
 #[test]
-#[should_panic(expected = "it joined")] // Known issue: journal/bugs/skipped-field-joins.md
-fn also_once_a_later_build_writes_it_otherwise() {
+fn a_field_that_was_left_out_by_hand_counts_once_a_later_build_writes_it_otherwise() {
     assert!(!joins(Old { flight: ByHand { coupon: None }, hotel: () }, new(FILLED, ())), "it joined");
 }

@@ -118,7 +118,11 @@ impl Site {
         let agent = config.timeout_global(Some(Duration::from_secs(20))).build().into();
         let mut cluster = Cluster { ups: vec![], info: ClusterInfo::default(), agent, turn: AtomicUsize::new(0) };
         let folders = self.folders();
+        let needs_init = self.path(CLUSTER_FILE).exists() && !self.path("m0").exists();
         folders.iter().for_each(|folder| self.add(&mut cluster, folder, flags));
+        if needs_init {
+            self.run("init --dir m0");
+        }
         for (folder, up) in folders.iter().zip(&mut cluster.ups) {
             cluster.info = eventually("the cluster takes requests", || {
                 let said = || fs::read_to_string(self.path(&format!("{folder}.out"))).unwrap();

@@ -152,10 +152,6 @@ pub fn digests(site: &Site) {
     one_round(site, &[GUESTS[0], ("trunks", "trunks", "`go`"), ("labelled-trunks", "labelled-trunks", "`go`")]);
 }
 
-pub fn shared_row(site: &Site) {
-    one_round(site, &[GUESTS[0], GUESTS[4], ("suite-ada", "suite", "`go`"), ("suite-bob", "suite", "`go`")]);
-}
-
 /// The backup has the early round, and a split. The cluster then let `signal-early` end, took the late round, and was lost.
 pub fn backup(site: &Site) {
     let back_up = |cluster: &mut Cluster| {
@@ -172,14 +168,14 @@ pub fn backup(site: &Site) {
 pub fn restored(site: &Site) {
     backup(site);
     let line = |call: old_folders::outside::Call| match &call.kind[..] {
-        _ if call.guest.ends_with("late") => format!("{}\n", call.guest),
+        _ if call.guest.ends_with("late") => format!("{}\n", json!({"id": call.guest})),
         "charge" => {
             format!("{}\n", json!({"id": call.guest, "effect": "bank/charge", "input": {"amount": call.amount}}))
         }
         _ => String::new(),
     };
     fs::write(site.path("list"), site.outside().calls().into_iter().map(line).collect::<String>()).unwrap();
-    site.run("restore --from backup --dir cluster --in-doubt desk/stay=list");
+    site.run("restore --from backup --dir cluster --in-doubt desk/stay=list --trust-bare-ids");
     fs::remove_dir_all(site.path("backup")).unwrap();
     site.outside().begin_outage();
     let cluster = site.up("");

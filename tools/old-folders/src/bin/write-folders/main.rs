@@ -26,7 +26,7 @@ fn main() {
     let [lodge, skylark, out, chosen @ ..] = &arguments[..] else {
         panic!("usage: write-folders LODGE SKYLARK OUT [NAME...]");
     };
-    let writers: [(&str, &String, Writer); 12] = [
+    let writers: [(&str, &String, Writer); 11] = [
         ("one-host", lodge, lodge::one_host),
         ("cluster-file", lodge, lodge::cluster_file),
         ("grown", lodge, lodge::grown),
@@ -34,7 +34,6 @@ fn main() {
         ("split", lodge, lodge::split),
         ("killed", lodge, lodge::killed),
         ("digests", lodge, lodge::digests),
-        ("shared-row", lodge, lodge::shared_row),
         ("backup", lodge, lodge::backup),
         ("restored", lodge, lodge::restored),
         ("skylark", skylark, skylark::killed),

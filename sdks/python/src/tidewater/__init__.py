@@ -1,0 +1,55 @@
+"""Tidewater's SDK for Python: services, workflows, a worker to serve them, and clients of the HTTP API."""
+
+from ._client import (
+    AsyncClient,
+    Client,
+    ClientError,
+    Conflict,
+    Delivery,
+    NotFound,
+    Rejected,
+    RunFailed,
+    Status,
+    Unavailable,
+)
+from ._cluster import Cluster
+from ._failure import Cancelled, Failure
+from ._flow import Chain, Flow, Retry
+from ._service import Call, Elsewhere, Service, Signal, Step, Workflow
+from ._state import Counter, Pool, Row, State, Table
+from ._values import BadValue
+from ._worker import Refused, Worker, serve
+
+__all__ = [
+    "AsyncClient",
+    "BadValue",
+    "Call",
+    "Cancelled",
+    "Chain",
+    "Client",
+    "ClientError",
+    "Cluster",
+    "Conflict",
+    "Counter",
+    "Delivery",
+    "Elsewhere",
+    "Failure",
+    "Flow",
+    "NotFound",
+    "Pool",
+    "Refused",
+    "Rejected",
+    "Retry",
+    "Row",
+    "RunFailed",
+    "Service",
+    "Signal",
+    "State",
+    "Status",
+    "Step",
+    "Table",
+    "Unavailable",
+    "Worker",
+    "Workflow",
+    "serve",
+]

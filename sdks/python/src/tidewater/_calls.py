@@ -1,0 +1,69 @@
+"""Makes one attempt of an effect's `call` or `resolve`."""
+
+from __future__ import annotations
+
+import asyncio
+import inspect
+from typing import TYPE_CHECKING
+
+from ._failure import Failure, defect, report, shorten, to_wire
+from ._service import Call, Code, Definition
+from ._values import BadValue, Codec, Json, LossyValue
+
+if TYPE_CHECKING:
+    from ._connection import Connection
+
+
+def attempt(connection: Connection, id: int, message: Json) -> None:
+    verb, name, key, input, time_limit_ms, detail = message
+    definition = connection.worker._definitions.get(name)
+    kind = "idempotent" if verb == "call" and detail is not None else "at-most-once"
+    if not definition or definition.settings.get("kind") != kind:
+        return connection.finish(id, ("unfit", f"this worker has no {kind} effect `{name}`"))
+    try:
+        input = definition.declared._input.read(input)
+    except BadValue as error:
+        reply = "unfit" if verb == "resolve" or isinstance(error, LossyValue) else "not-called"
+        return connection.finish(id, (reply, shorten(f"cannot read the input of `{name}`: {error}")))
+    call = Call(key, idempotency_key=detail) if verb == "call" else Call(key, after_restore=detail)
+    code = definition.call if verb == "call" else definition.resolve
+    assert code is not None
+
+    def end(reply: Json) -> None:
+        if not timer.cancelled():
+            timer.cancel()
+            connection.worker._calls.discard(task)
+            connection.finish(id, reply)
+
+    def give_up() -> None:
+        # The reply does not wait for the task, which may ignore its cancellation.
+        end(("unclear", f"`{name}` passed its time limit of {time_limit_ms} ms"))
+        task.cancel()
+
+    async def run() -> None:
+        try:
+            end(await _reply(definition, code, (input, call)[: code.arity]))
+        except asyncio.CancelledError:
+            end(("unclear", f"`{name}` was cancelled"))
+
+    timer = connection.loop.call_later(time_limit_ms / 1000, give_up)
+    task = connection.loop.create_task(run())
+    connection.worker._calls.add(task)
+    return None
+
+
+async def _reply(definition: Definition, code: Code, arguments: tuple[object, ...]) -> Json:
+    name, codec = definition.declared.name, definition.answer
+    assert isinstance(codec, Codec)
+    try:
+        if inspect.iscoroutinefunction(code.function):
+            answer = await code.function(*arguments)
+        elif inspect.isawaitable(answer := await asyncio.to_thread(code.function, *arguments)):
+            answer = await answer
+    except (Exception, BaseExceptionGroup, SystemExit) as error:
+        # One task's refusal in a group does not say what the others did.
+        return ("failed", (), to_wire(error)) if isinstance(error, Failure) else ("unclear", report(name, error))
+    try:
+        return "answer", codec.write(answer, 0)
+    except BadValue as error:
+        return "failed", (), to_wire(defect(f"cannot write the answer of `{name}`: {error}"))

@@ -1,0 +1,315 @@
+"""Clients of the HTTP API. Every request is safe to repeat, so one that gets no answer goes to the next ingress."""
+
+import asyncio
+import contextlib
+import json
+import random
+import threading
+import uuid
+from collections.abc import Coroutine
+from dataclasses import dataclass
+from typing import Any, Generic, Literal, Self, TypeVar
+from urllib.parse import quote
+
+import httpx
+
+from ._cluster import Where, find
+from ._failure import log
+from ._service import Signal, Step, Workflow
+from ._values import Json, dumps, text
+
+In = TypeVar("In")
+Out = TypeVar("Out")
+T = TypeVar("T")
+
+Delivery = Literal["durable", "ended"]
+"""`ended` means that the run is over. An earlier try of the same request may have reached it."""
+
+# An ingress answers within about ten seconds, even for a workflow that goes on.
+_LONGEST_ANSWER_SECONDS = 15
+
+
+class ClientError(Exception):
+    """A request did not succeed."""
+
+
+class Unavailable(ClientError):
+    """No ingress answered in time. The outcome is not known, and the same request may be sent again."""
+
+
+class Rejected(ClientError):
+    """The cluster refused the request. After a 4xx nothing has changed."""
+
+    def __init__(self, status: int, detail: str) -> None:
+        super().__init__(f"{status}: {detail}")
+        self.status, self.detail = status, detail
+
+
+class NotFound(Rejected):
+    """No run has this id, or the name is not exposed."""
+
+
+class Conflict(Rejected):
+    """This id was used with another value."""
+
+
+@dataclass(frozen=True)
+class Status(Generic[Out]):
+    """Where a run stands."""
+
+    state: Literal["running", "succeeded", "failed", "cancelled"]
+    output: Out | None = None
+    reason: str | None = None
+    in_doubt: bool = False
+    """Some of its work may stand, so do not just do it again under another id."""
+    unread_signals: tuple[tuple[str, str], ...] = ()
+    """The name and id of each signal that was acknowledged, and that the run ended without taking."""
+    leftovers: str | None = None
+    """What the run has left for someone to mend, such as an undo that failed."""
+    rollbacks: int = 0
+
+
+class RunFailed(ClientError):
+    """The run failed or was cancelled."""
+
+    def __init__(self, status: Status[Any]) -> None:
+        super().__init__(f"{status.reason or status.state}{' (in doubt)' if status.in_doubt else ''}")
+        self.status, self.reason, self.in_doubt = status, status.reason or status.state, status.in_doubt
+
+
+def _segment(name: str) -> str:
+    if text(name) == "":
+        raise ValueError("an id or a key cannot be empty")
+    # A segment of dots would be taken as a step up the path.
+    return quote(name, safe="").replace(".", "%2E")
+
+
+def _path(workflow: Workflow[Any, Any], id: str) -> str:
+    return f"/v1/workflows/{workflow.name}/{_segment(id)}"
+
+
+def _status(workflow: Workflow[Any, Out], answer: Json) -> Status[Out]:
+    return Status(
+        state=answer["status"],
+        output=workflow._output_for_clients.read(answer["output"]) if answer["status"] == "succeeded" else None,
+        reason=answer.get("reason"),
+        in_doubt=answer.get("in_doubt", False),
+        unread_signals=tuple((it["name"], it["id"]) for it in answer.get("unread_signals", ())),
+        leftovers=answer.get("leftovers"),
+        rollbacks=answer.get("rollbacks", 0),
+    )
+
+
+def _rejection(response: httpx.Response) -> Rejected:
+    try:
+        detail = str(response.json()["detail"])
+    except (ValueError, KeyError, TypeError):
+        detail = response.reason_phrase
+    return {404: NotFound, 409: Conflict}.get(response.status_code, Rejected)(response.status_code, detail)
+
+
+class AsyncClient:
+    """Starts, signals and reads workflows.
+
+    An ingress that is quiet for `silence` seconds is asked whether it is alive, and is left if it does not say so
+    within as long again. A request that no ingress answers for `patience` seconds raises `Unavailable`.
+    """
+
+    def __init__(self, cluster: Where = None, *, silence: float = 1, patience: float = 30) -> None:
+        found = find(cluster)
+        self._ingress = [url.rstrip("/") for url in found.ingress]
+        if not self._ingress or not all(url.startswith(("http://", "https://")) for url in self._ingress):
+            raise ValueError("a client needs one or more ingress URLs, which begin with http:// or https://")
+        if not (found.token and found.token.isascii() and found.token.isprintable() and " " not in found.token):
+            raise ValueError("the token is empty, or has a space, a line break or another character that no token has")
+        self._silence, self._patience = silence, patience
+        self._current = 0
+        self._heard_at = dict.fromkeys(self._ingress, float("-inf"))
+        self._probes: dict[str, asyncio.Task[None]] = {}
+        self._headers = {"Authorization": f"Bearer {found.token}", "Content-Type": "application/json"}
+        limits = httpx.Limits(max_connections=None, max_keepalive_connections=64)
+        self._http = httpx.AsyncClient(verify=found._tls(), timeout=None, limits=limits, trust_env=False)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        for probe in self._probes.values():
+            probe.cancel()
+        await asyncio.gather(*self._probes.values(), return_exceptions=True)
+        await self._http.aclose()
+
+    async def run(self, workflow: Workflow[In, Out], input: In, *, id: str) -> Out:
+        """Starts a run, or joins the one with this id and input, and gives its output. Raises `RunFailed`."""
+        answer = await self._request("PUT", _path(workflow, id), dumps(workflow._input.write(input, 0)))
+        return await self._output(workflow, id, _status(workflow, answer))
+
+    async def start(self, workflow: Workflow[In, Out], input: In, *, id: str) -> Status[Out]:
+        """Like `run`, but returns once the start is durable."""
+        body = dumps(workflow._input.write(input, 0))
+        return _status(workflow, await self._request("PUT", f"{_path(workflow, id)}?wait=false", body))
+
+    async def status(self, workflow: Workflow[Any, Out], *, id: str) -> Status[Out]:
+        """Where a run stands now."""
+        return _status(workflow, await self._request("GET", _path(workflow, id)))
+
+    async def result(self, workflow: Workflow[Any, Out], *, id: str) -> Out:
+        """Waits for a run that has been started, however long it takes, and gives its output. Raises `RunFailed`."""
+        return await self._output(workflow, id, Status("running"))
+
+    async def signal(
+        self, workflow: Workflow[Any, Any], signal: Signal[T], value: T, *, id: str, signal_id: str | None = None
+    ) -> Delivery:
+        """A run takes one signal for each `signal_id`. Pass your own if you may send this one again."""
+        name = _segment(uuid.uuid4().hex if signal_id is None else signal_id)
+        path = f"{_path(workflow, id)}/signals/{signal.name}/{name}"
+        delivery: Delivery = (await self._request("PUT", path, dumps(signal._codec.write(value, 0))))["delivery"]
+        return delivery
+
+    async def cancel(self, workflow: Workflow[Any, Any], *, id: str) -> Delivery:
+        """Asks a run to stop and undo its steps."""
+        delivery: Delivery = (await self._request("POST", f"{_path(workflow, id)}/cancel"))["delivery"]
+        return delivery
+
+    async def query(self, handler: Step[Any, Out], *, key: str) -> Out:
+        """Runs a handler as a durable, fresh read."""
+        answer = await self._request("GET", f"/v1/queries/{handler.name}/{_segment(key)}")
+        return handler._output_for_clients.read(answer)  # type: ignore[no-any-return]
+
+    async def _output(self, workflow: Workflow[Any, Out], id: str, status: Status[Out]) -> Out:
+        while status.state == "running":
+            status = _status(workflow, await self._request("GET", f"{_path(workflow, id)}?wait=true"))
+        if status.state != "succeeded":
+            raise RunFailed(status)
+        if status.leftovers or status.unread_signals:
+            left = status.leftovers or f"the unread signals {status.unread_signals}"
+            log.warning("`%s` %r has succeeded, and left behind: %s", workflow.name, id, left)
+        return status.output  # type: ignore[return-value]
+
+    async def _request(self, method: str, path: str, body: str | None = None) -> Json:
+        cause, tries = "no answer", 0
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(self._patience):
+                while True:
+                    index, tries = self._current, tries + 1
+                    base = self._ingress[index]
+                    pause = 0.25 if tries % len(self._ingress) == 0 else 0.0
+                    try:
+                        response = await self._try(base, method, path, body)
+                    except (httpx.TransportError, TimeoutError) as error:
+                        cause = f"{base}: {error!r}"
+                    else:
+                        if response.is_success:
+                            return json.loads(response.content)
+                        if response.status_code not in (502, 503, 504):
+                            raise _rejection(response)
+                        cause = f"{base}: {_rejection(response)}"
+                        if (asked := response.headers.get("Retry-After", "")).isdecimal():
+                            pause = int(asked)
+                    # Another request may have moved on already.
+                    if self._current == index:
+                        self._current = (index + 1) % len(self._ingress)
+                    await asyncio.sleep(pause * random.uniform(1, 1.25))
+        raise Unavailable(f"the outcome is not known, and the same request may be sent again. The last try met {cause}")
+
+    async def _try(self, base: str, method: str, path: str, body: str | None) -> httpx.Response:
+        loop = asyncio.get_running_loop()
+        sending = asyncio.create_task(self._http.request(method, base + path, content=body, headers=self._headers))
+        try:
+            async with asyncio.timeout(_LONGEST_ANSWER_SECONDS):
+                while not sending.done():
+                    began = loop.time()
+                    await asyncio.wait([sending], timeout=self._silence)
+                    if not sending.done() and self._heard_at[base] < began:
+                        await asyncio.wait([sending, self._probe(base)], return_when=asyncio.FIRST_COMPLETED)
+                        if not sending.done() and self._heard_at[base] < began:
+                            raise TimeoutError("the ingress is silent")
+            response = sending.result()
+            self._heard_at[base] = loop.time()
+            return response
+        finally:
+            # This closes the connection, so that the ingress stops acting on a try that has been given up.
+            sending.cancel()
+
+    def _probe(self, base: str) -> asyncio.Task[None]:
+        async def probe() -> None:
+            with contextlib.suppress(httpx.TransportError, TimeoutError):
+                async with asyncio.timeout(self._silence):
+                    await self._http.get(f"{base}/healthz")
+                self._heard_at[base] = asyncio.get_running_loop().time()
+
+        if base not in self._probes or self._probes[base].done():
+            self._probes[base] = asyncio.create_task(probe())
+        return self._probes[base]
+
+
+class Client:
+    """An `AsyncClient` for code that is not async. Threads may share one."""
+
+    def __init__(self, cluster: Where = None, *, silence: float = 1, patience: float = 30) -> None:
+        self._inner = AsyncClient(cluster, silence=silence, patience=patience)
+        self._loop = asyncio.new_event_loop()
+        self._thread = threading.Thread(target=self._loop.run_forever, name="tidewater-client", daemon=True)
+        self._thread.start()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Other threads' requests that are still open raise `concurrent.futures.CancelledError`."""
+
+        async def wind_up() -> None:
+            others = asyncio.all_tasks() - {asyncio.current_task()}
+            for task in others:
+                task.cancel()
+            await asyncio.gather(*others, return_exceptions=True)
+            await self._inner.close()
+
+        if not self._loop.is_closed():
+            self._wait(wind_up())
+            self._loop.call_soon_threadsafe(self._loop.stop)
+            self._thread.join()
+            self._loop.close()
+
+    def run(self, workflow: Workflow[In, Out], input: In, *, id: str) -> Out:
+        """See `AsyncClient.run`."""
+        return self._wait(self._inner.run(workflow, input, id=id))
+
+    def start(self, workflow: Workflow[In, Out], input: In, *, id: str) -> Status[Out]:
+        """See `AsyncClient.start`."""
+        return self._wait(self._inner.start(workflow, input, id=id))
+
+    def status(self, workflow: Workflow[Any, Out], *, id: str) -> Status[Out]:
+        """See `AsyncClient.status`."""
+        return self._wait(self._inner.status(workflow, id=id))
+
+    def result(self, workflow: Workflow[Any, Out], *, id: str) -> Out:
+        """See `AsyncClient.result`."""
+        return self._wait(self._inner.result(workflow, id=id))
+
+    def signal(
+        self, workflow: Workflow[Any, Any], signal: Signal[T], value: T, *, id: str, signal_id: str | None = None
+    ) -> Delivery:
+        """See `AsyncClient.signal`."""
+        return self._wait(self._inner.signal(workflow, signal, value, id=id, signal_id=signal_id))
+
+    def cancel(self, workflow: Workflow[Any, Any], *, id: str) -> Delivery:
+        """See `AsyncClient.cancel`."""
+        return self._wait(self._inner.cancel(workflow, id=id))
+
+    def query(self, handler: Step[Any, Out], *, key: str) -> Out:
+        """See `AsyncClient.query`."""
+        return self._wait(self._inner.query(handler, key=key))
+
+    def _wait(self, work: Coroutine[Any, Any, T]) -> T:
+        future = asyncio.run_coroutine_threadsafe(work, self._loop)
+        try:
+            return future.result()
+        finally:
+            future.cancel()

@@ -1,0 +1,75 @@
+"""Where a cluster is, and how to prove oneself to it."""
+
+import ipaddress
+import json
+import os
+import ssl
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Self, TypeAlias
+
+
+@dataclass(frozen=True, kw_only=True)
+class Cluster:
+    """A client needs `ingress` and `token`, and a worker needs `worker_addresses` and `worker_token`."""
+
+    ingress: Sequence[str] = ()
+    """URLs, such as `https://10.0.0.2:7100`."""
+    token: str = field(default="", repr=False)
+    worker_addresses: Sequence[str] = ()
+    """Each is `host:port`."""
+    worker_token: str = field(default="", repr=False)
+    authority: str | os.PathLike[str] | None = None
+    """The PEM file of the authority that signed the nodes' certificates."""
+    has_no_tls: bool = False
+    """Lets a worker send its token in the clear to an address that is not loopback."""
+
+    @classmethod
+    def load(cls, path: str | os.PathLike[str]) -> Self:
+        """Reads `cluster.json`, given that file or the folder of `up --dir`."""
+        file = Path(path, "cluster.json") if Path(path).is_dir() else Path(path)
+        try:
+            listed = json.loads(file.read_bytes())
+            return cls(
+                ingress=listed["ingress"],
+                token=listed.get("client_token") or listed["token"],
+                worker_addresses=listed.get("worker_addresses", ()),
+                worker_token=listed.get("worker_token", ""),
+                authority=listed.get("authority"),
+                has_no_tls=bool(listed["ingress"]) and all(url.startswith("http://") for url in listed["ingress"]),
+            )
+        except (ValueError, KeyError, TypeError) as error:
+            raise ValueError(f"{file} is not a cluster's `cluster.json`: {error!r}") from error
+
+    def _tls(self) -> ssl.SSLContext:
+        context = ssl.create_default_context(cafile=self.authority)
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        return context
+
+    def _needs_tls(self, host: str) -> bool:
+        try:
+            is_loopback = ipaddress.ip_address(host).is_loopback
+        except ValueError:
+            is_loopback = host == "localhost"
+        return self.authority is not None or not (is_loopback or self.has_no_tls)
+
+
+Where: TypeAlias = Cluster | str | os.PathLike[str] | None
+"""A cluster, or the path that `Cluster.load` takes. `None` is the path in `TIDEWATER_CLUSTER`."""
+
+
+def find(cluster: Where) -> Cluster:
+    if isinstance(cluster, Cluster):
+        return cluster
+    path = cluster or os.environ.get("TIDEWATER_CLUSTER")
+    if not path:
+        raise ValueError("no cluster is named. Pass its folder, or set TIDEWATER_CLUSTER")
+    return Cluster.load(path)
+
+
+def host_and_port(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    if not host or "/" in host or not port.isdecimal() or not 0 < int(port) < 65536:
+        raise ValueError(f"{address!r} is not `host:port`")
+    return host.strip("[]"), int(port)

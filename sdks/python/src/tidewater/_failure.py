@@ -1,0 +1,75 @@
+"""How code refuses, and how refusals and exceptions are told to a node."""
+
+import logging
+
+from ._values import Json
+
+log = logging.getLogger("tidewater")
+
+_LONGEST_REASON = 4096
+
+
+class Failure(Exception):
+    """A refusal by a handler, an effect or a workflow. It is remembered like any result, and stops a chain.
+
+    A `retryable` one is tried again by a step that has a `Retry`. With `keep_writes`, a handler's writes are logged
+    although it fails, as for a declined card.
+    """
+
+    def __init__(self, reason: str, *, retryable: bool = False, keep_writes: bool = False) -> None:
+        super().__init__(reason)
+        self.reason = str(reason)
+        self.kind = "retryable" if retryable else "terminal"
+        """One of `terminal`, `retryable`, `defect`, `cancelled`, `over-limit` and `killed`."""
+        self.keep_writes = keep_writes
+        self.in_doubt = False
+        """Whether some of the work may have been done all the same."""
+
+
+class Cancelled(Failure):
+    """The workflow, or the child that it awaited, was cancelled."""
+
+
+def defect(reason: str) -> Failure:
+    failure = Failure(reason)
+    failure.kind = "defect"
+    return failure
+
+
+def from_wire(wire: Json) -> Failure:
+    failure = (Cancelled if wire["kind"] == "cancelled" else Failure)(wire["reason"])
+    failure.kind, failure.in_doubt = wire["kind"], wire.get("in_doubt", False)
+    return failure
+
+
+def to_wire(failure: Failure) -> Json:
+    wire: Json = {"kind": failure.kind, "reason": shorten(failure.reason)}
+    if failure.in_doubt:
+        wire["in_doubt"] = True
+    if failure.keep_writes:
+        wire["keep_writes"] = True
+    return wire
+
+
+def failure_in(error: BaseException) -> Failure | None:
+    """A `TaskGroup` wraps its tasks' failures. The first stands for them all, unless one is another exception."""
+    if isinstance(error, BaseExceptionGroup):
+        failures = [failure_in(it) for it in error.exceptions]
+        return None if None in failures else failures[0]
+    return error if isinstance(error, Failure) else None
+
+
+def shorten(reason: str) -> str:
+    return reason[:_LONGEST_REASON].encode(errors="replace").decode()
+
+
+def report(name: str, error: BaseException) -> str:
+    """Logs an exception with its traceback, and gives the line that the node shows."""
+    log.error("`%s` raised an exception", name, exc_info=error)
+    while isinstance(error, BaseExceptionGroup):
+        error = next((it for it in error.exceptions if not failure_in(it)), error.exceptions[0])
+    try:
+        detail = str(error)
+    except Exception:
+        detail = "(its text cannot be shown)"
+    return shorten(f"`{name}` raised {type(error).__name__}: {detail}")

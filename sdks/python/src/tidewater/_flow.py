@@ -1,0 +1,311 @@
+"""What a workflow does its steps and its waiting through."""
+
+from __future__ import annotations
+
+import asyncio
+import functools
+import hashlib
+import uuid
+from collections.abc import Coroutine, Generator
+from dataclasses import dataclass, field
+from datetime import UTC, datetime, timedelta
+from typing import Any, Generic, NoReturn, TypeVar, overload
+
+from ._failure import Failure, defect, failure_in, report, to_wire
+from ._run import ACCOUNTED_FOR, SHIELDED, Run
+from ._service import Definition, Signal, Span, Step, Workflow, checked_attempts, checked_name, milliseconds
+from ._values import BadValue, Codec, Json, LossyValue, codec_of, text
+
+T = TypeVar("T")
+First = TypeVar("First")
+Last = TypeVar("Last")
+Next = TypeVar("Next")
+
+_EPOCH = datetime.fromtimestamp(0, UTC)
+
+# Other hints are not cached, since unions of one set of types are equal in any order, and are read in their own.
+_codec_of_class = functools.cache(codec_of)
+
+
+@dataclass(frozen=True, slots=True)
+class Retry:
+    """How often a chain goes on from a step whose failure is retryable. Each pause doubles, less up to half."""
+
+    attempts: int = 10
+    first_pause: Span = 0.1
+    longest_pause: Span = 60
+
+    def _to_wire(self) -> Json:
+        return {
+            "attempts": checked_attempts(self.attempts),
+            "first_pause_ms": milliseconds(self.first_pause),
+            "longest_pause_ms": milliseconds(self.longest_pause),
+        }
+
+
+@dataclass(slots=True)
+class _Shared:
+    """What a flow shares with its shielded twin."""
+
+    run: Run
+    id: str
+    input: Codec
+    journaled_patches: list[str]
+    patches: dict[str, bool] = field(default_factory=dict)
+    draws: int = 0
+    has_named_undo: bool = False
+    compensations: int = 0
+    """How often named undos were run. Work from before one of those must not be sent after it."""
+
+
+def _written(codec: Codec, value: object, name: str) -> Json:
+    try:
+        return codec.write(value, 0)
+    except BadValue as error:
+        raise defect(f"cannot write the input of `{name}`: {error}") from error
+
+
+@dataclass(slots=True, eq=False, repr=False)
+class Chain(Generic[First, Last]):
+    """Steps that each hand their result straight to the next. Await it to run them. A failure stops the rest."""
+
+    _flow: Flow
+    _input: Json
+    _retry: Json
+    _built_at: int
+    _steps: tuple[Json, ...] = ()
+    _last: Step[Any, Any] | None = None
+
+    def step(self, step: Step[Last, Next], *, key: str, undo: Step[First, Any] | None = None) -> Chain[First, Next]:
+        """Adds a step. If that succeeds, `undo` is owed: it runs on the same key, with the chain's first input."""
+        if undo and undo.service != step.service:
+            raise ValueError(f"`{undo.name}` must be in the service of `{step.name}`, which it undoes")
+        input = self._input
+        if self._last is None:
+            # A step with no type for its input leaves the chain's to its undo, or else to the value.
+            codec = step._input if step._input.schema or not undo else undo._input
+            input = _written(codec if codec.schema else _own_codec(input), input, step.name)
+        steps = (*self._steps, (step.name, text(key), undo and undo.name))
+        return Chain(self._flow, input, self._retry, self._built_at, steps, step)
+
+    async def run(self) -> Last:
+        """The same as awaiting the chain, as a coroutine that `create_task` takes."""
+        if self._last is None:
+            return self._input  # type: ignore[no-any-return]
+        flow = self._flow
+        output = await flow._send(self._built_at, "chain", self._input, self._steps, self._retry)
+        try:
+            return self._last._output.read(output)  # type: ignore[no-any-return]
+        except BadValue as error:
+            await flow._pause(f"`{self._last.name}` has succeeded, but its result cannot be read: {error}")
+
+    def __await__(self) -> Generator[Any, None, Last]:
+        return self.run().__await__()
+
+
+def _own_codec(value: object) -> Codec:
+    """A dataclass or a model says its own type."""
+    is_typed = hasattr(value, "__dataclass_fields__") or hasattr(value, "model_validate_json")
+    return _codec_of_class(value.__class__ if is_typed else object)  # type: ignore[arg-type]
+
+
+class Flow:
+    """A workflow's handle on the runtime.
+
+    A workflow is replayed from its journal. So it must await only what comes from here, with asyncio's combinators and
+    `asyncio.sleep`, and decide only by its input and those results.
+    """
+
+    __slots__ = ("_flags", "_run", "_shared")
+
+    def __init__(self, shared: _Shared, flags: int = 0) -> None:
+        self._shared, self._run, self._flags = shared, shared.run, flags
+
+    @property
+    def id(self) -> str:
+        """The id that the workflow was started under."""
+        return self._shared.id
+
+    @overload
+    def call(
+        self, step: Step[None, T], *, key: str, undo: Step[None, Any] | None = ..., retry: Retry | None = ...
+    ) -> Coroutine[Any, Any, T]: ...
+    @overload
+    def call(
+        self,
+        step: Step[First, T],
+        input: First,
+        *,
+        key: str,
+        undo: Step[First, Any] | None = ...,
+        retry: Retry | None = ...,
+    ) -> Coroutine[Any, Any, T]: ...
+    def call(
+        self,
+        step: Step[Any, T],
+        input: object = None,
+        *,
+        key: str,
+        undo: Step[Any, Any] | None = None,
+        retry: Retry | None = None,
+    ) -> Coroutine[Any, Any, T]:
+        """Runs one step on the state of `key`. If the wait is cancelled, the step finishes and its `undo` runs."""
+        return self.chain(input, retry=retry).step(step, key=key, undo=undo).run()
+
+    def chain(self, input: T, *, retry: Retry | None = None) -> Chain[T, T]:
+        """Begins a chain of steps. It takes half the hops of calling each in turn, and one activation in all."""
+        return Chain(self, input, retry and retry._to_wire(), self._shared.compensations)
+
+    def undo_with(self, step: Step[T, Any], input: T, *, key: str) -> None:
+        """Adds any step to the undos. Name it before the step that it undoes, which may then not have happened."""
+        try:
+            self._run.command("undo", step.name, text(key), step._input.write(input, 0))
+        except BadValue as error:
+            # Failing the run would leave a step with no undo.
+            self._run.pause(f"cannot write the input of the undo `{step.name}`: {error}")
+            raise
+        self._shared.has_named_undo = True
+
+    async def compensate(self) -> None:
+        """Runs the undos that are owed, as a workflow that fails does by itself. Fails if any undo so far has."""
+        if self._shared.has_named_undo:
+            self._shared.has_named_undo = False
+            self._shared.compensations += 1
+        await self._run.result_of("compensate")
+
+    async def sleep(self, span: Span) -> None:
+        """Waits, through any number of restarts. So does `asyncio.sleep`, which cannot be shielded."""
+        await self._run.result_of("sleep", self._flags, self._run.after(milliseconds(span)))
+
+    async def sleep_until(self, time: datetime) -> None:
+        """Waits until the wall clock shows this time, which must have a time zone."""
+        await self.sleep(time - self.now())
+
+    async def signal(self, signal: Signal[T]) -> T:
+        """Takes the oldest unread signal of this kind, waiting for one if need be. A cancelled wait takes none."""
+        value = await self._run.result_of("signal", self._flags, signal.name)
+        try:
+            return signal._codec.read(value)  # type: ignore[no-any-return]
+        except BadValue as error:
+            await self._pause(f"the signal `{signal.name}` cannot be read: {error}")
+
+    @overload
+    def child(self, workflow: Workflow[None, T], *, id: str) -> Coroutine[Any, Any, T]: ...
+    @overload
+    def child(self, workflow: Workflow[First, T], input: First, *, id: str) -> Coroutine[Any, Any, T]: ...
+    def child(self, workflow: Workflow[Any, T], input: object = None, *, id: str) -> Coroutine[Any, Any, T]:
+        """Starts a workflow, or joins the one with this id and input, and waits. Cancelling the wait cancels it."""
+        written = _written(workflow._input, input, workflow.name)
+        return self._await_child(self._shared.compensations, workflow, text(id), written)
+
+    async def _await_child(self, built_at: int, workflow: Workflow[Any, T], id: str, input: Json) -> T:
+        output = await self._send(built_at, "child", workflow.name, id, input)
+        try:
+            return workflow._output.read(output)  # type: ignore[no-any-return]
+        except BadValue as error:
+            await self._pause(f"`{workflow.name}` has succeeded, but its result cannot be read: {error}")
+
+    @overload
+    def spawn(self, workflow: Workflow[None, Any], *, id: str) -> Coroutine[Any, Any, None]: ...
+    @overload
+    def spawn(self, workflow: Workflow[T, Any], input: T, *, id: str) -> Coroutine[Any, Any, None]: ...
+    def spawn(self, workflow: Workflow[Any, Any], input: object = None, *, id: str) -> Coroutine[Any, Any, None]:
+        """Like `child`, but waits only until the workflow has started, and never cancels it."""
+        written = _written(workflow._input, input, workflow.name)
+        return self._send(self._shared.compensations, "spawn", workflow.name, text(id), written)
+
+    async def continue_as(self, input: object = None) -> NoReturn:
+        """Ends this code, and starts the workflow afresh under the same id, with the signals that are unread."""
+        self._run.end("continue-as", _written(self._shared.input, input, self._run.name))
+        await self._run.never()
+
+    def now(self) -> datetime:
+        """The time at which the code was last woken, in UTC. A replay sees the same."""
+        return _EPOCH + timedelta(milliseconds=self._run.time_ms)
+
+    def random(self) -> float:
+        """A number from 0 up to 1, which is the same in a replay. It is not fit for secrets."""
+        return (int.from_bytes(self._draw()[:8]) >> 11) / (1 << 53)
+
+    def uuid(self) -> uuid.UUID:
+        """A random UUID, which is the same in a replay."""
+        return uuid.UUID(bytes=self._draw()[:16], version=4)
+
+    @property
+    def is_cancelled(self) -> bool:
+        """Whether the run has been cancelled, so that waits and new steps raise `Cancelled`."""
+        return self._run.is_cancelled
+
+    def shielded(self) -> Flow:
+        """A handle that takes no notice of the run's cancellation, for clean-up."""
+        return Flow(self._shared, self._flags | SHIELDED)
+
+    def accounted_for(self) -> Flow:
+        """A handle for steps whose doubt the code deals with itself. Any other doubt puts a failed run in doubt."""
+        return Flow(self._shared, self._flags | ACCOUNTED_FOR)
+
+    def patched(self, name: str) -> bool:
+        """Whether to take the new side of a change. It is false only for a run that got this far without it."""
+        return self._patch(name, may_be_new=True, is_required=True)
+
+    def was_patched(self, name: str) -> bool:
+        """Stands where `patched` stood, to take a change back. It is true only for a run that took the new side."""
+        return self._patch(name, may_be_new=False, is_required=False)
+
+    def retire_patch(self, name: str) -> None:
+        """Stands where `patched` stood once the old side is gone, until the runs that met `patched` have ended."""
+        self._patch(name, may_be_new=True, is_required=False)
+
+    def _patch(self, name: str, *, may_be_new: bool, is_required: bool) -> bool:
+        shared = self._shared
+        if checked_name(name) not in shared.patches:
+            shared.patches[name] = name in shared.journaled_patches or (may_be_new and not self._run.is_replaying)
+            if shared.patches[name]:
+                self._run.command("patch", name, is_required)
+        return shared.patches[name]
+
+    def _draw(self) -> bytes:
+        self._shared.draws += 1
+        return hashlib.sha256(f"{self._run.seed}:{self._shared.draws - 1}".encode()).digest()
+
+    async def _send(self, built_at: int, kind: str, *details: Json) -> Any:
+        if built_at != self._shared.compensations:
+            raise Failure("not sent, since an undo that may be for it has already run")
+        return await self._run.result_of(kind, self._flags, *details)
+
+    async def _pause(self, why: str) -> NoReturn:
+        # A failure would tell the code that nothing was done.
+        self._run.pause(why)
+        await self._run.never()
+
+
+def begin(definition: Definition, id: str, seed: str, input: Json, patches: list[str], time_ms: int) -> Run:
+    """Makes a run whose code starts at its first activation."""
+    run = Run(definition.declared.name, seed, time_ms)  # type: ignore[abstract]
+    run.create_task(_main(definition, Flow(_Shared(run, id, definition.declared._input, patches)), input))
+    return run
+
+
+async def _main(definition: Definition, flow: Flow, input: Json) -> None:
+    run, workflow, code = flow._run, definition.declared, definition.code
+    assert code is not None
+    try:
+        arguments = (flow, workflow._input.read(input))[: code.arity]
+    except BadValue as error:
+        why = f"cannot read the input of `{run.name}`: {error}"
+        return run.pause(why) if isinstance(error, LossyValue) else run.end("fail", to_wire(defect(why)))
+    try:
+        output = await code.function(*arguments)
+    except (Exception, BaseExceptionGroup, SystemExit, asyncio.CancelledError) as error:
+        if failure := failure_in(error):
+            run.end("fail", to_wire(failure))
+        elif isinstance(error, TimeoutError):
+            # An `asyncio.timeout` that the code lets through is an outcome, and no other build would do better.
+            run.end("fail", to_wire(Failure("timed out")))
+        elif not run.is_over:
+            run.pause(report(run.name, error))
+        return None
+    try:
+        return run.end("return", workflow._output.write(output, 0))
+    except BadValue as error:
+        return run.end("fail", to_wire(defect(f"cannot write the output of `{run.name}`: {error}")))

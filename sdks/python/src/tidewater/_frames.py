@@ -1,0 +1,95 @@
+"""Frames on a socket: a length, an id and one JSON array. Writes are batched."""
+
+import asyncio
+import json
+import struct
+
+from ._failure import log
+from ._values import Json, dumps
+
+LARGEST_FRAME = 64 << 20
+_HEAD = struct.Struct("<II")
+# Past this many frames the node may as well begin on them, while the worker does the rest.
+_BATCH = 32
+
+_parse = json.JSONDecoder().raw_decode
+
+
+class FrameTooLarge(ValueError):
+    pass
+
+
+class Frames(asyncio.BufferedProtocol):
+    """`buffer` may be shared by the connections of one thread, since each read is used up at once."""
+
+    def __init__(self, buffer: memoryview) -> None:
+        self.loop = asyncio.get_running_loop()
+        self.has_heard = False
+        self._buffer = buffer
+        self._partial = bytearray()
+        self._out: list[bytes] = []
+        self._will_flush = False
+        self._transport: asyncio.Transport | None = None
+
+    def receive(self, id: int, message: Json) -> None:
+        raise NotImplementedError
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = transport  # type: ignore[assignment]
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return self._buffer
+
+    def buffer_updated(self, nbytes: int) -> None:
+        self.has_heard = True
+        data = self._partial
+        data += self._buffer[:nbytes]
+        at, end = 0, len(data)
+        # The flush is queued below, behind the tasks that these frames start, so that one write takes their replies.
+        was_queued, self._will_flush = self._will_flush, True
+        try:
+            while end - at >= 8 and self._transport:
+                length, id = _HEAD.unpack_from(data, at)
+                if length > LARGEST_FRAME:
+                    raise FrameTooLarge(f"a frame has {length} bytes")
+                if at + 8 + length > end:
+                    break
+                body = data[at + 8 : at + 8 + length].decode().strip()
+                at += 8 + length
+                message, parsed = _parse(body)
+                if type(message) is not list or parsed < len(body):
+                    raise ValueError("a frame is not one array")
+                self.receive(id, message)
+        except (ValueError, TypeError, LookupError, AttributeError, RecursionError) as error:
+            log.warning("closing a connection on which a node sent a malformed frame: %r", error)
+            self.close()
+        del data[:at]
+        if not was_queued:
+            self.loop.call_soon(self._flush_queued)
+
+    def send(self, id: int, message: Json) -> None:
+        body = dumps(message).encode()
+        if len(body) > LARGEST_FRAME:
+            raise FrameTooLarge(f"a message to the node would have {len(body)} bytes")
+        self._out.append(_HEAD.pack(len(body), id) + body)
+        if len(self._out) >= _BATCH:
+            self.flush()
+        elif not self._will_flush:
+            self._will_flush = True
+            self.loop.call_soon(self._flush_queued)
+
+    def _flush_queued(self) -> None:
+        self._will_flush = False
+        self.flush()
+
+    def flush(self) -> None:
+        if self._out and self._transport and not self._transport.is_closing():
+            self._transport.write(b"".join(self._out))
+        self._out.clear()
+
+    def close(self) -> None:
+        """Does not wait for unsent bytes, which a silent node might never take."""
+        self.flush()
+        if self._transport:
+            self._transport.abort()
+            self._transport = None

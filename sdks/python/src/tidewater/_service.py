@@ -1,0 +1,432 @@
+"""Declares a service's state and code, and describes them in a manifest."""
+
+from __future__ import annotations
+
+import functools
+import inspect
+import math
+import re
+import typing
+from collections.abc import Awaitable, Callable, Iterable
+from dataclasses import dataclass, field
+from datetime import timedelta
+from typing import TYPE_CHECKING, Any, Generic, Protocol, TypeAlias, TypeVar, overload
+
+from ._state import Counter, Pool, Row, State, Table
+from ._values import Codec, Json, codec_of
+
+if TYPE_CHECKING:
+    from ._flow import Flow
+
+T = TypeVar("T")
+In = TypeVar("In")
+Out = TypeVar("Out")
+Answer = TypeVar("Answer")
+In_contra = TypeVar("In_contra", contravariant=True)
+Out_co = TypeVar("Out_co", covariant=True)
+
+Span: TypeAlias = float | timedelta
+"""Seconds, or a `timedelta`."""
+
+LATEST_MS = 2**53 - 1
+_NAME = re.compile(r"(?!\.)[A-Za-z0-9._-]{1,64}")
+
+
+def checked_name(name: str) -> str:
+    if not _NAME.fullmatch(name):
+        raise ValueError(f"{name!r} is no name: use 1 to 64 of A-Z, a-z, 0-9, '.', '_' and '-', and no dot first")
+    return name
+
+
+def milliseconds(span: Span) -> int:
+    """Rounds up, so that no timer is early, but not for the error in a float's last digits."""
+    seconds = span.total_seconds() if isinstance(span, timedelta) else span
+    return math.ceil(round(min(max(seconds * 1000, 0), LATEST_MS), 3))
+
+
+def _limit(span: Span | None) -> int | None:
+    if span is not None and milliseconds(span) == 0:
+        raise ValueError(f"a time limit must be above zero, and is {span}")
+    return None if span is None else milliseconds(span)
+
+
+def checked_attempts(attempts: int) -> int:
+    if type(attempts) is not int or not 1 <= attempts < 2**32:
+        raise ValueError(f"`attempts` must be an integer from 1 to {2**32 - 1}, and is {attempts!r}")
+    return attempts
+
+
+def _hints(code: Callable[..., Any]) -> tuple[list[Any], Any]:
+    """The types of a function's parameters and of its result."""
+    hints = typing.get_type_hints(code)
+    return [hints.get(name, Any) for name in inspect.signature(code).parameters], hints.get("return", Any)
+
+
+def _arity(code: Callable[..., Any], shape: str, allowed: tuple[int, ...], *, may_block: bool = False) -> int:
+    count = len(inspect.signature(code).parameters)
+    if count not in allowed or not (may_block or inspect.iscoroutinefunction(code)):
+        raise TypeError(f"`{code.__name__}` must be {shape}")
+    return count
+
+
+class _Typed:
+    """Types are looked up at their first use, so that a hint may name a class that is defined further down."""
+
+    def __init__(self, service: str, name: str, types: Callable[[], tuple[Any, Any]]) -> None:
+        self.service = service
+        self.name = f"{service}/{checked_name(name)}"
+        self._types = types
+
+    def __repr__(self) -> str:
+        return f"<{type(self).__name__} {self.name}>"
+
+    @functools.cached_property
+    def _input(self) -> Codec:
+        return codec_of(self._types()[0])
+
+    @functools.cached_property
+    def _output(self) -> Codec:
+        return codec_of(self._types()[1])
+
+    @functools.cached_property
+    def _output_for_clients(self) -> Codec:
+        return codec_of(self._types()[1], keeps_fields=False)
+
+
+class Step(_Typed, Generic[In_contra, Out_co]):
+    """A handler or an effect, which a workflow can call."""
+
+
+class Workflow(_Typed, Generic[In_contra, Out_co]):
+    """A workflow, which a client or another workflow can start."""
+
+
+class Signal(Generic[T]):
+    """A kind of message that a workflow can wait for."""
+
+    @overload
+    def __init__(self: Signal[None], name: str) -> None: ...
+    @overload
+    def __init__(self, name: str, type: type[T]) -> None: ...
+    @overload
+    def __init__(self: Signal[Any], name: str, type: object) -> None: ...
+    def __init__(self, name: str, type: object = None) -> None:
+        self.name = checked_name(name)
+        self._codec = codec_of(type)
+
+
+@dataclass(frozen=True, slots=True)
+class Call:
+    """What an effect's function may be told, as its second parameter."""
+
+    key: str
+    """The key that the step was sent to."""
+    idempotency_key: str | None = None
+    """For an idempotent effect: the same in every attempt of this step, and in no other step."""
+    after_restore: bool = False
+    """For `resolve`: the cluster was restored from a backup, so a call that arrived may have had another input."""
+
+
+@dataclass(frozen=True, slots=True)
+class Code:
+    """One of the application's functions."""
+
+    function: Callable[..., Any]
+    arity: int
+
+
+@dataclass(slots=True)
+class Definition:
+    """What a worker has under one name."""
+
+    declared: _Typed
+    section: str
+    settings: dict[str, Json]
+    code: Code | None
+    """A handler, a workflow, or an effect's `record`."""
+    call: Code | None = None
+    resolve: Code | None = None
+    signals: list[Signal[Any]] = field(default_factory=list)
+    answer: Codec | None = None
+
+    def describe(self) -> Json:
+        if self.call:
+            self.answer = codec_of(_hints(self.call.function)[1])
+        entry = {"input": self.declared._input.schema, "output": self.declared._output.schema, **self.settings}
+        if self.section == "workflows":
+            entry["signals"] = {signal.name: signal._codec.schema for signal in self.signals}
+        return entry
+
+
+class _HandlerDecorator(Protocol):
+    @overload
+    def __call__(self, code: Callable[[State], Awaitable[Out]], /) -> Step[Any, Out]: ...
+    @overload
+    def __call__(self, code: Callable[[State, In], Awaitable[Out]], /) -> Step[In, Out]: ...
+
+
+class _WorkflowDecorator(Protocol):
+    @overload
+    def __call__(self, code: Callable[[Flow], Awaitable[Out]], /) -> Workflow[None, Out]: ...
+    @overload
+    def __call__(self, code: Callable[[Flow, In], Awaitable[Out]], /) -> Workflow[In, Out]: ...
+
+
+Outside: TypeAlias = Callable[[In], Awaitable[Answer] | Answer] | Callable[[In, Call], Awaitable[Answer] | Answer]
+Record: TypeAlias = Callable[[State, In, Answer], Awaitable[Out]]
+
+
+def _outside(function: Callable[..., Any]) -> Code:
+    return Code(function, _arity(function, "a function of an input, and perhaps a `Call`", (1, 2), may_block=True))
+
+
+class Elsewhere:
+    """Names the code of a service that another program holds, in any language."""
+
+    def __init__(self, name: str) -> None:
+        self.name = checked_name(name)
+
+    @overload
+    def step(self, name: str, input: type[In], output: type[Out]) -> Step[In, Out]: ...
+    @overload
+    def step(self, name: str, input: object = Any, output: object = Any) -> Step[Any, Any]: ...
+    def step(self, name: str, input: object = Any, output: object = Any) -> Step[Any, Any]:
+        """One of its handlers or effects."""
+        return Step(self.name, name, lambda: (input, output))
+
+    @overload
+    def workflow(self, name: str, input: type[In], output: type[Out]) -> Workflow[In, Out]: ...
+    @overload
+    def workflow(self, name: str, input: object = Any, output: object = Any) -> Workflow[Any, Any]: ...
+    def workflow(self, name: str, input: object = Any, output: object = Any) -> Workflow[Any, Any]:
+        """One of its workflows."""
+        return Workflow(self.name, name, lambda: (input, output))
+
+
+class Service:
+    """State, and the code that uses it. `shards` is for a cluster that does not have the service yet."""
+
+    def __init__(self, name: str, *, shards: int | None = None) -> None:
+        if shards is not None and (type(shards) is not int or shards < 1):
+            raise ValueError(f"`shards` must be at least 1, and is {shards!r}")
+        self.name = checked_name(name)
+        self._shards = shards
+        self._state: set[str] = set()
+        self._definitions: dict[str, Definition] = {}
+
+    @staticmethod
+    def elsewhere(name: str) -> Elsewhere:
+        """A service that another program holds."""
+        return Elsewhere(name)
+
+    @overload
+    def value(self, name: str, type: type[T]) -> Row[T]: ...
+    @overload
+    def value(self, name: str, type: object = Any) -> Row[Any]: ...
+    def value(self, name: str, type: object = Any) -> Row[Any]:
+        """One row for each key."""
+        return Row(self.name, self._claim(name), None, codec_of(type))
+
+    @overload
+    def table(self, name: str, type: type[T]) -> Table[T]: ...
+    @overload
+    def table(self, name: str, type: object = Any) -> Table[Any]: ...
+    def table(self, name: str, type: object = Any) -> Table[Any]:
+        """Any number of named rows for each key."""
+        return Table(self.name, self._claim(name), codec_of(type))
+
+    def counter(self, name: str) -> Counter:
+        """A stock of things that are all alike, for each key."""
+        return Counter(self.name, self._claim(name))
+
+    def pool(self, name: str) -> Pool:
+        """Numbered things, for each key."""
+        return Pool(self.name, self._claim(name))
+
+    @overload
+    def handler(self, code: Callable[[State], Awaitable[Out]], /) -> Step[Any, Out]: ...
+    @overload
+    def handler(self, code: Callable[[State, In], Awaitable[Out]], /) -> Step[In, Out]: ...
+    @overload
+    def handler(
+        self, /, *, name: str | None = ..., query: bool = ..., reads_outside: bool = ..., time_limit: Span | None = ...
+    ) -> _HandlerDecorator: ...
+    def handler(
+        self,
+        code: Any = None,
+        /,
+        *,
+        name: str | None = None,
+        query: bool = False,
+        reads_outside: bool = False,
+        time_limit: Span | None = None,
+    ) -> Any:
+        """Declares `async def name(state, input)`. It may run several times, so it must change nothing outside.
+
+        With `query`, clients can run it as a read. With `reads_outside`, an exception causes another attempt, where it
+        would otherwise fail the step as a defect.
+        """
+        settings = {"query": bool(query), "reads_outside": bool(reads_outside), "time_limit_ms": _limit(time_limit)}
+
+        def declare(function: Callable[..., Any]) -> Any:
+            return self._declare(Step, "handlers", function, name, settings).declared
+
+        return declare(code) if code else declare
+
+    @overload
+    def workflow(self, code: Callable[[Flow], Awaitable[Out]], /) -> Workflow[None, Out]: ...
+    @overload
+    def workflow(self, code: Callable[[Flow, In], Awaitable[Out]], /) -> Workflow[In, Out]: ...
+    @overload
+    def workflow(
+        self, /, *, name: str | None = ..., expose: bool = ..., signals: Iterable[Signal[Any]] = ...
+    ) -> _WorkflowDecorator: ...
+    def workflow(
+        self, code: Any = None, /, *, name: str | None = None, expose: bool = False, signals: Iterable[Signal[Any]] = ()
+    ) -> Any:
+        """Declares `async def name(flow, input)`. With `expose` clients can start it, and they can send `signals`."""
+
+        def declare(function: Callable[..., Any]) -> Any:
+            definition = self._declare(Workflow, "workflows", function, name, {"exposed": bool(expose)})
+            definition.signals.extend(signals)
+            return definition.declared
+
+        return declare(code) if code else declare
+
+    @overload
+    def at_most_once(
+        self,
+        name: str,
+        *,
+        call: Outside[In, Answer],
+        resolve: Outside[In, Answer],
+        record: Record[In, Answer, Out],
+        time_limit: Span | None = ...,
+        small_results: bool = ...,
+    ) -> Step[In, Out]: ...
+    @overload
+    def at_most_once(
+        self,
+        name: str,
+        *,
+        call: Outside[In, Answer],
+        resolve: Outside[In, Answer],
+        time_limit: Span | None = ...,
+        small_results: bool = ...,
+    ) -> Step[In, Answer]: ...
+    def at_most_once(
+        self,
+        name: str,
+        *,
+        call: Any,
+        resolve: Any,
+        record: Any = None,
+        time_limit: Span | None = None,
+        small_results: bool = False,
+    ) -> Step[Any, Any]:
+        """Declares an effect whose `call` runs at most once, when all that it depends on is durable.
+
+        If `call` raises anything but a `Failure`, or its worker dies, `resolve` is asked what happened. If the call has
+        not arrived, `resolve` must make the outside refuse it from then on. `record` runs like a handler, with the
+        input and the answer. A `call` or `resolve` that is not async runs on a thread.
+        """
+        settings = {"kind": "at-most-once", "attempts": None, "deadline_ms": None, "may_repeat_after_restore": False}
+        return self._effect(name, _outside(call), _outside(resolve), record, time_limit, small_results, settings)
+
+    @overload
+    def idempotent(
+        self,
+        name: str,
+        *,
+        call: Outside[In, Answer],
+        record: Record[In, Answer, Out],
+        attempts: int | None = ...,
+        deadline: Span | None = ...,
+        time_limit: Span | None = ...,
+        small_results: bool = ...,
+        may_repeat_after_restore: bool = ...,
+    ) -> Step[In, Out]: ...
+    @overload
+    def idempotent(
+        self,
+        name: str,
+        *,
+        call: Outside[In, Answer],
+        attempts: int | None = ...,
+        deadline: Span | None = ...,
+        time_limit: Span | None = ...,
+        small_results: bool = ...,
+        may_repeat_after_restore: bool = ...,
+    ) -> Step[In, Answer]: ...
+    def idempotent(
+        self,
+        name: str,
+        *,
+        call: Any,
+        record: Any = None,
+        attempts: int | None = None,
+        deadline: Span | None = None,
+        time_limit: Span | None = None,
+        small_results: bool = False,
+        may_repeat_after_restore: bool = False,
+    ) -> Step[Any, Any]:
+        """Declares an effect whose `call` runs until it answers. The outside must drop repeats of `idempotency_key`.
+
+        Past `attempts` or `deadline` the step fails in doubt.
+        """
+        settings = {
+            "kind": "idempotent",
+            "attempts": None if attempts is None else checked_attempts(attempts),
+            "deadline_ms": _limit(deadline),
+            "may_repeat_after_restore": bool(may_repeat_after_restore),
+        }
+        return self._effect(name, _outside(call), None, record, time_limit, small_results, settings)
+
+    def _effect(
+        self,
+        name: str,
+        call: Code,
+        resolve: Code | None,
+        record: Any,
+        time_limit: Span | None,
+        small_results: bool,
+        settings: dict[str, Json],
+    ) -> Step[Any, Any]:
+        code = record and Code(record, _arity(record, "an async function of a state, an input and an answer", (3,)))
+        step: Step[Any, Any] = Step(
+            self.name, name, lambda: (_hints(call.function)[0][0], _hints(record or call.function)[1])
+        )
+        settings |= {"records": bool(record), "small_results": bool(small_results), "time_limit_ms": _limit(time_limit)}
+        self._define(Definition(step, "effects", settings, code, call, resolve))
+        return step
+
+    def _declare(
+        self, kind: type[_Typed], section: str, function: Callable[..., Any], name: str | None, settings: Json
+    ) -> Definition:
+        first = "a flow" if kind is Workflow else "a state"
+        arity = _arity(function, f"an async function of {first}, and perhaps an input", (1, 2))
+
+        def types() -> tuple[Any, Any]:
+            parameters, result = _hints(function)
+            # A handler with no input can follow any step, and can undo any chain.
+            return parameters[1] if arity == 2 else None if kind is Workflow else Any, result
+
+        declared = kind(self.name, name or function.__name__, types)
+        return self._define(Definition(declared, section, settings, Code(function, arity)))
+
+    def _define(self, definition: Definition) -> Definition:
+        if self._definitions.setdefault(definition.declared.name, definition) is not definition:
+            raise ValueError(f"`{definition.declared.name}` is declared twice")
+        return definition
+
+    def _claim(self, name: str) -> str:
+        if checked_name(name) in self._state:
+            raise ValueError(f"`{self.name}` already has state that is named `{name}`")
+        self._state.add(name)
+        return name
+
+    def _describe(self) -> Json:
+        manifest: Json = {"shards": self._shards, "handlers": {}, "effects": {}, "workflows": {}}
+        for name, definition in self._definitions.items():
+            manifest[definition.section][name.partition("/")[2]] = definition.describe()
+        return manifest

@@ -1,0 +1,274 @@
+"""A handler's view of its key's state. It answers from hints, and notes each use for the node to validate."""
+
+import asyncio
+from collections import deque
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, replace
+from typing import Any, Generic, Self, TypeVar
+
+from ._failure import defect, shorten, to_wire
+from ._values import BadValue, Codec, Json, LossyValue, text
+
+T = TypeVar("T")
+
+_LARGEST_AMOUNT = 2**63 - 1
+_LARGEST_ITEM = 2**32 - 1
+
+_RowName = tuple[str, str | None]
+
+
+@dataclass(frozen=True, slots=True)
+class Row(Generic[T]):
+    """One value of a key's. It comes from `Service.value`, or from indexing a `Table`."""
+
+    service: str
+    name: str
+    row: str | None
+    codec: Codec
+
+
+@dataclass(frozen=True, slots=True)
+class Table(Generic[T]):
+    """Named rows that are nested under a key: `table[name]` is one of them."""
+
+    service: str
+    name: str
+    codec: Codec
+
+    def __getitem__(self, row: str) -> Row[T]:
+        return Row(self.service, self.name, text(row), self.codec)
+
+
+@dataclass(frozen=True, slots=True)
+class _Stock:
+    service: str
+    name: str
+    row: str | None = None
+
+    def __getitem__(self, row: str) -> Self:
+        """Another one, which is nested under the key by this name."""
+        if self.row is not None:
+            raise TypeError(f"`{self.name}` is indexed twice")
+        return replace(self, row=text(row))
+
+
+class Counter(_Stock):
+    """How much of a key's stock is in use. Takes that fit do not depend on one another."""
+
+
+class Pool(_Stock):
+    """Which of a key's numbered items are taken. Takes of different items do not depend on one another."""
+
+
+class Hints:
+    """What is known of one key's state: from the node, and from earlier steps of the same line."""
+
+    __slots__ = ("counters", "left", "pools", "rows")
+
+    def __init__(self, wire: Json) -> None:
+        self.rows: dict[str, Json] = wire.get("rows") or {}
+        self.counters: dict[str, int] = wire.get("counters") or {}
+        self.pools: dict[str, list[int]] = wire.get("pools") or {}
+        self.left: dict[_RowName, Json] = {}
+
+    def clear(self) -> None:
+        self.rows, self.counters, self.pools, self.left = {}, {}, {}, {}
+
+
+def _within(number: int, largest: int) -> int:
+    if type(number) is not int or not 0 <= number <= largest:
+        raise ValueError(f"expected an integer from 0 to {largest}, and found {number!r}")
+    return number
+
+
+class State:
+    """What a handler reads and writes through. All that it does here is atomic, and belongs to its step's key."""
+
+    __slots__ = (
+        "_answers",
+        "_changes",
+        "_hints",
+        "_id",
+        "_is_open",
+        "_read",
+        "_send",
+        "_service",
+        "_uses",
+        "_verdict",
+        "_written",
+        "key",
+        "step_id",
+    )
+
+    def __init__(
+        self, send: Callable[[int, Json], None], request: int, service: str, key: str, step: str | None, hints: Hints
+    ) -> None:
+        self.key = key
+        """The key that the step was sent to."""
+        self.step_id = step
+        """No other step in the cluster's life has this id. It is `None` in a query."""
+        self._send, self._id, self._service, self._hints = send, request, service, hints
+        self._is_open = True
+        self._uses: list[Json] = []
+        # A row is `[value]` or `[]`, as on the wire.
+        self._read: dict[_RowName, Json] = {}
+        self._written: dict[_RowName, Json] = {}
+        self._changes: dict[str, int] = {}
+        self._answers: deque[asyncio.Future[Json]] | None = None
+        # The reply that a row which cannot be read forces, even if the code catches the exception.
+        self._verdict: Json = None
+
+    @property
+    def run_id(self) -> str:
+        """No other run in the cluster's life has this id. A step and its undo share it."""
+        if self.step_id is None:
+            raise RuntimeError("a query belongs to no run")
+        return self.step_id.rpartition("/")[0]
+
+    async def get(self, row: Row[T]) -> T | None:
+        """Reads a row, or gives `None` if there is none."""
+        self._check(row)
+        name = row.name, row.row
+        found = self._written.get(name)
+        if found is None:
+            found = self._read.get(name)
+        if found is None:
+            found = self._hints.left.get(name)
+            if found is None and row.row is None:
+                found = self._hints.rows.get(row.name)
+            if found is None:
+                found = await self._ask("get", *name)
+            else:
+                self._uses.append(("get", *name))
+            self._read[name] = found
+        return self._decode(f"a row of `{row.name}`", row.codec, found[0]) if found else None
+
+    def set(self, row: Row[T], value: T) -> None:
+        """Writes a copy of the value."""
+        self._check(row)
+        written = row.codec.write(value, 0)
+        self._written[row.name, row.row] = [written]
+        self._uses.append(("set", row.name, row.row, written))
+
+    def delete(self, row: Row[Any]) -> None:
+        """Removes a row, if there is one."""
+        self._check(row)
+        self._written[row.name, row.row] = []
+        self._uses.append(("delete", row.name, row.row))
+
+    async def take(self, counter: Counter, amount: int = 1, *, of: int) -> bool:
+        """Adds `amount` to what is in use, unless that would pass the limit `of`."""
+        self._check(counter)
+        use = "take", counter.name, counter.row, _within(amount, _LARGEST_AMOUNT), _within(of, _LARGEST_AMOUNT)
+        total = self._total(counter)
+        if total is None:
+            return bool(await self._ask(*use))
+        fits = total + amount <= of
+        if fits:
+            self._change(counter, amount)
+        self._uses.append((*use, fits))
+        return fits
+
+    def give_back(self, counter: Counter, amount: int = 1) -> None:
+        """Subtracts `amount` from what is in use, which may go below zero."""
+        self._check(counter)
+        self._uses.append(("give-back", counter.name, counter.row, _within(amount, _LARGEST_AMOUNT)))
+        self._change(counter, -amount)
+
+    async def used(self, counter: Counter) -> int:
+        """The exact amount in use. This depends on every unsaved take, so it suits queries best."""
+        self._check(counter)
+        total = self._total(counter)
+        if total is None:
+            return int(await self._ask("used", counter.name, counter.row))
+        self._uses.append(("used", counter.name, counter.row, total))
+        return total
+
+    async def take_any(self, pool: Pool, count: int = 1, *, of: int) -> list[int] | None:
+        """Takes `count` free items from 1 to `of`, all or none. They need not be the lowest."""
+        self._check(pool)
+        use = "take-any", pool.name, pool.row, _within(count, _LARGEST_ITEM), _within(of, _LARGEST_ITEM)
+        offer = self._offer(pool)
+        items = [item for item in offer if 1 <= item <= of][:count]
+        if len(items) < count:
+            return await self._ask(*use)  # type: ignore[no-any-return]
+        for item in items:
+            offer.remove(item)
+        self._uses.append((*use, tuple(items)))
+        return items
+
+    async def take_these(self, pool: Pool, items: Iterable[int]) -> bool:
+        """Takes exactly these items, all or none."""
+        self._check(pool)
+        wanted, offer = [_within(item, _LARGEST_ITEM) for item in items], self._offer(pool)
+        if len(frozenset(wanted).intersection(offer)) < len(wanted):
+            return bool(await self._ask("take-these", pool.name, pool.row, wanted))
+        for item in wanted:
+            offer.remove(item)
+        self._uses.append(("take-these", pool.name, pool.row, wanted, True))
+        return True
+
+    def put_back(self, pool: Pool, items: Iterable[int]) -> None:
+        """Frees those of the items that are taken."""
+        self._check(pool)
+        self._uses.append(("put-back", pool.name, pool.row, [_within(item, _LARGEST_ITEM) for item in items]))
+
+    async def taken(self, pool: Pool) -> int:
+        """How many items are taken. This depends on every unsaved take, so it suits queries best."""
+        self._check(pool)
+        return int(await self._ask("taken", pool.name, pool.row))
+
+    def _check(self, part: Row[Any] | _Stock) -> None:
+        if not self._is_open:
+            raise RuntimeError("this step is over, and its state cannot be used")
+        if part.service != self._service:
+            raise ValueError(f"`{part.name}` belongs to `{part.service}`, and this step to `{self._service}`")
+
+    def _total(self, counter: Counter) -> int | None:
+        hinted = self._hints.counters.get(counter.name) if counter.row is None else None
+        return None if hinted is None else hinted + self._changes.get(counter.name, 0)
+
+    def _change(self, counter: Counter, amount: int) -> None:
+        if counter.row is None:
+            self._changes[counter.name] = self._changes.get(counter.name, 0) + amount
+
+    def _offer(self, pool: Pool) -> list[int]:
+        return self._hints.pools.get(pool.name, []) if pool.row is None else []
+
+    def _decode(self, what: str, codec: Codec, value: Json) -> Any:
+        try:
+            return codec.read(value)
+        except BadValue as error:
+            why = shorten(f"cannot read {what}: {error}")
+            is_lossy = isinstance(error, LossyValue)
+            self._verdict = self._verdict or (("unfit", why) if is_lossy else ("failed", to_wire(defect(why))))
+            raise
+
+    def _ask(self, *question: Json) -> asyncio.Future[Json]:
+        self._send(self._id, ("read", self._uses, question))
+        self._uses = []
+        self._hints.clear()
+        if self._answers is None:
+            self._answers = deque()
+        self._answers.append(answer := asyncio.get_running_loop().create_future())
+        return answer
+
+    def _hear(self, value: Json) -> None:
+        if not self._answers:
+            raise ValueError("a value came that no read had asked for")
+        if not (answer := self._answers.popleft()).done():
+            answer.set_result(value)
+
+    def _close(self) -> None:
+        self._is_open = False
+        for answer in self._answers or ():
+            answer.cancel()
+
+    def _leave(self, *, keeps_writes: bool) -> None:
+        """Hands what this step knows to the next of its line."""
+        hints = self._hints
+        hints.left.update(self._read)
+        if keeps_writes:
+            hints.left.update(self._written)
+            for name in self._changes.keys() & hints.counters.keys():
+                hints.counters[name] += self._changes[name]

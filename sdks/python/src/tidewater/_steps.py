@@ -1,0 +1,84 @@
+"""Runs handlers. A single step is a line of one."""
+
+from __future__ import annotations
+
+import asyncio
+from collections import deque
+from typing import TYPE_CHECKING
+
+from ._failure import defect, failure_in, report, shorten, to_wire
+from ._state import Hints, State
+from ._values import BadValue, Json
+
+if TYPE_CHECKING:
+    from ._connection import Connection
+
+
+class Line:
+    """One key's steps, each `[id, name, step, input]` and perhaps an answer. One task runs them in order."""
+
+    __slots__ = ("_connection", "_hints", "_key", "_state", "_steps", "_task")
+
+    def __init__(self, connection: Connection, key: str, hints: Json, steps: list[Json]) -> None:
+        self._connection, self._key, self._hints, self._steps = connection, key, Hints(hints), deque(steps)
+        self._state: State | None = None
+        self._task: asyncio.Task[None] | None = connection.loop.create_task(self._run())
+
+    def hear(self, id: int, value: Json) -> None:
+        if self._state is None or self._state._id != id:
+            raise ValueError("a value came for a step that has not begun")
+        self._state._hear(value)
+
+    def stop(self, id: int) -> None:
+        if self._state is None or self._state._id != id:
+            self._steps = deque(step for step in self._steps if step[0] != id)
+            return
+        self._state._close()
+        self._state = None
+        if self._task:
+            self._task.cancel()
+        # The rest get a new task, since the handler may ignore its cancellation.
+        self._task = self._connection.loop.create_task(self._run())
+
+    async def _run(self) -> None:
+        connection = self._connection
+        while self._steps:
+            id, name, step, input, *answer = self._steps.popleft()
+            definition = connection.worker._definitions.get(name)
+            if not definition or not definition.code or definition.section != ("effects" if answer else "handlers"):
+                connection.finish(id, ("unfit", f"this worker has no {'record' if answer else 'handler'} `{name}`"))
+                continue
+            declared, code = definition.declared, definition.code
+            state = self._state = State(connection.send, id, declared.service, self._key, step, self._hints)
+            try:
+                if code.arity == 1:
+                    output = await code.function(state)
+                elif definition.answer:
+                    input = state._decode(f"the input of `{name}`", declared._input, input)
+                    recorded = state._decode(f"the answer of `{name}`", definition.answer, answer[0])
+                    output = await code.function(state, input, recorded)
+                else:
+                    output = await code.function(state, state._decode(f"the input of `{name}`", declared._input, input))
+                reply: Json = "done", declared._output.write(output, 0)
+            except (Exception, BaseExceptionGroup, SystemExit, asyncio.CancelledError) as error:
+                if not state._is_open:
+                    return
+                reply = state._verdict or _reply_to(error, name, definition.settings.get("reads_outside", False))
+            if not state._is_open:
+                return
+            kind, outcome = state._verdict or reply
+            state._close()
+            self._state = None
+            if self._steps:
+                state._leave(keeps_writes=kind == "done" or (kind == "failed" and "keep_writes" in outcome))
+            connection.finish(id, (kind, state._uses, outcome) if kind in ("done", "failed") else (kind, outcome))
+        self._task = None
+
+
+def _reply_to(error: BaseException, name: str, reads_outside: bool) -> Json:
+    if failure := failure_in(error):
+        return "failed", to_wire(failure)
+    if isinstance(error, BadValue):
+        return "failed", to_wire(defect(shorten(f"`{name}` cannot write a value: {error}")))
+    why = report(name, error)
+    return ("again", why) if reads_outside else ("failed", to_wire(defect(why)))

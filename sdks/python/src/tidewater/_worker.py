@@ -1,0 +1,250 @@
+"""A worker: keeps a connection to a seed and to each endpoint, and holds what those connections share."""
+
+import asyncio
+import contextlib
+import hashlib
+import importlib.metadata
+import inspect
+import itertools
+import os
+import random
+import secrets
+import signal
+from collections import OrderedDict
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from ._cluster import Where, find, host_and_port
+from ._connection import Connection
+from ._failure import log
+from ._run import Run
+from ._service import Definition, Service
+from ._values import Json, dumps
+
+_FIRST_PAUSE, _LONGEST_PAUSE, _DIAL_SECONDS = 0.02, 1.0, 2.0
+
+
+class Refused(Exception):
+    """The cluster will never take this worker, as for a wrong token."""
+
+
+@dataclass(slots=True)
+class _Alone:
+    connection: Connection
+    id: int
+    request: Json
+    has_begun: bool = False
+
+
+def _build_of(definitions: Iterable[Definition], services: Json) -> str:
+    """A digest of the manifest, and of the files that hold its functions."""
+    codes = [code for it in definitions for code in (it.code, it.call, it.resolve) if code]
+    files = {getattr(inspect.getmodule(code.function), "__file__", None) for code in codes}
+    digest = hashlib.sha256(dumps(services).encode())
+    for content in sorted(Path(file).read_bytes() for file in files if file and Path(file).is_file()):
+        digest.update(content)
+    return digest.hexdigest()[:12]
+
+
+class Worker:
+    """Serves services to a cluster, on the caller's event loop. `serve` is the short way to run one.
+
+    `window` is how many requests one connection may have open. `cached_runs` is how many suspended workflows are kept:
+    any other is replayed when it is next needed. `grace` is how many seconds `stop` waits for open work.
+    """
+
+    def __init__(
+        self,
+        *services: Service,
+        cluster: Where = None,
+        build: str | None = None,
+        machine: str | None = None,
+        window: int = 256,
+        cached_runs: int = 10_000,
+        grace: float = 30,
+    ) -> None:
+        if not services or len({service.name for service in services}) < len(services):
+            raise ValueError("a worker needs one or more services, with different names")
+        if window < 1 or cached_runs < 0:
+            raise ValueError("`window` must be at least 1, and `cached_runs` at least 0")
+        self._definitions = {name: it for service in services for name, it in service._definitions.items()}
+        described = {service.name: service._describe() for service in services}
+        build = build or os.environ.get("TIDEWATER_BUILD") or _build_of(self._definitions.values(), described)
+        self._manifest = {"build": build, "services": described}
+
+        self._cluster = find(cluster)
+        if not self._cluster.worker_addresses:
+            raise ValueError("this cluster lists no `worker_addresses`: its server does not accept workers")
+        for address in self._cluster.worker_addresses:
+            host_and_port(address)
+        self._tls = self._cluster._tls()
+        self._hello = {
+            "token": self._cluster.worker_token,
+            "sdk": f"python/{importlib.metadata.version('tidewater')}",
+            "worker": secrets.token_hex(8),
+            "machine": machine or os.environ.get("TIDEWATER_MACHINE"),
+            "window": {"requests": window, "bytes": 16 << 20},
+        }
+        self._cached_runs, self._grace = cached_runs, grace
+        self._buffer = memoryview(bytearray(256 << 10))
+        self._connections: set[Connection] = set()
+        self._endpoints: dict[str, str] = {}
+        self._dialers: dict[str | None, asyncio.Task[None]] = {}
+        self._runs: OrderedDict[tuple[Connection, int], Run] = OrderedDict()
+        self._calls: set[asyncio.Task[None]] = set()
+        self._alone: _Alone | None = None
+        self._stopping = asyncio.Event()
+        self._refusal: str | None = None
+
+    async def run(self) -> None:
+        """Serves until `stop` has been called and the open work is done. Raises `Refused` if the cluster says so."""
+        self._dialers[None] = asyncio.create_task(self._dial(None))
+        try:
+            await self._stopping.wait()
+            for dialer in self._dialers.values():
+                dialer.cancel()
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(self._grace):
+                    await self._drain()
+        finally:
+            self._stopping.set()
+            connections = list(self._connections)
+            for task in [*self._dialers.values(), *self._calls]:
+                task.cancel()
+            for connection in connections:
+                connection.close()
+            for connection in connections:
+                await connection.closed.wait()
+        if self._refusal is not None:
+            raise Refused(self._refusal)
+
+    def stop(self) -> None:
+        """Asks the nodes for no more work. Call it on the worker's own loop."""
+        self._stopping.set()
+
+    @property
+    def _is_stopping(self) -> bool:
+        return self._stopping.is_set()
+
+    async def _drain(self) -> None:
+        for connection in list(self._connections):
+            if connection.is_welcome:
+                connection.send(0, ("drain",))
+            else:
+                connection.close()
+        while self._connections:
+            await next(iter(self._connections)).closed.wait()
+        if self._calls:
+            await asyncio.wait(self._calls)
+
+    async def _dial(self, endpoint: str | None) -> None:
+        """Keeps one connection open: to an endpoint while that is listed, or to any node as the seed."""
+        loop, pause, complaint = asyncio.get_running_loop(), _FIRST_PAUSE, None
+        for turn in itertools.count():
+            if endpoint is None:
+                known = list(dict.fromkeys([*self._cluster.worker_addresses, *self._endpoints.values()]))
+                address = known[turn % len(known)]
+            elif endpoint in self._endpoints:
+                address = self._endpoints[endpoint]
+            else:
+                del self._dialers[endpoint]
+                return
+            host, port = host_and_port(address)
+            tls = self._tls if self._cluster._needs_tls(host) else None
+            try:
+                async with asyncio.timeout(_DIAL_SECONDS):
+                    _, connection = await loop.create_connection(
+                        lambda: Connection(self, endpoint), host, port, ssl=tls
+                    )
+            except (OSError, UnicodeError) as error:
+                if complaint is not type(error):
+                    log.warning("cannot reach the node at %s, and will keep trying: %r", address, error)
+                complaint = type(error)
+            else:
+                opened = loop.time()
+                await connection.closed.wait()
+                if connection.is_welcome and loop.time() - opened > _LONGEST_PAUSE:
+                    pause, complaint = _FIRST_PAUSE, None
+            await asyncio.sleep(pause * random.uniform(0.5, 1))
+            pause = min(2 * pause, _LONGEST_PAUSE)
+
+    def _set_endpoints(self, endpoints: dict[str, str]) -> None:
+        for address in endpoints.values():
+            host_and_port(address)
+        self._endpoints = endpoints
+        if not self._is_stopping:
+            for name in endpoints.keys() - self._dialers.keys():
+                self._dialers[name] = asyncio.create_task(self._dial(name))
+
+    def _hear_refusal(self, why: str, *, is_final: bool) -> None:
+        log.warning("a node refused this worker: %s", why)
+        if is_final:
+            self._refusal = why
+            self.stop()
+
+    def _lose(self, connection: Connection) -> None:
+        self._connections.discard(connection)
+        for owner, id in [key for key in self._runs if key[0] is connection]:
+            self._forget(owner, id)
+        if self._alone and self._alone.connection is connection and not self._alone.has_begun:
+            self._alone = None
+        self._move_alone()
+
+    def _keep(self, connection: Connection, id: int) -> None:
+        self._runs.move_to_end((connection, id))
+        if len(self._runs) > self._cached_runs:
+            self._runs.popitem(last=False)[1].close()
+
+    def _forget(self, connection: Connection, id: int) -> None:
+        if run := self._runs.pop((connection, id), None):
+            run.close()
+
+    def _queue_alone(self, connection: Connection, id: int, request: Json) -> None:
+        self._alone = _Alone(connection, id, request)
+        self._move_alone()
+
+    def _waits_alone(self, connection: Connection, id: int) -> bool:
+        alone = self._alone
+        return alone is not None and (alone.connection, alone.id, alone.has_begun) == (connection, id, False)
+
+    def _move_alone(self) -> None:
+        """Begins the request that must run alone once no other is open, and ends its turn once it is over."""
+        alone = self._alone
+        if alone is None:
+            return
+        if alone.id not in alone.connection.open:
+            self._alone = None
+        elif not alone.has_begun and not self._calls and sum(len(it.open) for it in self._connections) == 1:
+            alone.has_begun = True
+            alone.connection.send(alone.id, ("begun",))
+            alone.connection.flush()
+            # This may be called from a handler's task, inside which a workflow's loop cannot run.
+            alone.connection.loop.call_soon(self._begin_alone, alone)
+
+    def _begin_alone(self, alone: _Alone) -> None:
+        try:
+            alone.connection.begin(alone.id, alone.request)
+        except Exception as error:
+            log.warning("closing a connection on which a node sent a malformed request: %r", error)
+            alone.connection.close()
+            self._move_alone()
+
+
+def serve(*services: Service, **options: Any) -> None:
+    """Runs a `Worker`, which takes the same options, until SIGTERM or SIGINT. A second signal stops it at once."""
+
+    async def main() -> None:
+        worker, loop = Worker(*services, **options), asyncio.get_running_loop()
+
+        def stop() -> None:
+            worker.stop()
+            for number in signal.SIGTERM, signal.SIGINT:
+                loop.remove_signal_handler(number)
+
+        for number in signal.SIGTERM, signal.SIGINT:
+            loop.add_signal_handler(number, stop)
+        await worker.run()
+
+    asyncio.run(main())

@@ -1,0 +1,73 @@
+/** Makes one attempt of an effect's `call` or `resolve`. */
+
+import type { Connection } from "./connection.js";
+import { Abandoned, defect, Failure, type Logger, messageOf, report, shorten, toWire } from "./failure.js";
+import type { Json } from "./json.js";
+import { LossyValue, read, write } from "./schema.js";
+import type { Definition } from "./service.js";
+
+export type WireCall = [
+  verb: "call" | "resolve",
+  name: string,
+  key: string,
+  input: Json,
+  timeLimitMs: number,
+  detail: string | boolean | null,
+];
+
+// A timer that is set for longer fires at once.
+export const LONGEST_TIMER_MS = 2 ** 31 - 1;
+
+export function attempt(connection: Connection, id: number, [verb, name, key, sent, limit, detail]: WireCall): void {
+  const { definitions, logger, calls } = connection.host;
+  const definition = definitions.get(name);
+  const kind = verb === "call" && detail !== null ? "idempotent" : "at-most-once";
+  if (definition?.settings.kind !== kind) {
+    connection.finish(id, ["unfit", `this worker has no ${kind} effect \`${name}\``]);
+    return;
+  }
+  let input: unknown;
+  try {
+    input = read(definition.input, sent);
+  } catch (error) {
+    const reply = verb === "resolve" || error instanceof LossyValue ? "unfit" : "not-called";
+    connection.finish(id, [reply, shorten(`cannot read the input of \`${name}\`: ${messageOf(error)}`)]);
+    return;
+  }
+  const aborter = new AbortController();
+  const end = (reply: unknown[]): void => {
+    clearTimeout(timer);
+    if (calls.delete(giveUp)) connection.finish(id, reply);
+  };
+  // The reply does not wait for the code, which may ignore the abort.
+  const giveUp = (why: string): void => {
+    end(["unclear", why]);
+    aborter.abort(new Abandoned(why));
+  };
+  const late = `\`${name}\` passed its time limit of ${limit} ms`;
+  const timer = setTimeout(giveUp, Math.min(limit, LONGEST_TIMER_MS), late);
+  calls.add(giveUp);
+  const call = {
+    key,
+    [verb === "call" ? "idempotencyKey" : "afterRestore"]: detail ?? undefined,
+    // Making a signal costs more than the rest of a call, so one is made only for code that uses it.
+    get signal() {
+      return aborter.signal;
+    },
+  };
+  void replyOf(definition, () => definition[verb]?.(input, call), logger).then(end);
+}
+
+async function replyOf({ name, answer }: Definition, code: () => unknown, logger: Logger): Promise<unknown[]> {
+  let value: unknown;
+  try {
+    value = await code();
+  } catch (error) {
+    return error instanceof Failure ? ["failed", [], toWire(error)] : ["unclear", report(logger, name, error)];
+  }
+  try {
+    return ["answer", write(answer, value)];
+  } catch (error) {
+    return ["failed", [], defect(`cannot write the answer of \`${name}\`: ${messageOf(error)}`)];
+  }
+}

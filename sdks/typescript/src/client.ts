@@ -1,0 +1,356 @@
+/** A client of the HTTP API. Every request is safe to repeat, so one that gets no answer goes to the next ingress. */
+
+import { randomUUID } from "node:crypto";
+import http from "node:http";
+import https from "node:https";
+import { text } from "node:stream/consumers";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { LONGEST_TIMER_MS } from "./calls.js";
+import { type Cluster, find, tlsOptions } from "./cluster.js";
+import { type Logger, messageOf } from "./failure.js";
+import { checkedText, type Json, parse, stringify } from "./json.js";
+import { validate, write } from "./schema.js";
+import { positive, type Signal, type Step, type Workflow } from "./service.js";
+
+// An ingress answers within about ten seconds, even for a workflow that goes on.
+const LONGEST_ANSWER_MS = 15_000;
+
+/** `ended` means that the run is over. An earlier try of the same request may have reached it. */
+export type Delivery = "durable" | "ended";
+
+interface Ending {
+  /** Signals that were acknowledged, and that the run ended without taking. */
+  unreadSignals: { name: string; id: string }[];
+  /** What the run has left for someone to mend, such as an undo that failed. */
+  leftovers: string | undefined;
+  rollbacks: number;
+}
+
+export interface Unsuccessful extends Ending {
+  state: "failed" | "cancelled";
+  reason: string;
+  /** Some of its work may stand, so do not just do it again under another id. */
+  inDoubt: boolean;
+}
+
+/** Where a run stands. */
+export type Status<Out> = { state: "running" } | (Ending & { state: "succeeded"; output: Out }) | Unsuccessful;
+
+export interface ClientOptions {
+  /** An ingress that is quiet for so long is asked whether it is alive, and has as long again to say. By default 1,000. */
+  silenceMs?: number;
+  /** A request that no ingress answers for so long throws `Unavailable`. By default 30,000. */
+  patienceMs?: number;
+  logger?: Logger;
+}
+
+export interface RunOptions {
+  /** The run's id, which the caller chooses. */
+  id: string;
+  /** Stops the waiting, and not the run. */
+  signal?: AbortSignal | undefined;
+}
+
+/** A request did not succeed. */
+export class ClientError extends Error {}
+
+/** No ingress answered in time. The outcome is not known, and the same request may be sent again. */
+export class Unavailable extends ClientError {
+  override name = "Unavailable";
+}
+
+/** The cluster refused the request. After a 4xx nothing has changed. */
+export class Rejected extends ClientError {
+  override name = "Rejected";
+
+  constructor(
+    readonly status: number,
+    readonly detail: string,
+  ) {
+    super(`${status}: ${detail}`);
+  }
+}
+
+/** No run has this id, or the name is not exposed. */
+export class NotFound extends Rejected {
+  override name = "NotFound";
+}
+
+/** This id was used with another value. */
+export class Conflict extends Rejected {
+  override name = "Conflict";
+}
+
+/** The run failed or was cancelled. */
+export class RunFailed extends ClientError {
+  override name = "RunFailed";
+  readonly reason: string;
+  readonly inDoubt: boolean;
+
+  constructor(readonly status: Unsuccessful) {
+    super(`${status.reason}${status.inDoubt ? " (in doubt)" : ""}`);
+    this.reason = status.reason;
+    this.inDoubt = status.inDoubt;
+  }
+}
+
+interface Ingress {
+  url: URL;
+  agent: http.Agent;
+  heardAt: number;
+  probe: Promise<unknown> | undefined;
+}
+
+interface Request {
+  method: string;
+  path: string;
+  body?: string;
+}
+
+interface Response {
+  status: number;
+  retryAfter: string | undefined;
+  body: string;
+}
+
+interface WireStatus {
+  status: Status<unknown>["state"];
+  output: Json;
+  reason?: string;
+  in_doubt?: boolean;
+  unread_signals?: Ending["unreadSignals"];
+  leftovers?: string;
+  rollbacks: number;
+}
+
+function segment(name: string): string {
+  if (checkedText(name) === "") throw new TypeError("an id or a key cannot be empty");
+  // A proxy would take a segment of dots as a step up the path.
+  return encodeURIComponent(name).replaceAll(".", "%2E");
+}
+
+function pathOf(workflow: Workflow<never, unknown>, id: string): string {
+  return `/v1/workflows/${workflow.name}/${segment(id)}`;
+}
+
+function statusOf<Out>(workflow: Workflow<never, Out>, answer: unknown): Status<Out> {
+  const { status: state, output, reason, in_doubt, unread_signals, leftovers, rollbacks } = answer as WireStatus;
+  if (state === "running") return { state };
+  const ending = { unreadSignals: unread_signals ?? [], leftovers, rollbacks };
+  // A client writes nothing back, so its schema may leave out fields.
+  if (state === "succeeded") return { state, output: validate(workflow.output, output), ...ending };
+  return { state, reason: reason ?? state, inDoubt: in_doubt ?? false, ...ending };
+}
+
+function rejection({ status, body }: Response): Rejected {
+  let detail = http.STATUS_CODES[status] ?? "";
+  try {
+    detail = (JSON.parse(body) as { detail?: string }).detail ?? detail;
+  } catch {
+    // A proxy's error page is not JSON.
+  }
+  return new (status === 404 ? NotFound : status === 409 ? Conflict : Rejected)(status, detail);
+}
+
+/** Calls `work` with a signal that is aborted with `outer`, at the time limit, or by `abort`. */
+async function within<T>(
+  milliseconds: number,
+  outer: AbortSignal | undefined,
+  work: (signal: AbortSignal, abort: (reason: unknown) => void) => Promise<T>,
+): Promise<T> {
+  outer?.throwIfAborted();
+  const aborter = new AbortController();
+  const abort = aborter.abort.bind(aborter);
+  const follow = (): void => {
+    abort(outer?.reason);
+  };
+  const timer = setTimeout(() => {
+    abort(new Error(`no answer in ${milliseconds} ms`));
+  }, milliseconds);
+  outer?.addEventListener("abort", follow);
+  try {
+    return await work(aborter.signal, abort);
+  } catch (error) {
+    throw aborter.signal.aborted ? aborter.signal.reason : error;
+  } finally {
+    clearTimeout(timer);
+    outer?.removeEventListener("abort", follow);
+  }
+}
+
+/** Starts, signals and reads workflows. */
+export class Client {
+  readonly #ingress: Ingress[];
+  readonly #headers: http.OutgoingHttpHeaders;
+  readonly #silenceMs: number;
+  readonly #patienceMs: number;
+  readonly #logger: Logger;
+
+  /** `cluster` may be the path that `loadCluster` takes. By default it is the path in `TIDEWATER_CLUSTER`. */
+  constructor(cluster?: Cluster | string, options: ClientOptions = {}) {
+    const found = find(cluster);
+    if (!found.ingress?.length || !found.ingress.every((url) => /^https?:\/\//.test(url))) {
+      throw new TypeError("a client needs one or more ingress URLs, which begin with http:// or https://");
+    }
+    if (!found.token || !/^[!-~]+$/.test(found.token)) {
+      throw new TypeError("the token is empty, or has a space, a line break or another character that no token has");
+    }
+    const plain = new http.Agent({ keepAlive: true });
+    const secure = new https.Agent({ keepAlive: true, ...tlsOptions(found) });
+    this.#ingress = found.ingress.map((url) => {
+      return { url: new URL(url), agent: url.startsWith("https") ? secure : plain, heardAt: -1, probe: undefined };
+    });
+    this.#headers = { authorization: `Bearer ${found.token}`, "content-type": "application/json" };
+    this.#silenceMs = positive("silenceMs", options.silenceMs, LONGEST_TIMER_MS) ?? 1000;
+    this.#patienceMs = positive("patienceMs", options.patienceMs, LONGEST_TIMER_MS) ?? 30_000;
+    this.#logger = options.logger ?? console;
+  }
+
+  /** Closes its connections. Idle ones do not keep the process alive, so a short program need not. */
+  close(): void {
+    for (const { agent } of this.#ingress) agent.destroy();
+  }
+
+  /** Starts a run, or joins the one with this id and input, and gives its output. Throws `RunFailed`. */
+  async run<In, Out>(workflow: Workflow<In, Out>, input: NoInfer<In>, options: RunOptions): Promise<Out> {
+    return this.#output(workflow, await this.#put(workflow, input, "", options), options);
+  }
+
+  /** Like `run`, but returns once the start is durable. */
+  start<In, Out>(workflow: Workflow<In, Out>, input: NoInfer<In>, options: RunOptions): Promise<Status<Out>> {
+    return this.#put(workflow, input, "?wait=false", options);
+  }
+
+  /** Where a run stands now. */
+  status<Out>(workflow: Workflow<never, Out>, options: RunOptions): Promise<Status<Out>> {
+    return this.#get(workflow, "", options);
+  }
+
+  /** Waits for a run that has been started, however long it takes, and gives its output. Throws `RunFailed`. */
+  result<Out>(workflow: Workflow<never, Out>, options: RunOptions): Promise<Out> {
+    return this.#output(workflow, { state: "running" }, options);
+  }
+
+  /** A run takes one signal for each `signalId`. Pass your own if you may send this one again. */
+  async signal<T>(
+    workflow: Workflow<never, unknown>,
+    { name, schema }: Signal<T>,
+    value: NoInfer<T>,
+    { id, signal, signalId = randomUUID() }: RunOptions & { signalId?: string },
+  ): Promise<Delivery> {
+    const path = `${pathOf(workflow, id)}/signals/${name}/${segment(signalId)}`;
+    const receipt = await this.#request({ method: "PUT", path, body: stringify(write(schema, value)) }, signal);
+    return (receipt as { delivery: Delivery }).delivery;
+  }
+
+  /** Asks a run to stop and undo its steps. */
+  async cancel(workflow: Workflow<never, unknown>, { id, signal }: RunOptions): Promise<Delivery> {
+    const receipt = await this.#request({ method: "POST", path: `${pathOf(workflow, id)}/cancel` }, signal);
+    return (receipt as { delivery: Delivery }).delivery;
+  }
+
+  /** Runs a handler as a durable, fresh read. */
+  async query<Out>(handler: Step<never, Out>, { key, signal }: { key: string; signal?: AbortSignal }): Promise<Out> {
+    const path = `/v1/queries/${handler.name}/${segment(key)}`;
+    return validate(handler.output, await this.#request({ method: "GET", path }, signal));
+  }
+
+  async #put<Out>(
+    workflow: Workflow<never, Out>,
+    input: unknown,
+    query: string,
+    { id, signal }: RunOptions,
+  ): Promise<Status<Out>> {
+    const body = stringify(write(workflow.input, input));
+    return statusOf(workflow, await this.#request({ method: "PUT", path: pathOf(workflow, id) + query, body }, signal));
+  }
+
+  async #get<Out>(workflow: Workflow<never, Out>, query: string, { id, signal }: RunOptions): Promise<Status<Out>> {
+    return statusOf(workflow, await this.#request({ method: "GET", path: pathOf(workflow, id) + query }, signal));
+  }
+
+  async #output<Out>(workflow: Workflow<never, Out>, status: Status<Out>, options: RunOptions): Promise<Out> {
+    while (status.state === "running") status = await this.#get(workflow, "?wait=true", options);
+    if (status.state !== "succeeded") throw new RunFailed(status);
+    if (status.leftovers !== undefined || status.unreadSignals.length) {
+      const left = status.leftovers ?? `the unread signals ${JSON.stringify(status.unreadSignals)}`;
+      this.#logger.warn(`\`${workflow.name}\` "${options.id}" has succeeded, and left behind: ${left}`);
+    }
+    return status.output;
+  }
+
+  async #request(request: Request, outer: AbortSignal | undefined): Promise<Json> {
+    let cause = "no answer";
+    const ask = async (signal: AbortSignal): Promise<Response> => {
+      for (let tries = 1; ; tries++) {
+        const [ingress] = this.#ingress as [Ingress];
+        let pause = tries % this.#ingress.length === 0 ? 250 : 0;
+        try {
+          const response = await this.#try(ingress, request, signal);
+          if (![502, 503, 504].includes(response.status)) return response;
+          cause = `${ingress.url.origin}: ${rejection(response).message}`;
+          if (/^\d{1,6}$/.test(response.retryAfter ?? "")) pause = 1000 * Number(response.retryAfter);
+        } catch (error) {
+          signal.throwIfAborted();
+          cause = `${ingress.url.origin}: ${messageOf(error)}`;
+        }
+        // Another request may have moved on already.
+        if (this.#ingress[0] === ingress) this.#ingress.push(...this.#ingress.splice(0, 1));
+        await sleep(pause * (1 + Math.random() / 4), undefined, { signal });
+      }
+    };
+    const response = await within(this.#patienceMs, outer, ask).catch(() => {
+      outer?.throwIfAborted();
+      throw new Unavailable(
+        `the outcome is not known, and the same request may be sent again. The last try met ${cause}`,
+      );
+    });
+    if (response.status >= 300) throw rejection(response);
+    return parse(response.body);
+  }
+
+  /** Aborting closes the connection, so that the ingress stops acting on a try that has been given up. */
+  #try(ingress: Ingress, request: Request, outer: AbortSignal): Promise<Response> {
+    return within(LONGEST_ANSWER_MS, outer, async (signal, abort) => {
+      const watch = setInterval(() => {
+        const since = performance.now() - this.#silenceMs;
+        if (ingress.heardAt >= since) return;
+        void this.#probe(ingress).then(() => {
+          if (ingress.heardAt < since) abort(new Error("the ingress is silent"));
+        });
+      }, this.#silenceMs);
+      try {
+        return await this.#exchange(ingress, request, signal);
+      } finally {
+        clearInterval(watch);
+      }
+    });
+  }
+
+  #probe(ingress: Ingress): Promise<unknown> {
+    const request = { method: "GET", path: "/healthz" };
+    ingress.probe ??= within(this.#silenceMs, undefined, (signal) => this.#exchange(ingress, request, signal))
+      .catch(() => undefined)
+      .finally(() => (ingress.probe = undefined));
+    return ingress.probe;
+  }
+
+  async #exchange(ingress: Ingress, { method, path, body }: Request, signal: AbortSignal): Promise<Response> {
+    const { url, agent } = ingress;
+    const options = { method, path: url.pathname.replace(/\/$/, "") + path, headers: this.#headers, agent };
+    const sending = (url.protocol === "https:" ? https : http).request(url, options);
+    const abort = (): void => void sending.destroy(new Error("aborted"));
+    signal.addEventListener("abort", abort);
+    try {
+      const response = await new Promise<http.IncomingMessage>((resolve, reject) => {
+        sending.on("response", resolve).on("error", reject).end(body);
+      });
+      const answer = await text(response);
+      ingress.heardAt = performance.now();
+      return { status: response.statusCode ?? 500, retryAfter: response.headers["retry-after"], body: answer };
+    } finally {
+      signal.removeEventListener("abort", abort);
+    }
+  }
+}

@@ -1,0 +1,71 @@
+/** Where a cluster is, and how to prove oneself to it. */
+
+import { readFileSync, statSync } from "node:fs";
+import { isIPv4 } from "node:net";
+import { join } from "node:path";
+import type { SecureContextOptions } from "node:tls";
+
+import { messageOf } from "./failure.js";
+
+/** A client needs `ingress` and `token`, and a worker needs `workerAddresses` and `workerToken`. */
+export interface Cluster {
+  /** URLs, such as `https://10.0.0.2:7100`. */
+  ingress?: readonly string[] | undefined;
+  token?: string | undefined;
+  /** Each is `host:port`. */
+  workerAddresses?: readonly string[] | undefined;
+  workerToken?: string | undefined;
+  /** The PEM file of the authority that signed the nodes' certificates. */
+  authority?: string | undefined;
+  /** Lets a worker send its token in the clear to an address that is not loopback. */
+  hasNoTls?: boolean | undefined;
+}
+
+interface Listed {
+  ingress: string[];
+  token: string;
+  client_token?: string;
+  worker_addresses?: string[];
+  worker_token?: string;
+  authority?: string | null;
+}
+
+/** Reads `cluster.json`, given that file or the folder of `up --dir`. */
+export function loadCluster(path: string): Cluster {
+  const file = statSync(path).isDirectory() ? join(path, "cluster.json") : path;
+  const text = new TextDecoder().decode(readFileSync(file));
+  try {
+    const listed = JSON.parse(text) as Listed;
+    return {
+      ingress: listed.ingress,
+      token: listed.client_token ?? listed.token,
+      workerAddresses: listed.worker_addresses,
+      workerToken: listed.worker_token,
+      authority: listed.authority ?? undefined,
+      hasNoTls: listed.ingress.length > 0 && listed.ingress.every((url) => url.startsWith("http://")),
+    };
+  } catch (cause) {
+    throw new Error(`${file} is not a cluster's \`cluster.json\`: ${messageOf(cause)}`, { cause });
+  }
+}
+
+/** With nothing named, the path is that in `TIDEWATER_CLUSTER`. */
+export function find(cluster: Cluster | string | undefined = process.env.TIDEWATER_CLUSTER): Cluster {
+  if (!cluster) throw new Error("no cluster is named. Pass its folder, or set TIDEWATER_CLUSTER");
+  return typeof cluster === "string" ? loadCluster(cluster) : cluster;
+}
+
+export function tlsOptions({ authority }: Cluster): SecureContextOptions {
+  return { minVersion: "TLSv1.3", ...(authority !== undefined && { ca: readFileSync(authority) }) };
+}
+
+export function needsTls({ authority, hasNoTls }: Cluster, host: string): boolean {
+  const isLoopback = isIPv4(host) ? host.startsWith("127.") : host === "::1" || host === "localhost";
+  return authority !== undefined || !(isLoopback || hasNoTls);
+}
+
+export function hostAndPort(address: string): { host: string; port: number } {
+  const [, host, port] = /^\[?([^/\]]+)\]?:(\d+)$/.exec(address) ?? [];
+  if (!host || !(Number(port) > 0 && Number(port) < 65536)) throw new TypeError(`"${address}" is not \`host:port\``);
+  return { host, port: Number(port) };
+}

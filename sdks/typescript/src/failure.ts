@@ -1,0 +1,101 @@
+/** How code refuses, and how refusals and exceptions are told to a node. */
+
+import { inspect } from "node:util";
+
+export type FailureKind = "terminal" | "retryable" | "defect" | "cancelled" | "over-limit" | "killed";
+
+export interface WireFailure {
+  kind: FailureKind;
+  reason: string;
+  in_doubt?: boolean;
+  keep_writes?: boolean;
+}
+
+/** `console` fits, and so do most logging libraries. */
+export interface Logger {
+  warn(message: string): void;
+  error(message: string): void;
+}
+
+export interface FailureOptions extends ErrorOptions {
+  /** A chain that has `retry` tries the step again. */
+  retryable?: boolean;
+  /** A handler's writes are logged although it fails, as for a declined card. */
+  keepWrites?: boolean;
+}
+
+/** A refusal by a handler, an effect or a workflow. It is remembered like any result, and stops a chain. */
+export class Failure extends Error {
+  override name = "Failure";
+  readonly kind: FailureKind;
+  readonly keepWrites: boolean;
+  /** Whether some of the work may have been done all the same. */
+  readonly inDoubt: boolean = false;
+
+  constructor(reason: string, options: FailureOptions = {}) {
+    super(reason, options);
+    this.kind = options.retryable ? "retryable" : "terminal";
+    this.keepWrites = options.keepWrites ?? false;
+  }
+
+  get reason(): string {
+    return this.message;
+  }
+}
+
+/** The workflow, or the child that it awaited, was cancelled. */
+export class Cancelled extends Failure {
+  override name = "Cancelled";
+}
+
+/** The timer of `flow.timeout` came first. */
+export class TimedOut extends Failure {
+  override name = "TimedOut";
+}
+
+/** The runtime has given up the step or the wait that this code belongs to. */
+export class Abandoned extends Error {
+  override name = "Abandoned";
+}
+
+export function shorten(reason: string): string {
+  return reason.slice(0, 4096).toWellFormed();
+}
+
+export function defect(reason: string): WireFailure {
+  return { kind: "defect", reason: shorten(reason) };
+}
+
+export function fromWire({ kind, reason, in_doubt: inDoubt = false }: WireFailure): Failure {
+  return Object.assign(new (kind === "cancelled" ? Cancelled : Failure)(reason), { kind, inDoubt });
+}
+
+export function toWire(failure: Failure): WireFailure {
+  const wire: WireFailure = { kind: failure.kind, reason: shorten(failure.reason) };
+  if (failure.inDoubt) wire.in_doubt = true;
+  if (failure.keepWrites) wire.keep_writes = true;
+  return wire;
+}
+
+/** `Promise.any` wraps its members' failures. The first stands for them all, unless one is another exception. */
+export function failureIn(error: unknown): Failure | undefined {
+  if (error instanceof AggregateError) {
+    const failures = error.errors.map(failureIn);
+    return failures.includes(undefined) ? undefined : failures[0];
+  }
+  return error instanceof Failure ? error : undefined;
+}
+
+export function messageOf(error: unknown): string {
+  return error instanceof Error ? error.message : inspect(error);
+}
+
+/** Logs an exception with its stack, and gives the line that the node shows. */
+export function report(logger: Logger, name: string, error: unknown): string {
+  try {
+    logger.error(`\`${name}\` threw ${inspect(error)}`);
+    return shorten(`\`${name}\` threw ${error instanceof Error ? `${error.name}: ` : ""}${messageOf(error)}`);
+  } catch {
+    return `\`${name}\` threw something that cannot be shown`;
+  }
+}

@@ -1,0 +1,379 @@
+/** What a workflow does its steps and its waiting through. */
+
+import { createHash } from "node:crypto";
+
+import {
+  Abandoned,
+  defect,
+  Failure,
+  failureIn,
+  fromWire,
+  type Logger,
+  messageOf,
+  report,
+  TimedOut,
+  toWire,
+} from "./failure.js";
+import { checkedText, type Json } from "./json.js";
+import { type Branch, branches, GIVE_UP, Run, type Task, taskOf } from "./run.js";
+import { LossyValue, read, type Schema, write } from "./schema.js";
+import { checkedName, type Definition, positive, type Signal, type Step, type Workflow } from "./service.js";
+
+const SHIELDED = 1;
+const ACCOUNTED_FOR = 2;
+
+/** How often a chain goes on from a step whose failure is retryable. Each pause doubles, less up to half. */
+export interface Retry {
+  /** By default 10, the first included. */
+  attempts?: number;
+  /** By default 100. */
+  firstPauseMs?: number;
+  /** By default 60,000. */
+  longestPauseMs?: number;
+}
+
+export interface StepOptions<First> {
+  /** Whose state the step uses. */
+  key: string;
+  /** Owed if the step succeeds. It runs on the same key, with the chain's first input. */
+  undo?: Step<First, unknown> | undefined;
+}
+
+export interface CallOptions<In> extends StepOptions<In> {
+  retry?: Retry | undefined;
+}
+
+/** A side of a race. Work of several waits goes in a function, so that the flow can tell which waits are its own. */
+export type Side<T> = Task<T> | (PromiseLike<T> & { run(): Task<T> }) | (() => PromiseLike<T>);
+
+type OutputOf<S> = S extends () => infer P ? Awaited<P> : Awaited<S>;
+
+/** The arguments between a step or workflow and its options: its input, which may be left out if it needs none. */
+type Input<In, Options> = undefined extends In ? [Options] | [In, Options] : [In, Options];
+
+/** What a flow shares with the handles that are made from it. */
+interface Shared {
+  run: Run;
+  id: string;
+  seed: string;
+  input: Schema<unknown> | undefined;
+  journaledPatches: string[];
+  patches?: Map<string, boolean>;
+  draws: number;
+  hasNamedUndo: boolean;
+  /** How often named undos were run. A chain from before one of those must not be sent after it. */
+  compensations: number;
+}
+
+function wholeMilliseconds(span: number): number {
+  if (typeof span !== "number" || Number.isNaN(span)) throw new RangeError(`${span} is not a number of milliseconds`);
+  return Math.min(Math.max(Math.ceil(span), 0), Number.MAX_SAFE_INTEGER);
+}
+
+function written(name: string, schema: Schema<unknown> | undefined, input: unknown): Json {
+  try {
+    return write(schema, input);
+  } catch (error) {
+    throw fromWire(defect(`cannot write the input of \`${name}\`: ${messageOf(error)}`));
+  }
+}
+
+function split<Options>(rest: [Options] | [unknown, Options]): [unknown, Options] {
+  return rest.length === 1 ? [null, rest[0]] : rest;
+}
+
+type Send = (input: Json, steps: unknown[], last: Step<never, unknown>) => Task<unknown>;
+
+/** Steps that each hand their result straight to the next. Await it to run them. A failure stops the rest. */
+export class Chain<First, Last> implements PromiseLike<Last> {
+  readonly #send: Send;
+  readonly #input: unknown;
+  readonly #steps: unknown[];
+  readonly #last: Step<never, unknown> | undefined;
+  #task: Task<Last> | undefined;
+
+  /** @internal */
+  constructor(send: Send, input: unknown, steps: unknown[], last?: Step<never, unknown>) {
+    this.#send = send;
+    this.#input = input;
+    this.#steps = steps;
+    this.#last = last;
+  }
+
+  /** Adds a step, whose input is the output of the one before. */
+  step<Next>(step: Step<Last, Next>, { key, undo }: StepOptions<NoInfer<First>>): Chain<First, Next> {
+    if (undo && undo.service !== step.service) {
+      throw new TypeError(`\`${undo.name}\` must be in the service of \`${step.name}\`, which it undoes`);
+    }
+    const input = this.#last ? this.#input : written(step.name, step.input, this.#input);
+    return new Chain(this.#send, input, [...this.#steps, [step.name, checkedText(key), undo?.name ?? null]], step);
+  }
+
+  /** Sends the chain now, unless it has been sent. Awaiting it does the same. */
+  run(): Task<Last> {
+    this.#task ??= (
+      this.#last ? this.#send(this.#input as Json, this.#steps, this.#last) : taskOf(Promise.resolve(this.#input))
+    ) as Task<Last>;
+    return this.#task;
+  }
+
+  then<A = Last, B = never>(
+    succeeded?: ((value: Last) => A | PromiseLike<A>) | null,
+    failed?: ((reason: unknown) => B | PromiseLike<B>) | null,
+  ): Promise<A | B> {
+    return this.run().then(succeeded, failed);
+  }
+}
+
+/**
+ * A workflow's handle on the runtime.
+ *
+ * A workflow is replayed from its journal. So it must await only what comes from here, and decide only by its input and
+ * those results.
+ */
+export class Flow {
+  readonly #shared: Shared;
+  readonly #run: Run;
+  readonly #flags: number;
+
+  /** @internal */
+  constructor(shared: Shared, flags: number) {
+    this.#shared = shared;
+    this.#run = shared.run;
+    this.#flags = flags;
+  }
+
+  /** The id that the workflow was started under. */
+  get id(): string {
+    return this.#shared.id;
+  }
+
+  /** Sends one step at once. */
+  call<In, Out>(step: Step<In, Out>, ...rest: NoInfer<Input<In, CallOptions<In>>>): Task<Out> {
+    const [input, options] = split<CallOptions<In>>(rest);
+    return this.chain(input as In, options)
+      .step(step, options)
+      .run();
+  }
+
+  /** Begins a chain of steps. It takes half the hops of calling each in turn, and one activation in all. */
+  chain<In>(input: In, { retry }: { retry?: Retry | undefined } = {}): Chain<In, In> {
+    const builtAt = this.#shared.compensations;
+    const policy = retry && {
+      attempts: positive("attempts", retry.attempts) ?? 10,
+      first_pause_ms: wholeMilliseconds(retry.firstPauseMs ?? 100),
+      longest_pause_ms: wholeMilliseconds(retry.longestPauseMs ?? 60_000),
+    };
+    const send: Send = (first, steps, last) =>
+      builtAt === this.#shared.compensations
+        ? this.#run.open("chain", [this.#flags, first, steps, policy ?? null], last.name, last.output)
+        : taskOf(Promise.reject(new Failure("not sent, since an undo that may be for it has already run")));
+    return new Chain(send, input, []);
+  }
+
+  /** Adds any step to the undos. Name it before the step that it undoes, which may then not have happened. */
+  undoWith<In>(step: Step<In, unknown>, input: NoInfer<In>, { key }: { key: string }): void {
+    try {
+      this.#run.command(["undo", step.name, checkedText(key), write(step.input, input)]);
+    } catch (error) {
+      // Failing the run would leave a step with no undo.
+      this.#run.pause(`cannot write the input of the undo \`${step.name}\`: ${messageOf(error)}`);
+      throw error;
+    }
+    this.#shared.hasNamedUndo = true;
+  }
+
+  /** Runs the undos that are owed, as a workflow that fails does by itself. Fails if any undo so far has. */
+  compensate(): Task<void> {
+    if (this.#shared.hasNamedUndo) this.#shared.compensations++;
+    this.#shared.hasNamedUndo = false;
+    return this.#run.open("compensate", [], "compensate");
+  }
+
+  /** Waits, through any number of restarts. */
+  sleep(milliseconds: number): Task<void> {
+    const until = wholeMilliseconds(this.#run.time + wholeMilliseconds(milliseconds));
+    return this.#run.open("sleep", [this.#flags, until], "sleep");
+  }
+
+  /** Waits until the wall clock shows this time. */
+  sleepUntil(time: Date): Task<void> {
+    return this.sleep(time.getTime() - this.#run.time);
+  }
+
+  /** Takes the oldest unread signal of this kind, waiting for one if need be. */
+  signal<T>(signal: Signal<T>): Task<T> {
+    return this.#run.open("signal", [this.#flags, signal.name], signal.name, signal.schema);
+  }
+
+  /** Starts a workflow, or joins the one with this id and input, and waits for its end. */
+  child<In, Out>(workflow: Workflow<In, Out>, ...rest: NoInfer<Input<In, { id: string }>>): Task<Out> {
+    return this.#run.open("child", this.#childDetails(workflow, split(rest)), workflow.name, workflow.output);
+  }
+
+  /** Like `child`, but waits only until the workflow has started, and never cancels it. */
+  spawn<In>(workflow: Workflow<In, unknown>, ...rest: NoInfer<Input<In, { id: string }>>): Task<void> {
+    return this.#run.open("spawn", this.#childDetails(workflow, split(rest)), workflow.name);
+  }
+
+  /**
+   * Like `Promise.race`, but gives up the losers. A timer is withdrawn, a wait for a signal takes none, and a child is
+   * cancelled. A chain finishes, and its own undos run. A function that loses is never resumed.
+   */
+  race<const Sides extends readonly [Side<unknown>, ...Side<unknown>[]]>(
+    ...sides: Sides
+  ): Task<OutputOf<Sides[number]>> {
+    if (!sides.every((side) => typeof side === "function" || side instanceof Chain || GIVE_UP in side)) {
+      throw new TypeError("a side of a race must come straight from the flow, or be a function");
+    }
+    const tasks = sides.map((side) => this.#begin(side));
+    let isDecided = false;
+    const giveUp = (isAwaitedElsewhere: boolean, winner?: Task<unknown>): void => {
+      isDecided = true;
+      for (const task of tasks) if (task !== winner) task[GIVE_UP](isAwaitedElsewhere);
+    };
+    let abandon: (error: Error) => void;
+    const first = new Promise((resolve, reject) => {
+      abandon = reject;
+      for (const task of tasks) {
+        const decide = (): void => {
+          if (isDecided) return;
+          giveUp(true, task);
+          resolve(task);
+        };
+        task.then(decide, decide);
+      }
+    });
+    const race = taskOf(first, (isAwaitedElsewhere) => {
+      if (isAwaitedElsewhere) abandon(new Abandoned("this race has lost another"));
+      giveUp(isAwaitedElsewhere);
+    });
+    return race as Task<OutputOf<Sides[number]>>;
+  }
+
+  /** Races the work against a timer, and throws `TimedOut` if that wins. */
+  timeout<T>(milliseconds: number, work: Side<T>): Task<T> {
+    // What the timer limits is cancelled with the run, so the timer need not be.
+    const timer = this.shielded().sleep(milliseconds);
+    const late = timer.then(() => Promise.reject(new TimedOut("timed out")));
+    return this.race(work, taskOf(late, timer[GIVE_UP]));
+  }
+
+  /** Ends this code, and starts the workflow afresh under the same id, with the signals that are unread. */
+  continueAs(input?: unknown): Promise<never> {
+    if (!this.#run.hasLost) this.#run.end(["continue-as", written(this.#run.name, this.#shared.input, input)]);
+    return new Promise(() => undefined);
+  }
+
+  /** The time at which the code was last woken. A replay sees the same. */
+  now(): Date {
+    return new Date(this.#run.time);
+  }
+
+  /** A number from 0 up to 1, which is the same in a replay. It is not fit for secrets. */
+  random(): number {
+    return Number(this.#draw().readBigUInt64BE() >> 11n) / 2 ** 53;
+  }
+
+  /** A random UUID, which is the same in a replay. */
+  uuid(): string {
+    const bytes = this.#draw();
+    bytes.writeUInt8((bytes.readUInt8(6) & 0x0f) | 0x40, 6);
+    bytes.writeUInt8((bytes.readUInt8(8) & 0x3f) | 0x80, 8);
+    return bytes.toString("hex", 0, 16).replace(/(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
+  }
+
+  /** Whether the run has been cancelled, so that waits and new steps throw `Cancelled`. */
+  get isCancelled(): boolean {
+    return this.#run.isCancelled;
+  }
+
+  /** A handle that takes no notice of the run's cancellation, for clean-up. */
+  shielded(): Flow {
+    return new Flow(this.#shared, this.#flags | SHIELDED);
+  }
+
+  /** A handle for steps whose doubt the code deals with itself. Any other doubt puts a failed run in doubt. */
+  accountedFor(): Flow {
+    return new Flow(this.#shared, this.#flags | ACCOUNTED_FOR);
+  }
+
+  /** Whether to take the new side of a change. It is false only for a run that got this far without it. */
+  patched(name: string): boolean {
+    return this.#patch(name, { mayBeNew: true, isRequired: true });
+  }
+
+  /** Stands where `patched` stood, to take a change back. It is true only for a run that took the new side. */
+  wasPatched(name: string): boolean {
+    return this.#patch(name, { mayBeNew: false, isRequired: false });
+  }
+
+  /** Stands where `patched` stood once the old side is gone, until the runs that met `patched` have ended. */
+  retirePatch(name: string): void {
+    this.#patch(name, { mayBeNew: true, isRequired: false });
+  }
+
+  #patch(name: string, { mayBeNew, isRequired }: { mayBeNew: boolean; isRequired: boolean }): boolean {
+    const patches = (this.#shared.patches ??= new Map<string, boolean>());
+    let answer = patches.get(checkedName(name));
+    if (answer === undefined) {
+      answer = this.#shared.journaledPatches.includes(name) || (mayBeNew && !this.#run.isReplaying);
+      patches.set(name, answer);
+      if (answer) this.#run.command(["patch", name, isRequired]);
+    }
+    return answer;
+  }
+
+  #draw(): Buffer {
+    this.#run.checkActive();
+    return createHash("sha256").update(`${this.#shared.seed}:${this.#shared.draws++}`).digest();
+  }
+
+  #childDetails(workflow: Workflow<never, unknown>, [input, { id }]: [unknown, { id: string }]): unknown[] {
+    return [this.#flags, workflow.name, checkedText(id), written(workflow.name, workflow.input, input)];
+  }
+
+  #begin(side: Side<unknown>): Task<unknown> {
+    if (typeof side !== "function") return GIVE_UP in side ? side : side.run();
+    const branch: Branch = { run: this.#run, parent: this.#run.branch, tasks: [], hasLost: false };
+    const work = branches.run(branch, async () => side());
+    return taskOf(work, () => {
+      branch.hasLost = true;
+      for (const task of branch.tasks) task[GIVE_UP](false);
+    });
+  }
+}
+
+export type Start = [id: string, seed: string, input: Json, patches: string[]];
+
+/** Makes a run whose code starts at its first activation. */
+export function begin(definition: Definition, [id, seed, sent, journaledPatches]: Start, logger: Logger): Run {
+  const { name, input, output, code } = definition;
+  const main = async (): Promise<void> => {
+    const shared = { run, id, seed, input, journaledPatches, draws: 0, hasNamedUndo: false, compensations: 0 };
+    let value: unknown;
+    try {
+      value = read(input, sent);
+    } catch (error) {
+      const why = `cannot read the input of \`${name}\`: ${messageOf(error)}`;
+      if (error instanceof LossyValue) run.pause(why);
+      else run.end(["fail", defect(why)]);
+      return;
+    }
+    try {
+      value = await code?.(new Flow(shared, 0), value);
+    } catch (error) {
+      const failure = failureIn(error);
+      if (failure) run.end(["fail", toWire(failure)]);
+      else if (!run.isOver) run.pause(report(logger, name, error));
+      return;
+    }
+    try {
+      run.end(["return", write(output, value)]);
+    } catch (error) {
+      run.end(["fail", defect(`cannot write the output of \`${name}\`: ${messageOf(error)}`)]);
+    }
+  };
+  const run = new Run(name, () => void main());
+  return run;
+}

@@ -1,0 +1,61 @@
+/** What a worker's connections share: its code, its suspended runs, and the turn of a request that must run alone. */
+
+import type { Connection } from "./connection.js";
+import type { Logger } from "./failure.js";
+import type { Json } from "./json.js";
+import type { Run } from "./run.js";
+import type { Definition } from "./service.js";
+
+interface Alone {
+  connection: Connection;
+  id: number;
+  request: Json[];
+  hasBegun: boolean;
+}
+
+export class Host {
+  readonly connections = new Set<Connection>();
+  /** For each open call, what gives it up. */
+  readonly calls = new Set<(why: string) => void>();
+  alone: Alone | undefined;
+  /** Called after each request's end and each connection's. */
+  onProgress: (() => void) | undefined;
+  /** With their connections and ids, least recently used first. */
+  readonly #runs = new Map<Run, [Connection, number]>();
+
+  constructor(
+    readonly definitions: ReadonlyMap<string, Definition>,
+    readonly logger: Logger,
+    readonly cachedRuns: number,
+  ) {}
+
+  keep(connection: Connection, id: number, run: Run): void {
+    connection.runs.set(id, run);
+    this.#runs.set(run, [connection, id]);
+    if (this.#runs.size <= this.cachedRuns) return;
+    const [oldest] = this.#runs.values();
+    if (oldest) this.take(...oldest);
+  }
+
+  /** A run that is taken and not kept again is forgotten. Its code is never resumed. */
+  take(connection: Connection, id: number): Run | undefined {
+    const run = connection.runs.get(id);
+    connection.runs.delete(id);
+    if (run) this.#runs.delete(run);
+    return run;
+  }
+
+  /** Begins the request that must run alone once no other is open, and ends its turn once it is over. */
+  progress(): void {
+    this.onProgress?.();
+    const alone = this.alone;
+    if (!alone) return;
+    if (!alone.connection.open.has(alone.id)) {
+      this.alone = undefined;
+    } else if (!alone.hasBegun && this.calls.size === 0) {
+      if ([...this.connections].reduce((sum, it) => sum + it.open.size, 0) > 1) return;
+      alone.hasBegun = true;
+      alone.connection.beginAlone(alone.id, alone.request);
+    }
+  }
+}

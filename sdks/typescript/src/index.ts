@@ -1,0 +1,27 @@
+/** Tidewater's SDK for TypeScript: services, workflows, a worker to serve them, and a client of the HTTP API. */
+
+export { Client, ClientError, Conflict, NotFound, Rejected, RunFailed, Unavailable } from "./client.js";
+export type { ClientOptions, Delivery, RunOptions, Status, Unsuccessful } from "./client.js";
+export { type Cluster, loadCluster } from "./cluster.js";
+export { Cancelled, Failure, TimedOut } from "./failure.js";
+export type { FailureKind, FailureOptions, Logger } from "./failure.js";
+export type { CallOptions, Chain, Flow, Retry, Side, StepOptions } from "./flow.js";
+export { BadValue, type Integer, type Json } from "./json.js";
+export type { Task } from "./run.js";
+export { retiring, type Schema } from "./schema.js";
+export { elsewhere, service, signal } from "./service.js";
+export type {
+  AtMostOnce,
+  Call,
+  Elsewhere,
+  HandlerOptions,
+  Idempotent,
+  Schemas,
+  Service,
+  Signal,
+  Step,
+  Workflow,
+  WorkflowOptions,
+} from "./service.js";
+export type { Counter, Pool, Row, State, Table } from "./state.js";
+export { Refused, serve, Worker, type WorkerOptions } from "./worker.js";

@@ -1,0 +1,129 @@
+/** JSON in which integers keep every digit, and a copy that refuses whatever JSON would change. */
+
+import { randomUUID } from "node:crypto";
+
+/** An integer is read as a `number` if that holds it exactly, and otherwise as a `bigint`. */
+export type Integer = number | bigint;
+
+export type Json = null | boolean | number | bigint | string | Json[] | { [key: string]: Json };
+
+const DEEPEST = 100;
+const TOO_LONG = 10n ** 399n;
+
+// No integer of fewer digits is rounded, so most frames take the engine's own parser and writer.
+const LONG_DIGITS = /\d{16}/;
+const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d+(\.\d+)?([eE][+-]?\d+)?/g;
+const MARK = randomUUID();
+
+/** A value does not fit its schema, or JSON would change it. */
+export class BadValue extends Error {
+  override name = "BadValue";
+  readonly #problem: string;
+  readonly #path: string[] = [];
+
+  constructor(problem: string) {
+    super(problem);
+    this.#problem = problem;
+  }
+
+  /** @internal */
+  at(field: PropertyKey): this {
+    this.#path.unshift(String(field));
+    this.message = `at \`${this.#path.join(".")}\`: ${this.#problem}`;
+    return this;
+  }
+}
+
+export function parse(text: string): Json {
+  if (!LONG_DIGITS.test(text)) return JSON.parse(text) as Json;
+  const marked = text.replace(STRING_OR_NUMBER, (token, fraction?: string, exponent?: string) =>
+    token.startsWith('"') || fraction || exponent || Number.isSafeInteger(Number(token)) ? token : `"${MARK}${token}"`,
+  );
+  if (marked.length === text.length) return JSON.parse(text) as Json;
+  return JSON.parse(marked, (_, value: unknown) =>
+    typeof value === "string" && value.startsWith(MARK) ? BigInt(value.slice(MARK.length)) : value,
+  ) as Json;
+}
+
+/** For what `copy` has checked. */
+export function stringify(value: unknown): string {
+  try {
+    const text = JSON.stringify(value);
+    if (!LONG_DIGITS.test(text)) return text;
+  } catch {
+    // The value holds a bigint.
+  }
+  return exactly(value);
+}
+
+function exactly(value: unknown): string {
+  if (typeof value === "bigint") return value.toString();
+  // A number this large may have been rounded already. An exponent keeps it from passing for an exact integer.
+  if (typeof value === "number" && Math.abs(value) > Number.MAX_SAFE_INTEGER) return value.toExponential();
+  if (typeof value !== "object" || value === null) return JSON.stringify(value);
+  if (Array.isArray(value)) return `[${value.map(exactly).join()}]`;
+  const fields = Object.entries(value).map(([key, item]) => `${JSON.stringify(key)}:${exactly(item)}`);
+  return `{${fields.join()}}`;
+}
+
+export function narrowed(integer: bigint): Integer {
+  return Number.isSafeInteger(Number(integer)) ? Number(integer) : integer;
+}
+
+export function checkedText(value: unknown): string {
+  if (typeof value !== "string") throw new BadValue(`expected a string, and found ${typeof value}`);
+  if (!value.isWellFormed()) throw new BadValue("the text has a lone surrogate");
+  return value;
+}
+
+/** A deep copy, as it would be read back. A field that is `undefined` is left out. */
+export function copy(value: unknown, depth = 0): Json {
+  switch (typeof value) {
+    case "string":
+      return checkedText(value);
+    case "boolean":
+      return value;
+    case "number":
+      if (!Number.isFinite(value)) throw new BadValue(`JSON has no ${value}`);
+      return value;
+    case "bigint":
+      if (value <= -TOO_LONG || value >= TOO_LONG) throw new BadValue("the integer has 400 digits or more");
+      return narrowed(value);
+    case "object":
+      if (value === null) return null;
+      if (depth >= DEEPEST) throw new BadValue(`it nests more than ${DEEPEST} deep`);
+      return Array.isArray(value) ? copyArray(value, depth + 1) : copyObject(value, depth + 1);
+    default:
+      throw new BadValue(`JSON has no ${typeof value}`);
+  }
+}
+
+function copyArray(items: unknown[], depth: number): Json {
+  const made: Json[] = [];
+  try {
+    for (const item of items) made.push(copy(item, depth));
+  } catch (error) {
+    throw error instanceof BadValue ? error.at(made.length) : error;
+  }
+  return made;
+}
+
+function copyObject(object: object, depth: number): Json {
+  const prototype: unknown = Object.getPrototypeOf(object);
+  if (prototype !== Object.prototype && prototype !== null) {
+    throw new BadValue(`a ${object.constructor.name} would come back as something else. Use plain objects and arrays`);
+  }
+  const made: Record<string, Json> = {};
+  for (const key of Object.keys(object)) {
+    const item = (object as Record<string, unknown>)[key];
+    if (item === undefined) continue;
+    try {
+      const value = copy(item, depth);
+      if (checkedText(key) !== "__proto__") made[key] = value;
+      else Object.defineProperty(made, key, { value, enumerable: true, writable: true, configurable: true });
+    } catch (error) {
+      throw error instanceof BadValue ? error.at(key) : error;
+    }
+  }
+  return made;
+}

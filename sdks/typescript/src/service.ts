@@ -1,0 +1,296 @@
+/** Declares a service's state and code, and describes them in a manifest. */
+
+import type { Flow } from "./flow.js";
+import { checkedText } from "./json.js";
+import { describe, type Schema } from "./schema.js";
+import { Counter, Pool, Row, type State, type Table } from "./state.js";
+
+type Awaitable<T> = T | PromiseLike<T>;
+
+/** Schemas are optional. Without one, a value is plain JSON that nothing checks, and no field of it is dropped. */
+export interface Schemas<In, Out> {
+  input?: Schema<In> | undefined;
+  output?: Schema<Out> | undefined;
+}
+
+interface Declared<In, Out> {
+  readonly service: string;
+  /** As `service/name`. */
+  readonly name: string;
+  readonly input: Schema<unknown> | undefined;
+  readonly output: Schema<Out> | undefined;
+  /** Never set. It makes the compiler check what is passed as the input. */
+  readonly accepts?: (input: In) => void;
+}
+
+/** A handler or an effect, which a workflow can call. */
+export interface Step<in In, out Out> extends Declared<In, Out> {
+  readonly kind: "step";
+}
+
+/** A workflow, which a client or another workflow can start. */
+export interface Workflow<in In, out Out> extends Declared<In, Out> {
+  readonly kind: "workflow";
+}
+
+/** A kind of message that a workflow can wait for. */
+export interface Signal<T> {
+  readonly name: string;
+  readonly schema: Schema<T> | undefined;
+}
+
+export interface HandlerOptions<In, Out> extends Schemas<In, Out> {
+  /** Clients can run it as a read. */
+  query?: boolean;
+  /** An exception causes another attempt, where it would otherwise fail the step as a defect. */
+  readsOutside?: boolean;
+  timeLimitMs?: number;
+}
+
+export interface WorkflowOptions<In, Out> extends Schemas<In, Out> {
+  /** Clients can start it. */
+  expose?: boolean;
+  /** Those that clients can send it. */
+  signals?: readonly Signal<unknown>[];
+}
+
+/** What an effect's function is told besides its input. */
+export interface Call {
+  /** The key that the step was sent to. */
+  readonly key: string;
+  /** Aborted at the time limit. */
+  readonly signal: AbortSignal;
+}
+
+interface EffectOptions<In, Answer, Out> extends Schemas<In, Out> {
+  answer?: Schema<Answer>;
+  /** Runs like a handler, with the outside's answer. Without it, the answer is the step's output. */
+  record?: (state: State, input: In, answer: Answer) => Awaitable<Out>;
+  timeLimitMs?: number;
+  /** Its results have a few KiB at most, so a new leader need not begin with few calls. */
+  smallResults?: boolean;
+}
+
+export interface AtMostOnce<In, Answer, Out> extends EffectOptions<In, Answer, Out> {
+  /** Runs at most once, when all that it depends on is durable. Any exception but a `Failure` is unclear. */
+  call: (input: In, call: Call) => Awaitable<Answer>;
+  /**
+   * Says what became of an unclear call. If that has not arrived, it must make the outside refuse it from now on.
+   * With `afterRestore`, a call that has arrived may have had another input.
+   */
+  resolve: (input: In, call: Call & { readonly afterRestore: boolean }) => Awaitable<Answer>;
+}
+
+export interface Idempotent<In, Answer, Out> extends EffectOptions<In, Answer, Out> {
+  /** Runs until it answers or throws a `Failure`. The outside must drop repeats of `idempotencyKey`. */
+  call: (input: In, call: Call & { readonly idempotencyKey: string }) => Awaitable<Answer>;
+  /** Past these, the step fails in doubt. */
+  attempts?: number;
+  deadlineMs?: number;
+  mayRepeatAfterRestore?: boolean;
+}
+
+type Code = (...parameters: unknown[]) => unknown;
+
+/** What a worker has under one name. */
+export interface Definition extends Declared<never, unknown> {
+  readonly section: "handlers" | "effects" | "workflows";
+  readonly settings: Record<string, unknown>;
+  /** A handler, a workflow, or an effect's `record`. */
+  readonly code: Code | undefined;
+  readonly call?: Code;
+  readonly resolve?: Code | undefined;
+  readonly answer?: Schema<unknown> | undefined;
+}
+
+export function checkedName(name: string): string {
+  if (typeof name === "string" && /^(?!\.)[\w.-]{1,64}$/.test(name)) return name;
+  throw new TypeError(`"${name}" is no name: use 1 to 64 of A-Z, a-z, 0-9, ".", "_" and "-", and no dot first`);
+}
+
+export function positive(what: string, value: number | undefined, largest = 2 ** 32 - 1): number | null {
+  if (value === undefined) return null;
+  if (Number.isInteger(value) && value >= 1 && value <= largest) return value;
+  throw new RangeError(`\`${what}\` must be an integer from 1 to ${largest}, and is ${value}`);
+}
+
+function checkedCode(name: string, code: unknown): Code {
+  if (typeof code === "function") return code as Code;
+  throw new TypeError(`\`${name}\` needs a function`);
+}
+
+/** Names the code of a service that another program holds, in any language. */
+export class Elsewhere {
+  readonly name: string;
+
+  constructor(name: string) {
+    this.name = checkedName(name);
+  }
+
+  /** One of its handlers or effects. */
+  step<In = unknown, Out = unknown>(name: string, schemas: Schemas<In, Out> = {}): Step<In, Out> {
+    return { kind: "step", ...this.#declared(name, schemas) };
+  }
+
+  /** One of its workflows. */
+  workflow<In = unknown, Out = unknown>(name: string, schemas: Schemas<In, Out> = {}): Workflow<In, Out> {
+    return { kind: "workflow", ...this.#declared(name, schemas) };
+  }
+
+  #declared<In, Out>(name: string, { input, output }: Schemas<In, Out>): Declared<In, Out> {
+    return { service: this.name, name: `${this.name}/${checkedName(name)}`, input, output };
+  }
+}
+
+/** State, and the code that uses it. */
+export class Service {
+  readonly name: string;
+  /** @internal */
+  readonly definitions = new Map<string, Definition>();
+  readonly #names: Elsewhere;
+  readonly #shards: number | null;
+  readonly #state = new Set<string>();
+
+  constructor(name: string, shards: number | undefined) {
+    this.#names = new Elsewhere(name);
+    this.#shards = positive("shards", shards);
+    this.name = name;
+  }
+
+  /** One row for each key. */
+  value<T = unknown>(name: string, schema?: Schema<T>): Row<T> {
+    return new Row(this.name, this.#claim(name), null, schema);
+  }
+
+  /** Any number of named rows for each key. */
+  table<T = unknown>(name: string, schema?: Schema<T>): Table<T> {
+    this.#claim(name);
+    return { at: (row) => new Row(this.name, name, checkedText(row), schema) };
+  }
+
+  /** A stock of things that are all alike, for each key. */
+  counter(name: string): Counter {
+    return new Counter(this.name, this.#claim(name), null);
+  }
+
+  /** Numbered things, for each key. */
+  pool(name: string): Pool {
+    return new Pool(this.name, this.#claim(name), null);
+  }
+
+  /** A handler may run several times, so it must change nothing outside its state. */
+  handler<In = unknown, Out = void>(name: string, code: (state: State, input: In) => Awaitable<Out>): Step<In, Out>;
+  handler<In = unknown, Out = void>(
+    name: string,
+    options: HandlerOptions<In, Out>,
+    code: (state: State, input: In) => Awaitable<Out>,
+  ): Step<In, Out>;
+  handler(name: string, second: unknown, third?: unknown): Step<unknown, unknown> {
+    const options = (third ? second : {}) as HandlerOptions<unknown, unknown>;
+    const step = this.#names.step(name, options);
+    const settings = {
+      query: Boolean(options.query),
+      reads_outside: Boolean(options.readsOutside),
+      time_limit_ms: positive("timeLimitMs", options.timeLimitMs),
+    };
+    this.#define({ ...step, section: "handlers", settings, code: checkedCode(name, third ?? second) });
+    return step;
+  }
+
+  /** A workflow is replayed, so it must await only what comes from its flow. */
+  workflow<In = unknown, Out = void>(name: string, code: (flow: Flow, input: In) => Awaitable<Out>): Workflow<In, Out>;
+  workflow<In = unknown, Out = void>(
+    name: string,
+    options: WorkflowOptions<In, Out>,
+    code: (flow: Flow, input: In) => Awaitable<Out>,
+  ): Workflow<In, Out>;
+  workflow(name: string, second: unknown, third?: unknown): Workflow<unknown, unknown> {
+    const options = (third ? second : {}) as WorkflowOptions<unknown, unknown>;
+    const workflow = this.#names.workflow(name, options);
+    const signals = Object.fromEntries((options.signals ?? []).map((it) => [it.name, describe(it.schema)]));
+    const settings = { exposed: Boolean(options.expose), signals };
+    this.#define({ ...workflow, section: "workflows", settings, code: checkedCode(name, third ?? second) });
+    return workflow;
+  }
+
+  /** An effect whose outside can say whether a call has arrived, and refuse it from then on if not. */
+  atMostOnce<In, Answer, Out = Answer>(name: string, effect: AtMostOnce<In, Answer, Out>): Step<In, Out> {
+    const settings = { kind: "at-most-once", attempts: null, deadline_ms: null, may_repeat_after_restore: false };
+    return this.#effect(name, effect, checkedCode("resolve", effect.resolve), settings);
+  }
+
+  /** An effect whose outside drops repeated calls by a key. */
+  idempotent<In, Answer, Out = Answer>(name: string, effect: Idempotent<In, Answer, Out>): Step<In, Out> {
+    return this.#effect(name, effect, undefined, {
+      kind: "idempotent",
+      attempts: positive("attempts", effect.attempts),
+      deadline_ms: positive("deadlineMs", effect.deadlineMs, Number.MAX_SAFE_INTEGER),
+      may_repeat_after_restore: Boolean(effect.mayRepeatAfterRestore),
+    });
+  }
+
+  /** @internal */
+  describe(): object {
+    const section = (sought: Definition["section"]): object =>
+      Object.fromEntries(
+        [...this.definitions.values()]
+          .filter((it) => it.section === sought)
+          .map((it) => [
+            it.name.slice(this.name.length + 1),
+            { input: describe(it.input), output: describe(it.output), ...it.settings },
+          ]),
+      );
+    const [handlers, effects, workflows] = [section("handlers"), section("effects"), section("workflows")];
+    return { shards: this.#shards, handlers, effects, workflows };
+  }
+
+  #effect<In, Answer, Out>(
+    name: string,
+    effect: EffectOptions<In, Answer, Out> & { call: unknown },
+    resolve: Code | undefined,
+    settings: Record<string, unknown>,
+  ): Step<In, Out> {
+    const step = this.#names.step(name, effect);
+    this.#define({
+      ...step,
+      section: "effects",
+      settings: {
+        ...settings,
+        records: Boolean(effect.record),
+        small_results: Boolean(effect.smallResults),
+        time_limit_ms: positive("timeLimitMs", effect.timeLimitMs),
+      },
+      code: effect.record && checkedCode("record", effect.record),
+      call: checkedCode("call", effect.call),
+      resolve,
+      answer: effect.answer ?? (effect.record ? undefined : effect.output),
+    });
+    return step;
+  }
+
+  #define(definition: Definition): void {
+    if (this.definitions.has(definition.name)) throw new Error(`\`${definition.name}\` is declared twice`);
+    this.definitions.set(definition.name, definition);
+  }
+
+  #claim(name: string): string {
+    if (this.#state.has(checkedName(name))) throw new Error(`\`${this.name}\` already has state named \`${name}\``);
+    this.#state.add(name);
+    return name;
+  }
+}
+
+/** Declares a service. `shards` is for a cluster that does not have it yet. */
+export function service(name: string, options: { shards?: number } = {}): Service {
+  return new Service(name, options.shards);
+}
+
+/** A service that another program holds. */
+export function elsewhere(name: string): Elsewhere {
+  return new Elsewhere(name);
+}
+
+/** Declares a signal. */
+export function signal<T = void>(name: string, schema?: Schema<T>): Signal<T> {
+  return { name: checkedName(name), schema };
+}

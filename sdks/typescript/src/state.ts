@@ -1,0 +1,298 @@
+/** A handler's view of its key's state. It answers from hints, and notes each use for the node to validate. */
+
+import { Abandoned, defect, messageOf, shorten, type WireFailure } from "./failure.js";
+import { checkedText, copy, type Integer, type Json, narrowed } from "./json.js";
+import { LossyValue, read, type Schema, write } from "./schema.js";
+
+const LARGEST_AMOUNT = 2n ** 63n - 1n;
+const LARGEST_ITEM = 2 ** 32 - 1;
+
+/** A row as on the wire: `[value]`, or `[]` if there is none. */
+type Found = [Json] | [];
+
+export type Reply = ["done", Json] | ["failed", WireFailure] | ["unfit" | "again", string];
+
+class Part {
+  /** @internal Tells this apart from every other row of a key. No name has a slash. */
+  readonly id: string;
+
+  constructor(
+    readonly service: string,
+    readonly name: string,
+    /** Its name under the key, or null if the key itself names it. */
+    readonly row: string | null,
+  ) {
+    this.id = row === null ? name : `${name}/${checkedText(row)}`;
+  }
+
+  protected nested(row: string): string {
+    if (this.row !== null) throw new TypeError(`\`${this.name}\` is indexed twice`);
+    return checkedText(row);
+  }
+}
+
+/** One value of a key's. It comes from `service.value`, or from `table.at`. */
+export class Row<in out T> extends Part {
+  constructor(
+    service: string,
+    name: string,
+    row: string | null,
+    readonly schema: Schema<T> | undefined,
+  ) {
+    super(service, name, row);
+  }
+}
+
+/** Named rows that are nested under a key. */
+export interface Table<T> {
+  at(row: string): Row<T>;
+}
+
+/** How much of a key's stock is in use. Takes that fit do not depend on one another. */
+export class Counter extends Part {
+  readonly kind = "counter";
+
+  /** Another counter, which is nested under the key by this name. */
+  at(row: string): Counter {
+    return new Counter(this.service, this.name, this.nested(row));
+  }
+}
+
+/** Which of a key's numbered items are taken. Takes of different items do not depend on one another. */
+export class Pool extends Part {
+  readonly kind = "pool";
+
+  /** Another pool, which is nested under the key by this name. */
+  at(row: string): Pool {
+    return new Pool(this.service, this.name, this.nested(row));
+  }
+}
+
+export interface WireHints {
+  rows?: Record<string, Found>;
+  counters?: Record<string, Integer>;
+  pools?: Record<string, number[]>;
+}
+
+/** What is known of one key's state: from the node, and from earlier steps of the same line. */
+export interface Hints {
+  sent: WireHints;
+  left: Map<string, Found> | undefined;
+}
+
+function hinted<T>(part: Part, hints: Record<string, T> | undefined): T | undefined {
+  return part.row === null && hints && Object.hasOwn(hints, part.name) ? hints[part.name] : undefined;
+}
+
+function within<T extends Integer>(value: T, largest: Integer): T {
+  const isInteger = Number.isSafeInteger(value) || (typeof value === "bigint" && typeof largest === "bigint");
+  if (isInteger && value >= 0 && value <= largest) return value;
+  throw new RangeError(`expected an integer from 0 to ${largest}, and found ${value}`);
+}
+
+function add(one: Integer, other: Integer): Integer {
+  const isExact = typeof one === "number" && typeof other === "number" && Number.isSafeInteger(one + other);
+  return isExact ? one + other : narrowed(BigInt(one) + BigInt(other));
+}
+
+/** What a handler reads and writes through. All that it does here is atomic, and belongs to its step's key. */
+export class State {
+  /** @internal */
+  isOpen = true;
+  /** @internal */
+  uses: unknown[] = [];
+  /** @internal The reply that a value which cannot be read forces, even if the code catches the exception. */
+  verdict: Reply | undefined;
+  readonly #service: string;
+  readonly #hints: Hints;
+  readonly #send: (message: unknown) => void;
+  #read: Map<string, Found> | undefined;
+  #written: Map<string, Found> | undefined;
+  #changes: Map<string, Integer> | undefined;
+  #answers: { resolve(value: Json): void; reject(error: Error): void }[] | undefined;
+  #aborter: AbortController | undefined;
+  #isStopped = false;
+
+  /** The key that the step was sent to. */
+  readonly key: string;
+  /** No other step in the cluster's life has this id. It is null in a query. */
+  readonly stepId: string | null;
+
+  /** @internal */
+  constructor(send: (message: unknown) => void, service: string, key: string, stepId: string | null, hints: Hints) {
+    this.#send = send;
+    this.#service = service;
+    this.#hints = hints;
+    this.key = key;
+    this.stepId = stepId;
+  }
+
+  /** No other run in the cluster's life has this id. A step and its undo share it. */
+  get runId(): string {
+    if (this.stepId === null) throw new Error("a query belongs to no run");
+    return this.stepId.slice(0, this.stepId.lastIndexOf("/"));
+  }
+
+  /** Aborted if the node gives this attempt up. Pass it to slow reads from outside. */
+  get signal(): AbortSignal {
+    this.#aborter ??= new AbortController();
+    if (this.#isStopped) this.#aborter.abort(new Abandoned("this step was given up"));
+    return this.#aborter.signal;
+  }
+
+  /** Reads a copy of a row, or gives `undefined` if there is none. */
+  async get<T>(row: Row<T>): Promise<T | undefined> {
+    this.#check(row);
+    let found = this.#written?.get(row.id) ?? this.#read?.get(row.id);
+    if (!found) {
+      found = this.#hints.left?.get(row.id) ?? hinted(row, this.#hints.sent.rows);
+      if (found) this.uses.push(["get", row.name, row.row]);
+      else found = (await this.#ask(["get", row.name, row.row])) as Found;
+      (this.#read ??= new Map()).set(row.id, found);
+    }
+    return found.length ? this.decode("a row", row.name, row.schema, copy(found[0])) : undefined;
+  }
+
+  /** Writes a copy of the value. */
+  set<T>(row: Row<T>, value: NoInfer<T>): void {
+    this.#check(row);
+    const written = write(row.schema, value);
+    (this.#written ??= new Map()).set(row.id, [written]);
+    this.uses.push(["set", row.name, row.row, written]);
+  }
+
+  /** Removes a row, if there is one. */
+  delete<T>(row: Row<T>): void {
+    this.#check(row);
+    (this.#written ??= new Map()).set(row.id, []);
+    this.uses.push(["delete", row.name, row.row]);
+  }
+
+  /** Adds `amount` to what is in use, unless that would pass the limit `of`. */
+  async take(counter: Counter, amount: Integer, { of }: { of: Integer }): Promise<boolean> {
+    this.#check(counter);
+    const use = ["take", counter.name, counter.row, within(amount, LARGEST_AMOUNT), within(of, LARGEST_AMOUNT)];
+    const total = this.#total(counter);
+    if (total === undefined) return (await this.#ask(use)) as boolean;
+    const fits = add(total, amount) <= of;
+    if (fits) this.#change(counter, amount);
+    this.uses.push([...use, fits]);
+    return fits;
+  }
+
+  /** Subtracts `amount` from what is in use, which may go below zero. */
+  giveBack(counter: Counter, amount: Integer): void {
+    this.#check(counter);
+    this.uses.push(["give-back", counter.name, counter.row, within(amount, LARGEST_AMOUNT)]);
+    this.#change(counter, -BigInt(amount));
+  }
+
+  /** The exact amount in use. This depends on every unsaved take, so it suits queries best. */
+  async used(counter: Counter): Promise<Integer> {
+    this.#check(counter);
+    const total = this.#total(counter);
+    if (total === undefined) return (await this.#ask(["used", counter.name, counter.row])) as Integer;
+    this.uses.push(["used", counter.name, counter.row, total]);
+    return total;
+  }
+
+  /** Takes `count` free items from 1 to `of`, all or none. They need not be the lowest. */
+  async takeAny(pool: Pool, count: number, { of }: { of: number }): Promise<number[] | undefined> {
+    this.#check(pool);
+    const use = ["take-any", pool.name, pool.row, within(count, LARGEST_ITEM), within(of, LARGEST_ITEM)];
+    const offer = hinted(pool, this.#hints.sent.pools) ?? [];
+    const items = offer.filter((item) => item >= 1 && item <= of).slice(0, count);
+    if (items.length < count) return ((await this.#ask(use)) as number[] | null) ?? undefined;
+    for (const item of items) offer.splice(offer.indexOf(item), 1);
+    this.uses.push([...use, [...items]]);
+    return items;
+  }
+
+  /** Takes exactly these items, all or none. */
+  async takeThese(pool: Pool, items: Iterable<number>): Promise<boolean> {
+    this.#check(pool);
+    const wanted = Array.from(items, (item) => within(item, LARGEST_ITEM));
+    const use = ["take-these", pool.name, pool.row, wanted];
+    const offer = hinted(pool, this.#hints.sent.pools) ?? [];
+    if (offer.filter((item) => wanted.includes(item)).length < wanted.length) return (await this.#ask(use)) as boolean;
+    for (const item of wanted) offer.splice(offer.indexOf(item), 1);
+    this.uses.push([...use, true]);
+    return true;
+  }
+
+  /** Frees those of the items that are taken. */
+  putBack(pool: Pool, items: Iterable<number>): void {
+    this.#check(pool);
+    this.uses.push(["put-back", pool.name, pool.row, Array.from(items, (item) => within(item, LARGEST_ITEM))]);
+  }
+
+  /** How many items are taken. This depends on every unsaved take, so it suits queries best. */
+  async taken(pool: Pool): Promise<number> {
+    this.#check(pool);
+    return (await this.#ask(["taken", pool.name, pool.row])) as number;
+  }
+
+  /** @internal */
+  decode<T>(what: string, owner: string, schema: Schema<T> | undefined, value: Json): T {
+    try {
+      return read(schema, value);
+    } catch (error) {
+      const why = shorten(`cannot read ${what} of \`${owner}\`: ${messageOf(error)}`);
+      this.verdict ??= error instanceof LossyValue ? ["unfit", why] : ["failed", defect(why)];
+      throw error;
+    }
+  }
+
+  /** @internal */
+  hear(value: Json): void {
+    const answer = this.#answers?.shift();
+    if (!answer) throw new Error("a value came that no read had asked for");
+    answer.resolve(value);
+  }
+
+  /** @internal */
+  close(isStopped: boolean): void {
+    this.isOpen = false;
+    this.#isStopped = isStopped;
+    this.#answers?.forEach((answer) => {
+      answer.reject(new Abandoned("this step is over"));
+    });
+    if (isStopped) this.#aborter?.abort(new Abandoned("this step was given up"));
+  }
+
+  /** @internal Hands what this step knows to the next of its line. */
+  leave(keepsWrites: boolean): void {
+    const left = (this.#hints.left ??= new Map());
+    this.#read?.forEach((found, id) => left.set(id, found));
+    if (!keepsWrites) return;
+    this.#written?.forEach((found, id) => left.set(id, found));
+    const counters = this.#hints.sent.counters ?? {};
+    this.#changes?.forEach((change, name) => {
+      if (Object.hasOwn(counters, name)) counters[name] = add(counters[name] ?? 0, change);
+    });
+  }
+
+  #check(part: Part): void {
+    if (!this.isOpen) throw new Abandoned("this step is over, and its state cannot be used");
+    if (part.service !== this.#service) {
+      throw new Error(`\`${part.name}\` belongs to \`${part.service}\`, and this step to \`${this.#service}\``);
+    }
+  }
+
+  #total(counter: Counter): Integer | undefined {
+    const total = hinted(counter, this.#hints.sent.counters);
+    return total === undefined ? undefined : add(total, this.#changes?.get(counter.id) ?? 0);
+  }
+
+  #change(counter: Counter, amount: Integer): void {
+    (this.#changes ??= new Map()).set(counter.id, add(this.#changes.get(counter.id) ?? 0, amount));
+  }
+
+  #ask(question: unknown[]): Promise<Json> {
+    this.#send(["read", this.uses, question]);
+    this.uses = [];
+    this.#hints.sent = {};
+    this.#hints.left = undefined;
+    return new Promise((resolve, reject) => (this.#answers ??= []).push({ resolve, reject }));
+  }
+}

@@ -1,0 +1,210 @@
+/** A worker: keeps a connection to a seed and to each endpoint, until it is told to stop. */
+
+import { createHash, randomBytes } from "node:crypto";
+import { once, setMaxListeners } from "node:events";
+import { createRequire } from "node:module";
+import net from "node:net";
+import { setTimeout as sleep } from "node:timers/promises";
+import tls from "node:tls";
+
+import { LONGEST_TIMER_MS } from "./calls.js";
+import { type Cluster, find, hostAndPort, needsTls, tlsOptions } from "./cluster.js";
+import { Connection, type Owner } from "./connection.js";
+import { Abandoned, failureIn, type Logger, messageOf } from "./failure.js";
+import { Host } from "./host.js";
+import { positive, Service } from "./service.js";
+
+const FIRST_PAUSE_MS = 20;
+const LONGEST_PAUSE_MS = 1000;
+const DIAL_MS = 2000;
+
+export interface WorkerOptions {
+  /** A cluster, or the path that `loadCluster` takes. By default the path in `TIDEWATER_CLUSTER`. */
+  cluster?: Cluster | string;
+  /** A label for the code. By default `TIDEWATER_BUILD`, or a digest of the declared functions. */
+  build?: string;
+  /** The cluster's name for this machine. By default `TIDEWATER_MACHINE`. */
+  machine?: string;
+  /** How many requests one connection may have open. By default 256. */
+  window?: number;
+  /** How many suspended workflows are kept. Any other is replayed when it is next needed. By default 10,000. */
+  cachedRuns?: number;
+  /** How long `stop` waits for open work. By default 30,000. */
+  graceMs?: number;
+  logger?: Logger;
+}
+
+/** The cluster will never take this worker, as for a wrong token. */
+export class Refused extends Error {
+  override name = "Refused";
+}
+
+let runningWorkers = 0;
+
+/** A workflow may await a failed branch only later, or never. Any other rejection ends the process, as it always does. */
+function spareFailures(reason: unknown): void {
+  const isExpected = reason instanceof Abandoned || failureIn(reason) !== undefined;
+  if (!isExpected && process.listenerCount("unhandledRejection") === 1) throw reason;
+}
+
+function spareWarning(): void {
+  // With no listener, Node would warn each time that such a branch is awaited after all.
+}
+
+/** Serves services to a cluster. `serve` is the short way to run one. */
+export class Worker {
+  readonly #cluster: Cluster;
+  readonly #seeds: readonly string[];
+  readonly #secureContext: tls.SecureContext;
+  readonly #graceMs: number;
+  readonly #host: Host;
+  readonly #owner: Owner;
+  readonly #stopping = new AbortController();
+  readonly #dialled = new Set<string>();
+  #endpoints = new Map<string, string>();
+  #refusal: string | undefined;
+
+  constructor(services: Service | readonly Service[], options: WorkerOptions = {}) {
+    const all = services instanceof Service ? [services] : services;
+    const described = Object.fromEntries(all.map((it) => [it.name, it.describe()]));
+    if (all.length === 0 || Object.keys(described).length < all.length) {
+      throw new TypeError("a worker needs one or more services, with different names");
+    }
+    const definitions = new Map(all.flatMap((it) => [...it.definitions]));
+    const sources = [...definitions.values()].flatMap((it) => [it.code, it.call, it.resolve].map(String));
+    const digest = createHash("sha256").update(JSON.stringify([described, sources]));
+
+    this.#cluster = find(options.cluster);
+    this.#seeds = this.#cluster.workerAddresses ?? [];
+    if (!this.#seeds.length)
+      throw new Error("this cluster lists no `worker_addresses`: its server does not accept workers");
+    this.#seeds.forEach(hostAndPort);
+    this.#secureContext = tls.createSecureContext(tlsOptions(this.#cluster));
+    this.#graceMs = positive("graceMs", options.graceMs, LONGEST_TIMER_MS) ?? 30_000;
+    this.#host = new Host(definitions, options.logger ?? console, options.cachedRuns ?? 10_000);
+    setMaxListeners(0, this.#stopping.signal);
+
+    const { version } = createRequire(import.meta.url)("../package.json") as { version: string };
+    const build = options.build ?? process.env.TIDEWATER_BUILD ?? digest.digest("hex").slice(0, 12);
+    this.#owner = {
+      hello: {
+        token: this.#cluster.workerToken ?? "",
+        sdk: `typescript/${version}`,
+        worker: randomBytes(8).toString("hex"),
+        machine: options.machine ?? process.env.TIDEWATER_MACHINE ?? null,
+        window: { requests: positive("window", options.window) ?? 256, bytes: 16 << 20 },
+      },
+      manifest: { build, services: described },
+      setEndpoints: (endpoints) => {
+        for (const { address } of endpoints) hostAndPort(address);
+        this.#endpoints = new Map(endpoints.map(({ name, address }) => [name, address]));
+        for (const { name } of endpoints) if (!this.#dialled.has(name)) void this.#keepConnected(name);
+      },
+      hearRefusal: (why, isFinal) => {
+        this.#host.logger.warn(`a node refused this worker: ${why}`);
+        if (!isFinal) return;
+        this.#refusal = why;
+        this.stop();
+      },
+    };
+  }
+
+  /** Serves until `stop` has been called and the open work is done. Throws `Refused` if the cluster says so. */
+  async run(): Promise<void> {
+    if (runningWorkers++ === 0) process.on("unhandledRejection", spareFailures).on("rejectionHandled", spareWarning);
+    void this.#keepConnected(null);
+    if (!this.#stopping.signal.aborted) await once(this.#stopping.signal, "abort");
+    await this.#drain();
+    // Steps that were stopped last are still unwinding.
+    await sleep(0);
+    if (--runningWorkers === 0) process.off("unhandledRejection", spareFailures).off("rejectionHandled", spareWarning);
+    if (this.#refusal !== undefined) throw new Refused(this.#refusal);
+  }
+
+  /** Asks the nodes for no more work. */
+  stop(): void {
+    this.#stopping.abort();
+  }
+
+  async #drain(): Promise<void> {
+    const host = this.#host;
+    for (const connection of host.connections) {
+      if (connection.isWelcome) connection.send(0, ["drain"]);
+      else connection.close();
+    }
+    const grace = setTimeout(() => {
+      for (const giveUp of host.calls) giveUp("the worker has stopped");
+      for (const connection of host.connections) connection.close();
+    }, this.#graceMs);
+    await new Promise<void>((resolve) => {
+      host.onProgress = () => {
+        if (host.connections.size + host.calls.size === 0) resolve();
+      };
+      host.onProgress();
+    });
+    clearTimeout(grace);
+  }
+
+  /** Keeps one connection open: to an endpoint while that is listed, or to any node as the seed. */
+  async #keepConnected(endpoint: string | null): Promise<void> {
+    const { signal } = this.#stopping;
+    let pause = FIRST_PAUSE_MS;
+    let complaint: unknown;
+    if (endpoint !== null) this.#dialled.add(endpoint);
+    for (let turn = 0; !signal.aborted; turn++) {
+      const known = endpoint === null ? [...new Set([...this.#seeds, ...this.#endpoints.values()])] : [];
+      const address = endpoint === null ? known[turn % known.length] : this.#endpoints.get(endpoint);
+      if (address === undefined) break;
+      try {
+        const connection = await this.#dial(address, endpoint);
+        const opened = performance.now();
+        await connection.closed;
+        if (connection.isWelcome && performance.now() - opened > LONGEST_PAUSE_MS) {
+          [pause, complaint] = [FIRST_PAUSE_MS, undefined];
+        }
+      } catch (error) {
+        const { code } = error as NodeJS.ErrnoException;
+        const warning = `cannot reach the node at ${address}, and will keep trying: ${messageOf(error)}`;
+        if (code !== complaint && !this.#stopping.signal.aborted) this.#host.logger.warn(warning);
+        complaint = code;
+      }
+      await sleep((pause * (1 + Math.random())) / 2, undefined, { signal }).catch(() => undefined);
+      pause = Math.min(2 * pause, LONGEST_PAUSE_MS);
+    }
+    if (endpoint !== null) this.#dialled.delete(endpoint);
+  }
+
+  async #dial(address: string, endpoint: string | null): Promise<Connection> {
+    const { signal } = this.#stopping;
+    const target = hostAndPort(address);
+    const isSecure = needsTls(this.#cluster, target.host);
+    const socket = isSecure ? tls.connect({ ...target, secureContext: this.#secureContext }) : net.connect(target);
+    // An error is followed by `close`, which is what a connection acts on.
+    socket.on("error", () => undefined);
+    const late = setTimeout(
+      () => socket.destroy(Object.assign(new Error("no answer"), { code: "ETIMEDOUT" })),
+      DIAL_MS,
+    );
+    try {
+      await once(socket, isSecure ? "secureConnect" : "connect", { signal });
+      signal.throwIfAborted();
+      return new Connection(socket, this.#host, this.#owner, endpoint);
+    } catch (error) {
+      socket.destroy();
+      throw error;
+    } finally {
+      clearTimeout(late);
+    }
+  }
+}
+
+/** Runs a worker until SIGTERM or SIGINT. A second signal stops the process at once. */
+export async function serve(services: Service | readonly Service[], options: WorkerOptions = {}): Promise<void> {
+  const worker = new Worker(services, options);
+  const stop = (): void => {
+    process.off("SIGTERM", stop).off("SIGINT", stop);
+    worker.stop();
+  };
+  process.on("SIGTERM", stop).on("SIGINT", stop);
+  await worker.run().finally(stop);
+}

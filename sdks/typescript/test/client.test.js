@@ -1,0 +1,182 @@
+/** The client, against scripted ingresses and against a real `hello` cluster. */
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { createServer } from "node:http";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { text } from "node:stream/consumers";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+
+import { Client, Conflict, elsewhere, loadCluster, NotFound, Unavailable } from "tidewater";
+
+import { approve, balance, order } from "../build/examples/shop.js";
+import { LIMIT, Queue } from "./stand-in.js";
+
+const greet = elsewhere("greeter").workflow("greet");
+const SUCCEEDED = [200, '{"status":"succeeded","output":18446744073709551617,"rollbacks":0}'];
+const RUNNING = [202, '{"status":"running"}'];
+
+/** Gives the answers in turn. Null hangs up, and a function is called for the answer. */
+async function ingress(t, ...answers) {
+  const requests = [];
+  const server = createServer(async (request, response) => {
+    if (request.url === "/healthz") return response.end();
+    requests.push(`${request.method} ${request.url} ${await text(request)}`.trim());
+    const next = answers.shift();
+    const answer = typeof next === "function" ? await next(response) : next;
+    return answer ? response.writeHead(answer[0], { "retry-after": "1" }).end(answer[1]) : response.destroy();
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close().closeAllConnections());
+  return { url: `http://127.0.0.1:${server.address().port}`, requests };
+}
+
+function clientOf(servers, options) {
+  return new Client({ ingress: servers.map((it) => it.url), token: "t" }, options);
+}
+
+test("run attaches to a workflow that outlasts a request", LIMIT, async (t) => {
+  const server = await ingress(t, RUNNING, RUNNING, SUCCEEDED);
+  assert.equal(await clientOf([server]).run(order, 2, { id: "a/b" }), 2n ** 64n + 1n);
+  const path = "/v1/workflows/shop/order/a%2Fb";
+  assert.deepEqual(server.requests, [`PUT ${path} 2`, `GET ${path}?wait=true`, `GET ${path}?wait=true`]);
+});
+
+test("a failure shows its doubt and what it left", LIMIT, async (t) => {
+  const unread = [{ name: "a", id: "1" }];
+  const failed = { status: "failed", reason: "no", in_doubt: true, unread_signals: unread, rollbacks: 0 };
+  const client = clientOf([await ingress(t, [200, JSON.stringify(failed)])]);
+  const status = {
+    state: "failed",
+    reason: "no",
+    inDoubt: true,
+    unreadSignals: unread,
+    leftovers: undefined,
+    rollbacks: 0,
+  };
+  await assert.rejects(client.run(order, 2, { id: "w" }), { name: "RunFailed", message: "no (in doubt)", status });
+});
+
+test("a success that left something is logged", LIMIT, async (t) => {
+  const warn = t.mock.fn();
+  const server = await ingress(t, [200, '{"status":"succeeded","output":1,"leftovers":"an undo failed"}']);
+  await clientOf([server], { logger: { warn } }).run(order, 2, { id: "w" });
+  assert.match(warn.mock.calls[0].arguments[0], /an undo failed/);
+});
+
+test("a signal keeps its id when it is sent again", LIMIT, async (t) => {
+  const [first, second] = [await ingress(t, null), await ingress(t, [200, '{"delivery":"durable"}'])];
+  assert.equal(await clientOf([first, second]).signal(order, approve, 5, { id: "w" }), "durable");
+  assert.deepEqual(first.requests, second.requests);
+  assert.match(second.requests[0], /^PUT \/v1\/workflows\/shop\/order\/w\/signals\/approve\/\S+ 5$/);
+});
+
+test("a 503 is tried at the next ingress no sooner than it asks", LIMIT, async (t) => {
+  const [first, second] = [await ingress(t, [503, "{}"]), await ingress(t, [200, "7"])];
+  const began = performance.now();
+  assert.equal(await clientOf([first, second]).query(balance, { key: "k" }), 7);
+  assert.ok(performance.now() - began >= 990);
+  assert.deepEqual(second.requests, ["GET /v1/queries/shop/balance/k"]);
+});
+
+test("a slow answer from a live ingress is waited for", LIMIT, async (t) => {
+  const [first, second] = [await ingress(t, () => sleep(3500, SUCCEEDED)), await ingress(t)];
+  await clientOf([first, second], { silenceMs: 1500 }).run(order, 2, { id: "w" });
+  assert.deepEqual(second.requests, []);
+});
+
+test("running out of patience says that the outcome is not known", LIMIT, async (t) => {
+  await assert.rejects(clientOf([await ingress(t)], { patienceMs: 300 }).cancel(order, { id: "w" }), Unavailable);
+});
+
+test("aborting a request closes its connection", LIMIT, async (t) => {
+  const [aborter, closings] = [new AbortController(), new Queue()];
+  const server = await ingress(t, async (response) => {
+    aborter.abort(new Error("enough"));
+    closings.push(await once(response, "close"));
+  });
+  await assert.rejects(clientOf([server]).result(order, { id: "w", signal: aborter.signal }), /enough/);
+  await closings.next();
+});
+
+test("mistakes are refused before anything is sent", LIMIT, async (t) => {
+  const server = await ingress(t);
+  assert.throws(() => new Client({ ingress: [server.url], token: "t\r\n" }), /line break/);
+  await assert.rejects(clientOf([server]).run(order, 2, { id: "" }), /cannot be empty/);
+  await assert.rejects(clientOf([server]).run(order, "2", { id: "w" }), /expected number/);
+  assert.deepEqual(server.requests, []);
+});
+
+async function hello(t, ...options) {
+  const program = join(
+    process.env.TIDEWATER_BIN ?? fileURLToPath(new URL("../../../target/debug", import.meta.url)),
+    "hello",
+  );
+  assert.ok(existsSync(program), "build it with `cargo build -p hello`, or name its folder in TIDEWATER_BIN");
+  const parent = mkdtempSync(join(tmpdir(), "tidewater-"));
+  const folder = join(parent, "cluster");
+  const up = spawn(program, ["up", "--dir", folder, ...options], { stdio: "ignore" });
+  const exit = once(up, "exit");
+  t.after(async () => {
+    up.kill();
+    await exit;
+    rmSync(parent, { recursive: true });
+  });
+  while (!existsSync(join(folder, "cluster.json"))) {
+    assert.equal(up.exitCode, null);
+    await sleep(50, undefined, { signal: t.signal });
+  }
+  return folder;
+}
+
+test("with a real cluster", { timeout: 300_000 }, async (t) => {
+  const folder = await hello(t);
+  const client = new Client(folder);
+
+  await t.test("a run is started once, joined and read", async () => {
+    const greeting = "Hello, Åda! This is visit 1.";
+    assert.equal(await client.run(greet, "Åda", { id: "first" }), greeting);
+    assert.equal(await client.run(greet, "Åda", { id: "first" }), greeting);
+    assert.equal((await client.status(greet, { id: "first" })).output, greeting);
+    assert.equal(await client.cancel(greet, { id: "first" }), "ended");
+    await client.start(greet, "Åda", { id: "second" });
+    assert.equal(await client.result(greet, { id: "second" }), "Hello, Åda! This is visit 2.");
+    await assert.rejects(client.run(greet, "Bob", { id: "first" }), Conflict);
+    await assert.rejects(client.status(greet, { id: "never" }), NotFound);
+  });
+
+  await t.test("an id may hold any character", async () => {
+    const ids = ["..", ".", "a/b", "a%2Fb", "a?b#c", "é 😀"];
+    assert.equal(new Set(await Promise.all(ids.map((id) => client.run(greet, "Odd", { id })))).size, ids.length);
+  });
+
+  await t.test("a wrong token is rejected", async () => {
+    await assert.rejects(new Client({ ...loadCluster(folder), token: "wrong" }).status(greet, { id: "first" }), {
+      status: 401,
+    });
+  });
+
+  await t.test("the client leaves an ingress that has gone silent", async () => {
+    const [{ pid }] = JSON.parse(readFileSync(join(folder, "cluster.json"))).nodes;
+    const patient = new Client(folder, { patienceMs: 120_000 });
+    process.kill(pid, "SIGSTOP");
+    try {
+      const visits = Array.from({ length: 10 }, (_, index) => index + 1);
+      const greetings = await Promise.all(visits.map((it) => patient.run(greet, "Cy", { id: `during-${it}` })));
+      assert.deepEqual(new Set(greetings), new Set(visits.map((it) => `Hello, Cy! This is visit ${it}.`)));
+    } finally {
+      process.kill(pid, "SIGCONT");
+    }
+  });
+});
+
+test("the client trusts the authority of a real cluster", LIMIT, async (t) => {
+  const folder = await hello(t, "--tls");
+  assert.match(loadCluster(folder).ingress[0], /^https:/);
+  assert.equal(await new Client(folder).run(greet, "Ada", { id: "first" }), "Hello, Ada! This is visit 1.");
+});

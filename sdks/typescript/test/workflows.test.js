@@ -1,0 +1,180 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { elsewhere, Failure, service, signal } from "tidewater";
+
+import { connected, LIMIT, start } from "./stand-in.js";
+
+const step = elsewhere("other").step("step");
+const never = signal("never");
+const NO = { kind: "terminal", reason: "no" };
+
+function holding(code) {
+  const it = service("s");
+  it.workflow("w", code);
+  return it;
+}
+
+async function decide(t, code, ...results) {
+  return (await connected(t, holding(code))).ask(1, start("s/w", ...results));
+}
+
+async function two(flow, number) {
+  await flow.call(step, number, { key: "k" });
+  for (let turn = 0; turn < number; turn++) await null;
+  return flow.call(step, number, { key: "k" });
+}
+
+const NUMBERS = [7, 6, 5, 4, 3, 2, 1, 0];
+const combinators = {
+  ...Object.fromEntries(
+    ["all", "race", "any", "allSettled"].map((name) => [
+      `Promise.${name}`,
+      (flow) => Promise[name](NUMBERS.map((number) => two(flow, number))),
+    ]),
+  ),
+  "flow.race": (flow) => flow.race(...NUMBERS.map((number) => () => two(flow, number))),
+};
+
+for (const [name, code] of Object.entries(combinators)) {
+  test(`${name} replays alike, however results are batched and whatever other runs do`, LIMIT, async (t) => {
+    const link = await connected(t, holding(code));
+    const play = async (id) => {
+      let seed = id;
+      const roll = (sides) => (seed = (seed * 48271) % 2147483647) % sides;
+      const [head, results, open] = [start("s/w").slice(0, -1), [], []];
+      let [, [commands]] = await link.ask(id, start("s/w"));
+      const all = [...commands];
+      while (commands.at(-1)?.[0] !== "return") {
+        open.push(...commands.filter(([kind]) => kind === "chain").map(([, number]) => [number, true, number]));
+        const come = Array.from(
+          { length: Math.min(open.length, 1 + roll(4)) },
+          () => open.splice(roll(open.length), 1)[0],
+        );
+        results.push(...come);
+        [, [commands]] = await link.ask(id, ["activate", [1000, false, come]]);
+        all.push(...commands);
+      }
+      const [, replayed] = await link.ask(id, [...head, start("s/w", ...results).at(-1)]);
+      assert.deepEqual(replayed.flat(), all);
+    };
+    await Promise.all(Array.from({ length: 100 }, (_, index) => play(index + 1)));
+  });
+}
+
+test("a race withdraws only the waits of its loser, however deep they are", LIMIT, async (t) => {
+  const code = async (flow) => {
+    const outsider = flow.signal(signal("outside"));
+    const loser = async () => {
+      await null;
+      await flow.timeout(5, () => Promise.all([flow.signal(never), outsider]));
+    };
+    await flow.race(loser, flow.sleep(1));
+    return outsider;
+  };
+  const [, decisions] = await decide(t, code, [2, true, null], [1, true, "kept"]);
+  assert.deepEqual(decisions.slice(1), [
+    [
+      ["drop", 3],
+      ["drop", 4],
+    ],
+    [["return", "kept"]],
+  ]);
+});
+
+test("a function that has lost a race sends nothing when something else wakes it", LIMIT, async (t) => {
+  const code = async (flow) => {
+    const outsider = flow.sleep(9);
+    await flow.race(() => outsider.then(() => flow.call(step, { key: "k" })), flow.sleep(1));
+    await outsider;
+  };
+  const [, decisions] = await decide(t, code, [2, true, null], [1, true, null]);
+  assert.deepEqual(decisions.slice(1), [[], [["return", null]]]);
+});
+
+test("awaiting a task that has lost a race pauses the run", LIMIT, async (t) => {
+  const code = async (flow) => {
+    const wait = flow.signal(never);
+    await flow.race(wait, flow.sleep(1));
+    await wait;
+  };
+  assert.match((await decide(t, code, [2, true, null]))[1], /`never` has lost a race/);
+});
+
+test("a race refuses a promise whose waits it could not withdraw", LIMIT, async (t) => {
+  assert.match((await decide(t, (flow) => flow.timeout(1, two(flow, 0))))[1], /straight from the flow/);
+});
+
+test("a failure wins a race", LIMIT, async (t) => {
+  const code = (flow) => flow.timeout(5, flow.chain(1).step(step, { key: "k" }));
+  const [, decisions] = await decide(t, code, [2, false, NO]);
+  assert.deepEqual(decisions[1], [
+    ["drop", 1],
+    ["fail", NO],
+  ]);
+});
+
+test("Promise.any fails the run with the first of its failures", LIMIT, async (t) => {
+  const code = (flow) => Promise.any([flow.call(step, { key: "k" }), Promise.reject(new Failure("later"))]);
+  assert.deepEqual((await decide(t, code, [1, false, NO]))[1][1], [["fail", NO]]);
+});
+
+test("a chain that is awaited twice is sent once", LIMIT, async (t) => {
+  const code = async (flow) => {
+    const chain = flow.chain(1).step(step, { key: "k" });
+    return [await chain, await chain];
+  };
+  assert.deepEqual((await decide(t, code, [1, true, 2]))[1][1], [["return", [2, 2]]]);
+});
+
+test("a chain that was built before its undo ran is not sent", LIMIT, async (t) => {
+  const code = async (flow) => {
+    flow.undoWith(step, null, { key: "k" });
+    const late = flow.chain(null).step(step, { key: "k" });
+    await flow.compensate();
+    await late;
+  };
+  const [, [, [[kind, failure]]]] = await decide(t, code, [1, true, null]);
+  assert.deepEqual([kind, failure.reason.slice(0, 8)], ["fail", "not sent"]);
+});
+
+test("an input that cannot be written fails the run, and that of an undo pauses it", LIMIT, async (t) => {
+  const [, [[[kind, failure]]]] = await decide(t, (flow) => flow.call(step, new Date(), { key: "k" }));
+  assert.deepEqual([kind, failure.kind], ["fail", "defect"]);
+  const undo = (flow) => assert.throws(() => flow.undoWith(step, new Date(), { key: "k" }));
+  assert.equal((await decide(t, undo))[0], "unfit");
+});
+
+test("code that a foreign timer wakes pauses its run", LIMIT, async (t) => {
+  let woken;
+  const code = (flow) => Promise.all([flow.signal(never), (woken = sleep(1).then(() => void flow.sleep(1)))]);
+  const link = await connected(t, holding(code));
+  await link.ask(1, start("s/w"));
+  await woken;
+  assert.match((await link.ask(1, ["activate", [1000, false, [[1, true, null]]]]))[1], /not from its flow/);
+});
+
+test("timers keep within the protocol", LIMIT, async (t) => {
+  const code = (flow) =>
+    Promise.all([flow.sleep(0.5), flow.sleepUntil(new Date(5000)), flow.sleep(Infinity), flow.sleep(-1)]);
+  const [, [commands]] = await decide(t, code);
+  assert.deepEqual(
+    commands.map((it) => it[3]),
+    [1001, 5000, "integer 9007199254740991", 1000],
+  );
+});
+
+test("the run that was used least recently is evicted", LIMIT, async (t) => {
+  const link = await connected(
+    t,
+    holding((flow) => flow.signal(never)),
+    { cachedRuns: 2 },
+  );
+  const wake = async (id) => (await link.ask(id, ["activate", [1000, false, []]]))[0];
+  await link.ask(1, start("s/w"));
+  await link.ask(2, start("s/w"));
+  await wake(1);
+  await link.ask(3, start("s/w"));
+  assert.deepEqual([await wake(1), await wake(2), await wake(3)], ["decision", "miss", "decision"]);
+});

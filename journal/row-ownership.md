@@ -50,4 +50,7 @@ step drops its own. A key that is too long to have rows is cut to 1,025 bytes, s
 ## The check
 
 The simulator replays each service's surviving steps as if it had one shard, and compares every read. Generated workflows use the same few names under all keys, and some queries name another key's row.
-`nested-rows-forget-their-key` and `any-key-may-name-a-row` in `crates/simulator/mutations` are the breaks that this must catch.
+`nested-rows-forget-their-key` and `any-key-may-name-a-row` in `crates/simulator/mutations` are the breaks that this must catch. The sweep first fails
+at seeds 2 and 10. Steps now contend only within a key, so most seeds use few keys. Three older breaks of dependencies first fail at seeds 29, 61 and 70, where they failed at 32, 13 and 13.
+
+What the missing lookup gains at the peak has not been measured here. The simulator shows only that a `put` makes none.

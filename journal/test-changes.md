@@ -978,6 +978,7 @@ These await someone else's verdict. Sharing a row between keys is now refused, s
 | Generated tasks lose `has_own_keys`: all rows are nested under their route, or named by it. A seed has 1 to 12 routes, and not always 12; a seed that splits still has 12. One query in ten reads another key's row. | Routes on one shard shared rows, which is refused. Fewer routes keep as many steps contending for a row. |
 | The survivors are replayed for each service, and not for each family of shards. | Stricter: an answer that depends on the shard now differs from the replay. |
 | Tables whose rows have free names are declared `nested`: in `parked_copies`, `busy_split`, `careless`, `errands`, `large_state`, `undos` and `seeds/releases`. `founding` and `young_shards` count `rows`, and not `table`. | The same rows and assertions. `table` now refuses two rows of one name, where it kept one. |
+| Skylark's audit reads its records with `rows`, which follows splits as a client's scan does. | Stricter: it read each shard in turn, and dropped a row that it met twice. |
 | In `a_run_that_waited_behind_a_crowd_under_an_earlier_build…`, the 200 holds go to the key of their release. | They shared one row from 200 keys. The service has one shard, so the steps run where they did. |
 | The mutations `replay-ignores-keys` and `scan-names-an-unsaved-child` follow their lines. | The same mutations. |
 

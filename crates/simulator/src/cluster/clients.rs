@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidewater_protocol::{
-    Failure, Handler, Input, MILLISECOND, Micros, NodeId, Request, Response, RowName, SECOND, Scan, ShardId,
+    Failure, Handler, Input, Itinerary, MILLISECOND, Micros, NodeId, Request, Response, RowName, SECOND, Scan, ShardId,
     ShardRequest, Table, Unavailable, Value, value,
 };
 
@@ -13,6 +13,9 @@ use crate::{Observation, Promise, Ticket, Violation};
 
 /// How long after the last fault anything may take.
 pub(crate) const TIMEOUT: Micros = 60 * SECOND;
+
+/// The rows, whether more follow, and the shard's children.
+type Page = (Vec<(RowName, Bytes)>, bool, Vec<ShardId>);
 
 impl Cluster {
     /// Hands a request to a node. Time stands still.
@@ -94,32 +97,35 @@ impl Cluster {
         Ok(all)
     }
 
-    /// All of a table's rows, from every shard of its service.
+    /// All of a table's rows, from every shard of its service. Like a client's scan, it meets each once during a split.
     pub fn rows<V: Value>(&mut self, service: &str, table: &Table<V>) -> Result<Vec<(RowName, V)>, Violation> {
-        let mut all = vec![];
-        for shard in self.layout.service(service).expect("the application has this service").shards.clone() {
-            let decode = |(row, value): (RowName, Bytes)| (row, value::decode(&value).expect("a table has one type"));
-            all.extend(self.read_pages(shard, table.scan_after(None))?.into_iter().map(decode));
+        let service = self.layout.service(service).expect("the application has this service");
+        let (mut itinerary, mut all) = (Itinerary::from_roots(&service.shards[..service.roots]), vec![]);
+        while let Some((shard, after)) = itinerary.current().cloned() {
+            let (rows, more, children) = self.read_page(shard, table.scan_after(after))?;
+            itinerary.pass(rows.last().map(|(row, _)| row), more, &children);
+            all.extend(rows.into_iter().map(|(row, it)| (row, value::decode(&it).expect("a table has one type"))));
         }
         Ok(all)
     }
 
     /// All of a table's rows on one shard, whether they are nested or not.
     pub fn scan(&mut self, shard: ShardId, table: &str) -> Result<Vec<(RowName, Bytes)>, Violation> {
-        self.read_pages(shard, Scan { table: table.into(), is_nested: true, after: None })
-    }
-
-    fn read_pages(&mut self, shard: ShardId, first: Scan) -> Result<Vec<(RowName, Bytes)>, Violation> {
-        let (mut all, table): (Vec<(RowName, Bytes)>, _) = (vec![], &first.table);
+        let mut all: Vec<(RowName, Bytes)> = vec![];
         loop {
-            let scan = ShardRequest::Scan(Scan { after: all.last().map(|(row, _)| row.clone()), ..first.clone() });
-            let Response::Page { rows, more, .. } = self.insist(&Request::Shard(shard, scan))? else {
-                return Err(Promise::OnlyTimeIsLost.broken(format!("a scan of `{table}` gave no page")));
-            };
+            let after = all.last().map(|(row, _)| row.clone());
+            let (rows, more, _) = self.read_page(shard, Scan { table: table.into(), is_nested: true, after })?;
             all.extend(rows);
             if !more {
                 return Ok(all);
             }
+        }
+    }
+
+    fn read_page(&mut self, shard: ShardId, scan: Scan) -> Result<Page, Violation> {
+        match self.insist(&Request::Shard(shard, ShardRequest::Scan(scan.clone())))? {
+            Response::Page { rows, more, children } => Ok((rows, more, children)),
+            _ => Err(Promise::OnlyTimeIsLost.broken(format!("a scan of `{}` gave no page", scan.table))),
         }
     }
 

@@ -66,7 +66,8 @@ pub mod visit;
 
 pub use application::{
     Application, Awaitable, CallQueue, Chain, ChildStep, Counter, Effect, Either, Failure, Flow, Handler, Idempotent,
-    Occurrence, Outside, Pool, Purpose, Retry, Signal, State, Step, Table, Transcript, Unclear, Use, Workflow, queued,
+    Leftovers, Occurrence, Outside, Pool, Purpose, Retry, Signal, SignalId, State, Step, Table, Transcript, Unclear,
+    Use, Workflow, queued,
 };
 pub use backup::*;
 pub use changed_rows::ChangedRows;

@@ -5,9 +5,9 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
-    BackupStep, Beat, Failure, HandlerId, HealthFault, Incarnation, Layout, Loss, Micros, NodeId, NotOverridden,
-    RowName, RunId, SentStep, ShardId, Slot, TimelineOf, WallTime, application::check_size, codec, row_key::KEY_BYTES,
-    value::BodyDigest,
+    BackupStep, Beat, Failure, HandlerId, HealthFault, Incarnation, Layout, Leftovers, Loss, Micros, NodeId,
+    NotOverridden, RowName, RunId, SentStep, ShardId, Slot, TimelineOf, WallTime, application::check_size, codec,
+    row_key::KEY_BYTES, value::BodyDigest,
 };
 
 /// The encoded result of a handler or a workflow.
@@ -39,7 +39,7 @@ pub enum ShardRequest {
     Start { workflow: HandlerId, id: String, input: StartInput, until: Until },
     /// Answers `Ended`, `Running` or `NotFound`.
     Look { workflow: HandlerId, id: String, until: Until },
-    /// Answers `Done` once the order is durable, or else `Ended`, `NotFound`, or an `Answer` that refuses it.
+    /// Answers `Done` once the order is durable, or else `Ended`, `NotFound`, `SignalIdTaken`, or an `Answer` that refuses it.
     /// A client leaves the `aim` out.
     Order { workflow: HandlerId, id: String, order: RunOrder, aim: Option<Aim> },
     /// Answers `Runs`, without their journals.
@@ -155,10 +155,10 @@ pub struct StartInput {
 /// What can be asked of a workflow that has not ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RunOrder {
-    /// A run takes one signal with each name and id.
-    Signal { name: String, id: String, value: Bytes },
-    /// Stands for a signal that the ingress's build cannot read. It is refused, unless the run has had it.
-    UnreadableSignal { name: String, id: String },
+    /// A workflow takes one signal with each name and id. `body` is of the JSON that the value was read from, if it was.
+    Signal { name: String, id: String, value: Bytes, body: Option<BodyDigest> },
+    /// Stands for a signal that the ingress's build cannot read. It never gets in, but may find its id taken.
+    UnreadableSignal { name: String, id: String, body: Option<BodyDigest> },
     /// Fails the workflow's waits and all its later steps, so that it compensates and ends.
     Cancel,
     /// Replays a paused workflow.
@@ -200,6 +200,8 @@ pub struct RunReport {
     pub state: RunState,
     pub rollbacks: u32,
     pub journal: Vec<JournalLine>,
+    /// Empty until it has ended.
+    pub leftovers: Leftovers,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -235,6 +237,7 @@ pub enum Response {
     Ended {
         outcome: Outcome,
         rollbacks: u32,
+        leftovers: Option<Box<Leftovers>>,
     },
     /// The id is taken by a workflow with another input.
     Conflict,
@@ -269,6 +272,9 @@ pub enum Response {
     NotOverridden(NotOverridden),
     /// Only for the ingress: the starts that the home has room for, by their positions in a `Knock`, in rising order.
     Invited(Vec<u32>),
+    /// The run has had a signal with this name and id, whose value was these other bytes. Only the sender has the type
+    /// that tells whether the two values are equal all the same.
+    SignalIdTaken(Bytes),
 }
 
 /// Why a request got no answer. It may be sent again.

@@ -75,6 +75,10 @@ pub enum Cause {
         by: StepId,
         input: Bytes,
     },
+    /// This run called `continue_as`.
+    Succession {
+        of: RunId,
+    },
     Occurrence(Occurrence),
     /// A chain came back, with the outcome of the step at this position.
     Result {

@@ -52,6 +52,7 @@ impl Display for Brief<&Action> {
                     Cause::Occurrence(occurrence) => write!(out, "gets {occurrence}")?,
                     Cause::Replay => write!(out, "is replayed")?,
                     Cause::Kill => write!(out, "is killed")?,
+                    Cause::Succession { of } => write!(out, "goes on from run {}", Brief(of))?,
                 }
                 sent.iter().try_for_each(|(position, _)| write!(out, ", sends step {position}"))?;
                 ending.iter().try_for_each(|ending| write!(out, ", ends: {}", Brief(ending)))

@@ -6,8 +6,8 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tidewater_node::{Counters, Handle};
 use tidewater_protocol::{
-    Failure, Handler, Itinerary, Layout, NotOverridden, Outcome, Recovery, Request, Response, RowName, ShardId,
-    ShardRequest, ShardStatus, Signal, Table, Unavailable, Until, Value, Workflow, value,
+    Failure, Handler, Itinerary, Layout, Leftovers, NotOverridden, Outcome, Recovery, Request, Response, RowName,
+    RunOrder, ShardId, ShardRequest, ShardStatus, Signal, Table, Unavailable, Until, Value, Workflow, value,
 };
 
 use crate::telemetry::Tracer;
@@ -37,7 +37,7 @@ pub enum Progress<Output> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Delivery {
-    /// It is in the workflow's journal for good.
+    /// It is in the workflow's journal for good. A signal is then either taken, or listed in the [`Leftovers`].
     Durable,
     /// The workflow has ended. An earlier try of the same request may have reached it.
     Ended,
@@ -49,8 +49,8 @@ pub enum ClientError {
     /// The outcome is not known. The same request may be sent again.
     #[error(transparent)]
     Unavailable(#[from] Unavailable),
-    /// The id was started with another input.
-    #[error("this id belongs to a workflow with another input; pick a new id")]
+    /// The id was started with another input, or a signal's id was used for another value.
+    #[error("this id belongs to a workflow with another input, or to a signal with another value; pick a new id")]
     Conflict,
     /// No workflow has this id.
     #[error("no such workflow has been started under this id")]
@@ -91,19 +91,19 @@ impl Client {
     ) -> impl Future<Output = Result<Progress<Output>, ClientError>> + Send + use<'_, Input, Output> {
         let request = workflow.try_start(self.layout(), id, input, until);
         let workflow = *workflow;
-        async move { self.send_start(workflow, request.map_err(ClientError::Refused)?).await }
+        async move { progress(self.send_start(workflow, request.map_err(ClientError::Refused)?).await?) }
     }
 
     pub(crate) async fn send_start<Input: Value, Output: Value>(
         &self,
         workflow: Workflow<Input, Output>,
         request: Request,
-    ) -> Result<Progress<Output>, ClientError> {
+    ) -> Result<Response, ClientError> {
         let (service, name) = (workflow.service(), workflow.name());
         match self.tracer.as_ref().and_then(Tracer::sample) {
             // Boxed, so that the few that are traced do not make every request's future larger.
-            Some(trace) => progress(Box::pin(trace.start(self, format!("{service}/{name}"), request)).await?),
-            None => progress(self.ask(request).await?),
+            Some(trace) => Box::pin(trace.start(self, format!("{service}/{name}"), request)).await,
+            None => self.ask(request).await,
         }
     }
 
@@ -120,7 +120,18 @@ impl Client {
         }
     }
 
-    /// Sends the workflow with this id a signal, unless it has had one of this kind with this `signal_id`.
+    /// What the workflow with this id has left behind, such as signals that it never read. `None` while it runs.
+    pub async fn leftovers<Input: Value, Output: Value>(
+        &self,
+        workflow: &Workflow<Input, Output>,
+        id: &str,
+    ) -> Result<Option<Leftovers>, ClientError> {
+        let report = report::<Output>(self.ask(workflow.look(self.layout(), id, Until::Accepted)).await?)?;
+        Ok(matches!(report.0, Progress::Ended { .. }).then_some(report.1))
+    }
+
+    /// Sends the workflow with this id a signal, unless it has had one of this kind with this `signal_id`. If that one had
+    /// another value, the error is [`ClientError::Conflict`].
     pub fn signal<Input: Value, Output: Value, V: Value>(
         &self,
         workflow: &Workflow<Input, Output>,
@@ -130,7 +141,22 @@ impl Client {
         value: &V,
     ) -> impl Future<Output = Result<Delivery, ClientError>> + Send + use<'_, Input, Output, V> {
         let request = workflow.try_signal(self.layout(), id, signal, signal_id, value);
-        async move { self.deliver(request.map_err(ClientError::Refused)?).await }
+        async move { self.deliver_signal::<V>(request.map_err(ClientError::Refused)?).await }
+    }
+
+    /// The run's home compares only bytes, which differ for equal values that hold a set. So the type decides here.
+    pub(crate) async fn deliver_signal<V: Value>(&self, signal: Request) -> Result<Delivery, ClientError> {
+        let sent = match &signal {
+            Request::Shard(_, ShardRequest::Order { order: RunOrder::Signal { value, .. }, .. }) => Some(value.clone()),
+            _ => None,
+        };
+        let first = match self.ask(signal).await? {
+            Response::SignalIdTaken(first) => first,
+            response => return delivery(response),
+        };
+        let first: V = value::decode(&first).map_err(|_| Unavailable::UnreadableInput)?;
+        let is_equal = sent.is_some_and(|sent| value::decode::<V>(&sent).is_ok_and(|sent| sent == first));
+        if is_equal { Ok(Delivery::Durable) } else { Err(ClientError::Conflict) }
     }
 
     /// Fails the workflow's waits and all its later steps, so that it compensates and ends.
@@ -195,13 +221,7 @@ impl Client {
     }
 
     pub(crate) async fn deliver(&self, order: Request) -> Result<Delivery, ClientError> {
-        match self.ask(order).await? {
-            Response::Done => Ok(Delivery::Durable),
-            Response::Ended { .. } => Ok(Delivery::Ended),
-            Response::NotFound => Err(ClientError::NotFound),
-            Response::Answer(Err(failure)) => Err(ClientError::Refused(failure)),
-            _ => Err(ClientError::Mismatch),
-        }
+        delivery(self.ask(order).await?)
     }
 
     pub(crate) async fn ask_coordinator(&self, request: ShardRequest) -> Result<Response, ClientError> {
@@ -247,10 +267,28 @@ impl<V: Value> Scan<V> {
     }
 }
 
-fn progress<Output: Value>(response: Response) -> Result<Progress<Output>, ClientError> {
+fn delivery(response: Response) -> Result<Delivery, ClientError> {
     match response {
-        Response::Running => Ok(Progress::Running),
-        Response::Ended { outcome, rollbacks } => Ok(Progress::Ended { result: decode_outcome(outcome)?, rollbacks }),
+        Response::Done => Ok(Delivery::Durable),
+        Response::Ended { .. } => Ok(Delivery::Ended),
+        Response::NotFound => Err(ClientError::NotFound),
+        Response::Answer(Err(failure)) => Err(ClientError::Refused(failure)),
+        _ => Err(ClientError::Mismatch),
+    }
+}
+
+fn progress<Output: Value>(response: Response) -> Result<Progress<Output>, ClientError> {
+    report(response).map(|(progress, _)| progress)
+}
+
+/// Reads the answer to a start or a look.
+pub(crate) fn report<Output: Value>(response: Response) -> Result<(Progress<Output>, Leftovers), ClientError> {
+    match response {
+        Response::Running => Ok((Progress::Running, Leftovers::default())),
+        Response::Ended { outcome, rollbacks, leftovers } => {
+            let leftovers = leftovers.map(|it| *it).unwrap_or_default();
+            Ok((Progress::Ended { result: decode_outcome(outcome)?, rollbacks }, leftovers))
+        }
         Response::Conflict => Err(ClientError::Conflict),
         Response::NotFound => Err(ClientError::NotFound),
         Response::Answer(Err(failure)) => Err(ClientError::Refused(failure)),

@@ -35,10 +35,10 @@ pub use operator::OperatorCommand;
 pub use program::Program;
 pub use tidewater_node::{Answers, Counters, Refused, keep_freed_memory, keep_memory_warm, make_room_for_files};
 pub use tidewater_protocol::{
-    Application, Chain, Counter, Effect, Either, Failure, Flow, Handler, Idempotent, Incarnation, Layout, NodeId,
-    NodeLayout, Outside, Pool, Recovery, Removed, Retry, RowName, RunId, ServiceLayout, ServicePlan, ShardId,
-    ShardLayout, ShardStatus, Signal, State, Step, StepId, Table, Unavailable, Unclear, Until, Value, Workflow,
-    grown_shard_number, queued, shard_number,
+    Application, Chain, Counter, Effect, Either, Failure, Flow, Handler, Idempotent, Incarnation, Layout, Leftovers,
+    NodeId, NodeLayout, Outside, Pool, Recovery, Removed, Retry, RowName, RunId, ServiceLayout, ServicePlan, ShardId,
+    ShardLayout, ShardStatus, Signal, SignalId, State, Step, StepId, Table, Unavailable, Unclear, Until, Value,
+    Workflow, grown_shard_number, queued, shard_number,
 };
 pub use up::{Up, UpArgs};
 

@@ -8,7 +8,7 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
-use tidewater_protocol::{Request, Response, RunOrder, ShardRequest, StartInput};
+use tidewater_protocol::{Outcome, Request, Response, RunOrder, ShardRequest, StartInput};
 
 /// These are bounded by their number, so that large ones cannot crowd them out.
 const SMALL_BYTES: usize = 1 << 10;
@@ -48,10 +48,12 @@ impl Transit {
     }
 
     pub fn take_answer(self: &Arc<Self>, response: &Response) -> Option<Load> {
+        let size =
+            |outcome: &Outcome| outcome.as_ref().map_or_else(|failure| failure.reason().len(), |value| value.len());
         self.take(match response {
-            Response::Ended { outcome, .. } | Response::Answer(outcome) => {
-                outcome.as_ref().map_or_else(|failure| failure.reason().len(), |value| value.len())
-            }
+            Response::Ended { outcome, leftovers, .. } => size(outcome) + leftovers.as_ref().map_or(0, |it| it.size()),
+            Response::Answer(outcome) => size(outcome),
+            Response::SignalIdTaken(value) => value.len(),
             Response::Page { rows, .. } => rows.iter().map(|(name, row)| name.size() + row.len()).sum(),
             _ => 0,
         })

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::{
-    Application, Chain, ChildStep, Failure, Occurrence, Step, Value,
+    Application, Chain, ChildStep, Failure, Handover, Leftovers, Occurrence, Step, Value,
     branch::Branch,
     child::Children,
     compensation::Rounds,
@@ -73,6 +73,8 @@ pub(super) struct Exchange {
     /// For each join, by its number, the positions of those chains whose results it holds.
     pub held: BTreeMap<u64, Vec<u32>>,
     pub rounds: Rounds,
+    /// Set once the code has called `continue_as`.
+    pub next_input: Option<Bytes>,
     pub children: Children,
     pub debts: Debts,
     pub inbox: Inbox,
@@ -216,7 +218,7 @@ pub(super) type WorkflowFuture = Pin<Box<dyn Future<Output = Outcome>>>;
 pub(crate) struct Execution {
     pub errand: Errand,
     flow: Flow,
-    /// `None` once the code has returned.
+    /// `None` once the code has returned or continued.
     future: Option<Guarded<WorkflowFuture>>,
     /// Of a waker, since the code last ran.
     panic: Option<Failure>,
@@ -299,7 +301,30 @@ impl Execution {
         let polled = self.panic.take().map_or_else(|| Pin::new(future).poll(&mut context), |it| Poll::Ready(Err(it)));
         let Poll::Ready(ending) = polled else { return Ok(None) };
         self.future = None;
-        Ok(Some(ending?.map_err(|failure| self.flow.exchange().with_leftovers(failure, application))))
+        let (outcome, exchange) = (ending?, self.flow.exchange());
+        let has_ended = exchange.next_input.is_none();
+        Ok(has_ended.then(|| outcome.map_err(|failure| exchange.with_leftovers(failure, application))))
+    }
+
+    /// Whether the code has called `continue_as`, and has since seen all of its steps come back.
+    pub fn wants_successor(&self) -> bool {
+        self.future.is_none() && self.flow.exchange().next_input.is_some()
+    }
+
+    /// For one that [wants a successor](Self::wants_successor).
+    pub fn hand_over(&self, application: &Application) -> Handover {
+        let mut exchange = self.flow.exchange();
+        let lists = exchange.lists_for_successor(application);
+        exchange.hand_over_run(lists).expect("its code has asked for a successor")
+    }
+
+    /// Before the code first runs.
+    pub fn inherit(&mut self, handover: &Handover) {
+        self.flow.exchange().inherit(handover);
+    }
+
+    pub fn leftovers(&self, has_succeeded: bool, application: &Application) -> Leftovers {
+        self.flow.exchange().leftovers(has_succeeded, application)
     }
 
     /// Gives a replayed chain the input that it first left with, and its undos too: they must undo what was done, and

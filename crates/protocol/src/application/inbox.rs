@@ -15,10 +15,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Failure, Flow,
+    Failure, Flow, SignalId,
     flow::{Exchange, KeptWaker},
+    shorten,
 };
-use crate::{StepId, WallTime};
+use crate::{StepId, WallTime, row_key::KEY_BYTES};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[doc(hidden)]
@@ -67,12 +68,25 @@ pub(crate) struct Inbox {
     next_number: u32,
     awaitables: BTreeMap<u32, Waiting>,
     /// Signals that the code has not taken yet, oldest first.
-    unread: VecDeque<(String, Bytes)>,
+    unread: VecDeque<UnreadSignal>,
     /// The name of the newest signal, until it is taken or every wait for it has been woken.
     on_offer: Option<String>,
     /// The latest time that the code has seen.
     pub latest: WallTime,
     pub is_cancelled: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct UnreadSignal {
+    pub name: String,
+    pub id: String,
+    value: Bytes,
+}
+
+impl UnreadSignal {
+    pub fn size(&self) -> usize {
+        self.name.len() + self.id.len() + self.value.len()
+    }
 }
 
 struct Waiting {
@@ -92,8 +106,8 @@ impl Inbox {
                 waiting.granted = Some(*value);
                 woken.extend(waiting.waker.take());
             }
-            Occurrence::Signal { name, value, .. } => {
-                self.unread.push_back((name.clone(), value.clone()));
+            Occurrence::Signal { name, id, value } => {
+                self.unread.push_back(UnreadSignal { name: name.clone(), id: id.clone(), value: value.clone() });
                 self.on_offer = Some(name.clone());
                 woken.extend(self.next_taker());
             }
@@ -137,19 +151,27 @@ impl Inbox {
     /// Whether the code waits for a signal of this name, and has none to take.
     pub fn lacks(&self, sought: &str) -> bool {
         self.open_awaitables().any(|(_, awaitable)| matches!(awaitable, Awaitable::Signal(name) if name == sought))
-            && self.unread.iter().all(|(name, _)| name != sought)
+            && self.unread.iter().all(|signal| signal.name != sought)
     }
 
-    pub fn unread(&self) -> usize {
-        self.unread.len()
+    pub fn unread(&self) -> impl ExactSizeIterator<Item = &UnreadSignal> {
+        self.unread.iter()
+    }
+
+    pub fn unread_ids(&self) -> Vec<SignalId> {
+        self.unread.iter().map(|it| SignalId { name: it.name.clone(), id: shorten(it.id.clone(), KEY_BYTES) }).collect()
+    }
+
+    pub(super) fn inherit(&mut self, signal: UnreadSignal) {
+        self.unread.push_back(signal);
     }
 
     pub(super) fn take_signal(&mut self, sought: &str) -> Option<Bytes> {
-        let oldest = self.unread.iter().position(|(name, _)| name == sought)?;
+        let oldest = self.unread.iter().position(|signal| signal.name == sought)?;
         if oldest + 1 == self.unread.len() {
             self.on_offer = None;
         }
-        self.unread.remove(oldest).map(|(_, value)| value)
+        self.unread.remove(oldest).map(|signal| signal.value)
     }
 }
 

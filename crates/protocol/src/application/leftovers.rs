@@ -2,6 +2,7 @@
 //!
 //! Every result is entered here as it is journaled, so nothing depends on what the code does with a `Failure`.
 
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::{Application, Command, Failure, branch::Branch, flow::Exchange, shorten};
@@ -10,8 +11,45 @@ use crate::{HandlerId, message::ChainResult};
 /// All the lists together must fit in an ending, which may be as large as any output.
 const LIST_BYTES: usize = 200 << 10;
 
+/// Of the lists that a run hands to its successor. A workflow may continue for ever.
+const INHERITED_BYTES: usize = 4 << 10;
+
+/// What a workflow that has ended has left behind, beside its outcome.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leftovers {
+    /// The signals that were acknowledged and that its code never took, oldest first.
+    pub unread_signals: Vec<SignalId>,
+    /// For a success, the lists that a failure has in its reason: its doubts, its undos that failed, and the steps that
+    /// succeeded after its code gave up waiting. Empty if there are none.
+    pub notes: String,
+}
+
+/// One signal that was sent to a workflow.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignalId {
+    /// The name that its kind was declared with.
+    pub name: String,
+    /// The id that its sender chose, cut short at 1 KiB.
+    pub id: String,
+}
+
+impl Leftovers {
+    /// `None` if there are none, as is usual.
+    pub(crate) fn boxed(self) -> Option<Box<Leftovers>> {
+        (!self.unread_signals.is_empty() || !self.notes.is_empty()).then(|| Box::new(self))
+    }
+
+    /// About how many bytes they take.
+    #[doc(hidden)]
+    pub fn size(&self) -> usize {
+        self.notes.len() + self.unread_signals.iter().map(|it| it.name.len() + it.id.len()).sum::<usize>()
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Ledger {
+    /// The lists that the run's predecessors have left.
+    pub inherited: String,
     /// The steps and children that ended in doubt, by position.
     doubts: Vec<(u32, HandlerId, Failure)>,
     /// The successes that the code has not received, in the order of their positions.
@@ -67,12 +105,33 @@ impl Exchange {
         };
         let not_run = self.debts.not_run().map(|undo| format!("`{}`", application.name_of(undo)));
         let lists = [
-            list("In doubt", doubts.iter().map(|&(position, step, _)| name(position, step, application))),
+            list_doubts(doubts, application),
             list("Undos not run", not_run),
             self.failed_undos(application),
             self.unheard_steps(application),
+            of_earlier_runs(&self.ledger.inherited),
         ];
         failure.leaving(&lists.concat(), self.debts.failures().any(|(.., why)| why.is_defect()))
+    }
+
+    /// For a run that has ended. A failure has its lists in its reason.
+    pub(super) fn leftovers(&self, has_succeeded: bool, application: &Application) -> Leftovers {
+        let notes = if has_succeeded {
+            self.own_lists(application) + &of_earlier_runs(&self.ledger.inherited)
+        } else {
+            String::new()
+        };
+        Leftovers { unread_signals: self.inbox.unread_ids(), notes: notes.trim_start().into() }
+    }
+
+    pub(super) fn lists_for_successor(&self, application: &Application) -> String {
+        shorten(self.own_lists(application) + &self.ledger.inherited, INHERITED_BYTES)
+    }
+
+    /// Of a run whose code has not failed, and so owes no undos.
+    fn own_lists(&self, application: &Application) -> String {
+        let doubts = list_doubts(&self.ledger.doubts, application);
+        doubts + &self.failed_undos(application) + &self.unheard_steps(application)
     }
 
     fn failed_undos(&self, application: &Application) -> String {
@@ -96,6 +155,15 @@ impl Exchange {
         };
         list(heading, standing.map(|(position, step)| name(position, step, application)))
     }
+}
+
+/// Takes the lists that a run's predecessors have left.
+pub(super) fn of_earlier_runs(lists: &str) -> String {
+    if lists.is_empty() { String::new() } else { format!(" Before `continue_as`:{lists}") }
+}
+
+fn list_doubts(doubts: &[(u32, HandlerId, Failure)], application: &Application) -> String {
+    list("In doubt", doubts.iter().map(|&(position, step, _)| name(position, step, application)))
 }
 
 fn name(position: u32, step: HandlerId, application: &Application) -> String {

@@ -171,7 +171,7 @@ impl Usage {
     }
 
     fn exceed(&mut self, limit: String) {
-        let reason = || format!("{limit} at most; divide the work among workflows, or `spawn` one to go on");
+        let reason = || format!("{limit} at most; divide the work among workflows, or go on by `continue_as`");
         self.breach.get_or_insert_with(|| Failure::over_limit(reason()));
     }
 
@@ -203,8 +203,11 @@ impl Drop for Queued<'_> {
 }
 
 impl Flow {
-    /// Runs a workflow's code until it returns, or has gone past a limit.
-    pub(super) async fn within_limits<T>(&self, code: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
+    /// Runs a workflow's code until it returns, or has gone past a limit. Gives `None` if it has called `continue_as`.
+    pub(super) async fn within_limits<T>(
+        &self,
+        code: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<Option<T>, Failure> {
         let (mut code, woken) = (pin!(Guarded::new(code)), Arc::new(Woken::default()));
         let (waker, mut has_cancelled) = (Waker::from(woken.clone()), false);
         let mut undo_pause = UndoPause::default();
@@ -218,10 +221,14 @@ impl Flow {
                     break polled.map(|ending| ending.unwrap_or_else(door::pass_on));
                 }
             };
-            if polled.is_pending() {
+            if self.exchange().next_input.is_some() {
+                // What the code has returned, if it has, is dropped as the rest of it is.
+                drop(Guarded::new(polled));
+                return Poll::Ready(Ok(None));
+            } else if polled.is_pending() {
                 self.undo_losers(&mut undo_pause, context);
             }
-            let Some(breach) = self.exchange().usage.breach.clone() else { return polled };
+            let Some(breach) = self.exchange().usage.breach.clone() else { return polled.map_ok(Some) };
             if !std::mem::replace(&mut has_cancelled, true) {
                 self.cancel_children();
             }

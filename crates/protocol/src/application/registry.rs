@@ -184,6 +184,7 @@ impl Application {
             Box::pin(async move {
                 let outcome =
                     flow.within_limits(code(flow.clone(), decode_workflow_input(&input)?)).await.and_then(|output| {
+                        let Some(output) = output else { return Ok(Bytes::new()) };
                         let output = Guarded::new(output).with(encode).unwrap_or_else(door::pass_on)?;
                         check_size("the workflow's output", output.len()).map(|()| output)
                     });

@@ -58,7 +58,7 @@ impl<Input: Value, Output: Value> Workflow<Input, Output> {
         value: &V,
     ) -> Result<Request, Failure> {
         let (name, value) = (signal.name().into(), encode_from_client(value)?);
-        Ok(self.order(layout, id, RunOrder::Signal { name, id: signal_id.into(), value }))
+        Ok(self.order(layout, id, RunOrder::Signal { name, id: signal_id.into(), value, body: None }))
     }
 
     /// [`try_signal`](Self::try_signal) for tests: it panics if the value cannot be encoded.

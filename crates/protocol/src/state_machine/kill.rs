@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{HandlerId, ShardId, Slot};
+use crate::{HandlerId, ShardId, SignalId, Slot};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Kill {
@@ -12,6 +12,7 @@ pub enum Kill {
         /// Every step of the chains that were under way, by position.
         open_steps: Vec<(u32, Address)>,
         undos: UndosLeft,
+        unread_signals: Vec<SignalId>,
     },
 }
 

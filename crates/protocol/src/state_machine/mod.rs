@@ -8,6 +8,7 @@
 //! - [`rows`] holds what has settled.
 //! - A [`LowWatermark`] says which runs are over, and a [`step_digest`] which steps a run has asked for.
 //! - A [`kill`] is the last line of a run's journal.
+//! - A [`succession`] passes a workflow's id from one run to the next.
 //! - [`share`] says which keys are this shard's.
 
 mod kill;
@@ -16,6 +17,7 @@ mod record;
 mod rows;
 mod share;
 mod step_digest;
+mod succession;
 mod undecided;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,6 +32,7 @@ pub use rows::{Rows, Taken, Walk, is_needed_by, key_after, labelled};
 use serde::{Deserialize, Serialize};
 pub use share::{Attempt, Piece, Share, ShareChange};
 pub use step_digest::StepDigest;
+pub use succession::{Inheritance, Lineage, SentSignal, Signals, is_past_signal};
 pub use undecided::{RecordView, Undecided};
 
 pub use crate::message::LowWatermark;
@@ -242,6 +245,7 @@ impl StateMachine {
         context: &mut ApplyContext,
     ) -> Result<(), Nonsense> {
         let (run, slot) = (|| record.origin.map(|origin| origin.run).ok_or(Nonsense::NoRun), record.slot);
+        let mut leftovers: &[u8] = &[];
         for write in record.try_writes() {
             let (write, encoded) = write?;
             on_write(&write);
@@ -260,6 +264,14 @@ impl StateMachine {
                         SavedRun { start: *start, journal: vec![], step_digest: StepDigest::default() },
                     );
                 }
+                Write::Inherit(inheritance) => {
+                    self.retire_predecessor(inheritance.lineage, context);
+                    self.head.runs.get_mut(&run()?).ok_or(Nonsense::NoRun)?.journal.extend_from_slice(encoded);
+                }
+                Write::SignalBody { .. } => {
+                    self.head.runs.get_mut(&run()?).into_iter().for_each(|it| it.journal.extend_from_slice(encoded));
+                }
+                Write::Leftovers(encoded) => leftovers = encoded,
                 // A line after the end would be a leader's mistake, but once committed it must not stop every replica.
                 Write::Journal { .. }
                 | Write::Occurred(_)
@@ -279,7 +291,7 @@ impl StateMachine {
                     let slot = self.label_for(ended.start.id(), context.layout);
                     // Nobody could see the ending until now, however long ago it was logged.
                     let ending = Ending::stamped_from(ending, self.head.aging.age.saturating_add(Aging::MOST_UNLOGGED));
-                    let row = EndedRun::row(&ending, &ended.start);
+                    let row = EndedRun::row(&ending, &ended.start, leftovers);
                     self.rows.set(&ended.start.key, Some(&row), slot);
                 }
             }

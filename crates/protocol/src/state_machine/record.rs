@@ -4,9 +4,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{Kill, LowWatermark, ShareChange, StepDigest};
+use super::{Inheritance, Kill, LowWatermark, ShareChange, StepDigest};
 use crate::{
-    Failure, HandlerId, Micros, NodeId, Occurrence, Outcome, Point, RunId, SECOND, Settings, ShardId, Slot, StepId,
+    Failure, HandlerId, Leftovers, Micros, NodeId, Occurrence, Outcome, Point, Response, RunId, SECOND, Settings,
+    ShardId, Slot, StepId,
     application::StepKind,
     backup::{Ancestors, Met, Terms},
     codec,
@@ -91,6 +92,7 @@ impl Record {
                     | Write::Occurred(_)
                     | Write::Asked(_)
                     | Write::Killed(_)
+                    | Write::Leftovers(_)
                     | Write::End(_)
             )
         )
@@ -158,6 +160,16 @@ pub enum Write<B = Bytes> {
     /// Follows the result of a chain that has come upon calls that a restore had listed.
     Met(Box<Met>),
     Killed(Box<Kill>),
+    /// Follows the start of a successor.
+    Inherit(Box<Inheritance>),
+    /// The encoded [`Leftovers`], if there are any, just before the end.
+    Leftovers(B),
+    /// Follows a signal that was read from JSON. The same body is a retry, even if its type fills in the time.
+    SignalBody {
+        name: String,
+        id: String,
+        body: BodyDigest,
+    },
 }
 
 /// What a journal keeps of a chain's first input.
@@ -327,11 +339,19 @@ pub struct Ending {
     pub ended_at: u32,
     pub outcome: Outcome,
     pub rollbacks: u32,
+    /// They are logged apart, and come last in the row, where an older row has nothing.
+    #[serde(skip)]
+    pub leftovers: Option<Box<Leftovers>>,
 }
 
 impl Ending {
     /// Stands where an outcome has the number of its variant.
     const NO_OUTCOME: u32 = 2;
+
+    /// What a client is told.
+    pub fn into_response(self) -> Response {
+        Response::Ended { outcome: self.outcome, rollbacks: self.rollbacks, leftovers: self.leftovers }
+    }
 
     /// The encoded ending, with a stamp no earlier than this age.
     pub fn stamped_from(encoded: &[u8], age: Micros) -> Vec<u8> {
@@ -371,12 +391,19 @@ pub struct EndedRun {
 }
 
 impl EndedRun {
+    pub fn decode(mut row: &[u8]) -> Result<EndedRun, codec::DecodeError> {
+        let mut ended: EndedRun = codec::take(&mut row)?;
+        ended.ending.leftovers = (!row.is_empty()).then(|| codec::decode(row)).transpose()?;
+        Ok(ended)
+    }
+
     /// From the encoded ending, and the start that the log has already, so that no input is logged twice.
-    pub fn row(ending: &[u8], start: &Start) -> Vec<u8> {
+    pub fn row(ending: &[u8], start: &Start, leftovers: &[u8]) -> Vec<u8> {
         let rest = (&start.input, start.body, start.parent, &start.parent_key, start.is_listed.then_some(&start.terms));
-        let mut row = Vec::with_capacity(ending.len() + codec::size(&rest));
+        let mut row = Vec::with_capacity(ending.len() + codec::size(&rest) + leftovers.len());
         row.extend_from_slice(ending);
         codec::append(&rest, &mut row);
+        row.extend_from_slice(leftovers);
         row
     }
 }

@@ -18,15 +18,17 @@ pub(super) fn check(evidence: &Evidence) -> Result<(), String> {
 
 fn check_steps(evidence: &Evidence) -> Result<(), String> {
     let (mut starts, mut steps, mut intents) = (FxHashSet::default(), FxHashSet::default(), FxHashSet::default());
-    let (mut signals, mut awaitables) = (FxHashSet::default(), FxHashSet::default());
+    let (mut signals, mut awaitables, mut succeeded) =
+        (FxHashSet::default(), FxHashSet::default(), FxHashSet::default());
     for act in evidence.settled() {
         let is_first = match act.action() {
             Some(Action::Advance { id, cause, .. }) if cause.first_input().is_some() => starts.insert(id),
-            Some(Action::Advance { run, cause: Cause::Occurrence(occurrence), .. }) => match occurrence {
-                Occurrence::Signal { name, id, .. } => signals.insert((run, name, id)),
+            Some(Action::Advance { run, id: workflow, cause: Cause::Occurrence(occurrence), .. }) => match occurrence {
+                Occurrence::Signal { name, id, .. } => signals.insert((workflow, name, id)),
                 Occurrence::Granted { number, .. } => awaitables.insert((run, number)),
                 _ => true,
             },
+            Some(Action::Advance { cause: Cause::Succession { of }, .. }) => succeeded.insert(of),
             Some(Action::Step { step, .. }) => steps.insert(step),
             Some(Action::Intent { step, .. }) => intents.insert((step, act.point.shard, act.point.incarnation)),
             _ => true,

@@ -150,6 +150,7 @@ impl<'a> Past<'a> {
                 lineage.sources.push(self.askers(*by, acts, starts));
             }
             Some(Action::Advance { run, id, cause, .. }) => {
+                let run = if let Cause::Succession { of } = cause { of } else { run };
                 let mut journal = self.journals.get(run).into_iter().flatten().copied();
                 lineage.sources.push(journal.rfind(|&line| held(&acts[line], act) != Held::Not).into_iter().collect());
                 match cause {

@@ -64,6 +64,7 @@ fn tally_act(act: &Act, evidence: &Evidence, coverage: &mut Coverage) {
     {
         coverage.mark(match cause {
             Cause::Adoption { .. } if !act.is_lost => "child's start discarded",
+            Cause::Succession { .. } => "successor's start lost",
             Cause::Occurrence(Occurrence::Granted { awaitable: Awaitable::Alarm(_), .. }) => "timer undone",
             Cause::Occurrence(Occurrence::Granted { .. }) => "time or randomness undone",
             Cause::Occurrence(Occurrence::Signal { .. }) => "signal undone",

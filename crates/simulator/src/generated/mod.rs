@@ -2,6 +2,7 @@
 //!
 //! The code is fixed: it is an interpreter. Each workflow's input is a random [`Script`] for it.
 
+mod accounts;
 mod author;
 mod interpreter;
 mod outside;
@@ -10,15 +11,16 @@ mod script;
 
 use tidewater_protocol::{Application, Layout, Request, RunOrder, ShardRequest, Until};
 
-use self::{
-    author::{Author, ROUTES},
-    interpreter::OWN_VALUES,
-};
 pub use self::{
+    accounts::GeneratedAccounts,
     interpreter::{SERVICES, VALUES, WORKFLOW, application, query},
     outside::Witness,
     sagas::GeneratedSagas,
     script::{Baton, Ending, Operation, Script, Stage, Task},
+};
+use self::{
+    author::{Author, ROUTES},
+    interpreter::OWN_VALUES,
 };
 use crate::{Cluster, Dice, Endings, Violation, Workload};
 

@@ -27,7 +27,7 @@ fn outsider(cluster: &Cluster) -> NodeId {
 }
 
 fn approval() -> RunOrder {
-    RunOrder::Signal { name: APPROVAL.name().into(), id: "once".into(), value: value::encode(&()).unwrap() }
+    RunOrder::Signal { name: APPROVAL.name().into(), id: "once".into(), value: value::encode(&()).unwrap(), body: None }
 }
 
 fn is_unknown(response: Option<&Response>) -> bool {

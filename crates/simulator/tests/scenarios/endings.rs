@@ -51,7 +51,7 @@ fn settle_an_end_ahead_of_its_barrier(stage: &mut Stage) -> Ticket {
 fn assert_both_are_told_the_end(tickets: [Ticket; 2], stage: &mut Stage) {
     stage.run_for(A_MOMENT);
     let [asked, started] = tickets.map(|ticket| stage.response(ticket));
-    assert!(matches!(asked, Some(Response::Ended { outcome: Ok(_), rollbacks: 0 })), "{asked:?}");
+    assert!(matches!(asked, Some(Response::Ended { outcome: Ok(_), rollbacks: 0, .. })), "{asked:?}");
     assert_eq!(started, asked);
 }
 

@@ -133,7 +133,7 @@ impl Stage {
     pub fn await_end(&mut self, ticket: Ticket) -> (Outcome, u32) {
         self.until(|cluster| cluster.response(ticket).is_some());
         match self.response(ticket) {
-            Some(Response::Ended { outcome, rollbacks }) => (outcome.clone(), *rollbacks),
+            Some(Response::Ended { outcome, rollbacks, .. }) => (outcome.clone(), *rollbacks),
             other => panic!("the workflow did not end: {other:?}"),
         }
     }

@@ -123,6 +123,9 @@ pub fn workflows(reports: &[WorkflowReport]) -> String {
     }
     let rows = reports.iter().map(|it| {
         let detail = it.reason.clone().unwrap_or_else(|| it.waiting_for.join("\n"));
+        let unread = (!it.unread_signals.is_empty()).then(|| format!("Unread signals: {}", it.unread_signals.len()));
+        let lines = [detail, it.leftovers.clone(), unread.unwrap_or_default()];
+        let detail = lines.into_iter().filter(|line| !line.is_empty()).collect::<Vec<_>>().join("\n");
         [it.workflow.clone(), it.id.escape_debug().to_string(), it.state.clone(), it.rollbacks.to_string(), detail]
     });
     table(["workflow", "id", "state", "rollbacks", "waiting for, or reason"], rows)
@@ -130,7 +133,11 @@ pub fn workflows(reports: &[WorkflowReport]) -> String {
 
 pub fn workflow(report: &WorkflowReport) -> String {
     let summary = workflows(std::slice::from_ref(report));
-    if report.journal.is_empty() {
+    if !report.unread_signals.is_empty() {
+        let rows =
+            report.unread_signals.iter().map(|it| [&it.name, &it.id].map(|text| text.escape_debug().to_string()));
+        return format!("{summary}\n\n{}", table(["unread signal", "id"], rows));
+    } else if report.journal.is_empty() {
         return summary;
     }
     let rows = report.journal.iter().map(|line| {

@@ -158,6 +158,7 @@ fn main() -> ExitCode {
         retries::a_body_as_an_editor_saves_it_is_the_same_input_and_a_compressed_one_is_told_why_not,
         retries::a_body_keeps_every_digit_and_every_field_or_is_refused,
         retries::a_failure_that_may_have_left_work_behind_says_so,
+        retries::an_ending_lists_its_unread_signals_over_http_and_on_the_command_line,
         retries::an_order_that_the_type_turns_into_something_else_is_not_taken_for_a_default,
         retries::an_unchanged_request_joins_though_its_default_is_the_time_or_the_next_build_cannot_read_it,
         strangers::floods_on_both_ports_move_no_leader_take_little_memory_and_keep_no_restarted_node_out,

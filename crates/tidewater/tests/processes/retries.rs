@@ -54,6 +54,7 @@ pub fn an_unchanged_request_joins_though_its_default_is_the_time_or_the_next_bui
     };
     assert_eq!([put("one", wish("kite")), put("one", wish("kite")), put("one", wish("drum"))], [202, 202, 409]);
     assert_eq!(put("one/signals/amend/first", wish("drum")), 200);
+    assert_eq!([wish("drum"), wish("kite")].map(|wish| put("one/signals/amend/first", wish)), [200, 409]);
 
     fs::write(&upgrade, "").unwrap();
     assert_eq!([put("one", wish("kite")), put("one", wish("drum")), put("two", wish("kite"))], [202, 400, 400]);
@@ -126,4 +127,22 @@ pub fn a_body_as_an_editor_saves_it_is_the_same_input_and_a_compressed_one_is_to
     let mut answer = request.send(&[0x1f, 0x8b, 8][..]).unwrap();
     assert_eq!(answer.status(), 415);
     assert!(answer.body_mut().read_to_string().unwrap().contains("uncompressed"));
+}
+
+pub fn an_ending_lists_its_unread_signals_over_http_and_on_the_command_line() {
+    let site = Site::new();
+    let ((_up, info), upgrade) = (site.up(""), site.beside("upgrade"));
+    let wish = json!({"item": "kite", "upgrade": upgrade});
+    assert_eq!(put_wish(&info, "one", &wish), (202, json!({"status": "running"})));
+    let url = format!("{}/v1/workflows/orders/wish/one/signals/amend/first", info.ingress[0]);
+    let send = || Some(http_with_body("PUT", &url, &info.token, &wish.to_string())).filter(|it| it.0 != 503);
+    assert_eq!(eventually("there is an answer", send), (200, r#"{"delivery":"durable"}"#.into()));
+    site.run("workflows kill orders/wish one").ends_with(0, "killed");
+
+    let unread = json!([{"name": "amend", "id": "first"}]);
+    assert_eq!(put_wish(&info, "one", &wish).1["unread_signals"], unread);
+    let shown: Value = serde_json::from_str(&ask(&info, "GET", "/v1/runs/orders/wish/one")).unwrap();
+    assert_eq!(shown["unread_signals"], unread);
+    site.run("workflows show orders/wish one").ends_with(0, "amend");
+    site.run("workflows list --ended").ends_with(0, "Unread signals: 1");
 }

@@ -185,7 +185,7 @@ impl Trial {
     }
 
     fn count(&mut self, response: &Response) {
-        let Response::Ended { outcome, rollbacks } = response else { return };
+        let Response::Ended { outcome, rollbacks, .. } = response else { return };
         let Ending { order, result } = value::decode(outcome.as_ref().unwrap()).unwrap();
         let is_stranger = self.layout.address_of(seat_hold::SERVICE, &order.flight).unwrap().0 != self.victim();
         self.figures.sold_out += usize::from(matches!(result, Err(Reason::SoldOut | Reason::NoRoom | Reason::NoCar)));

@@ -4,7 +4,6 @@ use super::{Executor, Job, Then, versions::written_key};
 use crate::{
     HandlerId, Response, Scan, ShardRequest, Slot, Trace, Unavailable,
     backup::Terms,
-    codec,
     context::{Context, StoreReader},
     message::ClientId,
     row_key::{self, Kind},
@@ -45,7 +44,7 @@ impl Executor {
         let row = self.state_machine.rows.get_once(key, store);
         match row.as_deref().and_then(Ending::doubt_in) {
             None => {
-                let ended: Option<EndedRun> = row.and_then(|row| store.decoded(self.shard, codec::decode(&row)));
+                let ended: Option<EndedRun> = row.and_then(|row| store.decoded(self.shard, EndedRun::decode(&row)));
                 let listed = ended.as_ref().and_then(|ended| ended.listed.clone()).map(Terms::or_bare);
                 (ended, listed)
             }

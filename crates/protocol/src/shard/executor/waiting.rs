@@ -36,6 +36,8 @@ pub enum Then {
     BeginRecalls(RunId),
     /// A recall is looked at again, now that its step's record is decided.
     Recall(Recall),
+    /// A run that has called `continue_as` hands its id on.
+    Continue(RunId),
     /// Sends a client its answer, or starts over if what the answer was read from is lost.
     Respond {
         client: ClientId,

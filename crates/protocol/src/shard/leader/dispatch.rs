@@ -137,7 +137,7 @@ impl Leader {
         let Leader { executor, workflows, effects, split, .. } = self;
         match (then, is_durable) {
             // One notice can release any number of these, and each may log a large value or run a workflow's code.
-            (then @ (Then::Step(_) | Then::Record { .. } | Then::Ask { .. }), _)
+            (then @ (Then::Step(_) | Then::Record { .. } | Then::Ask { .. } | Then::Continue(_)), _)
                 if executor.is_entry_full() || !workflows.has_time(context) =>
             {
                 let point = executor.fresh_point(context);
@@ -147,6 +147,7 @@ impl Leader {
             (Then::Record { step, answer }, _) => effects.record_answer(step, answer, executor, context),
             (Then::PassOn { to, message }, true) => context.send_to_leader(to, without_tag(message)),
             (Then::Call { step, intent }, _) => effects.make_call(step, intent, is_durable, executor, context),
+            (Then::Continue(run), _) => workflows.start_successor(run, executor, context),
             (Then::Finish { run, end }, true) => workflows.finish(run, end, executor, context),
             (Then::BeginRecalls(run), true) => workflows.begin_recalls(run, executor, context),
             (Then::Recall(recall), _) => close_step(recall, (split, workflows), effects, executor, context),

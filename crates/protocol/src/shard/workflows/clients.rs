@@ -14,7 +14,7 @@ use crate::{
         executor::{Executor, Then},
     },
     speculation::Tag,
-    state_machine::{Doubt, EndedRun, Ending, Start},
+    state_machine::{Doubt, EndedRun, Start},
     value::BodyDigest,
     visit::Errand,
 };
@@ -47,10 +47,10 @@ impl Workflows {
         }
         let (ended, listed) = past_for(client, &key, executor, context)?;
         match (ended, input) {
-            (Some(EndedRun { input: first, body, ending: Ending { ended_at, outcome, rollbacks }, .. }), input) => {
+            (Some(EndedRun { input: first, body, ending, .. }), input) => {
                 let response = match is_retry((self.shard, workflow), input, &first, body, context) {
-                    Some(true) => Response::Ended { outcome, rollbacks },
-                    Some(false) if self.retention.keeps_for_long(ended_at, context) => Response::Conflict,
+                    Some(true) => ending.into_response(),
+                    Some(false) if self.retention.keeps_for_long(ending.ended_at, context) => Response::Conflict,
                     Some(false) => Response::PassingConflict,
                     None => Response::Unavailable(Unavailable::UnreadableInput),
                 };

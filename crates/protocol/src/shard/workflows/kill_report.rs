@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::backlog::journal_of;
 use crate::{
-    Application, HandlerId, RunId,
+    Application, HandlerId, Occurrence, RunId,
     application::{StepKind, VALUE_BYTES, list, shorten},
     shard::recall::Finding,
     state_machine::{Head, Kill, Start, Write},
@@ -19,6 +19,9 @@ pub struct Steps {
     returned: BTreeMap<u32, Finding>,
     /// The positions that gave no value, as the start and the cancellation of a child do.
     receipts: BTreeSet<u32>,
+    /// The names and ids of the signals that it has been sent or has inherited.
+    signals: Vec<(String, String)>,
+    left_by_earlier_runs: String,
 }
 
 /// The lists of an ending, each of steps in the order of their positions.
@@ -48,6 +51,15 @@ impl Steps {
                     let length = steps.chains.get(&position).map_or(0, Vec::len);
                     steps.returned.extend((position..).zip(findings).take(length));
                     steps.receipts.extend(result.outcome.is_ok_and(|value| value.is_empty()).then_some(position));
+                }
+                Write::Occurred(occurrence) => {
+                    if let Occurrence::Signal { name, id, .. } = *occurrence {
+                        steps.signals.push((name, id));
+                    }
+                }
+                Write::Inherit(inheritance) => {
+                    steps.left_by_earlier_runs = inheritance.handover.leftovers();
+                    steps.signals.extend(inheritance.handover.unread.into_iter().map(|it| (it.name, it.id)));
                 }
                 _ => {}
             }
@@ -85,6 +97,8 @@ impl Steps {
             }
         }
         let Lists { may_still_happen, in_doubt, children, failed, happened, not_done } = lists;
+        // Running code has said which it had not read, and the ending lists those apart.
+        let maybe_unread = self.signals.iter().filter(|_| matches!(kill, Kill::OfPausedRun));
         let parts = [
             format!("`{:.100}` was killed by an operator.", start.id()),
             if may_have_called(start, u32::MAX) { AFTER_A_RESTORE.into() } else { String::new() },
@@ -92,6 +106,8 @@ impl Steps {
             list("In doubt", in_doubt),
             undos(kill, |position| findings.get(&position)?.1.as_ref(), application),
             list("Children left running", children),
+            list("Signals that it may not have read", maybe_unread.map(|(name, id)| format!("`{name}` `{id}`"))),
+            self.left_by_earlier_runs.clone(),
             list("Failed", failed),
             list("Happened", happened),
             list("Did not happen", not_done),

@@ -92,7 +92,7 @@ impl Progress {
             sent: debts.under_way().collect(),
             failed: debts.failures().map(|(position, undo, _)| (position, undo)).collect(),
         };
-        Kill::OfRunningCode { open_steps: open_steps.collect(), undos }
+        Kill::OfRunningCode { open_steps: open_steps.collect(), undos, unread_signals: execution.inbox().unread_ids() }
     }
 }
 
@@ -137,6 +137,9 @@ impl Workflows {
         let run = self.run(id);
         let reason = steps.report(&run.start, &killing.kill, &killing.found, &context.application);
         run.progress.returned = Some(Err(Failure::killed(reason)));
+        if let Kill::OfRunningCode { unread_signals, .. } = &killing.kill {
+            run.progress.unread_at_kill = unread_signals.clone();
+        }
         let origin = self.own_origin(id);
         self.advance(origin, None, executor, context);
     }

@@ -38,7 +38,10 @@ pub(super) fn past_for(
     let has_room = read.bytes < MOST_BYTES;
     if has_room || !read.keys.contains(&xxh3_64(key)) {
         let (ended, listed) = executor.past_of(key, &mut context.store);
-        let bytes = ended.as_ref().map_or(0, |it| it.input.len() + it.ending.outcome.as_ref().map_or(0, Bytes::len));
+        let bytes = ended.as_ref().map_or(0, |EndedRun { input, ending, .. }| {
+            let leftovers = ending.leftovers.as_ref().map_or(0, |it| it.size());
+            input.len() + ending.outcome.as_ref().map_or(0, Bytes::len) + leftovers
+        });
         if bytes > SMALL_BYTES {
             read.bytes += bytes;
             read.keys.insert(xxh3_64(key));

@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use super::{Run, Workflows, backlog::journal_of};
 use crate::{
-    Cursor, Failure, JournalLine, Response, RunId, RunReport, RunState, ShardRequest,
+    Cursor, Failure, JournalLine, Leftovers, Response, RunId, RunReport, RunState, ShardRequest,
     application::shorten,
     codec,
     context::{Context, Environment},
@@ -14,7 +14,7 @@ use crate::{
         executor::{Executor, Then},
     },
     speculation::Tag,
-    state_machine::{Doubt, Ending, Head, Start, StateMachine, Write, key_after},
+    state_machine::{Doubt, EndedRun, Ending, Head, Start, StateMachine, Write, is_past_signal, key_after},
 };
 
 const PAGE_BYTES: usize = 64 << 10;
@@ -32,7 +32,8 @@ impl Workflows {
                 return executor.wait(tag, true, Then::Ask { client, request: ShardRequest::List(from) }, context);
             }
             Cursor::Live(first) => {
-                let mut live = self.live.range(first.unwrap_or(RunId::first(self.shard))..);
+                let live = self.live.range(first.unwrap_or(RunId::first(self.shard))..);
+                let mut live = live.filter(|(_, run)| !run.is_succeeded);
                 let page = live.by_ref().inspect(|(_, run)| tag.merge(&run.progress.tag));
                 let runs = take_about(
                     PAGE_BYTES,
@@ -55,6 +56,9 @@ impl Workflows {
                 what: env.application.name_of(result.last),
                 failure: result.outcome.as_ref().err().map(Failure::to_string),
             }),
+            Write::Inherit(_) => {
+                Some(JournalLine { step: None, what: "continued from an earlier run".into(), failure: None })
+            }
             Write::Occurred(it) => Some(JournalLine { step: None, what: it.to_string(), failure: None }),
             _ => None,
         };
@@ -69,7 +73,7 @@ fn list_endings(first: &[u8], state_machine: &StateMachine, context: &mut Contex
         state_machine.rows.page(slots, Start::KEYS, first.max(Start::KEYS), PAGE_BYTES, &mut context.store);
     let next = rows.last().filter(|_| more).map(|(key, _)| Cursor::Ended(key_after(key).into()));
     let report = |(key, value): (Bytes, Bytes)| {
-        let ending: Ending = context.store.decoded(state_machine.shard, codec::decode(&value))?;
+        let EndedRun { ending, .. } = context.store.decoded(state_machine.shard, EndedRun::decode(&value))?;
         let state = RunState::Ended { failure: ending.outcome.err() };
         Some(report(
             &Start {
@@ -86,10 +90,11 @@ fn list_endings(first: &[u8], state_machine: &StateMachine, context: &mut Contex
             },
             state,
             ending.rollbacks,
+            ending.leftovers,
             context,
         ))
     };
-    let endings = rows.into_iter().filter(|(_, row)| Ending::doubt_in(row).is_none());
+    let endings = rows.into_iter().filter(|(key, row)| !is_past_signal(key) && Ending::doubt_in(row).is_none());
     Response::Runs { runs: endings.filter_map(report).collect(), next }
 }
 
@@ -116,10 +121,24 @@ fn summarise(run: &Run, shortage: Option<String>, env: &Environment) -> RunRepor
             RunState::Running { waiting_for, is_cancelled: progress.is_cancelled }
         }
     };
-    report(&run.start, state, run.discarded.count_ones(), env)
+    let leftovers = progress.ending.as_ref().and_then(|ending| ending.leftovers.clone());
+    report(&run.start, state, run.discarded.count_ones(), leftovers, env)
 }
 
-fn report(start: &Start, state: RunState, rollbacks: u32, env: &Environment) -> RunReport {
+fn report(
+    start: &Start,
+    state: RunState,
+    rollbacks: u32,
+    leftovers: Option<Box<Leftovers>>,
+    env: &Environment,
+) -> RunReport {
     let workflow = env.application.name_of(start.workflow());
-    RunReport { workflow, id: start.id().into(), state, rollbacks, journal: vec![] }
+    RunReport {
+        workflow,
+        id: start.id().into(),
+        state,
+        rollbacks,
+        journal: vec![],
+        leftovers: *leftovers.unwrap_or_default(),
+    }
 }

@@ -8,6 +8,7 @@
 //!   force, with a [`kill_report`].
 //! - [`clients`] start and await them, while there is [`room`], and [`listing`] shows them to operators.
 //!   In a [`shortage`] of memory, most of them wait, and a few have [`precedence`].
+//! - A run that continues hands its id on, in a [`succession`].
 //! - [`unsupported`] steps pause them, [`retention`] forgets them, and [`tracing`] describes them to the simulator.
 
 mod alarms;
@@ -32,6 +33,7 @@ mod runs;
 mod sending;
 mod shortage;
 mod slice;
+mod succession;
 mod tracing;
 mod unsupported;
 
@@ -128,6 +130,8 @@ pub struct Run {
     discarded: u64,
     /// A lost point for each cut that has been counted among those.
     losses: Vec<Point>,
+    /// A successor has taken over its id, and it only waits for that to settle.
+    is_succeeded: bool,
     pub progress: Progress,
 }
 
@@ -135,7 +139,10 @@ impl Run {
     /// Whether it waits for the cluster, and not for a signal, a timer, a child or memory.
     fn is_busy(&self, env: &Environment) -> bool {
         let Progress { sent, ending, .. } = &self.progress;
-        ending.is_some() || self.alarm == Some(0) || sent.iter().any(|sent| !sent.is_child(env) && !sent.is_put_off)
+        ending.is_some()
+            || self.progress.wants_successor()
+            || self.alarm == Some(0)
+            || sent.iter().any(|sent| !sent.is_child(env) && !sent.is_put_off)
     }
 
     fn new(start: Start, since: Micros) -> Box<Run> {
@@ -156,6 +163,7 @@ impl Run {
             attempt: 0,
             discarded: 0,
             losses: vec![],
+            is_succeeded: false,
             progress,
         })
     }
@@ -232,7 +240,7 @@ impl Workflows {
     }
 
     pub fn live(&self) -> impl Iterator<Item = &Run> {
-        self.live.values().map(Box::as_ref)
+        self.live.values().map(Box::as_ref).filter(|run| !run.is_succeeded)
     }
 
     /// A request that has waited for admission, and may be looked at again.
@@ -261,7 +269,9 @@ impl Workflows {
     /// Its end is settled or its start discarded, so low watermarks may pass it.
     fn remove_run(&mut self, id: RunId, now: Micros) -> Option<Box<Run>> {
         let mut run = self.live.remove(&id)?;
-        self.by_key.remove(&run.start.key);
+        if !run.is_succeeded {
+            self.by_key.remove(&run.start.key);
+        }
         self.backlog.remove(&id);
         self.shortages.leave_lines(id);
         self.precedence.forget(id);

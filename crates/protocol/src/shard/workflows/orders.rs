@@ -10,11 +10,11 @@ use crate::{
     context::{Context, Environment},
     message::ClientId,
     shard::executor::{Executor, Then},
-    state_machine::{EndedRun, Ending, Start},
+    state_machine::{Start, Write},
 };
 
 const MOST_UNREAD_SIGNALS: usize = 1_000;
-const LARGEST_SIGNAL_BYTES: usize = 64 << 10;
+pub const LARGEST_SIGNAL_BYTES: usize = 64 << 10;
 const SMALL_SIGNAL_BYTES: usize = 1 << 10;
 
 impl Workflows {
@@ -33,9 +33,7 @@ impl Workflows {
         let Some(run) = self.unfinished_run(&key, executor, context) else {
             let Some((ended, _)) = past_for(client, &key, executor, context) else { return };
             return match ended {
-                Some(EndedRun { ending: Ending { outcome, rollbacks, .. }, .. }) => {
-                    context.respond(client, Response::Ended { outcome, rollbacks });
-                }
+                Some(ended) => context.respond(client, ended.ending.into_response()),
                 None => executor.vouch(client, Response::NotFound, context),
             };
         };
@@ -48,7 +46,8 @@ impl Workflows {
         let target = Aim { home: self.shard, incarnation: self.incarnation, execution: self.run(run).execution };
         let needs_aim =
             matches!(order, RunOrder::Signal { .. } | RunOrder::Cancel | RunOrder::Kill | RunOrder::Abandon);
-        let response = match needs_no_change(&order, &self.run(run).progress) {
+        let repeat = self.answer_to_repeated_signal(run, &order, executor, context);
+        let response = match repeat.or_else(|| needs_no_change(&order, &self.run(run).progress)) {
             Some(response) => response,
             None if !self.has_room_for(run, &order, context) => Response::Unavailable(Unavailable::Full),
             None if needs_aim && aim != Some(target) => return context.respond(client, Response::TakeAim(target)),
@@ -65,10 +64,26 @@ impl Workflows {
         executor.wait(tag, false, Then::Respond { client, response, request: Some(request) }, context);
     }
 
+    fn answer_to_repeated_signal(
+        &self,
+        run: RunId,
+        order: &RunOrder,
+        executor: &Executor,
+        context: &mut Context,
+    ) -> Option<Response> {
+        let (RunOrder::Signal { name, id, body, .. } | RunOrder::UnreadableSignal { name, id, body }) = order else {
+            return None;
+        };
+        let first = self.earlier_signal(run, (name, id), executor, context)?;
+        let is_same = (body.is_some() && *body == first.body)
+            || matches!(order, RunOrder::Signal { value, .. } if *value == first.value);
+        Some(if is_same { Response::Done } else { Response::SignalIdTaken(first.value) })
+    }
+
     /// Signals stay in journals, so they count against the shard's room as starts do. They get more of it, and small
     /// ones more still, since they are what ends the runs that fill it.
     fn has_room_for(&mut self, id: RunId, order: &RunOrder, env: &Environment) -> bool {
-        let RunOrder::Signal { name, id: signal_id, value } = order else { return true };
+        let RunOrder::Signal { name, id: signal_id, value, .. } = order else { return true };
         let (run, bytes) =
             (self.live.get_mut(&id).expect("the run is live"), name.len() + signal_id.len() + value.len());
         let adds_a_place = (run.start.input.len() + run.progress.bytes() + bytes) / BYTES_OF_A_PLACE > run.extra_places;
@@ -92,7 +107,9 @@ impl Workflows {
     /// For an order that [`needs_no_change`] has let through.
     fn carry_out(&mut self, id: RunId, order: RunOrder, executor: &mut Executor, context: &mut Context) -> Response {
         match order {
-            RunOrder::Signal { name, id: signal_id, value } => {
+            RunOrder::Signal { name, id: signal_id, value, body } => {
+                let rider = body.map(|body| Write::SignalBody { name: name.clone(), id: signal_id.clone(), body });
+                self.run(id).progress.rider = rider.map(Box::new);
                 self.occur(id, Occurrence::Signal { name, id: signal_id, value }, executor, context);
             }
             RunOrder::UnreadableSignal { .. } => return refuse("the signal cannot be read"),
@@ -104,8 +121,8 @@ impl Workflows {
             }
             RunOrder::Kill | RunOrder::Abandon => {
                 self.kill(id, order == RunOrder::Abandon, executor, context);
-                if let Some(Ending { outcome, rollbacks, .. }) = self.run(id).progress.ending.clone() {
-                    return Response::Ended { outcome, rollbacks };
+                if let Some(ending) = self.run(id).progress.ending.clone() {
+                    return ending.into_response();
                 }
             }
             RunOrder::Describe => {
@@ -121,17 +138,12 @@ impl Workflows {
 /// The answer to an order that has been carried out already, or cannot be.
 fn needs_no_change(order: &RunOrder, progress: &Progress) -> Option<Response> {
     match order {
-        RunOrder::Signal { name, id, .. } | RunOrder::UnreadableSignal { name, id }
-            if progress.signals.contains(&(name.clone(), id.clone())) =>
-        {
-            Some(Response::Done)
-        }
         RunOrder::Cancel if progress.is_cancelled => Some(Response::Done),
         RunOrder::Kill if progress.killing.is_some() => Some(Response::Done),
         RunOrder::Signal { .. } | RunOrder::Cancel | RunOrder::Resume if progress.killing.is_some() => {
             Some(refuse("the workflow has been killed, and ends once its steps under way are closed"))
         }
-        RunOrder::Signal { name, id, value } => refuse_signal(name, name.len() + id.len(), value, progress),
+        RunOrder::Signal { name, id, value, .. } => refuse_signal(name, name.len() + id.len(), value, progress),
         // No replay helps a run that waits for another shard's build.
         RunOrder::Resume if progress.paused.is_none() => Some(progress.why_paused().map_or(Response::Done, |why| {
             refuse(&format!("it is still paused, and goes on by itself once this is mended: {why}"))
@@ -150,7 +162,7 @@ fn refuse_signal(name: &str, labels: usize, value: &[u8], progress: &Progress) -
         Some(refuse("the workflow's journal is full"))
     } else {
         let inbox = execution.inbox();
-        (inbox.unread() >= MOST_UNREAD_SIGNALS && !inbox.lacks(name))
+        (inbox.unread().len() >= MOST_UNREAD_SIGNALS && !inbox.lacks(name))
             .then_some(Response::Unavailable(Unavailable::Overloaded))
     }
 }

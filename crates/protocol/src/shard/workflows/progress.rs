@@ -1,12 +1,10 @@
 //! All of a run that follows from its journal, and is rebuilt when the journal is rolled back.
 
-use std::collections::BTreeSet;
-
 use smallvec::SmallVec;
 
 use super::{inputs::Inputs, killing::Killing, unsupported::Obstacle};
 use crate::{
-    Application, Failure, Micros, Outcome, ShardId,
+    Application, Failure, Leftovers, Micros, Outcome, ShardId, SignalId,
     application::{Command, Execution, Occurrence},
     backup::Reckoning,
     context::{Context, Environment},
@@ -14,7 +12,7 @@ use crate::{
     message::Hop,
     shard::admission::Trip,
     speculation::Tag,
-    state_machine::{Ending, Start, StepDigest, Write, Writes},
+    state_machine::{Ending, Inheritance, Lineage, Signals, Start, StepDigest, Write, Writes},
 };
 
 /// What counts as one unit of a [slice](super::slice): so many bytes, or a look at so many open waits.
@@ -45,8 +43,14 @@ pub struct Progress {
     pub work: usize,
     pub counted_work: usize,
     pub is_cancelled: bool,
-    /// The names and ids of the signals that it has had. They are known even while it is paused.
-    pub signals: BTreeSet<(String, String)>,
+    /// They are known even while it is paused.
+    pub signals: Signals,
+    /// Those that its code had not taken when it was killed.
+    pub unread_at_kill: Vec<SignalId>,
+    /// Of a successor.
+    pub lineage: Option<Lineage>,
+    /// What the next action logs after its cause: an inheritance, or a signal's body.
+    pub rider: Option<Box<Write>>,
     /// What the code returned. The run ends once nothing that it sent is still under way.
     pub returned: Option<Outcome>,
     pub ending: Option<Ending>,
@@ -79,7 +83,7 @@ impl Sent {
 impl Progress {
     /// Runs a workflow's code up to its first wait, without sending or logging anything, to see where it would go.
     pub fn try_out(home: ShardId, start: &Start, context: &Context) -> Progress {
-        let mut trial = Progress::begin(home, start, context).unwrap_or_default();
+        let mut trial = Progress::begin(home, start, &start.input, context).unwrap_or_default();
         // Code that fails here will fail again in earnest, and be reported then.
         _ = trial.advance(&context.application);
         trial
@@ -204,14 +208,29 @@ impl Progress {
     pub fn witness(&mut self, occurrence: &Occurrence) -> bool {
         self.lines += 1;
         self.is_cancelled |= matches!(occurrence, Occurrence::Cancelled { .. });
-        if let Occurrence::Signal { name, id, .. } = occurrence {
-            self.signals.insert((name.clone(), id.clone()));
-        }
         self.execution.as_mut().is_none_or(|execution| execution.witness(occurrence))
     }
 
     pub fn can_be_cancelled(&self) -> bool {
         !self.is_cancelled && self.ending.is_none() && self.killing.is_none()
+    }
+
+    /// Before a successor's code first runs.
+    pub fn inherit(&mut self, Inheritance { lineage, handover }: &Inheritance) {
+        (self.lineage, self.is_cancelled) = (Some(*lineage), handover.is_cancelled);
+        self.execution.iter_mut().for_each(|execution| execution.inherit(handover));
+    }
+
+    /// For its ending.
+    pub fn take_leftovers(&mut self, has_succeeded: bool, application: &Application) -> Leftovers {
+        match &self.execution {
+            Some(execution) => execution.leftovers(has_succeeded, application),
+            None => Leftovers { unread_signals: std::mem::take(&mut self.unread_at_kill), notes: String::new() },
+        }
+    }
+
+    pub fn wants_successor(&self) -> bool {
+        self.sent.is_empty() && self.execution.as_ref().is_some_and(Execution::wants_successor)
     }
 
     pub fn is_finished(&self) -> bool {

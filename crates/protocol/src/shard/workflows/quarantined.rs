@@ -1,6 +1,8 @@
 //! Runs whose code has cost a node its process. They are paused without running any of it, until an operator says so, or
 //! until it is time for a second try.
 
+use bytes::Bytes;
+
 use super::{Workflows, progress::Progress};
 use crate::{
     Micros, RunId, SECOND, ShardId,
@@ -26,12 +28,12 @@ pub enum Hindrance {
 
 impl Progress {
     /// None of the code has run yet.
-    pub fn begin(home: ShardId, start: &Start, env: &Environment) -> Result<Progress, Hindrance> {
+    pub fn begin(home: ShardId, start: &Start, input: &Bytes, env: &Environment) -> Result<Progress, Hindrance> {
         let errand = errand(home, start);
         if let Some(ruling) = env.quarantine.ruling_on(errand, env.now) {
             return Err(Hindrance::Quarantined(ruling));
         }
-        let execution = env.application.begin(errand, start.id(), start.input.clone(), &env.layout);
+        let execution = env.application.begin(errand, start.id(), input.clone(), &env.layout);
         Ok(Progress { execution: Some(execution.ok_or(Hindrance::Unknown)?), ..Progress::default() })
     }
 }

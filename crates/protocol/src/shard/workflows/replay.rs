@@ -4,13 +4,20 @@
 //! inputs, and for no more. The run is then as if this code had run it from the start. Otherwise it is paused.
 
 use super::{Workflows, backlog::Line, killing::Killing, progress::Progress};
-use crate::{Application, RunId, codec, context::Context, shard::executor::Executor, state_machine::Write};
+use crate::{
+    Application, Leftovers, RunId, codec,
+    context::Context,
+    shard::executor::Executor,
+    state_machine::{Ending, Write},
+};
 
 impl Workflows {
     pub(super) fn begin_replay(&mut self, id: RunId, journal: Vec<Line>, context: &mut Context) -> Box<Replay> {
+        let inheritance =
+            journal.iter().find_map(|(it, _)| if let Write::Inherit(it) = it { Some(&**it) } else { None });
         // A killed run's code may be what brings nodes down, and its journal has all that is needed.
         if !journal.iter().any(|(write, _)| matches!(write, Write::Killed(_))) {
-            self.begin(id, context);
+            self.begin(id, inheritance, context);
         }
         Box::new(Replay::new(journal, std::mem::take(&mut self.run(id).progress)))
     }
@@ -33,8 +40,11 @@ impl Workflows {
             if let Some((number, tag)) = undecided {
                 (progress.newest, progress.tag, progress.unannounced) = (Some(number), tag, true);
             }
-            if let Write::End(ending) = write {
-                progress.ending = context.store.decoded(executor.shard(), codec::decode(&ending));
+            if let Write::Leftovers(leftovers) = write {
+                replay.leftovers = context.store.decoded(executor.shard(), codec::decode(&leftovers));
+            } else if let Write::End(ending) = write {
+                let ending = context.store.decoded(executor.shard(), codec::decode(&ending));
+                progress.ending = ending.map(|it| Ending { leftovers: replay.leftovers.take(), ..it });
             } else if !has_ended && let Err(why) = replay.feed(write, progress, &context.application) {
                 self.pause(id, why, context);
             }
@@ -61,6 +71,8 @@ impl Workflows {
 pub struct Replay {
     lines: std::vec::IntoIter<Line>,
     has_ended: bool,
+    /// Those of its ending, which is the next line.
+    leftovers: Option<Box<Leftovers>>,
     /// Between two slices it is kept here, so that nothing acts on a run that stands in its own past.
     progress: Progress,
     /// How many more lines earlier code has got through.
@@ -86,11 +98,12 @@ impl Replay {
             execution.patches().begin_replay(occurrences);
         }
         let has_ended = matches!(journal.last(), Some((Write::End(_), _)));
-        Replay { lines: journal.into_iter(), has_ended, progress, lines_run, steps: 0 }
+        Replay { lines: journal.into_iter(), has_ended, leftovers: None, progress, lines_run, steps: 0 }
     }
 
     /// An error says why the code does not fit.
     fn feed(&mut self, write: Write, progress: &mut Progress, application: &Application) -> Result<(), String> {
+        progress.signals.note(&write);
         match write {
             Write::Asked(step_digest) => {
                 progress.tag_chains_from(std::mem::replace(&mut self.steps, step_digest.steps));
@@ -98,6 +111,10 @@ impl Replay {
             }
             Write::Met(met) => {
                 progress.reckoning.iter_mut().for_each(|reckoning| reckoning.replay((*met).clone()));
+                return Ok(());
+            }
+            Write::Inherit(inheritance) => {
+                progress.lineage = Some(inheritance.lineage);
                 return Ok(());
             }
             Write::Killed(kill) => {

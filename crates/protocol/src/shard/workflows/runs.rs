@@ -7,7 +7,7 @@ use super::{
     tracing::trace_advance,
 };
 use crate::{
-    Event, Response, RunId,
+    Event, RunId,
     backup::Reckoning,
     codec,
     context::Context,
@@ -18,7 +18,7 @@ use crate::{
         executor::{Executor, Then},
     },
     speculation::Fate,
-    state_machine::{Ending, Origin, Record, Start, Write, Writes},
+    state_machine::{Ending, Inheritance, Origin, Record, Start, Write, Writes},
 };
 
 impl Workflows {
@@ -29,15 +29,9 @@ impl Workflows {
         executor: &mut Executor,
         context: &mut Context,
     ) -> RunId {
-        self.next_serial = executor.timeline.choose_serial(self.next_serial, &start.key, &context.settings);
-        let id = self.next_run();
-        self.next_serial += 1;
-        self.by_key.insert(start.key.clone(), id);
-        self.room.enter(start.input.len(), start.tier);
-        self.live.insert(id, Run::new(start.clone(), context.now));
-        self.begin(id, context);
-        let (number, run) = (executor.head().next_number, self.run(id));
-        run.first_action = Some(number);
+        let id = self.enter_run(&start, executor, context);
+        self.begin(id, None, context);
+        let run = self.run(id);
         if let Some(parent) = parent {
             (run.progress.tag, run.progress.unannounced) = (parent.trail.tag.clone(), true);
             run.started_by = Some(parent.step());
@@ -46,6 +40,18 @@ impl Workflows {
         let origin = Origin { run: id, attempt: 0, previous, listener: self.shard };
         self.advance(origin, Some(Write::Start(Box::new(start))), executor, context);
         self.take_place(id, context);
+        id
+    }
+
+    /// Makes a new run live. The next action must be its first.
+    pub(super) fn enter_run(&mut self, start: &Start, executor: &mut Executor, context: &Context) -> RunId {
+        self.next_serial = executor.timeline.choose_serial(self.next_serial, &start.key, &context.settings);
+        let (id, mut run) = (self.next_run(), Run::new(start.clone(), context.now));
+        self.next_serial += 1;
+        run.first_action = Some(executor.head().next_number);
+        self.by_key.insert(start.key.clone(), id);
+        self.room.enter(start.input.len(), start.tier);
+        self.live.insert(id, run);
         id
     }
 
@@ -58,14 +64,16 @@ impl Workflows {
         }
     }
 
-    pub(super) fn begin(&mut self, id: RunId, context: &mut Context) {
+    pub(super) fn begin(&mut self, id: RunId, inheritance: Option<&Inheritance>, context: &mut Context) {
         self.executions += 1;
         self.run(id).execution = self.executions;
         let (home, Run { start, progress, .. }) = (self.shard, self.run(id));
-        let (begun, input_bytes) = (Progress::begin(home, start, context), start.input.len());
+        let input = inheritance.map_or(&start.input, |it| &it.handover.input);
+        let (begun, input_bytes) = (Progress::begin(home, start, input, context), input.len());
         let hindrance = begun.as_ref().err().copied();
-        let (inputs, reckoning) = (Inputs::new(start.input.clone()), Reckoning::of(start));
+        let (inputs, reckoning) = (Inputs::new(input.clone()), Reckoning::of(start));
         *progress = Progress { inputs, reckoning, ..begun.unwrap_or_default() };
+        inheritance.into_iter().for_each(|it| progress.inherit(it));
         self.slice.spend(input_bytes / BYTES_OF_A_UNIT, context);
         if let Some(hindrance) = hindrance {
             self.pause_unbegun(id, hindrance, context);
@@ -153,13 +161,18 @@ impl Workflows {
             _ => None,
         };
         // An ended run is never replayed, so its last result need not be kept.
-        let mut writes: Writes = cause.into_iter().filter(|it| !ended || matches!(it, Write::Start(_))).collect();
+        let lines = cause.into_iter().chain(progress.rider.take().map(|it| *it));
+        let mut writes: Writes =
+            lines.filter(|it| !ended || matches!(it, Write::Start(_) | Write::Inherit(_))).collect();
+        writes.iter().for_each(|line| progress.signals.note(line));
         if let Some(outcome) = progress.returned.take_if(|_| ended) {
             let outcome = match &progress.reckoning {
                 Some(reckoning) => reckoning.check(outcome, &start.terms, &context.application),
                 None => outcome,
             };
-            let ending = Ending { ended_at, outcome, rollbacks: discarded.count_ones() };
+            let leftovers = progress.take_leftovers(outcome.is_ok(), &context.application).boxed();
+            writes.extend(leftovers.as_ref().map(|it| Write::Leftovers(codec::encode(it))));
+            let ending = Ending { ended_at, outcome, rollbacks: discarded.count_ones(), leftovers };
             writes.push(Write::End(codec::encode(progress.ending.insert(ending))));
         } else {
             progress.record_digest(&mut writes);
@@ -196,6 +209,8 @@ impl Workflows {
             executor.wait(tag, announced, Then::Finish { run: id, end }, context);
         } else if progress.killing.is_some() {
             self.recall_once_saved(id, executor, context);
+        } else if progress.wants_successor() {
+            executor.wait(progress.tag.clone(), !progress.unannounced, Then::Continue(id), context);
         } else {
             self.send_chains(id, |sent| sent.due == 0, executor, context);
             self.pass_on_precedence(id, executor, context);
@@ -204,10 +219,10 @@ impl Workflows {
 
     pub fn finish(&mut self, id: RunId, end: u64, executor: &mut Executor, context: &mut Context) {
         executor.settle_released(id, end, context);
-        let Some(run) = self.remove_run(id, context.now) else { return };
-        let Ending { outcome, rollbacks, .. } = run.progress.ending.expect("a settled end is never rolled back");
+        let Some(run) = self.remove_run(id, context.now).filter(|run| !run.is_succeeded) else { return };
+        let ending = run.progress.ending.expect("a settled end is never rolled back");
         for (client, _) in run.clients {
-            context.respond(client, Response::Ended { outcome: outcome.clone(), rollbacks });
+            context.respond(client, ending.clone().into_response());
         }
     }
 

@@ -18,6 +18,7 @@ pub fn trace_advance(
     env: &Environment,
 ) -> Action {
     let cause = match cause {
+        Some(Write::Start(_)) if let Some(lineage) = progress.lineage => Cause::Succession { of: lineage.predecessor },
         Some(Write::Start(_)) => match parent {
             Some(by) => Cause::Adoption { by, input: start.input.clone() },
             None => Cause::Start { input: start.input.clone() },

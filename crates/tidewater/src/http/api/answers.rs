@@ -17,7 +17,8 @@ use super::{
     body::{Body, Sent},
 };
 use crate::{
-    Client, ClientError, Delivery, Handler, Progress, Signal, Unavailable, Until, Workflow,
+    Client, ClientError, Delivery, Handler, Leftovers, Progress, Signal, Unavailable, Until, Workflow,
+    client::report,
     http::{Problem, no_body::NoBody},
 };
 
@@ -55,6 +56,26 @@ pub enum Status<Output> {
     },
 }
 
+/// A workflow's [`Status`], with what it has left behind if it has ended.
+#[derive(Serialize, JsonSchema)]
+#[schemars(inline)]
+pub struct Report<Output> {
+    #[serde(flatten)]
+    status: Status<Output>,
+    /// The signals that were acknowledged as durable, and that the workflow never took.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    unread_signals: Vec<UnreadSignal>,
+    /// Of a success: its steps in doubt, its undos that failed, and what was done after it gave up waiting.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    leftovers: String,
+}
+
+#[derive(Serialize, JsonSchema)]
+struct UnreadSignal {
+    name: String,
+    id: String,
+}
+
 /// What became of a signal or a cancellation.
 #[derive(Serialize, JsonSchema)]
 pub struct Receipt {
@@ -70,7 +91,10 @@ pub async fn start<Input: Json, Output: Json>(
 ) -> Answer {
     let (id, sent) = (checked(id?.0)?, Sent::read::<Input>(body)?);
     let input = StartInput { value: sent.value.clone().ok(), body: sent.digest };
-    let start = |until| client.send_start(workflow, workflow.start_encoded(client.layout(), &id, input.clone(), until));
+    let start = |until| {
+        let sending = client.send_start(workflow, workflow.start_encoded(client.layout(), &id, input.clone(), until));
+        async { report::<Output>(sending.await?) }
+    };
     let progress = start_and_report(start, until(options?.wait.unwrap_or(true))).await;
     sent.explain(progress).map(reply)
 }
@@ -82,11 +106,12 @@ pub async fn look<Input: Json, Output: Json>(
     options: Result<Query<WaitOptions>, QueryRejection>,
 ) -> Answer {
     let id = checked(id?.0)?;
-    let mut progress = client.look(&workflow, &id, until(options?.wait.unwrap_or(false))).await;
-    if is_timeout(&progress) {
-        progress = client.look(&workflow, &id, Until::Accepted).await;
+    let look = |until| client.ask(workflow.look(client.layout(), &id, until));
+    let mut answer = look(until(options?.wait.unwrap_or(false))).await;
+    if is_timeout(&answer) {
+        answer = look(Until::Accepted).await;
     }
-    Ok(reply(progress?.ok_or(ClientError::NotFound)?))
+    Ok(reply(report::<Output>(answer?)?))
 }
 
 pub async fn cancel<Input: Json, Output: Json>(
@@ -109,10 +134,11 @@ pub async fn signal<Input: Json, Output: Json, V: Json>(
     let Path((id, signal_id)) = ids?;
     let (id, signal_id, sent) = (checked(id)?, checked(signal_id)?, Sent::read::<V>(body)?);
     let order = match sent.value.clone() {
-        Ok(value) => RunOrder::Signal { name: signal.name().into(), id: signal_id, value },
-        Err(_) => RunOrder::UnreadableSignal { name: signal.name().into(), id: signal_id },
+        Ok(value) => RunOrder::Signal { name: signal.name().into(), id: signal_id, value, body: sent.digest },
+        Err(_) => RunOrder::UnreadableSignal { name: signal.name().into(), id: signal_id, body: sent.digest },
     };
-    let delivery = sent.explain(client.deliver(workflow.order(client.layout(), &id, order)).await)?;
+    let delivery = client.deliver_signal::<V>(workflow.order(client.layout(), &id, order)).await;
+    let delivery = sent.explain(delivery)?;
     Ok(axum::Json(Receipt { delivery }).into_response())
 }
 
@@ -155,7 +181,7 @@ fn checked(id: String) -> Result<String, Problem> {
     if id.chars().count() <= LONGEST_ID { Ok(id) } else { Err(too_long()) }
 }
 
-fn reply<Output: Json>(progress: Progress<Output>) -> Response {
+fn reply<Output: Json>((progress, leftovers): (Progress<Output>, Leftovers)) -> Response {
     let Progress::Ended { result, rollbacks } = progress else {
         return (StatusCode::ACCEPTED, axum::Json(Status::<Output>::Running)).into_response();
     };
@@ -167,7 +193,8 @@ fn reply<Output: Json>(progress: Progress<Output>) -> Response {
             Status::Failed { reason: failure.reason().into(), in_doubt, rollbacks }
         }
     };
-    axum::Json(status).into_response()
+    let unread_signals = leftovers.unread_signals.into_iter().map(|it| UnreadSignal { name: it.name, id: it.id });
+    axum::Json(Report { status, unread_signals: unread_signals.collect(), leftovers: leftovers.notes }).into_response()
 }
 
 #[cfg(test)]

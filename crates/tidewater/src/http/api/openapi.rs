@@ -3,13 +3,13 @@
 use schemars::{JsonSchema, SchemaGenerator, generate::SchemaSettings};
 use serde_json::{Map, Value, json};
 
-use super::answers::{LONGEST_ID, Receipt, Status};
+use super::answers::{LONGEST_ID, Receipt, Report};
 
 const PROBLEMS: [(&str, &str); 8] = [
     ("400", "The request is malformed"),
     ("401", "The token is missing or wrong"),
     ("404", "No workflow has this id"),
-    ("409", "The id belongs to a workflow with another input"),
+    ("409", "The id belongs to a workflow with another input, or to a signal with another value"),
     ("413", "The body is too large"),
     ("422", "The request was refused"),
     ("500", "The application's code is at fault"),
@@ -30,8 +30,8 @@ impl Default for Document {
 
 impl Document {
     pub fn add_workflow<Input: JsonSchema, Output: JsonSchema>(&mut self, path: &str) {
-        let mut look = self.operation::<Status<Output>>("Poll a workflow, or attach to it", "It has ended");
-        look["responses"]["202"] = json!({"description": "It is running", "content": self.content::<Status<Output>>()});
+        let mut look = self.operation::<Report<Output>>("Poll a workflow, or attach to it", "It has ended");
+        look["responses"]["202"] = json!({"description": "It is running", "content": self.content::<Report<Output>>()});
         let mut start = look.clone();
         start["summary"] = "Start a workflow, or join the one with this id and an equal input".into();
         start["requestBody"] = self.body::<Input>();

@@ -16,7 +16,7 @@ use tidewater_protocol::{
 
 use super::{Operator, OperatorWith};
 use crate::{
-    Client, ClientError, Delivery,
+    Client, ClientError, Delivery, Leftovers, SignalId,
     http::{Ingress, Problem, no_body::NoBody},
 };
 
@@ -49,6 +49,12 @@ pub struct WorkflowReport {
     pub rollbacks: u32,
     /// Empty in a list, and once the workflow has ended.
     pub journal: Vec<JournalLine>,
+    /// Once it has ended, the signals that were acknowledged and that it never took.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unread_signals: Vec<SignalId>,
+    /// Of a success: its steps in doubt, its undos that failed, and what was done after it gave up waiting.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub leftovers: String,
 }
 
 /// `POST /v1/runs/{service}/{name}/{id}/{cancel or resume}`
@@ -145,9 +151,16 @@ async fn describe(client: &Client, run @ (service, name, id): &RunName) -> Resul
 fn report_in(response: Response, (service, name, id): &RunName) -> Result<RunReport, ClientError> {
     match response {
         Response::Runs { mut runs, .. } => runs.pop().ok_or(ClientError::Mismatch),
-        Response::Ended { outcome, rollbacks } => {
+        Response::Ended { outcome, rollbacks, leftovers } => {
             let (workflow, state) = (format!("{service}/{name}"), RunState::Ended { failure: outcome.err() });
-            Ok(RunReport { workflow, id: id.clone(), state, rollbacks, journal: vec![] })
+            Ok(RunReport {
+                workflow,
+                id: id.clone(),
+                state,
+                rollbacks,
+                journal: vec![],
+                leftovers: *leftovers.unwrap_or_default(),
+            })
         }
         _ => Err(ClientError::NotFound),
     }
@@ -179,7 +192,7 @@ fn request(client: &Client, service: &str, name: &str, id: &str, order: RunOrder
 }
 
 impl From<RunReport> for WorkflowReport {
-    fn from(RunReport { workflow, id, state, rollbacks, journal }: RunReport) -> WorkflowReport {
+    fn from(RunReport { workflow, id, state, rollbacks, journal, leftovers }: RunReport) -> WorkflowReport {
         let (state, reason, waiting_for) = match state {
             RunState::Running { waiting_for, is_cancelled: false } => ("running", None, waiting_for),
             RunState::Running { waiting_for, is_cancelled: true } => ("cancelling", None, waiting_for),
@@ -189,6 +202,17 @@ impl From<RunReport> for WorkflowReport {
             RunState::Ended { failure: Some(failure) } if failure.is_cancelled() => ("cancelled", None, vec![]),
             RunState::Ended { failure: Some(failure) } => ("failed", Some(failure.to_string()), vec![]),
         };
-        WorkflowReport { workflow, id, state: state.into(), reason, waiting_for, rollbacks, journal }
+        let Leftovers { unread_signals, notes: leftovers } = leftovers;
+        WorkflowReport {
+            workflow,
+            id,
+            state: state.into(),
+            reason,
+            waiting_for,
+            rollbacks,
+            journal,
+            unread_signals,
+            leftovers,
+        }
     }
 }

@@ -1,0 +1,70 @@
+//! Starting the successor of a run whose code has called `continue_as`.
+//!
+//! The successor is a new run, so that services can forget the old one's steps. It starts once the old one depends on
+//! no other shard's unsaved work. Its start can then be lost with this leader, as a client's can, but is never discarded.
+//! Until that moment the old run takes orders as usual, so there is none at which a signal has nowhere to go.
+
+use super::{Run, Workflows, orders::LARGEST_SIGNAL_BYTES, progress::Progress};
+use crate::{
+    RunId,
+    context::Context,
+    shard::executor::{Executor, Then},
+    state_machine::{Doubt, Inheritance, Lineage, SentSignal, Start, Write},
+};
+
+impl Workflows {
+    /// Called whenever a wait for the run's tag is over. The run may have moved on since, and then a later wait follows.
+    pub fn start_successor(&mut self, id: RunId, executor: &mut Executor, context: &mut Context) {
+        let own = executor.point();
+        let Some(run) = self.live.get_mut(&id).filter(|run| run.progress.wants_successor()) else { return };
+        context.fates.prune(&mut run.progress.tag);
+        if !run.progress.tag.points().iter().all(|point| point.shares_incarnation_with(&own)) {
+            return;
+        }
+        let Progress { execution, newest, signals, lineage, .. } = std::mem::take(&mut run.progress);
+        let execution = execution.expect("its code has asked for a successor");
+        let handover = execution.hand_over(&context.application);
+        // Orders keep their aim, or a run that continues at once would never take one. But a signal that was refused
+        // for a full journal must not get into the next.
+        let aim = execution.usage().has_room_for_line(LARGEST_SIGNAL_BYTES).then_some(run.execution);
+        let (clients, parents) = (std::mem::take(&mut run.clients), std::mem::take(&mut run.parents));
+        let doubt = Doubt::of_new_run(&run.start.terms, run.start.doubt.of_chain(u32::MAX, false));
+        let start = Start { doubt, ..run.start.clone() };
+        // It stays among the live runs until the successor's start has settled, since a new leader might replay it.
+        (run.is_succeeded, run.progress) = (true, Progress { signals, lineage, ..Progress::default() });
+        run.place.take().into_iter().for_each(|place| self.admission.leave(place, context.now));
+        self.set_alarm(id);
+        self.shortages.leave_lines(id);
+        self.precedence.forget(id);
+
+        let lineage = Lineage { first: lineage.map_or(id, |it| it.first), predecessor: id };
+        let inheritance = Box::new(Inheritance { lineage, handover });
+        let (successor, first_action) = (self.enter_run(&start, executor, context), executor.head().next_number);
+        self.begin(successor, Some(&inheritance), context);
+        let run = self.run(successor);
+        (run.clients, run.parents, run.execution) = (clients, parents, aim.unwrap_or(run.execution));
+        (run.progress.newest, run.progress.rider) = (newest, Some(Box::new(Write::Inherit(inheritance))));
+        executor.wait(own.into(), true, Then::Finish { run: id, end: first_action }, context);
+        let origin = self.own_origin(successor);
+        self.advance(origin, Some(Write::Start(Box::new(start))), executor, context);
+        self.inherit_precedence(successor, executor, context);
+        self.take_place(successor, context);
+    }
+
+    /// The signal with this name and id, if the run or any of its predecessors has had one.
+    pub(super) fn earlier_signal(
+        &self,
+        id: RunId,
+        (name, signal_id): (&str, &str),
+        executor: &Executor,
+        context: &mut Context,
+    ) -> Option<SentSignal> {
+        let predecessor = |run: &&Run| self.live.get(&run.progress.lineage?.predecessor).map(Box::as_ref);
+        let run = &*self.live[&id];
+        let in_memory =
+            std::iter::successors(Some(run), predecessor).find_map(|it| it.progress.signals.get(name, signal_id));
+        let stored =
+            || executor.state_machine().past_signal(run.progress.lineage?, name, signal_id, &mut context.store);
+        in_memory.cloned().or_else(stored)
+    }
+}

@@ -290,8 +290,8 @@ pub struct Trail {
     pub doubt: Doubt,
     /// The calls that are listed for the run, with marks on those that it has met.
     pub terms: Terms,
-    /// Those of the child that the step would start. Empty for any other step.
-    pub ancestors: Ancestors,
+    /// Only if the step is a child.
+    pub kin: Option<Box<Kin>>,
     /// Goes up whenever the workflow hears of a cut that may have touched it.
     pub attempt: u8,
     /// One bit for each attempt of which some service has discarded work.
@@ -301,6 +301,15 @@ pub struct Trail {
     pub sent_at: u32,
     /// How long it has waited for outside calls since.
     pub outside: u32,
+}
+
+/// What a step that is a workflow tells of the runs above it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Kin {
+    /// Those of the child that the step would start.
+    pub ancestors: Ancestors,
+    /// The runs that wait for the end of the step's own run.
+    pub waiters: Vec<RunId>,
 }
 
 impl Trail {
@@ -318,7 +327,7 @@ impl Trail {
             goes_first: false,
             doubt: start.doubt.of_chain(position, false),
             terms: Terms::default(),
-            ancestors: Ancestors::default(),
+            kin: None,
             attempt: 0,
             discarded: 0,
             sent_at: 0,

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use smallvec::smallvec;
 
-use super::{Workflows, clients::is_same_input, shortage::tell_of_shortage};
+use super::{Workflows, clients::is_same_input, deadlock::report_any_cycle, shortage::tell_of_shortage};
 use crate::{
     Action, Failure, Outcome, RunId, ShardId, StepId,
     application::{ChildStep, KEY_BYTES, Occurrence, Purpose},
@@ -103,7 +103,8 @@ impl Workflows {
             let mut terms = listed.unwrap_or_default();
             let doubt = Doubt::of_new_run(&terms, chain.trail.doubt);
             terms.inherit(&chain.trail.terms);
-            let (parent, ancestors) = (Some(asker), chain.trail.ancestors.clone());
+            let (parent, ancestors) =
+                (Some(asker), chain.trail.kin.as_ref().map(|kin| kin.ancestors.clone()).unwrap_or_default());
             let start =
                 Start { key, input, body: None, parent, parent_key, ancestors, tier, doubt, terms, is_listed: false };
             let run = self.start_run(start, Some(&chain), executor, context);
@@ -161,6 +162,7 @@ impl Workflows {
         if purpose != Purpose::AwaitEnd {
             return self.answer_parent(id, chain, Ok(Bytes::new()), executor, context);
         }
+        report_any_cycle(&chain, (id, self.live[&id].start.id()), self.shard, context);
         let is_waiting = self.shortages.line_of(id).is_some();
         if is_waiting && !chain.trail.goes_first {
             tell_of_shortage(&chain.trail, self.shard, context);

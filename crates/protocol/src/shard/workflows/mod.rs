@@ -9,13 +9,14 @@
 //! - [`clients`] start and await them, while there is [`room`], and [`listing`] shows them to operators.
 //!   In a [`shortage`] of memory, most of them wait, and a few have [`precedence`].
 //! - A run that continues hands its id on, in a [`succession`].
-//! - [`unsupported`] steps pause them, [`retention`] forgets them, and [`tracing`] describes them to the simulator.
+//! - [`unsupported`] steps and a [`deadlock`] pause them, [`retention`] forgets them, and [`tracing`] describes them to the simulator.
 
 mod alarms;
 mod backlog;
 mod child_room;
 mod children;
 mod clients;
+mod deadlock;
 mod inputs;
 mod kill_report;
 mod killing;

@@ -10,7 +10,7 @@ use crate::{
     MILLISECOND, Micros, RunId, ShardId,
     backup::Ancestors,
     context::{Context, Environment},
-    message::{Handoff, Hops, LeaderMessage, Trail},
+    message::{Handoff, Hops, Kin, LeaderMessage, Trail},
     resend_budget::ResendBudget,
     shard::{chain::listener, executor::Executor},
 };
@@ -58,6 +58,7 @@ impl Workflows {
         let under_way = self.run(id).progress.sent.len();
         self.slice.spend(under_way / LOOKS_OF_A_UNIT, context);
         let (goes_first, favoured) = (self.precedence.goes_first(id), self.favoured_children(id, context));
+        let waiters = self.run(id).waiters();
         for which in 0..under_way {
             let Run { start, attempt, progress, .. } = self.run(id);
             let sent = &mut progress.sent[which];
@@ -93,7 +94,8 @@ impl Workflows {
                 goes_first: sent.went_first,
                 doubt: start.doubt.of_chain(position, is_child),
                 terms: progress.reckoning.as_ref().map(|it| it.terms_for(position, &start.terms)).unwrap_or_default(),
-                ancestors: if is_child { Ancestors::of_children_of(start) } else { Ancestors::default() },
+                kin: is_child
+                    .then(|| Box::new(Kin { ancestors: Ancestors::of_children_of(start), waiters: waiters.clone() })),
                 attempt,
                 sent_at: context.now as u32,
                 ..Trail::new(id, position, start, action_count)

@@ -29,7 +29,7 @@ enum Cause {
     LacksStep,
     /// The effect's outside cannot be asked, for this defect.
     CannotResolve(String),
-    /// The handler began, and its [`State`](crate::State) stopped it.
+    /// The handler began, and its [`State`](crate::State) stopped it. Or the step is a child that waits for its parent.
     Refused(String),
 }
 

@@ -35,6 +35,8 @@ Not tried: running a handler without a task until it first suspends. `asyncio.ti
 **Python.** Each run has its own event loop, with no clock and no I/O, whose tasks hash by their number. `gather`, `TaskGroup`, `timeout`, `wait_for`, `wait`, `Semaphore` and `as_completed` over tasks give the same commands in processes with other hash seeds,
 under 3.11, 3.12 and 3.13. It leans on a few of asyncio's private names, so run the tests on each new Python.
 
+Results after the code's end must be skipped. At first they were not, and one for a task that had just been cancelled raised inside the loop, which would have closed the connection at every replay.
+
 A cancelled run must fail `asyncio.sleep`, but a loop's timers cannot fail. The loop tells a sleep from a timeout by its callback, and fails the sleep's future. A timeout's timer is shielded, since the wait inside it fails anyway.
 
 **TypeScript.** The code is at rest when a tick that was queued from a microtask runs. `flow.race` must know which waits are a loser's:

@@ -10,7 +10,8 @@ from typing import Annotated, Any, ClassVar, Literal, NewType, NotRequired, Type
 import pydantic
 import pytest
 
-from tidewater._values import BadValue, LossyValue, codec_of, dumps
+from tidewater._json import BadValue, LossyValue, dumps
+from tidewater._values import codec_of
 
 
 class Cabin(enum.Enum):
@@ -122,7 +123,7 @@ def test_a_value_comes_back_as_it_was_written(hint, value, text):
         (float, math.inf, "no inf"),
         (float, 2**53 + 1, "round"),
         (int, True, "found bool"),
-        (int, 10**400, "400 digits"),
+        (int, 10**308, "308 digits"),
         (str, "\ud800", "surrogate"),
         (Any, (1, 2), "type hint"),
         (Any, {1: 2}, "found int"),

@@ -180,3 +180,18 @@ async def test_a_flow_cannot_be_used_by_another_run():
     async with connected(service) as link:
         assert (await link.ask(1, start("s/sharing")))[0] == "decision"
         assert "only by its own workflow" in (await link.ask(2, start("s/sharing")))[1]
+
+
+async def test_a_result_for_a_task_that_was_cancelled_as_the_run_ended_is_unheard():
+    service = Service("s")
+
+    @service.workflow
+    async def first(flow):
+        tasks = [asyncio.create_task(flow.call(step, key=key)) for key in "ab"]
+        _, [loser] = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        loser.cancel()
+
+    async with connected(service) as link:
+        await link.ask(1, start("s/first"))
+        both = ["activate", [1000, False, [[1, True, None], [2, True, None]]]]
+        assert await link.ask(1, both) == ["decision", [[["return", None]]]]

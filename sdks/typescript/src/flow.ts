@@ -260,8 +260,10 @@ export class Flow {
   }
 
   /** Ends this code, and starts the workflow afresh under the same id, with the signals that are unread. */
-  continueAs(input?: unknown): Promise<never> {
-    if (!this.#run.hasLost) this.#run.end(["continue-as", written(this.#run.name, this.#shared.input, input)]);
+  async continueAs(input?: unknown): Promise<never> {
+    const run = this.#run;
+    if (run.isCancelled && !(this.#flags & SHIELDED)) throw fromWire({ kind: "cancelled", reason: "cancelled" });
+    if (!run.hasLost) run.end(["continue-as", this.#flags, written(run.name, this.#shared.input, input)]);
     return new Promise(() => undefined);
   }
 

@@ -8,7 +8,7 @@ export type Integer = number | bigint;
 export type Json = null | boolean | number | bigint | string | Json[] | { [key: string]: Json };
 
 const DEEPEST = 100;
-const TOO_LONG = 10n ** 399n;
+const TOO_LONG = 10n ** 308n;
 
 // No integer of fewer digits is rounded, so most frames take the engine's own parser and writer.
 const LONG_DIGITS = /\d{16}/;
@@ -87,7 +87,7 @@ export function copy(value: unknown, depth = 0): Json {
       if (!Number.isFinite(value)) throw new BadValue(`JSON has no ${value}`);
       return value;
     case "bigint":
-      if (value <= -TOO_LONG || value >= TOO_LONG) throw new BadValue("the integer has 400 digits or more");
+      if (value <= -TOO_LONG || value >= TOO_LONG) throw new BadValue("the integer has over 308 digits");
       return narrowed(value);
     case "object":
       if (value === null) return null;

@@ -44,7 +44,7 @@ test("a value that would come back changed is refused", () => {
     [[undefined], /no undefined/],
     [{ toJSON: () => 1 }, /no function/],
     ["\ud800", /surrogate/],
-    [10n ** 400n, /400 digits/],
+    [10n ** 308n, /308 digits/],
     [nest(101), /100 deep/],
     [circle, /100 deep/],
   ]) {

@@ -15,9 +15,9 @@ from ._client import (
 from ._cluster import Cluster
 from ._failure import Cancelled, Failure
 from ._flow import Chain, Flow, Retry
+from ._json import BadValue
 from ._service import Call, Elsewhere, Service, Signal, Step, Workflow
 from ._state import Counter, Pool, Row, State, Table
-from ._values import BadValue
 from ._worker import Refused, Worker, serve
 
 __all__ = [

@@ -7,8 +7,8 @@ import inspect
 from typing import TYPE_CHECKING
 
 from ._failure import Failure, defect, report, shorten, to_wire
+from ._json import BadValue, Codec, Json, LossyValue
 from ._service import Call, Code, Definition
-from ._values import BadValue, Codec, Json, LossyValue
 
 if TYPE_CHECKING:
     from ._connection import Connection

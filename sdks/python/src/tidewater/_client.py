@@ -15,8 +15,8 @@ import httpx
 
 from ._cluster import Where, find
 from ._failure import log
+from ._json import Json, dumps, text
 from ._service import Signal, Step, Workflow
-from ._values import Json, dumps, text
 
 In = TypeVar("In")
 Out = TypeVar("Out")

@@ -8,8 +8,8 @@ from typing import TYPE_CHECKING
 from . import _calls, _flow
 from ._failure import log
 from ._frames import Frames, FrameTooLarge
+from ._json import Json
 from ._steps import Line
-from ._values import Json
 
 if TYPE_CHECKING:
     from ._worker import Worker

@@ -2,7 +2,7 @@
 
 import logging
 
-from ._values import Json
+from ._json import Json
 
 log = logging.getLogger("tidewater")
 

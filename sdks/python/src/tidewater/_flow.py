@@ -11,10 +11,11 @@ from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
 from typing import Any, Generic, NoReturn, TypeVar, overload
 
-from ._failure import Failure, defect, failure_in, report, to_wire
+from ._failure import Failure, defect, failure_in, from_wire, report, to_wire
+from ._json import BadValue, Codec, Json, LossyValue, text
 from ._run import ACCOUNTED_FOR, SHIELDED, Run
 from ._service import Definition, Signal, Span, Step, Workflow, checked_attempts, checked_name, milliseconds
-from ._values import BadValue, Codec, Json, LossyValue, codec_of, text
+from ._values import codec_of
 
 T = TypeVar("T")
 First = TypeVar("First")
@@ -216,7 +217,9 @@ class Flow:
 
     async def continue_as(self, input: object = None) -> NoReturn:
         """Ends this code, and starts the workflow afresh under the same id, with the signals that are unread."""
-        self._run.end("continue-as", _written(self._shared.input, input, self._run.name))
+        if self.is_cancelled and not self._flags & SHIELDED:
+            raise from_wire({"kind": "cancelled", "reason": "cancelled"})
+        self._run.end("continue-as", self._flags, _written(self._shared.input, input, self._run.name))
         await self._run.never()
 
     def now(self) -> datetime:

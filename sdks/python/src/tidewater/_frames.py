@@ -5,7 +5,7 @@ import json
 import struct
 
 from ._failure import log
-from ._values import Json, dumps
+from ._json import Json, dumps
 
 LARGEST_FRAME = 64 << 20
 _HEAD = struct.Struct("<II")

@@ -10,8 +10,8 @@ from collections.abc import Callable, Coroutine
 from typing import Any, NoReturn
 
 from ._failure import failure_in, from_wire, log, report, shorten
+from ._json import Json
 from ._service import LATEST_MS, milliseconds
-from ._values import Json
 
 # `asyncio.sleep` is a timer with this callback. Any other timer is a timeout.
 _ENDS_A_SLEEP = asyncio.futures._set_result_unless_cancelled  # type: ignore[attr-defined]
@@ -76,7 +76,7 @@ class Run(asyncio.AbstractEventLoop):
         try:
             self._rest()
             for number, has_succeeded, value in results:
-                if wait := self._waits.pop(number, None):
+                if not self.is_over and (wait := self._waits.pop(number, None)):
                     self._deliver(wait, has_succeeded, value)
                     self._rest()
         finally:

@@ -12,8 +12,9 @@ from dataclasses import dataclass, field
 from datetime import timedelta
 from typing import TYPE_CHECKING, Any, Generic, Protocol, TypeAlias, TypeVar, overload
 
+from ._json import Codec, Json
 from ._state import Counter, Pool, Row, State, Table
-from ._values import Codec, Json, codec_of
+from ._values import codec_of
 
 if TYPE_CHECKING:
     from ._flow import Flow

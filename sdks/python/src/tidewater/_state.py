@@ -7,7 +7,7 @@ from dataclasses import dataclass, replace
 from typing import Any, Generic, Self, TypeVar
 
 from ._failure import defect, shorten, to_wire
-from ._values import BadValue, Codec, Json, LossyValue, text
+from ._json import BadValue, Codec, Json, LossyValue, text
 
 T = TypeVar("T")
 

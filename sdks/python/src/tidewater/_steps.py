@@ -7,8 +7,8 @@ from collections import deque
 from typing import TYPE_CHECKING
 
 from ._failure import defect, failure_in, report, shorten, to_wire
+from ._json import BadValue, Json
 from ._state import Hints, State
-from ._values import BadValue, Json
 
 if TYPE_CHECKING:
     from ._connection import Connection

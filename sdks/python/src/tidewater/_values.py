@@ -4,113 +4,28 @@ import dataclasses
 import datetime
 import decimal
 import enum
-import json
-import math
 import types
 import typing
 import uuid
 from collections import abc
 from collections.abc import Callable
-from typing import Any, TypeAlias
+from typing import Any
 
-Json: TypeAlias = Any
-"""What `json.loads` gives."""
-
-DEEPEST = 100
-_TOO_LONG = 10**399
-_EXACT_IN_A_FLOAT = 2**53
-
-dumps = json.JSONEncoder(separators=(",", ":"), ensure_ascii=False, allow_nan=False, check_circular=False).encode
-
-
-class BadValue(ValueError):
-    """A value does not fit its type, or JSON would change it."""
-
-    def __init__(self, problem: str) -> None:
-        super().__init__(problem)
-        self.path: list[str] = []
-
-    def at(self, field: object) -> "BadValue":
-        self.path.insert(0, str(field))
-        return self
-
-    def __str__(self) -> str:
-        return f"at `{'.'.join(self.path)}`: {self.args[0]}" if self.path else str(self.args[0])
-
-
-class LossyValue(BadValue):
-    """Reading a value would drop a filled field or round an integer, so it needs other code."""
-
-
-@dataclasses.dataclass(slots=True)
-class Codec:
-    """Both directions make new containers, so that changing a value later changes nothing that was sent or kept."""
-
-    read: Callable[[Json], Any]
-    write: Callable[[Any, int], Json]
-    """Takes the value, and how many arrays and objects are around it."""
-    schema: dict[str, Json]
-
-
-def _mismatch(expected: str, value: object) -> BadValue:
-    return BadValue(f"expected {expected}, and found {type(value).__name__}")
-
-
-def _deeper(depth: int) -> int:
-    if depth >= DEEPEST:
-        raise BadValue(f"it nests more than {DEEPEST} deep")
-    return depth + 1
-
-
-def text(value: object, _depth: int = 0) -> str:
-    if type(value) is not str:
-        raise _mismatch("str", value)
-    if not value.isascii():
-        try:
-            value.encode()
-        except UnicodeEncodeError:
-            raise BadValue("the text has a lone surrogate") from None
-    return value
-
-
-def _integer(value: object, _depth: int = 0) -> int:
-    if type(value) is not int:
-        raise _mismatch("int", value)
-    if not -_TOO_LONG < value < _TOO_LONG:
-        raise BadValue("the integer has 400 digits or more")
-    return value
-
-
-def _float(value: object, _depth: int = 0) -> float:
-    if type(value) is float:
-        if not math.isfinite(value):
-            raise BadValue(f"JSON has no {value}")
-        return value
-    if type(value) is not int:
-        raise _mismatch("float", value)
-    if value.bit_length() > 1023 or float(value) != value:
-        raise LossyValue("a float would round this integer")
-    return float(value)
-
-
-def _boolean(value: object, _depth: int = 0) -> bool:
-    if type(value) is not bool:
-        raise _mismatch("bool", value)
-    return value
-
-
-def _null(value: object, _depth: int = 0) -> None:
-    if value is not None:
-        raise _mismatch("None", value)
-
-
-_SCALARS: dict[object, tuple[Callable[..., Json], str]] = {
-    str: (text, "string"),
-    int: (_integer, "integer"),
-    float: (_float, "number"),
-    bool: (_boolean, "boolean"),
-    types.NoneType: (_null, "null"),
-}
+from ._json import (
+    SCALARS,
+    BadValue,
+    Codec,
+    Json,
+    LossyValue,
+    deeper,
+    dropped,
+    mismatch,
+    plain,
+    retired_in,
+    sort_set,
+    text,
+)
+from ._models import model_codec
 
 _AS_TEXT: dict[object, tuple[Callable[[str], object], Callable[[Any], str]]] = {
     datetime.datetime: (datetime.datetime.fromisoformat, datetime.datetime.isoformat),
@@ -118,19 +33,6 @@ _AS_TEXT: dict[object, tuple[Callable[[str], object], Callable[[Any], str]]] = {
     decimal.Decimal: (decimal.Decimal, str),
     uuid.UUID: (uuid.UUID, str),
 }
-
-
-def _plain(value: object, depth: int = 0) -> Json:
-    """Copies a value that has no type hint. Nothing says how to read it back, so it must be JSON already."""
-    if scalar := _SCALARS.get(type(value)):
-        return scalar[0](value)
-    if type(value) is list:
-        depth = _deeper(depth)
-        return [_plain(item, depth) for item in value]
-    if type(value) is dict:
-        depth = _deeper(depth)
-        return {text(key): _plain(item, depth) for key, item in value.items()}
-    raise BadValue(f"a {type(value).__name__} needs a type hint, or it would come back as something else")
 
 
 def _checked(codec: Codec) -> Codec:
@@ -152,11 +54,11 @@ def _as_text(kind: type) -> Codec:
         try:
             return parse(text(value))
         except (ValueError, ArithmeticError):
-            raise _mismatch(f"a {kind.__name__} as text", value) from None
+            raise mismatch(f"a {kind.__name__} as text", value) from None
 
     def write(value: object, _depth: int) -> Json:
         if type(value) is not kind:
-            raise _mismatch(kind.__name__, value)
+            raise mismatch(kind.__name__, value)
         return show(value)
 
     return _checked(Codec(read, write, {"type": "string"}))
@@ -166,28 +68,23 @@ def _choice(members: abc.Iterable[object]) -> Codec:
     by_value: dict[tuple[type, object], object] = {}
     for member in members:
         written = member.value if isinstance(member, enum.Enum) else member
-        if type(written) not in _SCALARS:
+        if type(written) not in SCALARS:
             raise TypeError(f"{member!r} has no JSON form")
         by_value[type(written), written] = member
     allowed = [written for _, written in by_value]
 
     def read(value: Json) -> object:
-        if type(value) not in _SCALARS or (type(value), value) not in by_value:
+        if type(value) not in SCALARS or (type(value), value) not in by_value:
             raise BadValue(f"expected one of {allowed}")
         return by_value[type(value), value]
 
     def write(value: object, _depth: int) -> Json:
         written = value.value if isinstance(value, enum.Enum) else value
         if type(read(written)) is not type(value):
-            raise _mismatch(type(read(written)).__name__, value)
+            raise mismatch(type(read(written)).__name__, value)
         return written
 
     return Codec(read, write, {"enum": allowed})
-
-
-def _sorted(items: list[Json]) -> list[Json]:
-    """Gives a set the same order in every process, as replay needs."""
-    return sorted(items, key=lambda item: (0, item) if type(item) in (int, float) else (1, dumps(item)))
 
 
 def _sequence(kind: Any, item: Codec) -> Codec:
@@ -195,7 +92,7 @@ def _sequence(kind: Any, item: Codec) -> Codec:
 
     def read(value: Json) -> object:
         if type(value) is not list:
-            raise _mismatch("a list", value)
+            raise mismatch("a list", value)
         items = list(map(item.read, value))
         try:
             return items if kind is list else kind(items)
@@ -204,10 +101,10 @@ def _sequence(kind: Any, item: Codec) -> Codec:
 
     def write(value: Any, depth: int) -> Json:
         if value.__class__ is not kind:
-            raise _mismatch(kind.__name__, value)
-        depth = _deeper(depth)
+            raise mismatch(kind.__name__, value)
+        depth = deeper(depth)
         written = [item.write(it, depth) for it in value]
-        return _sorted(written) if is_set else written
+        return sort_set(written) if is_set else written
 
     return Codec(read, write, {"type": "array", "items": item.schema})
 
@@ -215,13 +112,13 @@ def _sequence(kind: Any, item: Codec) -> Codec:
 def _tuple(parts: list[Codec]) -> Codec:
     def read(value: Json) -> object:
         if type(value) is not list or len(value) != len(parts):
-            raise _mismatch(f"a list of {len(parts)}", value)
+            raise mismatch(f"a list of {len(parts)}", value)
         return tuple([part.read(it) for part, it in zip(parts, value, strict=True)])
 
     def write(value: object, depth: int) -> Json:
         if type(value) is not tuple or len(value) != len(parts):
-            raise _mismatch(f"a tuple of {len(parts)}", value)
-        depth = _deeper(depth)
+            raise mismatch(f"a tuple of {len(parts)}", value)
+        depth = deeper(depth)
         return [part.write(it, depth) for part, it in zip(parts, value, strict=True)]
 
     schemas = [part.schema for part in parts]
@@ -241,7 +138,7 @@ def _mapping(key: Codec, item: Codec) -> Codec:
 
     def read(value: Json) -> object:
         if type(value) is not dict:
-            raise _mismatch("an object", value)
+            raise mismatch("an object", value)
         entries = {read_key(name): item.read(it) for name, it in value.items()}
         if len(entries) < len(value):
             raise LossyValue("two keys would be read as one")
@@ -249,8 +146,8 @@ def _mapping(key: Codec, item: Codec) -> Codec:
 
     def write(value: object, depth: int) -> Json:
         if type(value) is not dict:
-            raise _mismatch("dict", value)
-        depth, name_of = _deeper(depth), str if has_integer_keys else text
+            raise mismatch("dict", value)
+        depth, name_of = deeper(depth), str if has_integer_keys else text
         return {name_of(key.write(name, depth)): item.write(it, depth) for name, it in value.items()}
 
     return Codec(read, write, {"type": "object", "additionalProperties": item.schema})
@@ -284,57 +181,6 @@ def _union(choices: list[Codec]) -> Codec:
     )
 
 
-def _dropped(kind: type, name: str) -> BadValue:
-    return LossyValue(f"{kind.__name__} lacks this field, and would drop it").at(name)
-
-
-def _retired(kind: type) -> frozenset[str]:
-    names = getattr(kind, "retired_fields", ())
-    return frozenset([names] if isinstance(names, str) else names)
-
-
-def _check_kept(before: Json, after: Json, model: object) -> None:
-    """Raises if `after`, which `model` wrote, lacks something of `before`, which it read."""
-    if type(before) is dict and type(after) is dict:
-        for name, item in before.items():
-            if name in after:
-                try:
-                    _check_kept(item, after[name], _part(model, name))
-                except BadValue as error:
-                    raise error.at(name) from None
-            elif item is not None and name not in _retired(type(model)):
-                raise _dropped(type(model), name)
-    elif type(before) is list and type(after) is list:
-        if isinstance(model, set | frozenset):
-            return
-        if len(before) != len(after):
-            raise LossyValue("the list would change its length")
-        for index, item in enumerate(before):
-            _check_kept(item, after[index], model[index] if isinstance(model, list | tuple) else None)
-    elif type(before) is int and abs(before) > _EXACT_IN_A_FLOAT and type(after) is float and before != after:
-        raise LossyValue("a float would round this integer")
-
-
-def _part(model: object, name: str) -> object:
-    """The attribute or entry of a pydantic value that is written under this name."""
-    if isinstance(model, dict):
-        return next((it for key, it in model.items() if str(key) == name), None) if name not in model else model[name]
-    for attribute, field in getattr(type(model), "model_fields", {}).items():
-        if field.serialization_alias == name:
-            return getattr(model, attribute)
-    return getattr(model, name, None)
-
-
-def _sort_sets(written: Json, model: object) -> Json:
-    if type(written) is dict:
-        return {name: _sort_sets(item, _part(model, name)) for name, item in written.items()}
-    if type(written) is list and isinstance(model, set | frozenset):
-        return _sorted(written)
-    if type(written) is list and isinstance(model, list | tuple) and len(model) == len(written):
-        return list(map(_sort_sets, written, model))
-    return written
-
-
 class _Builder:
     def __init__(self, *, keeps_fields: bool) -> None:
         self.keeps_fields = keeps_fields
@@ -343,10 +189,10 @@ class _Builder:
     def build(self, hint: Any) -> Codec:
         origin, arguments = typing.get_origin(hint) or hint, typing.get_args(hint)
         if hint is Any or hint is object:
-            return Codec(_plain, _plain, {})
+            return Codec(plain, plain, {})
         if origin in (typing.Annotated, typing.Required, typing.NotRequired):
             return self.build(arguments[0])
-        if scalar := _SCALARS.get(types.NoneType if hint is None else origin):
+        if scalar := SCALARS.get(types.NoneType if hint is None else origin):
             return Codec(scalar[0], scalar[0], {"type": scalar[1]})
         if isinstance(hint, typing.NewType):
             return self.build(hint.__supertype__)
@@ -371,7 +217,7 @@ class _Builder:
             if issubclass(hint, enum.Enum):
                 return _choice(hint)
             if hasattr(hint, "model_validate_json"):
-                return self.model(hint)
+                return model_codec(hint, keeps_fields=self.keeps_fields)
             if dataclasses.is_dataclass(hint) or typing.is_typeddict(hint):
                 return self.begun.get(hint) or self.record(hint)
         raise TypeError(f"{hint!r} has no JSON form. Use a dataclass, a pydantic model or a type that JSON has")
@@ -388,11 +234,11 @@ class _Builder:
             names = [it.name for it in declared]
             required = {it.name for it in declared if it.default is it.default_factory is dataclasses.MISSING}
         fields: dict[str, Codec] = {}
-        retired, keeps_fields = _retired(kind), self.keeps_fields
+        retired, keeps_fields = retired_in(kind), self.keeps_fields
 
         def read(value: Json) -> object:
             if type(value) is not dict:
-                raise _mismatch(f"an object for {kind.__name__}", value)
+                raise mismatch(f"an object for {kind.__name__}", value)
             parts = {}
             for name, item in value.items():
                 if field := fields.get(name):
@@ -401,7 +247,7 @@ class _Builder:
                     except BadValue as error:
                         raise error.at(name) from None
                 elif item is not None and keeps_fields and name not in retired:
-                    raise _dropped(kind, name)
+                    raise dropped(kind, name)
             if len(parts) < len(fields):
                 for name in required - parts.keys():
                     if name not in nullable:
@@ -415,10 +261,10 @@ class _Builder:
         def write(value: Any, depth: int) -> Json:
             # A subclass would come back without its own fields.
             if type(value) is not (dict if is_dict else kind):
-                raise _mismatch(kind.__name__, value)
+                raise mismatch(kind.__name__, value)
             if is_dict and not required <= value.keys() <= fields.keys():
                 raise BadValue(f"{kind.__name__} has the keys {names}, and this has {list(value)}")
-            depth, written = _deeper(depth), {}
+            depth, written = deeper(depth), {}
             try:
                 for name in value if is_dict else names:
                     written[name] = fields[name].write(value[name] if is_dict else getattr(value, name), depth)
@@ -440,40 +286,6 @@ class _Builder:
             "additionalProperties": {"type": "null"},
         }
         return codec
-
-    def model(self, kind: Any) -> Codec:
-        """A pydantic model, used only through its own methods, so that pydantic is optional."""
-        schema = {"$id": f"urn:tidewater:{kind.__name__}"} | kind.model_json_schema()
-        has_sets, keeps_fields = "uniqueItems" in dumps(schema), self.keeps_fields
-
-        validate = kind.model_validate_json
-
-        def dump(value: Any) -> Json:
-            return value.model_dump(mode="json", by_alias=True, round_trip=True, warnings="error")
-
-        def read(value: Json) -> object:
-            try:
-                model = validate(dumps(value))
-                rewritten = dump(model) if keeps_fields else value
-            except Exception as error:
-                raise BadValue(str(error)) from error
-            if rewritten != value:
-                _check_kept(value, rewritten, model)
-            return model
-
-        def write(value: object, depth: int) -> Json:
-            if value.__class__ is not kind:
-                raise _mismatch(kind.__name__, value)
-            try:
-                written = _plain(dump(value), depth)
-                is_same = validate(dumps(written)) == value
-            except Exception as error:
-                raise BadValue(str(error)) from error
-            if not is_same:
-                raise BadValue(f"this {kind.__name__} would come back as another value")
-            return _sort_sets(written, value) if has_sets else written
-
-        return Codec(read, write, schema)
 
 
 def codec_of(hint: Any, *, keeps_fields: bool = True) -> Codec:

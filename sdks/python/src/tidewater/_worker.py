@@ -19,9 +19,9 @@ from typing import Any
 from ._cluster import Where, find, host_and_port
 from ._connection import Connection
 from ._failure import log
+from ._json import Json, dumps
 from ._run import Run
 from ._service import Definition, Service
-from ._values import Json, dumps
 
 _FIRST_PAUSE, _LONGEST_PAUSE, _DIAL_SECONDS = 0.02, 1.0, 2.0
 

@@ -1,0 +1,133 @@
+"""JSON's own types, and what every conversion to and from them shares."""
+
+import dataclasses
+import json
+import math
+import types
+from collections.abc import Callable
+from typing import Any, TypeAlias
+
+Json: TypeAlias = Any
+"""What `json.loads` gives."""
+
+DEEPEST = 100
+_TOO_LONG = 10**308
+
+dumps = json.JSONEncoder(separators=(",", ":"), ensure_ascii=False, allow_nan=False, check_circular=False).encode
+
+
+class BadValue(ValueError):
+    """A value does not fit its type, or JSON would change it."""
+
+    def __init__(self, problem: str) -> None:
+        super().__init__(problem)
+        self.path: list[str] = []
+
+    def at(self, field: object) -> "BadValue":
+        self.path.insert(0, str(field))
+        return self
+
+    def __str__(self) -> str:
+        return f"at `{'.'.join(self.path)}`: {self.args[0]}" if self.path else str(self.args[0])
+
+
+class LossyValue(BadValue):
+    """Reading a value would drop a filled field or round an integer, so it needs other code."""
+
+
+@dataclasses.dataclass(slots=True)
+class Codec:
+    """Both directions make new containers, so that changing a value later changes nothing that was sent or kept."""
+
+    read: Callable[[Json], Any]
+    write: Callable[[Any, int], Json]
+    """Takes the value, and how many arrays and objects are around it."""
+    schema: dict[str, Json]
+
+
+def mismatch(expected: str, value: object) -> BadValue:
+    return BadValue(f"expected {expected}, and found {type(value).__name__}")
+
+
+def deeper(depth: int) -> int:
+    if depth >= DEEPEST:
+        raise BadValue(f"it nests more than {DEEPEST} deep")
+    return depth + 1
+
+
+def text(value: object, _depth: int = 0) -> str:
+    if type(value) is not str:
+        raise mismatch("str", value)
+    if not value.isascii():
+        try:
+            value.encode()
+        except UnicodeEncodeError:
+            raise BadValue("the text has a lone surrogate") from None
+    return value
+
+
+def _integer(value: object, _depth: int = 0) -> int:
+    if type(value) is not int:
+        raise mismatch("int", value)
+    if not -_TOO_LONG < value < _TOO_LONG:
+        raise BadValue("the integer has over 308 digits")
+    return value
+
+
+def _float(value: object, _depth: int = 0) -> float:
+    if type(value) is float:
+        if not math.isfinite(value):
+            raise BadValue(f"JSON has no {value}")
+        return value
+    if type(value) is not int:
+        raise mismatch("float", value)
+    if value.bit_length() > 1023 or float(value) != value:
+        raise LossyValue("a float would round this integer")
+    return float(value)
+
+
+def _boolean(value: object, _depth: int = 0) -> bool:
+    if type(value) is not bool:
+        raise mismatch("bool", value)
+    return value
+
+
+def _null(value: object, _depth: int = 0) -> None:
+    if value is not None:
+        raise mismatch("None", value)
+
+
+SCALARS: dict[object, tuple[Callable[..., Json], str]] = {
+    str: (text, "string"),
+    int: (_integer, "integer"),
+    float: (_float, "number"),
+    bool: (_boolean, "boolean"),
+    types.NoneType: (_null, "null"),
+}
+
+
+def plain(value: object, depth: int = 0) -> Json:
+    """Copies a value that has no type hint. Nothing says how to read it back, so it must be JSON already."""
+    if scalar := SCALARS.get(type(value)):
+        return scalar[0](value)
+    if type(value) is list:
+        depth = deeper(depth)
+        return [plain(item, depth) for item in value]
+    if type(value) is dict:
+        depth = deeper(depth)
+        return {text(key): plain(item, depth) for key, item in value.items()}
+    raise BadValue(f"a {type(value).__name__} needs a type hint, or it would come back as something else")
+
+
+def sort_set(items: list[Json]) -> list[Json]:
+    """Gives a set the same order in every process, as replay needs."""
+    return sorted(items, key=lambda item: (0, item) if type(item) in (int, float) else (1, dumps(item)))
+
+
+def dropped(kind: type, name: str) -> BadValue:
+    return LossyValue(f"{kind.__name__} lacks this field, and would drop it").at(name)
+
+
+def retired_in(kind: type) -> frozenset[str]:
+    names = getattr(kind, "retired_fields", ())
+    return frozenset([names] if isinstance(names, str) else names)

@@ -1,0 +1,60 @@
+//! A frame: its body's length, an id, and the body.
+
+use serde::{Deserialize, Serialize};
+
+/// The limit on a body until the worker has shown its token.
+pub const LARGEST_HELLO: usize = 16 << 10;
+/// The limit on any later body.
+pub const LARGEST_FRAME: usize = 64 << 20;
+
+const HEAD: usize = 8;
+
+/// A frame that is received with either fault closes its connection.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("a frame has {length} bytes, and the limit is {limit}")]
+    TooLong { length: usize, limit: usize },
+    #[error("a frame is malformed: {0}")]
+    Malformed(#[from] serde_json::Error),
+}
+
+/// One frame, whose body has not been looked at.
+#[derive(Clone, Copy, Debug)]
+pub struct Frame<'a> {
+    pub id: u32,
+    pub body: &'a [u8],
+}
+
+impl<'a> Frame<'a> {
+    /// Gives the first frame and the bytes after it, or `None` until all of it has come. A length over the limit is
+    /// refused at once, so that nothing is buffered for it.
+    pub fn split(bytes: &'a [u8], limit: usize) -> Result<Option<(Frame<'a>, &'a [u8])>, Error> {
+        let Some((head, rest)) = bytes.split_first_chunk::<HEAD>() else { return Ok(None) };
+        let head = u64::from_le_bytes(*head);
+        let (length, id) = (head as u32 as usize, (head >> 32) as u32);
+        if length > limit {
+            return Err(Error::TooLong { length, limit });
+        }
+        Ok(rest.split_at_checked(length).map(|(body, rest)| (Frame { id, body }, rest)))
+    }
+
+    /// Reads the body as a [`ToNode`](crate::ToNode) or a [`ToWorker`](crate::ToWorker).
+    pub fn decode<Message: Deserialize<'a>>(self) -> Result<Message, Error> {
+        Ok(serde_json::from_slice(self.body)?)
+    }
+}
+
+/// Appends a frame, so that one write can take a whole turn's. After an error, `out` is as it was.
+pub fn write_frame(out: &mut Vec<u8>, id: u32, message: &impl Serialize) -> Result<(), Error> {
+    let start = out.len();
+    out.extend([0; HEAD]);
+    let written = serde_json::to_writer(&mut *out, message);
+    let length = out.len() - start - HEAD;
+    if written.is_err() || length > LARGEST_FRAME {
+        out.truncate(start);
+        written?;
+        return Err(Error::TooLong { length, limit: LARGEST_FRAME });
+    }
+    out[start..start + HEAD].copy_from_slice(&(u64::from(id) << 32 | length as u64).to_le_bytes());
+    Ok(())
+}

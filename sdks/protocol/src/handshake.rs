@@ -1,0 +1,106 @@
+//! What a worker and a node say once for each connection. It outlives its frame, so it borrows nothing.
+
+use std::{collections::BTreeMap, fmt, num::NonZeroU32};
+
+use serde::{Deserialize, Serialize};
+
+/// A worker's first message.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Hello {
+    pub versions: Vec<u32>,
+    pub token: String,
+    pub sdk: String,
+    pub worker: String,
+    pub machine: Option<String>,
+    pub endpoint: Option<String>,
+    pub window: Window,
+}
+
+/// Leaves out the token, which must reach no log.
+impl fmt::Debug for Hello {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.debug_struct("Hello").field("sdk", &self.sdk).field("worker", &self.worker).finish_non_exhaustive()
+    }
+}
+
+/// How much the node may have open on one connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Window {
+    pub requests: u32,
+    pub bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Welcome {
+    pub version: u32,
+}
+
+/// A node's thread that holds a replica of one of the worker's services.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Endpoint {
+    pub name: String,
+    pub address: String,
+}
+
+/// All the code that a worker has.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Manifest {
+    pub build: String,
+    pub services: BTreeMap<String, ServiceManifest>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ServiceManifest {
+    pub shards: Option<NonZeroU32>,
+    pub handlers: BTreeMap<String, HandlerManifest>,
+    pub effects: BTreeMap<String, EffectManifest>,
+    pub workflows: BTreeMap<String, WorkflowManifest>,
+}
+
+type Schema = serde_json::Map<String, serde_json::Value>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HandlerManifest {
+    pub input: Schema,
+    pub output: Schema,
+    pub query: bool,
+    pub reads_outside: bool,
+    pub time_limit_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EffectManifest {
+    pub input: Schema,
+    pub output: Schema,
+    pub kind: EffectKind,
+    pub records: bool,
+    pub small_results: bool,
+    pub time_limit_ms: Option<u64>,
+    pub attempts: Option<NonZeroU32>,
+    pub deadline_ms: Option<u64>,
+    pub may_repeat_after_restore: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum EffectKind {
+    AtMostOnce,
+    Idempotent,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WorkflowManifest {
+    pub input: Schema,
+    pub output: Schema,
+    pub exposed: bool,
+    pub signals: BTreeMap<String, Schema>,
+}

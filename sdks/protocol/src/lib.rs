@@ -1,0 +1,37 @@
+//! The frames of the worker protocol, with no I/O. `docs/worker-protocol.md` says what each message and field means.
+//!
+//! A decoded message borrows from its frame, and an application's values stay the bytes that they were sent as. Decoding
+//! checks a message's form. Whether it fits the conversation is for the node or the worker to say.
+//!
+//! ```
+//! use tidewater_worker_protocol::{Frame, LARGEST_FRAME, ToNode, Value, write_frame};
+//!
+//! let mut bytes = vec![];
+//! write_frame(&mut bytes, 7, &ToNode::Answer { value: Value::new(b"18446744073709551617")? })?;
+//!
+//! let (frame, rest) = Frame::split(&bytes, LARGEST_FRAME)?.expect("it has all come");
+//! let ToNode::Answer { value } = frame.decode()? else { panic!() };
+//! assert_eq!((frame.id, value.as_str(), rest.len()), (7, "18446744073709551617", 0));
+//! # Ok::<(), tidewater_worker_protocol::Error>(())
+//! ```
+
+mod frame;
+mod handshake;
+mod messages;
+mod steps;
+mod tagged;
+mod value;
+mod workflows;
+
+pub use frame::{Error, Frame, LARGEST_FRAME, LARGEST_HELLO, write_frame};
+pub use handshake::{
+    EffectKind, EffectManifest, Endpoint, HandlerManifest, Hello, Manifest, ServiceManifest, Welcome, Window,
+    WorkflowManifest,
+};
+pub use messages::{Failure, FailureKind, ToNode, ToWorker};
+pub use steps::{Amount, Found, Hints, LineStep, Question, Use};
+pub use value::{Text, Value};
+pub use workflows::{Activation, Command, CommandResult, Flags, Hop, Retry};
+
+/// The version of the protocol that this crate speaks.
+pub const VERSION: u32 = 1;

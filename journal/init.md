@@ -43,6 +43,23 @@ While none answers it must still run nodes, since they are what `init` asks. It 
 Digests are made from `LayoutV1`, a frozen copy of today's fields, and so are the coordinator's stored proposal and a backup's checksum. Adding `zone` and `replicas` at once was
 rejected: nothing would read them. Five replicas and new services need no field. A zone is appended to the digest only where it is set.
 
+## A new service
+
+A `Growth` names new services, whose shards are roots that are founded empty, as a split's children are. Nothing else in the protocol changed.
+
+| order | verdict |
+|---|---|
+| Roll the build out, and add the service afterwards | Its workflows run at the first machine and have nowhere to send a step. A `Flow` keeps the layout with which it began, so they would need a new kind of wait, and a replay. |
+| `restart` adds what it finds | The number of root shards is for good, and nobody would have chosen it. |
+| **`grow` first, and no node starts with a service that its layout lacks** | Chosen. No code ever meets an unknown service. Until the build arrives, the new shards lack handlers, and a run already waits for a missing handler. |
+
+A node that missed the growth and comes back on the new build could never hear of it, since it does not start. So it fetches the layout first. That also gets a rollout out of its stop at the first machine.
+
+`grow` adds only services that its own build has, or a mistyped name would be there for good. A worker's service will need another check, but the same growth.
+
+The first plan for a restore was to let `up` add the missing service afterwards. But its workflows may have called outside since the backup, and the list of those calls is kept on their home shards.
+So `restore` makes those shards, from an empty head.
+
 ## Renewed certificates
 
 `up` copied a machine's certificate into its folder, and a restarted node read the copy. So `restart --rolling` succeeded with the old ones. Making the command fail would have been
@@ -51,4 +68,4 @@ The price is that a node which crashes also meets whatever lies in that folder.
 
 ## Tests
 
-`scenarios/init.rs`, `scenarios/slips.rs` (every disk may now be taken, and a second sweep adds a stray `init`), `processes/founding.rs`, and the stories `without_their_volumes` and `afresh_and_cut_off`.
+`scenarios/init.rs`, `scenarios/slips.rs` (every disk may now be taken, and a second sweep adds a stray `init`), `processes/founding.rs`, `new_services.rs` in both, and the stories `without_their_volumes` and `afresh_and_cut_off`.

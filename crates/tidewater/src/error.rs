@@ -36,7 +36,10 @@ pub enum Error {
     #[error("the cluster in {dir} was created with {created}, not {asked}; ask for what it has, or use a new folder")]
     Conflict { dir: PathBuf, created: String, asked: String },
     /// The build has a service that the cluster does not.
-    #[error("this build has the service `{0}`, and the cluster does not; run a build without it")]
+    #[error(
+        "this build has the service `{0}`, and the cluster does not. Add it first, by running this build's `grow` beside \
+         the cluster: with `--shards {0}=N`, or with `shards = {{ {0} = N }}` in a new `[[growth]]` section of its file"
+    )]
     NewService(String),
     /// `up` was given a folder that a restore has not finished filling.
     #[error("a restore into {0} has not finished; run `restore` on it again, unless that is still running")]

@@ -16,10 +16,11 @@ use hyper::service::{Service, service_fn};
 use tidewater_node::{ClusterKey, Departure, Host, NodeConfig, Tls};
 
 use crate::{
-    Application, Client, Error, NodeId, ShardId,
-    cluster::{Certificates, Folder, PidFile, Place, Plan, Stage, check_services, membership},
+    Application, Client, Error, Layout, NodeId, ShardId,
+    cluster::{Certificates, Folder, PidFile, Place, Plan, Stage, check_services, membership, peers},
     http::{Ingress, Request, Routes, Token, guarded, operator},
     own_path::own_path,
+    remote::Remote,
     rerun::{Rerun, note_from_last_life},
     stopping,
     telemetry::{self, Tracer},
@@ -66,9 +67,8 @@ pub fn run_node<R: Routes>(
     routes: impl FnOnce(Ingress) -> R + 'static,
 ) -> Result<(), Error> {
     let folder = Folder::at(&args.dir)?;
-    let (plan, secret) = (membership::plan_for(&folder, &args.name)?, folder.secret()?);
+    let (plan, secret) = (plan_with_services(&folder, &args.name, &application)?, folder.secret()?);
     let (id, place) = args.find_in(&plan)?;
-    check_services(&plan.layout, application.services().iter().copied())?;
     let tls = plan.tls.then(|| load_certificates(&folder, &plan, place)).transpose()?;
     folder.keep_up("run")?;
     let running = PidFile::claim(&folder.pid_file(&args.name), &args.name, PREDECESSOR_GONE)?;
@@ -114,6 +114,18 @@ pub fn run_node<R: Routes>(
         Departure::Restart => rerun.with_note(&[]),
         Departure::Stop => stopping::end(),
     }))
+}
+
+/// A machine that was down while a service was added may come back on the build that needs it. It cannot hear of that
+/// growth over its links without starting, so it asks.
+fn plan_with_services(folder: &Folder, node: &str, application: &Application) -> Result<Plan, Error> {
+    let check = |layout: &Layout| check_services(layout, application.services().iter().copied());
+    let plan = membership::plan_for(folder, node)?;
+    let Err(lacking) = check(&plan.layout) else { return Ok(plan) };
+    let is_enough = |it: &peers::Founded| it.extends(&plan) && check(&it.shape.layout).is_ok();
+    let found = peers::ask(&Remote::new(&plan, folder)?, is_enough).ok_or(lacking)?;
+    folder.save_founded(&found.shape.keeping(&plan.places))?;
+    folder.plan()
 }
 
 /// A node takes up renewed certificates whenever it starts, so that `restart` brings them in. If they cannot be used it

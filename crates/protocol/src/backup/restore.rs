@@ -230,6 +230,18 @@ impl ShardRestoration<'_> {
     }
 }
 
+impl Capture {
+    /// Stands in for a shard whose service was added after the backup, with its parts. The shard is then restored like any
+    /// other, and so can keep the calls that are listed for its workflows.
+    pub fn of_empty_shard(layout: &Layout, shard: ShardId) -> (Capture, Vec<Bytes>) {
+        let last = EntryId { term: 1, index: 1 };
+        let head = codec::encode(&Head { last, ..Head::empty(Members::founding(layout, shard)) });
+        let (layout_version, (depth, retention, workflows, effects)) = (layout.version, Default::default());
+        let capture = Capture { shard, incarnation: last.term, depth, layout_version, retention, workflows, effects };
+        (capture, [Part::Head(head), Part::End].iter().map(codec::encode).collect())
+    }
+}
+
 impl Head {
     /// Whether it is as a restore left it. No other head comes without a log, or before its cluster has had a coordinator.
     pub(crate) fn is_as_restored(&self, shard: ShardId, settings: &Settings) -> bool {

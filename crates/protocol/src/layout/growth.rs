@@ -1,10 +1,10 @@
-//! Growing a layout. Machines, nodes and shards are only ever appended, so every id keeps its meaning.
+//! Growing a layout. Machines, nodes, services and shards are only ever appended, so every id keeps its meaning.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Layout, LayoutError, NodeLayout, REPLICAS, ShardLayout, Slot};
+use super::{Layout, LayoutError, NodeLayout, REPLICAS, ServiceLayout, ServicePlan, ShardLayout, Slot};
 use crate::{NodeId, ShardId};
 
 /// One step of growth.
@@ -12,6 +12,10 @@ use crate::{NodeId, ShardId};
 pub struct Growth {
     /// The failure domain of each machine to add. It may be one that the cluster has.
     pub machines: Vec<String>,
+    /// Services to add. Their shards begin empty. They share the machines' nodes, unless they ask for nodes of their own
+    /// or the cluster has no shared ones.
+    #[serde(default)]
+    pub services: Vec<ServicePlan>,
     /// Services by name, each with the number of shards that it is to have.
     pub shards: Vec<(String, usize)>,
     /// Nodes that are to hold nothing, such as those of a drained machine.
@@ -35,6 +39,7 @@ impl Layout {
     pub fn grown(&self, growth: &Growth) -> Result<Layout, LayoutError> {
         let mut grower = Grower::new(self, growth)?;
         grower.vacate()?;
+        growth.services.iter().try_for_each(|service| grower.add_service(service))?;
         growth.shards.iter().try_for_each(|(service, shards)| grower.add_shards(service, *shards))?;
         if !growth.machines.is_empty() {
             while grower.move_one(0..1)? {}
@@ -46,6 +51,12 @@ impl Layout {
         }
         grown.shards[self.shards.len()..].iter_mut().for_each(|shard| shard.founders = shard.preferred.clone());
         grown.check().map(|()| grown)
+    }
+
+    /// The nodes that are to hold nothing, as after a growth that left them out.
+    pub fn unused_nodes(&self) -> BTreeSet<NodeId> {
+        let used = self.shards.iter().flat_map(|shard| &shard.preferred).chain(&self.copysets);
+        &self.node_ids().collect::<BTreeSet<_>>() - &used.copied().collect()
     }
 
     /// Whether this is a later version of `earlier`.
@@ -91,6 +102,20 @@ impl<'a> Grower<'a> {
     fn vacate(&mut self) -> Result<(), LayoutError> {
         let seats: Vec<Seat> = self.seats().filter(|&seat| self.without.contains(&self.node_in(seat))).collect();
         seats.into_iter().try_for_each(|seat| self.assign(seat, self.roomiest_for(seat)))
+    }
+
+    fn add_service(&mut self, plan: &ServicePlan) -> Result<(), LayoutError> {
+        if plan.shards == 0 {
+            return Err(LayoutError::NoShards(plan.name.clone()));
+        } else if self.layout.service(&plan.name).is_some() {
+            return Err(LayoutError::Repeated(plan.name.clone()));
+        } else if plan.shards > usize::from(u16::MAX) {
+            return Err(LayoutError::TooLarge);
+        }
+        let beside = self.layout.services.iter().position(|earlier| Some(&earlier.name) == plan.beside.as_ref());
+        let (name, is_shared) = (plan.name.clone(), plan.nodes == 0 && !self.layout.copysets.is_empty());
+        self.layout.services.push(ServiceLayout { name, shards: vec![], roots: plan.shards, beside, is_shared });
+        self.add_shards(&plan.name, plan.shards)
     }
 
     fn add_shards(&mut self, name: &str, wanted: usize) -> Result<(), LayoutError> {
@@ -206,7 +231,6 @@ fn id_after(count: usize) -> Result<u16, LayoutError> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ServicePlan;
 
     fn machines(numbers: std::ops::Range<usize>) -> Vec<String> {
         numbers.map(|number| format!("m{number}")).collect()
@@ -260,13 +284,35 @@ mod tests {
     fn a_machine_that_is_left_out_keeps_nothing_and_gets_nothing() {
         let before = three_machines();
         let without = before.node_ids().filter(|&node| before.node(node).machine == 0).collect();
-        let mut growth = Growth { machines: vec![], shards: vec![("stock".into(), 8)], without };
+        let mut growth = Growth { shards: vec![("stock".into(), 8)], without, ..Growth::default() };
         assert_eq!(before.grown(&growth), Err(LayoutError::TooFewMachines(2)));
 
         growth.machines = machines(3..4);
         let grown = before.grown(&growth).unwrap();
         assert_sound(&grown, &before);
         assert_eq!(spread(&grown, REPLICAS), [0, 15, 15, 15]);
+    }
+
+    #[test]
+    fn a_new_service_begins_with_root_shards_and_leaves_every_other_key_where_it_was() {
+        let plan =
+            |name: &str, nodes| ServicePlan { name: name.into(), shards: 4, nodes, beside: Some("orders".into()) };
+        for (old_nodes, new_nodes, is_shared) in [(0, 0, true), (0, 4, false), (4, 0, false)] {
+            let before = Layout::plan(&machines(0..5), &[plan("orders", old_nodes)]).unwrap();
+            let adding = |service| Growth { services: vec![service], ..Growth::default() };
+            let grown = before.grown(&adding(plan("bills", new_nodes))).unwrap();
+
+            let bills = grown.service("bills").unwrap();
+            assert!(grown.extends(&before) && bills.is_shared == is_shared && bills.shards.len() == 4);
+            for &shard in &bills.shards {
+                let machines =
+                    BTreeSet::from_iter(grown.shard(shard).founders.iter().map(|&it| grown.node(it).machine));
+                assert_eq!((grown.parent(shard), machines.len()), (None, REPLICAS));
+            }
+            assert!(["a", "b", "c"].iter().all(|key| grown.shard_of("orders", key) == before.shard_of("orders", key)));
+            assert_eq!(grown.grown(&adding(plan("bills", 0))), Err(LayoutError::Repeated("bills".into())));
+            assert_eq!(grown.grown(&adding(plan("a/b", 0))), Err(LayoutError::NotAFileName("a/b".into())));
+        }
     }
 
     #[test]

@@ -36,6 +36,15 @@ impl Cluster {
         }
     }
 
+    /// A real node whose build has a service that its layout lacks fetches a newer layout before it starts.
+    pub(super) fn fetch_layout_if_needed(&mut self, node: NodeId) {
+        let is_new =
+            |name: &&str| self.host(node).layout.service(name).is_none() && self.layout.service(name).is_some();
+        if self.application.services().iter().any(is_new) {
+            self.host_mut(node).layout = self.layout.clone();
+        }
+    }
+
     pub(super) fn tell_layout(&mut self, node: NodeId, layout: &Arc<Layout>) {
         if layout.version > self.host(node).layout.version {
             self.host_mut(node).layout = layout.clone();

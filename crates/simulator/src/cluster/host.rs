@@ -93,6 +93,7 @@ impl Cluster {
         if self.is_up(id) || self.host(id).disk.is_full {
             return;
         }
+        self.fetch_layout_if_needed(id);
         let recovered = self.recover_disk(id);
         let (layout, application, settings) =
             (self.host(id).layout.clone(), self.application.clone(), self.settings.clone());

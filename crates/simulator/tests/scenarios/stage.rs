@@ -71,14 +71,24 @@ impl Stage {
 
     /// No shard has been founded yet.
     pub fn just_started(machines: usize, nodes: usize, conditions: Conditions, settings: Settings) -> Stage {
+        Stage::of_first_services(SERVICES.len(), (machines, nodes), conditions, settings)
+    }
+
+    /// Likewise, with only so many of the services, in the layout and in the build.
+    pub fn of_first_services(
+        count: usize,
+        (machines, nodes): (usize, usize),
+        conditions: Conditions,
+        settings: Settings,
+    ) -> Stage {
         let machines: Vec<String> = (0..machines).map(|number| format!("m{number}")).collect();
         let services = SERVICES.map(|name| ServicePlan { name: name.into(), shards: 1, nodes, beside: None });
-        let (layout, outside) = (Layout::plan(&machines, &services).unwrap(), Witness::default());
-        let ingress = layout.node_ids().max_by_key(|node| !layout.shard(GAMMA).founders.contains(node)).unwrap();
+        let (layout, outside) = (Layout::plan(&machines, &services[..count]).unwrap(), Witness::default());
+        let ingress = layout.node_ids().max_by_key(|node| !layout.shards[count].founders.contains(node)).unwrap();
         let cluster = Cluster::start(Blueprint {
             seed: 1,
             layout: Arc::new(layout),
-            application: Arc::new(generated::application(SERVICES.len(), outside.clone())),
+            application: Arc::new(generated::application(count, outside.clone())),
             conditions,
             narration: narration(),
             settings,

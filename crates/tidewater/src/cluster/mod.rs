@@ -23,7 +23,7 @@ pub(crate) use file::ClusterFile;
 pub(crate) use folder::Folder;
 pub use info::{ClusterInfo, NodeInfo};
 pub(crate) use pid_file::PidFile;
-pub(crate) use plan::{Plan, Stage, Tuning, check_services, digest, is_ingress};
+pub(crate) use plan::{Plan, Stage, Tuning, check_services, digest, is_ingress, new_services};
 pub(crate) use ports::Ports;
 pub(crate) use proposal::{Newcomer, Proposal};
 pub(crate) use secret::{Secret, random_hex};

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, io, net::SocketAddr, ops::RangeInclusive, path:
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
-    Application, Layout, MILLISECOND, NodeId, NodeLayout, SECOND, Settings, ThreadId, check_file_name,
+    Application, Layout, MILLISECOND, NodeId, NodeLayout, SECOND, ServicePlan, Settings, ThreadId, check_file_name,
 };
 
 use super::{Certificates, Place, Topology, restored};
@@ -203,6 +203,22 @@ pub fn is_ingress(node: &NodeLayout, layout: &Layout, application: &Application)
 /// Fails if a build has a service that the cluster lacks, since its workflows could send that service's steps nowhere.
 pub fn check_services<'a>(layout: &Layout, mut services: impl Iterator<Item = &'a str>) -> Result<(), Error> {
     services.find(|name| layout.service(name).is_none()).map_or(Ok(()), |name| Err(Error::NewService(name.into())))
+}
+
+/// The services of this `build` that a stopped cluster or a backup is to be given without being asked.
+///
+/// Fails if the build also lacks one. It is then another application's, or has renamed a service, whose data would seem gone.
+pub fn new_services(layout: &Layout, build: &[ServicePlan]) -> Result<Vec<ServicePlan>, Error> {
+    let new = Vec::from_iter(build.iter().filter(|service| layout.service(&service.name).is_none()).cloned());
+    let missing = layout.services[1..].iter().find(|service| build.iter().all(|it| it.name != service.name));
+    match new.first().zip(missing) {
+        None => Ok(new),
+        Some((new, missing)) => Err(Error::Refused(format!(
+            "nothing was changed: the data has the service `{}`, which this build lacks, and this build has `{}`, which \
+             the data lacks. Check that it is this application's; if so, use a build that has both",
+            missing.name, new.name
+        ))),
+    }
 }
 
 /// Tells layouts apart, briefly.

@@ -1,7 +1,7 @@
 //! One step of growth, as an operator's command puts it to the cluster.
 
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{Growth, Layout, LayoutError};
+use tidewater_protocol::{Growth, Layout, LayoutError, ServicePlan};
 
 use super::{Place, Topology};
 use crate::Error;
@@ -40,6 +40,19 @@ impl Proposal {
             places.push(place(Newcomer { layout: &layout, machine: node.machine, is_ingress, taken: &places })?);
         }
         Ok(Proposal { layout_version: layout.version, growth, places: places.split_off(shape.places.len()) })
+    }
+
+    /// The shape with these services added, for a cluster that is not running.
+    pub fn with_services(
+        shape: Topology,
+        services: Vec<ServicePlan>,
+        place: impl FnMut(Newcomer) -> Result<Place, Error>,
+    ) -> Result<Topology, Error> {
+        if services.is_empty() {
+            return Ok(shape);
+        }
+        let growth = Growth { services, without: shape.layout.unused_nodes(), ..Growth::default() };
+        Ok(Proposal::new(&shape, growth, place)?.apply_to(&shape)?)
     }
 
     pub fn apply_to(&self, shape: &Topology) -> Result<Topology, LayoutError> {

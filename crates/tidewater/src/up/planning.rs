@@ -2,12 +2,12 @@
 
 use tidewater_protocol::{Application, Layout, REPLICAS, ServicePlan};
 
-use super::{UpArgs, encryption, joining};
+use super::{UpArgs, encryption, joining, say};
 use crate::{
     Error,
     cluster::{
-        ClusterFile, Folder, Plan, Ports, Secret, Stage, Topology, check_services, is_ingress, membership, random_hex,
-        resize,
+        ClusterFile, Folder, Plan, Ports, Proposal, Secret, Stage, Topology, is_ingress, membership, new_services,
+        random_hex, resize,
     },
 };
 
@@ -78,10 +78,7 @@ impl<'a> Requested<'a> {
     pub fn plan(&self, saved: Option<Plan>, folder: &Folder, ports: &mut Ports) -> Result<(Plan, Secret), Error> {
         let (mut plan, secret) = match (&self.file, &saved) {
             (None, None) => (place_locally(self.local_layout()?, self.application, ports)?, Secret::generate()),
-            (None, Some(saved)) => {
-                check_services(&saved.layout, self.services.iter().map(|service| &*service.name))?;
-                (saved.clone(), folder.secret()?)
-            }
+            (None, Some(saved)) => (saved.clone(), folder.secret()?),
             (Some((file, machine)), _) => (self.machine_plan(file, machine, saved.as_ref(), folder)?, file.secret()?),
         };
         let file = self.file.as_ref().map(|(file, _)| file);
@@ -96,10 +93,29 @@ impl<'a> Requested<'a> {
             joined.local_addresses().try_for_each(|address| ports.reclaim(address))?;
             plan = joined;
         }
+        match file {
+            Some(file) if plan.stage == Stage::Draft => drop(file.counted(&self.services)?),
+            Some(_) => {}
+            None => self.add_new_services(&mut plan, folder, ports)?,
+        }
         if let Some(draft) = saved.filter(|saved| saved.cluster != plan.cluster) {
             folder.set_draft_aside(&draft)?;
         }
         Ok((plan, secret))
+    }
+
+    /// On one host every node is stopped now, so nobody need agree to the growth.
+    fn add_new_services(&self, plan: &mut Plan, folder: &Folder, ports: &mut Ports) -> Result<(), Error> {
+        // A plan that was put back may be behind the data, which has then seen another next version.
+        let in_data = membership::clusters_in_data(folder).filter(|it| it.extends(plan));
+        let newest = in_data.max_by_key(|it| it.shape.layout.version).map(|it| it.shape.keeping(&plan.places));
+        let shape = newest.unwrap_or_else(|| plan.shape());
+        let added = new_services(&shape.layout, &self.services)?;
+        for service in &added {
+            say(format_args!("adding the service `{}`, with {} shards", service.name, service.shards));
+        }
+        plan.reshape(Proposal::with_services(shape, added, |it| ports.place(it.layout, it.machine, it.is_ingress))?);
+        Ok(())
     }
 
     /// Only `grow` grows a cluster. So a machine resumes in the shape that it has stored, whether its copy of the cluster

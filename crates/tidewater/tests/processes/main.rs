@@ -9,6 +9,7 @@ mod harness;
 mod lifecycle;
 mod membership;
 mod mistakes;
+mod new_services;
 mod poison;
 mod reshaping;
 mod retries;
@@ -110,6 +111,12 @@ fn main() -> ExitCode {
         mistakes::operator_routes_need_the_token_and_answer_mistakes_as_problems,
         mistakes::a_stalled_shard_is_overridden_only_with_consent,
         mistakes::one_override_restarts_every_stalled_shard_or_says_why_it_cannot,
+        new_services::a_service_joins_under_load_and_until_then_its_build_is_not_rolled_out,
+        new_services::a_rollout_of_a_service_that_was_not_added_stops_at_the_first_machine_and_grow_lets_it_go_on,
+        new_services::on_one_host_grow_adds_a_service_by_name_and_the_earlier_build_still_starts,
+        new_services::on_one_host_up_adds_a_new_service_to_a_stopped_cluster,
+        new_services::a_folder_whose_services_are_neither_more_nor_fewer_than_the_builds_is_refused_and_left_as_it_is,
+        new_services::a_backup_from_before_a_service_was_added_is_restored_and_repeats_none_of_its_calls,
         poison::slow_code_ends_on_a_node_with_one_thread,
         poison::a_leader_that_is_paused_or_killed_in_slow_code_is_replaced_and_the_code_is_not_blamed,
         poison::a_step_that_takes_its_node_down_fails_by_name_and_the_rest_goes_on,

@@ -21,7 +21,7 @@ use tidewater::{
 use crate::harness::{Process, Site, ask, eventually, free_ports, http, shop, signal};
 
 /// Customers who order without pause, and an auditor who lists the stock that was taken meanwhile.
-struct Crowd {
+pub struct Crowd {
     info: ClusterInfo,
     placed: Arc<AtomicUsize>,
     is_closing: Arc<AtomicBool>,
@@ -44,7 +44,7 @@ fn get<T: serde::de::DeserializeOwned>(info: &ClusterInfo, path: &str) -> T {
 impl Crowd {
     const CUSTOMERS: usize = 3;
 
-    fn gather(info: &ClusterInfo) -> Crowd {
+    pub fn gather(info: &ClusterInfo) -> Crowd {
         let mut crowd =
             Crowd { info: info.clone(), placed: Arc::default(), is_closing: Arc::default(), people: vec![] };
         for _ in 0..Crowd::CUSTOMERS {
@@ -73,7 +73,7 @@ impl Crowd {
     }
 
     /// Checks that every order took its stock once and none was rolled back, and says how many there were.
-    fn disperse(self) -> usize {
+    pub fn disperse(self) -> usize {
         self.is_closing.store(true, Relaxed);
         self.people.into_iter().for_each(|person| person.join().unwrap());
         let placed = self.placed.load(Relaxed);

@@ -38,6 +38,25 @@ async fn order(flow: Flow, id: String) -> Result<String, Failure> {
     flow.chain(&id).then(&TAKE, &id).then(&SEND, &id).await
 }
 
+static RESHELVE: Handler<String, String> = Handler::new("returns", "reshelve", |state, order| {
+    state.put(&TAKEN, &order, &());
+    Ok(order)
+});
+static REFUND: Effect<String, String, String> = Effect::new("returns", "refund", |_, _, receipt| Ok(receipt));
+static RETURN: Workflow<String, String> = Workflow::new("returns", "return");
+
+async fn take_back(flow: Flow, id: String) -> Result<String, Failure> {
+    flow.chain(&id).then(&TAKE, &id).then(&RESHELVE, &id).then(&REFUND, &id).await
+}
+
+/// A file beside the cluster's folder stands for a later build, installed there, that has one more service.
+pub const HAS_RETURNS: &str = "has-returns";
+
+fn has_returns() -> bool {
+    let dir = std::env::args().skip_while(|word| word != "--dir").nth(1);
+    dir.is_some_and(|dir| std::path::Path::new(&dir).with_file_name(HAS_RETURNS).exists())
+}
+
 struct Courier;
 
 impl Outside<String, String> for Courier {
@@ -68,7 +87,7 @@ fn routes(ingress: Ingress) -> Router {
         .signal(&WISH, &AMEND)
         .routes(ingress.clone());
     let own = Router::new().route("/orders/{id}", put(place)).route("/taken", get(taken)).route("/open", put(open));
-    own.route("/stream", put(stream)).with_state(ingress.client).merge(wishes)
+    own.route("/stream", put(stream)).route("/returns/{id}", put(give_back)).with_state(ingress.client).merge(wishes)
 }
 
 /// It reads the body of whoever asks.
@@ -87,6 +106,13 @@ async fn stream(body: String) -> Body {
 async fn place(With(client): With<Client>, Path(id): Path<String>) -> Result<String, Problem> {
     assert_ne!(id, "cursed", "the route has a bug");
     match client.start(&ORDER, &id, &id, Until::Ended).await? {
+        Progress::Ended { result: Ok(receipt), .. } => Ok(receipt),
+        other => Err(Problem::bad_request(format!("{other:?}"))),
+    }
+}
+
+async fn give_back(With(client): With<Client>, Path(id): Path<String>) -> Result<String, Problem> {
+    match client.start(&RETURN, &id, &id, Until::Ended).await? {
         Progress::Ended { result: Ok(receipt), .. } => Ok(receipt),
         other => Err(Problem::bad_request(format!("{other:?}"))),
     }
@@ -112,8 +138,18 @@ enum Command {
 pub fn main() -> ExitCode {
     let application = Application::new().workflow(&ORDER, order).handler(&TAKE).effect(&SEND, Courier);
     let application = poison::add_to(application.workflow(&WISH, wish).workflow(&ECHO, |_, input| async { Ok(input) }));
-    let mut services =
-        ["orders", "stock"].map(|name| tidewater::ServicePlan { name: name.into(), shards: 2, nodes: 0, beside: None });
+    let mut services = Vec::from(["orders", "stock"].map(|name| tidewater::ServicePlan {
+        name: name.into(),
+        shards: 2,
+        nodes: 0,
+        beside: None,
+    }));
+    let application = if has_returns() {
+        services.insert(0, tidewater::ServicePlan { name: "returns".into(), shards: 3, nodes: 0, beside: None });
+        application.workflow(&RETURN, take_back).handler(&RESHELVE).effect(&REFUND, Courier)
+    } else {
+        application
+    };
     if std::env::var_os("SHOP_SERVICES_REVERSED").is_some() {
         services.reverse();
     }

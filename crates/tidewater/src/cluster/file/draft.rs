@@ -7,11 +7,12 @@ use tidewater_protocol::{Application, Layout, LayoutError, ServicePlan};
 use super::{ClusterFile, Contents, Machine};
 use crate::{
     Error,
-    cluster::{Place, Plan, Stage, Topology, is_ingress},
+    cluster::{Place, Plan, Proposal, Stage, Topology, is_ingress, new_services},
 };
 
 impl ClusterFile {
-    /// Of `defaults` only the names and the pairings are used: their counts may differ from machine to machine.
+    /// Of `defaults` only the names and the pairings are used: their counts may differ from machine to machine. Those
+    /// that the file does not name are left out, since the cluster that this machine finds may have them.
     ///
     /// The id covers the file's growth too. So a draft is never ahead of a cluster whose nodes accept its links.
     pub fn draft(&self, machine: &str, application: &Application, defaults: &[ServicePlan]) -> Result<Plan, Error> {
@@ -19,23 +20,36 @@ impl ClusterFile {
         let layout = self.layout(defaults)?;
         let mut shape = self.with_addresses(Topology { places: self.deal_nodes(&layout, application), layout })?;
         for section in 0..self.sections() {
-            shape = self.proposal(section, &shape)?.apply_to(&shape)?;
+            shape = self.proposal(section, &shape, defaults)?.apply_to(&shape)?;
         }
         self.plan(self.cluster_id(&shape), machine, shape, Stage::Draft)
     }
 
-    /// A restored cluster has the backup's layout, at this file's addresses.
-    pub fn plan_for_backup(&self, machine: &str, shape: &Topology) -> Result<Plan, Error> {
-        self.host_of(machine)?;
-        self.check_against(shape)?;
-        let listed = self.machines_after(self.sections());
-        if let Some(missing) = shape.machines().find(|name| listed.iter().all(|it| it.name.get_ref() != *name)) {
+    /// Fails unless the file gives each of these services a number of shards.
+    pub fn counted(&self, services: &[ServicePlan]) -> Result<Vec<ServicePlan>, Error> {
+        let Contents { shards, nodes, .. } = &self.contents;
+        let count = |value| self.within(value, 1..=u64::from(u16::MAX)).map(|count| count as usize);
+        let service = |default: &ServicePlan| {
+            let missing = || self.error(shards.span(), format!("add the number of shards for `{}`", default.name));
+            let shards = count(self.first_count_of(&default.name).ok_or_else(missing)?)?;
+            Ok(ServicePlan { shards, nodes: nodes.get(&default.name).map_or(Ok(0), count)?, ..default.clone() })
+        };
+        services.iter().map(service).collect()
+    }
+
+    /// A restored cluster has the backup's layout, and any of the build's `services` that were added since.
+    pub fn shape_for_backup(&self, saved: &Topology, services: &[ServicePlan]) -> Result<Topology, Error> {
+        let mut hosts = self.hosts(self.sections())?;
+        hosts.retain(|(machine, _)| machine.is_in(saved));
+        if let Some(missing) = saved.machines().find(|name| hosts.iter().all(|(it, _)| it.name.get_ref() != *name)) {
             let problem = format!(
-                "the backup has a machine `{missing}`; give this file the machines and growth that the old one had"
+                "the backup has a machine `{missing}`; give this file the machines, domains and growth that the old one had"
             );
             return Err(self.error(self.contents.machines.span(), problem));
         }
-        self.plan(self.cluster_id(shape), machine, shape.clone(), Stage::Restored)
+        let added = self.counted(&new_services(&saved.layout, services)?)?;
+        let shape = Proposal::with_services(self.with_addresses(saved.clone())?, added, |it| self.place(it, &hosts))?;
+        self.check_against(&shape).map(|()| shape)
     }
 
     fn layout(&self, defaults: &[ServicePlan]) -> Result<Layout, Error> {
@@ -56,13 +70,7 @@ impl ClusterFile {
         if let Some((name, count)) = named.find(|(name, _)| !known.clone().any(|known| known == *name)) {
             return Err(self.error(count.span(), Error::unknown("service", name, known).to_string()));
         }
-        let count = |value| self.within(value, 1..=u64::from(u16::MAX)).map(|count| count as usize);
-        let service = |default: &ServicePlan| {
-            let missing = || self.error(shards.span(), format!("add the number of shards for `{}`", default.name));
-            let shards = count(shards.get_ref().get(&default.name).ok_or_else(missing)?)?;
-            Ok(ServicePlan { shards, nodes: nodes.get(&default.name).map_or(Ok(0), count)?, ..default.clone() })
-        };
-        defaults.iter().map(service).collect()
+        self.counted(&Vec::from_iter(defaults.iter().filter(|it| shards.get_ref().contains_key(&it.name)).cloned()))
     }
 
     /// Deals each domain's nodes out to its machines in turn. The addresses are yet to be filled in.

@@ -3,7 +3,7 @@
 use std::{net::IpAddr, ops::Range};
 
 use serde::Deserialize;
-use tidewater_protocol::{Growth, NodeId};
+use tidewater_protocol::{Growth, NodeId, ServicePlan};
 use toml::Spanned;
 
 use super::{ClusterFile, Machine, PerService};
@@ -31,12 +31,10 @@ impl Section {
         let has_shards = |(name, count): (&String, &Spanned<u64>)| {
             layout.service(name).is_some_and(|service| service.shards.len() as u64 >= *count.get_ref())
         };
-        let is_used = |node: &NodeId| {
-            layout.copysets.contains(node) || layout.shards.iter().any(|it| it.preferred.contains(node))
-        };
+        let unused = layout.unused_nodes();
         self.machines.iter().all(|machine| machine.is_in(shape))
             && self.shards.iter().all(has_shards)
-            && !self.without.iter().any(|machine| shape.nodes_on(machine.get_ref()).iter().any(is_used))
+            && self.without.iter().flat_map(|machine| shape.nodes_on(machine.get_ref())).all(|it| unused.contains(&it))
     }
 }
 
@@ -47,6 +45,12 @@ impl ClusterFile {
 
     fn first_sections(&self, count: usize) -> impl Iterator<Item = &Section> {
         self.contents.growth[..count].iter().map(Spanned::get_ref)
+    }
+
+    /// How many shards the service begins with: as the top of the file says, or else the first section that names it.
+    pub(super) fn first_count_of(&self, service: &str) -> Option<&Spanned<u64>> {
+        let mut sections = self.first_sections(self.sections());
+        self.contents.shards.get_ref().get(service).or_else(|| sections.find_map(|it| it.shards.get(service)))
     }
 
     pub(super) fn machines_after(&self, sections: usize) -> Vec<&Machine> {
@@ -91,10 +95,16 @@ impl ClusterFile {
         Ok(None)
     }
 
-    /// What the section with this index makes of the shape.
-    pub fn proposal(&self, index: usize, shape: &Topology) -> Result<Proposal, Error> {
+    /// What the section with this index makes of the shape. It adds those of the build's `services` that it is the first to name.
+    pub fn proposal(&self, index: usize, shape: &Topology, services: &[ServicePlan]) -> Result<Proposal, Error> {
         let section = &self.contents.growth[index];
+        let added =
+            services.iter().filter(|service| shape.layout.service(&service.name).is_none()).filter_map(|service| {
+                let shards = *section.get_ref().shards.get(&service.name)?.get_ref() as usize;
+                Some(ServicePlan { shards, nodes: 0, ..service.clone() })
+            });
         let growth = Growth {
+            services: added.collect(),
             machines: section.get_ref().machines.iter().map(Machine::domain).cloned().collect(),
             shards: section.get_ref().shards.iter().map(|(name, it)| (name.clone(), *it.get_ref() as usize)).collect(),
             without: self.left_out(index + 1, shape)?.into_iter().collect(),
@@ -119,7 +129,7 @@ impl ClusterFile {
     }
 
     /// On the machine of its domain that has the fewest nodes, at the next ports there.
-    fn place(&self, newcomer: Newcomer, machines: &[(&Machine, IpAddr)]) -> Result<Place, Error> {
+    pub(super) fn place(&self, newcomer: Newcomer, machines: &[(&Machine, IpAddr)]) -> Result<Place, Error> {
         let Newcomer { layout, machine, is_ingress, taken } = newcomer;
         let domain = &layout.machines[machine];
         let nodes_on = |machine: &Machine| taken.iter().filter(|it| it.machine == *machine.name.get_ref()).count();

@@ -20,7 +20,9 @@ orders = 6
 
 fn plan(text: &str) -> Result<Plan, Error> {
     let orders = ServicePlan { name: "orders".into(), shards: 1, nodes: 1, beside: None };
-    ClusterFile::parse(Path::new("cluster.toml"), text.into())?.draft("a", &Application::new(), &[orders])
+    let (file, services) = (ClusterFile::parse(Path::new("cluster.toml"), text.into())?, [orders]);
+    let draft = file.draft("a", &Application::new(), &services)?;
+    file.counted(&services).map(|_| draft)
 }
 
 #[test]
@@ -131,4 +133,19 @@ fn only_a_file_that_has_all_of_the_clusters_growth_may_add_to_it() {
     assert!(pending(&[SHARDS, WITHOUT]).unwrap_err().contains("it has the machine `e`"));
     assert!(pending(&[MACHINE, WITHOUT]).unwrap_err().contains("`orders` has 9 shards, not 6"));
     assert!(pending(&[MACHINE, SHARDS]).unwrap_err().contains("it has left out the machine `b`"));
+}
+
+#[test]
+fn a_section_adds_a_service_only_if_the_build_has_it() {
+    let service = |name: &str| ServicePlan { name: name.into(), shards: 1, nodes: 0, beside: None };
+    let (grown, shape) = (file(&format!("{FILE}[[growth]]\nshards.bills = 3")), plan(FILE).unwrap().shape());
+    let message = grown.proposal(0, &shape, &[service("orders")]).unwrap_err().to_string();
+    assert!(message.contains("line 13: the application has no service named `bills`"), "{message}");
+
+    let build = ["bills", "orders"].map(service);
+    let added = grown.proposal(0, &shape, &build).unwrap().apply_to(&shape).unwrap();
+    assert_eq!(added.layout.service("bills").unwrap().roots, 3);
+    assert_eq!(grown.pending_sections(&added).unwrap(), 1..1);
+    assert_eq!(grown.draft("a", &Application::new(), &build).unwrap().shape(), added);
+    assert_eq!(grown.shape_for_backup(&shape, &build).unwrap(), added);
 }

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use tidewater_protocol::{NodeId, Restoration, SECOND, ServicePlan, ShardId, StoreChange, codec};
+use tidewater_protocol::{Capture, NodeId, Restoration, SECOND, ServicePlan, ShardId, StoreChange, codec};
 use tidewater_storage::{Disk, DiskConfig};
 
 use super::{
@@ -17,8 +17,8 @@ use super::{
 use crate::{
     Error,
     cluster::{
-        ClusterFile, Folder, PidFile, Plan, Ports, Secret, Stage, Topology, Tuning, check_services, private_file,
-        random_hex, restored,
+        ClusterFile, Folder, PidFile, Plan, Ports, Proposal, Secret, Stage, Topology, Tuning, new_services,
+        private_file, random_hex, restored,
     },
     operator::print,
 };
@@ -74,15 +74,15 @@ impl RestoreArgs {
     fn rehearse(&self, services: &[ServicePlan]) -> Result<(Manifest, Plan, Restoration), Error> {
         let (manifest, lists) = (Manifest::read(&self.from)?, self.lists.read()?);
         let mut plan = match self.config.as_ref().zip(self.machine.as_ref()) {
-            Some((config, machine)) => plan_machine(config, machine, &manifest, &lists)?,
-            None => plan_locally(&manifest)?,
+            Some((config, machine)) => plan_machine(config, machine, services, &manifest, &lists)?,
+            None => plan_locally(services, &manifest)?,
         };
-        check_services(&plan.layout, services.iter().map(|service| &*service.name))?;
         let retention = manifest.shards.iter().map(|shard| shard.capture.retention).max().unwrap_or_default();
         let hours =
             (retention / (3_600 * SECOND)).clamp(*Tuning::RETENTION_HOURS.start(), *Tuning::RETENTION_HOURS.end());
         plan.tuning.retention_hours.get_or_insert(hours);
         let captures = manifest.shards.iter().map(|shard| shard.capture.clone());
+        let captures = captures.chain(added_shards(&plan, &manifest).map(|(capture, _)| capture));
         let mut restoration = Restoration::new(&plan.layout, captures, &plan.cluster);
         self.lists.apply(&lists, &mut restoration)?;
         manifest.shards.iter().try_for_each(|saved| self.each_change(saved, &restoration, |_| Ok(())))?;
@@ -103,6 +103,15 @@ impl RestoreArgs {
         for saved in manifest.shards.iter().filter(|it| plan.layout.shard(it.capture.shard).founders.contains(&node)) {
             self.each_change(saved, restoration, |change| store.change(saved.capture.shard, change))?;
         }
+        for (Capture { shard, .. }, parts) in added_shards(plan, manifest) {
+            if plan.layout.shard(shard).founders.contains(&node) {
+                let mut restoring = restoration.shard(shard);
+                store.change(shard, StoreChange::BeginInstall)?;
+                for part in parts {
+                    restoring.take(part.as_ref())?.into_iter().try_for_each(|change| store.change(shard, change))?;
+                }
+            }
+        }
         Ok(())
     }
 
@@ -118,24 +127,40 @@ impl RestoreArgs {
     }
 }
 
-fn plan_locally(manifest: &Manifest) -> Result<Plan, Error> {
+/// The shards of the services that this build has and the backup lacks. They are restored empty.
+fn added_shards(plan: &Plan, manifest: &Manifest) -> impl Iterator<Item = (Capture, Vec<impl AsRef<[u8]>>)> {
+    let added = plan.layout.shard_ids().skip(manifest.shape.layout.shards.len());
+    added.map(|shard| Capture::of_empty_shard(&plan.layout, shard))
+}
+
+fn plan_locally(services: &[ServicePlan], manifest: &Manifest) -> Result<Plan, Error> {
     let (layout, mut ports) = (&manifest.shape.layout, Ports::default());
     let old = layout.nodes.iter().zip(&manifest.shape.places);
     let places = old.map(|(node, place)| ports.place(layout, node.machine, place.ingress.is_some()));
-    let cluster = format!("local{}", restored::mark(manifest.shards.len(), &random_hex::<16>()));
     let shape = Topology { layout: layout.clone(), places: places.collect::<Result<_, _>>()? };
+    let shape = Proposal::with_services(shape, new_services(layout, services)?, |it| {
+        ports.place(it.layout, it.machine, it.is_ingress)
+    })?;
+    let cluster = format!("local{}", restored::mark(shape.layout.shards.len() - 1, &random_hex::<16>()));
     Ok(Plan::new(cluster, None, shape, Stage::Restored))
 }
 
 /// The cluster's id must name the backup and the lists. So the new cluster refuses the old one's nodes and disks, and
 /// machines that were restored from different things refuse one another.
-fn plan_machine(config: &Path, machine: &str, manifest: &Manifest, lists: &Lists) -> Result<Plan, Error> {
+fn plan_machine(
+    config: &Path,
+    machine: &str,
+    services: &[ServicePlan],
+    manifest: &Manifest,
+    lists: &Lists,
+) -> Result<Plan, Error> {
     let file = ClusterFile::read(config)?;
     let source = blake3::hash(&codec::encode(&(manifest.checksum(), lists.text()))).to_hex();
-    let mark = restored::mark(manifest.shards.len(), &source[..12]);
-    let plan = file.plan_for_backup(machine, &manifest.shape)?;
+    file.host_of(machine)?;
+    let shape = file.shape_for_backup(&manifest.shape, services)?;
+    let mark = restored::mark(shape.layout.shards.len() - 1, &source[..12]);
     match file.id().ends_with(&mark) {
-        true => Ok(plan),
+        true => file.plan(file.cluster_id(&shape), machine, shape, Stage::Restored),
         false => Err(Error::Refused(format!("end the cluster file's `id` with `{mark}`, on every machine"))),
     }
 }

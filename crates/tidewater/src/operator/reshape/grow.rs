@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use clap::value_parser;
-use tidewater_protocol::{Growth, NodeId};
+use tidewater_protocol::{Growth, NodeId, ServicePlan};
 
 use super::Session;
 use crate::{
@@ -18,7 +18,8 @@ pub struct GrowArgs {
     /// For a cluster on one host: how many machines it is to have
     #[arg(long, value_parser = value_parser!(u8).range(3..=250))]
     machines: Option<u8>,
-    /// For a cluster on one host: how many shards its services are to have, as `8` or `orders=5,stock=8`
+    /// For a cluster on one host: how many shards its services are to have, as `8` or `orders=5,stock=8`. A service
+    /// that this build has and the cluster lacks is added if it is named
     #[arg(long)]
     shards: Option<Counts>,
     /// For any other: its cluster file, with a new `[[growth]]` section at the end
@@ -27,10 +28,11 @@ pub struct GrowArgs {
 }
 
 impl Session {
-    pub(super) fn grow(&mut self, args: &GrowArgs) -> Result<(), Error> {
+    /// Only a service that this program's `build` has can be added, so that a mistyped name adds none.
+    pub(super) fn grow(&mut self, args: &GrowArgs, build: &[ServicePlan]) -> Result<(), Error> {
         match (&args.config, self.is_local) {
-            (None, true) => self.grow_locally(args)?,
-            (Some(file), false) => self.grow_by_file(file)?,
+            (None, true) => self.grow_locally(args, build)?,
+            (Some(file), false) => self.grow_by_file(file, build)?,
             (None, false) => {
                 return Err(Error::CannotGrow("add a `[[growth]]` section to its file, and give --config"));
             }
@@ -39,25 +41,29 @@ impl Session {
         self.rebalance()
     }
 
-    fn grow_locally(&mut self, args: &GrowArgs) -> Result<(), Error> {
+    fn grow_locally(&mut self, args: &GrowArgs, build: &[ServicePlan]) -> Result<(), Error> {
         let layout = &self.shape.layout;
         let machines = args.machines.map_or(layout.machines.len(), usize::from);
         if machines < layout.machines.len() {
             return Err(Error::CannotGrow("it has more machines than that already; `drain` empties one"));
         }
         let (counts, services) = (args.shards.clone().unwrap_or_default(), &layout.services[1..]);
-        if let Some((name, _)) = counts.named.iter().find(|(name, _)| services.iter().all(|it| it.name != *name)) {
-            return Err(Error::unknown("service", name, services.iter().map(|service| &service.name)));
+        let mut added = vec![];
+        for (name, shards) in counts.named.iter().filter(|(name, _)| services.iter().all(|it| it.name != *name)) {
+            let unknown = || Error::unknown("service", name, build.iter().map(|service| &service.name));
+            let service = build.iter().find(|service| service.name == *name).ok_or_else(unknown)?;
+            added.push(ServicePlan { shards: *shards, ..service.clone() });
         }
         let changed = services.iter().filter_map(|service| {
             counts.of(&service.name).filter(|&count| count != service.shards.len()).map(|it| (service.name.clone(), it))
         });
         let growth = Growth {
             machines: (layout.machines.len()..machines).map(|number| format!("m{number}")).collect(),
+            services: added,
             shards: changed.collect(),
             without: self.drained()?.into_iter().collect(),
         };
-        if growth.machines.is_empty() && growth.shards.is_empty() {
+        if growth.machines.is_empty() && growth.services.is_empty() && growth.shards.is_empty() {
             return Ok(());
         }
         let mut ports = Ports::default();
@@ -67,13 +73,13 @@ impl Session {
         self.propose(&proposal)
     }
 
-    fn grow_by_file(&mut self, path: &Path) -> Result<(), Error> {
+    fn grow_by_file(&mut self, path: &Path, build: &[ServicePlan]) -> Result<(), Error> {
         let file = ClusterFile::read(path)?;
         if !file.is_for(&self.cluster) {
             return Err(Error::CannotGrow("this file has another `id`; append the section to the cluster's own file"));
         }
         for section in file.pending_sections(&self.shape)? {
-            let proposal = file.proposal(section, &self.shape)?;
+            let proposal = file.proposal(section, &self.shape, build)?;
             if self.drained()?.iter().any(|node| !proposal.growth.without.contains(node)) {
                 return Err(Error::CannotGrow("a machine is drained; undrain it, or name it in `without = [...]`"));
             }

@@ -24,7 +24,7 @@ use crate::{
 
 #[derive(Clone, Debug, clap::Subcommand)]
 pub enum ReshapeCommand {
-    /// Add machines or shards, and move their share of the work to them
+    /// Add machines, shards or services, and move their share of the work to them
     Grow {
         #[command(flatten)]
         args: GrowArgs,
@@ -88,7 +88,7 @@ struct Session {
 impl ReshapeCommand {
     pub(super) fn run(self, services: &[ServicePlan]) -> Result<(), Error> {
         match self {
-            Self::Grow { args, watch } => Session::open(watch)?.grow(&args),
+            Self::Grow { args, watch } => Session::open(watch)?.grow(&args, services),
             Self::Drain { machine, watch } => Session::open(watch)?.drain(&machine),
             Self::Undrain { machine, watch } => Session::open(watch)?.undrain(&machine),
             Self::Decommission { machine, watch } => Session::open(watch)?.decommission(&machine),
@@ -146,7 +146,7 @@ impl Session {
     /// What may be in the way: a node that is unwell, or a shard that was added and has never started.
     fn advice(&self) -> Vec<String> {
         let Ok(ClusterReport { shards, unwell }) = self.remote.get("/v1/cluster") else { return vec![] };
-        let is_unfounded = |it: &ShardReport| it.split_from.is_some() && it.leader.is_none() && it.incarnation == 0;
+        let is_unfounded = |it: &ShardReport| it.leader.is_none() && it.incarnation == 0;
         let names: Vec<_> = shards
             .into_iter()
             .skip(1 + restored::shards_in(&self.cluster))

@@ -55,9 +55,10 @@ pub fn a_damaged_backup_an_unknown_workflow_and_a_used_folder_are_refused() {
 
     fs::write(&ids, r#"{"id": "late", "effect": "stock/send", "input": "late"}"#).unwrap();
     new.run(&format!("restore --from {backup}")).ends_with(2, "--in-doubt");
-    new.run(&format!("restore --from {backup} --in-doubt orders/odrer={ids}")).ends_with(1, "choose from orders/order");
+    new.run(&format!("restore --from {backup} --in-doubt orders/odrer={ids}"))
+        .ends_with(1, "choose from orders/echo, orders/order");
     let for_new = |workflow| format!("restore --from {backup} --new-workflows --in-doubt {workflow}={ids}");
-    new.run(&for_new("odrers/refund")).ends_with(1, "choose from orders/order");
+    new.run(&for_new("odrers/refund")).ends_with(1, "choose from orders/echo, orders/order");
     assert!(!new.dir().exists());
     old.run(&restore).ends_with(1, "it holds a cluster");
     new.run(&format!("{} --uncalled {}", for_new("orders/refund"), other_effects())).ends_with(0, "Restored");

@@ -42,3 +42,6 @@ The node cannot see a worker's branches. Two cases needed a rule.
 
 What is left: a result that goes to a task or promise which the code then abandons without cancelling it. The SDKs count it as received, and their guides say so. Noticing it in JavaScript would take a subclass of `Promise`,
 and would still miss the losers of `Promise.race`.
+
+A signal that a `gather` or `Promise.all` holds when it times out is read, although the code never sees it. An SDK cannot tell that from a signal which a cancelled branch has acted on, and putting that one back would have it acted on twice.
+`lost` could name such signals in a run's ending.

@@ -275,6 +275,11 @@ async def fetch(flow: Flow) -> str:
 
 
 @shop.workflow
+async def unwritable(flow: Flow) -> float:
+    return math.nan
+
+
+@shop.workflow
 async def broken(flow: Flow) -> None:
     raise RuntimeError("boom")
 

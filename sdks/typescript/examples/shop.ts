@@ -192,6 +192,8 @@ shop.workflow("fetch", async (flow) => {
   return (await flow.call(findProfile, { key: flow.id })).name;
 });
 
+shop.workflow("unwritable", () => NaN);
+
 shop.workflow("broken", () => {
   throw new Error("boom");
 });

@@ -373,7 +373,8 @@ export function begin(definition: Definition, [id, seed, sent, journaledPatches]
     try {
       run.end(["return", write(output, value)]);
     } catch (error) {
-      run.end(["fail", defect(`cannot write the output of \`${name}\`: ${messageOf(error)}`)]);
+      // The work is done, so a failure would invite a client to have it done again.
+      run.pause(`cannot write the output of \`${name}\`: ${messageOf(error)}`);
     }
   };
   const run = new Run(name, () => void main());

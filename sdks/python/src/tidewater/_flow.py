@@ -311,4 +311,5 @@ async def _main(definition: Definition, flow: Flow, input: Json) -> None:
     try:
         return run.end("return", workflow._output.write(output, 0))
     except BadValue as error:
-        return run.end("fail", to_wire(defect(f"cannot write the output of `{run.name}`: {error}")))
+        # The work is done, so a failure would invite a client to have it done again.
+        return run.pause(f"cannot write the output of `{run.name}`: {error}")

@@ -93,14 +93,14 @@ impl Host {
         let file_limit = check_file_limit(socket::make_room_for_files()?, config.id, &shape.layout)?;
         let cores = Cores::of(config.id, &shape, config.threads);
         let memory = memory::share(cores::nodes_on_host_of(config.id, &shape));
-        let files = Files::new(file_limit, &config.application);
+        let files = Files::new(file_limit, config.application.catalog());
         let handle = Handle::new(config.id, shape.clone(), cores.shard_threads, memory);
         let mut host = Host {
             listener: Some(listen(place.listen)?),
             ingress: place.ingress.map(listen).transpose()?,
             clock: handle.0.clock,
             handle,
-            async_side: AsyncSide::start(cores.async_threads, memory, &config.application, &files)?,
+            async_side: AsyncSide::start(cores.async_threads, memory, config.application.code(), &files)?,
             files,
             cores,
             memory,
@@ -162,7 +162,7 @@ impl Host {
         watchdog::catch_aborts(restart.clone());
         self.restart = Some(restart);
         if let Ok(note) = codec::decode::<Note>(last_note) {
-            note.take_up(&self.handle, &self.config.application);
+            note.take_up(&self.handle, self.config.application.catalog());
         }
     }
 

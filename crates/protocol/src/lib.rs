@@ -17,8 +17,8 @@
 //! out. `codec` encodes all of those, and [`value`] the application's own values inside them.
 //! `step_keys` take each step's key to its handler, and `row_key` says how that key's rows are stored.
 //! Between a node and its links, `detour` takes messages round one that is bad.
-//! Every call into the application's code goes through the [`door`]. Its host can see each [`visit`], and puts those that
-//! never come back in `quarantine`.
+//! The [`Catalog`] says what an application declares, and a `code_host` runs its code. For [`LinkedCode`], every call goes
+//! through the [`door`]. The node can see each [`visit`], and puts those that never come back in `quarantine`.
 //! Beside them, `itinerary` leads a scan through the shards, `backup` copies them all, `tallies` and `timeline` keep
 //! figures for operators, and `trace` tells the simulator what happened.
 //!
@@ -28,7 +28,9 @@
 #[warn(missing_docs)]
 mod application;
 mod backup;
+mod catalog;
 mod changed_rows;
+mod code_host;
 pub mod codec;
 mod context;
 mod coordinator;
@@ -66,10 +68,11 @@ pub mod visit;
 
 pub use application::{
     Application, Awaitable, CallQueue, Chain, ChildStep, Counter, Effect, Either, Failure, Flow, Handler, Idempotent,
-    Leftovers, Occurrence, Outside, Pool, Purpose, Retry, Signal, SignalId, State, Step, Table, Transcript, Unclear,
-    Use, Workflow, queued,
+    Leftovers, LinkedCode, Occurrence, Outside, Pool, Purpose, Retry, Signal, SignalId, State, Step, Table, Transcript,
+    Unclear, Use, Workflow, queued,
 };
 pub use backup::*;
+pub use catalog::Catalog;
 pub use changed_rows::ChangedRows;
 pub use detour::{Detours, Signatures};
 pub use event::*;

@@ -135,13 +135,6 @@ impl Quarantine {
         self.ruling_on(errand, now).filter(|ruling| ruling.age < REFUSED_FOR)
     }
 
-    /// Runs the application's code as this errand, unless that is refused.
-    pub(crate) fn attempt<T>(&self, errand: Errand, now: Micros, code: impl FnOnce() -> T) -> Result<T, Ruling> {
-        self.refusal_of(errand, now).map_or(Ok(()), Err)?;
-        let _visit = errand.visit();
-        Ok(code())
-    }
-
     pub fn convict(&self, errand: Errand, offence: Offence, now: Micros) {
         self.decide(errand.subject, self.standing_after(errand, offence, now), now);
     }

@@ -49,11 +49,12 @@ pub fn worker() -> NodeId {
 }
 
 pub fn boot(id: NodeId, recovered: Recovered) -> Result<(Node, ShardThread), StoreError> {
-    let (layout, application, store) = (LAYOUT.clone(), APPLICATION.clone(), Box::new(EmptyStore));
+    let (layout, store) = (LAYOUT.clone(), Box::new(EmptyStore));
+    let (catalog, code) = (APPLICATION.catalog().clone(), APPLICATION.code().clone());
     let settings = Settings { checkpoint_interval: SECOND, ..Settings::default() };
     let router = Arc::new(Router::new(&layout, id, 1));
     let (node, mut parts) = Node::recover(
-        Boot { id, layout, router, application, settings, cores: 1.0, memory: 1 << 30, seed: id.0.into() },
+        Boot { id, layout, router, catalog, code, settings, cores: 1.0, memory: 1 << 30, seed: id.0.into() },
         recovered,
     )?;
     Ok((node, ShardThread::start(0, parts.remove(0), store)?))

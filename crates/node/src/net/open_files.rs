@@ -13,7 +13,7 @@ use std::{
 use nix::libc::{F_GETFD, fcntl};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tidewater_protocol::{Application, HandlerId};
+use tidewater_protocol::{Catalog, HandlerId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(20);
@@ -32,9 +32,9 @@ pub struct Files {
 }
 
 impl Files {
-    pub fn new(limit: usize, application: &Application) -> Arc<Files> {
+    pub fn new(limit: usize, catalog: &Catalog) -> Arc<Files> {
         let places = |count: usize| Arc::new(Semaphore::new(count.max(1)));
-        let effects = application.effects();
+        let effects = catalog.effects();
         let by_effect = effects.iter().map(|&effect| (effect, places(limit / 2 / effects.len()))).collect();
         Arc::new(Files {
             limit,

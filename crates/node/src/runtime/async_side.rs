@@ -4,7 +4,7 @@
 
 use std::{cell::Cell, future::pending, io, sync::Arc, thread, time::Duration};
 
-use tidewater_protocol::{Application, OutsideCall, Response, Unavailable};
+use tidewater_protocol::{LinkedCode, OutsideCall, Response, Unavailable};
 use tokio::{
     runtime,
     sync::{mpsc, oneshot},
@@ -104,12 +104,7 @@ pub fn start_thread(kind: &str, number: usize) -> io::Result<runtime::Handle> {
 impl AsyncSide {
     /// One of the `threads` is for calls. It has to be one more if there is only one, or a call that blocked would take
     /// the ingress with it.
-    pub fn start(
-        threads: usize,
-        memory: usize,
-        application: &Arc<Application>,
-        files: &Arc<Files>,
-    ) -> io::Result<AsyncSide> {
+    pub fn start(threads: usize, memory: usize, code: &Arc<LinkedCode>, files: &Arc<Files>) -> io::Result<AsyncSide> {
         let start = |number| {
             let (runtime, (batches, arriving)) = (start_thread("async", number)?, mpsc::unbounded_channel());
             runtime.spawn(respond(arriving));
@@ -117,7 +112,7 @@ impl AsyncSide {
         };
         let for_http = (threads - 1).max(1);
         let runtimes = (0..for_http).map(start).collect::<io::Result<_>>()?;
-        let calls = Calls::start(for_http, application.clone(), files.clone())?;
+        let calls = Calls::start(for_http, code.clone(), files.clone())?;
         Ok(AsyncSide { runtimes, answers: Transit::of_answers(memory), calls })
     }
 
@@ -173,8 +168,10 @@ mod tests {
 
     #[test]
     fn large_answers_that_their_routes_have_yet_to_take_leave_room_only_for_small_ones() {
-        let application = Arc::new(Application::new());
-        let mut jobs = AsyncSide::start(1, 64 << 20, &application, &Files::new(1_024, &application)).unwrap().jobs();
+        let application = tidewater_protocol::Application::new();
+        let mut jobs = AsyncSide::start(1, 64 << 20, application.code(), &Files::new(1_024, application.catalog()))
+            .unwrap()
+            .jobs();
         let mut answer = |bytes| {
             let (reply, waiting) = Reply::new(Load::default());
             jobs.respond(reply, Response::Answer(Ok(Bytes::from(vec![0; bytes]))));

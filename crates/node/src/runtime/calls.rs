@@ -20,7 +20,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tidewater_protocol::{
-    Application, Failure, Input, Offence, OutsideCall, ThreadId,
+    Failure, Input, LinkedCode, Offence, OutsideCall, ThreadId,
     visit::{Errand, Glimpse},
 };
 use tokio::{runtime, time::timeout};
@@ -46,7 +46,7 @@ const POLL_MOVED_EVERY: Duration = Duration::from_millis(250);
 type Answer = Result<Option<Bytes>, Failure>;
 
 pub struct Calls {
-    application: Arc<Application>,
+    code: Arc<LinkedCode>,
     files: Arc<Files>,
     /// The number in the name of the first thread.
     first_number: usize,
@@ -114,9 +114,9 @@ impl CallThread {
 }
 
 impl Calls {
-    pub fn start(first_number: usize, application: Arc<Application>, files: Arc<Files>) -> io::Result<Arc<Calls>> {
+    pub fn start(first_number: usize, code: Arc<LinkedCode>, files: Arc<Files>) -> io::Result<Arc<Calls>> {
         let state = Mutex::new(State { threads: vec![CallThread::start(first_number)?], ..State::default() });
-        Ok(Arc::new(Calls { application, files, first_number, state, moves: AtomicU64::new(0) }))
+        Ok(Arc::new(Calls { code, files, first_number, state, moves: AtomicU64::new(0) }))
     }
 
     pub fn begin(self: &Arc<Self>, batch: impl Iterator<Item = (OwedAnswer, OutsideCall)>) {
@@ -141,13 +141,13 @@ impl Calls {
 
     /// Its time limit counts from its turn, so that a queue alone closes no call.
     async fn attempt(self: Arc<Self>, call: OutsideCall, queued: Instant, deadline: Arc<OnceLock<Instant>>) -> Answer {
-        let queue = self.application.call_queue(call.effect);
+        let queue = self.code.call_queue(call.effect);
         let (_turn, time_limit) = (queue.during(self.files.turn_to_call(call.effect)).await, call.time_limit);
         _ = Instant::now().checked_add(time_limit).map(|end| deadline.set(end));
         let calling = async {
             let _room = queue.during(self.files.room_for_call()).await;
             let is_late = call.begin_within.is_some_and(|left| queued.elapsed() > left);
-            if is_late { Ok(None) } else { self.application.call_outside(call).await }
+            if is_late { Ok(None) } else { self.code.call_outside(call).await }
         };
         timeout(time_limit, calling).await.unwrap_or(Ok(None))
     }

@@ -25,8 +25,8 @@ use std::{
 
 use parking_lot::Mutex;
 use tidewater_protocol::{
-    Application, Input, LONGEST_VISIT, MILLISECOND, Message, Micros, NodeId, Offence, Pulse, Quarantine, SECOND,
-    ShardId, ThreadId, codec, door,
+    Catalog, Input, LONGEST_VISIT, MILLISECOND, Message, Micros, NodeId, Offence, Pulse, Quarantine, SECOND, ShardId,
+    ThreadId, codec, door,
     visit::{Errand, Glimpse},
 };
 
@@ -72,7 +72,7 @@ pub struct Watchdog {
     /// The node's, in bytes.
     pub memory: usize,
     pub handle: Handle,
-    pub application: Arc<Application>,
+    pub catalog: Arc<Catalog>,
     pub quarantine: Arc<Quarantine>,
     pub calls: Arc<Calls>,
     pub pulse: Arc<Pulse>,
@@ -242,17 +242,14 @@ impl Watchdog {
     }
 
     fn names(&self, errand: Errand) -> (Option<String>, String) {
-        names(errand, &self.handle, &self.application)
+        names(errand, &self.handle, &self.catalog)
     }
 }
 
 /// Of the shard and the code.
-fn names(errand: Errand, handle: &Handle, application: &Application) -> (Option<String>, String) {
+fn names(errand: Errand, handle: &Handle, catalog: &Catalog) -> (Option<String>, String) {
     let shard = handle.shape().layout.shards.get(usize::from(errand.shard.0)).map(|shard| shard.name.clone());
-    (
-        shard,
-        if errand.code == Errand::ROUTE { "a route".into() } else { format!("`{}`", application.name_of(errand.code)) },
-    )
+    (shard, if errand.code == Errand::ROUTE { "a route".into() } else { format!("`{}`", catalog.name_of(errand.code)) })
 }
 
 /// Says if a thread that serves HTTP is lost, and to what. It has no shard to excuse.

@@ -3,10 +3,7 @@
 use std::time::Duration;
 
 use super::{Failure, State, Value};
-use crate::{HandlerId, Micros, SECOND};
-
-/// Only so that a call whose connection has silently died is not waited for without end.
-const FIRST_TIME_LIMIT: Micros = 60 * SECOND;
+use crate::HandlerId;
 
 /// A step that calls outside, only when everything it depends on is durable: at most once with an [`Outside`], or
 /// until it is answered with an [`Idempotent`] one.
@@ -107,47 +104,5 @@ pub trait Idempotent<Input, Answer>: Send + Sync + 'static {
     /// it called, if a repeat under a new key does no harm, or if the outside drops repeats by something in the input.
     fn may_repeat_after_restore(&self) -> bool {
         false
-    }
-}
-
-/// When an effect gives up on its outside. By default it never does.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct CallLimits {
-    attempts: Option<u32>,
-    deadline: Option<Duration>,
-    time_limit: Option<Duration>,
-    /// It must not be called under a new key for what may have been done under another.
-    pub needs_first_key: bool,
-}
-
-impl CallLimits {
-    pub fn of<Input, Answer>(outside: &impl Idempotent<Input, Answer>) -> CallLimits {
-        CallLimits {
-            attempts: outside.attempts(),
-            deadline: outside.deadline(),
-            time_limit: outside.time_limit(),
-            needs_first_key: !outside.may_repeat_after_restore(),
-        }
-    }
-
-    pub fn of_at_most_once<Input, Answer>(outside: &impl Outside<Input, Answer>) -> CallLimits {
-        CallLimits { time_limit: outside.time_limit(), ..CallLimits::default() }
-    }
-
-    /// For the next attempt, given the longest that an earlier one took.
-    pub fn time_limit(self, longest_attempt: Micros) -> Duration {
-        self.time_limit.unwrap_or(Duration::from_micros(FIRST_TIME_LIMIT.max(2 * longest_attempt)))
-    }
-
-    pub fn time_left(self, since: Micros, now: Micros) -> Option<Duration> {
-        self.deadline.map(|deadline| deadline.saturating_sub(Duration::from_micros(now - since)))
-    }
-
-    pub fn is_late(self, since: Micros, now: Micros) -> bool {
-        self.deadline.is_some_and(|deadline| Duration::from_micros(now - since) > deadline)
-    }
-
-    pub fn allows_more_than(self, attempts: u32) -> bool {
-        self.attempts.is_none_or(|most| attempts < most)
     }
 }

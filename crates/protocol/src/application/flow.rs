@@ -14,7 +14,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::{
-    Application, Chain, ChildStep, Failure, Handover, Leftovers, Occurrence, Step, Value,
+    Chain, ChildStep, Failure, Handover, Leftovers, Occurrence, Step, Value,
     branch::Branch,
     child::Children,
     compensation::Rounds,
@@ -29,7 +29,7 @@ use super::{
     route::{InputType, Route, Target},
 };
 use crate::{
-    HandlerId, Layout, Outcome, ShardId, codec,
+    Catalog, HandlerId, Layout, Outcome, ShardId, codec,
     door::Guarded,
     message::{ChainResult, Hop, Hops, Keys},
     value::Reader,
@@ -295,7 +295,7 @@ impl Execution {
     }
 
     /// Runs the code as far as it can go, and gives its outcome if it returned just now. An error is a panic.
-    pub fn advance(&mut self, application: &Application) -> Result<Option<Outcome>, Failure> {
+    pub fn advance(&mut self, catalog: &Catalog) -> Result<Option<Outcome>, Failure> {
         let Some(future) = &mut self.future else { return Ok(None) };
         let mut context = Context::from_waker(Waker::noop());
         let polled = self.panic.take().map_or_else(|| Pin::new(future).poll(&mut context), |it| Poll::Ready(Err(it)));
@@ -303,7 +303,7 @@ impl Execution {
         self.future = None;
         let (outcome, exchange) = (ending?, self.flow.exchange());
         let has_ended = exchange.next_input.is_none();
-        Ok(has_ended.then(|| outcome.map_err(|failure| exchange.with_leftovers(failure, application))))
+        Ok(has_ended.then(|| outcome.map_err(|failure| exchange.with_leftovers(failure, catalog))))
     }
 
     /// Whether the code has called `continue_as`, and has since seen all of its steps come back.
@@ -312,9 +312,9 @@ impl Execution {
     }
 
     /// For one that [wants a successor](Self::wants_successor).
-    pub fn hand_over(&self, application: &Application) -> Handover {
+    pub fn hand_over(&self, catalog: &Catalog) -> Handover {
         let mut exchange = self.flow.exchange();
-        let lists = exchange.lists_for_successor(application);
+        let lists = exchange.lists_for_successor(catalog);
         exchange.hand_over_run(lists).expect("its code has asked for a successor")
     }
 
@@ -323,8 +323,8 @@ impl Execution {
         self.flow.exchange().inherit(handover);
     }
 
-    pub fn leftovers(&self, has_succeeded: bool, application: &Application) -> Leftovers {
-        self.flow.exchange().leftovers(has_succeeded, application)
+    pub fn leftovers(&self, has_succeeded: bool, catalog: &Catalog) -> Leftovers {
+        self.flow.exchange().leftovers(has_succeeded, catalog)
     }
 
     /// Gives a replayed chain the input that it first left with, and its undos too: they must undo what was done, and

@@ -5,8 +5,8 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{Application, Command, Failure, branch::Branch, flow::Exchange, shorten};
-use crate::{HandlerId, message::ChainResult};
+use super::{Command, Failure, branch::Branch, flow::Exchange, shorten};
+use crate::{Catalog, HandlerId, message::ChainResult};
 
 /// All the lists together must fit in an ending, which may be as large as any output.
 const LIST_BYTES: usize = 200 << 10;
@@ -97,55 +97,54 @@ impl Ledger {
 
 impl Exchange {
     /// For a run whose code has failed, and whose steps and undos are all back.
-    pub(super) fn with_leftovers(&self, failure: Failure, application: &Application) -> Failure {
+    pub(super) fn with_leftovers(&self, failure: Failure, catalog: &Catalog) -> Failure {
         let doubts = match &self.ledger.doubts[..] {
             // The failure says so itself.
             [(.., passed_on)] if *passed_on == failure => &[],
             all => all,
         };
-        let not_run = self.debts.not_run().map(|undo| format!("`{}`", application.name_of(undo)));
+        let not_run = self.debts.not_run().map(|undo| format!("`{}`", catalog.name_of(undo)));
         let lists = [
-            list_doubts(doubts, application),
+            list_doubts(doubts, catalog),
             list("Undos not run", not_run),
-            self.failed_undos(application),
-            self.unheard_steps(application),
+            self.failed_undos(catalog),
+            self.unheard_steps(catalog),
             of_earlier_runs(&self.ledger.inherited),
         ];
         failure.leaving(&lists.concat(), self.debts.failures().any(|(.., why)| why.is_defect()))
     }
 
     /// For a run that has ended. A failure has its lists in its reason.
-    pub(super) fn leftovers(&self, has_succeeded: bool, application: &Application) -> Leftovers {
+    pub(super) fn leftovers(&self, has_succeeded: bool, catalog: &Catalog) -> Leftovers {
         let notes = if has_succeeded {
-            self.own_lists(application) + &of_earlier_runs(&self.ledger.inherited)
+            self.own_lists(catalog) + &of_earlier_runs(&self.ledger.inherited)
         } else {
             String::new()
         };
         Leftovers { unread_signals: self.inbox.unread_ids(), notes: notes.trim_start().into() }
     }
 
-    pub(super) fn lists_for_successor(&self, application: &Application) -> String {
-        shorten(self.own_lists(application) + &self.ledger.inherited, INHERITED_BYTES)
+    pub(super) fn lists_for_successor(&self, catalog: &Catalog) -> String {
+        shorten(self.own_lists(catalog) + &self.ledger.inherited, INHERITED_BYTES)
     }
 
     /// Of a run whose code has not failed, and so owes no undos.
-    fn own_lists(&self, application: &Application) -> String {
-        let doubts = list_doubts(&self.ledger.doubts, application);
-        doubts + &self.failed_undos(application) + &self.unheard_steps(application)
+    fn own_lists(&self, catalog: &Catalog) -> String {
+        let doubts = list_doubts(&self.ledger.doubts, catalog);
+        doubts + &self.failed_undos(catalog) + &self.unheard_steps(catalog)
     }
 
-    fn failed_undos(&self, application: &Application) -> String {
+    fn failed_undos(&self, catalog: &Catalog) -> String {
         let failures = self.debts.failures();
-        let failed =
-            failures.map(|(position, undo, why)| format!("{} ({why:.200})", name(position, undo, application)));
+        let failed = failures.map(|(position, undo, why)| format!("{} ({why:.200})", name(position, undo, catalog)));
         list("Undos that failed", failed)
     }
 
     /// An undo that was named apart from its chain may be for any step, so it clears none of these.
-    fn unheard_steps(&self, application: &Application) -> String {
+    fn unheard_steps(&self, catalog: &Catalog) -> String {
         // A loop that polls a handler is often raced against a timer, and its reads are nothing to put right.
         let lost = self.ledger.in_races.iter().filter(|(branch, _)| branch.has_lost()).flat_map(|(_, it)| it.steps());
-        let lost = lost.filter(|&(_, step)| application.is_effect(step) || application.is_workflow(step));
+        let lost = lost.filter(|&(_, step)| catalog.is_effect(step) || catalog.is_workflow(step));
         let steps = self.ledger.unheard.iter().flat_map(Done::steps).chain(lost);
         let standing = steps.filter(|&(position, _)| !self.debts.has_sent_undo_of(position));
         let heading = if self.usage.is_breached() {
@@ -153,7 +152,7 @@ impl Exchange {
         } else {
             "Done, though the code gave up waiting"
         };
-        list(heading, standing.map(|(position, step)| name(position, step, application)))
+        list(heading, standing.map(|(position, step)| name(position, step, catalog)))
     }
 }
 
@@ -162,12 +161,12 @@ pub(super) fn of_earlier_runs(lists: &str) -> String {
     if lists.is_empty() { String::new() } else { format!(" Before `continue_as`:{lists}") }
 }
 
-fn list_doubts(doubts: &[(u32, HandlerId, Failure)], application: &Application) -> String {
-    list("In doubt", doubts.iter().map(|&(position, step, _)| name(position, step, application)))
+fn list_doubts(doubts: &[(u32, HandlerId, Failure)], catalog: &Catalog) -> String {
+    list("In doubt", doubts.iter().map(|&(position, step, _)| name(position, step, catalog)))
 }
 
-fn name(position: u32, step: HandlerId, application: &Application) -> String {
-    format!("step {position} `{}`", application.name_of(step))
+fn name(position: u32, step: HandlerId, catalog: &Catalog) -> String {
+    format!("step {position} `{}`", catalog.name_of(step))
 }
 
 /// Counts them all, and names as many as fit.

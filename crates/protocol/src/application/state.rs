@@ -9,7 +9,9 @@ use bytes::Bytes;
 
 use super::{Failure, Value};
 use crate::{
-    RowName, Scan, Slot, StepId, door,
+    RowName, Scan, Slot, StepId,
+    code_host::{Access, Refusal},
+    door,
     row_key::{self, KEY_BYTES, Kind},
     value,
 };
@@ -80,31 +82,8 @@ impl Pool {
     }
 }
 
-/// The untyped side of [`State`], which tracks what an action depends on. Its keys are those of [`row_key`].
-pub(crate) trait Access {
-    fn get(&mut self, key: &Bytes) -> Option<Bytes>;
-    fn set(&mut self, key: Bytes, value: Option<Bytes>);
-    fn take(&mut self, key: Bytes, amount: i64, limit: i64) -> bool;
-    fn give_back(&mut self, key: Bytes, amount: i64);
-    fn used(&mut self, key: &Bytes) -> i64;
-    fn take_any(&mut self, key: Bytes, count: usize, capacity: u32) -> Option<Vec<u32>>;
-    fn take_these(&mut self, key: Bytes, items: &[u32]) -> bool;
-    fn put_back(&mut self, key: Bytes, items: &[u32]);
-    fn taken(&mut self, key: &Bytes) -> u64;
-    /// Notes that this run of the handler must count for nothing.
-    fn refuse(&mut self, refusal: Refusal);
-}
-
-/// Why a run of a handler counts for nothing.
-pub(crate) struct Refusal {
-    /// It completes a sentence that begins with the handler's name.
-    pub why: String,
-    /// This build would drop part of a value, which passes with an upgrade. Otherwise the handler is at fault.
-    pub is_loss: bool,
-}
-
 impl Refusal {
-    pub fn of_loss(what: impl Display, error: &value::Error) -> Refusal {
+    pub(super) fn of_loss(what: impl Display, error: &value::Error) -> Refusal {
         Refusal { why: format!("waits for another build, since {what} is {error}"), is_loss: true }
     }
 }

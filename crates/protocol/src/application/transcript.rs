@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 
-use super::{Access, Refusal};
 use crate::Outcome;
+use crate::code_host::{Access, Refusal};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Transcript {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Terms, terms::Meeting};
 use crate::{
-    Application, Failure, HandlerId, Outcome,
+    Catalog, Failure, HandlerId, Outcome,
     application::list,
     message::{ChainResult, Hop},
     state_machine::{Doubt, Start},
@@ -89,7 +89,7 @@ impl Reckoning {
 
     /// The listed calls that the run has not asked about. A list may reach back to calls from before the backup, whose
     /// inputs no journal has, so each step from then accounts for any one line.
-    fn unasked(&self, listed: &Terms, application: &Application) -> Vec<String> {
+    fn unasked(&self, listed: &Terms, catalog: &Catalog) -> Vec<String> {
         let terms = self.marked_before(u32::MAX, listed);
         let mut unasked: BTreeMap<HandlerId, BTreeSet<_>> = BTreeMap::new();
         for (_, effect, call) in terms.calls().filter(|(.., call)| call.is_owed) {
@@ -99,16 +99,16 @@ impl Reckoning {
             unasked.entry(effect).or_default().remove(&call.as_listed());
         }
         unasked.retain(|effect, calls| calls.len() > self.reached.get(effect).copied().unwrap_or(0));
-        let name = |effect, input| format!("`{}` with {input}", application.name_of(effect));
+        let name = |effect, input| format!("`{}` with {input}", catalog.name_of(effect));
         unasked.iter().flat_map(|(&effect, calls)| calls.iter().map(move |call| name(effect, call.0))).collect()
     }
 
     /// A run that leaves a listed call unaccounted for ends in doubt, even if its code has succeeded: the outside has
     /// done something for it that its outcome does not show.
-    pub fn check(&self, outcome: Outcome, listed: &Terms, application: &Application) -> Outcome {
+    pub fn check(&self, outcome: Outcome, listed: &Terms, catalog: &Catalog) -> Outcome {
         // No child says which calls it has met.
-        let may_have_delegated = outcome.is_ok() && self.reached.keys().any(|&step| application.is_workflow(step));
-        let unasked = if may_have_delegated { vec![] } else { self.unasked(listed, application) };
+        let may_have_delegated = outcome.is_ok() && self.reached.keys().any(|&step| catalog.is_workflow(step));
+        let unasked = if may_have_delegated { vec![] } else { self.unasked(listed, catalog) };
         let lists = list("Called before the restore, and not asked about since", unasked);
         if lists.is_empty() {
             return outcome;

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use crate::{
-    Application, Boot, Layout, Micros, NodeId, Quarantine, Router, Settings, ShardId, ThreadId, WallTime,
-    health::Health,
+    Boot, Catalog, Layout, Micros, NodeId, Quarantine, Router, Settings, ShardId, ThreadId, WallTime,
+    code_host::CodeHost, health::Health,
 };
 
 pub struct Environment {
@@ -17,7 +17,8 @@ pub struct Environment {
     /// The boot id.
     pub boot: u64,
     pub layout: Arc<Layout>,
-    pub application: Arc<Application>,
+    pub catalog: Arc<Catalog>,
+    pub(crate) code: Arc<dyn CodeHost>,
     pub quarantine: Arc<Quarantine>,
     pub settings: Settings,
     /// The node's share of its host's cores.
@@ -41,7 +42,7 @@ pub struct Environment {
 
 impl Environment {
     pub(super) fn new(now: Micros, boot: Boot, thread: ThreadId, quarantine: Arc<Quarantine>) -> Environment {
-        let Boot { id, layout, router, application, settings, cores, memory, seed } = boot;
+        let Boot { id, layout, router, catalog, code, settings, cores, memory, seed } = boot;
         let (wall_offset, has_time_to_spare, is_leaving) = Default::default();
         Environment {
             now,
@@ -51,7 +52,8 @@ impl Environment {
             router,
             boot: seed,
             layout,
-            application,
+            catalog,
+            code,
             quarantine,
             settings,
             cores,

@@ -20,8 +20,8 @@ use bytes::Bytes;
 pub use thread::ShardThread;
 
 use crate::{
-    Application, Input, Layout, Micros, NodeId, Quarantine, Recovered, Router, Settings, ShardId, StoreError, ThreadId,
-    codec,
+    Catalog, Input, Layout, LinkedCode, Micros, NodeId, Quarantine, Recovered, Router, Settings, ShardId, StoreError,
+    ThreadId, codec,
     context::Transfers,
     context::shard_of_ticket,
     health::{Pulse, Pulses},
@@ -37,7 +37,8 @@ pub struct Boot {
     pub id: NodeId,
     pub layout: Arc<Layout>,
     pub router: Arc<Router>,
-    pub application: Arc<Application>,
+    pub catalog: Arc<Catalog>,
+    pub code: Arc<LinkedCode>,
     pub settings: Settings,
     /// Its share of its host's cores.
     pub cores: f32,

@@ -6,8 +6,8 @@ use bytes::Bytes;
 
 use super::{batch::take_about, executor::Executor};
 use crate::{
-    Application, BackupStep, Capture, Failure, MILLISECOND, Micros, Outcome, Part, Response, SECOND, ShardId,
-    StoreView, codec, context::Context, message::ClientId,
+    BackupStep, Capture, Catalog, Failure, MILLISECOND, Micros, Outcome, Part, Response, SECOND, ShardId, StoreView,
+    codec, context::Context, message::ClientId,
 };
 
 /// A capture pins files of the store, so one that nobody reads is dropped.
@@ -110,8 +110,8 @@ impl StateCopy {
             depth: executor.head().share.depth,
             layout_version: context.layout.version,
             retention: executor.head().aging.retention(&context.settings),
-            workflows: context.application.names_in(service, Application::is_workflow),
-            effects: context.application.names_in(service, Application::is_effect),
+            workflows: context.catalog.names_in(service, Catalog::is_workflow),
+            effects: context.catalog.names_in(service, Catalog::is_effect),
         };
         let unsaved = executor.state_machine().rows.copy_unsaved().into_iter().peekable();
         let stored = context.store.view(shard, &[]);

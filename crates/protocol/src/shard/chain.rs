@@ -18,7 +18,7 @@ pub fn origin(trail: &Trail) -> Origin {
 
 /// The shard whose barrier a chain meets next.
 pub fn listener(ahead: &[Hop], home: ShardId, env: &Environment) -> ShardId {
-    ahead.iter().rfind(|hop| env.application.is_effect(hop.handler)).map_or(home, |hop| hop.shard)
+    ahead.iter().rfind(|hop| env.catalog.is_effect(hop.handler)).map_or(home, |hop| hop.shard)
 }
 
 pub fn trail_of(message: &mut LeaderMessage) -> Option<&mut Trail> {

@@ -97,7 +97,7 @@ pub fn close_step(
             Some(DedupRecord::Done { outcome, .. }) => Finding::of(&outcome),
             Some(DedupRecord::Intent { handler: begun, kind, input, digest, caller }) => {
                 // Only a build that has the effect as it began can close its call.
-                if (begun, Some(kind)) == (handler, context.application.kind_of(handler)) {
+                if (begun, Some(kind)) == (handler, context.catalog.kind_of(handler)) {
                     (recall.chain.is_recalled, recall.chain.lacks_key) = (true, !recall.has_key);
                     effects.take_over_call(recall.chain, (input, digest), (kind, caller), executor, context);
                 }
@@ -107,7 +107,7 @@ pub fn close_step(
         }
     };
     // A child leaves no dedup record when it starts, so the fence says only that it cannot start from now on.
-    let is_child = recall.has_key && heirs.is_empty() && context.application.is_workflow(handler);
+    let is_child = recall.has_key && heirs.is_empty() && context.catalog.is_workflow(handler);
     let finding = match finding {
         Finding::NotDone if is_child => workflows.find_recalled_child(&recall.chain, executor, context),
         finding => Some(finding),

@@ -8,8 +8,8 @@ use super::{Inheritance, Kill, LowWatermark, ShareChange, StepDigest};
 use crate::{
     Failure, HandlerId, Leftovers, Micros, NodeId, Occurrence, Outcome, Point, Response, RunId, SECOND, Settings,
     ShardId, Slot, StepId,
-    application::StepKind,
     backup::{Ancestors, Met, Terms},
+    catalog::StepKind,
     codec,
     message::{ChainResult, IntentId},
     speculation::Tag,

@@ -115,5 +115,5 @@ use demand;
 
 /// Two inputs that the build cannot read are the same only if they are the same JSON.
 fn is_same_input(application: &Application, id: HandlerId, left: &[u8], right: &[u8]) -> bool {
-    application.is_same_input(id, left, right) == Some(true)
+    application.code().are_equal(id, left, right) == Some(true)
 }

@@ -102,7 +102,8 @@ impl Cluster {
         let router = Arc::new(Router::new(&layout, id, threads as usize));
         let cores = self.conditions.cores * router.threads().len().div_ceil(4) as f32;
         let (memory, seed) = (self.conditions.memory, self.dice.seed());
-        let boot = Boot { id, layout, router: router.clone(), application, settings, cores, memory, seed };
+        let (catalog, code) = (application.catalog().clone(), application.code().clone());
+        let boot = Boot { id, layout, router: router.clone(), catalog, code, settings, cores, memory, seed };
         self.observe(id, Observation::Started);
         let start = |part| {
             let shards = ShardThread::start(self.clock(id), part, Box::new(self.host(id).disk.store.clone()))?;

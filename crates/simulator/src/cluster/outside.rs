@@ -63,7 +63,7 @@ impl Cluster {
     pub(super) fn arrive_outside(&mut self, CallUnderWay { call, from, caller, left }: CallUnderWay) {
         self.observe(from, Observation::ReachedOutside(call.step));
         let dropped_at = left.saturating_add(call.time_limit.as_micros().try_into().unwrap_or(Micros::MAX));
-        let answering = pin!(self.application.call_outside(call));
+        let answering = pin!(self.application.code().call_outside(call));
         let Poll::Ready(answer) = answering.poll(&mut Context::from_waker(Waker::noop())) else {
             panic!("a simulated outside must answer at once; the simulator adds the delays");
         };

@@ -197,7 +197,7 @@ impl Tuning {
 
 /// Every node serves HTTP, but one that is dedicated to a service without workflows.
 pub fn is_ingress(node: &NodeLayout, layout: &Layout, application: &Application) -> bool {
-    node.service.is_none_or(|service| application.runs_workflows(&layout.services[service].name))
+    node.service.is_none_or(|service| application.catalog().runs_workflows(&layout.services[service].name))
 }
 
 /// Fails if a build has a service that the cluster lacks, since its workflows could send that service's steps nowhere.

@@ -29,7 +29,7 @@ impl<'a> Requested<'a> {
         folder: &Folder,
     ) -> Result<Requested<'a>, Error> {
         let services = resize(&with_every_service(application, defaults), &args.shards, &args.nodes)?;
-        if !services.iter().any(|service| application.runs_workflows(&service.name)) {
+        if !services.iter().any(|service| application.catalog().runs_workflows(&service.name)) {
             return Err(Error::NoWorkflow);
         }
         let file = args.config.as_deref().map(ClusterFile::read).transpose()?.zip(args.machine.as_deref());

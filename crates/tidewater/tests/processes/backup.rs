@@ -67,7 +67,13 @@ pub fn a_damaged_backup_an_unknown_workflow_and_a_used_folder_are_refused() {
 /// All but the one that orders call.
 fn other_effects() -> String {
     let application = poison::add_to(Application::new());
-    application.effects().into_iter().map(|effect| application.name_of(effect)).collect::<Vec<_>>().join(",")
+    application
+        .catalog()
+        .effects()
+        .into_iter()
+        .map(|effect| application.catalog().name_of(effect))
+        .collect::<Vec<_>>()
+        .join(",")
 }
 
 pub fn a_list_that_could_let_a_call_be_repeated_is_refused_and_a_sound_one_is_counted() {

@@ -37,7 +37,7 @@ pub struct Trip {
 
 impl Trip {
     pub fn along(hops: &[Hop], env: &Environment) -> Trip {
-        let calls = hops.iter().filter(|hop| env.application.is_effect(hop.handler)).count();
+        let calls = hops.iter().filter(|hop| env.catalog.is_effect(hop.handler)).count();
         Trip { calls: calls as u64, steps: hops.len() as u64 }
     }
 

@@ -292,7 +292,7 @@ impl Admission {
 
     /// The chain along these hops is that overdue one.
     pub fn miss_outsides(&mut self, hops: impl Iterator<Item = Hop>, since: Micros, env: &Environment) {
-        for hop in hops.filter(|hop| env.application.is_effect(hop.handler)) {
+        for hop in hops.filter(|hop| env.catalog.is_effect(hop.handler)) {
             self.outsides.entry((hop.shard, hop.handler)).or_default().miss(since, env.now);
         }
     }

@@ -52,8 +52,8 @@ impl Handoff {
             Listing::OtherTerms => false,
         };
         let effect = next_hop(self).handler;
-        (is_lost && env.application.call_limits(effect).needs_first_key).then(|| {
-            let effect = env.application.name_of(effect);
+        (is_lost && env.catalog.call_limits(effect).needs_first_key).then(|| {
+            let effect = env.catalog.name_of(effect);
             Failure::in_doubt(format!("`{effect}` may have been called before the restore, and its key was not listed"))
         })
     }

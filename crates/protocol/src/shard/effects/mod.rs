@@ -33,18 +33,16 @@ use super::{
 pub use crate::message::{IntentId, Testimony};
 use crate::{
     Action, Failure, HandlerId, Input, MILLISECOND, Micros, Outcome, Output, OutsideCall, OutsideKind, Point, RunId,
-    SECOND, Slots, StepId,
-    application::{InputFault, StepKind},
+    Slots, StepId,
     backup::Listing,
+    catalog::StepKind,
+    code_host::{InputFault, Withheld},
     context::{Context, Environment},
     message::{Handoff, Hop},
     speculation::Tag,
     state_machine::{Caller, DedupRecord, Record, Write},
     visit::Errand,
 };
-
-/// An attempt that has cost a node its process counts as one that panics, until the code may have been mended.
-const QUARANTINED_FOR: Micros = 600 * SECOND;
 
 #[derive(Default)]
 pub struct Effects {
@@ -109,9 +107,9 @@ impl Call {
             return Some(failure);
         }
         let (effect, attempts) = (next_hop(&self.chain).handler, self.unclear_answers);
-        let limits = env.application.call_limits(effect);
+        let limits = env.catalog.call_limits(effect);
         (!limits.allows_more_than(attempts) || limits.is_late(self.chain.arrived, env.now)).then(|| {
-            let effect = env.application.name_of(effect);
+            let effect = env.catalog.name_of(effect);
             Failure::in_doubt(format!(
                 "`{effect}` got no clear answer in {attempts} attempts, and gave up; the outside may have acted"
             ))
@@ -122,9 +120,8 @@ impl Call {
 /// For a step that has made no attempt yet.
 fn lateness(chain: &Handoff, env: &Environment) -> Option<Failure> {
     let effect = next_hop(chain).handler;
-    env.application.call_limits(effect).is_late(chain.arrived, env.now).then(|| {
-        let why =
-            format!("`{}` passed its deadline, waiting behind other calls or steps", env.application.name_of(effect));
+    env.catalog.call_limits(effect).is_late(chain.arrived, env.now).then(|| {
+        let why = format!("`{}` passed its deadline, waiting behind other calls or steps", env.catalog.name_of(effect));
         if chain.may_have_called() { Failure::in_doubt(why) } else { Failure::retryable(why) }
     })
 }
@@ -200,22 +197,16 @@ impl Effects {
             let unsaved = trail.tag.clone();
             return executor.park(chain, unsaved, context);
         }
-        let (application, input) = (&context.application, &chain.input);
-        let read = || (application.check_input(handler, input), application.digest_for_key(handler, input));
-        let (checked, digest) =
-            match context.quarantine.attempt(Errand::new(executor.shard(), handler, &[input]), context.now, read) {
-                Ok(read) => read,
-                Err(ruling) if ruling.is_final => {
-                    let why = ruling.explain(&application.name_of(handler));
-                    let failure = if chain.may_have_called() { Failure::in_doubt(why) } else { Failure::defect(why) };
-                    return executor.refuse_step(chain, failure, context);
-                }
-                Err(_) => {
-                    let soon = executor.fresh_point(context);
-                    return executor.park(chain, soon.into(), context);
-                }
-            };
-        match checked {
+        let site = (executor.shard(), handler);
+        match context.code.check_input(site, &chain.input, context) {
+            Err(InputFault::Withheld(Withheld { why, is_final: true })) => {
+                let failure = if chain.may_have_called() { Failure::in_doubt(why) } else { Failure::defect(why) };
+                return executor.refuse_step(chain, failure, context);
+            }
+            Err(InputFault::Withheld(_)) => {
+                let soon = executor.fresh_point(context);
+                return executor.park(chain, soon.into(), context);
+            }
             Err(InputFault::Loss(loss)) => return report_refusal(executor.shard(), &chain, loss.why, context),
             // Now is the last time at which the step can simply fail. With an intent, it would need the outside's word.
             Err(InputFault::Defect(failure)) if !chain.may_have_called() => {
@@ -226,6 +217,7 @@ impl Effects {
         if !executor.set_memory_aside_for(&chain, context) {
             return;
         }
+        let digest = if kind == StepKind::Idempotent { context.code.digest_for_key(site, &chain.input) } else { 0 };
         let tag = std::mem::take(&mut chain.trail.tag);
         let intent = Self::log_intent(&chain, tag, (kind, digest), executor, context);
         chain.trail.announced = true;
@@ -299,7 +291,7 @@ impl Effects {
             return self.give_up(step, failure, executor, context);
         }
         let ticket = context.new_ticket(executor.shard());
-        let limits = context.application.call_limits(effect);
+        let limits = context.catalog.call_limits(effect);
         let (time_limit, begin_within) =
             (limits.time_limit(*longest_attempt), limits.time_left(chain.arrived, context.now));
         let errand = Errand::of_call(executor.shard(), effect, step, kind);
@@ -316,22 +308,21 @@ impl Effects {
             begin_within,
         };
         self.tickets.insert(ticket, step);
-        context.emit(match context.quarantine.ruling_on(errand, context.now).filter(|it| it.age < QUARANTINED_FOR) {
-            Some(ruling) => {
-                let answer = Err(Failure::defect(format!("its outside {}, so a node had to restart", ruling.offence)));
-                Output::Local { thread: context.thread, input: Input::OutsideAnswered { ticket, answer } }
+        context.emit(match context.code.allow_call(&call, context) {
+            Ok(()) => Output::CallOutside { ticket, call },
+            Err(failure) => {
+                Output::Local { thread: context.thread, input: Input::OutsideAnswered { ticket, answer: Err(failure) } }
             }
-            None => Output::CallOutside { ticket, call },
         });
     }
 
     /// Whatever the outside said, it would be about the lost cluster's call and not about this one.
     fn refuse_other_terms(&mut self, step: StepId, effect: HandlerId, executor: &mut Executor, context: &mut Context) {
-        if let Some(answer) = context.application.answer_to_other_terms(effect) {
+        if let Some(answer) = context.catalog.answer_to_other_terms(effect) {
             self.open.entry(step).and_modify(|call| call.is_answered = true);
             return executor.wait(Tag::default(), true, Then::Record { step, answer }, context);
         }
-        let why = format!("`{}` was called with another input before the restore", context.application.name_of(effect));
+        let why = format!("`{}` was called with another input before the restore", context.catalog.name_of(effect));
         self.give_up(step, Failure::in_doubt(why), executor, context);
     }
 

@@ -6,7 +6,7 @@
 use super::{Call, Effects};
 use crate::{
     Failure, OutsideKind, StepId,
-    application::StepKind,
+    catalog::StepKind,
     context::{Context, Environment},
     message::Handoff,
     shard::{chain::next_hop, executor::Executor},
@@ -33,7 +33,7 @@ impl Call {
 }
 
 fn is_idempotent(chain: &Handoff, env: &Environment) -> bool {
-    env.application.kind_of(next_hop(chain).handler) == Some(StepKind::Idempotent)
+    env.catalog.kind_of(next_hop(chain).handler) == Some(StepKind::Idempotent)
 }
 
 /// For a call that may have been made, and has no clear answer.

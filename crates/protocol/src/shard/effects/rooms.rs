@@ -83,7 +83,7 @@ impl Room {
 
 impl Rooms {
     pub fn is_full(&self, effect: HandlerId, env: &Environment) -> bool {
-        self.0.get(&effect).is_some_and(|room| room.is_full(env)) || env.application.has_long_queue(effect)
+        self.0.get(&effect).is_some_and(|room| room.is_full(env)) || env.code.has_long_queue(effect)
     }
 
     /// Whether what room is left should be kept for steps that wait for no other shard.
@@ -94,7 +94,7 @@ impl Rooms {
     pub fn enter(&mut self, effect: HandlerId, is_dependent: bool, env: &Environment) {
         let room = self.0.entry(effect).or_default();
         if !room.is_done_waiting {
-            room.is_done_waiting = env.application.has_small_results(effect);
+            room.is_done_waiting = env.catalog.has_small_results(effect);
             room.blind_calls = (room.blind_calls.0 + 1, env.now);
         }
         (room.open_calls, room.intents) = (room.open_calls + 1, room.intents + 1);
@@ -149,8 +149,8 @@ impl Rooms {
     /// A step that need wait no longer: there is room for it, or its deadline has passed.
     pub fn next_due(&mut self, env: &Environment) -> Option<Box<Handoff>> {
         self.0.iter_mut().find_map(|(&effect, room)| {
-            let has_room = !room.is_full(env) && !env.application.has_long_queue(effect);
-            room.backlog.pop_if(|chain| has_room || env.application.call_limits(effect).is_late(chain.arrived, env.now))
+            let has_room = !room.is_full(env) && !env.code.has_long_queue(effect);
+            room.backlog.pop_if(|chain| has_room || env.catalog.call_limits(effect).is_late(chain.arrived, env.now))
         })
     }
 }

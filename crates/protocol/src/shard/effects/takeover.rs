@@ -8,8 +8,9 @@ use super::{
     recalling::reason_not_to_repeat,
 };
 use crate::{
-    Failure, HandlerId, NodeId, OutsideKind, ShardId,
-    application::{InputFault, StepKind},
+    Failure, NodeId, OutsideKind, ShardId,
+    catalog::StepKind,
+    code_host::InputFault,
     context::{Context, Environment},
     message::{Handoff, LeaderMessage},
     shard::{
@@ -19,7 +20,6 @@ use crate::{
     },
     speculation::Tag,
     state_machine::Caller,
-    visit::Errand,
 };
 
 impl Effects {
@@ -80,8 +80,10 @@ impl Effects {
         } else if self.inquiries.is_open(step) {
             return;
         }
-        if let Some(why) = loss_in_input(executor.shard(), next_hop(&chain).handler, &intended, context) {
-            return report_refusal(executor.shard(), &chain, why, context);
+        // A build that would drop part of the input must not use up the effect's attempts, nor have its call closed.
+        let effect = (executor.shard(), next_hop(&chain).handler);
+        if let Err(InputFault::Loss(loss)) = context.code.check_input(effect, &intended, context) {
+            return report_refusal(executor.shard(), &chain, loss.why, context);
         }
         chain.input = intended;
         chain.trail.announced = false;
@@ -130,7 +132,7 @@ impl Effects {
 
     fn act_on(&mut self, inquiry: Inquiry, finding: Finding, executor: &mut Executor, context: &mut Context) {
         let Inquiry { mut chain, digest, since, intent, .. } = inquiry;
-        let step = chain.step();
+        let (step, effect) = (chain.step(), (executor.shard(), next_hop(&chain).handler));
         chain.trail.outside = chain.trail.outside.saturating_add((context.now - since) as u32);
         match finding {
             Finding::NeverCalled if chain.is_recalled => {
@@ -150,7 +152,7 @@ impl Effects {
                     Self::log_intent(&chain, Tag::default(), (StepKind::AtMostOnce, digest), executor, context);
                 self.begin(chain, Some(intent), digest, context);
             }
-            Finding::Answered(answer) if fits(executor.shard(), next_hop(&chain).handler, &answer, context) => {
+            Finding::Answered(answer) if context.code.fits_answer(effect, &answer, context) => {
                 self.begin(chain, None, digest, context);
                 self.note_attempt(step, context);
                 self.open.entry(step).and_modify(|call| call.is_answered = true);
@@ -163,18 +165,4 @@ impl Effects {
             }
         }
     }
-}
-
-/// A build that would drop part of another's intent must not use up its attempts, nor have its call closed.
-fn loss_in_input(shard: ShardId, effect: HandlerId, input: &[u8], env: &Environment) -> Option<String> {
-    let read = || env.application.check_input(effect, input);
-    match env.quarantine.attempt(Errand::new(shard, effect, &[input]), env.now, read) {
-        Ok(Err(InputFault::Loss(loss))) => Some(loss.why),
-        _ => None,
-    }
-}
-
-fn fits(shard: ShardId, effect: HandlerId, answer: &[u8], env: &Environment) -> bool {
-    let read = || env.application.fits_answer(effect, answer);
-    env.quarantine.attempt(Errand::new(shard, effect, &[&[], answer]), env.now, read) == Ok(true)
 }

@@ -8,18 +8,17 @@ use super::{
     transaction::{Footprint, Transaction},
 };
 use crate::{
-    Action, Failure, HandlerId, Outcome, ShardId, Slot, State, StepId, Transcript,
-    application::{Access, Refusal, check_size},
+    Action, Failure, HandlerId, Outcome, ShardId, Slot, StepId, Transcript,
+    application::check_size,
+    code_host::{Access, Refusal, StepCall, Withheld},
     context::{Context, Environment},
     message::{ChainResult, Handoff, LeaderMessage, Return},
-    quarantine::Ruling,
     shard::{
         chain::{listener, next_hop, origin, trail_of},
         queue::MOST_WAITING,
     },
     speculation::Tag,
     state_machine::{DedupRecord, Record, Write},
-    visit::Errand,
 };
 
 /// What a handler is run for.
@@ -74,37 +73,42 @@ impl Executor {
         (input, answer): (&[u8], &[u8]),
         context: &mut Context,
     ) -> (Outcome, Footprint) {
-        let errand = Errand::new(self.shard, handler, &[input, answer]);
-        if let Some(ruling) = context.quarantine.refusal_of(errand, context.now) {
-            let outcome = Err(refusal(handler, ruling, context));
-            let footprint = Footprint::of_refusal(&Bytes::copy_from_slice(input), &outcome, context);
-            let wait_for = (!ruling.is_final).then(|| self.fresh_point(context).into());
-            return (outcome, Footprint { wait_for, ..footprint });
-        }
-        let _visit = errand.visit();
+        let call = StepCall { site: (self.shard, handler), step, key, slot, input, answer };
         let (env, fates, store) = context.for_reading();
-        let (application, is_traced) = (&env.application, env.settings.trace);
         let (state_machine, versions) = (&mut self.state_machine, &self.versions);
         let mut transaction =
             Transaction { state_machine, versions, env, fates, store, footprint: Footprint::default(), has_waited };
-        let run = |access: &mut dyn Access| {
-            application.run_step(handler, &mut State { access, step, key, slot }, input, answer)
+        let mut withheld = None;
+        let mut run = |access: &mut dyn Access| {
+            // Withheld code fails as if it had panicked. Until that is final a step waits, and only a query is told.
+            let outcome = env.code.run_step(call, access, env).unwrap_or_else(|Withheld { why, is_final }| {
+                withheld = Some(is_final);
+                Err(if is_final { Failure::defect(why) } else { Failure::retryable(why) })
+            });
+            outcome.map_err(|failure| failure_of(handler, failure, env))
         };
-        let mut outcome = if is_traced {
+        let mut outcome = if env.settings.trace {
             let transcript = Transcript::record((input, answer), &mut transaction, run);
             transaction.footprint.transcript.insert(Box::new(transcript)).outcome.clone()
         } else {
             run(&mut transaction)
         };
         let mut footprint = transaction.footprint;
+        if let Some(is_final) = withheld {
+            let footprint = Footprint::of_refusal(&Bytes::copy_from_slice(input), &outcome, context);
+            return (
+                outcome,
+                Footprint { wait_for: (!is_final).then(|| self.fresh_point(context).into()), ..footprint },
+            );
+        }
         let written: usize = footprint.writes.iter().map(Write::size).sum();
         let returned = outcome.as_ref().map_or(0, |output| output.len());
         let checked = match &footprint.refusal {
-            Some(Refusal { why, .. }) => Err(Failure::defect(format!("`{}` {why}", application.name_of(handler)))),
+            Some(Refusal { why, .. }) => Err(Failure::defect(format!("`{}` {why}", context.catalog.name_of(handler)))),
             None => check_size("what the step writes and returns", written + returned),
         };
         if let Err(failure) = checked {
-            outcome = Err(if context.application.is_effect(handler) { failure.after_call() } else { failure });
+            outcome = Err(failure_of(handler, failure, context));
             footprint.transcript.iter_mut().for_each(|transcript| transcript.outcome = outcome.clone());
         }
         if outcome.as_ref().is_err_and(|failure| !failure.keeps_writes()) {
@@ -152,7 +156,7 @@ impl Executor {
         (chain.trail.previous, chain.trail.action_count) = (self.shard, self.action_count());
         chain.has_waited = false;
         chain.done += u32::from(outcome.is_ok());
-        if context.application.is_effect(hop.handler) {
+        if context.catalog.is_effect(hop.handler) {
             chain.trail.listener = listener(&chain.ahead, chain.trail.run.home, context);
         }
         let resends = chain.resends;
@@ -190,10 +194,7 @@ impl Executor {
     }
 }
 
-/// Code that has cost a node its process fails as if it had panicked. Until that is final a step waits, and only a
-/// query is told.
-fn refusal(handler: HandlerId, ruling: Ruling, env: &Environment) -> Failure {
-    let why = ruling.explain(&env.application.name_of(handler));
-    let failure = if ruling.is_final { Failure::defect(why) } else { Failure::retryable(why) };
-    if env.application.is_effect(handler) { failure.after_call() } else { failure }
+/// An effect is recorded after its call, so a defect there must not say that nothing was done.
+fn failure_of(handler: HandlerId, failure: Failure, env: &Environment) -> Failure {
+    if env.catalog.is_effect(handler) { failure.after_call() } else { failure }
 }

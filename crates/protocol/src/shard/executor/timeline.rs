@@ -99,10 +99,10 @@ impl Timeline {
     ) {
         let Some(entry) = self.entries.back_mut().filter(|_| is_timed(run)) else { return };
         entry.returned = returned;
-        for (chain, hops) in sent.filter(|(_, hops)| !context.application.is_workflow(hops[0].handler)) {
+        for (chain, hops) in sent.filter(|(_, hops)| !context.catalog.is_workflow(hops[0].handler)) {
             entry.sent.extend((chain..).zip(hops).map(|(position, hop)| {
                 let (handler, shard) = (hop.handler, context.owner(hop.shard, hop.slot));
-                let is_effect = context.application.is_effect(handler);
+                let is_effect = context.catalog.is_effect(handler);
                 SentStep { run, position, chain, handler, is_effect, shard, has_succeeded: None }
             }));
         }
@@ -167,7 +167,7 @@ impl Timeline {
     fn latest_starts(&self, env: &Environment) -> impl Iterator<Item = (String, Beat)> {
         self.entries.iter().rev().filter_map(|entry| {
             let (workflow, id) = entry.started.as_ref()?;
-            Some((format!("{}/{id}", env.application.name_of(*workflow)), entry.beat))
+            Some((format!("{}/{id}", env.catalog.name_of(*workflow)), entry.beat))
         })
     }
 
@@ -176,7 +176,7 @@ impl Timeline {
             TimelineOf::Workflow { workflow, id } => self.newest_run(workflow, &id).into_iter().collect(),
             TimelineOf::Runs(runs) => runs,
             TimelineOf::StepsOf(runs) => {
-                let named = self.steps_of(&runs).map(|step| (env.application.name_of(step.handler), step));
+                let named = self.steps_of(&runs).map(|step| (env.catalog.name_of(step.handler), step));
                 return Response::SentSteps(named.collect());
             }
             TimelineOf::Latest { most } => {
@@ -193,9 +193,9 @@ impl Timeline {
             BeatKind::Start => "start".into(),
             BeatKind::Advance => "advance".into(),
             BeatKind::End => "end".into(),
-            BeatKind::Step { handler, .. } => env.application.name_of(handler),
-            BeatKind::Intent { handler, .. } => format!("{} (intent)", env.application.name_of(handler)),
-            BeatKind::Recalled { handler, .. } => format!("{} (recalled)", env.application.name_of(handler)),
+            BeatKind::Step { handler, .. } => env.catalog.name_of(handler),
+            BeatKind::Intent { handler, .. } => format!("{} (intent)", env.catalog.name_of(handler)),
+            BeatKind::Recalled { handler, .. } => format!("{} (recalled)", env.catalog.name_of(handler)),
         };
         Response::Timeline(beats.map(|beat| (name(beat.kind), beat)).collect())
     }

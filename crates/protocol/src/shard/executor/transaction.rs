@@ -6,7 +6,8 @@ use smallvec::SmallVec;
 use super::versions::{Versions, Writers};
 use crate::{
     Outcome, Transcript,
-    application::{Access, Refusal, VALUE_BYTES},
+    application::VALUE_BYTES,
+    code_host::{Access, Refusal},
     context::{Environment, StoreReader},
     row_key::Kind,
     speculation::{Fate, Fates, Tag},

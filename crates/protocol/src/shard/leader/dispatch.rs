@@ -3,7 +3,7 @@
 use super::Leader;
 use crate::{
     HandlerId, Response, ShardRequest, StartInput, Until,
-    application::StepKind,
+    catalog::StepKind,
     context::Context,
     message::{ClientId, Handoff, LeaderMessage},
     shard::{
@@ -57,7 +57,7 @@ impl Leader {
         // The record of a join answers nothing, and may be an orphan's.
         let dedup = executor.head().dedup_records.get(&step).filter(|it| !matches!(it, DedupRecord::Joined { .. }));
         chain.meet_listed_call(dedup);
-        match (dedup.cloned(), context.application.kind_of(handler)) {
+        match (dedup.cloned(), context.catalog.kind_of(handler)) {
             (Some(DedupRecord::Done { handler: remembered, outcome }), _) if remembered == handler => {
                 executor.hand_on(chain, outcome, context);
             }

@@ -20,7 +20,7 @@ impl Split {
             return self.keep_waiting(LeaderMessage::Chain(chain), context);
         };
         chain.ahead.last_mut().into_iter().for_each(|hop| hop.shard = heir);
-        if chain.trail.listener == self.shard && context.application.is_effect(next_hop(&chain).handler) {
+        if chain.trail.listener == self.shard && context.catalog.is_effect(next_hop(&chain).handler) {
             (chain.trail.listener, chain.trail.announced) = (heir, false);
         }
         if chain.resends > 1 {

@@ -7,7 +7,7 @@ use super::{Workflows, large_endings::past_for, progress::Progress};
 use crate::{
     HandlerId, IdDigest, Micros, Response, RunId, ShardId, ShardRequest, StartInput, Unavailable, Until,
     application::KEY_BYTES,
-    context::{Context, Environment},
+    context::Context,
     message::ClientId,
     shard::{
         admission::{Decision, Waiter},
@@ -16,7 +16,6 @@ use crate::{
     speculation::Tag,
     state_machine::{Doubt, EndedRun, Start},
     value::BodyDigest,
-    visit::Errand,
 };
 
 /// Of clients that wait for one run.
@@ -168,17 +167,7 @@ fn is_retry(
     if sent.body.is_some() && sent.body == body {
         return Some(true);
     }
-    sent.value.map_or(Some(false), |value| is_same_input((home, workflow), [&value, input], context))
-}
-
-/// The input's own type reads both, and changed copies of them, so this too can cost a node its process.
-pub(super) fn is_same_input(
-    (home, workflow): (ShardId, HandlerId),
-    [sent, first]: [&[u8]; 2],
-    env: &Environment,
-) -> Option<bool> {
-    let compare = || env.application.is_same_input(workflow, sent, first);
-    env.quarantine.attempt(Errand::new(home, workflow, &[sent, first]), env.now, compare).ok()?
+    sent.value.map_or(Some(false), |value| context.code.is_same_input((home, workflow), [&value, input], context))
 }
 
 #[cfg(test)]

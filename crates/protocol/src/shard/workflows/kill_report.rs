@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::backlog::journal_of;
 use crate::{
-    Application, HandlerId, Occurrence, RunId,
-    application::{StepKind, VALUE_BYTES, list, shorten},
+    Catalog, HandlerId, Occurrence, RunId,
+    application::{VALUE_BYTES, list, shorten},
+    catalog::StepKind,
     shard::recall::Finding,
     state_machine::{Head, Kill, Start, Write},
 };
@@ -78,22 +79,16 @@ impl Steps {
     }
 
     /// `found` has the answers to the recalls. A step of an open chain that has none was abandoned.
-    pub fn report(
-        &self,
-        start: &Start,
-        kill: &Kill,
-        found: &BTreeMap<u32, Finding>,
-        application: &Application,
-    ) -> String {
-        let findings = self.findings(start, kill, found, application);
+    pub fn report(&self, start: &Start, kill: &Kill, found: &BTreeMap<u32, Finding>, catalog: &Catalog) -> String {
+        let findings = self.findings(start, kill, found, catalog);
         let mut lists = Lists::default();
         for (&position, (handler, finding)) in &findings {
-            if self.receipts.contains(&position) && application.is_workflow(*handler) {
+            if self.receipts.contains(&position) && catalog.is_workflow(*handler) {
                 lists
                     .happened
-                    .push(format!("{} (its start or cancellation)", name_step((position, *handler), application)));
+                    .push(format!("{} (its start or cancellation)", name_step((position, *handler), catalog)));
             } else {
-                lists.add((position, *handler), finding.as_ref(), kill, application);
+                lists.add((position, *handler), finding.as_ref(), kill, catalog);
             }
         }
         let Lists { may_still_happen, in_doubt, children, failed, happened, not_done } = lists;
@@ -104,7 +99,7 @@ impl Steps {
             if may_have_called(start, u32::MAX) { AFTER_A_RESTORE.into() } else { String::new() },
             list("In doubt, and may still happen", may_still_happen),
             list("In doubt", in_doubt),
-            undos(kill, |position| findings.get(&position)?.1.as_ref(), application),
+            undos(kill, |position| findings.get(&position)?.1.as_ref(), catalog),
             list("Children left running", children),
             list("Signals that it may not have read", maybe_unread.map(|(name, id)| format!("`{name}` `{id}`"))),
             self.left_by_earlier_runs.clone(),
@@ -120,13 +115,13 @@ impl Steps {
         start: &Start,
         kill: &Kill,
         found: &BTreeMap<u32, Finding>,
-        application: &Application,
+        catalog: &Catalog,
     ) -> BTreeMap<u32, (HandlerId, Option<Finding>)> {
         let open: BTreeSet<u32> = self.open_chains(kill).map(|(first, _)| first).collect();
         let mut findings = BTreeMap::new();
         for (first, handlers) in &self.chains {
             for (position, &handler) in (*first..).zip(handlers) {
-                let kind = application.kind_of(handler);
+                let kind = catalog.kind_of(handler);
                 let may_be_child = matches!(kind, Some(StepKind::Workflow) | None);
                 let finding = match self.returned.get(&position).or(found.get(&position)) {
                     Some(Finding::NotDone) if may_have_called(start, position) && kind != Some(StepKind::Handler) => {
@@ -157,8 +152,8 @@ const AFTER_A_RESTORE: &str =
     " The cluster that this one was restored from may have made more calls for it: see the restore's list.";
 
 impl Lists {
-    fn add(&mut self, step: (u32, HandlerId), finding: Option<&Finding>, kill: &Kill, application: &Application) {
-        let (name, kind) = (name_step(step, application), application.kind_of(step.1));
+    fn add(&mut self, step: (u32, HandlerId), finding: Option<&Finding>, kill: &Kill, catalog: &Catalog) {
+        let (name, kind) = (name_step(step, catalog), catalog.kind_of(step.1));
         let is_child = kind == Some(StepKind::Workflow);
         let id = kill.address_of(step.0).filter(|_| is_child).map_or(String::new(), |it| format!(" `{}`", it.key));
         // A child's own ending has its reason, which may be a list of steps like this one.
@@ -170,7 +165,7 @@ impl Lists {
                 self.may_still_happen.push(with(why));
             }
             Some(Finding::InDoubt(why)) => self.in_doubt.push(with(why)),
-            Some(Finding::ChildRunning) => _ = self.children.insert(format!("`{}`{id}", application.name_of(step.1))),
+            Some(Finding::ChildRunning) => _ = self.children.insert(format!("`{}`{id}", catalog.name_of(step.1))),
             Some(Finding::Failed(why)) => self.failed.push(with(why)),
             Some(Finding::Succeeded) => self.happened.push(format!("{name}{id}")),
             Some(Finding::NotDone) => self.not_done.push(format!("{name}{id}")),
@@ -178,11 +173,11 @@ impl Lists {
     }
 }
 
-fn undos<'a>(kill: &Kill, finding_at: impl Fn(u32) -> Option<&'a Finding>, application: &Application) -> String {
+fn undos<'a>(kill: &Kill, finding_at: impl Fn(u32) -> Option<&'a Finding>, catalog: &Catalog) -> String {
     let Kill::OfRunningCode { undos, .. } = kill else {
         return " It was paused, so its undos and its children's ids are not known.".into();
     };
-    let name = |undo| format!("`{}`", application.name_of(undo));
+    let name = |undo| format!("`{}`", catalog.name_of(undo));
     let (mut not_run, mut maybe_owed, mut failed) = (undos.not_run.clone(), vec![], undos.failed.clone());
     for &(position, undo) in &undos.pending {
         match finding_at(position) {
@@ -201,11 +196,11 @@ fn undos<'a>(kill: &Kill, finding_at: impl Fn(u32) -> Option<&'a Finding>, appli
     [
         list("Undos not run", not_run.into_iter().map(name)),
         list("Undos owed if their steps happened", maybe_owed),
-        list("Undos that failed", failed.into_iter().map(|step| name_step(step, application))),
+        list("Undos that failed", failed.into_iter().map(|step| name_step(step, catalog))),
     ]
     .concat()
 }
 
-fn name_step((position, handler): (u32, HandlerId), application: &Application) -> String {
-    format!("step {position} `{}`", application.name_of(handler))
+fn name_step((position, handler): (u32, HandlerId), catalog: &Catalog) -> String {
+    format!("step {position} `{}`", catalog.name_of(handler))
 }

@@ -53,7 +53,7 @@ impl Killing {
     pub fn waiting_for(&self, env: &Environment) -> impl Iterator<Item = String> {
         self.open.iter().map(|(position, step)| {
             let shards: Vec<_> = step.unanswered.iter().map(|&it| env.layout.shard(it).name.as_str()).collect();
-            format!("step {position} `{}` on {}", env.application.name_of(step.handler), shards.join(", "))
+            format!("step {position} `{}` on {}", env.catalog.name_of(step.handler), shards.join(", "))
         })
     }
 
@@ -135,7 +135,7 @@ impl Workflows {
     ) {
         self.recalling.remove(&id);
         let run = self.run(id);
-        let reason = steps.report(&run.start, &killing.kill, &killing.found, &context.application);
+        let reason = steps.report(&run.start, &killing.kill, &killing.found, &context.catalog);
         run.progress.returned = Some(Err(Failure::killed(reason)));
         if let Kill::OfRunningCode { unread_signals, .. } = &killing.kill {
             run.progress.unread_at_kill = unread_signals.clone();
@@ -265,7 +265,7 @@ impl Workflows {
 
 /// The first shards of the handler's service, or of all if this build lacks it. Each names those split from it.
 fn roots_for(handler: HandlerId, env: &Environment) -> BTreeSet<ShardId> {
-    let service = env.application.service_of(handler).and_then(|name| env.layout.service(name));
+    let service = env.catalog.service_of(handler).and_then(|name| env.layout.service(name));
     let shards = service.map_or_else(|| env.layout.shard_ids().collect(), |service| service.shards.clone());
     shards.into_iter().filter(|&shard| shard != ShardId::COORDINATOR).map(|shard| env.layout.root(shard)).collect()
 }

@@ -53,7 +53,7 @@ impl Workflows {
         let line = |write| match write {
             Write::Journal { position, result } => Some(JournalLine {
                 step: Some((position + result.succeeded).saturating_sub(result.outcome.is_ok().into())),
-                what: env.application.name_of(result.last),
+                what: env.catalog.name_of(result.last),
                 failure: result.outcome.as_ref().err().map(Failure::to_string),
             }),
             Write::Inherit(_) => {
@@ -108,7 +108,7 @@ fn summarise(run: &Run, shortage: Option<String>, env: &Environment) -> RunRepor
             RunState::Killing { waiting_for: lines.map(|line| shorten(line, LINE_BYTES)).collect() }
         }
         (None, None) => {
-            let name = |hop: &Hop| env.application.name_of(hop.handler);
+            let name = |hop: &Hop| env.catalog.name_of(hop.handler);
             let chains =
                 progress.sent.iter().map(|it| it.command.hops.iter().map(name).collect::<Vec<_>>().join(" > "));
             let mut waiting_for: Vec<String> =
@@ -132,7 +132,7 @@ fn report(
     leftovers: Option<Box<Leftovers>>,
     env: &Environment,
 ) -> RunReport {
-    let workflow = env.application.name_of(start.workflow());
+    let workflow = env.catalog.name_of(start.workflow());
     RunReport {
         workflow,
         id: start.id().into(),

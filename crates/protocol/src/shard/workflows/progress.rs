@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 
 use super::{inputs::Inputs, killing::Killing, unsupported::Obstacle};
 use crate::{
-    Application, Failure, Leftovers, Micros, Outcome, ShardId, SignalId,
+    Catalog, Failure, Leftovers, Micros, Outcome, ShardId, SignalId,
     application::{Command, Execution, Occurrence},
     backup::Reckoning,
     context::{Context, Environment},
@@ -76,7 +76,7 @@ pub struct Sent {
 
 impl Sent {
     pub fn is_child(&self, env: &Environment) -> bool {
-        env.application.is_workflow(self.command.hops[0].handler)
+        env.catalog.is_workflow(self.command.hops[0].handler)
     }
 }
 
@@ -85,7 +85,7 @@ impl Progress {
     pub fn try_out(home: ShardId, start: &Start, context: &Context) -> Progress {
         let mut trial = Progress::begin(home, start, &start.input, context).unwrap_or_default();
         // Code that fails here will fail again in earnest, and be reported then.
-        _ = trial.advance(&context.application);
+        _ = trial.advance(&context.catalog);
         trial
     }
 
@@ -102,10 +102,10 @@ impl Progress {
     }
 
     /// Runs the code as far as it goes. An error says why it cannot go on.
-    pub fn advance(&mut self, application: &Application) -> Result<(), String> {
+    pub fn advance(&mut self, catalog: &Catalog) -> Result<(), String> {
         let Some(execution) = &mut self.execution else { return Ok(()) };
         let _visit = execution.errand.visit();
-        let advanced = execution.advance(application);
+        let advanced = execution.advance(catalog);
         self.work = execution.usage().events() + execution.usage().bytes() / BYTES_OF_A_UNIT;
         if let Some(outcome) = advanced.map_err(|panic| panic.to_string())? {
             self.returned = Some(outcome);
@@ -118,7 +118,7 @@ impl Progress {
                 self.inputs.compare(&command)
             };
             let first_input = fit.map_err(|misfit| {
-                let steps: Vec<_> = command.hops.iter().map(|hop| application.name_of(hop.handler)).collect();
+                let steps: Vec<_> = command.hops.iter().map(|hop| catalog.name_of(hop.handler)).collect();
                 format!("its code asks for `{}` at step {position}, but {misfit}", steps.join("`, `"))
             })?;
             if let Some(first) = first_input {
@@ -222,9 +222,9 @@ impl Progress {
     }
 
     /// For its ending.
-    pub fn take_leftovers(&mut self, has_succeeded: bool, application: &Application) -> Leftovers {
+    pub fn take_leftovers(&mut self, has_succeeded: bool, catalog: &Catalog) -> Leftovers {
         match &self.execution {
-            Some(execution) => execution.leftovers(has_succeeded, application),
+            Some(execution) => execution.leftovers(has_succeeded, catalog),
             None => Leftovers { unread_signals: std::mem::take(&mut self.unread_at_kill), notes: String::new() },
         }
     }

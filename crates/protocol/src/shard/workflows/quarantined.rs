@@ -33,7 +33,7 @@ impl Progress {
         if let Some(ruling) = env.quarantine.ruling_on(errand, env.now) {
             return Err(Hindrance::Quarantined(ruling));
         }
-        let execution = env.application.begin(errand, start.id(), input.clone(), &env.layout);
+        let execution = env.code.begin_run(errand, start.id(), input.clone(), &env.layout);
         Ok(Progress { execution: Some(execution.ok_or(Hindrance::Unknown)?), ..Progress::default() })
     }
 }

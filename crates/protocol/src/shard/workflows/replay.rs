@@ -5,7 +5,7 @@
 
 use super::{Workflows, backlog::Line, killing::Killing, progress::Progress};
 use crate::{
-    Application, Leftovers, RunId, codec,
+    Catalog, Leftovers, RunId, codec,
     context::Context,
     shard::executor::Executor,
     state_machine::{Ending, Write},
@@ -45,7 +45,7 @@ impl Workflows {
             } else if let Write::End(ending) = write {
                 let ending = context.store.decoded(executor.shard(), codec::decode(&ending));
                 progress.ending = ending.map(|it| Ending { leftovers: replay.leftovers.take(), ..it });
-            } else if !has_ended && let Err(why) = replay.feed(write, progress, &context.application) {
+            } else if !has_ended && let Err(why) = replay.feed(write, progress, &context.catalog) {
                 self.pause(id, why, context);
             }
             units += 1 + self.run(id).progress.take_fresh_work();
@@ -102,7 +102,7 @@ impl Replay {
     }
 
     /// An error says why the code does not fit.
-    fn feed(&mut self, write: Write, progress: &mut Progress, application: &Application) -> Result<(), String> {
+    fn feed(&mut self, write: Write, progress: &mut Progress, catalog: &Catalog) -> Result<(), String> {
         progress.signals.note(&write);
         match write {
             Write::Asked(step_digest) => {
@@ -127,10 +127,10 @@ impl Replay {
             }
             _ if progress.execution.is_none() => return Ok(()),
             Write::Journal { position, result } if progress.accept(position, &result).is_none() => {
-                let step = application.name_of(result.last);
+                let step = catalog.name_of(result.last);
                 return Err(format!("its journal has `{step}` in the chain at step {position}, but its code does not"));
             }
-            _ => progress.advance(application)?,
+            _ => progress.advance(catalog)?,
         }
         let was_the_last = self.lines_run == 1;
         self.lines_run = self.lines_run.saturating_sub(1);

@@ -98,7 +98,7 @@ impl Retention {
         }
         let horizon = age.checked_sub(self.aging.retention(&context.settings)).filter(|_| age >= self.aging.next_pass);
         let service = context.layout.service_of(executor.shard());
-        if !*self.keeps_endings.get_or_insert_with(|| context.application.runs_workflows(&service.name)) {
+        if !*self.keeps_endings.get_or_insert_with(|| context.catalog.runs_workflows(&service.name)) {
             return;
         }
         executor.age = age;

@@ -111,7 +111,7 @@ impl Workflows {
         run.progress.tag.merge(&trail.tag);
         run.progress.unannounced |= !trail.announced || trail.listener != self.shard;
         // How long a child takes says nothing about the cluster.
-        if !context.application.is_workflow(result.last) {
+        if !context.catalog.is_workflow(result.last) {
             let hops = &sent.command.hops;
             let visited = &hops[..hops.len().min(result.succeeded as usize + 1)];
             run.place.iter_mut().for_each(|place| place.has_turned_back |= result.outcome.is_err());
@@ -142,7 +142,7 @@ impl Workflows {
         let drops_values = progress.execution.as_ref().is_some_and(|execution| execution.usage().drops_values());
         if cause.is_none() {
             progress.tag_chains_from(progress.journaled_digest.steps);
-        } else if let Err(why) = progress.advance(&context.application) {
+        } else if let Err(why) = progress.advance(&context.catalog) {
             self.pause(id, why, context);
         }
 
@@ -167,10 +167,10 @@ impl Workflows {
         writes.iter().for_each(|line| progress.signals.note(line));
         if let Some(outcome) = progress.returned.take_if(|_| ended) {
             let outcome = match &progress.reckoning {
-                Some(reckoning) => reckoning.check(outcome, &start.terms, &context.application),
+                Some(reckoning) => reckoning.check(outcome, &start.terms, &context.catalog),
                 None => outcome,
             };
-            let leftovers = progress.take_leftovers(outcome.is_ok(), &context.application).boxed();
+            let leftovers = progress.take_leftovers(outcome.is_ok(), &context.catalog).boxed();
             writes.extend(leftovers.as_ref().map(|it| Write::Leftovers(codec::encode(it))));
             let ending = Ending { ended_at, outcome, rollbacks: discarded.count_ones(), leftovers };
             writes.push(Write::End(codec::encode(progress.ending.insert(ending))));

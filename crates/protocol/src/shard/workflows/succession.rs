@@ -23,7 +23,7 @@ impl Workflows {
         }
         let Progress { execution, newest, signals, lineage, .. } = std::mem::take(&mut run.progress);
         let execution = execution.expect("its code has asked for a successor");
-        let handover = execution.hand_over(&context.application);
+        let handover = execution.hand_over(&context.catalog);
         // Orders keep their aim, or a run that continues at once would never take one. But a signal that was refused
         // for a full journal must not get into the next.
         let aim = execution.usage().has_room_for_line(LARGEST_SIGNAL_BYTES).then_some(run.execution);

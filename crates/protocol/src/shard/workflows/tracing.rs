@@ -33,7 +33,7 @@ pub fn trace_advance(
     };
     let unsent = progress.sent.iter().map(Box::as_ref).filter(|sent| sent.due == 0);
     let child = |sent: &Sent| {
-        let hop = Some(sent.command.hops[0]).filter(|hop| env.application.is_workflow(hop.handler))?;
+        let hop = Some(sent.command.hops[0]).filter(|hop| env.catalog.is_workflow(hop.handler))?;
         Some((sent.position, hop, codec::decode(&sent.command.input).ok()?))
     };
     let children = unsent.clone().filter_map(child).collect();

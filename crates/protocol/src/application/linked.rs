@@ -1,0 +1,176 @@
+//! The [`CodeHost`] for code that is linked into the node.
+//!
+//! Such code shares the node's process. So every call goes through the [`door`](crate::door), which catches its panics,
+//! and is shown to the watchdog as a visit. Code that the watchdog has quarantined is withheld.
+
+use std::{
+    future::poll_fn,
+    pin::{Pin, pin},
+    sync::Arc,
+    task,
+};
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+
+use super::{CallQueue, Execution, Failure, Flow, State, flow::WorkflowFuture};
+use crate::{
+    HandlerId, Layout, Micros, Outcome, OutsideCall, SECOND,
+    code_host::{Access, CodeHost, InputFault, Refusal, Site, StepCall, Withheld},
+    context::Environment,
+    door::Guarded,
+    value::{self, Reader},
+    visit::Errand,
+};
+
+/// An attempt that has cost a node its process counts as one that panics, until the code may have been mended.
+const CALL_QUARANTINED_FOR: Micros = 600 * SECOND;
+
+/// Takes the step's input and, for an effect, the outside's answer.
+pub(super) type RunStep = Box<dyn Fn(&mut State, &[u8], &[u8]) -> Outcome + Send + Sync>;
+pub(super) type CallOutside = Box<dyn Fn(OutsideCall) -> OutsideFuture + Send + Sync>;
+pub(super) type BeginWorkflow = Box<dyn Fn(Flow, Bytes) -> WorkflowFuture + Send + Sync>;
+type OutsideFuture = Pin<Box<dyn Future<Output = Result<Option<Bytes>, Failure>> + Send>>;
+
+/// A step's code, with its types erased.
+pub(super) enum Code {
+    Handler(RunStep),
+    Effect(EffectCode),
+    Workflow(BeginWorkflow),
+}
+
+pub(super) struct EffectCode {
+    pub record: RunStep,
+    pub call: CallOutside,
+    pub read_input: fn(&[u8]) -> Result<(), value::Error>,
+    pub fits_answer: fn(&[u8]) -> bool,
+}
+
+#[derive(Clone)]
+struct Entry {
+    code: Arc<Guarded<Code>>,
+    input: Reader,
+    queue: CallQueue,
+}
+
+/// The code of an [`Application`](super::Application), by the ids of its steps.
+#[derive(Clone, Default)]
+pub struct LinkedCode {
+    entries: FxHashMap<HandlerId, Entry>,
+}
+
+impl LinkedCode {
+    pub(super) fn insert(&mut self, id: HandlerId, code: Code, input: Reader, queue: CallQueue) {
+        self.entries.insert(id, Entry { code: Arc::new(Guarded::new(code)), input, queue });
+    }
+
+    /// Makes the outside call that a node asked for. Without an answer its outcome is unclear, even if the code failed:
+    /// this call may have left by then, or an earlier one.
+    pub fn call_outside(
+        &self,
+        call: OutsideCall,
+    ) -> impl Future<Output = Result<Option<Bytes>, Failure>> + Send + use<> {
+        let (errand, queue, _visit) = (call.errand, self.call_queue(call.effect), call.errand.visit());
+        let calling = self.enter_effect(call.effect, |effect| Guarded::new((effect.call)(call)));
+        async move {
+            let mut calling = pin!(calling?);
+            let visit = |context: &mut task::Context| {
+                let (_visit, _entered) = (errand.visit(), queue.enter());
+                calling.as_mut().poll(context)
+            };
+            poll_fn(visit).await?
+        }
+    }
+
+    /// Counts the effect's calls that wait with nothing sent.
+    pub fn call_queue(&self, effect: HandlerId) -> CallQueue {
+        self.entries.get(&effect).map(|entry| entry.queue.clone()).unwrap_or_default()
+    }
+
+    /// Whether two inputs of a step are equal values, or the same JSON. `None` if this build cannot tell.
+    pub fn are_equal(&self, id: HandlerId, left: &[u8], right: &[u8]) -> Option<bool> {
+        match self.entries.get(&id) {
+            Some(entry) => entry.input.equal(left, right),
+            None => value::is_same_json(left, right).then_some(true),
+        }
+    }
+
+    /// Gives `None` if this build lacks the step, or if `entry` does because the step is of another kind.
+    fn enter<T>(&self, id: HandlerId, entry: impl FnOnce(&Code) -> Option<T>) -> Option<Result<T, Failure>> {
+        self.entries.get(&id)?.code.with(entry).transpose()
+    }
+
+    fn enter_effect<T>(&self, id: HandlerId, entry: impl FnOnce(&EffectCode) -> T) -> Result<T, Failure> {
+        let entered = self.enter(id, |code| if let Code::Effect(effect) = code { Some(entry(effect)) } else { None });
+        entered.unwrap_or_else(|| Err(Failure::defect(format!("this build has no effect {:08x}", id.0))))
+    }
+}
+
+/// Runs code where the watchdog can see it, unless it is quarantined for what it is `given`.
+fn watched<T>((shard, id): Site, given: &[&[u8]], env: &Environment, code: impl FnOnce() -> T) -> Result<T, Withheld> {
+    let errand = Errand::new(shard, id, given);
+    if let Some(ruling) = env.quarantine.refusal_of(errand, env.now) {
+        return Err(Withheld { why: ruling.explain(&env.catalog.name_of(id)), is_final: ruling.is_final });
+    }
+    let _visit = errand.visit();
+    Ok(code())
+}
+
+impl CodeHost for LinkedCode {
+    fn run_step(&self, call: StepCall, rows: &mut dyn Access, env: &Environment) -> Result<Outcome, Withheld> {
+        let StepCall { site: site @ (_, id), step, key, slot, input, answer } = call;
+        watched(site, &[input, answer], env, || {
+            let outcome = self.enter(id, |code| match code {
+                Code::Handler(run) | Code::Effect(EffectCode { record: run, .. }) => {
+                    Some(run(&mut State { access: rows, step, key, slot }, input, answer))
+                }
+                Code::Workflow(_) => None,
+            });
+            outcome.ok_or_else(|| Failure::defect(format!("this build has no {}", env.catalog.name_of(id))))??
+        })
+    }
+
+    fn begin_run(&self, errand: Errand, id: &str, input: Bytes, layout: &Arc<Layout>) -> Option<Execution> {
+        let execution = self.enter(errand.code, |code| match code {
+            Code::Workflow(begin) => Some(Execution::new(errand, id, layout.clone(), |flow| begin(flow, input))),
+            _ => None,
+        });
+        execution?.ok()
+    }
+
+    fn is_same_input(&self, workflow: Site, [left, right]: [&[u8]; 2], env: &Environment) -> Option<bool> {
+        watched(workflow, &[left, right], env, || self.are_equal(workflow.1, left, right)).ok()?
+    }
+
+    fn check_input(&self, effect: Site, input: &[u8], env: &Environment) -> Result<(), InputFault> {
+        let read = watched(effect, &[input], env, || self.enter_effect(effect.1, |code| (code.read_input)(input)));
+        read.map_err(InputFault::Withheld)?.map_err(InputFault::Defect)?.map_err(|error| {
+            if error.is_loss() {
+                InputFault::Loss(Refusal::of_loss("its input", &error))
+            } else {
+                InputFault::Defect(Failure::defect(error.to_string()))
+            }
+        })
+    }
+
+    fn digest_for_key(&self, (shard, effect): Site, input: &[u8]) -> u64 {
+        let _visit = Errand::new(shard, effect, &[input]).visit();
+        self.entries.get(&effect).map_or(0, |entry| entry.input.digest(input))
+    }
+
+    fn fits_answer(&self, effect: Site, answer: &[u8], env: &Environment) -> bool {
+        let read = || self.enter_effect(effect.1, |code| (code.fits_answer)(answer));
+        matches!(watched(effect, &[&[], answer], env, read), Ok(Ok(true)))
+    }
+
+    fn allow_call(&self, call: &OutsideCall, env: &Environment) -> Result<(), Failure> {
+        match env.quarantine.ruling_on(call.errand, env.now).filter(|ruling| ruling.age < CALL_QUARANTINED_FOR) {
+            Some(ruling) => Err(Failure::defect(format!("its outside {}, so a node had to restart", ruling.offence))),
+            None => Ok(()),
+        }
+    }
+
+    fn has_long_queue(&self, effect: HandlerId) -> bool {
+        self.entries.get(&effect).is_some_and(|entry| entry.queue.is_long())
+    }
+}

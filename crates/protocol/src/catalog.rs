@@ -1,0 +1,220 @@
+//! What an application declares, as plain data: the names, kinds and limits of its steps.
+//!
+//! The engine asks the catalog for facts, and a [`CodeHost`](crate::code_host::CodeHost) to run code. So a node can route
+//! and supervise a step without having its code.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::{HandlerId, Micros, SECOND};
+
+/// Only so that a call whose connection has silently died is not waited for without end.
+const FIRST_TIME_LIMIT: Micros = 60 * SECOND;
+
+/// The handlers, effects and workflows of one build. It is encoded as a list of them, in the order of their names.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(into = "Vec<Declaration>", try_from = "Vec<Declaration>")]
+pub struct Catalog {
+    declarations: FxHashMap<HandlerId, Declaration>,
+}
+
+/// One handler, effect or workflow.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Declaration {
+    pub service: String,
+    pub name: String,
+    pub kind: StepKind,
+    /// The rest is for effects.
+    pub call_limits: CallLimits,
+    pub has_small_results: bool,
+    /// The encoded answer to record if a restore's list shows a call with another input.
+    pub answer_to_other_terms: Option<Bytes>,
+}
+
+/// How a build carries out a step. Intents store it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StepKind {
+    Handler,
+    AtMostOnce,
+    Idempotent,
+    Workflow,
+}
+
+/// Logs know a step only by a hash of its service and name, so no two may share one.
+#[derive(Debug, thiserror::Error)]
+#[error("`{new}` has the same id as `{known}`; rename one")]
+pub(crate) struct Collision {
+    new: String,
+    known: String,
+}
+
+impl Declaration {
+    pub fn new(service: &str, name: &str, kind: StepKind) -> Declaration {
+        let (call_limits, has_small_results, answer_to_other_terms) = Default::default();
+        Declaration {
+            service: service.into(),
+            name: name.into(),
+            kind,
+            call_limits,
+            has_small_results,
+            answer_to_other_terms,
+        }
+    }
+
+    fn full_name(&self) -> String {
+        format!("{}/{}", self.service, self.name)
+    }
+}
+
+impl Catalog {
+    pub(crate) fn declare(&mut self, new: Declaration) -> Result<HandlerId, Collision> {
+        let id = HandlerId::of(&new.service, &new.name);
+        if let Some(known) = self.declarations.get(&id) {
+            return Err(Collision { new: new.full_name(), known: known.full_name() });
+        }
+        self.declarations.insert(id, new);
+        Ok(id)
+    }
+
+    /// Such as `seat-hold/hold`.
+    pub fn name_of(&self, id: HandlerId) -> String {
+        self.declarations.get(&id).map_or_else(|| format!("unknown handler {:08x}", id.0), Declaration::full_name)
+    }
+
+    /// Whether any workflow has its home in this service.
+    pub fn runs_workflows(&self, service: &str) -> bool {
+        self.declarations.values().any(|found| found.service == service && found.kind == StepKind::Workflow)
+    }
+
+    /// In no order.
+    pub fn effects(&self) -> Vec<HandlerId> {
+        self.declarations.keys().copied().filter(|&id| self.is_effect(id)).collect()
+    }
+
+    pub(crate) fn names_in(&self, service: &str, is_wanted: fn(&Self, HandlerId) -> bool) -> Vec<String> {
+        let own = self.declarations.iter().filter(|&(&id, found)| found.service == service && is_wanted(self, id));
+        own.map(|(_, found)| found.full_name()).collect()
+    }
+
+    /// `None` if this build lacks the step.
+    pub(crate) fn service_of(&self, id: HandlerId) -> Option<&str> {
+        self.declarations.get(&id).map(|found| found.service.as_str())
+    }
+
+    /// `None` if this build lacks the step.
+    pub(crate) fn kind_of(&self, id: HandlerId) -> Option<StepKind> {
+        self.declarations.get(&id).map(|found| found.kind)
+    }
+
+    pub(crate) fn is_effect(&self, id: HandlerId) -> bool {
+        matches!(self.kind_of(id), Some(StepKind::AtMostOnce | StepKind::Idempotent))
+    }
+
+    pub(crate) fn is_workflow(&self, id: HandlerId) -> bool {
+        self.kind_of(id) == Some(StepKind::Workflow)
+    }
+
+    pub(crate) fn has_small_results(&self, effect: HandlerId) -> bool {
+        self.declarations.get(&effect).is_some_and(|found| found.has_small_results)
+    }
+
+    pub(crate) fn call_limits(&self, effect: HandlerId) -> CallLimits {
+        self.declarations.get(&effect).map(|found| found.call_limits).unwrap_or_default()
+    }
+
+    pub(crate) fn answer_to_other_terms(&self, effect: HandlerId) -> Option<Bytes> {
+        self.declarations.get(&effect)?.answer_to_other_terms.clone()
+    }
+}
+
+impl From<Catalog> for Vec<Declaration> {
+    fn from(catalog: Catalog) -> Vec<Declaration> {
+        let mut declarations: Vec<Declaration> = catalog.declarations.into_values().collect();
+        declarations.sort_by_cached_key(Declaration::full_name);
+        declarations
+    }
+}
+
+impl TryFrom<Vec<Declaration>> for Catalog {
+    type Error = Collision;
+
+    fn try_from(declarations: Vec<Declaration>) -> Result<Catalog, Collision> {
+        let mut catalog = Catalog::default();
+        declarations.into_iter().try_for_each(|declaration| catalog.declare(declaration).map(drop))?;
+        Ok(catalog)
+    }
+}
+
+/// When an effect gives up on its outside. By default it never does.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct CallLimits {
+    pub attempts: Option<u32>,
+    pub deadline: Option<Duration>,
+    pub time_limit: Option<Duration>,
+    /// The effect must not be called under a new key for what may have been done under another.
+    pub needs_first_key: bool,
+}
+
+impl CallLimits {
+    /// For the next attempt, given the longest that an earlier one took.
+    pub fn time_limit(self, longest_attempt: Micros) -> Duration {
+        self.time_limit.unwrap_or(Duration::from_micros(FIRST_TIME_LIMIT.max(2 * longest_attempt)))
+    }
+
+    pub fn time_left(self, since: Micros, now: Micros) -> Option<Duration> {
+        self.deadline.map(|deadline| deadline.saturating_sub(Duration::from_micros(now - since)))
+    }
+
+    pub fn is_late(self, since: Micros, now: Micros) -> bool {
+        self.deadline.is_some_and(|deadline| Duration::from_micros(now - since) > deadline)
+    }
+
+    pub fn allows_more_than(self, attempts: u32) -> bool {
+        self.attempts.is_none_or(|most| attempts < most)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Application, Effect, Handler, Idempotent, Unclear, Workflow, codec};
+
+    static ORDER: Workflow<(), ()> = Workflow::new("shop", "order");
+    static HOLD: Handler<(), ()> = Handler::new("stock", "hold", |_, ()| Ok(()));
+    static MAIL: Effect<(), (), ()> = Effect::new("post", "mail", |_, (), ()| Ok(()));
+
+    struct Mailer;
+
+    impl Idempotent<(), ()> for Mailer {
+        async fn call(&self, _: String, (): ()) -> Result<(), Unclear> {
+            Ok(())
+        }
+
+        fn attempts(&self) -> Option<u32> {
+            Some(3)
+        }
+    }
+
+    #[test]
+    fn a_catalog_that_was_sent_as_bytes_knows_what_its_application_declared() {
+        let application = Application::new().workflow(&ORDER, |_, ()| async { Ok(()) }).handler(&HOLD);
+        let bytes = codec::encode(&**application.idempotent_effect(&MAIL, Mailer).catalog());
+        let catalog: Catalog = codec::decode(&bytes).unwrap();
+        assert_eq!(catalog.name_of(HOLD.id()), "stock/hold");
+        assert_eq!([catalog.runs_workflows("shop"), catalog.runs_workflows("stock")], [true, false]);
+        assert_eq!((catalog.effects(), catalog.kind_of(MAIL.id())), (vec![MAIL.id()], Some(StepKind::Idempotent)));
+        assert_eq!([2, 3].map(|made| catalog.call_limits(MAIL.id()).allows_more_than(made)), [true, false]);
+
+        let reordered = Application::new().idempotent_effect(&MAIL, Mailer).handler(&HOLD);
+        assert_eq!(codec::encode(&**reordered.workflow(&ORDER, |_, ()| async { Ok(()) }).catalog()), bytes);
+    }
+
+    #[test]
+    fn a_catalog_with_two_steps_of_one_id_is_refused() {
+        let twice = [StepKind::Handler, StepKind::Workflow].map(|kind| Declaration::new("shop", "order", kind));
+        assert!(codec::decode::<Catalog>(&codec::encode(&twice[..])).is_err());
+    }
+}

@@ -48,5 +48,14 @@ Wrong guesses on the way:
 
 ## What the tests catch
 
-`features/restore_lists.rs` stages each case. `features/restore_sweep.rs` generates payers that loop, pay side by side, or use children or successors, with either kind of effect and every style of list.
+`features/restore_lists.rs` stages each case. `features/restore_sweep.rs` generates payers that loop, pay side by side, or use children, successors or `continue_as`, with either kind of effect and every style of list.
 It loses their cluster at a random moment, lets them take other courses amid crashes, and judges them by the bank's ledger.
+It runs 200 seeds in the slow tier. Broken one at a time:
+
+| break | caught by |
+|---|---|
+| a step with other terms uses a line up | a staged case |
+| a step from before the list uses a line up | the sweep |
+| a key goes to any step | the sweep |
+| the listed key is ignored; endings are not checked; `Met` is not replayed; identities are ignored | both |
+| a new leader asks for testimony about a listed call | nothing, and rightly: whatever it hears, the call only goes to `resolve` |

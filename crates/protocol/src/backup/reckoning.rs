@@ -7,7 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Terms, terms::Meeting};
+use super::{
+    Terms,
+    terms::{AsListed, Meeting},
+};
 use crate::{
     Catalog, Failure, HandlerId, Outcome,
     application::list,
@@ -27,6 +30,8 @@ pub struct Met {
 #[derive(Default)]
 pub(crate) struct Reckoning {
     doubt: Doubt,
+    /// Its predecessors may have made any calls before the backup.
+    has_unknown_past: bool,
     met: Vec<Met>,
     /// The last of those, until it has been journaled.
     news: Option<Box<Met>>,
@@ -38,15 +43,16 @@ pub(crate) struct Reckoning {
 
 impl Reckoning {
     /// `None` for a run with nothing listed.
-    pub fn of(start: &Start) -> Option<Box<Reckoning>> {
-        let new = || Box::new(Reckoning { doubt: start.doubt, ..Reckoning::default() });
+    pub fn of(start: &Start, is_successor: bool) -> Option<Box<Reckoning>> {
+        let has_unknown_past = is_successor && start.doubt.is_some();
+        let new = || Box::new(Reckoning { doubt: start.doubt, has_unknown_past, ..Reckoning::default() });
         (!start.terms.is_empty()).then(new)
     }
 
     /// For the chain at this position.
     pub fn terms_for(&self, position: u32, listed: &Terms) -> Terms {
         let mut terms = self.marked_before(position, listed);
-        terms.withhold_keys(|effect| self.first_asked.get(&effect) == Some(&position));
+        terms.withhold_keys(|effect| !self.has_unknown_past && self.first_asked.get(&effect) == Some(&position));
         terms
     }
 
@@ -89,8 +95,7 @@ impl Reckoning {
 
     /// The listed calls that the run has not asked about. A list may reach back to calls from before the backup, whose
     /// inputs no journal has, so each step from then accounts for any one line.
-    fn unasked(&self, listed: &Terms, catalog: &Catalog) -> Vec<String> {
-        let terms = self.marked_before(u32::MAX, listed);
+    fn unasked<'a>(&self, terms: &'a Terms) -> BTreeMap<HandlerId, BTreeSet<AsListed<'a>>> {
         let mut unasked: BTreeMap<HandlerId, BTreeSet<_>> = BTreeMap::new();
         for (_, effect, call) in terms.calls().filter(|(.., call)| call.is_owed) {
             unasked.entry(effect).or_default().insert(call.as_listed());
@@ -98,17 +103,38 @@ impl Reckoning {
         for (_, effect, call) in terms.calls().filter(|(.., call)| call.met.is_some()) {
             unasked.entry(effect).or_default().remove(&call.as_listed());
         }
-        unasked.retain(|effect, calls| calls.len() > self.reached.get(effect).copied().unwrap_or(0));
-        let name = |effect, input| format!("`{}` with {input}", catalog.name_of(effect));
-        unasked.iter().flat_map(|(&effect, calls)| calls.iter().map(move |call| name(effect, call.0))).collect()
+        let made_before = |effect: &HandlerId| self.reached.get(effect).copied().unwrap_or(0);
+        unasked.retain(|effect, calls| !self.has_unknown_past && calls.len() > made_before(effect));
+        unasked
+    }
+
+    /// No child says which calls it has met.
+    fn may_have_delegated(&self, catalog: &Catalog) -> bool {
+        self.reached.keys().any(|&step| catalog.is_workflow(step))
+    }
+
+    /// Leaves in a successor's start the listed calls that are still to come.
+    pub fn hand_over(&self, start: &mut Start, catalog: &Catalog) {
+        let marked = self.marked_before(u32::MAX, &start.terms);
+        let unasked = if self.may_have_delegated(catalog) { BTreeMap::new() } else { self.unasked(&marked) };
+        start.terms = marked.clone();
+        start.terms.carry_over(|effect, call| unasked.get(&effect).is_some_and(|it| it.contains(&call.as_listed())));
+        start.terms.withhold_keys(|effect| !self.has_unknown_past && !self.first_asked.contains_key(&effect));
+        start.is_listed &= !start.terms.is_empty();
     }
 
     /// A run that leaves a listed call unaccounted for ends in doubt, even if its code has succeeded: the outside has
     /// done something for it that its outcome does not show.
     pub fn check(&self, outcome: Outcome, listed: &Terms, catalog: &Catalog) -> Outcome {
-        // No child says which calls it has met.
-        let may_have_delegated = outcome.is_ok() && self.reached.keys().any(|&step| catalog.is_workflow(step));
-        let unasked = if may_have_delegated { vec![] } else { self.unasked(listed, catalog) };
+        if outcome.is_ok() && self.may_have_delegated(catalog) {
+            return outcome;
+        }
+        let marked = self.marked_before(u32::MAX, listed);
+        let name = |(effect, calls): (_, BTreeSet<AsListed>)| {
+            let named = calls.into_iter().map(|(input, ..)| format!("`{}` with {input}", catalog.name_of(effect)));
+            named.collect::<Vec<_>>()
+        };
+        let unasked = self.unasked(&marked).into_iter().flat_map(name);
         let lists = list("Called before the restore, and not asked about since", unasked);
         if lists.is_empty() {
             return outcome;

@@ -63,6 +63,9 @@ pub(super) struct Call {
     pub met: Option<Meeting>,
 }
 
+/// A call's input, identity and key.
+pub(super) type AsListed<'a> = (&'a str, Option<&'a str>, Option<&'a str>);
+
 /// A step has come upon a line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Meeting {
@@ -107,7 +110,7 @@ impl Call {
     }
 
     /// What the operator wrote, without what has become of it.
-    pub fn as_listed(&self) -> (&str, Option<&str>, Option<&str>) {
+    pub fn as_listed(&self) -> AsListed<'_> {
         (&self.input, self.identity.as_deref(), self.key.as_deref())
     }
 }
@@ -226,6 +229,15 @@ impl Terms {
             }
         }
         self.bound();
+    }
+
+    /// Makes them those of a run that goes on from this one, with its steps numbered anew.
+    pub(super) fn carry_over(&mut self, is_owed: impl Fn(HandlerId, &Call) -> bool) {
+        self.0.retain_mut(|(effect, line)| {
+            let Line::Call(call) = line else { return true };
+            call.is_owed = is_owed(*effect, call);
+            !call.met.take().is_some_and(|met| met.uses_it_up)
+        });
     }
 
     /// The first line that a step may be, and whether its input agrees with all of those. One is not enough, since the

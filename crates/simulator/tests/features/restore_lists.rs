@@ -28,6 +28,8 @@ static ORDER: Workflow<bool, ()> = Workflow::new("home", "order");
 static SUBSCRIPTION: Workflow<(u32, bool), ()> = Workflow::new("home", "subscription");
 /// A subscription with a run for each month.
 static MONTH: Workflow<u32, ()> = Workflow::new("home", "month");
+/// The same, with one id.
+static RENEWAL: Workflow<u32, ()> = Workflow::new("home", "renewal");
 static BOOKING: Workflow<u32, String> = Workflow::new("home", "booking");
 static GO: Signal<()> = Signal::new("go");
 static SEAT: Handler<Payment, Payment> =
@@ -70,6 +72,12 @@ async fn month(flow: Flow, month: u32) -> Result<(), Failure> {
     flow.sleep(Duration::from_secs(20)).await?;
     _ = flow.call(&CHARGE, "ada", &payment(month)).await;
     if month < 6 { flow.spawn(&MONTH, &format!("ada-{}", month + 1), &(month + 1)).await } else { Ok(()) }
+}
+
+async fn renewal(flow: Flow, month: u32) -> Result<(), Failure> {
+    flow.sleep(Duration::from_secs(20)).await?;
+    _ = flow.call(&CHARGE, "ada", &payment(month)).await;
+    if month < 6 { flow.continue_as(&RENEWAL, &(month + 1)).await } else { Ok(()) }
 }
 
 /// It takes a refusal for an answer, and tries a closed charge again.
@@ -122,7 +130,7 @@ impl Bank {
 
     fn shop(&self) -> Application {
         let shop = Application::new().workflow(&ORDER, order).workflow(&SUBSCRIPTION, subscription);
-        let shop = shop.workflow(&MONTH, month).workflow(&BOOKING, booking).handler(&SEAT);
+        let shop = shop.workflow(&MONTH, month).workflow(&RENEWAL, renewal).workflow(&BOOKING, booking).handler(&SEAT);
         shop.effect(&CHARGE, self.clone()).idempotent_effect(&TRANSFER, self.clone())
     }
 
@@ -215,6 +223,21 @@ fn control_a_subscription_without_a_restore_is_charged_every_month() {
 #[test]
 fn successors_are_charged_once_a_month_though_the_lost_cluster_was_several_ahead() {
     assert_eq!(months_of_successors(Some(3)), [1, 2, 3, 4, 5, 6]);
+}
+
+#[test]
+fn a_run_that_continues_hands_on_only_the_listed_calls_that_are_still_to_come() {
+    let ((bank, mut old), ada) = (Bank::open(), Role(RENEWAL, "ada"));
+    ada.start(&mut old, &1);
+    old.run_for(30 * SECOND);
+    let backup = old.back_up(|_| ()).unwrap();
+    old.run_for(40 * SECOND);
+    let list = |it: &mut Restoration| {
+        (2..=3).for_each(|_| it.doubt_call(("home/renewal", "ada"), "bank/charge", AMOUNT).unwrap())
+    };
+    let mut new = bank.restore(&old, &backup, list);
+    new.run_for(200 * SECOND);
+    assert_eq!((bank.months(), ada.result(&mut new)), (vec![1, 2, 3, 4, 5, 6], Ok(())));
 }
 
 /// The first month is in the backup, and the lost cluster paid the next two. The power fails after each month since.

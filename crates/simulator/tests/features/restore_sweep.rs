@@ -23,6 +23,7 @@ enum Shape {
     AllAtOnce,
     Children,
     Successors,
+    Continues,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,6 +36,8 @@ struct Plan {
     /// Some months then cost more, and not the same ones after a restore.
     has_surges: bool,
     is_transfer: bool,
+    /// By the runs that this one continues.
+    reported: Report,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -64,7 +67,7 @@ async fn pay(flow: &Flow, plan: &Plan, month: u32) -> (u32, Option<u32>) {
 }
 
 async fn payer(flow: Flow, plan: Plan) -> Result<Report, Failure> {
-    let (mut report, months) = (vec![], plan.months.clone());
+    let (mut report, months) = (plan.reported.clone(), plan.months.clone());
     for month in months.clone() {
         flow.sleep(Duration::from_millis(plan.pause_ms)).await?;
         match plan.shape {
@@ -73,6 +76,11 @@ async fn payer(flow: Flow, plan: Plan) -> Result<Report, Failure> {
             Shape::Children => {
                 let child = Plan { shape: Shape::Loop, months: month..month + 1, pause_ms: 0, ..plan.clone() };
                 report.extend(flow.child(&PAYER, &format!("{}/{month}", plan.payer), &child).await?);
+            }
+            Shape::Continues => {
+                report.push(pay(&flow, &plan, month).await);
+                let rest = Plan { months: month + 1..months.end, reported: report, ..plan };
+                return flow.continue_as(&PAYER, &rest).await;
             }
             Shape::Successors => {
                 let (paid, rest) =
@@ -144,12 +152,13 @@ struct Style {
 fn draw(dice: &mut Dice, number: usize) -> (Plan, Style) {
     let plan = Plan {
         payer: format!("payer-{number}"),
-        shape: dice.pick(&[Shape::Loop, Shape::Loop, Shape::AllAtOnce, Shape::Children, Shape::Successors]),
+        shape: dice.pick(&[Shape::Loop, Shape::Continues, Shape::AllAtOnce, Shape::Children, Shape::Successors]),
         months: 0..dice.pick(&[1, 3, 12]),
         pause_ms: dice.pick(&[0, 20, 150]),
         price: 100,
         has_surges: dice.chance(0.3),
         is_transfer: dice.chance(0.5),
+        reported: vec![],
     };
     // A restore refuses lines that differ and have no identities.
     let has_identities = plan.has_surges || dice.chance(0.5);

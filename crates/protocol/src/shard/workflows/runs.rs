@@ -71,7 +71,7 @@ impl Workflows {
         let input = inheritance.map_or(&start.input, |it| &it.handover.input);
         let (begun, input_bytes) = (Progress::begin(home, start, input, context), input.len());
         let hindrance = begun.as_ref().err().copied();
-        let (inputs, reckoning) = (Inputs::new(input.clone()), Reckoning::of(start));
+        let (inputs, reckoning) = (Inputs::new(input.clone()), Reckoning::of(start, inheritance.is_some()));
         *progress = Progress { inputs, reckoning, ..begun.unwrap_or_default() };
         inheritance.into_iter().for_each(|it| progress.inherit(it));
         self.slice.spend(input_bytes / BYTES_OF_A_UNIT, context);

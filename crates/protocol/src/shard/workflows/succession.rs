@@ -21,7 +21,7 @@ impl Workflows {
         if !run.progress.tag.points().iter().all(|point| point.shares_incarnation_with(&own)) {
             return;
         }
-        let Progress { execution, newest, signals, lineage, .. } = std::mem::take(&mut run.progress);
+        let Progress { execution, newest, signals, lineage, reckoning, .. } = std::mem::take(&mut run.progress);
         let execution = execution.expect("its code has asked for a successor");
         let handover = execution.hand_over(&context.catalog);
         // Orders keep their aim, or a run that continues at once would never take one. But a signal that was refused
@@ -29,7 +29,8 @@ impl Workflows {
         let aim = execution.usage().has_room_for_line(LARGEST_SIGNAL_BYTES).then_some(run.execution);
         let (clients, parents) = (std::mem::take(&mut run.clients), std::mem::take(&mut run.parents));
         let doubt = Doubt::of_new_run(&run.start.terms, run.start.doubt.of_chain(u32::MAX, false));
-        let start = Start { doubt, ..run.start.clone() };
+        let mut start = Start { doubt, ..run.start.clone() };
+        reckoning.into_iter().for_each(|it| it.hand_over(&mut start, &context.catalog));
         // It stays among the live runs until the successor's start has settled, since a new leader might replay it.
         (run.is_succeeded, run.progress) = (true, Progress { signals, lineage, ..Progress::default() });
         run.place.take().into_iter().for_each(|place| self.admission.leave(place, context.now));

@@ -2,24 +2,7 @@
 
 use tidewater_models::rejoin::{COMMITS_LAST, Flaw, ONE_LEADER, Rejoin, Step, Witness};
 
-const SMALL: Rejoin = Rejoin {
-    terms: 2,
-    candidacies: None,
-    writes: 1,
-    bad_disks: 1,
-    good_restarts: false,
-    unseen_boots: false,
-    replaces: false,
-    replaces_again: false,
-    begins_confirmed: false,
-    is_joint: false,
-    moves_back: false,
-    machine_goes_bad: false,
-    witness: None,
-    leaders_flush_late: false,
-    overrides: false,
-    flaw: None,
-};
+const SMALL: Rejoin = Rejoin::SMALL;
 const RESTARTS: Rejoin = Rejoin { good_restarts: true, leaders_flush_late: true, ..SMALL };
 const TWO_BAD_DISKS: Rejoin = Rejoin { terms: 3, writes: 0, bad_disks: 2, ..SMALL };
 const REPLACEMENT: Rejoin = Rejoin { replaces: true, writes: 0, candidacies: Some(2), ..SMALL };

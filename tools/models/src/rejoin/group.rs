@@ -3,7 +3,10 @@
 //! There is no queue of messages. All that a leader ever sent stays in its [`Reign`], and all that a candidate asked
 //! and was granted stays in its [`Campaign`]. Any boot of any replica may act on either, late, twice or never.
 
-use super::log::{Id, Log, Members, Quorums, Set, Term};
+use super::{
+    log::{Id, Log, Set, Term},
+    members::{Members, Quorums},
+};
 
 pub const MOST_REPLICAS: usize = 5;
 const MOST_TERMS: usize = 4;
@@ -13,6 +16,8 @@ pub struct Group {
     pub replicas: [Replica; MOST_REPLICAS],
     /// It never changes.
     pub quorums: Quorums,
+    /// Nor does this: a new leader asks only the voters whether they acknowledged an entry, and not the recovery voters.
+    pub asks_only_voters: bool,
     reigns: [Option<Reign>; MOST_TERMS],
     /// Sorted, so that equal states are seen to be equal.
     pub campaigns: Vec<Campaign>,
@@ -30,6 +35,8 @@ pub struct Group {
     pub committed: Log,
     pub has_overwritten_commit: bool,
     pub has_led_term_twice: bool,
+    /// A write has committed, though every follower that a later leader would ask could deny having acknowledged it.
+    pub has_deniable_commit: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -55,6 +62,8 @@ pub enum Role {
     Recovering {
         granted: Set,
         same_boot: Set,
+        /// The recovery voters that it does without from the start, in a group of five.
+        skipped: Set,
         is_override: bool,
     },
     Leader,
@@ -75,6 +84,8 @@ pub struct Reign {
     /// The untrusted ones whose present boot granted the recovery election that made this leader.
     pub recovery_voters: Set,
     pub is_override: bool,
+    /// One of a pair and the suspended replica, who alone commit until they have reinstated it.
+    pub forced_quorum: Option<Set>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -89,13 +100,9 @@ pub struct Campaign {
 
 impl Group {
     /// Replica 0 leads the first term, and everyone is trusted and holds its log.
-    pub fn founded(replicas: usize, is_confirmed: bool) -> Group {
-        let mut group = Group::default();
-        group.committed.append(1, false);
-        while is_confirmed && group.committed.newest_members() < Members::CONFIRMED {
-            group.committed.append(1, true);
-        }
-        let log = group.committed;
+    pub fn founded(replicas: usize, members: Members) -> Group {
+        let log = Log::leading_to(members);
+        let mut group = Group { committed: log, ..Group::default() };
         group.replicas[..replicas].fill(Replica {
             term: 1,
             log,
@@ -130,7 +137,7 @@ impl Group {
     pub fn take_lead(&mut self, id: Id, members: Members, recovery_voters: Set) {
         let Replica { term, log, role, .. } = &mut self.replicas[id];
         self.has_overwritten_commit |= *term > self.committed.last().0 && !log.extends(self.committed);
-        log.append(*term, false);
+        log.append(*term);
         *role = Role::Leader;
         let (term, log) = (*term, *log);
         let trusted = (0..MOST_REPLICAS).filter(|&id| self.replicas[id].is_trusted);
@@ -161,11 +168,20 @@ impl Group {
     }
 
     pub fn count_acknowledgements(&mut self, term: Term) {
-        let (quorums, reign) = (self.quorums, self.reign_mut(term));
+        let leader = self.replicas.iter().position(|it| it.role == Role::Leader && it.term == term);
+        let (quorums, asks_only_voters, mut is_deniable) = (self.quorums, self.asks_only_voters, false);
+        let reign = self.reign_mut(term);
         for index in reign.first.max(reign.commit + 1)..=reign.log.length() {
             let holders = (0..MOST_REPLICAS).filter(|&id| reign.acknowledged[id] >= index);
-            if quorums.include(holders.fold(Set::default(), Set::with), reign.members) {
+            let holders = holders.fold(Set::default(), Set::with);
+            let forced = reign.forced_quorum.filter(|_| !reign.members.is_forced());
+            if forced.map_or(quorums.include(holders, reign.members), |quorum| holders.includes(quorum)) {
                 reign.commit = index;
+                let log = reign.log.prefix(index);
+                let members = log.newest_members();
+                let asked = if asks_only_voters { members.voters() } else { members.recovery_voters() };
+                let is_write = index > reign.first && !log.ends_in_a_change();
+                is_deniable |= is_write && holders.within(asked).ids().all(|id| Some(id) == leader);
             }
         }
         let commit = reign.commit;
@@ -175,6 +191,7 @@ impl Group {
             self.committed = committed;
         }
         self.has_overwritten_commit |= !self.committed.extends(committed);
+        self.has_deniable_commit |= is_deniable;
     }
 
     /// Voids its admissions: it needs an entry that is appended from now on.

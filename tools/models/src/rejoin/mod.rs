@@ -6,19 +6,23 @@
 
 mod group;
 mod log;
+mod members;
 mod steps;
+mod suspension;
 
+pub use self::{members::Members, steps::Step, suspension::Suspension};
 use stateright::{Model, Property};
-pub use steps::Step;
 
 use self::{
     group::{Group, Role},
-    log::{Id, Members, Quorums, Set},
+    log::{Id, Set},
+    members::Quorums,
 };
 use crate::search;
 
 pub const COMMITS_LAST: &str = "no committed entry is lost";
 pub const ONE_LEADER: &str = "no term has two leaders";
+pub const UNDENIABLE: &str = "a follower that a later leader asks has acknowledged each committed write";
 
 #[derive(Clone, Copy, Debug)]
 pub struct Rejoin {
@@ -53,6 +57,8 @@ pub struct Rejoin {
     pub leaders_flush_late: bool,
     /// Whether an operator may override, with any replicas up of which one holds all that is committed.
     pub overrides: bool,
+    /// In place of a replacement, the group takes a voter's vote away or gives it back.
+    pub suspension: Option<Suspension>,
     pub flaw: Option<Flaw>,
 }
 
@@ -65,6 +71,9 @@ pub enum Witness {
     /// probe may miss one machine, and the worst one to miss is the newcomer's. So here it tells nothing that the
     /// voters do not.
     Survivors,
+    /// The same with the probe itself, which hears from all replicas but one. A former pair needs it, since that asks
+    /// only one of the three that stay.
+    Probe,
 }
 
 /// A safeguard removed, or an assumption broken.
@@ -103,9 +112,44 @@ pub enum Flaw {
     VoteForAnyBoot,
     /// The same without receipts. It then takes a recovery election to do harm.
     VoteForAnyBootAlone,
+    /// A recovery election does without a suspended replica once the caller's log has the first of the three entries.
+    SuspensionUnconfirmed,
+    /// Or the second.
+    SuspensionUnrecorded,
+    /// One of a pair may be elected with the suspended replica's vote, and the two then reinstate it.
+    SuspendedReplicaVotes,
+    /// A suspended replica's disk may be bad together with another.
+    SuspendedDiskIgnored,
+    /// After an override without one of a pair, another disk may go bad before that one has heard of it.
+    OverriddenVoterIgnored,
+    /// A replica is not asked what it acknowledged once the first entry of its suspension is in the log.
+    OnlyVotersAreAsked,
+    /// A recovery election in a group of five does without two of its recovery voters.
+    TwoSkipped,
 }
 
 impl Rejoin {
+    /// Three replicas, one election, one write and one bad disk. Tests widen it in one way or another.
+    pub const SMALL: Rejoin = Rejoin {
+        terms: 2,
+        candidacies: None,
+        writes: 1,
+        bad_disks: 1,
+        good_restarts: false,
+        unseen_boots: false,
+        replaces: false,
+        replaces_again: false,
+        begins_confirmed: false,
+        is_joint: false,
+        moves_back: false,
+        machine_goes_bad: false,
+        witness: None,
+        leaders_flush_late: false,
+        overrides: false,
+        suspension: None,
+        flaw: None,
+    };
+
     pub fn verify(self) {
         search::verify(self);
     }
@@ -134,7 +178,22 @@ impl Rejoin {
     }
 
     fn replicas(&self) -> usize {
-        3 + usize::from(self.replaces) + usize::from(self.replaces_again)
+        let replacing = 3 + usize::from(self.replaces) + usize::from(self.replaces_again);
+        self.suspension.map_or(replacing, Suspension::replicas)
+    }
+
+    fn first_members(&self) -> Members {
+        let replacing = if self.begins_confirmed { Members::CONFIRMED } else { Members::FOUNDERS };
+        self.suspension.map_or(replacing, |it| it.from)
+    }
+
+    fn last_members(&self) -> Members {
+        match self.suspension {
+            Some(suspension) => suspension.to,
+            None if self.replaces_again => Members::REPLACED_AGAIN,
+            None if self.replaces => Members::REPLACED,
+            None => Members::FOUNDERS,
+        }
     }
 }
 
@@ -143,7 +202,8 @@ impl Model for Rejoin {
     type Action = (Id, Step);
 
     fn init_states(&self) -> Vec<Group> {
-        let mut group = Group::founded(self.replicas(), self.begins_confirmed);
+        let mut group = Group::founded(self.replicas(), self.first_members());
+        group.asks_only_voters = self.has(Flaw::OnlyVotersAreAsked);
         group.quorums = match self.is_joint {
             true if self.has(Flaw::AnyTwoMachines) => Quorums::AnyTwoMachines,
             true => Quorums::Joint,
@@ -175,10 +235,15 @@ impl Model for Rejoin {
                 !group.has_overwritten_commit && group.replicas.iter().any(|it| it.log.extends(group.committed))
             }),
             Property::always(ONE_LEADER, |_, group: &Group| !group.has_led_term_twice),
+            Property::always(UNDENIABLE, |_, group: &Group| !group.has_deniable_commit),
             Property::sometimes("every bad disk is trusted again", |_, group: &Group| {
                 group.bad_disks_left == 0 && group.bad_disks == Set::default()
             }),
         ];
+        if self.suspension.is_some() {
+            properties.extend(self.suspension_examples());
+            return properties;
+        }
         let with_bad_disks = [
             Property::sometimes(
                 "a recovery election commits without the bad disk that granted it",

@@ -3,7 +3,8 @@
 use super::{
     Flaw, Rejoin, Witness,
     group::{Campaign, Group, Replica, Role},
-    log::{Id, Log, Members, Set, Term},
+    log::{Id, Log, Set, Term},
+    members::Members,
 };
 
 /// Each is done by, or to, one replica.
@@ -32,7 +33,11 @@ pub enum Step {
     },
     /// By the votes of the newest members in its log, or of those before them.
     WinElection(Members),
+    /// By the vote of a suspended replica. Only with [`Flaw::SuspendedReplicaVotes`].
+    WinWithSuspendedVote,
     CallRecoveryElection(Term),
+    /// In a group of five.
+    CallRecoveryElectionWithout(Term, Set),
     /// An operator's node has looked at the replicas that are `up`, and has chosen this one.
     CallOverride {
         up: Set,
@@ -43,6 +48,7 @@ pub enum Step {
     WinRecoveryElection,
     ProposeChange,
     ProposeMoveBack,
+    ProposeForcedReinstatement,
     ApplyChange,
     Retire,
 }
@@ -82,11 +88,15 @@ impl Rejoin {
         let is_voter = newest.voters().has(id) || newest.previous().voters().has(id);
         // The learner stands in no election, but may hold the best log for a recovery election.
         let is_learner = id == Members::JOINING || (id == Members::JOINING_NEXT && newest == Members::REPLACED);
+        let is_learner = is_learner || self.suspension.is_some();
         if (is_voter || is_learner) && replica.log.length() > 0 && group.candidacies_left != Some(0) {
             for term in replica.term + 1..=self.terms {
                 (is_voter && replica.is_trusted).then(|| offer(Step::Stand(term)));
-                (self.accepts(group, id, newest) && self.witness_allows(group, id))
-                    .then(|| offer(Step::CallRecoveryElection(term)));
+                if newest.is_of_five() {
+                    self.skippable(newest, id).for_each(|it| offer(Step::CallRecoveryElectionWithout(term, it)));
+                } else if self.accepts(group, id, newest) && self.witness_allows(group, id) {
+                    offer(Step::CallRecoveryElection(term));
+                }
             }
         }
         if self.overrides && group.highest_term() < self.terms && group.candidacies_left != Some(0) {
@@ -115,7 +125,11 @@ impl Rejoin {
     fn may_go_bad(&self, group: &Group, id: Id) -> bool {
         let others = group.bad_disks.without(id);
         let machine = Set::default().with(Members::LEAVING).with(Members::JOINING);
-        if self.machine_goes_bad && machine.includes(others.with(id)) {
+        if let Some(missing) = self.overridden_voter(group) {
+            return id == missing && others == Set::default();
+        } else if let Some(suspended) = self.ignored_disk(group) {
+            return id == suspended || others.without(suspended) == Set::default();
+        } else if self.machine_goes_bad && machine.includes(others.with(id)) {
             return true;
         } else if let Some(removed) = self.witness.and(group.committed.newest_members().removed()) {
             return id == removed || others.without(removed) == Set::default();
@@ -131,10 +145,25 @@ impl Rejoin {
             return true;
         };
         match self.flaw {
-            _ if members != Members::default() => true,
+            _ if !self.is_known_to_be_former(group, members) => true,
             Some(Flaw::WitnessUnheard) => true,
             Some(Flaw::AnswerForAnyBoot) => !restarted.has(id),
-            _ => (0..3).all(|voter| !restarted.has(voter)),
+            _ => restarted.within(members.recovery_voters()) == Set::default(),
+        }
+    }
+
+    /// Before a removal the register is told of the fourth voter's promotion, or of the pair.
+    fn is_known_to_be_former(&self, group: &Group, members: Members) -> bool {
+        let registered = match self.suspension {
+            None => Members::CONFIRMED.previous(),
+            Some(_) if self.has(Flaw::SuspendedReplicaVotes) => return !members.is_forced(),
+            Some(_) => Members::SECOND_PAIR,
+        };
+        // A replica knows that all its changes but the newest have committed, and one replica may be silent.
+        let knows_better = |it: &&Replica| members.precedes(it.log.newest_members().previous());
+        match self.witness {
+            Some(Witness::Probe) => group.replicas.iter().filter(knows_better).count() > 1,
+            _ => members.precedes(registered),
         }
     }
 
@@ -143,9 +172,10 @@ impl Rejoin {
     /// Each leader confirms anew. That matters only if two of them may remove different voters.
     fn awaits_a_survivor(&self, group: &Group, term: Term, ending: Members) -> bool {
         let is_fresh = |log: Log| log.last().0 >= term || !self.moves_back || self.has(Flaw::ConfirmationOfAnyTerm);
-        let confirms = |log: Log| log.newest_members() >= Members::CONFIRMED && is_fresh(log);
+        let confirms = |log: Log| ending.previous().previous().precedes(log.newest_members()) && is_fresh(log);
         let has_held = |id: Id| confirms(group.replicas[id].log) || group.bad_disks.has(id);
-        self.witness == Some(Witness::Survivors)
+        matches!(self.witness, Some(Witness::Survivors | Witness::Probe))
+            && ending.is_removal()
             && !self.has(Flaw::SurvivorLeftBehind)
             && !(0..self.replicas()).filter(|&id| ending.voters().has(id)).all(has_held)
     }
@@ -207,27 +237,32 @@ impl Rejoin {
                 let in_force = known.into_iter().chain([newest.previous()]);
                 let won = in_force.filter(|it| it.voters().has(id) && group.quorums.include(votes, *it));
                 won.for_each(|members| offer(Step::WinElection(members)));
+                (self.has(Flaw::SuspendedReplicaVotes) && self.needs_forcing(newest, votes))
+                    .then(|| offer(Step::WinWithSuspendedVote));
             }
-            Role::Recovering { granted, is_override, .. } => {
+            Role::Recovering { granted, skipped, is_override, .. } => {
                 let needs_a_quorum = is_override
                     || self.has(Flaw::MajorityRecoveryElection)
                     || (self.has(Flaw::TrustedCallerNeedsOneGrant) && group.replicas[id].is_trusted);
                 let is_quorum = group.quorums.include(granted, newest)
+                    || self.needs_forcing(newest, granted)
                     || (self.has(Flaw::LearnerInOverride) && 2 * granted.length() > newest.voters().length());
                 let is_enough = needs_a_quorum && is_quorum;
-                (granted.includes(newest.voters()) || is_enough).then(|| offer(Step::WinRecoveryElection));
+                (granted.includes(self.recovery_voters(newest).outside(skipped)) || is_enough)
+                    .then(|| offer(Step::WinRecoveryElection));
             }
             Role::Leader => {
                 let reign = group.reign(term);
                 let is_serving = reign.commit >= reign.first && reign.members == newest;
-                let last = if self.replaces_again { Members::REPLACED_AGAIN } else { Members::REPLACED };
-                let may_change = self.replaces && newest < last;
-                (group.writes_left > 0).then(|| offer(Step::Write));
+                // The record of an override comes before any work.
+                let must_reinstate = reign.forced_quorum.is_some() && !newest.is_forced();
+                (must_reinstate && reign.commit >= reign.first).then(|| offer(Step::ProposeForcedReinstatement));
+                (group.writes_left > 0 && !must_reinstate).then(|| offer(Step::Write));
                 (reign.acknowledged[id].max(reign.commit) < log.length()).then(|| offer(Step::Flush));
-                (reign.members < newest && is_committed).then(|| offer(Step::ApplyChange));
-                let would_leave = may_change && !newest.next().voters().has(id);
-                let must_wait = newest == Members::CONFIRMED && self.awaits_a_survivor(group, term, Members::REPLACED);
-                (is_serving && may_change && !would_leave && !must_wait).then(|| offer(Step::ProposeChange));
+                (reign.members != newest && is_committed).then(|| offer(Step::ApplyChange));
+                let may_propose = |next: Members| next.voters().has(id) && !self.awaits_a_survivor(group, term, next);
+                (is_serving && !must_reinstate && newest.next_towards(self.last_members()).is_some_and(may_propose))
+                    .then(|| offer(Step::ProposeChange));
                 let may_go_back = self.moves_back && newest == Members::CONFIRMED && id != Members::JOINING;
                 (is_serving && may_go_back && !self.awaits_a_survivor(group, term, Members::MOVED_BACK))
                     .then(|| offer(Step::ProposeMoveBack));
@@ -275,23 +310,20 @@ impl Rejoin {
                 group.trust(id);
                 group.acknowledge(id);
             }
-            Step::Write | Step::ProposeChange => {
-                group.writes_left -= u8::from(step == Step::Write);
-                group.replicas[id].log.append(term, step == Step::ProposeChange);
-                if self.has(Flaw::RemovalUnconfirmed) && group.replicas[id].log.newest_members() == Members::CONFIRMED {
-                    group.replicas[id].log.append(term, true);
-                }
-                if self.witness == Some(Witness::Register)
-                    && group.replicas[id].log.newest_members() == Members::REPLACED
-                {
-                    group.restarted_since_witnessed.get_or_insert_default();
-                }
+            Step::Write => {
+                group.writes_left -= 1;
+                group.replicas[id].log.append(term);
                 group.reign_mut(term).log = group.replicas[id].log;
             }
-            Step::ProposeMoveBack => {
-                group.replicas[id].log.append_move_back(term);
-                group.reign_mut(term).log = group.replicas[id].log;
+            Step::ProposeChange => {
+                let next = log.newest_members().next_towards(self.last_members()).expect("the step was offered");
+                self.propose(group, id, next);
+                if self.has(Flaw::RemovalUnconfirmed) && next == Members::CONFIRMED {
+                    self.propose(group, id, Members::REPLACED);
+                }
             }
+            Step::ProposeMoveBack => self.propose(group, id, Members::MOVED_BACK),
+            Step::ProposeForcedReinstatement => self.propose(group, id, log.newest_members().then_forced()),
             Step::Flush => group.acknowledge(id),
             Step::ApplyChange => {
                 group.reign_mut(term).members = log.newest_members();
@@ -312,42 +344,52 @@ impl Rejoin {
                 group.campaigns[campaign].votes = group.campaigns[campaign].votes.with(id);
             }
             Step::WinElection(members) => group.take_lead(id, members, Set::default()),
-            Step::CallRecoveryElection(term) => {
-                vote_in(
-                    group,
-                    id,
-                    term,
-                    Role::Recovering {
-                        granted: Set::default().with(id),
-                        same_boot: log.newest_members().voters().without(id),
-                        is_override: false,
-                    },
-                );
+            Step::WinWithSuspendedVote => {
+                let own = group.campaigns.iter().filter(|it| it.term == term && usize::from(it.candidate) == id);
+                let voters = own.flat_map(|it| it.votes.ids()).fold(Set::default().with(id), Set::with);
+                group.take_lead(id, log.newest_members().previous(), Set::default());
+                group.reign_mut(term).forced_quorum = Some(voters);
+                self.witness.inspect(|_| _ = group.restarted_since_witnessed.get_or_insert_default());
             }
+            Step::CallRecoveryElection(term) => self.call_recovery_election(group, id, term, Set::default()),
+            Step::CallRecoveryElectionWithout(term, skipped) => self.call_recovery_election(group, id, term, skipped),
             // Its term leaps over all that a silent replica can have used.
             Step::CallOverride { up } => {
-                let (granted, same_boot) =
-                    (Set::default().with(id), log.newest_members().voters().within(up).without(id));
-                vote_in(
-                    group,
-                    id,
-                    group.highest_term() + 1,
-                    Role::Recovering { granted, same_boot, is_override: true },
-                );
+                let (granted, same_boot) = (Set::default().with(id), self.override_voters(log).within(up).without(id));
+                let role = Role::Recovering { granted, same_boot, skipped: Set::default(), is_override: true };
+                vote_in(group, id, group.highest_term() + 1, role);
             }
             Step::Grant { candidate } => self.grant(group, id, candidate),
             Step::WinRecoveryElection => {
-                let Role::Recovering { granted, same_boot, is_override } = role else {
+                let Role::Recovering { granted, same_boot, is_override, .. } = role else {
                     unreachable!("only its caller wins a recovery election")
                 };
                 group.take_lead(id, log.newest_members().previous(), same_boot.within(granted));
                 group.reign_mut(term).is_override = is_override;
+                group.reign_mut(term).forced_quorum =
+                    (is_override && self.needs_forcing(log.newest_members(), granted)).then_some(granted);
                 group.trust(id);
             }
         }
         if !self.leaders_flush_late && group.replicas[id].role == Role::Leader {
             group.acknowledge(id);
         }
+    }
+
+    fn propose(&self, group: &mut Group, id: Id, members: Members) {
+        let Replica { term, log, .. } = &mut group.replicas[id];
+        log.append_change(*term, members);
+        let (term, log) = (*term, *log);
+        group.reign_mut(term).log = log;
+        if matches!(self.witness, Some(Witness::Register | Witness::Probe)) && members.is_removal() {
+            group.restarted_since_witnessed.get_or_insert_default();
+        }
+    }
+
+    fn call_recovery_election(&self, group: &mut Group, id: Id, term: Term, skipped: Set) {
+        let asked = self.recovery_voters(group.replicas[id].log.newest_members()).outside(skipped);
+        let (granted, same_boot) = (Set::default().with(id), asked.without(id));
+        vote_in(group, id, term, Role::Recovering { granted, same_boot, skipped, is_override: false });
     }
 
     fn restart(&self, group: &mut Group, id: Id) {
@@ -369,9 +411,11 @@ impl Rejoin {
     }
 
     fn grant(&self, group: &mut Group, id: Id, candidate: Id) {
-        let Replica { term, log, .. } = group.replicas[candidate];
+        let Replica { term, log, role, .. } = group.replicas[candidate];
+        let Role::Recovering { skipped, .. } = role else { unreachable!("only a caller is granted an election") };
+        let asked = self.recovery_voters(log.newest_members()).outside(skipped);
         vote_in(group, id, term, Role::Follower);
-        let unasked = (0..self.replicas()).filter(|&it| !log.newest_members().voters().has(it));
+        let unasked = (0..self.replicas()).filter(|&it| !asked.has(it));
         if !group.replicas[id].is_trusted {
             group.distrust(id);
         } else if !self.has(Flaw::NoPledge) {

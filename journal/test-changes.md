@@ -1050,3 +1050,16 @@ These await someone else's verdict. The probing of serde is gone, and the same i
 | The simulator's checkers take two inputs that the build cannot read for the same only if they are the same JSON. | Stricter: they used to overlook the order of arrays there. |
 | In `poison.rs`, the input that overflows the stack as it is compared does so in `==`, and the one that does as it is checked is sent as a `String`. | Reading back would meet the stunt at the ingress, or in the workflow. The assertions are the same. |
 | `an_unchanged_request_joins_though_its_default_is_the_time…` sends no `?wait=false` with its signals. | That route has no such parameter, and now says so. |
+
+## Suspending a voter
+
+[The page](suspending-a-voter.md) has the rule. No assertion changed.
+
+| change | reason |
+|---|---|
+| In `scenarios/stalls.rs`, `a_shard_outlives_one_machine_while_it_has_four_voters`, its control and `a_replica_is_rebuilt_on_another_machine_where_there_is_one` never suspend. | They kill a replica in order to get four voters, and a dead replica is now replaced from a pair. Drains and hung disks still go by four voters, so the stories are kept. `scenarios/suspension.rs` replaces a dead one under the default. |
+| `one_machine_stays_down_and_a_second_replicas_process_restarts` shares its body with a new test. | It still leaves 2 s, and is still expected to fail. The new one leaves 10 s, and passes under the same limits. |
+| Each seed draws `suspend_after`, from 50 ms to 5 s. The sweep of lasting faults has one more kind: a replica stays down, and the others restart. | So that short storms reach pairs. This moves every seed. |
+| That sweep takes a shard's voters, and not all its replicas, for its quorum. A recovery election needs the third replica until its suspension is recorded, and once its reinstatement is in the best log. | Stricter for a pair, which must now restart with nothing mended. Weaker in the one case that the rule gives up. |
+| That sweep's 150 s grow by 3 s for each second in which a snapshot gets further than any before it. | The test was wrong. One seed copied some 170 chunks of 708 bytes into a store that took 2.7 s for each write, steadily, and ran out of time. A copy that stalls or begins again earns nothing. |
+| A bad disk no longer counts as mended when its replica retires, if its node is a member. | The test was wrong. An old disk obeyed a late notice from an earlier move. The simulator then spoilt a second member's disk, and the shard rightly halted on two bad disks. |

@@ -1,6 +1,7 @@
 # With one replica down and a second restarted, a shard waits for an operator
 
-**Open.** Broken promise.
+**Open** for a second restart within 5 s, and for a power cut from which one machine does not return. Broken promise.
+The usual case, in which the first has been down for longer, is mended by [suspending its vote](../suspending-a-voter.md).
 
 ## How it showed
 
@@ -11,7 +12,7 @@ override. A power cut that leaves one machine dead does the same, and so does a 
 
 A restarted replica cannot tell its disk from an old one, and promise 8 also says that an old disk never costs a right answer.
 
-## Why no fix is possible with three replicas
+## Why no fix is possible with three voters
 
 Let A be up throughout. In one run, C dies and B restarts on its good disk. In another, A's messages are delayed, B and C elect a
 leader and confirm x, C dies, and B restarts on a disk from before that election: the very bytes of the first run. A and B have seen
@@ -28,16 +29,18 @@ surviving an old disk. Only the operator can know that the disks are sound, and 
 
 ## Fix
 
-None. The way out was [made safe](override-former-members.md), and is one command for any number of shards.
+The argument needs B and C to commit behind A's back, which they cannot once A and B have agreed that C has no vote. We had read it as
+covering every case, and it covers only those in which they have had no time to agree. For those there is no fix. The way out was [made safe](override-former-members.md), and is one command for any number of shards.
 
 ## What is left
 
-All of it. It needs one replica down and a second restarted. Bring the first back, or run
+It needs one replica down, and a second restarted before the first is suspended. A replica is not suspended while its shard has a learner or
+four voters, nor if it still answers, as it does with a hung disk. Bring the first back, or run
 `override --all --accept-data-loss`. With sound disks it loses nothing. Starting the dead machine's successor on an empty folder also works.
 
 ## Test
 
-`one_machine_stays_down_and_a_second_replicas_process_restarts`, in Skylark's simulation, is expected to fail. So is
+`one_machine_stays_down_and_a_second_replicas_process_restarts`, in Skylark's simulation, leaves 2 s between the two, and is expected to fail. With 10 s it passes. So is
 `the_old_three_do_without_a_fourth_voter_…`, in `scenarios/four_voters.rs`, where the one that is down is [the newcomer of a move](hung-voter-unnamed.md). The argument above is not known to cover that case. The model's test is
 `going_on_with_one_replica_down_and_a_second_restarted_is_safe_only_if_no_disk_can_be_old`.
 

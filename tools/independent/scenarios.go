@@ -55,7 +55,7 @@ var stalls = []Fault{RefuseConnections, TimeKilledLeader("seat-hold"), TimePause
 
 var repairs = []Fault{
 	FillDisk("seat-hold"), ReturnEmpty("payment"), Override("payment"), KillLeader("payment"), Override("checkout"),
-	KillLeader("checkout"), KillMachine,
+	KillLeader("checkout"), KillMachine, RestartBesideDead("seat-hold"),
 }
 
 var grayNodes = []Fault{

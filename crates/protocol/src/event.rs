@@ -73,6 +73,10 @@ pub enum Event {
         shard: ShardId,
         index: u64,
         voters: Vec<NodeId>,
+        /// A replica that has no vote until it answers again.
+        suspended: Option<NodeId>,
+        /// Whether the voters can restart without that replica yet.
+        is_recorded: bool,
     },
     /// This node no longer holds a replica of the shard.
     Retired {

@@ -19,6 +19,8 @@ pub struct Settings {
     pub speculate: bool,
     /// How long a replica with no leader waits before it stands. The limits on a node's silence are shares of it.
     pub election_timeout: Micros,
+    /// How long a voter stays silent before the others take its vote away, so that they can restart without it.
+    pub suspend_after: Micros,
     /// How long a node stays dead before its replicas are rebuilt elsewhere.
     pub replace_after: Micros,
     /// The longest that a changed shard goes without a checkpoint.
@@ -52,6 +54,7 @@ impl Default for Settings {
             flush_depth: 16,
             speculate: true,
             election_timeout: 300 * MILLISECOND,
+            suspend_after: 5 * SECOND,
             replace_after: 30 * SECOND,
             checkpoint_interval: 5 * SECOND,
             checkpoint_rows: 40_000,

@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use crate::{
     ChildStep, HandlerId, NodeId, Occurrence, Outcome, Point, RunId, Slot, StepId, Transcript, codec,
-    log::{DiskRecord, Payload, QUORUMS},
+    log::{DiskRecord, Payload},
     message::Hop,
 };
 
@@ -110,14 +110,14 @@ pub fn points_in_flush(bytes: &[u8]) -> Vec<Point> {
     points
 }
 
-/// Those among them that make a learner the fourth voter, each with that node.
+/// Those among them that leave no learner, each with the last voter, which may just have been promoted or reinstated.
 pub fn promotions_in_flush(bytes: &[u8]) -> Vec<(Point, NodeId)> {
     let mut promotions = vec![];
     for DiskRecord { shard, entries, .. } in codec::decode_all(bytes).map_while(Result::ok) {
         for entry in entries.iter() {
             let Payload::Members(members) = &entry.payload else { continue };
             let point = Point { shard, incarnation: entry.id.term, index: entry.id.index };
-            promotions.extend(QUORUMS.extra_voter(members).map(|fourth| (point, fourth)));
+            promotions.extend(members.voters.last().filter(|_| members.joining.is_none()).map(|&last| (point, last)));
         }
     }
     promotions

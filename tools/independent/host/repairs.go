@@ -74,6 +74,23 @@ func Override(role string) Fault {
 	}
 }
 
+// RestartBesideDead restarts one of a shard's replicas when another has been dead for ten seconds. The shard must serve.
+func RestartBesideDead(role string) Fault {
+	return func(s *Saboteur) {
+		shard := s.anyShard(role)
+		machines := s.copyset(shard)
+		dead, restarted := machines[0], machines[1]
+		kill(dead)
+		s.hold(record.Fault{Name: "kill " + dead[0].Machine, Dead: names(dead), Tolerated: true}, 10*time.Second)
+		s.during(record.Fault{Name: "restart " + restarted[0].Machine + " beside it", Dead: names(dead), Tolerated: true}, func() {
+			kill(restarted)
+			s.start(restarted)
+			time.Sleep(3 * time.Second)
+		})
+		s.start(dead)
+	}
+}
+
 // Backup makes one, which is restored once the scenario has been judged.
 func Backup(s *Saboteur) {
 	s.BackupBegan = record.Now()

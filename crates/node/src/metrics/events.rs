@@ -64,9 +64,10 @@ pub fn record(event: Event, layout: &Layout, counters: &mut Counters) {
             peer = layout.node(to).name,
             "a replica cannot be rebuilt, as the rows change faster than it takes them. Check its disk and its link"
         ),
-        Event::MembersChanged { shard, voters, .. } => {
+        Event::MembersChanged { shard, voters, suspended, .. } => {
             let voters: Vec<_> = voters.iter().map(|&node| &layout.node(node).name).collect();
-            info!(shard = name(shard), ?voters, "members changed");
+            let suspended = suspended.map(|node| layout.node(node).name.as_str());
+            info!(shard = name(shard), ?voters, suspended, "members changed");
         }
         Event::Retired { shard } => info!(shard = name(shard), "no longer a replica"),
         Event::RolledBack { shard, actions } => {

@@ -8,7 +8,7 @@ use super::reporter::STATUS_INTERVAL;
 use crate::{
     Micros, NodeId, SECOND, ShardId,
     context::Context,
-    log::QUORUMS,
+    log::{Members, QUORUMS},
     message::{Order, Status},
     speculation::ShardDescriptor,
 };
@@ -87,7 +87,8 @@ impl Health {
             loads.leaders_by_machine[context.layout.node(descriptor.leader).machine] += 1;
         }
         let working = descriptors.filter(|it| it.incarnation > 0 && self.may_take_orders(it.leader));
-        let mut moves = working.clone().filter(|it| it.members.joining.is_some_and(|node| self.is_alive(node))).count();
+        let mut moves =
+            working.clone().filter(|it| it.members.newcomer().is_some_and(|node| self.is_alive(node))).count();
         let mut orders = vec![];
         for descriptor in working {
             let replacement = self.replacement(descriptor, &loads, context).filter(|_| moves < MOST_MOVES);
@@ -96,7 +97,7 @@ impl Health {
                 loads.replicas_by_node[usize::from(joining.0)] += 1;
                 orders
                     .push((descriptor.shard, Order::Replace { version: descriptor.members.version, leaving, joining }));
-            } else if descriptor.members.joining.is_some_and(|node| self.must_go(node, context)) {
+            } else if self.should_give_up_newcomer(&descriptor.members, context) {
                 orders.push((descriptor.shard, Order::GiveUp(descriptor.members.version)));
             } else if let Some(to) = self.better_leader(descriptor, &loads, context) {
                 orders.push((descriptor.shard, Order::HandOver { to }));
@@ -133,10 +134,21 @@ impl Health {
         is_dead || self.drained.contains(&node)
     }
 
+    /// A suspended replica that has come back is ready sooner than the newcomer that was to replace it.
+    fn should_give_up_newcomer(&self, members: &Members, context: &Context) -> bool {
+        let has_returned = members.suspended().is_some_and(|node| self.is_welcome(node));
+        members.newcomer().is_some_and(|node| has_returned || self.must_go(node, context))
+    }
+
     /// Which replica should leave, and for which node.
     fn replacement(&self, descriptor: &ShardDescriptor, loads: &Loads, context: &Context) -> Option<(NodeId, NodeId)> {
         let (layout, members) = (&context.layout, &descriptor.members);
-        if QUORUMS.has_extra_voter(members) || members.joining.is_some_and(|node| self.is_welcome(node)) {
+        let suspended = members.suspended();
+        let may_leave = |node: &NodeId| suspended.is_none_or(|suspended| *node == suspended);
+        if QUORUMS.has_extra_voter(members)
+            || members.being_suspended().is_some()
+            || members.newcomer().is_some_and(|node| self.is_welcome(node))
+        {
             return None;
         }
         let shard = layout.shard(descriptor.shard);
@@ -144,7 +156,7 @@ impl Health {
             let mut staying = members.voters.iter().filter(|&&voter| voter != leaving);
             !members.includes(node) && staying.all(|&voter| layout.node(voter).machine != layout.node(node).machine)
         };
-        let must_go = members.voters.iter().copied().find(|&voter| self.must_go(voter, context));
+        let must_go = members.replicas().filter(may_leave).find(|&voter| self.must_go(voter, context));
         if let Some(leaving) = must_go {
             let candidates = layout.node_ids().filter(|&node| self.is_welcome(node) && can_replace(leaving, node));
             let unfitness = |&node: &NodeId| {
@@ -159,7 +171,8 @@ impl Health {
             };
             return Some((leaving, candidates.min_by_key(unfitness)?));
         }
-        let mut stand_ins = members.voters.iter().copied().filter(|voter| !shard.preferred.contains(voter));
+        let mut stand_ins =
+            members.voters.iter().copied().filter(may_leave).filter(|voter| !shard.preferred.contains(voter));
         stand_ins.find_map(|leaving| {
             let mut preferred = shard.preferred.iter().copied();
             Some((leaving, preferred.find(|&node| self.is_steady(node) && can_replace(leaving, node))?))

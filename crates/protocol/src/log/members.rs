@@ -6,7 +6,15 @@ use super::{EntryId, QUORUMS};
 use crate::{Incarnation, Layout, NodeId, ShardId};
 
 /// A replica is replaced in three changes: the new one joins as a learner, becomes a fourth voter, and the old one
-/// leaves. So there are three or four voters, and any three of four are a quorum. In a swap, so are two.
+/// leaves. Any three of four voters are a quorum. In a swap, so are two.
+///
+/// A voter that has long been silent is *suspended*, which leaves a pair. The record is stored, and so can gain no field:
+///
+/// | `voters` | `joining` | `leaving` | |
+/// |---|---|---|---|
+/// | A, B | C | C | C has no vote, but a recovery election still needs it |
+/// | A, B | C | | the suspension is recorded, and the pair can restart alone |
+/// | A, B | D | C | the learner D is to take C's place |
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Members {
     /// The entry that made this change.
@@ -38,6 +46,49 @@ impl Members {
         self.version != EntryId::default()
     }
 
+    /// The replica whose vote has been taken away.
+    pub(crate) fn suspended(&self) -> Option<NodeId> {
+        self.leaving.or(self.joining).filter(|_| QUORUMS.lacks_a_voter(self))
+    }
+
+    /// The same, until the suspension is recorded.
+    pub(crate) fn being_suspended(&self) -> Option<NodeId> {
+        self.suspended().filter(|_| self.joining == self.leaving)
+    }
+
+    /// The newcomer of a replacement, until it is promoted.
+    pub(crate) fn newcomer(&self) -> Option<NodeId> {
+        self.joining.filter(|&learner| Some(learner) != self.suspended())
+    }
+
+    /// The voters, and a replica that is suspended. Of their disks, one may be bad.
+    pub(crate) fn replicas(&self) -> impl Iterator<Item = NodeId> + Clone {
+        self.voters.iter().copied().chain(self.suspended())
+    }
+
+    /// Those whom a recovery election asks. They include all who can help to commit the entries that follow this change.
+    pub(crate) fn recovery_voters(&self) -> impl Iterator<Item = NodeId> + Clone {
+        self.voters.iter().copied().chain(self.being_suspended())
+    }
+
+    pub(crate) fn is_recovery_voter(&self, node: NodeId) -> bool {
+        self.recovery_voters().any(|voter| voter == node)
+    }
+
+    /// The same members, with a suspended replica a voter again.
+    pub(crate) fn reinstated(&self) -> Members {
+        match self.suspended() {
+            Some(_) => Members { voters: self.replicas().collect(), joining: None, leaving: None, ..self.clone() },
+            None => self.clone(),
+        }
+    }
+
+    /// Those of whom an override by this caller needs a quorum. A suspended replica counts, though it has no vote.
+    pub(crate) fn for_override_by(&self, caller: NodeId) -> Members {
+        if self.replicas().any(|replica| replica == caller) { self.reinstated() } else { self.clone() }
+    }
+
+    /// The voters and the learner, who are sent the log.
     pub(crate) fn all(&self) -> impl Iterator<Item = NodeId> {
         self.voters.iter().copied().chain(self.joining)
     }
@@ -67,6 +118,8 @@ impl Members {
     pub(crate) fn fits(&self, layout: &Layout) -> bool {
         let is_repeated = |(place, node)| self.all().take(place).any(|earlier| earlier == node);
         QUORUMS.allows(self.voters.len())
+            && (!QUORUMS.lacks_a_voter(self) || self.joining.is_some())
+            && self.suspended().is_none_or(|suspended| !self.voters.contains(&suspended))
             && self
                 .all()
                 .chain(self.leaving)

@@ -1,7 +1,7 @@
 //! Every count that follows from the number of replicas.
 //!
 //! With `n` voters, commits by `w` of them and `b` bad disks, any `n - w + b + 1` voters include a good disk with every
-//! commit. That is all of three, and four of five.
+//! commit. That is all of three, both of a pair, and four of five.
 
 use super::Members;
 use crate::{NodeId, REPLICAS};
@@ -27,7 +27,12 @@ impl Quorums {
     /// How many voters must take part in a recovery election. During a replacement that is more than the formula
     /// gives for a majority, because two of four can commit in a [swap](Members::swap).
     pub fn recovery(self, members: &Members) -> usize {
-        members.voters.len()
+        members.recovery_voters().count()
+    }
+
+    /// Whether a voter is [suspended](Members::suspended).
+    pub fn lacks_a_voter(self, members: &Members) -> bool {
+        members.voters.len() < self.replicas
     }
 
     /// The learner that a replacement has promoted, until the voter that it replaces has been removed.
@@ -41,7 +46,7 @@ impl Quorums {
 
     /// Whether a shard can ever have this many voters.
     pub fn allows(self, voters: usize) -> bool {
-        (self.replicas..=self.replicas + 1).contains(&voters)
+        (self.replicas - 1..=self.replicas + 1).contains(&voters)
     }
 
     /// How many failure domains may be silent, so that a good disk still tells of an entry that every replica holds.

@@ -152,7 +152,8 @@ impl Inspection {
                 .iter()
                 .copied()
                 .filter(|voter| !may_vote(voter, it.term) || it.waiting_for.contains(voter))
-                .chain(members.joining)
+                .chain(members.suspended())
+                .chain(members.newcomer())
                 .collect(),
             None => Vec::from_iter(replicas.iter().flat_map(|(_, it)| it.waiting_for.clone()).collect::<BTreeSet<_>>()),
         };
@@ -173,15 +174,15 @@ impl Inspection {
             shard,
             leader: leader.map(|(node, _)| *node),
             incarnation: leader.map_or(last_known, |(_, it)| it.term),
-            replicas: members.voters.clone(),
+            replicas: members.replicas().collect(),
             caught_up: waiting_for.is_empty()
                 && leader.is_some_and(|(_, it)| it.filling.is_none() && members.leaving.is_none()),
             waiting_for,
-            unchecked: members.voters.iter().copied().filter(is_unchecked).collect(),
+            unchecked: members.replicas().filter(is_unchecked).collect(),
             diverged,
             stopped: replicas.iter().filter_map(|(node, it)| Some((*node, it.stopped.clone()?))).collect(),
             halted: halted.filter(|_| leader.is_none()),
-            unwell: members.voters.iter().filter_map(|&voter| Some((voter, ailment_of(voter, replicas)?))).collect(),
+            unwell: members.replicas().filter_map(|voter| Some((voter, ailment_of(voter, replicas)?))).collect(),
             stalled_for: leader.and_then(|(_, it)| it.stalled_for),
             unsaved_entries: leader.map_or(0, |(_, it)| it.unsaved_entries),
             undecided_actions: leader.map_or(0, |(_, it)| it.undecided_actions),

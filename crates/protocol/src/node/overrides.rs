@@ -63,19 +63,22 @@ impl Survey<'_> {
         let committed = told.filter(|&id| best.lineage.holds(id)).max().unwrap_or_default();
         let newest = &best.newest_members;
         let in_force = if committed >= newest.version { newest } else { &status.members };
-        if status.takes_no_part() || !(newest.includes(caller) || in_force.includes(caller)) {
+        let asked = newest.for_override_by(caller);
+        if status.takes_no_part() || !(asked.includes(caller) || in_force.includes(caller)) {
             return Err(NotOverridden::CannotLead(caller));
         }
         let may_vote = |node: NodeId| {
             let is_stopped = self.replicas.iter().any(|(it, status)| *it == node && status.takes_no_part());
             let is_free = holdings(self.replicas).any(|(it, held)| it == node && held.removal <= Some(newest.version));
-            is_free && !is_stopped && (node == caller || newest.voters.contains(&node))
+            is_free && !is_stopped && (node == caller || asked.voters.contains(&node))
         };
-        // It wins by the newest members in its log, and commits by those in force.
-        demand_quorum(newest, layout, may_vote)?;
-        demand_quorum(in_force, layout, may_vote)?;
+        // It wins by the newest members in its log, and commits by those in force. In a pair, any quorum of the former will do.
+        demand_quorum(&asked, layout, may_vote)?;
+        if in_force.suspended().is_none() || !asked.voters.contains(&caller) {
+            demand_quorum(in_force, layout, may_vote)?;
+        }
         if self.known.1.version > newest.version {
-            demand_quorum(self.known.1, layout, |node| !self.silent.contains(&node))?;
+            demand_quorum(&self.known.1.reinstated(), layout, |node| !self.silent.contains(&node))?;
         }
         self.rule_out_a_move(layout)?;
         let in_doubt =

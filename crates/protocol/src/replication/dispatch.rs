@@ -100,7 +100,12 @@ impl Replica {
     }
 
     fn take_report(&mut self, from: NodeId, report: Report, context: &mut Context) {
-        self.recovery.stop_serving_if_disputed(from, &report, &mut self.consensus);
+        if self.recovery.is_disputed_by(&report, &self.consensus) {
+            // The change need not commit. Once it is in the best log, the pair cannot restart without the disputer.
+            let members = Some(self.consensus.members()).filter(|members| members.suspended() == Some(from));
+            self.take_step(members.map(|members| Step::Propose(members.reinstated())), context);
+            self.recovery.stop_serving(from, &mut self.consensus);
+        }
         self.give_way_if_short_of(from, &report, context);
         // A leader sends no reports, and one that was quiet would not be missed for a while.
         self.abandon_leader(from, context);

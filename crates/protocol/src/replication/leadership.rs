@@ -18,6 +18,7 @@ impl Replica {
         if !self.consensus.is_leader() || self.consensus.term() != self.led {
             self.depose(context);
         }
+        self.consensus.unforce_unless_leading(&context.layout);
     }
 
     /// Terms do not say which of two lives of a shard is the first. But only its initial members can have begun the second.
@@ -113,6 +114,8 @@ impl Replica {
             shard: self.shard,
             index: members.version.index,
             voters: members.voters.clone(),
+            suspended: members.suspended(),
+            is_recorded: members.being_suspended().is_none(),
         });
         if self.consensus.is_leader() && !members.voters.contains(&context.id) {
             self.consensus.step_down();
@@ -122,7 +125,7 @@ impl Replica {
     }
 
     fn own_descriptor(&self, cuts: Vec<(Incarnation, u64)>, context: &Context) -> ShardDescriptor {
-        let (incarnation, members) = (self.consensus.term(), self.consensus.members().clone());
+        let (incarnation, members) = (self.consensus.term(), self.consensus.committed_members().clone());
         ShardDescriptor { shard: self.shard, incarnation, leader: context.id, members, cuts, depth: 0 }
     }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tidewater_protocol::{Growth, Input, Layout, LayoutError, NodeId};
 
+use super::Roster;
 use super::{Cluster, Host};
 
 impl Cluster {
@@ -15,7 +16,8 @@ impl Cluster {
         let (before, after) = (self.hosts.len(), layout.nodes.len());
         self.hosts.resize_with(after, || Host::new(&mut self.dice, layout.clone()));
         self.leaders.resize(layout.shards.len(), None);
-        self.members.extend(layout.shards[self.members.len()..].iter().map(|shard| (0, shard.founders.clone())));
+        self.members
+            .extend(layout.shards[self.members.len()..].iter().map(|shard| Roster::first(shard.founders.clone())));
         self.layout = layout.clone();
         self.tell_layout(first, &layout);
         layout.node_ids().skip(before).for_each(|node| self.restart(node));

@@ -20,6 +20,7 @@ mod narration;
 mod network;
 mod outputs;
 mod outside;
+mod roster;
 mod store;
 mod throttle;
 mod work;
@@ -32,6 +33,7 @@ use tidewater_protocol::{
     ShardId, ThreadId,
 };
 
+use self::roster::Roster;
 pub(crate) use self::{agenda::Agenda, clients::TIMEOUT};
 pub use self::{
     backup::Backup, bad_links::Flaw, conditions::Conditions, disk_faults::DiskCopy, handicaps::Handicap,
@@ -75,6 +77,8 @@ pub struct Cluster {
     /// The last node that was sent a vote, and the last that a shard was told to take in.
     pub(crate) last_voted_for: Option<NodeId>,
     pub(crate) last_invited: Option<NodeId>,
+    /// The highest number of any chunk of a snapshot that has been asked for, since this was last cleared.
+    pub(crate) furthest_pull: u64,
     layout: Arc<Layout>,
     application: Arc<Application>,
     settings: Settings,
@@ -95,9 +99,8 @@ pub struct Cluster {
     awaited_orders: BTreeMap<u64, Request>,
     /// The newest incarnation of each shard that has served, and where.
     leaders: Vec<Option<(Incarnation, NodeId)>>,
-    /// Each shard's voters, and the index of the entry that made them so.
-    members: Vec<(u64, Vec<NodeId>)>,
-    /// Each entry that would make a fourth voter, committed or not.
+    members: Vec<Roster>,
+    /// Each entry that may make a learner a voter, committed or not.
     promotions: Vec<(Point, NodeId)>,
     /// When the last outside call that nobody waits for will arrive.
     last_late_call: Micros,
@@ -132,7 +135,7 @@ impl Cluster {
             wires: FxHashMap::default(),
             flaws: FxHashMap::default(),
             leaders: vec![None; layout.shards.len()],
-            members: layout.shards.iter().map(|shard| (0, shard.founders.clone())).collect(),
+            members: layout.shards.iter().map(|shard| Roster::first(shard.founders.clone())).collect(),
             settings: Settings { trace: true, ..settings },
             agenda: Agenda::new(),
             history: History::default(),
@@ -144,6 +147,7 @@ impl Cluster {
             throttled: Throttled::default(),
             last_voted_for: None,
             last_invited: None,
+            furthest_pull: 0,
             promotions: vec![],
             now: 0,
             last_late_call: 0,
@@ -193,25 +197,6 @@ impl Cluster {
     /// The node on which the shard's newest incarnation began to serve. It may have died since.
     pub fn leader(&self, shard: ShardId) -> Option<NodeId> {
         self.leaders[usize::from(shard.0)].map(|(_, node)| node)
-    }
-
-    /// The voters of the shard's latest committed change.
-    pub fn members(&self, shard: ShardId) -> Vec<NodeId> {
-        self.members[usize::from(shard.0)].1.clone()
-    }
-
-    /// The learner whose promotion has not committed, and is in the best log on any of the members' disks.
-    pub fn half_promoted(&self, shard: ShardId) -> Option<NodeId> {
-        let (committed, voters) = &self.members[usize::from(shard.0)];
-        let saved =
-            self.history().iter().filter(|it| voters.contains(&it.node)).filter_map(|it| match it.observation {
-                Observation::OnDisk(point) if point.shard == shard => Some(point),
-                _ => None,
-            });
-        let &(promotion, fourth) = self.promotions.iter().filter(|(it, _)| it.shard == shard).max()?;
-        let overwrites = |it: Point| it.incarnation > promotion.incarnation && it.index <= promotion.index;
-        let is_held = saved.clone().any(|it| it.incarnation == promotion.incarnation && it.index >= promotion.index);
-        (promotion.index > *committed && is_held && !saved.clone().any(overwrites)).then_some(fourth)
     }
 
     /// The shard's [members](Self::members) other than its leader.

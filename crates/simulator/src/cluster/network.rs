@@ -120,6 +120,9 @@ impl Cluster {
                 self.coverage.mark("vote in an election");
                 self.last_voted_for = Some(to);
             }
+            Message::ForReplica { message: ReplicaMessage::Pull { number, .. }, .. } => {
+                self.furthest_pull = self.furthest_pull.max(*number);
+            }
             Message::ForLeader { message: LeaderMessage::Order(Order::Replace { joining, .. }), .. } => {
                 self.last_invited = Some(*joining);
             }

@@ -2,7 +2,7 @@
 
 use tidewater_protocol::{Event, HealthFault, NodeId, Output, ShardId, StoreChange};
 
-use super::{BootId, Cluster};
+use super::{BootId, Cluster, Roster};
 use crate::Observation;
 
 /// A delicate moment for a crash, too brief to be hit by choosing a time.
@@ -107,11 +107,22 @@ impl Cluster {
                 *newest = (*newest).max(Some((*incarnation, node)));
                 self.is_init_running &= *shard != ShardId::COORDINATOR;
             }
+            Event::Trusted { shard } if self.roster(*shard).suspended.is_some_and(|it| !self.is_up(it)) => {
+                self.coverage.mark("vote regained in a pair");
+            }
             Event::PeerHealth { ailment: Some(HealthFault::SlowAnswers), .. } => self.coverage.mark("peer found slow"),
             Event::PeerHealth { ailment: Some(HealthFault::SlowDisk), .. } => self.coverage.mark("disk found slow"),
             // A replica that replays its log tells of old changes too.
-            Event::MembersChanged { shard, index, voters } if *index > self.members[usize::from(shard.0)].0 => {
-                self.members[usize::from(shard.0)] = (*index, voters.clone());
+            &Event::MembersChanged { shard, index, ref voters, suspended, is_recorded }
+                if index > self.roster(shard).index =>
+            {
+                match (self.roster(shard).suspended, suspended) {
+                    (None, Some(_)) => self.coverage.mark("voter suspended"),
+                    (Some(node), None) if voters.contains(&node) => self.coverage.mark("suspended replica reinstated"),
+                    (Some(_), None) => self.coverage.mark("suspended replica replaced"),
+                    _ => {}
+                }
+                self.members[usize::from(shard.0)] = Roster { index, voters: voters.clone(), suspended, is_recorded };
             }
             Event::Detour { via: Some(_), .. } => self.coverage.mark("bad link gone round"),
             Event::StoreBehind { .. } => self.coverage.mark("store behind"),

@@ -74,9 +74,11 @@ impl BadDisks {
         others.any(|other| is_unhealed(other) || cluster.has_damaged_table(other, shard))
     }
 
-    pub fn notice(&mut self, node: NodeId, event: &Event) {
+    pub fn notice(&mut self, cluster: &Cluster, node: NodeId, event: &Event) {
         match event {
             Event::Damaged { shard, .. } => self.unhealed.insert((*shard, node)),
+            // An old disk may obey a late notice from before the node was a member again. That mends nothing.
+            Event::Retired { shard } if cluster.members(*shard).contains(&node) => false,
             Event::Trusted { shard } | Event::Retired { shard } => self.unhealed.remove(&(*shard, node)),
             _ => false,
         };

@@ -14,6 +14,7 @@ use crate::{Cluster, Flaw, Handicap, Observation, Promise, Violation, Workload};
 
 /// How long anything may take after the last fault was made or mended. Disks and links may be a hundred times too slow.
 const TIMEOUT: Micros = 150 * SECOND;
+const SLOWEST_STORE: Micros = 3 * SECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Harm {
@@ -95,7 +96,7 @@ impl<W: Workload> Run<W> {
         let leader = self.cluster.leader(shard).expect("every shard has served");
         let [one, other, third] = [(); 3].map(|()| members.swap_remove(self.dice.below(members.len())));
         let any = self.dice.pick(&self.cluster.nodes());
-        match self.dice.below(10) {
+        match self.dice.below(12) {
             0 => self.harm(any),
             1 => self.cut(one, any),
             2 | 3 => {
@@ -127,6 +128,16 @@ impl<W: Workload> Run<W> {
                 self.follow_plans(4 * SECOND);
                 self.set_harm(one, None);
                 self.harm_the_next(|cluster| &mut cluster.last_invited);
+            }
+            9 | 10 => {
+                // One stays down, and about when it has lost its vote, one of the pair restarts, or both do.
+                self.set_harm(one, Some(Harm::Dead));
+                let span = self.cluster.settings().suspend_after + self.dice.within(0..=SECOND);
+                self.follow_plans(span);
+                self.upset(other);
+                if self.dice.chance(0.3) {
+                    self.upset(third);
+                }
             }
             _ => {
                 // One comes and goes while the other two cannot elect.
@@ -160,7 +171,7 @@ impl<W: Workload> Run<W> {
             0 | 1 => Harm::Dead,
             2 | 3 => Harm::HungDisk,
             4 | 5 => Harm::Handicap(Handicap::SlowDisk(self.dice.within(100 * MILLISECOND..=SECOND))),
-            6 => Harm::Handicap(Handicap::SlowStore(self.dice.within(100 * MILLISECOND..=3 * SECOND))),
+            6 => Harm::Handicap(Handicap::SlowStore(self.dice.within(100 * MILLISECOND..=SLOWEST_STORE))),
             _ => Harm::Handicap(Handicap::NarrowLinks(self.dice.magnitude(500..=16 * MILLISECOND))),
         };
         self.set_harm(node, Some(harm));
@@ -206,11 +217,18 @@ impl<W: Workload> Run<W> {
 
     fn await_with_least_mending(&mut self, obstacle: fn(&mut Self) -> Option<String>) -> Result<(), Violation> {
         let mut deadline = self.cluster.now() + TIMEOUT;
+        self.cluster.furthest_pull = 0;
         loop {
             while self.mend_one_for_a_quorum() {
                 deadline = self.cluster.now() + TIMEOUT;
             }
+            let furthest_pull = self.cluster.furthest_pull;
             self.follow_plans(SECOND);
+            // A snapshot may have hundreds of chunks, and a slow store take seconds over each. That time is not counted,
+            // but only once for each chunk's number, so a copy that stalls or keeps beginning again still runs out of time.
+            if self.cluster.furthest_pull > furthest_pull {
+                deadline += SLOWEST_STORE;
+            }
             let planned = self.plans.next_time().map(|_| "clients are still retrying".into());
             match obstacle(self).or(planned) {
                 None => return Ok(()),

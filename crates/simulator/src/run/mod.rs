@@ -246,7 +246,7 @@ impl<W: Workload> Run<W> {
             match &sighting.observation {
                 Observation::Reported(Event::Split { child, .. }) => self.ambush_split(*child),
                 Observation::Reported(event) => {
-                    self.bad_disks.notice(node, event);
+                    self.bad_disks.notice(&self.cluster, node, event);
                     if moving::is_step_of(self.unlucky_shard, event) {
                         self.ambush_move();
                     }

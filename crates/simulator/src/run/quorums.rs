@@ -25,7 +25,8 @@ impl<W: Workload> Run<W> {
 
     /// The nodes among which something must be mended, if the shard has no quorum.
     fn obstacles_to(&self, shard: ShardId) -> Option<Vec<NodeId>> {
-        let (lasting, voters) = (&self.lasting, self.cluster.members(shard));
+        let (lasting, roster) = (&self.lasting, self.cluster.roster(shard));
+        let voters = roster.voters.clone();
         let machine = |node: &NodeId| self.cluster.layout().node(*node).machine;
         // Where two of four are on one machine, the other two are enough.
         let is_alone = |node: &&NodeId| voters.iter().filter(|it| machine(it) == machine(node)).count() == 1;
@@ -44,8 +45,9 @@ impl<W: Workload> Run<W> {
             return Some(voters);
         }
         // A recovery election asks every voter that the best log names, since a bad disk could hide a commit.
-        if let Some(fourth) = self.cluster.half_promoted(shard).filter(|&it| !lasting.can_save(it)) {
-            return Some(vec![fourth]);
+        let half_suspended = roster.suspended.filter(|_| !roster.is_recorded);
+        if let Some(other) = half_suspended.or(self.cluster.half_promoted(shard)).filter(|&it| !lasting.can_save(it)) {
+            return Some(vec![other]);
         }
         // The coordinator restarts only once all machines but one have answered.
         let dead: Vec<NodeId> = self.cluster.nodes().into_iter().filter(|&node| lasting.is_dead(node)).collect();

@@ -42,6 +42,7 @@ fn draw_settings(dice: &mut Dice) -> Settings {
         checkpoint_rows: dice.magnitude(2..=1000) as usize,
         retained_log_bytes: dice.magnitude(256..=1 << 20) as usize,
         chunk_bytes: dice.magnitude(512..=64 << 10) as usize,
+        suspend_after: dice.pick(&[50, 200, 500, 5_000]) * MILLISECOND,
         ..Settings::default()
     }
 }

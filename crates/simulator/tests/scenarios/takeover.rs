@@ -7,7 +7,7 @@ use crate::stage::*;
 
 impl Stage {
     /// Who has been asked to make such a call, in order.
-    fn callers(&self, kind: OutsideKind) -> Vec<NodeId> {
+    pub fn callers(&self, kind: OutsideKind) -> Vec<NodeId> {
         let is_such = |observation: &_| matches!(observation, Observation::CalledOutside(call) if call.kind == kind);
         self.history().iter().filter(|it| is_such(&it.observation)).map(|it| it.node).collect()
     }

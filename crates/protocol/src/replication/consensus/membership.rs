@@ -44,8 +44,53 @@ impl Consensus {
         ConfChangeV2 { changes: changes.into_iter().collect(), ..Default::default() }
     }
 
+    /// Those of the last committed change. They are in force, unless a quorum is [forced](Self::force_quorum).
+    pub fn committed_members(&self) -> &Members {
+        self.displaced.as_ref().unwrap_or(&self.members)
+    }
+
+    pub(super) fn commit_change(&mut self, members: Members, layout: &Layout) {
+        if self.displaced.is_some() && members.version.term < self.term() {
+            self.members.version = members.version;
+            self.displaced = Some(members);
+        } else {
+            self.displaced = None;
+            self.put_in_force(members, layout);
+        }
+    }
+
+    /// For the winner of an override that lacks one of a pair, and so could commit nothing. The suspended replica stands
+    /// in for that voter until a change of this term has committed, so that both who took part hold the change.
+    pub fn force_quorum(&mut self, is_present: impl Fn(NodeId) -> bool, layout: &Layout) {
+        let newest = self.newest_members();
+        let is_stuck = |members: &Members| members.suspended().is_some() && !members.is_quorum(layout, &is_present);
+        let (voters, missing): (Vec<NodeId>, Vec<NodeId>) = newest.replicas().partition(|&node| is_present(node));
+        if let [missing] = missing[..]
+            && (is_stuck(&newest) || is_stuck(&self.members))
+            && voters.iter().any(|&voter| raft_id(voter) == self.raw.raft.id)
+        {
+            let committed = self.members.clone();
+            let forced =
+                Members { voters, joining: Some(missing), leaving: None, version: committed.version, ..newest };
+            self.put_in_force(forced, layout);
+            self.displaced = Some(committed);
+        }
+    }
+
+    pub fn is_quorum_forced(&self) -> bool {
+        self.displaced.is_some()
+    }
+
+    pub fn unforce_unless_leading(&mut self, layout: &Layout) {
+        if !self.is_leader()
+            && let Some(committed) = self.displaced.take()
+        {
+            self.put_in_force(committed, layout);
+        }
+    }
+
     /// The library takes one step at a time, and is shown only the last: it must commit nothing by those between.
-    pub(super) fn put_in_force(&mut self, members: Members, layout: &Layout) {
+    fn put_in_force(&mut self, members: Members, layout: &Layout) {
         let (next, mut from, mut to) = (self.last().index, self.members.clone(), members.clone());
         let tracker = self.raw.raft.mut_prs();
         let progress: Vec<_> = tracker.iter().map(|(&id, progress)| (id, progress.clone())).collect();

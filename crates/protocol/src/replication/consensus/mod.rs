@@ -39,6 +39,8 @@ pub struct Consensus {
     raw: RawNode<Storage>,
     /// The members in force: those of the last committed change.
     members: Members,
+    /// Those members, while an override has put [others](Self::force_quorum) in force.
+    displaced: Option<Members>,
     /// The last entry of each term that has been trimmed from the log, at least.
     trimmed: Lineage,
     timers: Timers,
@@ -94,6 +96,7 @@ impl Consensus {
             boot: context.boot,
             raw: RawNode::new(&config, storage, &silent).expect("the configuration is fixed and valid"),
             members: checkpoint.members.clone(),
+            displaced: None,
             trimmed: Lineage(checkpoint.cuts.iter().map(|&(term, index)| EntryId { term, index }).collect()),
             timers: Timers::default(),
             quiescence: Quiescence::default(),
@@ -227,7 +230,7 @@ impl Consensus {
             Payload::Members(members) => Some(*members),
             Payload::Items(_) => None,
         });
-        changes.unwrap_or_else(|| self.members.clone())
+        changes.unwrap_or_else(|| self.committed_members().clone())
     }
 
     /// Says whether the message came from the present leader.
@@ -347,11 +350,14 @@ impl Consensus {
     }
 
     /// Only a replica that may vote answers Raft, so this says that too.
+    pub fn has_answered_lately(&self, follower: NodeId, context: &Context) -> bool {
+        self.has_answered_since(follower, context.now.saturating_sub(3 * context.settings.tick()))
+    }
+
     pub fn keeps_up(&self, follower: NodeId, context: &Context) -> bool {
-        let lately = context.now.saturating_sub(3 * context.settings.tick());
         let slack = 8 + 2 * context.settings.flush_depth as u64;
         let matched = self.matched(follower);
-        self.has_answered_since(follower, lately) && matched > 0 && matched + slack >= self.commit()
+        self.has_answered_lately(follower, context) && matched > 0 && matched + slack >= self.commit()
     }
 
     pub fn answering_followers(&self) -> impl Iterator<Item = NodeId> {

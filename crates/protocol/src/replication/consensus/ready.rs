@@ -170,7 +170,7 @@ impl Consensus {
         while self.applicable < self.commit().min(self.flushed_index()) {
             self.applicable += 1;
             if let Payload::Members(members) = &self.log().entry(self.applicable).payload {
-                self.put_in_force((**members).clone(), layout);
+                self.commit_change((**members).clone(), layout);
             }
         }
         self.raw.advance_apply_to(self.applicable);

@@ -1,11 +1,13 @@
 //! Changing who a shard's replicas are, one voter at a time (Ongaro 2014, chapter 4).
 //!
 //! The coordinator only gives the order. The shard's own log carries it through, so any later leader takes the next step.
-//! The [`register`] has the coordinator remember the result.
+//! The [`register`] has the coordinator remember the result. A [`suspension`] needs no order.
 
 mod register;
+mod suspension;
 
 pub use self::register::Register;
+use self::suspension::SilenceWatch;
 use super::{consensus::Consensus, proposer::Proposer};
 use crate::{
     Micros, NodeId, SECOND, ShardId,
@@ -26,6 +28,7 @@ pub struct Membership {
     confirmation: Option<(EntryId, Micros)>,
     /// The learner that this leader cannot reach, and since when.
     lost_learner: Option<(NodeId, Micros)>,
+    silence: SilenceWatch,
     register: Register,
 }
 
@@ -42,7 +45,12 @@ pub fn step_for(order: Order, members: &Members, context: &Context) -> Option<St
         Order::Replace { version, leaving, joining } => {
             let is_apt = members.version == version && !QUORUMS.has_extra_voter(&members);
             let may_join = !members.includes(joining) && !members.decommissioned.contains(&joining);
-            (is_apt && members.voters.contains(&leaving) && may_join).then_some(Step::Propose(Members {
+            // A pair has no place for a second learner, so the suspended replica is replaced first.
+            let may_leave = match members.suspended() {
+                Some(suspended) => leaving == suspended && joining != suspended && members.being_suspended().is_none(),
+                None => members.voters.contains(&leaving),
+            };
+            (is_apt && may_leave && may_join).then_some(Step::Propose(Members {
                 joining: Some(joining),
                 leaving: Some(leaving),
                 ..members
@@ -56,8 +64,8 @@ pub fn step_for(order: Order, members: &Members, context: &Context) -> Option<St
             members.decommissioned.extend(nodes);
             Some(Step::Propose(members))
         }
-        Order::GiveUp(version) if members.version == version && members.joining.is_some() => {
-            Some(Step::Propose(Members { joining: None, leaving: None, ..members }))
+        Order::GiveUp(version) if members.version == version && members.newcomer().is_some() => {
+            Some(Step::Propose(Members { joining: members.suspended(), leaving: None, ..members }))
         }
         Order::HandOver { .. } | Order::Decommission(_) | Order::GiveUp(_) => None,
     }
@@ -65,7 +73,14 @@ pub fn step_for(order: Order, members: &Members, context: &Context) -> Option<St
 
 impl Membership {
     pub fn new(shard: ShardId, presence: Presence) -> Membership {
-        Membership { shard, presence, confirmation: None, lost_learner: None, register: Register::new(shard) }
+        Membership {
+            shard,
+            presence,
+            confirmation: None,
+            lost_learner: None,
+            silence: SilenceWatch::default(),
+            register: Register::new(shard),
+        }
     }
 
     /// For a replica that has installed another checkpoint. What the register has answered still holds.
@@ -74,7 +89,7 @@ impl Membership {
     }
 
     pub fn begin_leading(&mut self) {
-        self.lost_learner = None;
+        (self.lost_learner, self.silence) = (None, SilenceWatch::default());
     }
 
     pub fn register(&self) -> &Register {
@@ -108,13 +123,16 @@ impl Membership {
 
     /// No relay carries Raft's entries, so only another leader can promote a learner that this one is cut off from.
     pub fn has_lost_learner(&mut self, members: &Members, context: &Context) -> bool {
-        let lost = members.joining.filter(|&learner| context.health.is_unreachable(learner));
+        // A suspended replica may be dead for good. One that is only cut off from this leader is still heard, by a relay.
+        let is_heard = |&node: &NodeId| context.now - context.last_heard(node) < context.settings.suspend_after;
+        let learner = members.newcomer().or(members.joining.filter(is_heard));
+        let lost = learner.filter(|&learner| context.health.is_unreachable(learner));
         let known = self.lost_learner.filter(|&(learner, _)| Some(learner) == lost);
         self.lost_learner = known.or(lost.map(|learner| (learner, context.now)));
         known.is_some_and(|(_, since)| context.now - since > PATIENCE_WITH_A_LEARNER)
     }
 
-    /// The next step of a replacement, whichever leader began it. A leader that `must_record` an override proposes the
+    /// The next step of a replacement or a suspension, whichever leader began it. A leader that `must_record` an override proposes the
     /// members as they are, if it has nothing else to propose.
     pub fn next_step(
         &mut self,
@@ -124,6 +142,12 @@ impl Membership {
         context: &mut Context,
     ) -> Option<Step> {
         let mut members = proposer.consensus.members().clone();
+        if proposer.consensus.is_quorum_forced() {
+            return Some(Step::Propose(members.reinstated()));
+        } else if members.suspended().is_some() {
+            let next = if must_record { Some(members) } else { self.next_for_pair(&mut proposer, boot, context) };
+            return next.map(Step::Propose);
+        }
         match (members.joining.take(), members.leaving) {
             // A learner leads only if it won a recovery election.
             (Some(joining), _) if joining == context.id || is_ready_to_vote(joining, proposer.consensus, context) => {
@@ -143,17 +167,18 @@ impl Membership {
                 members.voters.retain(|&voter| voter != removed);
                 Some(Step::Propose(Members { leaving: None, ..members }))
             }
-            _ => None,
+            (None, None) => self.silence.suspend_if_due(proposer.consensus, context).map(Step::Propose),
+            (Some(_), _) => None,
         }
     }
 
-    /// Says whether an entry appended under the four voters has committed, and appends one if there is none.
+    /// Says whether an entry appended under the members in force has committed, and appends one if there is none.
     ///
-    /// Until then, two of the old three may not know of the fourth, and can elect a leader alone. One of them may be
-    /// the replica that is leaving, which a recovery election would not ask once its removal is in the log.
+    /// Until then, two of the old three may not know of the change, and can elect a leader alone. One of them may be
+    /// the replica that is leaving or suspended, which a recovery election would not ask after the next change.
     fn confirm(&mut self, proposer: &mut Proposer, now: Micros) -> bool {
-        let (term, promotion) = (proposer.consensus.term(), proposer.consensus.members().version);
-        let known = self.confirmation.filter(|&(entry, _)| entry.term == term && entry > promotion);
+        let (term, change) = (proposer.consensus.term(), proposer.consensus.members().version);
+        let known = self.confirmation.filter(|&(entry, _)| entry.term == term && entry > change);
         let (entry, appended) = known.unwrap_or_else(|| (proposer.append_empty_entry(), now));
         self.confirmation = Some((entry, appended));
         entry.index <= proposer.consensus.commit()

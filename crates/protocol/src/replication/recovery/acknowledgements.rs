@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, ops::Range};
 use crate::{
     Incarnation, MILLISECOND, Micros, NodeId, Point, ShardId,
     context::Context,
-    log::{EntryId, QUORUMS},
+    log::EntryId,
     message::{RaftKind, RaftMessage, ReplicaMessage, Testimony},
     replication::consensus::Consensus,
 };
@@ -123,9 +123,15 @@ impl Acknowledgements {
     ///
     /// A voter that was down throughout the term lacks its entries like any other. But one disk must know of the term,
     /// and one that is known to be bad is not taken for such a voter.
-    pub(super) fn note_voters_logs(&mut self, ends: Vec<EntryId>, is_any_bad: bool, consensus: &Consensus) {
+    pub(super) fn note_voters_logs(
+        &mut self,
+        ends: Vec<EntryId>,
+        is_unanimous: bool,
+        is_any_bad: bool,
+        consensus: &Consensus,
+    ) {
         let (members, term) = (consensus.newest_members(), consensus.last().term);
-        let are_all = members.version.term < term && ends.len() + 1 == QUORUMS.recovery(&members);
+        let are_all = members.version.term < term && is_unanimous;
         let may_speak = |end: &EntryId| end.term == term || (end.index > 0 && !is_any_bad);
         let furthest = ends.iter().max().filter(|end| are_all && end.term == term && ends.iter().all(may_speak));
         self.lacked_by_voters =

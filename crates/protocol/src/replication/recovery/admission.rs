@@ -55,7 +55,10 @@ impl Recovery {
     ) {
         let consensus = &mut *proposer.consensus;
         let term = consensus.term();
-        if report.has_diverged {
+        // A suspended replica that is being replaced is sent no log. It keeps its data, since the order may be withdrawn.
+        let is_being_replaced =
+            consensus.members().newcomer().is_some() && consensus.members().suspended() == Some(from);
+        if report.has_diverged || is_being_replaced {
             return;
         } else if !consensus.members().includes(from) {
             let descriptor = Box::new(context.fates.descriptor(self.shard).clone());

@@ -60,7 +60,7 @@ impl Recovery {
 
     /// Anyone whom some log makes a voter may hold the best log, and then all the others wait for it.
     pub(super) fn may_stand(&self, own: &Report, consensus: &Consensus, context: &Context) -> bool {
-        let (in_force, is_voter) = (consensus.members(), |members: &Members| members.voters.contains(&context.id));
+        let (in_force, is_voter) = (consensus.members(), |members: &Members| members.is_recovery_voter(context.id));
         let is_awaited = self.elections.reports.values().any(|(report, _)| is_voter(&report.members));
         let is_wanted = is_awaited || self.overrides.in_force(consensus, context).is_some();
         is_voter(&own.members) || is_voter(in_force) || (in_force.joining == Some(context.id) && is_wanted)
@@ -75,16 +75,14 @@ impl Recovery {
             // handover.
             (context.now - at < span && *at >= self.heard_leader && !report.has_leader).then_some((*node, report))
         };
-        let others = own.members.voters.iter().filter(|&&voter| voter != context.id);
-        let reports: Vec<(NodeId, &Report)> = others.filter_map(heard).collect();
-        let is_voter = own.members.voters.contains(&context.id);
-        let is_complete = reports.len() + usize::from(is_voter) >= QUORUMS.recovery(&own.members);
         let is_overridden = self.overrides.in_force(consensus, context).is_some();
+        let asked = if is_overridden { own.members.for_override_by(context.id) } else { own.members.clone() };
+        let others = asked.recovery_voters().filter(|&voter| voter != context.id);
+        let reports: Vec<(NodeId, &Report)> = others.filter_map(|voter| heard(&voter)).collect();
+        let is_voter = asked.is_recovery_voter(context.id);
+        let is_complete = reports.len() + usize::from(is_voter) >= QUORUMS.recovery(&asked);
         let report_of = |voter| if voter == context.id { Some(own) } else { heard(&voter).map(|(_, report)| report) };
-        let is_quorum = |is_in: fn(&Report) -> bool| {
-            own.members.is_quorum(&context.layout, |voter| report_of(voter).is_some_and(is_in))
-        };
-        if !is_complete && (!is_overridden || !is_quorum(|_| true)) {
+        if !is_complete && (!is_overridden || !asked.is_quorum(&context.layout, |voter| report_of(voter).is_some())) {
             return None;
         }
 
@@ -95,12 +93,17 @@ impl Recovery {
         let is_best = reports.iter().all(|(node, report)| {
             (report.last, turn(*node)) < (own.last, turn(context.id)) || (is_overridden && report.last == own.last)
         });
-        let is_needed = !is_quorum(|report| report.may_vote) || election_has_failed;
+        let may_vote = |voter| report_of(voter).is_some_and(|report| report.may_vote);
+        let can_elect = |members: &Members| members.is_quorum(&context.layout, may_vote);
+        // A pair stays in force until the third replica's reinstatement has committed.
+        let is_pair_short = consensus.members().suspended().is_some() && !can_elect(consensus.members());
+        let is_needed = !can_elect(&own.members) || is_pair_short || election_has_failed;
         // A voter counts until its removal has committed, and no election among the other three admits it. So it must
         // win one itself. If its log is too short for that, another winner first brings it up to date.
         let in_force = consensus.members().voters.iter().copied();
-        let leaver = in_force.filter(|it| !own.members.voters.contains(it)).find_map(|it| Some((it, report_of(it)?)));
-        let do_others_all_vote = own.members.voters.iter().all(|&it| report_of(it).is_some_and(|it| it.may_vote));
+        let leaver =
+            in_force.filter(|&it| !own.members.is_recovery_voter(it)).find_map(|it| Some((it, report_of(it)?)));
+        let do_others_all_vote = own.members.voters.iter().all(|&voter| may_vote(voter));
         let stands = match leaver.filter(|(_, report)| !report.may_vote && do_others_all_vote) {
             None => is_needed && is_best,
             Some(_) if !self.is_election_overdue(context) => false,

@@ -70,12 +70,14 @@ impl Recovery {
         !is_given_up && !lineage.holds(report.commit)
     }
 
-    pub fn stop_serving_if_disputed(&mut self, from: NodeId, report: &Report, consensus: &mut Consensus) {
-        if !report.has_diverged || !self.lacks_commits_of(report, consensus) {
-            return;
-        }
-        // After a restart, a recovery election would ask a voter again. Only this disk can remember anyone else.
-        if !consensus.newest_members().voters.contains(&from) {
+    pub fn is_disputed_by(&self, report: &Report, consensus: &Consensus) -> bool {
+        report.has_diverged && self.lacks_commits_of(report, consensus)
+    }
+
+    pub fn stop_serving(&mut self, disputer: NodeId, consensus: &mut Consensus) {
+        // After a restart, a recovery election would ask a voter again, and the leader has just made a suspended replica
+        // one. Only this disk can remember anyone else.
+        if !consensus.newest_members().replicas().any(|replica| replica == disputer) {
             consensus.set_damaged(true);
         }
         if self.may_vote {

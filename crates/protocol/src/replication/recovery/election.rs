@@ -226,7 +226,7 @@ impl Recovery {
             return;
         }
         consensus.vote_in(term, from);
-        let (voters, reached) = (members.voters, consensus.last_committed().term);
+        let (voters, reached) = (Vec::from_iter(members.recovery_voters()), consensus.last_committed().term);
         self.elections.pledges.retain(|pledge| pledge.voters != voters && pledge.term > reached);
         self.elections.pledges.push(Pledge { term, voters });
         self.is_empty &= last > consensus.last();
@@ -253,7 +253,13 @@ impl Recovery {
         let is_bad = |voter| self.elections.reports.get(voter).is_none_or(|(report, _)| report.is_damaged);
         let is_any_bad = voters.keys().any(is_bad);
         let ends = voters.values().flatten().map(|grant| grant.last).collect();
-        self.acknowledgements.note_voters_logs(ends, is_any_bad, consensus);
+        let is_present = |node| node == context.id || voters.contains_key(&node);
+        let members = consensus.newest_members();
+        let is_unanimous = members.is_recovery_voter(context.id) && members.recovery_voters().all(is_present);
+        self.acknowledgements.note_voters_logs(ends, is_unanimous, is_any_bad, consensus);
+        if is_override {
+            consensus.force_quorum(is_present, &context.layout);
+        }
         consensus.take_lead();
         self.regain_vote(grant.term, consensus, context);
         if is_override {

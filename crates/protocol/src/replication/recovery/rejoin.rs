@@ -49,9 +49,9 @@ impl Recovery {
         let leaders = self.overheard.into_iter().chain([context.leader_of(self.shard)]);
         // An old disk names old members. The present ones make themselves known by their own reports.
         let askers = self.recent_reporters(context);
-        let mut peers: Vec<NodeId> = report.members.voters.iter().copied().chain(leaders).chain(askers).collect();
+        let mut peers: Vec<NodeId> = report.members.replicas().chain(leaders).chain(askers).collect();
         if report.has_diverged {
-            peers.extend(&context.fates.descriptor(self.shard).members.voters);
+            peers.extend(context.fates.descriptor(self.shard).members.replicas());
         }
         peers.sort_unstable();
         peers.dedup();

@@ -11,7 +11,7 @@ impl Recovery {
         if self.has_leader(consensus, context) {
             return vec![];
         }
-        let mut missing = consensus.newest_members().voters;
+        let mut missing: Vec<NodeId> = consensus.newest_members().recovery_voters().collect();
         missing.retain(|&voter| voter != context.id && self.recent_reporters(context).all(|it| it != voter));
         if missing.is_empty() {
             missing = self.commit_probe.awaited(&context.layout);
@@ -22,8 +22,7 @@ impl Recovery {
     /// Why this replica does not restart its shard, whoever answers.
     pub fn halted(&self, consensus: &Consensus, context: &Context) -> Option<Loss> {
         let (reports, objection) = (&self.elections.reports, self.elections.objection);
-        let is_disputed =
-            reports.values().any(|(report, _)| report.has_diverged && self.lacks_commits_of(report, consensus));
+        let is_disputed = reports.values().any(|(report, _)| self.is_disputed_by(report, consensus));
         let objection = objection.filter(|(_, at)| context.now - at < context.settings.election_span());
         objection.map(|(loss, _)| loss).or(is_disputed.then_some(Loss::HeldElsewhere))
     }

@@ -11,6 +11,7 @@ use super::{IntentId, Testimony, past::KEPT_FOR};
 use crate::{
     Message, Micros, NodeId, ShardId, Slots, StepId,
     context::Context,
+    log::EntryId,
     message::{Handoff, ReplicaMessage},
     shard::chain::next_hop,
     state_machine::{Caller, Head},
@@ -105,9 +106,11 @@ impl Inquiries {
         context: &mut Context,
     ) -> Option<(Inquiry, Finding)> {
         let members = &head.members;
-        // Otherwise the caller may have had other followers than these.
-        let are_the_same = point.shard == shard && members.version.term < point.incarnation;
-        let followers = members.voters.iter().copied().filter(|&voter| voter != node).collect::<Vec<_>>();
+        // After a later change, the intent may have committed with none of these followers. The members before this change
+        // may still have been in force, but each of their quorums has one of these.
+        let are_the_same =
+            point.shard == shard && members.version < EntryId { term: point.incarnation, index: point.index };
+        let followers = members.recovery_voters().filter(|&voter| voter != node).collect::<Vec<_>>();
         let intent = IntentId { step: chain.step(), point };
         let mut inquiry = Inquiry {
             chain,

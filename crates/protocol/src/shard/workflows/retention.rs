@@ -79,11 +79,11 @@ impl Retention {
     /// What the shard should keep to, if that has changed. Any one voter can lengthen it. What a shorter one lets expire
     /// is gone for good, and one machine's file may be old, so that takes them all.
     fn agreed_change(&self, head: &Head, env: &Environment) -> Option<Micros> {
-        let mut others = head.members.voters.iter().filter(|&&voter| voter != env.id);
-        let said = others.clone().map(|&voter| env.health.retention(voter));
+        let mut others = head.members.replicas().filter(|&voter| voter != env.id);
+        let said = others.clone().map(|voter| env.health.retention(voter));
         let longest = said.flatten().fold(env.settings.retention, Micros::max);
         let kept = self.aging.retention(&env.settings);
-        let may_shorten = env.settings.is_retention_given && others.all(|&voter| env.health.was_given_retention(voter));
+        let may_shorten = env.settings.is_retention_given && others.all(|voter| env.health.was_given_retention(voter));
         (longest > kept || (longest < kept && may_shorten)).then_some(longest)
     }
 

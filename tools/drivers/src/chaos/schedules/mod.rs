@@ -62,6 +62,8 @@ pub enum Schedule {
     SilentGateway,
     /// Leave a machine dead until its replicas are rebuilt elsewhere, then kill another
     ReplaceMachine,
+    /// Leave one machine of three dead for ten seconds, then restart a second, and then both the others at once
+    SecondRestart,
 }
 
 impl Schedule {
@@ -114,6 +116,7 @@ impl Schedule {
             Schedule::PausePayment => processes::pause_leader(stage, "payment/0").await,
             Schedule::PauseCheckout => processes::pause_leader(stage, "checkout/0").await,
             Schedule::ReplaceMachine => processes::replace_machine(stage).await,
+            Schedule::SecondRestart => processes::restart_beside_a_dead_machine(stage).await,
             Schedule::CutMachine => cuts::cut_machine(stage, sandbox()?).await,
             Schedule::CutLeader => cuts::cut_leader(stage, sandbox()?).await,
             Schedule::CutLink => cuts::cut_link(stage, sandbox()?).await,

@@ -94,6 +94,19 @@ pub async fn replace_machine(stage: &mut Stage) -> Result<()> {
     stage.restart(&second)
 }
 
+pub async fn restart_beside_a_dead_machine(stage: &mut Stage) -> Result<()> {
+    let dead = stage.leaders_machine(HOT).await?;
+    stage.kill(&dead).await;
+    tokio::join!(stage.trial.expect_service(), stage.wait(10.0));
+    let second = stage.leaders_machine(HOT).await?;
+    for restarted in [second, stage.nodes(|node| !dead.contains(&node.name))] {
+        stage.kill(&restarted).await;
+        stage.restart(&restarted)?;
+        stage.trial.expect_service().await;
+    }
+    stage.restart(&dead)
+}
+
 /// The cluster must go on serving while these nodes are dead.
 async fn do_without(stage: &mut Stage, nodes: &[String]) -> Result<()> {
     stage.kill(nodes).await;

@@ -192,6 +192,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [An order or a change of stock waited for as long as its connection was busy](look-never-catches-up.md) |
 | Hang | [One step with very many items of a pool stalled every service](many-items.md) |
 | Hang | [Catching up from the log flooded a narrow link](narrow-link-log.md) |
+| Hang | [A replica never regained its vote while the lead kept changing hands](handovers-starve-rejoin.md) |
 | Hang | [A snapshot never arrived over a narrow link](narrow-link-snapshot.md) |
 | Hang | [An override in a restored cluster that had not started yet kept its coordinator from ever being founded](override-before-first-coordinator.md) |
 | Hang | [A large, busy shard's replica was never rebuilt](rebuild-under-load.md) |

@@ -73,6 +73,7 @@ impl Replica {
 
     pub(super) fn hand_over_once_committed(&mut self, context: &mut Context) {
         if let Some(to) = self.handover.successor.filter(|_| self.consensus.commit() == self.consensus.last().index) {
+            self.recovery.admit_before_handover(&self.consensus, context);
             self.depose(context);
             self.consensus.hand_over(to);
             self.handover.handed_over = Some(self.led);

@@ -25,6 +25,13 @@ struct Admission {
     window: CatchUpWindow,
 }
 
+impl Admission {
+    /// Whether the replica still waits for this leader.
+    fn is_current(&self, consensus: &Consensus, context: &Context) -> bool {
+        self.entry.term == consensus.term() && context.now - self.reported < 4 * context.settings.tick()
+    }
+}
+
 impl Admissions {
     pub fn admit_voter(&mut self, voter: NodeId, boot: u64, entry: EntryId, now: Micros) {
         let window = CatchUpWindow::default();
@@ -35,9 +42,7 @@ impl Admissions {
     fn block_quorum(&self, consensus: &Consensus, context: &Context) -> bool {
         let is_waiting = |voter: NodeId| {
             self.0.get(&voter).is_some_and(|it| {
-                let is_current =
-                    it.entry.term == consensus.term() && context.now - it.reported < 4 * context.settings.tick();
-                is_current && !it.has_voted && it.entry.index > consensus.commit()
+                it.is_current(consensus, context) && !it.has_voted && it.entry.index > consensus.commit()
             })
         };
         !consensus.members().is_quorum(&context.layout, |voter| !is_waiting(voter))
@@ -45,6 +50,23 @@ impl Admissions {
 }
 
 impl Recovery {
+    /// For a leader that hands over, with its whole log committed. It will answer no more reports, and its successor would
+    /// need a new entry. So a replica could wait for ever, if each such entry were the last before a handover.
+    pub fn admit_before_handover(&self, consensus: &Consensus, context: &mut Context) {
+        for (&node, admission @ &Admission { boot, entry, .. }) in &self.admissions.0 {
+            if admission.is_current(consensus, context) && entry.index <= consensus.commit() {
+                let append = RaftMessage::new(RaftKind::Append, entry.term, entry);
+                let catch_up = CatchUp {
+                    boot,
+                    append,
+                    may_vote_at: Some(entry.index),
+                    overridden: self.overrides.last(consensus),
+                };
+                context.send_to_replica(node, self.shard, ReplicaMessage::CatchUp(catch_up));
+            }
+        }
+    }
+
     pub fn answer_report(
         &mut self,
         from: NodeId,

@@ -5,12 +5,14 @@
 //! that shard's capture too. Together they are what a power loss could have left, and [`restore`] treats them as such.
 
 mod ancestry;
+mod doubt;
 mod reckoning;
 mod restore;
 mod terms;
 
 pub use ancestry::Ancestors;
 use bytes::Bytes;
+pub(crate) use doubt::Doubt;
 pub use reckoning::Met;
 pub(crate) use reckoning::Reckoning;
 pub use restore::{Restoration, RestoreError, ShardRestoration};

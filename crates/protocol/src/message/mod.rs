@@ -22,9 +22,8 @@ pub use self::{
 pub(crate) use self::{replica::End, watermark::HeardWatermarks};
 use crate::{
     Failure, HandlerId, Layout, Micros, NodeId, Point, Response, RunId, ShardId, ShardRequest, Slot, StepId, ThreadId,
-    backup::{Ancestors, Terms},
+    backup::{Ancestors, Doubt, Terms},
     codec,
-    state_machine::{Doubt, Start},
 };
 pub use crate::{
     detour::Parcel,
@@ -310,30 +309,6 @@ pub struct Kin {
     pub ancestors: Ancestors,
     /// The runs that wait for the end of the step's own run.
     pub waiters: Vec<RunId>,
-}
-
-impl Trail {
-    /// For a chain that depends on nothing, and whose next barrier is its home's.
-    pub(crate) fn new(run: RunId, position: u32, start: &Start, action_count: ActionCount) -> Trail {
-        Trail {
-            run,
-            position,
-            tag: Tag::default(),
-            previous: run.home,
-            action_count,
-            listener: run.home,
-            announced: false,
-            tier: start.tier,
-            goes_first: false,
-            doubt: start.doubt.of_chain(position, false),
-            terms: Terms::default(),
-            kin: None,
-            attempt: 0,
-            discarded: 0,
-            sent_at: 0,
-            outside: 0,
-        }
-    }
 }
 
 impl Message {

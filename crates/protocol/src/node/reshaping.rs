@@ -5,8 +5,7 @@ use std::sync::Arc;
 use super::{ShardThread, inspection::Inspection};
 use crate::{
     Layout,
-    message::LeaderMessage,
-    message::Order,
+    message::{LeaderMessage, Order},
     replication::{RecoveredLog, Replica},
 };
 

@@ -1,11 +1,12 @@
 //! Small questions about a chain on its way, which every part of a shard asks.
 
 use crate::{
-    ShardId,
+    RunId, ShardId,
+    backup::Terms,
     context::Environment,
-    message::{Handoff, Hop, LeaderMessage, Trail},
+    message::{ActionCount, Handoff, Hop, LeaderMessage, Trail},
     speculation::Tag,
-    state_machine::Origin,
+    state_machine::{Origin, Start},
 };
 
 pub fn next_hop(chain: &Handoff) -> Hop {
@@ -33,4 +34,28 @@ pub fn trail_of(message: &mut LeaderMessage) -> Option<&mut Trail> {
 pub fn without_tag(mut message: LeaderMessage) -> LeaderMessage {
     trail_of(&mut message).into_iter().for_each(|trail| trail.tag = Tag::default());
     message
+}
+
+impl Trail {
+    /// For a chain that depends on nothing, and whose next barrier is its home's.
+    pub(crate) fn new(run: RunId, position: u32, start: &Start, action_count: ActionCount) -> Trail {
+        Trail {
+            run,
+            position,
+            tag: Tag::default(),
+            previous: run.home,
+            action_count,
+            listener: run.home,
+            announced: false,
+            tier: start.tier,
+            goes_first: false,
+            doubt: start.doubt.of_chain(position, false),
+            terms: Terms::default(),
+            kin: None,
+            attempt: 0,
+            discarded: 0,
+            sent_at: 0,
+            outside: 0,
+        }
+    }
 }

@@ -26,7 +26,7 @@ use bytes::Bytes;
 pub use kill::{Address, Kill, UndosLeft};
 use numbered::Numbered;
 pub use record::{
-    Aging, Caller, DedupRecord, Doubt, EndedRun, Ending, GivenInput, Item, Items, Origin, Record, Start, Write, Writes,
+    Aging, Caller, DedupRecord, EndedRun, Ending, GivenInput, Item, Items, Origin, Record, Start, Write, Writes,
 };
 pub use rows::{Rows, Taken, Walk, is_needed_by, key_after, labelled};
 use serde::{Deserialize, Serialize};
@@ -35,13 +35,13 @@ pub use step_digest::StepDigest;
 pub use succession::{Inheritance, Lineage, SentSignal, Signals, is_past_signal};
 pub use undecided::{RecordView, Undecided};
 
-pub use crate::message::LowWatermark;
 use crate::{
     Incarnation, Layout, Micros, Point, RunId, ShardId, StepId, codec, door,
     log::{Entry, EntryId, Members, Payload},
     message::IntentId,
     store_reader::StoreReader,
 };
+pub(crate) use crate::{backup::Doubt, message::LowWatermark};
 
 pub struct StateMachine {
     pub shard: ShardId,

@@ -4,8 +4,8 @@ use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
-    Application, Effect, Failure, Flow, Handler, Idempotent, Removed, Response, RunState, SECOND, Settings, Table,
-    Unavailable, Unclear, Value, Workflow, value,
+    Application, Effect, Failure, Flow, Handler, Idempotent, Removed, Response, RunOrder, RunState, SECOND, Settings,
+    Table, Unavailable, Unclear, Value, Workflow, value,
 };
 use tidewater_simulator::Cluster;
 
@@ -191,9 +191,11 @@ fn a_build_that_declares_a_field_removed_drops_it() {
     assert_eq!(account(&mut cluster), (100, None));
 }
 
+/// The key and the input of each.
+type Calls = Arc<Mutex<Vec<(String, String)>>>;
+
 struct Mailer {
-    /// The key and the input of each.
-    calls: Arc<Mutex<Vec<(String, String)>>>,
+    calls: Calls,
     answer: Result<(), Unclear>,
     attempts: Option<u32>,
 }
@@ -209,25 +211,41 @@ impl<Input: Value + Send> Idempotent<Input, ()> for Mailer {
     }
 }
 
-#[test]
-fn the_build_before_neither_repeats_an_open_call_without_its_new_field_nor_gives_up_on_it() {
-    static OLD: Effect<OldDebit, (), ()> = Effect::new("books", "mail", |_, _, ()| Ok(()));
-    static NEW: Effect<NewDebit, (), ()> = Effect::new("books", "mail", |_, _, ()| Ok(()));
-    let calls = Arc::<Mutex<Vec<_>>>::default();
-    let mailer = |answer, attempts| Mailer { calls: calls.clone(), answer, attempts };
-    let new = |answer| {
-        let order = |flow: Flow, discount| flow.call(&NEW, "ada", &NewDebit { amount: 100, discount }).into_future();
-        Application::new().workflow(&ORDER.0, order).idempotent_effect(&NEW, mailer(answer, None))
-    };
-    let mut cluster = start(new(Err(Unclear)));
+static OLD_MAIL: Effect<OldDebit, (), ()> = Effect::new("books", "mail", |_, _, ()| Ok(()));
+static NEW_MAIL: Effect<NewDebit, (), ()> = Effect::new("books", "mail", |_, _, ()| Ok(()));
+
+fn mailing(calls: &Calls, answer: Result<(), Unclear>) -> Application {
+    let order = |flow: Flow, discount| flow.call(&NEW_MAIL, "ada", &NewDebit { amount: 100, discount }).into_future();
+    let mailer = Mailer { calls: calls.clone(), answer, attempts: None };
+    Application::new().workflow(&ORDER.0, order).idempotent_effect(&NEW_MAIL, mailer)
+}
+
+/// The new build got no answer to a call with a discount, and the old one now leads the books.
+fn with_an_inherited_call(calls: &Calls) -> Cluster {
+    let mut cluster = start(mailing(calls, Err(Unclear)));
     ORDER.start(&mut cluster, &Some(30));
     cluster.run_for(SECOND);
-    roll(&mut cluster, "books", Application::new().idempotent_effect(&OLD, mailer(Ok(()), Some(2))));
+    let mailer = Mailer { calls: calls.clone(), answer: Ok(()), attempts: Some(2) };
+    roll(&mut cluster, "books", Application::new().idempotent_effect(&OLD_MAIL, mailer));
     assert_waits_for("discount", &ORDER, &mut cluster);
+    cluster
+}
 
-    roll(&mut cluster, "books", new(Ok(())));
+#[test]
+fn the_build_before_neither_repeats_an_open_call_without_its_new_field_nor_gives_up_on_it() {
+    let calls = Calls::default();
+    let mut cluster = with_an_inherited_call(&calls);
+    roll(&mut cluster, "books", mailing(&calls, Ok(())));
     assert_eq!(ORDER.result(&mut cluster), Ok(()));
     let mut calls = calls.lock().unwrap().clone();
     calls.dedup();
     assert!(matches!(&calls[..], [(_, input)] if input == r#"{"amount":100,"discount":30}"#), "{calls:?}");
+}
+
+#[test]
+fn a_run_whose_open_idempotent_call_waits_for_the_new_build_can_be_killed() {
+    let mut cluster = with_an_inherited_call(&Calls::default());
+    ORDER.order(&mut cluster, RunOrder::Kill);
+    let failure = ORDER.result(&mut cluster).unwrap_err();
+    assert!(failure.is_killed() && failure.reason().contains("`books/mail`"), "{failure}");
 }

@@ -81,8 +81,11 @@ impl Effects {
             return;
         }
         // A build that would drop part of the input must not use up the effect's attempts, nor have its call closed.
+        // A recalled call that is not to be repeated needs no input.
         let effect = (executor.shard(), next_hop(&chain).handler);
-        if let Err(InputFault::Loss(loss)) = context.code.check_input(effect, &intended, context) {
+        if reason_not_to_repeat(&chain, context).is_none()
+            && let Err(InputFault::Loss(loss)) = context.code.check_input(effect, &intended, context)
+        {
             return report_refusal(executor.shard(), &chain, loss.why, context);
         }
         chain.input = intended;

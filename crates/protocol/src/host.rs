@@ -77,7 +77,7 @@ pub enum Output {
         shard: ShardId,
         change: StoreChange,
     },
-    /// Make this call once, through [`Application::call_outside`](crate::Application::call_outside).
+    /// Make this call once, through [`LinkedCode::call_outside`](crate::LinkedCode::call_outside).
     CallOutside {
         ticket: u64,
         call: OutsideCall,

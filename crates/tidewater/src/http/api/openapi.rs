@@ -5,12 +5,13 @@ use serde_json::{Map, Value, json};
 
 use super::answers::{LONGEST_ID, Receipt, Report};
 
-const PROBLEMS: [(&str, &str); 8] = [
+const PROBLEMS: [(&str, &str); 9] = [
     ("400", "The request is malformed"),
     ("401", "The token is missing or wrong"),
     ("404", "No workflow has this id"),
     ("409", "The id belongs to a workflow with another input, or to a signal with another value"),
     ("413", "The body is too large"),
+    ("415", "The body is compressed"),
     ("422", "The request was refused"),
     ("500", "The application's code is at fault"),
     ("503", "The outcome is not known; send the same request again"),

@@ -13,7 +13,7 @@ use crate::{HandlerId, message::ChainResult};
 pub(super) const MOST_RETRIED_UNDOS: usize = 10_000;
 
 #[derive(Default)]
-pub(crate) struct Debts {
+pub(super) struct Debts {
     /// Not sent yet, or refused in a way that may pass.
     owed: Vec<Debt>,
     sent: BTreeMap<u32, Debt>,

@@ -1,10 +1,9 @@
-//! A workflow's handle on the runtime, and the runtime's handle on a workflow's future.
+//! A workflow's handle on the runtime, and what its futures share.
 
 use std::{
-    cell::{Ref, RefCell, RefMut},
+    cell::{RefCell, RefMut},
     collections::BTreeMap,
     future::poll_fn,
-    pin::Pin,
     rc::Rc,
     sync::Arc,
     task::{Context, Poll, Waker},
@@ -14,7 +13,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::{
-    Chain, ChildStep, Failure, Handover, Leftovers, Occurrence, Step, Value,
+    Chain, ChildStep, Failure, Step, Value,
     branch::Branch,
     child::Children,
     compensation::Rounds,
@@ -29,11 +28,10 @@ use super::{
     route::{InputType, Route, Target},
 };
 use crate::{
-    Catalog, HandlerId, Layout, Outcome, ShardId, codec,
+    HandlerId, Layout, ShardId, codec,
     door::Guarded,
     message::{ChainResult, Hop, Hops, Keys},
     value::Reader,
-    visit::Errand,
 };
 
 /// What a workflow does its steps through.
@@ -58,9 +56,9 @@ pub(super) struct Shared {
 pub(super) struct Exchange {
     pub next_position: u32,
     /// Most workflows await one thing at a time.
-    commands: SmallVec<[(u32, Command); 1]>,
+    pub commands: SmallVec<[(u32, Command); 1]>,
     pub results: SmallVec<[(u32, ChainResult); 1]>,
-    wakers: BTreeMap<u32, KeptWaker>,
+    pub wakers: BTreeMap<u32, KeptWaker>,
     /// Of those who wait for a position to be over, and leave its result to others.
     pub watchers: BTreeMap<u32, Vec<KeptWaker>>,
     /// That of the code which is being polled, and how many races and joins have begun.
@@ -91,7 +89,7 @@ pub(crate) struct Command {
     /// Of the steps' handlers and keys.
     pub digest: u64,
     pub input: Bytes,
-    input_type: InputType,
+    pub(super) input_type: InputType,
     pub branch: Branch,
     pub is_accounted_for: bool,
 }
@@ -138,6 +136,11 @@ impl Command {
 }
 
 impl Flow {
+    pub(super) fn new(workflow: HandlerId, id: &str, layout: Arc<Layout>) -> Flow {
+        let shared = Rc::new(Shared { workflow, id: id.into(), layout, exchange: RefCell::default() });
+        Flow { shared, is_shielded: false, is_accounted_for: false }
+    }
+
     /// The id that the client gave this workflow.
     pub fn id(&self) -> &str {
         &self.shared.id
@@ -209,134 +212,5 @@ impl KeptWaker {
 
     pub fn wake(self) -> Result<(), Failure> {
         self.0.consume(Waker::wake)
-    }
-}
-
-pub(super) type WorkflowFuture = Pin<Box<dyn Future<Output = Outcome>>>;
-
-/// One attempt at running a workflow's code, from its beginning.
-pub(crate) struct Execution {
-    pub errand: Errand,
-    flow: Flow,
-    /// `None` once the code has returned or continued.
-    future: Option<Guarded<WorkflowFuture>>,
-    /// Of a waker, since the code last ran.
-    panic: Option<Failure>,
-}
-
-impl Drop for Execution {
-    fn drop(&mut self) {
-        let _visit = self.errand.visit();
-        self.future = None;
-    }
-}
-
-impl Execution {
-    pub(super) fn new(
-        errand: Errand,
-        id: &str,
-        layout: Arc<Layout>,
-        begin: impl FnOnce(Flow) -> WorkflowFuture,
-    ) -> Execution {
-        let shared = Rc::new(Shared { workflow: errand.code, id: id.into(), layout, exchange: RefCell::default() });
-        let flow = Flow { shared, is_shielded: false, is_accounted_for: false };
-        Execution { errand, future: Some(Guarded::new(begin(flow.clone()))), flow, panic: None }
-    }
-
-    pub fn deliver(&mut self, position: u32, command: &Command, result: ChainResult) {
-        let mut exchange = self.flow.exchange();
-        let next_in_turn = exchange.usage.chain_returned(position, &result);
-        let result = if exchange.usage.drops_values() { result.without_value() } else { result };
-        exchange.children.remove(&position);
-        if !exchange.debts.take_result(position, &result) {
-            exchange.ledger.enter(position, command, &result);
-            exchange.results.push((position, result));
-        }
-        let (waker, watchers) = (exchange.wakers.remove(&position), exchange.watchers.remove(&position));
-        drop(exchange);
-        self.wake(waker.into_iter().chain(watchers.into_iter().flatten()).chain(next_in_turn));
-    }
-
-    /// Says whether the code could have been waiting for it.
-    pub fn witness(&mut self, occurrence: &Occurrence) -> bool {
-        let mut exchange = self.flow.exchange();
-        let mut woken = vec![];
-        if matches!(occurrence, Occurrence::Cancelled { .. }) {
-            // A wait for a child must pass this on.
-            woken.extend(std::mem::take(&mut exchange.wakers).into_values());
-        }
-        exchange.usage.add_line(occurrence.size());
-        let fits = exchange.inbox.deliver(occurrence, &mut woken);
-        drop(exchange);
-        self.wake(woken);
-        fits
-    }
-
-    fn wake(&mut self, wakers: impl IntoIterator<Item = KeptWaker>) {
-        if let Err(panic) = wakers.into_iter().try_for_each(KeptWaker::wake) {
-            self.panic = Some(panic);
-        }
-    }
-
-    pub fn debts(&self) -> Ref<'_, Debts> {
-        Ref::map(self.flow.shared.exchange.borrow(), |exchange| &exchange.debts)
-    }
-
-    pub fn usage(&self) -> Ref<'_, Usage> {
-        Ref::map(self.flow.shared.exchange.borrow(), |exchange| &exchange.usage)
-    }
-
-    pub fn inbox(&self) -> Ref<'_, Inbox> {
-        Ref::map(self.flow.shared.exchange.borrow(), |exchange| &exchange.inbox)
-    }
-
-    pub fn patches(&self) -> RefMut<'_, Patches> {
-        RefMut::map(self.flow.exchange(), |exchange| &mut exchange.patches)
-    }
-
-    /// Runs the code as far as it can go, and gives its outcome if it returned just now. An error is a panic.
-    pub fn advance(&mut self, catalog: &Catalog) -> Result<Option<Outcome>, Failure> {
-        let Some(future) = &mut self.future else { return Ok(None) };
-        let mut context = Context::from_waker(Waker::noop());
-        let polled = self.panic.take().map_or_else(|| Pin::new(future).poll(&mut context), |it| Poll::Ready(Err(it)));
-        let Poll::Ready(ending) = polled else { return Ok(None) };
-        self.future = None;
-        let (outcome, exchange) = (ending?, self.flow.exchange());
-        let has_ended = exchange.next_input.is_none();
-        Ok(has_ended.then(|| outcome.map_err(|failure| exchange.with_leftovers(failure, catalog))))
-    }
-
-    /// Whether the code has called `continue_as`, and has since seen all of its steps come back.
-    pub fn wants_successor(&self) -> bool {
-        self.future.is_none() && self.flow.exchange().next_input.is_some()
-    }
-
-    /// For one that [wants a successor](Self::wants_successor).
-    pub fn hand_over(&self, catalog: &Catalog) -> Handover {
-        let mut exchange = self.flow.exchange();
-        let lists = exchange.lists_for_successor(catalog);
-        exchange.hand_over_run(lists).expect("its code has asked for a successor")
-    }
-
-    /// Before the code first runs.
-    pub fn inherit(&mut self, handover: &Handover) {
-        self.flow.exchange().inherit(handover);
-    }
-
-    pub fn leftovers(&self, has_succeeded: bool, catalog: &Catalog) -> Leftovers {
-        self.flow.exchange().leftovers(has_succeeded, catalog)
-    }
-
-    /// Gives a replayed chain the input that it first left with, and its undos too: they must undo what was done, and
-    /// not what this build would have done. A child has no undos, and knows its own input.
-    pub fn keep_first_input(&mut self, position: u32, command: &mut Command, first: Bytes) {
-        if let InputType::Step(_) = command.input_type {
-            self.flow.exchange().debts.keep_input(position, &first);
-            command.input = first;
-        }
-    }
-
-    pub fn take_commands(&mut self) -> SmallVec<[(u32, Command); 1]> {
-        std::mem::take(&mut self.flow.exchange().commands)
     }
 }

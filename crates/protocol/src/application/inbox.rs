@@ -64,7 +64,7 @@ impl Occurrence {
 }
 
 #[derive(Default)]
-pub(crate) struct Inbox {
+pub(super) struct Inbox {
     next_number: u32,
     awaitables: BTreeMap<u32, Waiting>,
     /// Signals that the code has not taken yet, oldest first.

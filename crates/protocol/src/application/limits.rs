@@ -59,7 +59,7 @@ pub(crate) fn check_size(what: &str, bytes: usize) -> Result<(), Failure> {
 
 /// What one run has used so far.
 #[derive(Default)]
-pub(crate) struct Usage {
+pub(super) struct Usage {
     waits: usize,
     lines: usize,
     journal_bytes: usize,

@@ -13,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
-use super::{CallQueue, Execution, Failure, Flow, State, flow::WorkflowFuture};
+use super::{CallQueue, Execution, Failure, Flow, State, execution::WorkflowFuture};
 use crate::{
     HandlerId, Layout, Micros, Outcome, OutsideCall, SECOND,
     code_host::{Access, CodeHost, InputFault, Refusal, Site, StepCall, Withheld},

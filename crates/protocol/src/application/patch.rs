@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use super::{Flow, Occurrence};
 
 #[derive(Default)]
-pub(crate) struct Patches {
+pub(super) struct Patches {
     is_replaying: bool,
     /// In the journal, and not yet asked about by the code. Each says whether the code has to ask.
     journaled: Vec<(String, bool)>,

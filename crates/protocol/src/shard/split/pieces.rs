@@ -57,7 +57,7 @@ pub fn last_pieces(
     // A run's identity names its home, so it stays, however long it lasts. One whose end has settled is a row already.
     let is_unsettled = |action: u64| head.undecided.contains(action);
     let running =
-        workflows.live().filter(|run| run.progress.ending.is_none() || run.progress.newest.is_some_and(is_unsettled));
+        workflows.live().filter(|run| !run.progress.phase.has_ended() || run.progress.newest.is_some_and(is_unsettled));
     let running = running.map(|run| (&run.start.key, executor.shard()));
     let delegated = running.chain(head.share.delegated.iter().map(|(key, &shard)| (key, shard)));
     let moves = |key: &[u8]| moving.contains(context.layout.slot_of(executor.shard(), Start::id_in(key)));

@@ -6,7 +6,7 @@
 use super::Workflows;
 use crate::{
     RunId, ShardId,
-    application::{Awaitable, Occurrence},
+    application::{Awaitable, Execution, Occurrence},
     context::{Context, Environment},
     shard::executor::Executor,
     state_machine::{Origin, Write},
@@ -16,12 +16,10 @@ use crate::{
 const ALARMS_IN_A_TICK: usize = 1_000;
 
 impl Workflows {
-    /// Files the run under whichever of its awaitables is due first. One that has ended may have leaked some, and
-    /// nothing may be journaled after its end.
+    /// Files the run under whichever of its awaitables is due first.
     pub(super) fn set_alarm(&mut self, id: RunId) {
         let run = self.run(id);
-        let execution = run.progress.execution.as_ref().filter(|_| run.progress.ending.is_none());
-        let next = execution.and_then(|it| it.inbox().next_due().map(|(time, ..)| time));
+        let next = run.progress.phase.execution().and_then(Execution::next_due).map(|(time, ..)| time);
         let before = std::mem::replace(&mut run.alarm, next);
         if before != next {
             before.into_iter().for_each(|time| _ = self.alarms.remove(&(time, id)));
@@ -49,9 +47,8 @@ impl Workflows {
             self.join_line(id, shortage, context);
             return true;
         }
-        let progress = &self.run(id).progress;
-        let due = progress.execution.as_ref().and_then(|it| it.inbox().next_due().map(|it| (it.1, it.2.clone())));
-        let (number, awaitable) = due.expect("a run with an alarm has an awaitable");
+        let due = self.run(id).progress.phase.execution().and_then(Execution::next_due);
+        let (_, number, awaitable) = due.expect("a run with an alarm has an awaitable");
         let value = if awaitable == Awaitable::Random { context.random.u64(..) } else { context.wall_time() };
         self.occur(id, Occurrence::Granted { number, awaitable, value }, executor, context);
         true

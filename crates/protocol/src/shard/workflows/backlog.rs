@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Run, Workflows, progress::Progress, replay::Replay};
+use super::{Run, Workflows, phase::Phase, progress::Progress};
 use crate::{
     RunId, ShardRequest,
     application::KEY_BYTES,
@@ -18,12 +18,6 @@ use crate::{
 
 /// One write of a run, with the number and tag of its action if that is undecided.
 pub type Line = (Write, Option<(u64, Tag)>);
-
-pub enum Pending {
-    /// With the numbers of its actions that were undecided.
-    Listed(Vec<u64>),
-    Begun(Box<Replay>),
-}
 
 pub fn journal_of(head: &Head, id: RunId) -> Vec<Line> {
     journal(head, id, &undecided_actions(head, |run| run == id).remove(&id).unwrap_or_default())
@@ -71,14 +65,15 @@ impl Workflows {
         for (id, actions) in runs {
             // An end can settle at any time, and takes the journal with it.
             let has_ended = matches!(undecided_lines(executor.head(), &actions).next_back(), Some((Write::End(_), _)));
-            self.backlog.insert(id, Pending::Listed(actions));
+            self.run(id).progress.phase = Phase::Unloaded(actions);
+            self.backlog.insert(id);
             if has_ended || self.has_time(context) {
                 _ = self.catch_up(id, executor, context);
             }
         }
     }
 
-    /// Makes the run live, with no code running.
+    /// Makes the run live, with nothing loaded.
     fn list(&mut self, id: RunId, actions: &[u64], head: &Head, context: &Context) {
         let (start, first_action) = match (head.runs.get(&id), undecided_lines(head, actions).next()) {
             (Some(saved), _) => (saved.start.clone(), None),
@@ -101,13 +96,17 @@ impl Workflows {
     /// so that a short replay is never put off for what others have spent.
     #[must_use]
     pub(super) fn catch_up(&mut self, id: RunId, executor: &mut Executor, context: &mut Context) -> bool {
-        let replay = match self.backlog.remove(&id) {
-            Some(Pending::Listed(actions)) => self.begin_replay(id, journal(executor.head(), id, &actions), context),
-            Some(Pending::Begun(replay)) => replay,
-            None => return true,
+        if !self.backlog.remove(&id) {
+            return true;
+        }
+        let replay = match std::mem::take(&mut self.run(id).progress.phase) {
+            Phase::Unloaded(actions) => self.begin_replay(id, journal(executor.head(), id, &actions), context),
+            Phase::Loading(replay) => replay,
+            _ => unreachable!("a run that is loaded is not in the backlog"),
         };
         let Some(rest) = self.replay(id, replay, executor, context) else { return true };
-        self.backlog.insert(id, Pending::Begun(rest));
+        self.run(id).progress.phase = Phase::Loading(rest);
+        self.backlog.insert(id);
         false
     }
 
@@ -120,7 +119,7 @@ impl Workflows {
 
     /// Says whether there was one. The newest is the likeliest to have a client waiting.
     pub fn replay_one(&mut self, executor: &mut Executor, context: &mut Context) -> bool {
-        let newest = self.backlog.last_key_value().map(|(&id, _)| id);
+        let newest = self.backlog.last().copied();
         newest.inspect(|&id| _ = self.catch_up(id, executor, context)).is_some()
     }
 }

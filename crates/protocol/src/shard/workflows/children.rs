@@ -65,7 +65,7 @@ impl Workflows {
             return match (self.doubt_about_start(run, executor.head()), refusal) {
                 (Some(doubt), _) => executor.park(chain, doubt, context),
                 (None, Some(refusal)) => self.answer_parent(run, chain, Err(refusal), executor, context),
-                _ if purpose == Purpose::Cancel && is_joiner && self.run(run).progress.ending.is_none() => {
+                _ if purpose == Purpose::Cancel && is_joiner && !self.run(run).progress.phase.has_ended() => {
                     // The child is someone else's, and goes on. This answer ends the joiner's wait for it.
                     self.run(run).parents.retain(|waiting| waiting.step() != asker);
                     self.answer_parent(run, chain, Err(Failure::cancelled()), executor, context)
@@ -184,7 +184,7 @@ impl Workflows {
     /// If the run has ended, its result moves on at once, like any step's.
     pub(super) fn tell_parents(&mut self, id: RunId, executor: &mut Executor, context: &mut Context) {
         let run = self.run(id);
-        let Some(ending) = run.progress.ending.as_ref().filter(|_| !run.parents.is_empty()) else { return };
+        let Some(ending) = run.progress.phase.ending().filter(|_| !run.parents.is_empty()) else { return };
         let outcome = ending.outcome.clone();
         for chain in std::mem::take(&mut run.parents) {
             self.answer_parent(id, Box::new(chain), outcome.clone(), executor, context);

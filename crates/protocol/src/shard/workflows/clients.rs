@@ -135,7 +135,7 @@ impl Workflows {
     /// An earlier leader may have reported an end that this one has yet to settle, so it must not say "running".
     fn doubt_about_end(&self, run: RunId, until: Until) -> Option<Tag> {
         let progress = &self.live[&run].progress;
-        (until == Until::Accepted && progress.ending.is_some()).then(|| progress.tag.clone())
+        (until == Until::Accepted && progress.phase.has_ended()).then(|| progress.tag.clone())
     }
 
     fn join(&mut self, client: ClientId, run: RunId, until: Until, executor: &mut Executor, context: &mut Context) {

@@ -11,9 +11,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use smallvec::smallvec;
 
-use super::{Workflows, kill_report::Steps, progress::Progress};
+use super::{Workflows, kill_report::Steps, phase::Phase, progress::Progress};
 use crate::{
-    Failure, HandlerId, Micros, RunId, ShardId, Slot,
+    Failure, HandlerId, Micros, RunId, ShardId, SignalId, Slot,
     context::{Context, Environment},
     message::{Handoff, Hop, Keys, LeaderMessage, Trail},
     shard::{
@@ -21,7 +21,7 @@ use crate::{
         executor::{Executor, Then},
         recall::{Finding, Recall, Recalled},
     },
-    state_machine::{Address, Item, Kill, LowWatermark, Start, UndosLeft, Write},
+    state_machine::{Address, Item, Kill, LowWatermark, Start, Write},
 };
 
 /// A run between its kill and its end.
@@ -47,6 +47,11 @@ struct OpenStep {
 impl Killing {
     pub fn new(kill: Kill) -> Box<Killing> {
         Box::new(Killing { kill, open: BTreeMap::new(), found: BTreeMap::new(), due: None })
+    }
+
+    /// Nobody knows those of a run that was paused.
+    pub fn unread_signals(&self) -> Vec<SignalId> {
+        if let Kill::OfRunningCode { unread_signals, .. } = &self.kill { unread_signals.clone() } else { vec![] }
     }
 
     /// For an operator.
@@ -80,19 +85,13 @@ impl Killing {
 
 impl Progress {
     fn describe_kill(&self) -> Kill {
-        let Some(execution) = &self.execution else { return Kill::OfPausedRun };
+        let Some(execution) = self.phase.execution() else { return Kill::OfPausedRun };
         let open_steps = self.sent.iter().flat_map(|sent| {
             let address = |(hop, key): (&Hop, &str)| Address { root: hop.shard, slot: hop.slot, key: key.into() };
             (sent.position..).zip(sent.command.hops.iter().zip(sent.command.keys.iter()).map(address))
         });
-        let debts = execution.debts();
-        let undos = UndosLeft {
-            not_run: debts.not_run().collect(),
-            pending: debts.pending().map(|(position, step, undo)| (position + step, undo)).collect(),
-            sent: debts.under_way().collect(),
-            failed: debts.failures().map(|(position, undo, _)| (position, undo)).collect(),
-        };
-        Kill::OfRunningCode { open_steps: open_steps.collect(), undos, unread_signals: execution.inbox().unread_ids() }
+        let (undos, unread_signals) = (execution.undos_left(), execution.unread_signals());
+        Kill::OfRunningCode { open_steps: open_steps.collect(), undos, unread_signals }
     }
 }
 
@@ -101,22 +100,22 @@ impl Workflows {
     pub(super) fn kill(&mut self, id: RunId, is_abandoned: bool, executor: &mut Executor, context: &mut Context) {
         let steps = self.steps_of(id, executor, context);
         let progress = &mut self.run(id).progress;
-        let killing = progress.killing.take().unwrap_or_else(|| Killing::new(progress.describe_kill()));
-        (progress.execution, progress.returned, progress.paused) = (None, None, None);
+        let kill = progress.phase.killing().map_or_else(|| progress.describe_kill(), |killing| killing.kill.clone());
+        let is_any_open = steps.open_chains(&kill).next().is_some();
+        let line = (is_any_open && !is_abandoned).then(|| Write::Killed(Box::new(kill.clone())));
+        if progress.phase.killing().is_none() {
+            progress.stop_code(Phase::Killing(Killing::new(kill)));
+        }
         // The report covers the calls that a restore has listed, and alike under every leader.
         progress.reckoning = None;
-        progress.sent.clear();
-        let is_any_open = steps.open_chains(&killing.kill).next().is_some();
-        if is_any_open && !is_abandoned {
-            let line = Write::Killed(Box::new(killing.kill.clone()));
-            progress.killing = Some(killing);
+        if line.is_some() {
             let origin = self.own_origin(id);
-            return self.advance(origin, Some(line), executor, context);
+            return self.advance(origin, line, executor, context);
         }
         if is_any_open {
             executor.log(Item::Killed(id), context);
         }
-        self.end_killed_run(id, &killing, &steps, executor, context);
+        self.end_killed_run(id, &steps, executor, context);
     }
 
     fn steps_of(&mut self, id: RunId, executor: &Executor, env: &Environment) -> Steps {
@@ -125,23 +124,12 @@ impl Workflows {
     }
 
     /// What is left goes in the run's ending, so that it is as durable as the kill, and a retry finds it.
-    fn end_killed_run(
-        &mut self,
-        id: RunId,
-        killing: &Killing,
-        steps: &Steps,
-        executor: &mut Executor,
-        context: &mut Context,
-    ) {
+    fn end_killed_run(&mut self, id: RunId, steps: &Steps, executor: &mut Executor, context: &mut Context) {
         self.recalling.remove(&id);
         let run = self.run(id);
+        let killing = run.progress.phase.killing().expect("it has been killed");
         let reason = steps.report(&run.start, &killing.kill, &killing.found, &context.catalog);
-        run.progress.returned = Some(Err(Failure::killed(reason)));
-        if let Kill::OfRunningCode { unread_signals, .. } = &killing.kill {
-            run.progress.unread_at_kill = unread_signals.clone();
-        }
-        let origin = self.own_origin(id);
-        self.advance(origin, None, executor, context);
+        self.end_with(id, Err(Failure::killed(reason)), executor, context);
     }
 
     /// A kill that may yet be rolled back must fence nothing.
@@ -173,7 +161,7 @@ impl Workflows {
     }
 
     fn killing(&mut self, id: RunId) -> Option<&mut Killing> {
-        self.live.get_mut(&id)?.progress.killing.as_deref_mut()
+        if let Phase::Killing(killing) = &mut self.live.get_mut(&id)?.progress.phase { Some(killing) } else { None }
     }
 
     pub(super) fn repeat_recalls(&mut self, executor: &Executor, context: &mut Context) {
@@ -206,7 +194,7 @@ impl Workflows {
 
     fn send_recalls(&mut self, id: RunId, wanted: impl Fn(u32) -> bool, executor: &Executor, context: &mut Context) {
         let (run, watermark) = (&self.live[&id], self.plain_watermark());
-        let open = run.progress.killing.iter().flat_map(|killing| &killing.open);
+        let open = run.progress.phase.killing().into_iter().flat_map(|killing| &killing.open);
         let mut sent = 0;
         for (&position, step) in open.filter(|(position, _)| wanted(**position)) {
             for &shard in &step.unanswered {
@@ -231,9 +219,8 @@ impl Workflows {
         let Some(killing) = self.killing(step.run).filter(|killing| killing.due.is_some()) else { return };
         killing.take_answer(answer);
         if killing.open.is_empty() {
-            let killing = self.run(step.run).progress.killing.take().expect("it was just found");
             let steps = self.steps_of(step.run, executor, context);
-            self.end_killed_run(step.run, &killing, &steps, executor, context);
+            self.end_killed_run(step.run, &steps, executor, context);
         } else if has_heirs {
             self.send_recalls(step.run, |position| position == step.position, executor, context);
         }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use super::{Run, Workflows, backlog::journal_of};
+use super::{Run, Workflows, backlog::journal_of, phase::Phase};
 use crate::{
     Cursor, Failure, JournalLine, Leftovers, Response, RunId, RunReport, RunState, ShardRequest,
     application::shorten,
@@ -33,7 +33,7 @@ impl Workflows {
             }
             Cursor::Live(first) => {
                 let live = self.live.range(first.unwrap_or(RunId::first(self.shard))..);
-                let mut live = live.filter(|(_, run)| !run.is_succeeded);
+                let mut live = live.filter(|(_, run)| !run.progress.phase.has_continued());
                 let page = live.by_ref().inspect(|(_, run)| tag.merge(&run.progress.tag));
                 let runs = take_about(
                     PAGE_BYTES,
@@ -100,28 +100,25 @@ fn list_endings(first: &[u8], state_machine: &StateMachine, context: &mut Contex
 
 fn summarise(run: &Run, shortage: Option<String>, env: &Environment) -> RunReport {
     let progress = &run.progress;
-    let state = match (&progress.ending, progress.why_paused()) {
-        (Some(ending), _) => RunState::Ended { failure: ending.outcome.clone().err() },
-        (None, Some(why)) => RunState::Paused { why: why.into() },
-        (None, None) if let Some(killing) = &progress.killing => {
+    let state = match (&progress.phase, progress.obstacle()) {
+        (Phase::Ended { ending, .. }, _) => RunState::Ended { failure: ending.outcome.clone().err() },
+        (Phase::Paused(why), _) => RunState::Paused { why: why.clone() },
+        (Phase::Killing(killing), _) => {
             let lines = killing.waiting_for(env).take(SHOWN);
             RunState::Killing { waiting_for: lines.map(|line| shorten(line, LINE_BYTES)).collect() }
         }
-        (None, None) => {
+        (_, Some(why)) => RunState::Paused { why: why.into() },
+        (phase, None) => {
             let name = |hop: &Hop| env.catalog.name_of(hop.handler);
             let chains =
                 progress.sent.iter().map(|it| it.command.hops.iter().map(name).collect::<Vec<_>>().join(" > "));
-            let mut waiting_for: Vec<String> =
-                shortage.into_iter().chain(chains).take(SHOWN).map(|line| shorten(line, LINE_BYTES)).collect();
-            if let Some(execution) = &progress.execution {
-                waiting_for.extend(
-                    execution.inbox().open_awaitables().take(SHOWN).map(|(_, awaitable)| awaitable.to_string()),
-                );
-            }
+            let steps = shortage.into_iter().chain(chains).take(SHOWN).map(|line| shorten(line, LINE_BYTES));
+            let waits = phase.execution().into_iter().flat_map(|execution| execution.open_waits(SHOWN));
+            let waiting_for = steps.chain(waits.map(|awaitable| awaitable.to_string())).collect();
             RunState::Running { waiting_for, is_cancelled: progress.is_cancelled }
         }
     };
-    let leftovers = progress.ending.as_ref().and_then(|ending| ending.leftovers.clone());
+    let leftovers = progress.phase.ending().and_then(|ending| ending.leftovers.clone());
     report(&run.start, state, run.discarded.count_ones(), leftovers, env)
 }
 

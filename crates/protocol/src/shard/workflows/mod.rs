@@ -1,5 +1,6 @@
 //! The workflows whose home is this shard. Whatever they log or wait for goes through the executor.
 //!
+//! - A run is in one [`phase`] at a time, and has an execution only while it is running.
 //! - [`runs`] journals a result and runs the code, [`sending`] sends its chains, and [`replay`] rebuilds its
 //!   [`progress`], comparing its [`inputs`].
 //! - A [`mod@slice`] bounds what they do in one turn, so runs wait in a [`backlog`] to be replayed.
@@ -23,6 +24,7 @@ mod killing;
 mod large_endings;
 mod listing;
 mod orders;
+mod phase;
 mod precedence;
 mod progress;
 mod quarantined;
@@ -83,8 +85,8 @@ pub struct Workflows {
     room: Room,
     shortages: Shortages,
     precedence: Precedence,
-    /// The runs that wait to be replayed, or for the rest of their replay.
-    backlog: BTreeMap<RunId, backlog::Pending>,
+    /// The runs that are unloaded or loading.
+    backlog: BTreeSet<RunId>,
     /// Those that are paused until their code's second try.
     suspects: BTreeSet<RunId>,
     slice: Slice,
@@ -131,16 +133,14 @@ pub struct Run {
     discarded: u64,
     /// A lost point for each cut that has been counted among those.
     losses: Vec<Point>,
-    /// A successor has taken over its id, and it only waits for that to settle.
-    is_succeeded: bool,
     pub progress: Progress,
 }
 
 impl Run {
     /// Whether it waits for the cluster, and not for a signal, a timer, a child or memory.
     fn is_busy(&self, env: &Environment) -> bool {
-        let Progress { sent, ending, .. } = &self.progress;
-        ending.is_some()
+        let Progress { sent, phase, .. } = &self.progress;
+        phase.has_ended()
             || self.progress.wants_successor()
             || self.alarm == Some(0)
             || sent.iter().any(|sent| !sent.is_child(env) && !sent.is_put_off)
@@ -164,7 +164,6 @@ impl Run {
             attempt: 0,
             discarded: 0,
             losses: vec![],
-            is_succeeded: false,
             progress,
         })
     }
@@ -182,7 +181,7 @@ impl Workflows {
             room: Room::new(executor.shard(), context),
             shortages: Shortages::default(),
             precedence: Precedence::default(),
-            backlog: BTreeMap::new(),
+            backlog: BTreeSet::new(),
             suspects: BTreeSet::new(),
             slice: Slice::default(),
             next_serial: 0,
@@ -241,7 +240,7 @@ impl Workflows {
     }
 
     pub fn live(&self) -> impl Iterator<Item = &Run> {
-        self.live.values().map(Box::as_ref).filter(|run| !run.is_succeeded)
+        self.live.values().map(Box::as_ref).filter(|run| !run.progress.phase.has_continued())
     }
 
     /// A request that has waited for admission, and may be looked at again.
@@ -270,7 +269,7 @@ impl Workflows {
     /// Its end is settled or its start discarded, so low watermarks may pass it.
     fn remove_run(&mut self, id: RunId, now: Micros) -> Option<Box<Run>> {
         let mut run = self.live.remove(&id)?;
-        if !run.is_succeeded {
+        if !run.progress.phase.has_continued() {
             self.by_key.remove(&run.start.key);
         }
         self.backlog.remove(&id);

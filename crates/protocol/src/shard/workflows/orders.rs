@@ -3,9 +3,10 @@
 //! An order that would change the run first fetches an [`Aim`], so that no copy of one that was refused can act.
 //! The answer waits at the barrier. If a rollback takes the order with it, the order is carried out again.
 
-use super::{BYTES_OF_A_PLACE, Workflows, large_endings::past_for, progress::Progress};
+use super::{BYTES_OF_A_PLACE, Workflows, large_endings::past_for, phase::Phase, progress::Progress};
 use crate::{
     Aim, Failure, HandlerId, Response, RunId, RunOrder, ShardRequest, Unavailable,
+    application::Execution,
     application::{KEY_BYTES, Occurrence},
     context::{Context, Environment},
     message::ClientId,
@@ -38,8 +39,8 @@ impl Workflows {
             };
         };
         let request = ShardRequest::Order { workflow, id: id.clone(), order: order.clone(), aim };
-        let ending = &self.run(run).progress;
-        let ending = ending.ending.is_some().then(|| ending.tag.clone());
+        let progress = &self.run(run).progress;
+        let ending = progress.phase.has_ended().then(|| progress.tag.clone());
         if let Some(doubt) = self.doubt_about_start(run, executor.head()).or(ending) {
             return executor.wait(doubt, false, Then::Ask { client, request }, context);
         }
@@ -115,13 +116,13 @@ impl Workflows {
             RunOrder::UnreadableSignal { .. } => return refuse("the signal cannot be read"),
             RunOrder::Cancel => self.occur(id, Occurrence::Cancelled { by: None }, executor, context),
             RunOrder::Resume => {
-                if let Some(why) = &self.run(id).progress.paused {
+                if let Phase::Paused(why) = &self.run(id).progress.phase {
                     return refuse(&format!("it paused again: {why}"));
                 }
             }
             RunOrder::Kill | RunOrder::Abandon => {
                 self.kill(id, order == RunOrder::Abandon, executor, context);
-                if let Some(ending) = self.run(id).progress.ending.clone() {
+                if let Some(ending) = self.run(id).progress.phase.ending().cloned() {
                     return ending.into_response();
                 }
             }
@@ -137,33 +138,33 @@ impl Workflows {
 
 /// The answer to an order that has been carried out already, or cannot be.
 fn needs_no_change(order: &RunOrder, progress: &Progress) -> Option<Response> {
-    match order {
-        RunOrder::Cancel if progress.is_cancelled => Some(Response::Done),
-        RunOrder::Kill if progress.killing.is_some() => Some(Response::Done),
-        RunOrder::Signal { .. } | RunOrder::Cancel | RunOrder::Resume if progress.killing.is_some() => {
+    match (order, &progress.phase) {
+        (RunOrder::Cancel, _) if progress.is_cancelled => Some(Response::Done),
+        (RunOrder::Kill, Phase::Killing(_)) => Some(Response::Done),
+        (RunOrder::Signal { .. } | RunOrder::Cancel | RunOrder::Resume, Phase::Killing(_)) => {
             Some(refuse("the workflow has been killed, and ends once its steps under way are closed"))
         }
-        RunOrder::Signal { name, id, value, .. } => refuse_signal(name, name.len() + id.len(), value, progress),
+        (RunOrder::Signal { name, id, value, .. }, Phase::Running(running)) => {
+            refuse_signal(name, name.len() + id.len(), value, &running.execution)
+        }
+        (RunOrder::Signal { .. }, _) => {
+            Some(refuse("the workflow is paused, and takes signals again once it is mended"))
+        }
         // No replay helps a run that waits for another shard's build.
-        RunOrder::Resume if progress.paused.is_none() => Some(progress.why_paused().map_or(Response::Done, |why| {
+        (RunOrder::Resume, Phase::Running(_)) => Some(progress.obstacle().map_or(Response::Done, |why| {
             refuse(&format!("it is still paused, and goes on by itself once this is mended: {why}"))
         })),
         _ => None,
     }
 }
 
-fn refuse_signal(name: &str, labels: usize, value: &[u8], progress: &Progress) -> Option<Response> {
-    let Some(execution) = &progress.execution else {
-        return Some(refuse("the workflow is paused, and takes signals again once it is mended"));
-    };
+fn refuse_signal(name: &str, labels: usize, value: &[u8], execution: &Execution) -> Option<Response> {
     if labels + value.len() > LARGEST_SIGNAL_BYTES {
         Some(refuse("a signal may have 64 KiB at most"))
-    } else if !execution.usage().has_room_for_line(labels + value.len()) {
+    } else if !execution.has_room_for_line(labels + value.len()) {
         Some(refuse("the workflow's journal is full"))
     } else {
-        let inbox = execution.inbox();
-        (inbox.unread().len() >= MOST_UNREAD_SIGNALS && !inbox.lacks(name))
-            .then_some(Response::Unavailable(Unavailable::Overloaded))
+        execution.is_inbox_full(MOST_UNREAD_SIGNALS, name).then_some(Response::Unavailable(Unavailable::Overloaded))
     }
 }
 

@@ -1,10 +1,16 @@
-//! All of a run that follows from its journal, and is rebuilt when the journal is rolled back.
+//! All of a run that follows from its journal, and is rebuilt when the journal is rolled back. Its [phase](super::phase)
+//! holds what only some states have.
 
 use smallvec::SmallVec;
 
-use super::{inputs::Inputs, killing::Killing, unsupported::Obstacle};
+use super::{
+    inputs::Inputs,
+    phase::{Phase, Running},
+    quarantined::begin_code,
+    unsupported::Obstacle,
+};
 use crate::{
-    Catalog, Failure, Leftovers, Micros, Outcome, ShardId, SignalId,
+    Catalog, Failure, Leftovers, Micros, Outcome, ShardId,
     application::{Command, Execution, Occurrence},
     backup::Reckoning,
     context::{Context, Environment},
@@ -12,7 +18,7 @@ use crate::{
     message::Hop,
     shard::admission::Trip,
     speculation::Tag,
-    state_machine::{Ending, Inheritance, Lineage, Signals, Start, StepDigest, Write, Writes},
+    state_machine::{Ending, Lineage, Signals, Start, StepDigest, Write, Writes},
 };
 
 /// What counts as one unit of a [slice](super::slice): so many bytes, or a look at so many open waits.
@@ -21,10 +27,7 @@ pub const LOOKS_OF_A_UNIT: usize = 16;
 
 #[derive(Default)]
 pub struct Progress {
-    /// `None` while the run is paused, and once it is killed.
-    pub execution: Option<Execution>,
-    pub paused: Option<String>,
-    pub killing: Option<Box<Killing>>,
+    pub phase: Phase,
     /// The run's newest action, and all that it depends on.
     pub newest: Option<u64>,
     pub tag: Tag,
@@ -32,8 +35,7 @@ pub struct Progress {
     pub unannounced: bool,
     /// In the order of their positions. Boxed, so that taking one from among thousands moves little.
     pub sent: SmallVec<[Box<Sent>; 1]>,
-    /// The steps that the code has asked for, and those that the journal says it did.
-    pub step_digest: StepDigest,
+    /// Of the steps that the journal says the code has asked for.
     pub journaled_digest: StepDigest,
     pub inputs: Inputs,
     /// Only if a restore has listed calls for it.
@@ -45,15 +47,10 @@ pub struct Progress {
     pub is_cancelled: bool,
     /// They are known even while it is paused.
     pub signals: Signals,
-    /// Those that its code had not taken when it was killed.
-    pub unread_at_kill: Vec<SignalId>,
     /// Of a successor.
     pub lineage: Option<Lineage>,
     /// What the next action logs after its cause: an inheritance, or a signal's body.
     pub rider: Option<Box<Write>>,
-    /// What the code returned. The run ends once nothing that it sent is still under way.
-    pub returned: Option<Outcome>,
-    pub ending: Option<Ending>,
 }
 
 /// A chain that has no result yet. It is kept here because a rollback downstream loses its input too.
@@ -83,7 +80,8 @@ impl Sent {
 impl Progress {
     /// Runs a workflow's code up to its first wait, without sending or logging anything, to see where it would go.
     pub fn try_out(home: ShardId, start: &Start, context: &Context) -> Progress {
-        let mut trial = Progress::begin(home, start, &start.input, context).unwrap_or_default();
+        let phase = begin_code(home, start, &start.input, context).map(Phase::of).unwrap_or_default();
+        let mut trial = Progress { phase, ..Progress::default() };
         // Code that fails here will fail again in earnest, and be reported then.
         _ = trial.advance(&context.catalog);
         trial
@@ -103,16 +101,16 @@ impl Progress {
 
     /// Runs the code as far as it goes. An error says why it cannot go on.
     pub fn advance(&mut self, catalog: &Catalog) -> Result<(), String> {
-        let Some(execution) = &mut self.execution else { return Ok(()) };
+        let Phase::Running(Running { execution, step_digest, returned }) = &mut self.phase else { return Ok(()) };
         let _visit = execution.errand.visit();
         let advanced = execution.advance(catalog);
-        self.work = execution.usage().events() + execution.usage().bytes() / BYTES_OF_A_UNIT;
+        self.work = execution.events() + execution.bytes() / BYTES_OF_A_UNIT;
         if let Some(outcome) = advanced.map_err(|panic| panic.to_string())? {
-            self.returned = Some(outcome);
+            *returned = Some(outcome);
         }
         for (position, mut command) in execution.take_commands() {
-            self.step_digest.add(command.hops.len(), command.digest);
-            let fit = if execution.patches().is_replaying() && self.step_digest.strays_from(self.journaled_digest) {
+            step_digest.add(command.hops.len(), command.digest);
+            let fit = if execution.is_replaying() && step_digest.strays_from(self.journaled_digest) {
                 Err("up to there its journal has other steps or keys")
             } else {
                 self.inputs.compare(&command)
@@ -143,7 +141,7 @@ impl Progress {
 
     /// What has been done since this was last called, with the look at each open wait that follows an action.
     pub fn take_work(&mut self) -> usize {
-        let open = self.execution.as_ref().map_or(0, |execution| execution.inbox().waits());
+        let open = self.phase.execution().map_or(0, Execution::waits);
         1 + self.take_fresh_work() + open / LOOKS_OF_A_UNIT
     }
 
@@ -152,16 +150,21 @@ impl Progress {
     }
 
     pub fn bytes(&self) -> usize {
-        self.execution.as_ref().map_or(0, |execution| execution.usage().bytes())
+        match &self.phase {
+            Phase::Running(running) => running.execution.bytes(),
+            Phase::Ended { bytes, .. } => *bytes,
+            _ => 0,
+        }
     }
 
     /// Adds to an action's writes what a replay must know of the code's latest run.
     pub fn record_digest(&mut self, writes: &mut Writes) {
         writes.extend(self.reckoning.as_mut().and_then(|it| it.take_news()).map(Write::Met));
         let mut step_digest = self.journaled_digest;
-        if let Some(execution) = &self.execution {
-            writes.extend(execution.patches().take_fresh().into_iter().map(|patch| Write::Occurred(Box::new(patch))));
-            step_digest = self.step_digest;
+        if let Phase::Running(running) = &mut self.phase {
+            let patches = running.execution.take_fresh_patches();
+            writes.extend(patches.into_iter().map(|patch| Write::Occurred(Box::new(patch))));
+            step_digest = running.step_digest;
         } else {
             step_digest.lines_not_run += 1;
         }
@@ -170,7 +173,7 @@ impl Progress {
             writes.push(Write::Asked(step_digest));
             let fresh = &self.sent[self.sent.partition_point(|sent| sent.position < before.steps)..];
             // Past a limit, an input's type is asked what it means.
-            let _visit = self.execution.as_ref().map(|execution| execution.errand.visit());
+            let _visit = self.phase.execution().map(|execution| execution.errand.visit());
             writes.extend(fresh.iter().map(|sent| self.inputs.record(&sent.command)));
         }
     }
@@ -182,14 +185,18 @@ impl Progress {
         later.for_each(|sent| sent.tag = self.tag.clone());
     }
 
-    pub fn why_paused(&self) -> Option<&str> {
-        self.paused.as_deref().or_else(|| self.sent.iter().find_map(|sent| Some(sent.obstacle.as_ref()?.why())))
+    /// Why one of its chains is getting nowhere. A run that is running then shows as paused.
+    pub fn obstacle(&self) -> Option<&str> {
+        self.sent.iter().find_map(|sent| Some(sent.obstacle.as_ref()?.why()))
     }
 
     /// Gives the code a result, if it is one that the code is waiting for. Returns the chain that it answers.
     pub fn accept(&mut self, position: u32, result: &ChainResult) -> Option<Box<Sent>> {
         let awaited = self.sent.binary_search_by_key(&position, |sent| sent.position).ok()?;
-        let execution = self.execution.as_mut().filter(|_| self.sent[awaited].command.could_give(result))?;
+        let Phase::Running(Running { execution, .. }) = &mut self.phase else { return None };
+        if !self.sent[awaited].command.could_give(result) {
+            return None;
+        }
         self.lines += 1;
         let sent = self.sent.remove(awaited);
         execution.deliver(position, &sent.command, result.clone());
@@ -208,32 +215,43 @@ impl Progress {
     pub fn witness(&mut self, occurrence: &Occurrence) -> bool {
         self.lines += 1;
         self.is_cancelled |= matches!(occurrence, Occurrence::Cancelled { .. });
-        self.execution.as_mut().is_none_or(|execution| execution.witness(occurrence))
+        if let Phase::Running(running) = &mut self.phase { running.execution.witness(occurrence) } else { true }
     }
 
     pub fn can_be_cancelled(&self) -> bool {
-        !self.is_cancelled && self.ending.is_none() && self.killing.is_none()
-    }
-
-    /// Before a successor's code first runs.
-    pub fn inherit(&mut self, Inheritance { lineage, handover }: &Inheritance) {
-        (self.lineage, self.is_cancelled) = (Some(*lineage), handover.is_cancelled);
-        self.execution.iter_mut().for_each(|execution| execution.inherit(handover));
-    }
-
-    /// For its ending.
-    pub fn take_leftovers(&mut self, has_succeeded: bool, catalog: &Catalog) -> Leftovers {
-        match &self.execution {
-            Some(execution) => execution.leftovers(has_succeeded, catalog),
-            None => Leftovers { unread_signals: std::mem::take(&mut self.unread_at_kill), notes: String::new() },
-        }
+        !self.is_cancelled && matches!(self.phase, Phase::Running(_) | Phase::Paused(_))
     }
 
     pub fn wants_successor(&self) -> bool {
-        self.sent.is_empty() && self.execution.as_ref().is_some_and(Execution::wants_successor)
+        self.sent.is_empty() && self.phase.execution().is_some_and(Execution::wants_successor)
     }
 
     pub fn is_finished(&self) -> bool {
-        self.returned.is_some() && self.sent.is_empty()
+        self.sent.is_empty() && self.phase.running().is_some_and(|running| running.returned.is_some())
+    }
+
+    /// What the code returned, if nothing that it sent is still under way. The run must then [`end`](Self::end).
+    pub fn take_outcome(&mut self) -> Option<Outcome> {
+        let Phase::Running(running) = &mut self.phase else { return None };
+        running.returned.take_if(|_| self.sent.is_empty())
+    }
+
+    /// For its ending.
+    pub fn leftovers(&self, has_succeeded: bool, catalog: &Catalog) -> Leftovers {
+        match &self.phase {
+            Phase::Running(running) => running.execution.leftovers(has_succeeded, catalog),
+            Phase::Killing(killing) => Leftovers { unread_signals: killing.unread_signals(), notes: String::new() },
+            _ => Leftovers::default(),
+        }
+    }
+
+    pub fn end(&mut self, ending: Ending) {
+        self.phase = Phase::Ended { ending, bytes: self.bytes() };
+    }
+
+    /// Drops the code, and with it the chains that it has asked for. Gives the phase that the run was in.
+    pub fn stop_code(&mut self, next: Phase) -> Phase {
+        self.sent.clear();
+        std::mem::replace(&mut self.phase, next)
     }
 }

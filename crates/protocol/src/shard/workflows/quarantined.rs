@@ -3,9 +3,10 @@
 
 use bytes::Bytes;
 
-use super::{Workflows, progress::Progress};
+use super::{Workflows, phase::Phase};
 use crate::{
     Micros, RunId, SECOND, ShardId,
+    application::Execution,
     context::{Context, Environment},
     quarantine::Ruling,
     shard::executor::Executor,
@@ -26,16 +27,13 @@ pub enum Hindrance {
     Quarantined(Ruling),
 }
 
-impl Progress {
-    /// None of the code has run yet.
-    pub fn begin(home: ShardId, start: &Start, input: &Bytes, env: &Environment) -> Result<Progress, Hindrance> {
-        let errand = errand(home, start);
-        if let Some(ruling) = env.quarantine.ruling_on(errand, env.now) {
-            return Err(Hindrance::Quarantined(ruling));
-        }
-        let execution = env.code.begin_run(errand, start.id(), input.clone(), &env.layout);
-        Ok(Progress { execution: Some(execution.ok_or(Hindrance::Unknown)?), ..Progress::default() })
+/// None of the code has run yet.
+pub fn begin_code(home: ShardId, start: &Start, input: &Bytes, env: &Environment) -> Result<Execution, Hindrance> {
+    let errand = errand(home, start);
+    if let Some(ruling) = env.quarantine.ruling_on(errand, env.now) {
+        return Err(Hindrance::Quarantined(ruling));
     }
+    env.code.begin_run(errand, start.id(), input.clone(), &env.layout).ok_or(Hindrance::Unknown)
 }
 
 impl Workflows {
@@ -55,11 +53,15 @@ impl Workflows {
 
     pub fn give_second_tries(&mut self, executor: &mut Executor, context: &mut Context) {
         for id in std::mem::take(&mut self.suspects) {
-            let Some(run) = self.live.get(&id).filter(|run| run.progress.ending.is_none()) else { continue };
+            let Some(run) =
+                self.live.get(&id).filter(|run| !matches!(run.progress.phase, Phase::Ended { .. } | Phase::Continued))
+            else {
+                continue;
+            };
             if context.quarantine.ruling_on(errand(self.shard, &run.start), context.now).is_some_and(|it| !it.is_final)
             {
                 self.suspects.insert(id);
-            } else if run.progress.execution.is_none() {
+            } else if run.progress.phase.running().is_none() {
                 self.replay_runs(|run| run == id, executor, context);
             }
         }

@@ -3,21 +3,25 @@
 //! The code may not be the code that wrote the journal. It must ask for the very same steps, with the same keys and
 //! inputs, and for no more. The run is then as if this code had run it from the start. Otherwise it is paused.
 
-use super::{Workflows, backlog::Line, killing::Killing, progress::Progress};
+use super::{Workflows, backlog::Line, killing::Killing, phase::Phase, progress::Progress};
 use crate::{
     Catalog, Leftovers, RunId, codec,
     context::Context,
     shard::executor::Executor,
-    state_machine::{Ending, Write},
+    state_machine::{Ending, Kill, Write},
 };
 
 impl Workflows {
     pub(super) fn begin_replay(&mut self, id: RunId, journal: Vec<Line>, context: &mut Context) -> Box<Replay> {
-        let inheritance =
-            journal.iter().find_map(|(it, _)| if let Write::Inherit(it) = it { Some(&**it) } else { None });
-        // A killed run's code may be what brings nodes down, and its journal has all that is needed.
-        if !journal.iter().any(|(write, _)| matches!(write, Write::Killed(_))) {
-            self.begin(id, inheritance, context);
+        let lines = || journal.iter().map(|(write, _)| write);
+        let inheritance = lines().find_map(|it| if let Write::Inherit(it) = it { Some(&**it) } else { None });
+        match lines().find_map(|it| if let Write::Killed(kill) = it { Some(Kill::clone(kill)) } else { None }) {
+            // A killed run's code may be what brings nodes down, and its journal has all that is needed.
+            Some(kill) => {
+                let (phase, lineage) = (Phase::Killing(Killing::new(kill)), inheritance.map(|it| it.lineage));
+                self.run(id).progress = Progress { phase, lineage, ..Progress::default() };
+            }
+            None => self.begin(id, inheritance, context),
         }
         Box::new(Replay::new(journal, std::mem::take(&mut self.run(id).progress)))
     }
@@ -44,7 +48,7 @@ impl Workflows {
                 replay.leftovers = context.store.decoded(executor.shard(), codec::decode(&leftovers));
             } else if let Write::End(ending) = write {
                 let ending = context.store.decoded(executor.shard(), codec::decode(&ending));
-                progress.ending = ending.map(|it| Ending { leftovers: replay.leftovers.take(), ..it });
+                ending.into_iter().for_each(|it| progress.end(Ending { leftovers: replay.leftovers.take(), ..it }));
             } else if !has_ended && let Err(why) = replay.feed(write, progress, &context.catalog) {
                 self.pause(id, why, context);
             }
@@ -56,7 +60,7 @@ impl Workflows {
             return Some(replay);
         }
         let progress = &self.run(id).progress;
-        if !has_ended && progress.execution.is_some() && progress.journaled_digest.lines_not_run > 0 {
+        if !has_ended && progress.phase.running().is_some() && progress.journaled_digest.lines_not_run > 0 {
             // Mended code has got past a pause. What it asks for is journaled before any of that is sent.
             let origin = self.own_origin(id);
             self.advance(origin, None, executor, context);
@@ -93,9 +97,11 @@ impl Replay {
         progress.inputs.expect(writes.clone());
         let lines = writes.clone().filter(|write| write.wakes_code()).count();
         let lines_run = lines.saturating_sub(progress.journaled_digest.lines_not_run as usize);
-        if let Some(execution) = progress.execution.as_ref().filter(|_| lines_run > 0) {
+        if let Phase::Running(running) = &mut progress.phase
+            && lines_run > 0
+        {
             let occurrences = writes.filter_map(|it| if let Write::Occurred(it) = it { Some(&**it) } else { None });
-            execution.patches().begin_replay(occurrences);
+            running.execution.begin_replay(occurrences);
         }
         let has_ended = matches!(journal.last(), Some((Write::End(_), _)));
         Replay { lines: journal.into_iter(), has_ended, leftovers: None, progress, lines_run, steps: 0 }
@@ -113,19 +119,11 @@ impl Replay {
                 progress.reckoning.iter_mut().for_each(|reckoning| reckoning.replay((*met).clone()));
                 return Ok(());
             }
-            Write::Inherit(inheritance) => {
-                progress.lineage = Some(inheritance.lineage);
-                return Ok(());
-            }
-            Write::Killed(kill) => {
-                progress.killing = Some(Killing::new(*kill));
-                return Ok(());
-            }
             _ if !write.wakes_code() => return Ok(()),
             Write::Occurred(occurrence) if !progress.witness(&occurrence) => {
                 return Err(format!("its journal has {occurrence} at line {}, but its code does not", progress.lines));
             }
-            _ if progress.execution.is_none() => return Ok(()),
+            _ if progress.phase.running().is_none() => return Ok(()),
             Write::Journal { position, result } if progress.accept(position, &result).is_none() => {
                 let step = catalog.name_of(result.last);
                 return Err(format!("its journal has `{step}` in the chain at step {position}, but its code does not"));
@@ -139,9 +137,10 @@ impl Replay {
 }
 
 /// The code has seen all that earlier code saw, and must stand where that stood.
-fn check_caught_up(progress: &Progress) -> Result<(), String> {
-    progress.execution.iter().try_for_each(|execution| execution.patches().end_replay())?;
-    let (asked, journaled) = (progress.step_digest.steps, progress.journaled_digest.steps);
+fn check_caught_up(progress: &mut Progress) -> Result<(), String> {
+    let Phase::Running(running) = &mut progress.phase else { return Ok(()) };
+    running.execution.end_replay()?;
+    let (asked, journaled) = (running.step_digest.steps, progress.journaled_digest.steps);
     if asked < journaled {
         Err(format!("it had asked for {journaled} steps, but its code now asks for only {asked}"))
     } else if progress.is_finished() {

@@ -3,11 +3,14 @@
 use super::{
     Run, Workflows,
     inputs::Inputs,
+    phase::Phase,
     progress::{BYTES_OF_A_UNIT, Progress},
+    quarantined::begin_code,
     tracing::trace_advance,
 };
 use crate::{
-    Event, RunId,
+    Event, Outcome, RunId,
+    application::Execution,
     backup::Reckoning,
     codec,
     context::Context,
@@ -69,15 +72,22 @@ impl Workflows {
         self.run(id).execution = self.executions;
         let (home, Run { start, progress, .. }) = (self.shard, self.run(id));
         let input = inheritance.map_or(&start.input, |it| &it.handover.input);
-        let (begun, input_bytes) = (Progress::begin(home, start, input, context), input.len());
-        let hindrance = begun.as_ref().err().copied();
-        let (inputs, reckoning) = (Inputs::new(input.clone()), Reckoning::of(start, inheritance.is_some()));
-        *progress = Progress { inputs, reckoning, ..begun.unwrap_or_default() };
-        inheritance.into_iter().for_each(|it| progress.inherit(it));
-        self.slice.spend(input_bytes / BYTES_OF_A_UNIT, context);
-        if let Some(hindrance) = hindrance {
-            self.pause_unbegun(id, hindrance, context);
+        let (begun, input_bytes) = (begin_code(home, start, input, context), input.len());
+        *progress = Progress {
+            inputs: Inputs::new(input.clone()),
+            reckoning: Reckoning::of(start, inheritance.is_some()),
+            ..Progress::default()
+        };
+        progress.lineage = inheritance.map(|it| it.lineage);
+        progress.is_cancelled = inheritance.is_some_and(|it| it.handover.is_cancelled);
+        match begun {
+            Ok(mut execution) => {
+                inheritance.into_iter().for_each(|it| execution.inherit(&it.handover));
+                progress.phase = Phase::of(execution);
+            }
+            Err(hindrance) => self.pause_unbegun(id, hindrance, context),
         }
+        self.slice.spend(input_bytes / BYTES_OF_A_UNIT, context);
     }
 
     pub fn take_result(
@@ -96,7 +106,7 @@ impl Workflows {
             return;
         }
         let Some(run) = self.live.get(&trail.run) else { return };
-        if run.progress.killing.is_some() {
+        if run.progress.phase.killing().is_some() {
             return self.recall_returned_chain(&trail, result.succeeded, executor, context);
         } else if let Some(shortage) = self.shortage_for(trail.run, result.size(), context) {
             return self.put_off_chain(trail.run, trail.position, shortage, context);
@@ -105,8 +115,8 @@ impl Workflows {
         self.note_memory_found(&sent, &result, context);
         let run = self.live.get_mut(&trail.run).expect("the run is live");
         run.discarded |= trail.discarded;
-        if let Some(reckoning) = &mut run.progress.reckoning {
-            reckoning.bring_home(trail.position, &trail.terms, run.progress.step_digest.steps);
+        if let (Some(reckoning), Some(running)) = (&mut run.progress.reckoning, run.progress.phase.running()) {
+            reckoning.bring_home(trail.position, &trail.terms, running.step_digest.steps);
         }
         run.progress.tag.merge(&trail.tag);
         run.progress.unannounced |= !trail.announced || trail.listener != self.shard;
@@ -135,21 +145,48 @@ impl Workflows {
         executor: &mut Executor,
         context: &mut Context,
     ) {
-        let (id, point, ended_at) = (origin.run, executor.point(), self.retention.stamp(context));
-        let progress = &mut self.run(id).progress;
-        context.fates.prune(&mut progress.tag);
-        progress.tag.add(point);
-        let drops_values = progress.execution.as_ref().is_some_and(|execution| execution.usage().drops_values());
+        let id = origin.run;
+        let progress = self.begin_action(id, executor, context);
+        let drops_values = progress.phase.execution().is_some_and(Execution::drops_values);
         if cause.is_none() {
             progress.tag_chains_from(progress.journaled_digest.steps);
         } else if let Err(why) = progress.advance(&context.catalog) {
             self.pause(id, why, context);
         }
+        let outcome = self.run(id).progress.take_outcome();
+        self.log_action(origin, (cause, drops_values), outcome, executor, context);
+    }
 
+    /// An action that ends a run without its code's help.
+    pub(super) fn end_with(&mut self, id: RunId, outcome: Outcome, executor: &mut Executor, context: &mut Context) {
+        self.begin_action(id, executor, context);
+        let origin = self.own_origin(id);
+        self.log_action(origin, (None, false), Some(outcome), executor, context);
+    }
+
+    /// Whatever the run sends from now on depends on the action that is about to be logged.
+    fn begin_action(&mut self, id: RunId, executor: &Executor, context: &Context) -> &mut Progress {
+        let progress = &mut self.run(id).progress;
+        context.fates.prune(&mut progress.tag);
+        progress.tag.add(executor.point());
+        progress
+    }
+
+    /// With an `outcome`, the action ends the run.
+    fn log_action(
+        &mut self,
+        origin: Origin,
+        (cause, drops_values): (Option<Write>, bool),
+        outcome: Option<Outcome>,
+        executor: &mut Executor,
+        context: &mut Context,
+    ) {
+        let (id, ended, ended_at) = (origin.run, outcome.is_some(), self.retention.stamp(context));
         let Run { start, started_by, discarded, progress, .. } = self.run(id);
-        let ended = progress.is_finished();
-        let action =
-            context.settings.trace.then(|| trace_advance(id, start, *started_by, cause.as_ref(), progress, context));
+        let action = context
+            .settings
+            .trace
+            .then(|| trace_advance(id, (start, *started_by), cause.as_ref(), outcome.clone(), progress, context));
         let cause = match cause {
             Some(Write::Journal { position, result }) if drops_values => {
                 Some(Write::Journal { position, result: result.without_value() })
@@ -165,15 +202,16 @@ impl Workflows {
         let mut writes: Writes =
             lines.filter(|it| !ended || matches!(it, Write::Start(_) | Write::Inherit(_))).collect();
         writes.iter().for_each(|line| progress.signals.note(line));
-        if let Some(outcome) = progress.returned.take_if(|_| ended) {
+        if let Some(outcome) = outcome {
             let outcome = match &progress.reckoning {
                 Some(reckoning) => reckoning.check(outcome, &start.terms, &context.catalog),
                 None => outcome,
             };
-            let leftovers = progress.take_leftovers(outcome.is_ok(), &context.catalog).boxed();
+            let leftovers = progress.leftovers(outcome.is_ok(), &context.catalog).boxed();
             writes.extend(leftovers.as_ref().map(|it| Write::Leftovers(codec::encode(it))));
             let ending = Ending { ended_at, outcome, rollbacks: discarded.count_ones(), leftovers };
-            writes.push(Write::End(codec::encode(progress.ending.insert(ending))));
+            writes.push(Write::End(codec::encode(&ending)));
+            progress.end(ending);
         } else {
             progress.record_digest(&mut writes);
         }
@@ -187,7 +225,7 @@ impl Workflows {
         self.carry_on(id, executor, context);
     }
 
-    /// Waits for the run's end to settle, or sends the chains that it has not sent yet.
+    /// Does what the run's state calls for, after an action or a replay.
     pub(super) fn carry_on(&mut self, id: RunId, executor: &mut Executor, context: &mut Context) {
         self.count_usage(id, context);
         self.set_alarm(id);
@@ -201,26 +239,32 @@ impl Workflows {
             self.admission.go_on(place, run.progress.longest_trip(|sent| sent.due == 0, context), context);
         }
         let Run { progress, parents, .. } = self.run(id);
-        if let (Some(_), Some(end)) = (&progress.ending, progress.newest) {
-            let (tag, announced) = (progress.tag.clone(), !progress.unannounced);
-            if !parents.is_empty() {
-                self.tell_parents(id, executor, context);
+        let announced = !progress.unannounced;
+        match (&progress.phase, progress.newest) {
+            (Phase::Ended { .. }, Some(end)) => {
+                let tag = progress.tag.clone();
+                if !parents.is_empty() {
+                    self.tell_parents(id, executor, context);
+                }
+                executor.wait(tag, announced, Then::Finish { run: id, end }, context);
             }
-            executor.wait(tag, announced, Then::Finish { run: id, end }, context);
-        } else if progress.killing.is_some() {
-            self.recall_once_saved(id, executor, context);
-        } else if progress.wants_successor() {
-            executor.wait(progress.tag.clone(), !progress.unannounced, Then::Continue(id), context);
-        } else {
-            self.send_chains(id, |sent| sent.due == 0, executor, context);
-            self.pass_on_precedence(id, executor, context);
+            (Phase::Killing(_), _) => self.recall_once_saved(id, executor, context),
+            _ if progress.wants_successor() => {
+                executor.wait(progress.tag.clone(), announced, Then::Continue(id), context)
+            }
+            _ => {
+                self.send_chains(id, |sent| sent.due == 0, executor, context);
+                self.pass_on_precedence(id, executor, context);
+            }
         }
     }
 
     pub fn finish(&mut self, id: RunId, end: u64, executor: &mut Executor, context: &mut Context) {
         executor.settle_released(id, end, context);
-        let Some(run) = self.remove_run(id, context.now).filter(|run| !run.is_succeeded) else { return };
-        let ending = run.progress.ending.expect("a settled end is never rolled back");
+        let Some(run) = self.remove_run(id, context.now).filter(|run| !run.progress.phase.has_continued()) else {
+            return;
+        };
+        let ending = run.progress.phase.ending().expect("a settled end is never rolled back");
         for (client, _) in run.clients {
             context.respond(client, ending.clone().into_response());
         }
@@ -235,9 +279,9 @@ impl Workflows {
         context: &mut Context,
     ) -> Option<RunId> {
         let id = *self.by_key.get(key)?;
-        debug_assert!(!self.backlog.contains_key(&id), "a request waits for its run's replay");
+        debug_assert!(!self.backlog.contains(&id), "a request waits for its run's replay");
         let progress = &self.live[&id].progress;
-        match progress.newest.filter(|&end| progress.ending.is_some() && !executor.head().undecided.contains(end)) {
+        match progress.newest.filter(|&end| progress.phase.has_ended() && !executor.head().undecided.contains(end)) {
             Some(end) => {
                 self.finish(id, end, executor, context);
                 None
@@ -249,8 +293,7 @@ impl Workflows {
     /// The run keeps its journal and does nothing more, until it is resumed or a leader with mended code replays it.
     pub(super) fn pause(&mut self, id: RunId, why: String, context: &mut Context) {
         let Run { start, progress, .. } = self.run(id);
-        (progress.execution, progress.returned, progress.paused) = (None, None, Some(why.clone()));
-        progress.sent.clear();
+        progress.stop_code(Phase::Paused(why.clone()));
         context.report(Event::Paused { run: id, id: start.id().into(), why });
     }
 }

@@ -161,7 +161,7 @@ impl Workflows {
     /// A chain that came back on speculation is never overdue, though one of its shards has stopped since.
     pub(super) fn strand_waiting_ends(&mut self, env: &Environment) {
         if self.admission.is_sweep_due(env) {
-            let ended = self.live.values_mut().filter(|run| run.progress.ending.is_some());
+            let ended = self.live.values_mut().filter(|run| run.progress.phase.has_ended());
             for place in ended.filter_map(|run| run.place.as_mut()) {
                 self.admission.strand_end_if_overdue(place, env);
             }

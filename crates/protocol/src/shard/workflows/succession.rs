@@ -4,7 +4,7 @@
 //! no other shard's unsaved work. Its start can then be lost with this leader, as a client's can, but is never discarded.
 //! Until that moment the old run takes orders as usual, so there is none at which a signal has nowhere to go.
 
-use super::{Run, Workflows, orders::LARGEST_SIGNAL_BYTES, progress::Progress};
+use super::{Run, Workflows, orders::LARGEST_SIGNAL_BYTES, phase::Phase, progress::Progress};
 use crate::{
     RunId,
     context::Context,
@@ -21,18 +21,17 @@ impl Workflows {
         if !run.progress.tag.points().iter().all(|point| point.shares_incarnation_with(&own)) {
             return;
         }
-        let Progress { execution, newest, signals, lineage, reckoning, .. } = std::mem::take(&mut run.progress);
-        let execution = execution.expect("its code has asked for a successor");
+        let Progress { phase, newest, signals, lineage, reckoning, .. } = std::mem::take(&mut run.progress);
+        let execution = phase.execution().expect("its code has asked for a successor");
         let handover = execution.hand_over(&context.catalog);
         // Orders keep their aim, or a run that continues at once would never take one. But a signal that was refused
         // for a full journal must not get into the next.
-        let aim = execution.usage().has_room_for_line(LARGEST_SIGNAL_BYTES).then_some(run.execution);
+        let aim = execution.has_room_for_line(LARGEST_SIGNAL_BYTES).then_some(run.execution);
         let (clients, parents) = (std::mem::take(&mut run.clients), std::mem::take(&mut run.parents));
         let doubt = Doubt::of_new_run(&run.start.terms, run.start.doubt.of_chain(u32::MAX, false));
         let mut start = Start { doubt, ..run.start.clone() };
         reckoning.into_iter().for_each(|it| it.hand_over(&mut start, &context.catalog));
-        // It stays among the live runs until the successor's start has settled, since a new leader might replay it.
-        (run.is_succeeded, run.progress) = (true, Progress { signals, lineage, ..Progress::default() });
+        run.progress = Progress { phase: Phase::Continued, signals, lineage, ..Progress::default() };
         run.place.take().into_iter().for_each(|place| self.admission.leave(place, context.now));
         self.set_alarm(id);
         self.shortages.leave_lines(id);

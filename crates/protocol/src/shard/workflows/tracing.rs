@@ -2,7 +2,7 @@
 
 use super::progress::{Progress, Sent};
 use crate::{
-    Action, Cause, Failure, RunId, StepId, codec,
+    Action, Cause, Failure, Outcome, RunId, StepId, codec,
     context::Environment,
     message::ChainResult,
     state_machine::{Start, Write},
@@ -11,9 +11,9 @@ use crate::{
 /// Between running a workflow's code and sending what it asked for.
 pub fn trace_advance(
     run: RunId,
-    start: &Start,
-    parent: Option<StepId>,
+    (start, parent): (&Start, Option<StepId>),
     cause: Option<&Write>,
+    ending: Option<Outcome>,
     progress: &Progress,
     env: &Environment,
 ) -> Action {
@@ -38,6 +38,5 @@ pub fn trace_advance(
     };
     let children = unsent.clone().filter_map(child).collect();
     let sent = unsent.map(|sent| (sent.position, sent.command.input.clone())).collect();
-    let ending = progress.returned.clone().filter(|_| progress.is_finished());
     Action::Advance { run, id: start.id().into(), cause, sent, children, ending }
 }

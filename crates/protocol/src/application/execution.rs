@@ -1,0 +1,205 @@
+//! The runtime's handle on a workflow's future, and the only way from a run's home to its code.
+//!
+//! Results and occurrences go in, and commands come out. All that the home asks is answered with plain data, so it
+//! relies on nothing of how the code is run.
+
+use std::{
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, Waker},
+};
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+
+use super::{
+    Awaitable, Command, Failure, Flow, Handover, Leftovers, Occurrence, SignalId, flow::KeptWaker, route::InputType,
+};
+use crate::{
+    Catalog, Layout, Outcome, WallTime, door::Guarded, message::ChainResult, state_machine::UndosLeft, visit::Errand,
+};
+
+pub(super) type WorkflowFuture = Pin<Box<dyn Future<Output = Outcome>>>;
+
+/// One attempt at running a workflow's code, from its beginning.
+pub(crate) struct Execution {
+    pub errand: Errand,
+    flow: Flow,
+    /// `None` once the code has returned or continued.
+    future: Option<Guarded<WorkflowFuture>>,
+    /// Of a waker, since the code last ran.
+    panic: Option<Failure>,
+}
+
+impl Drop for Execution {
+    fn drop(&mut self) {
+        let _visit = self.errand.visit();
+        self.future = None;
+    }
+}
+
+impl Execution {
+    pub(super) fn new(
+        errand: Errand,
+        id: &str,
+        layout: Arc<Layout>,
+        begin: impl FnOnce(Flow) -> WorkflowFuture,
+    ) -> Execution {
+        let flow = Flow::new(errand.code, id, layout);
+        Execution { errand, future: Some(Guarded::new(begin(flow.clone()))), flow, panic: None }
+    }
+
+    pub fn deliver(&mut self, position: u32, command: &Command, result: ChainResult) {
+        let mut exchange = self.flow.exchange();
+        let next_in_turn = exchange.usage.chain_returned(position, &result);
+        let result = if exchange.usage.drops_values() { result.without_value() } else { result };
+        exchange.children.remove(&position);
+        if !exchange.debts.take_result(position, &result) {
+            exchange.ledger.enter(position, command, &result);
+            exchange.results.push((position, result));
+        }
+        let (waker, watchers) = (exchange.wakers.remove(&position), exchange.watchers.remove(&position));
+        drop(exchange);
+        self.wake(waker.into_iter().chain(watchers.into_iter().flatten()).chain(next_in_turn));
+    }
+
+    /// Says whether the code could have been waiting for it.
+    pub fn witness(&mut self, occurrence: &Occurrence) -> bool {
+        let mut exchange = self.flow.exchange();
+        let mut woken = vec![];
+        if matches!(occurrence, Occurrence::Cancelled { .. }) {
+            // A wait for a child must pass this on.
+            woken.extend(std::mem::take(&mut exchange.wakers).into_values());
+        }
+        exchange.usage.add_line(occurrence.size());
+        let fits = exchange.inbox.deliver(occurrence, &mut woken);
+        drop(exchange);
+        self.wake(woken);
+        fits
+    }
+
+    fn wake(&mut self, wakers: impl IntoIterator<Item = KeptWaker>) {
+        if let Err(panic) = wakers.into_iter().try_for_each(KeptWaker::wake) {
+            self.panic = Some(panic);
+        }
+    }
+
+    /// What it has sent and received.
+    pub fn bytes(&self) -> usize {
+        self.flow.exchange().usage.bytes()
+    }
+
+    /// Its waits and lines, which a replay goes through again.
+    pub fn events(&self) -> usize {
+        self.flow.exchange().usage.events()
+    }
+
+    pub fn has_room_for_line(&self, bytes: usize) -> bool {
+        self.flow.exchange().usage.has_room_for_line(bytes)
+    }
+
+    /// Whether the values of further results should be left out of the journal.
+    pub fn drops_values(&self) -> bool {
+        self.flow.exchange().usage.drops_values()
+    }
+
+    /// How many waits it has for anything but steps.
+    pub fn waits(&self) -> usize {
+        self.flow.exchange().inbox.waits()
+    }
+
+    /// The first of those that are still open.
+    pub fn open_waits(&self, most: usize) -> Vec<Awaitable> {
+        self.flow.exchange().inbox.open_awaitables().take(most).map(|(_, awaitable)| awaitable.clone()).collect()
+    }
+
+    /// The wait that the home should complete first: from when, and its number.
+    pub fn next_due(&self) -> Option<(WallTime, u32, Awaitable)> {
+        self.flow.exchange().inbox.next_due().map(|(time, number, awaitable)| (time, number, awaitable.clone()))
+    }
+
+    /// Whether so many signals are unread, and the code is not waiting for one of this name.
+    pub fn is_inbox_full(&self, most_unread: usize, name: &str) -> bool {
+        let inbox = &self.flow.exchange().inbox;
+        inbox.unread().len() >= most_unread && !inbox.lacks(name)
+    }
+
+    pub fn unread_signals(&self) -> Vec<SignalId> {
+        self.flow.exchange().inbox.unread_ids()
+    }
+
+    pub fn undos_left(&self) -> UndosLeft {
+        let debts = &self.flow.exchange().debts;
+        UndosLeft {
+            not_run: debts.not_run().collect(),
+            pending: debts.pending().map(|(position, step, undo)| (position + step, undo)).collect(),
+            sent: debts.under_way().collect(),
+            failed: debts.failures().map(|(position, undo, _)| (position, undo)).collect(),
+        }
+    }
+
+    /// The code is about to go over ground that it, or other code, has covered before.
+    pub fn begin_replay<'a>(&mut self, journal: impl Iterator<Item = &'a Occurrence>) {
+        self.flow.exchange().patches.begin_replay(journal);
+    }
+
+    pub fn is_replaying(&self) -> bool {
+        self.flow.exchange().patches.is_replaying()
+    }
+
+    /// Fails if the journal has a patch that the code lacks.
+    pub fn end_replay(&mut self) -> Result<(), String> {
+        self.flow.exchange().patches.end_replay()
+    }
+
+    /// The patches that the code has met and the journal lacks.
+    pub fn take_fresh_patches(&mut self) -> Vec<Occurrence> {
+        self.flow.exchange().patches.take_fresh()
+    }
+
+    /// Runs the code as far as it can go, and gives its outcome if it returned just now. An error is a panic.
+    pub fn advance(&mut self, catalog: &Catalog) -> Result<Option<Outcome>, Failure> {
+        let Some(future) = &mut self.future else { return Ok(None) };
+        let mut context = Context::from_waker(Waker::noop());
+        let polled = self.panic.take().map_or_else(|| Pin::new(future).poll(&mut context), |it| Poll::Ready(Err(it)));
+        let Poll::Ready(ending) = polled else { return Ok(None) };
+        self.future = None;
+        let (outcome, exchange) = (ending?, self.flow.exchange());
+        let has_ended = exchange.next_input.is_none();
+        Ok(has_ended.then(|| outcome.map_err(|failure| exchange.with_leftovers(failure, catalog))))
+    }
+
+    /// Whether the code has called `continue_as`, and has since seen all of its steps come back.
+    pub fn wants_successor(&self) -> bool {
+        self.future.is_none() && self.flow.exchange().next_input.is_some()
+    }
+
+    /// For one that [wants a successor](Self::wants_successor).
+    pub fn hand_over(&self, catalog: &Catalog) -> Handover {
+        let mut exchange = self.flow.exchange();
+        let lists = exchange.lists_for_successor(catalog);
+        exchange.hand_over_run(lists).expect("its code has asked for a successor")
+    }
+
+    /// Before the code first runs.
+    pub fn inherit(&mut self, handover: &Handover) {
+        self.flow.exchange().inherit(handover);
+    }
+
+    pub fn leftovers(&self, has_succeeded: bool, catalog: &Catalog) -> Leftovers {
+        self.flow.exchange().leftovers(has_succeeded, catalog)
+    }
+
+    /// Gives a replayed chain the input that it first left with, and its undos too: they must undo what was done, and
+    /// not what this build would have done. A child has no undos, and knows its own input.
+    pub fn keep_first_input(&mut self, position: u32, command: &mut Command, first: Bytes) {
+        if let InputType::Step(_) = command.input_type {
+            self.flow.exchange().debts.keep_input(position, &first);
+            command.input = first;
+        }
+    }
+
+    pub fn take_commands(&mut self) -> SmallVec<[(u32, Command); 1]> {
+        std::mem::take(&mut self.flow.exchange().commands)
+    }
+}

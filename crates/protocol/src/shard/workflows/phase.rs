@@ -1,0 +1,85 @@
+//! The states of a live run. The journal is the run, and its execution is only a cache of what the code made of that.
+//!
+//! | from | on | to |
+//! |---|---|---|
+//! | none | a start | `Running`, or `Paused` if its code cannot begin |
+//! | none, or any but `Continued` | a new leader, a rollback, or an order to resume | `Unloaded` |
+//! | `Unloaded` | its turn in the backlog, or a message about it | `Loading` |
+//! | `Loading` | the journal's last line | `Running`, `Paused`, `Killing` or `Ended` |
+//! | `Running` | a panic | `Paused` |
+//! | `Running`, `Paused` | a kill | `Killing` |
+//! | `Running`, `Killing` | the last answer | `Ended` |
+//! | `Running` | its successor's start | `Continued` |
+//!
+//! A run leaves from `Ended` or `Continued` when that has settled, and from any state if its start is discarded.
+
+use super::{killing::Killing, replay::Replay};
+use crate::{
+    Outcome,
+    application::Execution,
+    state_machine::{Ending, StepDigest},
+};
+
+pub enum Phase {
+    /// Its journal is in the log, and nothing has been made of it. It holds the numbers of its undecided actions.
+    Unloaded(Vec<u64>),
+    /// Its replay is between two slices, and keeps the progress so far.
+    Loading(Box<Replay>),
+    Running(Running),
+    /// It keeps its journal and does nothing, for this reason, until it is loaded again.
+    Paused(String),
+    Killing(Box<Killing>),
+    /// Its end is logged and has not settled.
+    Ended {
+        ending: Ending,
+        /// What it had sent and received, most of which is kept until then.
+        bytes: usize,
+    },
+    /// A successor has its id. It stays live until that has settled, since a new leader might load it again.
+    Continued,
+}
+
+/// All that only running the code can tell. It can be dropped at any time, and a replay makes it again.
+pub struct Running {
+    pub execution: Execution,
+    /// Of the steps that the code has asked for.
+    pub step_digest: StepDigest,
+    /// What the code returned. The run ends once nothing that it sent is still under way.
+    pub returned: Option<Outcome>,
+}
+
+impl Default for Phase {
+    fn default() -> Phase {
+        Phase::Unloaded(vec![])
+    }
+}
+
+impl Phase {
+    pub fn of(execution: Execution) -> Phase {
+        Phase::Running(Running { execution, step_digest: StepDigest::default(), returned: None })
+    }
+
+    pub fn running(&self) -> Option<&Running> {
+        if let Phase::Running(running) = self { Some(running) } else { None }
+    }
+
+    pub fn execution(&self) -> Option<&Execution> {
+        self.running().map(|running| &running.execution)
+    }
+
+    pub fn killing(&self) -> Option<&Killing> {
+        if let Phase::Killing(killing) = self { Some(killing) } else { None }
+    }
+
+    pub fn ending(&self) -> Option<&Ending> {
+        if let Phase::Ended { ending, .. } = self { Some(ending) } else { None }
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.ending().is_some()
+    }
+
+    pub fn has_continued(&self) -> bool {
+        matches!(self, Phase::Continued)
+    }
+}

@@ -18,6 +18,11 @@ the followers are not asked after the first two, and nobody after the third.
 A new shard's three disks, their marks of damage, and the register. Any disks may be emptied, five times in all, and no restart is without confirmed work: 122,858 states.
 Nor does healed damage halt a shard that is added later. It found [one hole](bugs/serves-before-registered.md). Three variants must fail, and do. Terms, moves and old disks are left to the next model.
 
+## Init
+
+Five nodes, each of which may boot with its volume or without, the operator's order, and the probe. A second cluster begins only after a second `init`, with every volume
+away since. [Four shortcuts](init.md#who-founds) must fail, and do. The election is one step, and growth is left out.
+
 ## Rejoining
 
 The promises: no committed entry is lost, and no term has two leaders. One disk is bad at a time, until its replica is

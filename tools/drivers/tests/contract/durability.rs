@@ -107,3 +107,10 @@ async fn resuming_with_another_gateway_warns_once() {
     assert!(greeting.contains("warning") && greeting.contains(another[1]), "{greeting}");
     assert_eq!(cluster.greeting_on_resuming(&another), "");
 }
+
+#[tokio::test]
+async fn on_one_host_each_flush_takes_8_ms_unless_told_otherwise() {
+    let cluster = Cluster::start(&[]).await;
+    let plan: Value = serde_json::from_slice(&std::fs::read(cluster.dir().join("plan.json")).unwrap()).unwrap();
+    assert_eq!(plan["tuning"]["flush_ms"], 8);
+}

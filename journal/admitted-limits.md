@@ -1,7 +1,7 @@
 # What became of the limits that this journal admitted
 
 At `a0c8ccc` the journal and the documents admitted these, each in passing. A limit that breaks a promise is a bug, so each is now mended, or is a
-[known issue](../README.md#known-issues) with a test, or is argued here to be beyond a system of this kind.
+[known issue](../docs/known-issues.md) with a test, or is argued here to be beyond a system of this kind.
 
 | the limit | now |
 |---|---|

@@ -48,7 +48,7 @@ A third person tried to break the fixes that the second attack led to. **Wrong a
 - [A hang-up was missed behind an empty line, a pipelined request or a backlog of frames](bugs/hang-up-behind-bytes.md), on real processes: a refused cancellation acted, and an old price came back.
 - [A different input still joined after an upgrade if its start had no body](bugs/skipped-field-joins.md). That had been thought beyond repair.
 - [A listed 100 did not agree with 100.0](bugs/listed-whole-number.md).
-- [`compensate` can now wait for ever behind a crowd](bugs/undo-waits-behind-a-crowd.md), and [an odd untagged enum is now refused](bugs/skipped-field-comes-back.md#cost). Both fail loudly, so their fixes stay.
+- [`compensate` can now wait for ever behind a crowd](bugs/undo-waits-behind-a-crowd.md), and [an odd untagged enum is now refused](bugs/skipped-field-comes-back.md#cost-of-the-first-fix). Both fail loudly, so their fixes stay.
 
 | what | how it was tried | what came of it |
 |---|---|---|

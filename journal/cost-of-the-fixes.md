@@ -61,7 +61,7 @@ Each of these sentences promises less than it did at `a0c8ccc`. [The changes to 
 | A replica that turns up with lost work stops its shard, and not only itself. | The cost of [not answering without that work](bugs/serves-after-divergence.md#cost). |
 | Two empty or damaged disks wait for an operator, even if the third holds everything. So do two that were restored again. | The cost of [not guessing](bugs/two-bad-disks.md#cost), and [likewise](bugs/restored-again.md#cost). |
 | A new or restored shard waits for a coordinator that dies at its first election. | The cost of [never founding it twice](bugs/serves-before-registered.md#cost). |
-| A call waits for its workflow's shard if its step is 4 s late, or two wall clocks are 4 s apart. A kill's reply can wait 8 s for a stopped shard. | The cost of [making no call long after a kill](bugs/call-after-kill.md#cost). |
+| A call waits for its workflow's shard if its step is 4 s late, or two wall clocks are 4 s apart. A kill's reply can wait 8 s for a stopped shard. | The cost of [making no call long after a kill](bugs/call-after-kill.md#what-the-first-fix-cost). |
 | Runs that have begun can wait for memory, and for as long as more than a few ahead of them sleep. | The cost of [a bound on results](bugs/runs-that-grow.md#cost). Before, the node died. |
 | Until an effect's first answer a new leader makes few calls, unless its results are known to be small. | The same. |
 | A home refuses everything when its memory is full, also short of 50,000 runs. | The cost of [a bound on inputs and signals](bugs/signal-memory.md#cost). |

@@ -1,7 +1,7 @@
 # The bugs
 
 Each has a page: how it showed, its cause, the fix, its test and what the fix cost. Those that are not wholly mended are also the
-[known issues](../../README.md#known-issues).
+[known issues](../../docs/known-issues.md).
 
 ## Open
 

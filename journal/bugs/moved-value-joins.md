@@ -22,7 +22,7 @@ has no key to lose. A new field that is skipped while empty was excused whatever
 A part is taken for new only if the present build reads all that was written as it was, and has every field that the writer says it skipped. A writer with a flattened struct may have skipped any. Otherwise inputs that differ only in such a part get 503,
 or a failure in doubt. Those that agree as the present build reads them still join, so this only ever turns a join into "cannot tell". In a replay, a scalar that has become a struct counts as a field that has gone.
 
-A field that a hand-written `Serialize` [left out without a word to serde](skipped-field-joins.md#what-is-left) leaves no trace, so it can still pass for a new one under another name too.
+A field that a hand-written `Serialize` [left out without a word to serde](skipped-field-joins.md#what-was-left) leaves no trace, so it can still pass for a new one under another name too.
 
 ## Test
 

@@ -53,3 +53,11 @@ struct Workflows;
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/values.md")]
 struct Values;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/outside-calls.md")]
+struct OutsideCalls;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/http.md")]
+struct Http;

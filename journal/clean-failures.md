@@ -60,5 +60,7 @@ one that met it under the earlier build goes on as it began.
 
 ## What the generated sagas found
 
-`generated/sagas` compares what each run says with what its steps did. Its first sweep failed in 12 of 45 seeds: a refused undo, coming out of `compensate` inside an attempt, began the whole attempt again.
+`generated/sagas` compares what each run says with what its steps did. Its first sweep stopped at twelve failing seeds, all below 45: a refused undo, coming out of `compensate` inside an attempt, began the whole attempt again.
 The notary's sweep found a loser's undo that `compensate` had sent, that was refused, and that nobody sent again.
+
+Each of the five faults was then put back by itself, and the sweep stopped with over ten failures within its first 15 seeds each time.

@@ -37,3 +37,8 @@ I first thought that enough. But a type whose default is the time gives another 
 
 An ending is stored by position, and cannot gain a field. The list follows the rest of its row, where an older row has nothing, and costs no stored byte when it is empty.
 `Progress::Ended` keeps its fields, so that programs which match on it still compile.
+
+## Can the simulator find these?
+
+`generated/accounts.rs` sends signals to workflows that continue at random moments. With the inbox not handed on, with earlier runs' ids forgotten, or with another value acknowledged,
+at least 12 of its first 20 seeds fail.

@@ -70,11 +70,13 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [http-clients](http-clients.md) | Whether HTTP is the ceiling |
 | [shared-nodes](shared-nodes.md) | One node for each machine, and which thread does what |
 | [performance-by-process](performance-by-process.md) | The figures of the shape before that |
+| [performance-shared-nodes](performance-shared-nodes.md) | Each run on one host since, with its build |
 | [replication-cost](replication-cost.md) | Raft's path, on a node with a hundred replicas |
 | [many-instances](many-instances.md) | Hundreds of instances on one host |
 | [copysets](copysets.md) | Replicas in fixed groups of machines, against scattered |
 | [real-machines](real-machines.md) | What a real network taught |
 | [scaling-by-process](scaling-by-process.md) | The figures for many instances and machines, when each instance was a process |
+| [scaling-shared-nodes](scaling-shared-nodes.md) | The same, with one node for each machine |
 | [packets](packets.md) | Trunks and a write budget, for throughput on many machines |
 | [admission](admission.md) | When to refuse, and whom: a bound on runs, after two windows that learned and were fooled |
 | [comparison](comparison.md) | Giving Restate and DBOS their best case |

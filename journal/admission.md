@@ -214,7 +214,7 @@ No. Each was switched off in turn.
 
 ## What is left
 
-[scaling.md](../docs/scaling.md) has the last figures from ten machines. Three of these have since been worked on, and their pages
+[scaling-shared-nodes](scaling-shared-nodes.md) has the last figures from ten machines. Three of these have since been worked on, and their pages
 are newer: [lasting refusals](bugs/refusals-outlast-cause.md), [cold starts](bugs/cold-start-refused.md) and [seniority](bugs/seniority.md).
 
 - **At 75 to 80% of the highest rate, some are still refused:** 0.5% in the one run of the last build. A cold start was refused for 9 s, though its backlog was a third of a second.

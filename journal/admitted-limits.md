@@ -25,7 +25,7 @@ At `a0c8ccc` the journal and the documents admitted these, each in passing. A li
 | Patient clients starve. | [Partly mended](bugs/seniority.md). |
 | Refusals outlast their cause, and a cold start is refused. | Partly mended: [refusals](bugs/refusals-outlast-cause.md), [the cold start](bugs/cold-start-refused.md), [windows that shut](bugs/shut-window.md). |
 | On ten machines, a mended disk cost 12 s of slow answers, and 5% of lost packets moved no leader. | Not measured again, for want of such machines. Both cost time, and no answer. |
-| On 80 machines, one run of four refused 1.7% of its checkouts, [for no known reason](../docs/scaling.md). | Not measured again, for want of such machines. Refusals are retryable, and no answer was wrong. |
+| On 80 machines, one run of four refused 1.7% of its checkouts, [for no known reason](scaling-shared-nodes.md). | Not measured again, for want of such machines. Refusals are retryable, and no answer was wrong. |
 | A flood keeps an ingress's new clients waiting. | Beyond: until it has shown a token, a client is the same as the flood. What a flood can take is [bounded](bugs/stranger-memory.md). |
 | A client with a token has no limits. | [All together have](bugs/request-memory.md). They share one token, so there is no one client to limit. |
 | A peer with the secret can panic a node, and name any sender. | [Mended](bugs/forged-entries.md), and [partly](bugs/named-sender.md). |

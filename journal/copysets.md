@@ -5,7 +5,7 @@ machine's leaders then land on those two, and only those two can rebuild its rep
 
 `a2562f1` has both. There `TIDEWATER_SCATTER_WIDTH` says over how many others a node's followers are spread, when a cluster is first laid out.
 
-Ten [real machines](../docs/scaling.md#real-machines), 40 shards a service, 30,000 checkouts a second, every answer and the books
+Ten [real machines](scaling-shared-nodes.md#real-machines), 40 shards a service, 30,000 checkouts a second, every answer and the books
 checked. One run of 15 s without a crash, and one of 35 s in which the hot machine's node is killed for good, with
 `--replace-after-s 10`. The machines lost up to a quarter of their time to their hosts, so **trust the counts more than the times**, which are in ms.
 

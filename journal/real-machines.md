@@ -1,7 +1,7 @@
 # On real machines
 
 One host hides the network, and a fault there is never silent. So we ran on up to 80 virtual machines of 8 cores, once with a
-process for each instance and again with one node a machine. [docs/scaling.md](../docs/scaling.md#real-machines) has the present
+process for each instance and again with one node a machine. [scaling-shared-nodes](scaling-shared-nodes.md#real-machines) has the present
 results, and [scaling-by-process.md](scaling-by-process.md#real-machines) the earlier ones. This is what the runs taught.
 
 ## With one node a machine

@@ -77,7 +77,7 @@ All on 12 machines.
   five messages in 45 (13.3 / 16.5). Each added as much waiting as it saved.
 
 Against `7177834`, in turn and on the same traffic, the default layout went from 10.9 / 17.0 to 10.3 / 12.6, and from 6.8 to 2.5 GB
-([docs/performance.md](../docs/performance.md)). On real machines the old shape is still ahead in throughput (`real-machines.md`).
+([performance-shared-nodes](performance-shared-nodes.md)). On real machines the old shape is still ahead in throughput (`real-machines.md`).
 
 ## Not tried
 

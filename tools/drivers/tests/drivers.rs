@@ -75,6 +75,18 @@ async fn stock_sells_out_while_clients_read_and_retry_and_every_answer_is_right(
 }
 
 #[tokio::test]
+async fn each_interval_has_its_own_figures_and_a_burst_shows_in_one() {
+    let cluster = Cluster::start(&["--shards", "1"]).await;
+    let load = "load --dir . --rate 200 --seconds 3.5 --warm-up 0.5 --bursts --interval 1 --json report.json";
+    let said = finish(start(cluster.dir(), load), true);
+    let report = read_json(&cluster.dir().join("report.json"));
+    let sent: Vec<u64> =
+        report["intervals"].as_array().unwrap().iter().map(|it| it["sent"].as_u64().unwrap()).collect();
+    assert!(matches!(sent[..], [110..290, 110..290, 290..520, 40..170]), "{said}");
+    assert_eq!(sent.iter().sum::<u64>(), report["counts"]["sent"]);
+}
+
+#[tokio::test]
 async fn two_generators_share_a_run_and_each_times_its_own_charges() {
     let (cluster, gateways) = cluster_with_two_gateways().await;
     let generators = [0, 1].map(|part| {
@@ -88,6 +100,8 @@ async fn two_generators_share_a_run_and_each_times_its_own_charges() {
     let charges = |file| read_json(&cluster.dir().join(file))["to_gateway"]["all"]["count"].as_u64().unwrap();
     assert!(charges("0.json") > 0 && charges("1.json") > 0);
     assert_eq!(charges("both.json"), charges("0.json") + charges("1.json"));
+    let both = read_json(&cluster.dir().join("both.json"));
+    assert_eq!(both["intervals"][0]["to_gateway"], both["to_gateway"]["all"]);
 }
 
 #[tokio::test]

@@ -41,6 +41,8 @@ pub enum Row {
     HotKeys,
     /// Flights, hotels and cars keep selling out while declined cards give them back
     SellOut,
+    /// Bursts of twice and four times the main rate
+    Bursts,
     /// What timelines, traces, the console, metrics and TLS cost, against a cluster with none of them
     Overhead,
     /// The hot seat-hold leader is killed
@@ -91,6 +93,7 @@ impl Row {
             Row::NoDelay => variant(bench, "no added delay", "--flush-ms=0", Limit::None).await,
             Row::HotKeys => hot_keys(bench).await,
             Row::SellOut => sell_out(bench).await,
+            Row::Bursts => bursts(bench).await,
             Row::Overhead => overhead::measure(bench).await,
             Row::KillLeader => crash(bench, "leader killed", Victims::Leader).await,
             Row::KillShard => crash(bench, "shard killed", Victims::AllReplicas).await,
@@ -143,6 +146,13 @@ async fn sell_out(bench: &mut Bench<'_>) -> Result<()> {
     let report = bench.steady("sell out", &[], Plan { mix: Mix::selling_out(), ..bench.plan() }).await?;
     let p99 = report.to_gateway.all.percentiles().p99;
     bench.results.add("stock that keeps selling out: request to gateway, p99", p99, "ms", Limit::Under(20.0));
+    Ok(())
+}
+
+async fn bursts(bench: &mut Bench<'_>) -> Result<()> {
+    let report = bench.steady("bursts", &[], Plan { bursts: true, ..bench.plan() }).await?;
+    let p99 = report.to_gateway.all.percentiles().p99;
+    bench.results.add("bursts of up to four times the rate: request to gateway, p99", p99, "ms", Limit::Under(50.0));
     Ok(())
 }
 
@@ -203,6 +213,8 @@ async fn soak(bench: &mut Bench<'_>) -> Result<()> {
     add("checkouts", Some(report.counts.sent as f64), "", Limit::None);
     add("request to gateway in the first tenth, p99", first, "ms", TARGET);
     add("request to gateway in the last tenth, p99", last, "ms", TARGET);
+    add("request to gateway in the worst minute, p99", report.worst_p99(), "ms", TARGET);
+    add("checkouts refused", Some(report.counts.refused as f64), "", Limit::AtMost(0.0));
     add("shards that had an election", Some(report.failed_over.len() as f64), "", Limit::AtMost(0.0));
     add("a node restarts and catches up in", restart, "s", Limit::Under(5.0));
     memory_over_time(bench, &format!("{length:?} run"), &report.usage.largest_node_megabytes);

@@ -3,6 +3,7 @@
 mod counters;
 mod disturbances;
 mod follow_ups;
+mod intervals;
 mod latency;
 mod pacer;
 mod parts;
@@ -54,6 +55,12 @@ pub struct LoadArgs {
     /// Another rate for some seconds after the warm-up: a burst, or an overload. It may be given several times
     #[arg(long, value_name = "RATE@FROM..UNTIL")]
     surge: Vec<Surge>,
+    /// In every 10 s, send twice the rate for one second, and four times the rate for a quarter of one
+    #[arg(long)]
+    bursts: bool,
+    /// Also give figures for each interval of this many seconds
+    #[arg(long, default_value_t = intervals::MINUTE.as_secs(), value_parser = clap::value_parser!(u64).range(1..=86_400))]
+    interval: u64,
     /// Sending threads [default: one for each 10,000 checkouts a second, on all cores but one at most]
     #[arg(long)]
     threads: Option<std::num::NonZeroUsize>,
@@ -103,6 +110,8 @@ pub async fn load(args: LoadArgs) -> Result<()> {
     let own_share = |rate: f64| rate / f64::from(part.of);
     let plan = Plan {
         surges: args.surge.into_iter().map(|surge| Surge { rate: own_share(surge.rate), ..surge }).collect(),
+        bursts: args.bursts,
+        interval: Duration::from_secs(args.interval),
         run: args.run.unwrap_or_else(Recipe::fresh_run_name),
         warm_up: args.warm_up,
         threads: args.threads.map(usize::from),

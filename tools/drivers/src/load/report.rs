@@ -9,6 +9,7 @@ use tidewater::http::reports::StageReport;
 use super::{
     disturbances::{self, Disturbance},
     follow_ups::FollowUpCounts,
+    intervals::{self, Interval},
     latency::{Latencies, Percentiles},
     sender::Traffic,
     timetable::Reception,
@@ -40,6 +41,8 @@ pub struct Report {
     pub send_lag: Latencies,
     /// By when the checkouts were due. In a merged report, each is that of the worst part.
     pub series: Vec<Bucket>,
+    /// Each minute, or whatever `--interval` says.
+    pub intervals: Vec<Interval>,
     pub usage: Usage,
     /// Where the last few hundred timed checkouts spent their time. In a merged report, those of the first part.
     pub stages: Vec<StageReport>,
@@ -196,6 +199,11 @@ impl Report {
         self.millis_each(self.usage.node_seconds.values().sum())
     }
 
+    /// The p99 to the gateway of the worst interval. `None` if it falls on a miss.
+    pub fn worst_p99(&self) -> Option<f64> {
+        intervals::worst(&self.intervals).p99
+    }
+
     /// Adds another part of the same run.
     pub fn merge(&mut self, other: Report) {
         self.parts.extend(other.parts);
@@ -216,6 +224,7 @@ impl Report {
             bucket.deferred += other.deferred;
             bucket.answers += other.answers;
         }
+        self.intervals.iter_mut().zip(&other.intervals).for_each(|(interval, other)| interval.merge(other));
         self.usage.merge(other.usage);
         self.failed_over.extend(other.failed_over);
         self.failed_over.sort();
@@ -230,7 +239,7 @@ impl Report {
         let time = |millis: Option<f64>| millis.map_or("miss".into(), |millis| format!("{millis:.2}"));
         let Percentiles { p50, p99, p999, .. } = self.to_gateway.all.percentiles();
         let [reply, late] = [&self.to_reply.all, &self.send_lag].map(|latencies| latencies.percentiles().p99);
-        let [p50, p99, p999, reply, late] = [p50, p99, p999, reply, late].map(time);
+        let [p50, p99, p999, worst, reply, late] = [p50, p99, p999, self.worst_p99(), reply, late].map(time);
         let [writes, messages] = ["writes", "messages_sent"].map(|counter| {
             usage.work.get(counter).map_or("?".into(), |&total| format!("{:.1}", self.each(total as f64)))
         });
@@ -241,7 +250,7 @@ impl Report {
             (true, false) => "ok",
         };
         format!(
-            "rate={rate} p50={p50} p99={p99} p99.9={p999} reply_p99={reply} refused={} unanswered={} \
+            "rate={rate} p50={p50} p99={p99} p99.9={p999} worst_p99={worst} reply_p99={reply} refused={} unanswered={} \
              follow_ups_missed={} cpu_ms={:.3} writes={writes} messages={messages} memory_mb={} \
              elections={elections} stolen_s={:.1} late_p99={late} check={check}",
             counts.refused,
@@ -335,6 +344,7 @@ impl fmt::Display for Report {
             writeln!(out, "  new leaders for {}", self.failed_over.join(", "))?;
         }
         self.write_latencies(out)?;
+        intervals::write_table(&self.intervals, out)?;
         self.write_disturbances(out)?;
         self.write_stages(out)?;
         self.write_usage(out)?;

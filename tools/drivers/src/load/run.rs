@@ -15,10 +15,11 @@ use super::{
     Part, Report, Retries,
     counters::Counted,
     follow_ups::FollowUps,
+    intervals::MINUTE,
     report::Tally,
     routes::Routes,
     sender::{Senders, Traffic, checkout_call, enter_answer},
-    timetable::{Reception, Surge, Timetable},
+    timetable::{HIGHEST_BURST, Reception, Surge, Timetable, burst_factor},
     usage::Usage,
 };
 use crate::{
@@ -53,6 +54,10 @@ pub struct Plan {
     pub length: Duration,
     /// Their spans count from the end of the warm-up.
     pub surges: Vec<Surge>,
+    /// Whether the rate outside the surges comes with bursts.
+    pub bursts: bool,
+    /// The length of the intervals that have figures of their own.
+    pub interval: Duration,
     pub retries: Retries,
     pub threads: Option<usize>,
     pub owner_ingress: bool,
@@ -75,6 +80,8 @@ impl Plan {
             warm_up,
             length,
             surges: vec![],
+            bursts: false,
+            interval: MINUTE,
             retries: Retries::NONE,
             threads: None,
             owner_ingress: false,
@@ -93,13 +100,15 @@ impl Plan {
     }
 
     fn rate_at(&self, time: Duration) -> f64 {
-        let is_on = |surge: &&Surge| time.checked_sub(self.warm_up).is_some_and(|time| surge.span.contains(&time));
-        self.surges.iter().find(is_on).map_or(self.rate, |surge| surge.rate)
+        let Some(time) = time.checked_sub(self.warm_up) else { return self.rate };
+        let usual = if self.bursts { self.rate * burst_factor(time) } else { self.rate };
+        self.surges.iter().find(|surge| surge.span.contains(&time)).map_or(usual, |surge| surge.rate)
     }
 
     /// The most requests a second that it may come to send.
     fn highest_rate(&self) -> f64 {
-        self.surges.iter().map(|surge| surge.rate * f64::from(self.retries.attempts)).fold(self.rate, f64::max)
+        let usual = if self.bursts { self.rate * HIGHEST_BURST } else { self.rate };
+        self.surges.iter().map(|surge| surge.rate * f64::from(self.retries.attempts)).fold(usual, f64::max)
     }
 
     fn measured(&self) -> Range<Duration> {
@@ -214,6 +223,7 @@ impl<'a> Run<'a> {
             to_refusal: refusals.lock().clone(),
             send_lag: send_lag.lock().clone(),
             series: self.traffic.series(self.plan.measured()),
+            intervals: self.traffic.intervals(self.plan.measured(), self.plan.interval),
             usage,
             stages,
             failed_over,
@@ -329,4 +339,18 @@ fn progress_bar(message: &'static str) -> ProgressBar {
         ProgressBar::new(1).with_style(style.expect("the template is valid")).with_finish(ProgressFinish::AndClear);
     bar.set_message(message);
     bar
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bursts_recur_after_the_warm_up_and_give_way_to_a_surge() {
+        let surges = vec!["7@22..23".parse().unwrap()];
+        let warm_up = Duration::from_secs(3);
+        let plan = Plan { bursts: true, surges, warm_up, ..Plan::new(100.0, MINUTE) };
+        let rates = [2.5, 4.0, 5.5, 10.1, 10.3, 15.5, 25.5].map(|time| plan.rate_at(Duration::from_secs_f64(time)));
+        assert_eq!(rates, [100.0, 100.0, 200.0, 400.0, 100.0, 200.0, 7.0]);
+    }
 }

@@ -30,6 +30,18 @@ impl FromStr for Surge {
     }
 }
 
+/// The largest [`burst_factor`].
+pub const HIGHEST_BURST: f64 = 4.0;
+
+/// What `--bursts` multiplies the rate by, at this time after the warm-up.
+pub fn burst_factor(time: Duration) -> f64 {
+    match time.as_millis() % 10_000 {
+        2_000..3_000 => 2.0,
+        7_000..7_250 => HIGHEST_BURST,
+        _ => 1.0,
+    }
+}
+
 pub struct Timetable {
     slots: Vec<Slot>,
     finished: AtomicU64,

@@ -1,6 +1,10 @@
-//! Checkout ids: `RUN-PART-NUMBER-SALT`.
+//! Checkout ids: `PREFIX.RUN-PART-NUMBER-SALT`.
+//!
+//! The prefix is a hash of the rest, so ids fall all over the key space as real clients' do. Ids that ascend would
+//! flatter the store, which passes over every table whose range of keys lacks the one sought.
 
 use tidewater::shard_number;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Workload;
 
@@ -11,18 +15,38 @@ pub struct CheckoutId {
     pub number: usize,
 }
 
+impl CheckoutId {
+    pub(super) fn bits(self) -> u64 {
+        u64::from(self.part) << 40 | self.number as u64
+    }
+}
+
 impl Workload {
     /// The salt is the first that sends the charge to this part's own gateway, so that one clock times both ends.
     pub fn checkout_name(&self, id: CheckoutId) -> String {
+        let (run, CheckoutId { part, number }) = (&self.recipe.run, id);
+        let name = |salt: u32| match self.prefix(id) {
+            Some(prefix) => format!("{prefix:08x}.{run}-{part}-{number}-{salt}"),
+            None => format!("{run}-{part}-{number}-{salt}"),
+        };
         (0..)
-            .map(|salt: u32| format!("{}-{}-{}-{salt}", self.recipe.run, id.part, id.number))
-            .find(|name| shard_number(name, self.recipe.parts as usize) == id.part as usize)
-            .expect("some salt fits")
+            .map(name)
+            .find(|name| shard_number(name, self.recipe.parts as usize) == part as usize)
+            .expect("a salt fits")
     }
 
     /// `None` for another run's checkout.
     pub fn parse_checkout(&self, name: &str) -> Option<CheckoutId> {
-        let mut fields = name.strip_prefix(&self.recipe.run)?.strip_prefix('-')?.split('-');
-        Some(CheckoutId { part: fields.next()?.parse().ok()?, number: fields.next()?.parse().ok()? })
+        let (prefix, rest) = match name.split_once('.') {
+            Some((prefix, rest)) => (Some(u32::from_str_radix(prefix, 16).ok()?), rest),
+            None => (None, name),
+        };
+        let mut fields = rest.strip_prefix(&self.recipe.run)?.strip_prefix('-')?.split('-');
+        let id = CheckoutId { part: fields.next()?.parse().ok()?, number: fields.next()?.parse().ok()? };
+        (prefix == self.prefix(id)).then_some(id)
+    }
+
+    fn prefix(&self, id: CheckoutId) -> Option<u32> {
+        (!self.recipe.mix.ascending_ids).then(|| xxh3_64_with_seed(&id.bits().to_le_bytes(), self.seed) as u32)
     }
 }

@@ -34,8 +34,11 @@ pub struct Mix {
     /// Keep stock at its end for the whole run: small flights, hotels and car depots sell out, and others follow
     #[arg(long, conflicts_with_all = ["scarce", "shared_hotel", "item_skew", "gentle"])]
     pub sell_out: bool,
+    /// Let checkout ids count upward, which spares the store most of its lookups. By default they are random
+    #[arg(long, default_value_if("gentle", "true", "true"))]
+    pub ascending_ids: bool,
     /// The traffic of the fault tests: the hot share is spread over its shard's flights, one checkout in twenty takes
-    /// points, and each client asks once, at the ingress that leads its checkout
+    /// points, ids ascend, and each client asks once, at the ingress that leads its checkout
     #[arg(long)]
     pub gentle: bool,
 }
@@ -52,6 +55,7 @@ impl Default for Mix {
             trouble_share: 0.02,
             scarce: false,
             sell_out: false,
+            ascending_ids: false,
             gentle: false,
         }
     }
@@ -65,7 +69,7 @@ impl Mix {
 
     /// As `--gentle` gives.
     pub fn gentle() -> Mix {
-        Mix { gentle: true, declined_share: 0.0, ..Mix::default() }
+        Mix { gentle: true, ascending_ids: true, declined_share: 0.0, ..Mix::default() }
     }
 }
 

@@ -31,7 +31,7 @@ const FREQUENT_TRAVELERS: u32 = 1_000;
 /// All that a workload follows from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Recipe {
-    /// Starts every id and key, so that runs on one cluster share nothing. It is also the seed.
+    /// Is in every id and key, so that runs on one cluster share nothing. It is also the seed.
     pub run: String,
     pub mix: Mix,
     /// Shards for each role.
@@ -70,7 +70,7 @@ impl Workload {
     }
 
     pub fn order(&self, id: CheckoutId) -> Order {
-        let random = &mut Random::seed_from_u64(self.seed ^ (u64::from(id.part) << 40 | id.number as u64));
+        let random = &mut Random::seed_from_u64(self.seed ^ id.bits());
         let mix = &self.recipe.mix;
         let mut order = self.plain_order(id, random);
         if random.random_bool(mix.declined_share) {
@@ -253,5 +253,26 @@ mod tests {
             assert_eq!(workload.parse_checkout(&name), Some(id));
         }
         assert_eq!(workload.parse_checkout("tester-0-1-0"), None);
+    }
+
+    #[test]
+    fn default_ids_fall_in_no_order_and_gentle_ids_ascend() {
+        let ascents = |mix| {
+            let workload = workload(mix, 1);
+            let ids = (1_000..2_000).map(|number| CheckoutId { part: 0, number });
+            let names: Vec<_> = ids.clone().map(|id| workload.checkout_name(id)).collect();
+            assert!(names.iter().map(|name| workload.parse_checkout(name)).eq(ids.map(Some)));
+            names.windows(2).filter(|pair| pair[0] < pair[1]).count()
+        };
+        assert!((450..550).contains(&ascents(Mix::default())));
+        assert_eq!(ascents(Mix::gentle()), 999);
+    }
+
+    #[test]
+    fn an_id_with_another_checkouts_prefix_is_not_taken_for_ours() {
+        let workload = workload(Mix::default(), 1);
+        let [one, other] = [1, 2].map(|number| workload.checkout_name(CheckoutId { part: 0, number }));
+        assert_eq!(workload.parse_checkout(&format!("{}{}", &one[..8], &other[8..])), None);
+        assert_eq!(workload.parse_checkout(&one[9..]), None);
     }
 }

@@ -1,4 +1,4 @@
-//! One outside call, through three leaders of a shard: `shard/effects/` and `replication/witness.rs` in the protocol.
+//! One outside call, through three leaders of a shard: `shard/effects/` and `replication/recovery/` in the protocol.
 //!
 //! Node `n` leads term `n`. Any leader may be voted out without knowing it, and any node may restart and forget what it
 //! did, with one bad disk at a time. A message, once sent, may arrive at any later time, or never. The log is taken to be sound, which is what

@@ -1,5 +1,5 @@
-//! The first days of a shard, when any number of its disks may be emptied: `replication/{register,damage}.rs`,
-//! `loss_in_sight` in `replication/recovery_election.rs`, and `note_damage` in `node/mod.rs`.
+//! The first days of a shard, when any number of its disks may be emptied: `replication/membership/register.rs`,
+//! `loss_in_sight` in `replication/recovery/candidacy.rs`, and `note_damage` in `node/mod.rs`.
 //!
 //! Empty disks must found a new shard, and must not restart one that has confirmed work. A node's mark of damage tells
 //! the two apart only sometimes: it may go with the folder, and it is not laid on a shard that seems to be new. So here a

@@ -964,9 +964,12 @@ Someone who wrote none of them read the whole difference. No test was removed, a
 | The errand `RaceHold` reports a hold only if it won. | The audit then demands that a losing hold is released, where it demanded that it stays. |
 | The notary's audit lets a run that succeeds undo a chain that its diary has not heard of, and demands that it does. | The same. |
 
+Verdict, by someone who made none of these: **As strict.** The first test demanded the bug. The next three keep their assertions, and what their plain calls now give is demanded in `clean_failures.rs`. `RaceHold` is stricter.
+The notary's new arm demands an undo where it forbade one. It also lets that undo come without its step, as it always has for a run that fails.
+
 ## Rows belong to their step's key
 
-These await someone else's verdict. Sharing a row between keys is now refused, so the tests of how it was noticed go with that mechanism.
+Sharing a row between keys is now refused, so the tests of how it was noticed go with that mechanism.
 
 | change | reason |
 |---|---|
@@ -982,6 +985,9 @@ These await someone else's verdict. Sharing a row between keys is now refused, s
 | In `a_run_that_waited_behind_a_crowd_under_an_earlier_build…`, the 200 holds go to the key of their release. | They shared one row from 200 keys. The service has one shard, so the steps run where they did. |
 | The mutations `replay-ignores-keys` and `scan-names-an-unsaved-child` follow their lines. | The same mutations. |
 
+Verdict, by someone who made none of these: **The removed tests went with their mechanism, and the rest are as strict or stricter.** One change is a trade: five seeds in six that do not split now have at most four routes, so they
+reach fewer shards of a service. With twelve they would contend far less, since routes no longer share rows. No demand on coverage was dropped.
+
 ## A restore's lists
 
 [The page](restore-lists.md) has the rules. No limit, timing or seed changed.
@@ -994,6 +1000,9 @@ These await someone else's verdict. Sharing a row between keys is now refused, s
 | Three tests in `restore_families` expect `called`, and not `resolved`, of the run that has nothing listed. | The same. That doubt is what stopped subscriptions. Their listed runs are held to all that they were. |
 | The tests of `backup/lists.rs` are in `lines.rs`. `no_id_is_missed_…` reads objects, and no longer demands five readings of a plain line. | Plain lines are refused. |
 | The tests of `terms.rs` ask `look_up`, where they asked `allow`. | The same cases and answers. |
+
+Verdict, by someone who made none of these: **As strict,** under a rule that has changed. The three `called` are of runs that no list names, and the guide says that those calls are made. The expected failure went with the
+plain list; under `--trust-bare-ids` its wrong answer is still possible, and the guide says so. The independent check restores only with that flag, so it does not try the list that the guide recommends.
 
 ## Founding by `init`
 
@@ -1010,7 +1019,11 @@ No limit, timing or seed was changed. Every test that starts a cluster from a fi
 | `a_file_that_is_ahead_of_the_cluster_does_not_grow_it` waits for the machine to serve, and `grow_refuses_a_stale_file_…` for `up` to say that it waits for `grow`. | Both waited for that same refusal. Their assertions are unchanged. |
 | `scenarios/slips.rs` spares no disk. Its old form is the second sweep, with a stray `init`. `second_lives.rs` and `commit_probe.rs` run `init` where they begin again. | Stricter. |
 | The story `…afresh_and_cut_off…` has lost its mark. `a_folder_from_an_earlier_life_…` begins its second life with `init`, and not with `unused`. | The same demands. |
-| The storms count a disk that is still bad at a growth as bad in the new shards' groups too. **It needs a verdict.** | They mean to spoil one disk of a group at a time, and forgot that for shards added later. `init` moved the seeds, and in seed 68 of `workflows_that_use_every_feature_outlive_the_split_…` one founder's log was corrupted 0.13 s before a growth and another's before the new shard's first leader. That is [the known halt](bugs/unfounded-shard-halts.md), which keeps its own expected failure. |
+| The storms count a disk that is still bad at a growth as bad in the new shards' groups too. | They mean to spoil one disk of a group at a time, and forgot that for shards added later. `init` moved the seeds, and in seed 68 of `workflows_that_use_every_feature_outlive_the_split_…` one founder's log was corrupted 0.13 s before a growth and another's before the new shard's first leader. That is [the known halt](bugs/unfounded-shard-halts.md), which keeps its own expected failure. |
+
+Verdict, by someone who made none of these: **The removed tests went with their mechanisms, and the rest are as strict or stricter,** but for the last row. That one is **eased, with cause.** The storms no longer damage a second founder's log
+while a first is unmended, which is two bad disks in one group and outside the guarantees. It was changed after a failure, but the case is still an expected failure, and no loss is excused.
+The second `init()` in the story of a restart across a cut link does nothing, so that restart is still unaided.
 
 ## Kills by recall
 
@@ -1032,9 +1045,13 @@ A kill used to end its run at once, and now [ends it when its steps are closed](
 | `reshaping.rs`, `assert_no_harm_was_done` | A `resolve` is no harm if its run was killed. | A kill closes calls on purpose. For any other run it still is. |
 | `run/faults.rs` | Three in ten losses of unsaved work also crash nodes as they roll back. | With the leases gone, the seeds moved, and none of the 100 reached `action discarded again after a failover`, though all kept every promise. That path was met only by chance, [as before](#short-turns). Now each of six hundreds of seeds reaches it. The seeds and the demand are the same. |
 
+Verdict, by someone who made none of these: **The promise has changed, and the tests hold the new one as strictly.** "No call after the kill's answer" is now "none after the run's end", and each story that lost the first demand
+has the second, and checks the ending's words too. The two marks came off with new demands, so those bugs were ended by narrowing the promise: a late call is still sent, and the outside refuses it.
+`assert_no_harm_was_done` is **eased, with cause,** and only for killed runs. The ambush in `run/faults.rs` adds faults and takes none away.
+
 ## A value is read back as it is written
 
-These await someone else's verdict. The probing of serde is gone, and the same input is an equal value.
+The probing of serde is gone, and the same input is an equal value.
 
 | change | reason |
 |---|---|
@@ -1051,6 +1068,10 @@ These await someone else's verdict. The probing of serde is gone, and the same i
 | In `poison.rs`, the input that overflows the stack as it is compared does so in `==`, and the one that does as it is checked is sent as a `String`. | Reading back would meet the stunt at the ingress, or in the workflow. The assertions are the same. |
 | `an_unchanged_request_joins_though_its_default_is_the_time…` sends no `?wait=false` with its signals. | That route has no such parameter, and now says so. |
 
+Verdict, by someone who made none of these: **As strict or stricter, and the removed tests went with their mechanism.** Every value that was refused still is, but for the sound `Range`, and no pair of inputs that was told apart now joins.
+Two things that were demanded are no longer promised, and the changelog has both: a reordered body with a default of the time joins, and a filled new field pauses nothing.
+Two more had no entry: the line on a `BinaryHeap` went, since that type has no `PartialEq`; and a chain of 1,000 options is refused because it comes back changed, and no longer for its depth.
+
 ## Suspending a voter
 
 [The page](suspending-a-voter.md) has the rule. No assertion changed.
@@ -1063,3 +1084,23 @@ These await someone else's verdict. The probing of serde is gone, and the same i
 | That sweep takes a shard's voters, and not all its replicas, for its quorum. A recovery election needs the third replica until its suspension is recorded, and once its reinstatement is in the best log. | Stricter for a pair, which must now restart with nothing mended. Weaker in the one case that the rule gives up. |
 | That sweep's 150 s grow by 3 s for each second in which a snapshot gets further than any before it. | The test was wrong. One seed copied some 170 chunks of 708 bytes into a store that took 2.7 s for each write, steadily, and ran out of time. A copy that stalls or begins again earns nothing. |
 | A bad disk no longer counts as mended when its replica retires, if its node is a member. | The test was wrong. An old disk obeyed a late notice from an earlier move. The simulator then spoilt a second member's disk, and the shard rightly halted on two bad disks. |
+
+Verdict, by someone who made none of these: **As strict, or eased with cause.** The quorum of the lasting sweep is eased only in the case that the guarantees now give up. The longer deadline is **a limit that was raised after a failure,** and is fair:
+170 writes of 2.7 s cannot fit in 150 s, and the time is earned once for each chunk's number. But any shard's copy earns it, so a stall elsewhere is reported later. It is still reported.
+The rule on retired disks spoils fewer disks, and only where two in a group would be bad. Only one seed in four now has the default 5 s, and each older kind of lasting fault is drawn a sixth less often.
+
+## The other changes since `6f4629af`
+
+Someone who wrote none of them compared the names of all tests, and read each line that a test, a checker, a sweep, a story or `.ci/run` has lost. These had no entry. Nothing had to be put back.
+
+| change | verdict |
+|---|---|
+| Tests are in two tiers. | **As strict.** CI runs both, with the same 1,500 and 500 seeds, and compares the list of tests with a checked-in one. |
+| CI runs the tests on real processes beside one another, each job on cores of its own. | **As strict.** No limit was raised for it. |
+| `a_damaged_backup_…` expects `orders/echo` among its choices, and gives `--uncalled`. | **As strict.** The shop has a new workflow, and the flag is now needed. |
+| `finishes_once` knows a signal by its workflow's id, and not by its run. It allows a run one successor. | **Stricter.** |
+| `exposure` and `refusals` take the new record of a kill for the act that carries the order out. | **As strict.** They follow the code. |
+| `joins` in `other_bodies.rs` panics on an answer that is neither an ending nor a conflict. | **Stricter.** It took any such answer for a conflict. |
+| The model of rejoining has more kinds of members, and `SMALL` has moved into it. | **As strict.** Its values are the same, and the new steps are offered only with a suspension. |
+| The independent check's `repairs` restarts a replica beside a dead one. | **Stricter.** |
+| Tests whose names began with `nor_`, `and_`, `with_` or the like have whole names, in the files of values. | The same tests, but for the changes that are listed above. |

@@ -113,4 +113,5 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [independent-check](independent-check.md) | Every promise, checked from outside |
 | [stalls-on-a-crowded-host](stalls-on-a-crowded-host.md) | Why one of its scenarios needs room |
 | attacks on [saved work](attacks-on-saved-work.md), [answers](attacks-on-answers.md), [nodes](attacks-on-nodes.md) and [progress](attacks-on-progress.md) | What fresh readers tried against the fixes, and what held |
+| [attacks on the fixes of the wrong answers](attacks-on-the-fixes.md) | Where two new features met: eight findings, and what held |
 | [test-changes](test-changes.md) | Each change to a fault test, and who checked it |

@@ -14,8 +14,8 @@ struct Fork {
     number: u64,
     side: usize,
     sides_are: Relation,
-    /// This side of a join is a chain and nothing more, so no code of the workflow's receives its result.
-    is_chain: Cell<bool>,
+    /// This side of a join is a chain or a wait for a signal and nothing more, so no code of the workflow's receives its result.
+    is_bare: Cell<bool>,
     has_lost: Cell<bool>,
 }
 
@@ -33,18 +33,18 @@ impl Branch {
     pub(super) fn fork(&self, number: u64, sides_are: Relation) -> impl Fn(usize) -> Branch + use<> {
         let outer = self.clone();
         move |side| {
-            let (is_chain, has_lost) = Default::default();
-            Branch(Some(Rc::new(Fork { outer: outer.clone(), number, side, sides_are, is_chain, has_lost })))
+            let (is_bare, has_lost) = Default::default();
+            Branch(Some(Rc::new(Fork { outer: outer.clone(), number, side, sides_are, is_bare, has_lost })))
         }
     }
 
-    pub(super) fn mark_as_chain(&self) {
-        self.0.iter().for_each(|fork| fork.is_chain.set(true));
+    pub(super) fn mark_as_bare(&self) {
+        self.0.iter().for_each(|fork| fork.is_bare.set(true));
     }
 
-    /// The number of the join, if this is a side of one that was [marked](Self::mark_as_chain).
-    pub(super) fn join_of_chain(&self) -> Option<u64> {
-        self.0.as_ref().filter(|fork| fork.is_chain.get()).map(|fork| fork.number)
+    /// The number of the join, if this is a side of one that was [marked](Self::mark_as_bare).
+    pub(super) fn join_of_bare_side(&self) -> Option<u64> {
+        self.0.as_ref().filter(|fork| fork.is_bare.get()).map(|fork| fork.number)
     }
 
     pub(super) fn lose(&self) {

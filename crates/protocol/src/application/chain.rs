@@ -104,6 +104,7 @@ impl<First: Value, Last: Value> IntoFuture for Chain<First, Last> {
         flow.exchange().has_begun_chain = true;
         Box::pin(async move {
             flow.begin_wait().await;
+            flow.wait_for_undos_of_losers(&route).await;
             let (input, steps, is_overtaken) = (input?, route.hops.len(), flow.is_overtaken(built));
             flow.admit_chain(steps, undos.len(), input.len()).await?;
             if steps == 0 {

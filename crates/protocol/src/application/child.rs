@@ -114,7 +114,7 @@ impl Flow {
         .await;
         retry.iter().for_each(|retry| retry.note_answer(result.succeeded > 0, &result.outcome));
         self.exchange().hand_over([position]);
-        result.outcome
+        result.outcome.or_else(Failure::into_output)
     }
 
     fn child_step(&self, id: &str, input: Bytes, purpose: Purpose) -> ChildStep {

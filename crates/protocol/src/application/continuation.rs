@@ -52,7 +52,8 @@ impl Flow {
         }
         let input = encode(input)?;
         check_size("the input of `continue_as`", input.len())?;
-        self.exchange().next_input.get_or_insert(input);
+        self.exchange().next_input = Some(input);
+        self.exchange().inbox.is_sealed = true;
         pending().await
     }
 }

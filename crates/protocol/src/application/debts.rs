@@ -6,7 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
-use super::{Failure, Retry, route::Target};
+use super::{
+    Failure, Retry,
+    route::{Owner, Target},
+};
 use crate::{HandlerId, message::ChainResult};
 
 /// Of retries in one run. Each is a line in a journal that may be full already.
@@ -31,6 +34,8 @@ pub(super) struct Debts {
     undone: BTreeSet<u32>,
     /// The positions of abandoned chains that may have undos to send since the code last came to rest.
     losers: BTreeSet<u32>,
+    /// The positions of abandoned chains, by whom their undos go to. An entry stays until a step for that owner finds it done.
+    losers_by_owner: BTreeMap<Owner, BTreeSet<u32>>,
     /// Whether `owed` may hold a loser's undo that was refused, and how many such have been sent again.
     has_refused_losers: bool,
     retried_losers: usize,
@@ -52,6 +57,10 @@ pub(super) struct Debt {
 impl Debt {
     fn new(undo: Target, input: Bytes) -> Debt {
         Debt { undo, input, naming: None, failure: None, undoes: None, tries_as_loser: 0 }
+    }
+
+    fn is_for(&self, chain: u32) -> bool {
+        self.undoes.is_some_and(|(undone, _)| undone == chain)
     }
 
     fn is_for_any(&self, chains: &BTreeSet<u32>) -> bool {
@@ -141,6 +150,31 @@ impl Debts {
     pub(super) fn abandon(&mut self, position: u32) {
         self.abandoned.extend(self.pending.iter().any(|undos| undos.position == position).then_some(position));
         self.losers.insert(position);
+        let pending = self.pending.iter().filter(|undos| undos.position == position).flat_map(|undos| &undos.undos);
+        let settled = self.owed.iter().chain(self.sent.values()).filter(|debt| debt.is_for(position));
+        for undo in pending.map(|(_, undo)| undo).chain(settled.map(|debt| &debt.undo)) {
+            self.losers_by_owner.entry(undo.owner()).or_default().insert(position);
+        }
+    }
+
+    pub(super) fn has_losers_to_undo(&self) -> bool {
+        !self.losers_by_owner.is_empty()
+    }
+
+    /// Whether an abandoned chain's undo may yet reach this owner. `results` has the chains that are back and not settled.
+    pub(super) fn is_undoing_loser_of(&mut self, owner: Owner, results: &[(u32, ChainResult)]) -> bool {
+        let Some(mut chains) = self.losers_by_owner.remove(&owner) else { return false };
+        let may_succeed = |chain, step| results.iter().all(|(at, result)| *at != chain || step < result.succeeded);
+        let may_retry = self.retried_losers <= MOST_RETRIED_UNDOS;
+        let will_be_sent = |debt: &Debt| debt.tries_as_loser == 0 || (may_retry && debt.is_loser_to_retry());
+        chains.retain(|&chain| {
+            self.pending().any(|(at, step, _)| at == chain && may_succeed(chain, step))
+                || self.owed.iter().any(|debt| debt.is_for(chain) && will_be_sent(debt))
+                || self.sent.values().any(|debt| debt.is_for(chain))
+        });
+        let is_undoing = !chains.is_empty();
+        self.losers_by_owner.extend(is_undoing.then_some((owner, chains)));
+        is_undoing
     }
 
     pub(super) fn has_news_of_losers(&self) -> bool {
@@ -184,6 +218,11 @@ impl Debts {
         let due: Vec<_> = self.owed.extract_if(.., |debt| debt.is_loser_to_retry()).map(Debt::tried_as_loser).collect();
         self.retried_losers += due.len();
         due
+    }
+
+    /// How many steps have had their chain's own undo sent.
+    pub(super) fn undone_steps(&self) -> usize {
+        self.undone.len()
     }
 
     pub(super) fn has_sent_undo_of(&self, step: u32) -> bool {

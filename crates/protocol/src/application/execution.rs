@@ -59,8 +59,9 @@ impl Execution {
             exchange.results.push((position, result));
         }
         let (waker, watchers) = (exchange.wakers.remove(&position), exchange.watchers.remove(&position));
+        let behind_losers = std::mem::take(&mut exchange.behind_losers);
         drop(exchange);
-        self.wake(waker.into_iter().chain(watchers.into_iter().flatten()).chain(next_in_turn));
+        self.wake(waker.into_iter().chain(watchers.into_iter().flatten()).chain(next_in_turn).chain(behind_losers));
     }
 
     /// Says whether the code could have been waiting for it.

@@ -34,6 +34,8 @@ enum Kind {
     OverLimitAfterCall,
     /// A retryable refusal of a step that was not its chain's first, with that step's input. Code sees it as terminal.
     HalfDone(Box<Bytes>),
+    /// A child has succeeded with this output, and has left something behind. The parent's code sees only the output.
+    DoneInDoubt(Box<Bytes>),
 }
 
 impl Failure {
@@ -82,7 +84,7 @@ impl Failure {
     /// Whether something may have been done all the same: an effect gave up, its answer could not be recorded, or a
     /// workflow could not undo its steps.
     pub fn is_in_doubt(&self) -> bool {
-        matches!(self.kind, Kind::InDoubt | Kind::DefectAfterCall | Kind::OverLimitAfterCall)
+        matches!(self.kind, Kind::InDoubt | Kind::DefectAfterCall | Kind::OverLimitAfterCall | Kind::DoneInDoubt(_))
     }
 
     /// Whether an operator killed the workflow, or a child of it. The reason says what was left behind.
@@ -126,6 +128,25 @@ impl Failure {
         if let Kind::HalfDone(input) = &self.kind { Some(input) } else { None }
     }
 
+    /// How a parent is told of a child's success, if that child's ending lists work that may still stand.
+    pub(crate) fn done_in_doubt(output: Bytes) -> Failure {
+        Failure { kind: Kind::DoneInDoubt(Box::new(output)), ..Failure::new("it has succeeded, with leftovers") }
+    }
+
+    /// Takes a [`done_in_doubt`](Self::done_in_doubt) for the success that it is.
+    pub(crate) fn into_output(self) -> Result<Bytes, Failure> {
+        if let Kind::DoneInDoubt(output) = self.kind { Ok(*output) } else { Err(self) }
+    }
+
+    /// For a journal that has no room for values.
+    pub(crate) fn without_value(self) -> Failure {
+        match self.kind {
+            Kind::HalfDone(_) => self.for_good(),
+            Kind::DoneInDoubt(_) => Failure::done_in_doubt(Bytes::new()),
+            _ => self,
+        }
+    }
+
     /// As the step itself gave it.
     pub(crate) fn of_step(self) -> Failure {
         if self.input_to_resume().is_some() { Failure { kind: Kind::Retryable, ..self } } else { self }
@@ -138,7 +159,8 @@ impl Failure {
     }
 
     pub(crate) fn size(&self) -> usize {
-        self.reason.len() + self.input_to_resume().map_or(0, Bytes::len)
+        let value = if let Kind::HalfDone(value) | Kind::DoneInDoubt(value) = &self.kind { value.len() } else { 0 };
+        self.reason.len() + value
     }
 
     /// Too late to say that the step did not happen.
@@ -161,7 +183,7 @@ impl Failure {
             Kind::OverLimit | Kind::OverLimitAfterCall => Kind::OverLimitAfterCall,
             Kind::Killed => Kind::Killed,
             _ if has_defect => Kind::DefectAfterCall,
-            Kind::Terminal | Kind::Retryable | Kind::Cancelled | Kind::InDoubt | Kind::HalfDone(_) => Kind::InDoubt,
+            _ => Kind::InDoubt,
         };
         let own = shorten(self.reason, REASON_BYTES);
         Failure { reason: format!("{}.{lists}", own.trim_end_matches('.')), keeps_writes: false, kind }

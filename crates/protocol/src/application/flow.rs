@@ -61,6 +61,8 @@ pub(super) struct Exchange {
     pub wakers: BTreeMap<u32, KeptWaker>,
     /// Of those who wait for a position to be over, and leave its result to others.
     pub watchers: BTreeMap<u32, Vec<KeptWaker>>,
+    /// Of the chains that wait for a loser's undo.
+    pub behind_losers: Vec<KeptWaker>,
     /// That of the code which is being polled, and how many races and joins have begun.
     pub branch: Branch,
     pub forks: u64,

@@ -71,6 +71,12 @@ pub(super) struct Inbox {
     unread: VecDeque<UnreadSignal>,
     /// The name of the newest signal, until it is taken or every wait for it has been woken.
     on_offer: Option<String>,
+    /// Signals that a join has taken and not yet handed to the code, oldest first, each with that join's number.
+    held: Vec<(u64, UnreadSignal)>,
+    /// The waits that have yet to hear that signals were given back.
+    to_wake: Vec<KeptWaker>,
+    /// Set by `continue_as`. Other branches may be polled before the code is dropped, and what they took would be lost.
+    pub(super) is_sealed: bool,
     /// The latest time that the code has seen.
     pub latest: WallTime,
     pub is_cancelled: bool,
@@ -123,6 +129,9 @@ impl Inbox {
     /// The waits for a signal are woken one by one until it is taken, since the code may have set some aside. Waking
     /// them all would make the replay of a wide ballot quadratic.
     pub(super) fn next_taker(&mut self) -> Option<KeptWaker> {
+        if let Some(waker) = self.to_wake.pop() {
+            return Some(waker);
+        }
         let name = self.on_offer.take()?;
         let awaits_it = |it: &&mut Waiting| matches!(&it.awaitable, Awaitable::Signal(awaited) if *awaited == name);
         let waker = self.awaitables.values_mut().filter(awaits_it).find_map(|waiting| waiting.waker.take())?;
@@ -159,19 +168,35 @@ impl Inbox {
     }
 
     pub fn unread_ids(&self) -> Vec<SignalId> {
-        self.unread.iter().map(|it| SignalId { name: it.name.clone(), id: shorten(it.id.clone(), KEY_BYTES) }).collect()
+        let unread = self.held.iter().map(|(_, signal)| signal).chain(&self.unread);
+        unread.map(|it| SignalId { name: it.name.clone(), id: shorten(it.id.clone(), KEY_BYTES) }).collect()
     }
 
     pub(super) fn inherit(&mut self, signal: UnreadSignal) {
         self.unread.push_back(signal);
     }
 
-    pub(super) fn take_signal(&mut self, sought: &str) -> Option<Bytes> {
-        let oldest = self.unread.iter().position(|signal| signal.name == sought)?;
+    /// For the workflow's code, or else for the `join` with this number.
+    pub(super) fn take_signal(&mut self, sought: &str, join: Option<u64>) -> Option<Bytes> {
+        let oldest = self.unread.iter().position(|signal| signal.name == sought).filter(|_| !self.is_sealed)?;
         if oldest + 1 == self.unread.len() {
             self.on_offer = None;
         }
-        self.unread.remove(oldest).map(|signal| signal.value)
+        let signal = self.unread.remove(oldest)?;
+        self.held.extend(join.map(|join| (join, signal.clone())));
+        Some(signal.value)
+    }
+
+    /// The signals that this join has taken, oldest first.
+    pub(super) fn take_held_by(&mut self, join: u64) -> Vec<UnreadSignal> {
+        self.held.extract_if(.., |(holder, _)| *holder == join).map(|(_, signal)| signal).collect()
+    }
+
+    /// Puts them back ahead of the signals that came after them.
+    pub(super) fn give_back(&mut self, signals: Vec<UnreadSignal>) {
+        signals.into_iter().rev().for_each(|signal| self.unread.push_front(signal));
+        let waits = self.awaitables.values_mut().rev().filter(|it| matches!(it.awaitable, Awaitable::Signal(_)));
+        self.to_wake.extend(waits.filter_map(|waiting| waiting.waker.take()));
     }
 }
 

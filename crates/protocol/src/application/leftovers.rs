@@ -50,6 +50,10 @@ impl Leftovers {
 pub(super) struct Ledger {
     /// The lists that the run's predecessors have left.
     pub inherited: String,
+    /// Set if the code has succeeded, and the run fails all the same because its output cannot be kept.
+    pub is_output_refused: bool,
+    /// How many steps and children have succeeded.
+    successes: usize,
     /// The steps and children that ended in doubt, by position.
     doubts: Vec<(u32, HandlerId, Failure)>,
     /// The successes that the code has not received, in the order of their positions.
@@ -72,6 +76,7 @@ impl Done {
 
 impl Ledger {
     pub fn enter(&mut self, position: u32, command: &Command, result: &ChainResult) {
+        self.successes += result.succeeded as usize;
         if command.is_accounted_for {
             return;
         }
@@ -109,6 +114,7 @@ impl Exchange {
             list("Undos not run", not_run),
             self.failed_undos(catalog),
             self.unheard_steps(catalog),
+            self.steps_of_refused_success(),
             of_earlier_runs(&self.ledger.inherited),
         ];
         failure.leaving(&lists.concat(), self.debts.failures().any(|(.., why)| why.is_defect()))
@@ -132,6 +138,16 @@ impl Exchange {
     fn own_lists(&self, catalog: &Catalog) -> String {
         let doubts = list_doubts(&self.ledger.doubts, catalog);
         doubts + &self.failed_undos(catalog) + &self.unheard_steps(catalog)
+    }
+
+    /// Code names no undo for a step after which it cannot fail, so such steps are not its own affair.
+    fn steps_of_refused_success(&self) -> String {
+        match self.ledger.successes.saturating_sub(self.debts.undone_steps()) {
+            standing @ 1.. if self.ledger.is_output_refused => {
+                format!(" Its code had succeeded, and {standing} of its steps may still stand.")
+            }
+            _ => String::new(),
+        }
     }
 
     fn failed_undos(&self, catalog: &Catalog) -> String {

@@ -259,12 +259,12 @@ impl Flow {
         is_any_woken
     }
 
-    /// Every wait that the code can ask for begins with this. After a breach it gets no further.
+    /// Every wait that the code can ask for begins with this. After a breach or `continue_as` it gets no further.
     pub(super) async fn begin_wait(&self) {
         let is_refused = {
-            let usage = &mut self.exchange().usage;
+            let Exchange { usage, next_input, .. } = &mut *self.exchange();
             usage.add_waits(1);
-            usage.breach.is_some()
+            usage.breach.is_some() || next_input.is_some()
         };
         if is_refused {
             pending().await

@@ -2,6 +2,8 @@
 //!
 //! No code can rely on such a chain, so its own undos are sent as soon as it is back, however the run ends. A result
 //! that the code has received is left alone, even on the losing side of a race: the code may have kept it.
+//!
+//! An undo knows nothing but its key and input, so it would also take back a second try. Later steps for that key wait for it.
 
 use std::{
     future::poll_fn,
@@ -11,10 +13,16 @@ use std::{
 
 use smallvec::SmallVec;
 
-use super::{Flow, Retry, flow::Exchange};
+use super::{
+    Flow, Retry,
+    flow::{Exchange, KeptWaker},
+    route::Route,
+};
 
 /// A patch of the runtime's own. These undos take positions, which a journal from an earlier build has given to other steps.
 const LOSERS_ARE_UNDONE: &str = "tidewater: losers are undone";
+/// Likewise: in such a journal, later waits took later signals.
+const SIGNALS_ARE_GIVEN_BACK: &str = "tidewater: joins give signals back";
 
 /// The positions of chains whose results are on their way to the code. Dropping it abandons them.
 pub(super) struct Unheard<'a> {
@@ -43,12 +51,13 @@ impl Drop for Unheard<'_> {
     }
 }
 
-/// The same for a join, by its number. It holds the results of its chains until all of its sides are done.
+/// The same for a join, by its number. It holds the results of its chains, and its signals, until all of its sides are done.
 pub(super) struct Join<'a>(pub &'a Flow, pub u64);
 
 impl Join<'_> {
     pub fn hand_over(self) {
         let mut exchange = self.0.exchange();
+        exchange.inbox.take_held_by(self.1);
         let mut held = exchange.held.remove(&self.1).unwrap_or_default();
         held.sort_unstable();
         exchange.hand_over(held.into_iter().rev());
@@ -57,6 +66,10 @@ impl Join<'_> {
 
 impl Drop for Join<'_> {
     fn drop(&mut self) {
+        let signals = self.0.exchange().inbox.take_held_by(self.1);
+        if !signals.is_empty() && self.0.patched(SIGNALS_ARE_GIVEN_BACK) {
+            self.0.exchange().inbox.give_back(signals);
+        }
         let mut exchange = self.0.exchange();
         exchange.held.remove(&self.1).into_iter().flatten().for_each(|position| exchange.debts.abandon(position));
     }
@@ -65,7 +78,7 @@ impl Drop for Join<'_> {
 impl Exchange {
     /// Gives results to whatever is polling: a join, or else the workflow's own code.
     pub(super) fn hand_over(&mut self, positions: impl IntoIterator<Item = u32>) {
-        match self.branch.join_of_chain() {
+        match self.branch.join_of_bare_side() {
             Some(join) => self.held.entry(join).or_default().extend(positions),
             None => positions.into_iter().for_each(|position| self.ledger.hear(position, &self.branch)),
         }
@@ -107,6 +120,26 @@ impl Flow {
             let due = self.exchange().debts.take_due_for(&losers, &back);
             self.send_undos(due);
         }
+    }
+
+    /// Waits until no loser's undo is still to come for any of the route's keys.
+    pub(super) async fn wait_for_undos_of_losers(&self, route: &Route) {
+        poll_fn(|context| {
+            let is_behind = {
+                let Exchange { debts, results, .. } = &mut *self.exchange();
+                debts.has_losers_to_undo()
+                    && route.owners().into_iter().any(|it| debts.is_undoing_loser_of(it, results))
+            };
+            if !is_behind || !self.patched(LOSERS_ARE_UNDONE) {
+                return Poll::Ready(());
+            }
+            let waiting = &mut self.exchange().behind_losers;
+            if !waiting.last().is_some_and(|last| last.will_wake(context)) {
+                waiting.push(KeptWaker::of(context));
+            }
+            Poll::Pending
+        })
+        .await
     }
 
     /// For a run whose code has succeeded: waits until all that it has sent is back, and its losers are undone.

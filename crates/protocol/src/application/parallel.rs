@@ -12,7 +12,7 @@ use std::{
 pub use futures_util::future::Either;
 use futures_util::{FutureExt, StreamExt, future, stream::FuturesOrdered};
 
-use super::{Failure, Flow, Relation, branch::Branch, losers::Join};
+use super::{Failure, Flow, Relation, branch::Branch, losers::Join, signal::is_signal_wait};
 use crate::door::{self, Guarded};
 
 impl Flow {
@@ -112,8 +112,8 @@ impl<F: Future> Future for OnSide<'_, F> {
 fn joined<A: IntoFuture>(flow: &Flow, side: Branch, work: A) -> impl Future<Output = Guarded<A::Output>> {
     flow.exchange().has_begun_chain = false;
     let work = branch(work);
-    if flow.exchange().has_begun_chain {
-        side.mark_as_chain();
+    if flow.exchange().has_begun_chain || is_signal_wait::<A>() {
+        side.mark_as_bare();
     }
     OnSide { flow, side, work }
 }

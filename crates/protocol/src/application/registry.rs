@@ -134,8 +134,10 @@ impl Application {
                 let outcome =
                     flow.within_limits(code(flow.clone(), decode_workflow_input(&input)?)).await.and_then(|output| {
                         let Some(output) = output else { return Ok(Bytes::new()) };
-                        let output = Guarded::new(output).with(encode).unwrap_or_else(door::pass_on)?;
-                        check_size("the workflow's output", output.len()).map(|()| output)
+                        let output = Guarded::new(output).with(encode).unwrap_or_else(door::pass_on);
+                        let output = output.and_then(|it| check_size("the workflow's output", it.len()).map(|()| it));
+                        flow.exchange().ledger.is_output_refused = output.is_err();
+                        output
                     });
                 match outcome {
                     Ok(_) => flow.finish_losers().await,

@@ -4,6 +4,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
+    ShardId,
     message::{Hop, Hops},
     step_keys::{KeysBuilder, carried_part},
     value::Reader,
@@ -16,6 +17,9 @@ pub(crate) enum InputType {
     /// The value is inside a [`ChildStep`](super::ChildStep).
     Child(Reader),
 }
+
+/// Whose rows a step can reach: its shard, and a hash of its key.
+pub(super) type Owner = (ShardId, u64);
 
 /// One step, with its key. A hop alone cannot tell apart two keys that share a slot.
 #[derive(Clone)]
@@ -30,6 +34,10 @@ pub(super) struct Target {
 impl Target {
     pub fn new(hop: Hop, key: &str, input_type: InputType) -> Target {
         Target { hop, input_type, key: carried_part(key).as_bytes().into(), key_hash: xxh3_64(key.as_bytes()) }
+    }
+
+    pub fn owner(&self) -> Owner {
+        (self.hop.shard, xxh3_64(&self.key))
     }
 }
 
@@ -50,6 +58,11 @@ impl Route {
             (self.digest ^ key_hash ^ u64::from(hop.handler.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
         self.hops.push(hop);
         self.keys.push(key);
+    }
+
+    pub fn owners(&self) -> Vec<Owner> {
+        let keys = self.keys.clone().build();
+        self.hops.iter().zip(keys.iter()).map(|(hop, key)| (hop.shard, xxh3_64(key.as_bytes()))).collect()
     }
 
     /// Leaves out the first steps. The input of the rest then comes from the journal, so no type need read it.

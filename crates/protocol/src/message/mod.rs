@@ -261,8 +261,7 @@ impl ChainResult {
 
     /// Keeps what compensation needs: which steps succeeded.
     pub(crate) fn without_value(self) -> ChainResult {
-        let without_input = |it: Failure| if it.input_to_resume().is_some() { it.for_good() } else { it };
-        ChainResult { outcome: self.outcome.map(|_| Bytes::new()).map_err(without_input), ..self }
+        ChainResult { outcome: self.outcome.map(|_| Bytes::new()).map_err(Failure::without_value), ..self }
     }
 }
 
@@ -305,6 +304,8 @@ pub struct Trail {
 /// What a step that is a workflow tells of the runs above it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Kin {
+    /// The step's own run, or the first of those that it continues. Their children are its own.
+    pub first_run: RunId,
     /// Those of the child that the step would start.
     pub ancestors: Ancestors,
     /// The runs that wait for the end of the step's own run.

@@ -319,6 +319,12 @@ impl Ending {
         Response::Ended { outcome: self.outcome, rollbacks: self.rollbacks, leftovers: self.leftovers }
     }
 
+    /// What a parent is told. One that then fails must not hide what a success has left behind.
+    pub fn for_parent(&self) -> Outcome {
+        let has_notes = self.leftovers.as_ref().is_some_and(|leftovers| !leftovers.notes.is_empty());
+        self.outcome.clone().and_then(|output| if has_notes { Err(Failure::done_in_doubt(output)) } else { Ok(output) })
+    }
+
     /// The encoded ending, with a stamp no earlier than this age.
     pub fn stamped_from(encoded: &[u8], age: Micros) -> Vec<u8> {
         let mut rest = encoded;

@@ -118,11 +118,21 @@ fn dropped_field<'a>(given: &'a Json, kept: &Json, overlooks: Overlooks) -> Opti
     None
 }
 
-/// The filled fields that `given` has and `kept` lacks, grouped by name, outermost first.
+/// Whether it looks like a default. Types add and skip those, and one struct's must not hide what another drops under that name.
+fn is_blank(field: &Json) -> bool {
+    match field.scalar() {
+        Some(scalar) => matches!(scalar, "\"\"" | "0" | "0.0" | "false"),
+        None => field.items().is_empty() && field.fields().next().is_none(),
+    }
+}
+
+/// The filled fields that `given` has and `kept` lacks, grouped by name and by being blank, outermost first.
 fn missing_fields<'a>(given: &'a Json, kept: &Json) -> Vec<(&'a str, Vec<&'a Json>)> {
     // What has only moved, with an item of a set or under a renamed field, is not missing.
-    let fingerprint =
-        |name: &str, field: &Json| xxh3_64_with_seed(field.scalar().unwrap_or("").as_bytes(), xxh3_64(name.as_bytes()));
+    let fingerprint = |name: &str, field: &Json| {
+        let content = field.scalar().unwrap_or(if is_blank(field) { "" } else { "…" });
+        xxh3_64_with_seed(content.as_bytes(), xxh3_64(name.as_bytes()))
+    };
     let mut surplus = FxHashMap::<u64, isize>::default();
     for (whole, count) in [(given, 1), (kept, -1)] {
         for (name, field) in whole.descendants().flat_map(Json::fields) {
@@ -139,7 +149,7 @@ fn missing_fields<'a>(given: &'a Json, kept: &Json) -> Vec<(&'a str, Vec<&'a Jso
             let counterpart = kept.and_then(|kept| kept.field(name));
             pairs.push((field, counterpart));
             if counterpart.is_none() && field.scalar() != Some("null") && surplus[&fingerprint(name, field)] > 0 {
-                let group = *group_of.entry(name).or_insert_with(|| {
+                let group = *group_of.entry((name, is_blank(field))).or_insert_with(|| {
                     groups.push((name, vec![]));
                     groups.len() - 1
                 });

@@ -75,9 +75,10 @@ impl Workflows {
         }
         let (ended, listed) = executor.past_of(&key, &mut context.store);
         // An id that is used again runs again, children and all, though theirs may not have expired yet.
+        let first_run = chain.trail.kin.as_ref().map_or(chain.trail.run, |kin| kin.first_run);
         let is_of_earlier_life = |ended: &EndedRun| {
             ended.parent_key == parent_key
-                && ended.parent.is_some_and(|parent| parent.run < chain.trail.run)
+                && ended.parent.is_some_and(|parent| parent.run < first_run)
                 && !has_joined(asker, &key, executor.head())
         };
         let is_replaced = ended.as_ref().is_some_and(is_of_earlier_life);
@@ -90,7 +91,7 @@ impl Workflows {
             }
             let outcome = match (refusal(ended.parent, &ended.input, context), purpose) {
                 (Some(refusal), _) => Err(refusal),
-                (None, Purpose::AwaitEnd) => ended.ending.outcome,
+                (None, Purpose::AwaitEnd) => ended.ending.for_parent(),
                 (None, Purpose::Start | Purpose::Cancel) => Ok(Bytes::new()),
             };
             executor.hand_on(chain, outcome, context);
@@ -185,7 +186,7 @@ impl Workflows {
     pub(super) fn tell_parents(&mut self, id: RunId, executor: &mut Executor, context: &mut Context) {
         let run = self.run(id);
         let Some(ending) = run.progress.phase.ending().filter(|_| !run.parents.is_empty()) else { return };
-        let outcome = ending.outcome.clone();
+        let outcome = ending.for_parent();
         for chain in std::mem::take(&mut run.parents) {
             self.answer_parent(id, Box::new(chain), outcome.clone(), executor, context);
         }

@@ -236,7 +236,7 @@ impl Workflows {
         }
         let (ended, _) = executor.past_of(&key, &mut context.store);
         let own = ended.filter(|ended| ended.parent.is_some_and(|parent| parent.run == step.trail.run));
-        Some(own.map_or(Finding::NotDone, |ended| Finding::of(&ended.ending.outcome)))
+        Some(own.map_or(Finding::NotDone, |ended| Finding::of(&ended.ending.for_parent())))
     }
 
     pub fn is_live(&self, id: RunId) -> bool {

@@ -94,8 +94,10 @@ impl Workflows {
                 goes_first: sent.went_first,
                 doubt: start.doubt.of_chain(position, is_child),
                 terms: progress.reckoning.as_ref().map(|it| it.terms_for(position, &start.terms)).unwrap_or_default(),
-                kin: is_child
-                    .then(|| Box::new(Kin { ancestors: Ancestors::of_children_of(start), waiters: waiters.clone() })),
+                kin: is_child.then(|| {
+                    let first_run = progress.lineage.map_or(id, |lineage| lineage.first);
+                    Box::new(Kin { first_run, ancestors: Ancestors::of_children_of(start), waiters: waiters.clone() })
+                }),
                 attempt,
                 sent_at: context.now as u32,
                 ..Trail::new(id, position, start, action_count)

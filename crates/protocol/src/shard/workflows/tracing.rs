@@ -26,7 +26,7 @@ pub fn trace_advance(
         Some(Write::Occurred(occurrence)) => Cause::Occurrence((**occurrence).clone()),
         Some(Write::Journal { position, result: ChainResult { succeeded, outcome, .. } }) => {
             let position = position + succeeded - u32::from(outcome.is_ok());
-            Cause::Result { position, outcome: outcome.clone().map_err(Failure::of_step) }
+            Cause::Result { position, outcome: outcome.clone().or_else(Failure::into_output).map_err(Failure::of_step) }
         }
         Some(Write::Killed(_)) => Cause::Kill,
         _ => Cause::Replay,

@@ -182,3 +182,24 @@ fn white_space_and_the_order_of_fields_lose_nothing() {
     is_kept::<Debit>("{\"amount\":1} \t\t \t");
     is_kept::<BTreeMap<String, Debit>>("{\r\n \"b\" : {\"amount\": 1},\r\n \"a\": {\"amount\": 2}\r\n}\r\n");
 }
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Basket {
+    debit: Debit,
+    #[serde(default)]
+    coupons: Vec<String>,
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    note: String,
+}
+
+#[test]
+fn a_dropped_field_is_found_though_another_struct_has_a_default_of_that_name() {
+    loses::<Basket>(r#"{"debit":{"amount":100,"coupons":["spring"]}}"#, "`coupons`");
+    is_kept::<Basket>(r#"{"debit":{"amount":100},"coupons":["spring"]}"#);
+}
+
+#[test]
+fn a_dropped_field_is_found_though_another_struct_reads_and_skips_one_of_that_name() {
+    loses::<Basket>(r#"{"debit":{"amount":100,"note":"gift"},"note":""}"#, "`note`");
+    is_kept::<Basket>(r#"{"debit":{"amount":100},"note":""}"#);
+}

@@ -40,6 +40,20 @@ static UNDO_ALL: Handler<String, ()> = Handler::new(SERVICE, "undo-all", |state,
     Ok(())
 });
 
+/// By the name of the plan that has taken one: whether it is held, and how often its undo has been tried.
+pub static SEATS: Table<(bool, u32)> = Table::new("seats");
+static TAKE_SEAT: Handler<u32, ()> = Handler::new(SERVICE, "take-seat", |state, _| {
+    let (_, undo_tries) = state.get(&SEATS, state.key()).unwrap_or_default();
+    state.put(&SEATS, state.key(), &(true, undo_tries));
+    Ok(())
+});
+static FREE_SEAT: Handler<u32, ()> = Handler::new(SERVICE, "free-seat", |state, refusals| {
+    let (is_held, undo_tries) = state.get(&SEATS, state.key()).unwrap_or_default();
+    let is_refused = undo_tries < refusals;
+    state.put(&SEATS, state.key(), &(is_held && is_refused, undo_tries + 1));
+    if is_refused { Err(Failure::retryable("not now").keeping_writes()) } else { Ok(()) }
+});
+
 const RETRY: Retry =
     Retry { attempts: 4, first_pause: Duration::from_millis(10), longest_pause: Duration::from_millis(40) };
 
@@ -82,6 +96,7 @@ impl Idempotent<Baton, ()> for Doubts {
 
 pub fn application(doubts: Doubts) -> Application {
     let application = Application::new().workflow(&SAGA, saga).handler(&STEP).handler(&UNDO_ALL);
+    let application = application.handler(&TAKE_SEAT).handler(&FREE_SEAT);
     UNDOS.iter().fold(application, Application::handler).idempotent_effect(&EFFECT, doubts)
 }
 
@@ -123,6 +138,13 @@ impl Saga {
                     let chains = names.iter().zip(chains).map(|(name, steps)| self.chain(name, steps, false));
                     let results = names.iter().zip(flow.join_all(chains).await);
                     results.map(|(name, result)| self.hear(name, result)).fold(Ok(()), Result::and)
+                }
+                Plan::SecondTry { millis, undo_refusals } => {
+                    let take = || flow.call(&TAKE_SEAT, &name, undo_refusals).undo_with(&FREE_SEAT);
+                    if flow.timeout(Duration::from_millis(*millis), take()).await?.is_none() {
+                        take().await?;
+                    }
+                    self.hear(&name, Ok(()))
                 }
                 Plan::Child(plan) => {
                     let id = name.replace(' ', "/");

@@ -7,7 +7,7 @@ mod plan;
 
 use tidewater_protocol::{Application, Layout, Outcome, Request, Until, value};
 
-use self::interpreter::{CHAINS, COMPENSATED, Doubts, Facts, SAGA, SERVICE};
+use self::interpreter::{CHAINS, COMPENSATED, Doubts, Facts, SAGA, SEATS, SERVICE};
 use crate::{Cluster, Dice, Endings, Promise, Violation, Workload};
 
 pub struct GeneratedSagas {
@@ -34,20 +34,39 @@ impl Workload for GeneratedSagas {
 
     fn audit(&self, cluster: &mut Cluster, endings: &Endings) -> Result<(), Violation> {
         let run_of = |chain: &str| Told::by(&endings[chain.split(' ').next().unwrap_or_default()]);
+        let clean_ancestor_of = |chain: &str| {
+            let run = chain.split(' ').next().unwrap_or_default();
+            run.match_indices('/').map(|(end, _)| run_of(&run[..end])).find(|told| told.has_failed_cleanly)
+        };
         let broken = |name: &str, what: &str, told: &Told| {
             Err(Promise::ApplicationRule.broken(format!("`{name}` {what}, and its run says: {}", told.text)))
         };
         for (name, facts) in cluster.table(SERVICE, &CHAINS)? {
             let told = run_of(&name);
             told.check(&name, &facts).or_else(|what| broken(&name, &format!("{what}: {facts:?}"), &told))?;
+            if !told.has_heard(&name)
+                && facts.steps.iter().any(|step| step.stands)
+                && let Some(ancestor) = clean_ancestor_of(&name)
+            {
+                return broken(&name, "has succeeded unheard in a descendant", &ancestor);
+            }
             let was_retried = facts.steps.iter().skip(1).any(|step| step.tries > 1);
             let is_loser = !told.has_heard(&name) && facts.steps.iter().any(|it| it.has_undo && it.successes > 0);
             let rare = [("chain resumed", was_retried), ("loser undone in a success", is_loser && told.has_succeeded)];
             rare.into_iter().filter(|(_, is_reached)| *is_reached).for_each(|(path, _)| cluster.coverage.mark(path));
         }
         for name in self.doubts.0.lock().expect("nothing panics while holding the lock").iter() {
-            if run_of(name).has_failed_cleanly {
-                return broken(name, "may have acted outside", &run_of(name));
+            if let Some(told) = Some(run_of(name)).filter(|it| it.has_failed_cleanly).or(clean_ancestor_of(name)) {
+                return broken(name, "may have acted outside", &told);
+            }
+        }
+        for (name, (is_held, undo_tries)) in cluster.table(SERVICE, &SEATS)? {
+            let told = run_of(&name);
+            let is_due = told.has_succeeded && told.has_heard(&name);
+            if is_held != is_due && (is_held || !told.has_heard(COMPENSATED)) {
+                return broken(&name, if is_held { "outlives its undo" } else { "has lost its seat" }, &told);
+            } else if is_held && undo_tries > 0 {
+                cluster.coverage.mark("second try after an undo");
             }
         }
         for (id, ending) in endings {

@@ -15,6 +15,11 @@ pub enum Plan {
     RetryAfter(Vec<Step>, Box<Plan>),
     /// A join whose sides are chains and nothing more.
     JoinChains(Vec<Vec<Step>>),
+    /// Takes a seat with this much patience, and after a timeout takes the same seat again. Its undo is refused so often.
+    SecondTry {
+        millis: u64,
+        undo_refusals: u32,
+    },
     Child(Box<Plan>),
     Sleep {
         millis: u64,
@@ -56,11 +61,12 @@ pub fn draw(dice: &mut Dice, depth: usize) -> Plan {
     let inner = |dice: &mut Dice| Box::new(draw(dice, depth + 1));
     let both = |dice: &mut Dice| Box::new([draw(dice, depth + 1), draw(dice, depth + 1)]);
     if dice.below(4) < depth {
-        return match dice.below(10) {
+        return match dice.below(11) {
             0..5 => Plan::Chain(chain(dice)),
             5 => Plan::JoinChains((0..dice.within(2..=3)).map(|_| chain(dice)).collect()),
             6 => Plan::Sleep { millis },
             7 => Plan::Fail,
+            8 => Plan::SecondTry { millis: millis / 20, undo_refusals: dice.pick(&[0, 0, 1, 2]) },
             _ => Plan::Compensate,
         };
     }

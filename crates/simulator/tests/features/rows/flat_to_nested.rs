@@ -164,3 +164,31 @@ fn a_scan_meets_each_row_once_while_old_rows_are_replaced_and_their_shard_splits
         assert_eq!(met, expected, "seed {seed}");
     }
 }
+
+/// Ada's row is written under each build in turn, as when the lead passes to and fro in a rolling restart.
+fn last_of_three_writes(builds: [fn() -> Application; 4]) -> [Option<i64>; 3] {
+    let mut cluster = start(builds[0](), 1);
+    for (number, build) in builds[1..].iter().enumerate() {
+        for how in [&format!("put {number}"), "take", "take any"] {
+            visit(&mut cluster, "ada", how, "ada");
+        }
+        cluster.deploy(build());
+        stage::cut_power(&mut cluster);
+    }
+    ["get", "used", "taken"].map(|how| visit(&mut cluster, "ada", how, "ada"))
+}
+
+#[test]
+#[should_panic(expected = "a write was lost")] // Known issue: journal/bugs/flat-after-nested.md
+fn a_row_keeps_every_write_while_builds_that_declare_it_flat_and_nested_take_turns() {
+    let (flat, nested) = (lodge::<false>, lodge::<true>);
+    for builds in [[flat, nested, flat, nested], [nested, flat, nested, flat]] {
+        assert_eq!(last_of_three_writes(builds), [Some(2), Some(3), Some(3)], "a write was lost");
+    }
+}
+
+#[test]
+fn control_a_row_keeps_every_write_if_its_table_stays_nested() {
+    let (flat, nested) = (lodge::<false>, lodge::<true>);
+    assert_eq!(last_of_three_writes([flat, nested, nested, nested]), [Some(2), Some(3), Some(3)]);
+}

@@ -16,7 +16,7 @@ Each suspicion came from reading the code. Each finding below then failed as a t
 | 7 | **A filled field was dropped** if another struct of the value had a default of that name, or skipped one. | Blank fields and others are counted and probed apart. | `value::tests::losses` in the protocol |
 | 8 | **Writes are lost** if a table becomes nested in a rolling restart. | [Open](bugs/flat-after-nested.md). | `rows::flat_to_nested` |
 
-The generated sagas now make second tries, and hold a clean failure to what all its descendants did.
+The generated sagas now make second tries, and hold a clean failure to what all its descendants did. With the fixes of 1 and 4 taken out, their sweep reported both.
 
 ## Choices
 
@@ -42,6 +42,8 @@ and not written back, and both are blank or neither is. Grouping by path would c
 - **Restore with `continue_as`,** with the calls made by the runs or by their children, and listed under the workflow's id with identities.
 - **Released programs.** `hello`, `pipeline` and the Rust blocks of the released guides pass their tests after the changelog's steps, which were `PartialEq` and one nested table. `transfers` and its tests compile.
 - **The handed-over cases.** Each has a test and a control in the repository. The one of a unique name on four shards now asserts that the runs pause.
-- **By reading only:** a kill during a retry's pause, of a loser and of a run that is about to continue; a resumed chain's input between two builds; nested rows with undos and splits; repeated signals across runs.
+- **Kills and abandonments of generated sagas,** with their retries, losers and children, under the simulator's checkers: 40 seeds with 772 kills, and 30 more with splits. 30 seeds of sagas with splits and short turns held too.
+- **A new field under the build before,** in a signal, a successor's input, a resumed chain and an undo (`taken_back_builds`). A kill of such a run, with the old build brought in at 32 different moments, always named its last unread signal.
+- **By reading only:** a restore with retries or kills; nested rows with old folders, undos and splits; repeated signals and starts across runs; an effect's answer between two builds.
 
 A run that goes past a limit, or is cancelled, still fails cleanly after a charge that its code received and named no undo for. That is the documented rule, and I left it.

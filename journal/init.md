@@ -24,6 +24,10 @@ names a missing machine, before anyone has run `init`.
 That placement had a trap. The probe then runs unasked, and its answers could be days old when the order comes: three other machines may have got their volumes back meanwhile.
 So a new order starts the probe again. `tools/models/src/init.rs` refutes each of four shortcuts: no order, an order that survives restarts, asking only the founders, and old answers.
 
+The command had a trap too. It repeats its order until every shard serves, so one that had not yet seen the first cluster begin founded a second, when all machines came
+back empty within its 30 s of patience. A story met that by chance on a busy host. Stopping the orders at the first sign of a cluster would only have narrowed the gap.
+The command now holds a file of its folder open, and ends if the folder has another.
+
 What is left cannot be mended by any rule: an operator who runs `init` while every machine that the file names has lost its folder. Two such clusters still refuse each other (`node/src/cluster/founding.rs`).
 The 1.5 s for which a node without a cluster listens for knocks stays, for a script that runs `init` straight after reinstalling the first three machines.
 

@@ -17,6 +17,7 @@
 
 use std::{
     fs, io,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
@@ -168,6 +169,14 @@ impl Folder {
         let path = self.0.join("plan.lock");
         let held = private_file::open_lock(&path)?;
         held.lock().map(|()| held).map_err(Error::file(&path))
+    }
+
+    /// A file that lasts as long as this folder's contents. While it is open, no file in a later folder has its inode.
+    pub fn anchor(&self) -> Result<(fs::File, (u64, u64)), Error> {
+        let path = self.0.join("plan.lock");
+        let file = private_file::open_lock(&path)?;
+        let metadata = file.metadata().map_err(Error::file(&path))?;
+        Ok((file, (metadata.dev(), metadata.ino())))
     }
 
     pub fn publish(&self, info: &ClusterInfo) -> Result<(), Error> {

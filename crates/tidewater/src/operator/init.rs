@@ -1,6 +1,7 @@
 //! `init`: the order without which no cluster begins. It may be interrupted, run again, or run on several machines.
 
 use std::{
+    fs::File,
     thread,
     time::{Duration, Instant},
 };
@@ -27,10 +28,10 @@ enum Progress {
 
 impl Target {
     pub(super) fn init(&self) -> Result<(), Error> {
-        let (folder, mut has_ordered) = (Folder::at(&self.dir)?, false);
+        let (folder, mut first_anchor, mut has_ordered) = (Folder::at(&self.dir)?, None, false);
         let (mut answered, mut explained) = (Instant::now(), Instant::now());
         let (status, words) = loop {
-            let obstacle = match order(&folder, &mut has_ordered) {
+            let obstacle = match order(&folder, &mut first_anchor, &mut has_ordered) {
                 Ok(Progress::Serving) => break ("founded", "The cluster is founded, and serves."),
                 Ok(Progress::FoundedEarlier) => break ("exists", "The cluster exists already. Nothing was changed."),
                 Ok(Progress::Waiting(obstacle)) => {
@@ -59,8 +60,21 @@ impl Target {
 }
 
 /// The plan is read each time, since `up` gives up a draft if it finds a cluster.
-fn order(folder: &Folder, has_ordered: &mut bool) -> Result<Progress, Error> {
+fn order(
+    folder: &Folder,
+    first_anchor: &mut Option<(File, (u64, u64))>,
+    has_ordered: &mut bool,
+) -> Result<Progress, Error> {
     let plan = folder.plan()?;
+    // An earlier order may have founded a cluster unseen. The same command must not found another in empty folders.
+    let (file, inode) = folder.anchor()?;
+    if first_anchor.get_or_insert((file, inode)).1 != inode {
+        return Err(Error::Refused(
+            "this folder was replaced while `init` waited, and the earlier one may hold a cluster. Bring that back, or \
+             run `init` again if no cluster has served yet"
+                .into(),
+        ));
+    }
     let report: ClusterReport = Remote::new(&plan, folder)?.post(INIT)?;
     let coordinator = report.shards.first().ok_or_else(|| Error::Unreachable("its report has no shards".into()))?;
     if let Some(why) = &coordinator.halted {

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use nix::sys::signal::Signal::{SIGKILL, SIGTERM};
+use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP, SIGTERM};
 
 use crate::{
     harness::{Process, Site, ask, eventually, http, signal},
@@ -51,6 +51,26 @@ pub fn init_may_be_run_on_every_machine_at_once_and_again_later() {
     assert_eq!(ask(&info, "GET", "/taken"), r#"["first"]"#);
     assert_eq!(http("POST", &format!("{}/v1/cluster/init", info.ingress[0]), &info.client_token).0, 403);
     assert_eq!(http("GET", &format!("{}/v1/cluster/founded", info.ingress[0]), &info.client_token).0, 403);
+}
+
+/// The paused command does not see the cluster begin. When it goes on, every machine has lost its folder.
+pub fn an_init_that_is_still_waiting_founds_no_second_cluster() {
+    let machines = Machines::new(3);
+    let mut ups = Vec::from([0, 1].map(|number| machines.start(number, &machines.first_file)));
+    let init = machines.sites[0].run("init");
+    eventually("it names the machine", || init.output().contains("no answer from m2").then_some(()));
+    signal(init.pid(), SIGSTOP);
+    ups.push(machines.start(2, &machines.first_file));
+    machines.sites[1].run("init").ends_with(0, "The cluster");
+    ask(&machines.sites[0].ready(&mut ups[0]), "PUT", "/orders/first");
+
+    stop_all(ups);
+    machines.sites.iter().for_each(|site| fs::rename(site.dir(), site.beside("volume")).unwrap());
+    let _ups = start_all(&machines, &machines.first_file);
+    assert_waits_for_init(&machines);
+    signal(init.pid(), SIGCONT);
+    init.ends_with(1, "this folder was replaced");
+    assert_waits_for_init(&machines);
 }
 
 /// As when no machine has mounted it, or all are given the wrong `--dir`. One machine is the control.

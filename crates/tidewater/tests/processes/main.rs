@@ -58,6 +58,7 @@ fn main() -> ExitCode {
         encryption::off_loopback_up_demands_certificates_for_the_machines_address,
         encryption::up_and_status_tell_of_certificates_that_have_expired_or_soon_will,
         encryption::a_rolling_restart_brings_in_new_certificates_and_stops_at_a_machine_that_cannot_use_its_own,
+        founding::an_init_that_is_still_waiting_founds_no_second_cluster,
         founding::init_waits_for_its_own_up_and_for_the_last_machine,
         founding::init_may_be_run_on_every_machine_at_once_and_again_later,
         founding::machines_without_their_whole_folders_found_no_cluster_and_go_on_when_those_are_back,

@@ -56,6 +56,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [flush](flush.md) | The log's files, and overlapping flushes |
 | [pace](pace.md) | When to seal an entry |
 | [settled-store](settled-store.md) | Where settled rows are kept |
+| [store-at-the-peak](store-at-the-peak.md) | What random ids and slow syncs cost the store, and what each change to it gained |
 | [shared-faults](shared-faults.md) | Keeping one replica's trouble from the others on its node |
 | [real-disks](real-disks.md) | Thirty busy nodes on one disk |
 

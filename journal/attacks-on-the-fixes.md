@@ -14,7 +14,7 @@ Each suspicion came from reading the code. Each finding below then failed as a t
 | 5 | **A refused output hid a charge.** The code charged and returned `Ok`, the output did not read back, and the failure was clean. | It is in doubt if any step stands. | `hidden_doubts` |
 | 6 | **A successor ran an ended child again,** though it joined a live one. So an invoice that a child's id should have charged once was charged twice. After a restore, two listed charges were repeated too. | All runs of one workflow are one parent. | `successors_children` |
 | 7 | **A filled field was dropped** if another struct of the value had a default of that name, or skipped one. | Blank fields and others are counted and probed apart. | `value::tests::losses` in the protocol |
-| 8 | **Writes are lost** if a table becomes nested in a rolling restart. | [Open](bugs/flat-after-nested.md). | `rows::flat_to_nested` |
+| 8 | **Writes are lost** if a table becomes nested in a rolling restart. | The row that a key names is [one row under both declarations](bugs/flat-after-nested.md). | `rows::changed_declarations` |
 
 The generated sagas now make second tries, and hold a clean failure to what all its descendants did. With the fixes of 1 and 4 taken out, their sweep reported both.
 

@@ -24,7 +24,8 @@ it in memory would have held up splits and kills for as long as the build is wro
 
     table, kind, name, 0xFF, slot, step key
 
-That is two bytes and the step's key more than before. The hard part was the old rows, which have a name and a slot and no key, so no migration can rewrite them.
+That is two bytes and the step's key more than before. A row that its own key names [keeps the flat key](bugs/flat-after-nested.md), under either declaration.
+The hard part was the old rows, which have a name and a slot and no key, so no migration can rewrite them.
 A read falls back on the old row if its label is the step's slot. A `put` must not look for it. So the old row outlives its replacement, and a scan must hide it.
 
 | option | verdict |

@@ -1089,6 +1089,15 @@ Verdict, by someone who made none of these: **As strict, or eased with cause.** 
 170 writes of 2.7 s cannot fit in 150 s, and the time is earned once for each chunk's number. But any shard's copy earns it, so a stall elsewhere is reported later. It is still reported.
 The rule on retired disks spoils fewer disks, and only where two in a group would be bad. Only one seed in four now has the default 5 s, and each older kind of lasting fault is drawn a sixth less often.
 
+## One row under both declarations
+
+| change | reason |
+|---|---|
+| `a_row_keeps_every_write_while_builds_…_take_turns` has moved to `rows::changed_declarations`, and is no longer expected to fail. | The bug is mended. It now reads after every change of build, for six keys, with and without a split, and scans under both declarations. |
+| `control_a_row_keeps_every_write_if_its_table_stays_nested` is gone. | Its order of builds is the third case of that test. |
+| The check of scans expects a nested scan to list a flat row under its key, and not with an unknown one. | The store now knows the key. |
+| `a_write_of_a_new_row_reads_nothing_from_the_store` has a third case. | A nested `put` under the key's own name takes another path now. |
+
 ## The other changes since `6f4629af`
 
 Someone who wrote none of them compared the names of all tests, and read each line that a test, a checker, a sweep, a story or `.ci/run` has lost. These had no entry. Nothing had to be put back.

@@ -7,7 +7,6 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 
 | kind | bug |
 |---|---|
-| Wrong answer | [Writes are lost if a build with `Table::new` leads after one with `Table::nested`](flat-after-nested.md) |
 | Hang | [One dead gateway of several holds up the checkouts that go to the others](one-gateway-of-several.md) |
 | Hang | [A task that a route has spawned can block its node's ingress for good, and nothing notices](routes-task-keeps-ingress.md) |
 | Hang | [A new shard that has never served halts if two of its founders' logs are damaged first](unfounded-shard-halts.md) |
@@ -72,6 +71,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Lost data | [A shard restarted without confirmed work, although its two bad disks could be seen](two-bad-disks.md) |
 | Lost data | [An `identity` file that failed its checksum, or was missing, emptied the whole data folder](unreadable-identity.md) |
 | Lost data | [A replica that was found damaged, retired or overridden deleted what could be the only copy](verdicts-delete-data.md) |
+| Wrong answer | [Writes were lost if a build with `Table::new` led after one with `Table::nested`](flat-after-nested.md) |
 | Wrong answer | [A split doubled a stock that several keys shared](split-doubles-shared-stock.md) |
 | Wrong answer | [Commands exited with 0 though their output was lost, or their folder not yet durable](command-succeeds-undone.md) |
 | Wrong answer | [Nodes that started while `nodes/` was away founded an empty cluster](data-away-at-start.md) |

@@ -1,8 +1,8 @@
 //! The keys under which an application's rows are stored.
 //!
 //! ```text
-//! flat     table, kind, name                         the name is the key of the row's steps
-//! nested   table, kind, name, 0xFF, slot, step key
+//! flat     table, kind, name                         the name is the key of the row's steps, however its table is declared
+//! nested   table, kind, name, 0xFF, slot, step key   any other name
 //! ```
 //!
 //! Folders of format 13 hold only flat keys, whatever their rows are named. So a nested key begins with the flat key that
@@ -50,9 +50,10 @@ pub fn flat_part(row: &[u8]) -> Option<(&[u8], Slot)> {
     Some((&row[..end], *row.get(end + 1)?))
 }
 
-/// Where a nested scan lists a flat row with this label: just after the nested rows that may have replaced it.
-pub fn place_among_nested(flat: &[u8], label: Slot) -> Bytes {
-    [flat, &[NESTING, label, NESTING]].concat().into()
+/// Where a nested scan lists a flat row: under its key, if that is known, and otherwise just after the nested rows that may
+/// have replaced it.
+pub fn place_among_nested(flat: &[u8], slot: Slot, key: Option<&[u8]>) -> Bytes {
+    [flat, &[NESTING, slot], key.unwrap_or(&[NESTING])].concat().into()
 }
 
 /// The name of an application's flat row. `None` for a nested row, and for the runtime's own rows.
@@ -71,8 +72,8 @@ impl RowName {
         std::str::from_utf8(flat_part(&self.0).map_or(&self.0, |(name, _)| name)).unwrap_or_default()
     }
 
-    /// The key of the steps that the row belongs to. `None` for a row of a nested table that was last written before the
-    /// table was declared as nested.
+    /// The key of the steps that the row belongs to. `None` for a row of a nested table that was last written in folder
+    /// format 13, which did not store it.
     pub fn key(&self) -> Option<&str> {
         std::str::from_utf8(flat_part(&self.0).map_or(&self.0, |(name, _)| &self.0[name.len() + 2..])).ok()
     }
@@ -90,7 +91,7 @@ impl RowName {
         Some((table, RowName(row.slice(kind + 1..))))
     }
 
-    /// For the simulator: whether a nested table's handler wrote the row.
+    /// For the simulator: whether the row has a nested key.
     #[doc(hidden)]
     pub fn is_nested(&self) -> bool {
         flat_part(&self.0).is_some()
@@ -98,8 +99,8 @@ impl RowName {
 
     /// For the simulator: what a nested scan calls the row, if a step in this slot wrote it.
     #[doc(hidden)]
-    pub fn among_nested(self, label: Slot) -> RowName {
-        if self.is_nested() { self } else { RowName(place_among_nested(&self.0, label)) }
+    pub fn among_nested(self, slot: Slot) -> RowName {
+        if self.is_nested() { self } else { RowName(place_among_nested(&self.0, slot, Some(&self.0))) }
     }
 }
 
@@ -132,8 +133,10 @@ mod tests {
             let row = flat("notes", Kind::Table, name);
             let (_, found) = RowName::in_table(&row).unwrap();
             assert_eq!((found.name(), found.key(), flat_name(&row)), (name, Some(name), Some(name)));
-            let listed = found.among_nested(slot);
+            let listed = RowName(place_among_nested(&found.0, slot, None));
             assert_eq!((listed.name(), listed.key()), (name, None));
+            let listed = found.among_nested(slot);
+            assert_eq!((listed.name(), listed.key()), (name, Some(name)));
         }
     }
 }

@@ -191,10 +191,11 @@ impl<'a> State<'a> {
         assert!(row_key::is_usable_table_name(table), "`{table}` is not a usable name");
         let (key, longest) = (self.key, table.len().max(name.len()).max(self.key.len()));
         assert!(longest <= KEY_BYTES, "a key of `{table}` is longer than {KEY_BYTES} bytes");
-        if is_nested {
-            row_key::nested(table, kind, name, self.slot, key)
-        } else if name == key {
+        // Under both declarations, so that builds that differ in theirs can take turns to lead.
+        if name == key {
             row_key::flat(table, kind, name)
+        } else if is_nested {
+            row_key::nested(table, kind, name, self.slot, key)
         } else {
             let why = format!(
                 "was sent to the key `{key}`, and uses the row `{name}` of `{table}`, which is another key's. If keys share \

@@ -28,7 +28,7 @@ use numbered::Numbered;
 pub use record::{
     Aging, Caller, DedupRecord, EndedRun, Ending, GivenInput, Item, Items, Origin, Record, Start, Write, Writes,
 };
-pub use rows::{Rows, Taken, Walk, is_needed_by, key_after, labelled};
+pub use rows::{Label, Rows, Taken, Walk, is_needed_by, key_after, labelled};
 use serde::{Deserialize, Serialize};
 pub use share::{Attempt, Piece, Share, ShareChange};
 pub use step_digest::StepDigest;
@@ -249,10 +249,15 @@ impl StateMachine {
         for write in record.try_writes() {
             let (write, encoded) = write?;
             on_write(&write);
+            let label = Label { slot, is_own: write.is_to_own_row() };
             match write {
-                Write::Set { key, value } => self.rows.set(key, value, slot),
-                Write::Add { key, amount } => self.rows.add(key, amount, slot, context.store),
-                Write::Mark { key, items, taken } => self.rows.mark(key, &items, taken, slot, context.store),
+                Write::Set { key, value } | Write::SetOwn { key, value } => self.rows.set(key, value, label),
+                Write::Add { key, amount } | Write::AddOwn { key, amount } => {
+                    self.rows.add(key, amount, label, context.store)
+                }
+                Write::Mark { key, items, taken } | Write::MarkOwn { key, items, taken } => {
+                    self.rows.mark(key, &items, taken, label, context.store)
+                }
                 Write::Remember { .. } if self.head.is_over(run()?) => {}
                 Write::Remember { position, dedup } => {
                     self.head.dedup_records.insert(StepId { run: run()?, position }, dedup.into_owned());

@@ -170,6 +170,27 @@ pub enum Write<B = Bytes> {
         id: String,
         body: BodyDigest,
     },
+    /// This and the next two are `Set`, `Add` and `Mark` for the row that the step's key names. They label it as that key's
+    /// own, which format 13 could not know of a row with the same bytes for a key.
+    SetOwn {
+        key: B,
+        value: Option<B>,
+    },
+    AddOwn {
+        key: B,
+        amount: i64,
+    },
+    MarkOwn {
+        key: B,
+        items: Items,
+        taken: bool,
+    },
+}
+
+impl<B> Write<B> {
+    pub fn is_to_own_row(&self) -> bool {
+        matches!(self, Write::SetOwn { .. } | Write::AddOwn { .. } | Write::MarkOwn { .. })
+    }
 }
 
 /// What a journal keeps of a chain's first input.
@@ -197,9 +218,11 @@ impl Write {
     /// About how many bytes of a handler's own it holds.
     pub fn size(&self) -> usize {
         match self {
-            Write::Set { key, value } => key.len() + value.as_ref().map_or(0, Bytes::len),
-            Write::Add { key, .. } => key.len(),
-            Write::Mark { key, items, .. } => key.len() + size_of_val(&items[..]),
+            Write::Set { key, value } | Write::SetOwn { key, value } => {
+                key.len() + value.as_ref().map_or(0, Bytes::len)
+            }
+            Write::Add { key, .. } | Write::AddOwn { key, .. } => key.len(),
+            Write::Mark { key, items, .. } | Write::MarkOwn { key, items, .. } => key.len() + size_of_val(&items[..]),
             _ => 0,
         }
     }

@@ -117,9 +117,16 @@ impl Transaction<'_> {
         held
     }
 
-    pub(super) fn mark(&mut self, key: Bytes, items: Items, taken: bool) {
+    pub(super) fn add(&mut self, key: Bytes, is_own: bool, amount: i64) {
+        if amount != 0 {
+            self.footprint.writes.push(if is_own { Write::AddOwn { key, amount } } else { Write::Add { key, amount } });
+        }
+    }
+
+    pub(super) fn mark(&mut self, key: Bytes, is_own: bool, items: Items, taken: bool) {
         if !items.is_empty() {
-            self.footprint.writes.push(Write::Mark { key, items, taken });
+            let write = if is_own { Write::MarkOwn { key, items, taken } } else { Write::Mark { key, items, taken } };
+            self.footprint.writes.push(write);
         }
     }
 
@@ -156,7 +163,7 @@ impl Transaction<'_> {
     fn own_marks(&self, sought: &Bytes) -> OwnMarks {
         let mut marks = OwnMarks::new();
         for write in &self.footprint.writes {
-            if let Write::Mark { key, items, taken } = write
+            if let Write::Mark { key, items, taken } | Write::MarkOwn { key, items, taken } = write
                 && key == sought
             {
                 marks.extend(items.iter().map(|&item| (item, *taken)));

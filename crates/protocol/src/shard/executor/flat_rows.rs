@@ -1,28 +1,39 @@
-//! Rows that were written before their table, counter or pool was declared as nested.
+//! Rows that format 13 stored under a name other than their key, and whose table, counter or pool is now declared as nested.
 //!
 //! Such a row has a flat key, and only its label says whose it is. A table's row is read until a nested row replaces it,
 //! and deleted with that row. A counter or a pool goes on in its flat row, since takes could not be moved without
-//! depending on one another.
+//! depending on one another. A flat row that is labelled as its own key's is never one of these.
 
 use bytes::Bytes;
 
-use super::transaction::Transaction;
-use crate::row_key::{Kind, flat_part};
+use super::{transaction::Transaction, versions::written_key};
+use crate::{
+    row_key::{Kind, flat_part},
+    state_machine::Label,
+};
 
 impl Transaction<'_> {
     /// The key of the flat row that this nested key stands for, if there is one.
     pub(super) fn flat_row_of(&mut self, key: &Bytes, kind: Kind) -> Option<Bytes> {
         let (flat, slot) = flat_part(key)?;
         let label = match (self.writers(flat).and_then(|writers| writers.writes.last()), kind) {
-            (Some(newest), _) => Some(self.state_machine.head.undecided[newest.number].view().slot),
+            (Some(newest), _) => {
+                let action = self.state_machine.head.undecided[newest.number].view();
+                let is_own =
+                    action.writes().any(|(write, _)| write.is_to_own_row() && written_key(&write) == Some(flat));
+                Some(Label { slot: action.slot, is_own })
+            }
             (None, Kind::Pool) => self.state_machine.rows.label_of_pool(flat, self.store),
             (None, Kind::Table | Kind::Counter) => self.state_machine.rows.label(flat, self.store),
         };
-        (label == Some(slot)).then(|| key.slice(..flat.len()))
+        (label == Some(Label { slot, is_own: false })).then(|| key.slice(..flat.len()))
     }
 
-    /// Where a counter or a pool is kept.
-    pub(super) fn escrow_row(&mut self, key: Bytes, kind: Kind) -> Bytes {
-        self.flat_row_of(&key, kind).unwrap_or(key)
+    /// Where a counter or a pool is kept, and whether it is the one that the step's key names.
+    pub(super) fn escrow_row(&mut self, key: Bytes, kind: Kind) -> (Bytes, bool) {
+        match flat_part(&key) {
+            None => (key, true),
+            Some(_) => (self.flat_row_of(&key, kind).unwrap_or(key), false),
+        }
     }
 }

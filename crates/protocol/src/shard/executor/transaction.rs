@@ -9,7 +9,7 @@ use crate::{
     application::VALUE_BYTES,
     code_host::{Access, Refusal},
     context::{Environment, StoreReader},
-    row_key::Kind,
+    row_key::{Kind, flat_part},
     speculation::{Fate, Fates, Tag},
     state_machine::{Items, StateMachine, Write, Writes},
 };
@@ -129,16 +129,16 @@ impl<'a> Transaction<'a> {
         }
     }
 
-    fn write(&mut self, key: Bytes, value: Option<Bytes>) {
+    fn write(&mut self, key: Bytes, is_own: bool, value: Option<Bytes>) {
         // A write also depends on its key's undecided versions, which keeps them in one line. It never reads the store.
         self.read_version(&key);
-        self.footprint.writes.push(Write::Set { key, value });
+        self.footprint.writes.push(if is_own { Write::SetOwn { key, value } } else { Write::Set { key, value } });
     }
 }
 
 fn last_set<'a>(writes: &'a [Write], sought: &[u8]) -> Option<&'a Option<Bytes>> {
     writes.iter().rev().find_map(|write| match write {
-        Write::Set { key, value } if key == sought => Some(value),
+        Write::Set { key, value } | Write::SetOwn { key, value } if key == sought => Some(value),
         _ => None,
     })
 }
@@ -152,65 +152,64 @@ impl Access for Transaction<'_> {
         if value.is_none()
             && let Some(flat) = self.flat_row_of(&key, Kind::Table)
         {
-            self.write(flat, None);
+            self.write(flat, false, None);
         }
-        self.write(key, value);
+        let is_own = flat_part(&key).is_none();
+        self.write(key, is_own, value);
     }
 
     fn take(&mut self, key: Bytes, amount: i64, limit: i64) -> bool {
-        let key = self.escrow_row(key, Kind::Counter);
+        let (key, is_own) = self.escrow_row(key, Kind::Counter);
         let fits = self.fits(&key, amount.into(), limit.into());
-        if fits && amount != 0 {
-            self.footprint.writes.push(Write::Add { key, amount });
+        if fits {
+            self.add(key, is_own, amount);
         }
         fits
     }
 
     fn give_back(&mut self, key: Bytes, amount: i64) {
-        let key = self.escrow_row(key, Kind::Counter);
-        if amount != 0 {
-            self.footprint.writes.push(Write::Add { key, amount: -amount });
-        }
+        let (key, is_own) = self.escrow_row(key, Kind::Counter);
+        self.add(key, is_own, -amount);
     }
 
     fn used(&mut self, key: &Bytes) -> i64 {
-        let key = &self.escrow_row(key.clone(), Kind::Counter);
+        let (key, _) = &self.escrow_row(key.clone(), Kind::Counter);
         let used = self.state_machine.rows.counter(key, self.store) + self.exact_change(key);
         used.clamp(i64::MIN.into(), i64::MAX.into()) as i64
     }
 
     fn take_any(&mut self, key: Bytes, count: usize, capacity: u32) -> Option<Vec<u32>> {
-        let key = self.escrow_row(key, Kind::Pool);
+        let (key, is_own) = self.escrow_row(key, Kind::Pool);
         if count > capacity as usize {
             return None;
         }
         // So many are more than a step may write. It fails for that all the same, without the search for billions.
         let count = count.min(TOO_MANY_ITEMS);
         let items = self.find_free(&key, count, capacity)?;
-        self.mark(key, items.iter().copied().collect(), true);
+        self.mark(key, is_own, items.iter().copied().collect(), true);
         Some(items)
     }
 
     fn take_these(&mut self, key: Bytes, items: &[u32]) -> bool {
-        let key = self.escrow_row(key, Kind::Pool);
+        let (key, is_own) = self.escrow_row(key, Kind::Pool);
         let mut sorted = Items::from_slice(items);
         sorted.sort_unstable();
         let is_repeated = sorted.windows(2).any(|pair| pair[0] == pair[1]);
         let all_free = !is_repeated && self.are_free(&key, items);
         if all_free {
-            self.mark(key, items.into(), true);
+            self.mark(key, is_own, items.into(), true);
         }
         all_free
     }
 
     fn put_back(&mut self, key: Bytes, items: &[u32]) {
-        let key = self.escrow_row(key, Kind::Pool);
+        let (key, is_own) = self.escrow_row(key, Kind::Pool);
         let held = self.held_among(&key, items);
-        self.mark(key, held, false);
+        self.mark(key, is_own, held, false);
     }
 
     fn taken(&mut self, key: &Bytes) -> u64 {
-        let key = &self.escrow_row(key.clone(), Kind::Pool);
+        let (key, _) = &self.escrow_row(key.clone(), Kind::Pool);
         let settled: u64 =
             self.state_machine.rows.pool(key, self.store).iter().map(|range| range.end - range.start).sum();
         (i128::from(settled) + self.exact_change(key)) as u64

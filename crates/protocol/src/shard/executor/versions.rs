@@ -47,15 +47,18 @@ impl Versions {
     }
 
     pub fn insert(&mut self, number: u64, Record { origin, writes, .. }: Record) {
-        let marked = writes.iter().map(|write| if let Write::Mark { items, .. } = write { items.len() } else { 0 });
+        let marked = writes.iter().map(|write| {
+            if let Write::Mark { items, .. } | Write::MarkOwn { items, .. } = write { items.len() } else { 0 }
+        });
         let is_large = marked.sum::<usize>() > MOST_INDEXED;
         for write in writes {
             let amount = escrow_amount(&write);
             match write {
-                Write::Set { key, .. } | Write::Add { key, .. } => {
-                    self.keys.entry(key).or_default().add(number, amount)
-                }
-                Write::Mark { key, items, taken } => {
+                Write::Set { key, .. }
+                | Write::SetOwn { key, .. }
+                | Write::Add { key, .. }
+                | Write::AddOwn { key, .. } => self.keys.entry(key).or_default().add(number, amount),
+                Write::Mark { key, items, taken } | Write::MarkOwn { key, items, taken } => {
                     let writers = self.keys.entry(key).or_default();
                     writers.add(number, amount);
                     writers.items.get_or_insert_default().insert(number, &items, taken, is_large);
@@ -74,7 +77,9 @@ impl Versions {
             }
             let removed = writers.writes.remove(writers.writes.partition_point(|earlier| earlier.number < number));
             writers.count(removed.amount, -1);
-            if let (Write::Mark { items, .. }, Some(touched)) = (write, &mut writers.items) {
+            if let (Write::Mark { items, .. } | Write::MarkOwn { items, .. }, Some(touched)) =
+                (write, &mut writers.items)
+            {
                 touched.remove(number, items);
             }
         } else if let Some(step) = remembered_step(origin, write)
@@ -102,6 +107,7 @@ impl Writers {
 pub fn written_key(write: &Write<impl AsRef<[u8]>>) -> Option<&[u8]> {
     match write {
         Write::Set { key, .. } | Write::Add { key, .. } | Write::Mark { key, .. } => Some(key.as_ref()),
+        Write::SetOwn { key, .. } | Write::AddOwn { key, .. } | Write::MarkOwn { key, .. } => Some(key.as_ref()),
         _ => None,
     }
 }
@@ -109,8 +115,10 @@ pub fn written_key(write: &Write<impl AsRef<[u8]>>) -> Option<&[u8]> {
 /// How much a write takes; negative if it gives back.
 pub fn escrow_amount(write: &Write) -> i64 {
     match write {
-        Write::Add { amount, .. } => *amount,
-        Write::Mark { items, taken, .. } => items.len() as i64 * if *taken { 1 } else { -1 },
+        Write::Add { amount, .. } | Write::AddOwn { amount, .. } => *amount,
+        Write::Mark { items, taken, .. } | Write::MarkOwn { items, taken, .. } => {
+            items.len() as i64 * if *taken { 1 } else { -1 }
+        }
         _ => 0,
     }
 }

@@ -1,4 +1,7 @@
 //! Every stored value ends in a label: the slot of the step that wrote it. A row goes wherever that slot goes.
+//!
+//! A row that was written by the key that names it has one more byte before the slot. That tells it from the rows of format 13,
+//! which have the same kind of key whoever wrote them.
 
 use std::collections::VecDeque;
 
@@ -8,10 +11,42 @@ use rustc_hash::FxHashSet;
 use super::{DecodedPool, Rows, key_after};
 use crate::{Slot, Slots, codec, row_key::flat_name, store_reader::StoreReader};
 
-pub fn labelled(value: &[u8], slot: Slot) -> Bytes {
-    [value, &[slot]].concat().into()
+/// No application's row ends in this byte: a table's is JSON, and a counter's or a pool's ends with a varint.
+const OWN: u8 = 0xff;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Label {
+    pub slot: Slot,
+    /// Whether the row is known to belong to the key that names it.
+    pub is_own: bool,
 }
 
+impl From<Slot> for Label {
+    fn from(slot: Slot) -> Label {
+        Label { slot, is_own: false }
+    }
+}
+
+impl Label {
+    /// Takes an application's row apart.
+    pub(super) fn split(labelled: &[u8]) -> Option<(&[u8], Label)> {
+        match labelled {
+            [value @ .., OWN, slot] => Some((value, Label { slot: *slot, is_own: true })),
+            [value @ .., slot] => Some((value, Label::from(*slot))),
+            [] => None,
+        }
+    }
+
+    pub(super) fn with_bytes<T>(self, reader: impl FnOnce(&[u8]) -> T) -> T {
+        reader(&[OWN, self.slot][usize::from(!self.is_own)..])
+    }
+}
+
+pub fn labelled(value: &[u8], label: impl Into<Label>) -> Bytes {
+    label.into().with_bytes(|label| [value, label].concat().into())
+}
+
+/// For the runtime's own rows, whose values may end in any byte.
 pub(super) fn unlabelled(mut value: Bytes) -> Bytes {
     value.truncate(value.len().saturating_sub(1));
     value
@@ -84,11 +119,11 @@ impl Walk {
 
 impl Rows {
     /// That of a table's or a counter's row, if there is one.
-    pub fn label(&mut self, key: &[u8], store: &mut StoreReader) -> Option<Slot> {
+    pub fn label(&mut self, key: &[u8], store: &mut StoreReader) -> Option<Label> {
         self.read(key, store, |_, label| label)
     }
 
-    pub fn label_of_pool(&mut self, key: &[u8], store: &mut StoreReader) -> Option<Slot> {
+    pub fn label_of_pool(&mut self, key: &[u8], store: &mut StoreReader) -> Option<Label> {
         self.pool_entry(key, store).label
     }
 
@@ -100,8 +135,8 @@ impl Rows {
 
     fn newer_than_stored(&self, key: &[u8]) -> Option<Option<Bytes>> {
         match self.pools.get(key) {
-            Some(DecodedPool { taken, label: Some(slot), has_changed: true }) => {
-                Some(Some(labelled(&codec::encode(taken), *slot)))
+            Some(DecodedPool { taken, label: Some(label), has_changed: true }) => {
+                Some(Some(labelled(&codec::encode(taken), *label)))
             }
             _ => self.unsaved(key),
         }

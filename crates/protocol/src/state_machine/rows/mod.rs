@@ -15,10 +15,10 @@ use self::{
     labels::{Watch, unlabelled},
 };
 pub use self::{
-    labels::{Walk, is_in, is_needed_by, labelled},
+    labels::{Label, Walk, is_in, is_needed_by, labelled},
     taken::Taken,
 };
-use crate::{ChangedRows, ShardId, Slot, codec, store_reader::StoreReader};
+use crate::{ChangedRows, ShardId, codec, store_reader::StoreReader};
 
 const DECODED_POOLS: usize = 50_000;
 
@@ -28,7 +28,7 @@ const ROW_BYTES: usize = 128;
 struct DecodedPool {
     taken: Taken,
     /// `None` if it has no row yet.
-    label: Option<Slot>,
+    label: Option<Label>,
     /// Since the last checkpoint.
     has_changed: bool,
 }
@@ -59,7 +59,7 @@ impl Rows {
         self.frozen.iter().flat_map(|frozen| frozen.iter()).chain(self.changed.iter())
     }
 
-    /// For a key that is unlikely to be read again.
+    /// For one of the runtime's own rows, which is unlikely to be read again.
     pub fn get_once(&self, key: &[u8], store: &mut StoreReader) -> Option<Bytes> {
         self.labelled_once(key, store).map(unlabelled)
     }
@@ -73,8 +73,8 @@ impl Rows {
         self.read(key, store, |value, _| Bytes::copy_from_slice(value))
     }
 
-    fn read<T>(&mut self, key: &[u8], store: &mut StoreReader, reader: impl Fn(&[u8], Slot) -> T) -> Option<T> {
-        let read = |labelled: Option<&[u8]>| labelled?.split_last().map(|(&label, value)| reader(value, label));
+    fn read<T>(&mut self, key: &[u8], store: &mut StoreReader, reader: impl Fn(&[u8], Label) -> T) -> Option<T> {
+        let read = |labelled: Option<&[u8]>| Label::split(labelled?).map(|(value, label)| reader(value, label));
         self.cache.read(key, read).unwrap_or_else(|| {
             let value = self.labelled_once(key, store);
             self.cache.insert(key, value.as_deref(), store);
@@ -87,26 +87,26 @@ impl Rows {
         self.changed.insert_parts(key, labelled);
     }
 
-    pub fn set(&mut self, key: &[u8], value: Option<&[u8]>, slot: Slot) {
-        self.note_change(key, value.map_or(0, <[u8]>::len), slot);
-        self.change(key, value.map(|value| [value, std::slice::from_ref(&slot)]));
+    pub fn set(&mut self, key: &[u8], value: Option<&[u8]>, label: impl Into<Label>) {
+        let label = label.into();
+        self.note_change(key, value.map_or(0, <[u8]>::len), label.slot);
+        label.with_bytes(|label| self.change(key, value.map(|value| [value, label])));
     }
 
     pub fn counter(&mut self, key: &[u8], store: &mut StoreReader) -> i128 {
         self.read(key, store, |sum, _| codec::decode(sum)).and_then(|sum| store.decoded(self.shard, sum)).unwrap_or(0)
     }
 
-    pub fn add(&mut self, key: &[u8], amount: i64, slot: Slot, store: &mut StoreReader) {
+    pub fn add(&mut self, key: &[u8], amount: i64, label: Label, store: &mut StoreReader) {
         let sum = self.counter(key, store).saturating_add(amount.into());
-        codec::with_small(&sum, |sum| self.set(key, Some(sum), slot)).expect("a number is small");
+        codec::with_small(&sum, |sum| self.set(key, Some(sum), label)).expect("a number is small");
     }
 
     fn pool_entry(&mut self, key: &[u8], store: &mut StoreReader) -> &mut DecodedPool {
         if !self.pools.contains_key(key) {
             let row = self.labelled_once(key, store);
-            let label = row.as_ref().and_then(|row| row.last().copied());
-            let taken =
-                row.and_then(|row| store.decoded(self.shard, codec::decode(&unlabelled(row)))).unwrap_or_default();
+            let (value, label) = row.as_deref().and_then(Label::split).unzip();
+            let taken = value.and_then(|value| store.decoded(self.shard, codec::decode(value))).unwrap_or_default();
             self.pools.insert(Bytes::copy_from_slice(key), DecodedPool { taken, label, has_changed: false });
         }
         self.pools.get_mut(key).expect("it was just loaded")
@@ -116,11 +116,11 @@ impl Rows {
         &self.pool_entry(key, store).taken
     }
 
-    pub fn mark(&mut self, key: &[u8], items: &[u32], taken: bool, slot: Slot, store: &mut StoreReader) {
-        self.note_change(key, size_of_val(items), slot);
-        let DecodedPool { taken: pool, label, has_changed } = self.pool_entry(key, store);
+    pub fn mark(&mut self, key: &[u8], items: &[u32], taken: bool, label: Label, store: &mut StoreReader) {
+        self.note_change(key, size_of_val(items), label.slot);
+        let DecodedPool { taken: pool, label: last_label, has_changed } = self.pool_entry(key, store);
         let is_first_change = !std::mem::replace(has_changed, true);
-        *label = Some(slot);
+        *last_label = Some(label);
         pool.mark(items, taken);
         self.changed_pools.extend(is_first_change.then(|| Bytes::copy_from_slice(key)));
     }
@@ -138,12 +138,12 @@ impl Rows {
         assert!(self.frozen.is_none(), "one checkpoint at a time");
         let mut encoded = vec![];
         for key in self.changed_pools.drain(..) {
-            if let Some(DecodedPool { taken, label: Some(slot), has_changed }) = self.pools.get_mut(&key)
+            if let Some(DecodedPool { taken, label: Some(label), has_changed }) = self.pools.get_mut(&key)
                 && std::mem::take(has_changed)
             {
                 encoded.clear();
                 codec::append(taken, &mut encoded);
-                self.changed.insert_parts(&key, Some([&encoded, &[*slot]]));
+                label.with_bytes(|label| self.changed.insert_parts(&key, Some([&encoded, label])));
             }
         }
         if self.pools.len() > DECODED_POOLS {

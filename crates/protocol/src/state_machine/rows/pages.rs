@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
-use super::{Rows, is_in, key_after, owned, unlabelled};
+use super::{Label, Rows, is_in, key_after, owned, unlabelled};
 use crate::{
     Row, Scan, Slots,
     row_key::{self, KEY_BYTES, Kind, RowName, flat_name, flat_part, place_among_nested},
@@ -29,9 +29,9 @@ impl Rows {
         limit: usize,
         store: &mut StoreReader,
     ) -> (Vec<Row>, bool) {
-        self.page_of(prefix, first, limit, store, |mut span, _| {
-            span.rows.retain(|(_, value)| is_in(slots, value));
-            span.rows
+        self.page_of(prefix, first, limit, store, |span, _| {
+            let rows = span.rows.into_iter().filter(|(_, value)| is_in(slots, value));
+            rows.map(|(key, value)| (key, unlabelled(value))).collect()
         })
     }
 
@@ -53,11 +53,12 @@ impl Rows {
             span.rows.retain(|(key, _)| flat_name(key).is_some_and(&is_own_key));
             span.rows
         });
-        (rows.into_iter().map(|(key, value)| (RowName(key.slice(prefix.len()..)), value)).collect(), more)
+        let listed = |(key, row): Row| Some((RowName(key.slice(prefix.len()..)), row.slice_ref(Label::split(&row)?.0)));
+        (rows.into_iter().filter_map(listed).collect(), more)
     }
 
-    /// Lists each flat row just after the nested rows that may have replaced it, and only if there is none. So a row is met
-    /// once, even if it is replaced between two pages.
+    /// Lists each row of format 13 just after the nested rows that may have replaced it, and only if there is none. So a row is
+    /// met once, even if it is replaced between two pages.
     fn nested_rows(
         &self,
         Span { first, last, mut rows }: Span,
@@ -73,16 +74,19 @@ impl Rows {
         }
         let mut listed = BTreeMap::new();
         for (key, value) in rows.into_iter().filter(|(_, value)| is_in(slots, value)) {
-            let is_flat = flat_part(&key).is_none();
-            let place = if is_flat { place_among_nested(&key, value[value.len() - 1]) } else { key };
+            let flat_label = Label::split(&value).map(|(_, label)| label).filter(|_| flat_part(&key).is_none());
+            let place = match flat_label {
+                Some(Label { slot, is_own }) => place_among_nested(&key, slot, is_own.then(|| &key[prefix_bytes..])),
+                None => key,
+            };
             if place >= first && last.as_ref().is_none_or(|last| place <= last) {
-                listed.insert(place, (value, is_flat));
+                listed.insert(place, (value, flat_label.is_some_and(|label| !label.is_own)));
             }
         }
         let mut shown: Vec<Row> = vec![];
-        for (place, (value, is_flat)) in listed {
+        for (place, (value, is_old)) in listed {
             let previous = shown.last().map(|(key, _)| &key[..]).or(after);
-            if !is_flat || previous.and_then(flat_part) != flat_part(&place) {
+            if !is_old || previous.and_then(flat_part) != flat_part(&place) {
                 shown.push((place, value));
             }
         }
@@ -104,7 +108,7 @@ impl Rows {
             let (last, rows) = (span.last.clone(), show(span, store));
             match last {
                 Some(last) if rows.is_empty() => first = key_after(&last),
-                _ => return (rows.into_iter().map(|(key, value)| (key, unlabelled(value))).collect(), last.is_some()),
+                _ => return (rows, last.is_some()),
             }
         }
     }

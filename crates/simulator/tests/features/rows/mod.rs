@@ -1,5 +1,6 @@
 //! A row belongs to its step's key, so no answer depends on the number of shards.
 
+mod changed_declarations;
 mod flat_to_nested;
 mod nested;
 mod other_keys;
@@ -93,4 +94,10 @@ fn split(cluster: &mut Cluster) {
 
 fn guests(count: usize) -> impl Iterator<Item = String> {
     (0..count).map(|guest| format!("guest-{guest}"))
+}
+
+/// Another key of the same slot.
+fn twin_of(cluster: &Cluster, key: &str) -> String {
+    let address = |key: &str| cluster.layout().address_of("lodge", key);
+    guests(5_000).find(|guest| guest != key && address(guest) == address(key)).unwrap()
 }

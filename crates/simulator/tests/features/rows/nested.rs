@@ -41,7 +41,7 @@ fn keys_that_use_one_nested_name_get_the_same_answers_on_one_shard_on_four_and_a
 
 #[test]
 fn a_write_of_a_new_row_reads_nothing_from_the_store() {
-    for (application, name) in [(lodge::<true>(), Some("friday")), (lodge::<false>(), None)] {
+    for (application, name) in [(lodge::<true>(), Some("friday")), (lodge::<true>(), None), (lodge::<false>(), None)] {
         let mut cluster = start(application, 1);
         let shard = cluster.layout().shard_of("lodge", "").unwrap();
         guests(20).for_each(|guest| _ = visit(&mut cluster, &guest, "put 1", name.unwrap_or(&guest)));

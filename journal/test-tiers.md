@@ -1,0 +1,38 @@
+# Two tiers of tests, and CI side by side
+
+**Problem.** `cargo test` took an hour on two cores, of which the optimised build alone was 38 CPU-minutes. CI took 20 minutes on 32 cores, mostly by running one program after another.
+
+## The quick tier
+
+Ten minutes on two cores are 20 CPU-minutes. The figures are from a busy 32-core host.
+
+| step | build | tests |
+|---|--:|--:|
+| `dev` unoptimised but for the protocol, with the load simulations, models, fuzzing and most real clusters behind the feature `slow` | 10 | 36 |
+| also the 78 single tests that took over 4 s each | 10 | 6 |
+
+- **We had expected the first step to be enough,** from times that were taken with optimised code. Unoptimised, the long simulations take three times as long, and they are spread over 37 files.
+- **A single test is marked with `cfg_attr(…, ignore)`, and not left out by `cfg`.** Leaving it out makes its helpers dead code, and hides it from the quick tier's report. An ignored test could drop out of CI unseen,
+  so CI compares the tests that it runs with `.ci/tests.txt`.
+- **Two tests of floods on the ingress failed unoptimised.** Moving only their module broke the build of its neighbours, which share its fixtures, so all of the ingress's socket tests moved.
+
+## CI
+
+| option | verdict |
+|---|---|
+| `cargo nextest` for everything | Not used. The tests on real processes share out ports and cores inside one process, and it runs each test in its own. The simulations need no scheduler. |
+| Simulations and real clusters at once, on separate cores | Not built. The simulations are some 150 CPU-minutes, so on a third of the cores they would be the slowest lane. |
+| **Builds, then simulations, on all cores; then three lanes of real processes** | Chosen. |
+
+The first lanes had all Rust tests of real clusters on eight cores, where Skylark's harness runs one cluster at a time: 696 s, beside 401 s of stories on sixteen. Skylark's tests are now spread over two lanes.
+A stopped cluster holds no ports, and another lane's `up` could take them, so those lanes have a network namespace each.
+
+## A crate outside the checkout
+
+`lsm-tree` 3.1.10 allows `sfa` 1.0.1 and does not compile with it. Only our lock file hid that. We pinned `sfa`, and did not try a newer `lsm-tree`, since its table files are our stored format.
+`tools/scripts/check-tutorial` resolves every dependency afresh, so a bad release of any of them fails CI. That is meant: it fails users too.
+
+## macOS
+
+`cargo check --target aarch64-apple-darwin --all-targets` passes, with Rust 1.96 and a stand-in for the C compiler. So the Rust type-checks, and nothing has been compiled from C, linked or run there.
+The only error was the watchdog's catching of aborts, which needs Linux's signal codes and now does nothing elsewhere.

@@ -5,8 +5,9 @@
 
 use std::{thread, time::Duration};
 
+use super::say;
 use crate::{
-    Error,
+    Error, ServicePlan,
     cluster::{ClusterFile, Folder, Plan, Secret, Stage, peers},
     remote::Remote,
 };
@@ -14,8 +15,31 @@ use crate::{
 /// For each ingress that is asked, so that a large cluster's machines do not swamp one another.
 const PAUSE: Duration = Duration::from_millis(50);
 
+/// One [`look`], or as many as it takes if the plan is a draft that lacks one of the build's `services`. No node starts
+/// on such a draft, and yet the file may be sound: the service may have joined the cluster since it was written.
+pub fn look_before_start(
+    plan: &Plan,
+    file: &ClusterFile,
+    services: &[ServicePlan],
+    folder: &Folder,
+    secret: &Secret,
+) -> Result<Option<Plan>, Error> {
+    let mut found = look(plan, file, folder, secret)?;
+    if found.is_none()
+        && plan.stage == Stage::Draft
+        && let Err(lack) = file.counted(services)
+    {
+        say(format_args!("waiting for a machine that has the cluster's layout. If the cluster is new, mend {lack}"));
+        while found.is_none() {
+            thread::sleep(pause_for(plan));
+            found = look(plan, file, folder, secret)?;
+        }
+    }
+    Ok(found)
+}
+
 /// The plan with the layout of a founded cluster, if it needs one and another machine has that.
-pub fn look(plan: &Plan, file: &ClusterFile, folder: &Folder, secret: &Secret) -> Result<Option<Plan>, Error> {
+fn look(plan: &Plan, file: &ClusterFile, folder: &Folder, secret: &Secret) -> Result<Option<Plan>, Error> {
     if !is_looking(plan) {
         return Ok(None);
     }
@@ -37,8 +61,12 @@ pub fn keep_looking(file: &ClusterFile, folder: &Folder, mut take: impl FnMut(Re
         if !is_looking(&plan) || look(&plan, file, folder, &secret).transpose().is_some_and(|found| !take(found)) {
             return;
         }
-        pause = PAUSE * plan.ingress_urls().len().max(1) as u32;
+        pause = pause_for(&plan);
     }
+}
+
+fn pause_for(plan: &Plan) -> Duration {
+    PAUSE * plan.ingress_urls().len().max(1) as u32
 }
 
 /// A machine with nodes of its own hears of each growth over their links.

@@ -89,13 +89,13 @@ impl<'a> Requested<'a> {
         }
         encryption::settle(&mut plan, file, self.args, folder)?;
         plan.local_addresses().try_for_each(|address| ports.reclaim(address))?;
-        if let Some(joined) = file.map(|file| joining::look(&plan, file, folder, &secret)).transpose()?.flatten() {
-            joined.local_addresses().try_for_each(|address| ports.reclaim(address))?;
-            plan = joined;
-        }
         match file {
-            Some(file) if plan.stage == Stage::Draft => drop(file.counted(&self.services)?),
-            Some(_) => {}
+            Some(file) => {
+                if let Some(joined) = joining::look_before_start(&plan, file, &self.services, folder, &secret)? {
+                    joined.local_addresses().try_for_each(|address| ports.reclaim(address))?;
+                    plan = joined;
+                }
+            }
             None => self.add_new_services(&mut plan, folder, ports)?,
         }
         if let Some(draft) = saved.filter(|saved| saved.cluster != plan.cluster) {

@@ -34,10 +34,19 @@ pub fn a_service_joins_under_load_and_until_then_its_build_is_not_rolled_out() {
     // One machine comes back with nothing but the new build and the first file.
     ups.drain(..).for_each(|up| up.stop(SIGTERM));
     fs::remove_dir_all(machines.sites[2].dir()).unwrap();
-    let _ups = [0, 1].map(|number| machines.start(number, &machines.first_file));
+    let others = [0, 1].map(|number| machines.start(number, &machines.first_file));
     site.wait_for_status(3);
     let mut up = machines.start(2, &machines.first_file);
     assert_eq!(ask(&machines.sites[2].ready(&mut up), "PUT", "/returns/second"), "sent");
+
+    // So it does again, and this time it is the first to be up.
+    site.wait_for_status(0);
+    others.into_iter().chain([up]).for_each(|up| up.stop(SIGTERM));
+    fs::remove_dir_all(machines.sites[2].dir()).unwrap();
+    let mut up = machines.start(2, &machines.first_file);
+    eventually("it says what it lacks", || up.output().contains("number of shards for `returns`").then_some(()));
+    let _others = [0, 1].map(|number| machines.start(number, &machines.first_file));
+    assert_eq!(ask(&machines.sites[2].ready(&mut up), "PUT", "/returns/third"), "sent");
 }
 
 /// The command is run from the earlier build, so it cannot know.

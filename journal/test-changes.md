@@ -1098,6 +1098,8 @@ The rule on retired disks spoils fewer disks, and only where two in a group woul
 | The check of scans expects a nested scan to list a flat row under its key, and not with an unknown one. | The store now knows the key. |
 | `a_write_of_a_new_row_reads_nothing_from_the_store` has a third case. | A nested `put` under the key's own name takes another path now. |
 
+Verdict, by someone who made none of these: **Stricter.** All three orders of builds are kept, with more demands on each.
+
 ## The other changes since `6f4629af`
 
 Someone who wrote none of them compared the names of all tests, and read each line that a test, a checker, a sweep, a story or `.ci/run` has lost. These had no entry. Nothing had to be put back.
@@ -1113,3 +1115,6 @@ Someone who wrote none of them compared the names of all tests, and read each li
 | The model of rejoining has more kinds of members, and `SMALL` has moved into it. | **As strict.** Its values are the same, and the new steps are offered only with a suspension. |
 | The independent check's `repairs` restarts a replica beside a dead one. | **Stricter.** |
 | Tests whose names began with `nor_`, `and_`, `with_` or the like have whole names, in the files of values. | The same tests, but for the changes that are listed above. |
+| The generated sagas draw an eleventh kind of plan, and audit seats and clean ancestors. | **Stricter.** Each older kind is still drawn, with the same seeds. |
+| `blocked_threads.rs` runs `init` first. | **As strict.** |
+| `a_service_joins_under_load_…` goes on to start the emptied machine before the others. | Only adds a demand. The reader of the rest made this change. |

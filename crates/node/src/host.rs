@@ -244,6 +244,7 @@ impl Host {
             cluster: key.cluster.clone(),
             node: self.handle.shape().layout.node(*id).name.clone(),
             flush_delay: Duration::from_micros(settings.flush),
+            memory: self.memory,
         };
         let open = if self.has_had_disk { Disk::reopen } else { Disk::open };
         let is_held = |error: &OpenError| matches!(error, OpenError::Locked { .. });

@@ -26,6 +26,7 @@ fn main() {
         cluster: "measurement".into(),
         node: node.to_string(),
         flush_delay: Duration::from_millis(delay.parse().unwrap()),
+        memory: 0,
     };
     let configs = (0..nodes.parse().unwrap()).map(config);
     let hosts: Vec<_> = configs.map(|config| thread::spawn(move || run_node(config))).collect();

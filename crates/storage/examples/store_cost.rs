@@ -1,6 +1,6 @@
 //! Measures what a row costs to store and to read, and whether memory levels off. See `journal/settled-store.md`.
 //!
-//!     cargo run --release --example store_cost -- FOLDER CHECKPOINTS
+//!     cargo run --release --example store_cost -- FOLDER CHECKPOINTS NODE_MEGABYTES
 
 use std::{
     sync::Arc,
@@ -24,9 +24,10 @@ const PARTS: u64 = 10;
 
 fn main() {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let [parent, checkpoints] = &arguments[..] else { panic!("give FOLDER CHECKPOINTS") };
+    let [parent, checkpoints, megabytes] = &arguments[..] else { panic!("give FOLDER CHECKPOINTS NODE_MEGABYTES") };
+    let memory = megabytes.parse::<usize>().unwrap() << 20;
     let folder = tempfile::tempdir_in(parent).unwrap();
-    let mut disk = open(folder.path());
+    let mut disk = open(folder.path(), memory);
     let part_rows = checkpoints.parse::<u64>().unwrap().div_ceil(PARTS) * CHECKPOINT_ROWS;
     for part in 0..PARTS {
         store_and_read(&mut disk, part * part_rows..(part + 1) * part_rows);
@@ -35,7 +36,7 @@ fn main() {
 
     drop(disk);
     let start = Instant::now();
-    let _reopened = open(folder.path());
+    let _reopened = open(folder.path(), memory);
     println!("reopening: {:.1?}", start.elapsed());
 }
 
@@ -58,9 +59,10 @@ fn resident_megabytes() -> Option<u64> {
     Some(kilobytes.parse::<u64>().ok()? >> 10)
 }
 
-fn open(folder: &std::path::Path) -> Disk {
+fn open(folder: &std::path::Path, memory: usize) -> Disk {
     let (name, host) = (String::from("measurement"), thread::current());
-    let config = DiskConfig { folder: folder.into(), cluster: name.clone(), node: name, flush_delay: Duration::ZERO };
+    let config =
+        DiskConfig { folder: folder.into(), cluster: name.clone(), node: name, flush_delay: Duration::ZERO, memory };
     Disk::open(config, Arc::new(move || host.unpark())).unwrap().0
 }
 

@@ -19,6 +19,8 @@ pub struct DiskConfig {
     pub node: String,
     /// Each flush waits this long before its real write and sync.
     pub flush_delay: Duration,
+    /// The node's memory in bytes, from which the store's filters and cache are sized. Zero gives the least.
+    pub memory: usize,
 }
 
 /// An open data folder. Only opening and dropping it wait for the disk.
@@ -48,7 +50,7 @@ impl Disk {
         let failed = |error| OpenError::from_io(config.folder.clone(), error);
         let folder = Arc::new(DataFolder::claim(&config.folder, &config.cluster, &config.node, may_be_new)?);
         let (flusher, log) = Flusher::open(folder.clone(), &config, wake.clone()).map_err(failed)?;
-        let (store, put_back) = SettledStore::open(folder.clone(), wake).map_err(failed)?;
+        let (store, put_back) = SettledStore::open(folder.clone(), config.memory, wake).map_err(failed)?;
         // Whatever was missed because the folder was away would pass for never saved.
         folder.check_in_place().map_err(failed)?;
         let recovered = Recovered { heads: store.heads(), put_back, ..log };

@@ -43,10 +43,14 @@ pub struct SettledStore {
 
 impl SettledStore {
     /// Also gives the logs that were put back with their shards.
-    pub fn open(folder: Arc<DataFolder>, wake: Wake) -> io::Result<(SettledStore, Vec<(ShardId, Bytes)>)> {
+    pub fn open(
+        folder: Arc<DataFolder>,
+        node_memory: usize,
+        wake: Wake,
+    ) -> io::Result<(SettledStore, Vec<(ShardId, Bytes)>)> {
         let (jobs, job_queue) = mpsc::channel();
         let (answers, outcomes) = mpsc::channel();
-        let worker = Worker::open(folder, jobs)?;
+        let worker = Worker::open(folder, node_memory, jobs)?;
         let (reader, put_back) = (worker.reader(), worker.put_back());
         let is_stopping = Arc::new(AtomicBool::new(false));
         let stopping = is_stopping.clone();

@@ -187,7 +187,7 @@ mod tests {
     fn merges_that_overlap_may_end_in_any_order() {
         for order in [[0, 0, 0], [2, 1, 0], [1, 0, 0]] {
             let folder = tempfile::tempdir().unwrap();
-            let mut store = ShardStore::create(folder.path(), ShardId(1), Arc::new(TableMemory::new())).unwrap();
+            let mut store = ShardStore::create(folder.path(), ShardId(1), Arc::new(TableMemory::new(0))).unwrap();
             for row in 0..50 {
                 let rows = [(key(row), Some([7])), (key(row / 2), None), (key(99), Some([row as u8]))];
                 store.checkpoint(&rows.into_iter().collect(), "head".into()).unwrap();

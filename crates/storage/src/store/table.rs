@@ -20,12 +20,11 @@ use serde::{Deserialize, Serialize};
 use tidewater_protocol::ShardId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::memory::{Resident, TableMemory};
+use super::memory::{FILTER_BITS_FOR_EACH_KEY, Resident, TableMemory};
 use crate::error::Fault;
 
 /// A table goes to the disk in steps, because a flush waits behind whatever the disk was given before it.
 const SYNC_EVERY_BYTES: usize = 256 << 10;
-const FILTER_BITS_FOR_EACH_KEY: f32 = 12.0;
 const BLOCK_BYTES: u32 = 4096;
 /// Covers the file's table of contents, which the library parses before it checks it.
 const TAIL_BYTES: u64 = 4096;
@@ -157,7 +156,7 @@ impl TableWriter {
         let id = folder.next_id.fetch_add(1, Ordering::Relaxed);
         let writer = Writer::new(folder.path_of(id), id, 0)?
             .use_data_block_size(BLOCK_BYTES)
-            .use_bloom_policy(BloomConstructionPolicy::BitsPerKey(FILTER_BITS_FOR_EACH_KEY));
+            .use_bloom_policy(BloomConstructionPolicy::BitsPerKey(FILTER_BITS_FOR_EACH_KEY.into()));
         let writer = match resident {
             Resident::FilterAndIndex => writer,
             Resident::Filter => writer.use_partitioned_index(),

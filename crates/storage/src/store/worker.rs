@@ -74,11 +74,11 @@ pub struct Worker {
 
 impl Worker {
     /// A shard that is found damaged is set aside, and opens like one that was never saved.
-    pub fn open(folder: Arc<DataFolder>, jobs: Sender<Job>) -> io::Result<Worker> {
+    pub fn open(folder: Arc<DataFolder>, node_memory: usize, jobs: Sender<Job>) -> io::Result<Worker> {
         let path = &folder.store();
         create_subfolder(path)?;
         sync_folder(path)?;
-        let memory = Arc::new(TableMemory::new());
+        let memory = Arc::new(TableMemory::new(node_memory));
         let mut shards = FxHashMap::default();
         for shard in numbered_entries(path)?.into_iter().flat_map(u16::try_from).map(ShardId) {
             match ShardStore::open(path, shard, memory.clone()) {

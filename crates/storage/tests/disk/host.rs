@@ -27,7 +27,7 @@ pub struct Host {
 
 pub fn config(folder: &Path) -> DiskConfig {
     let (cluster, node) = ("harbour".into(), "node-1".into());
-    DiskConfig { folder: folder.into(), cluster, node, flush_delay: Duration::ZERO }
+    DiskConfig { folder: folder.into(), cluster, node, flush_delay: Duration::ZERO, memory: 0 }
 }
 
 impl Host {

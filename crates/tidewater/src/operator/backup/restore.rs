@@ -201,7 +201,7 @@ impl NewStore {
     fn open(parent: &Path, cluster: &str, node: &str) -> Result<NewStore, Error> {
         let (folder, (wake, woken)) = (parent.join(node), mpsc::sync_channel(1));
         let (cluster, node) = (cluster.into(), node.into());
-        let config = DiskConfig { folder: folder.clone(), cluster, node, flush_delay: Duration::ZERO };
+        let config = DiskConfig { folder: folder.clone(), cluster, node, flush_delay: Duration::ZERO, memory: 0 };
         let opened = Disk::open(config, Arc::new(move || _ = wake.try_send(())));
         Ok(NewStore { folder, disk: opened.map_err(|error| Error::Start(error.into()))?.0, woken })
     }

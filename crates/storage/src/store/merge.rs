@@ -1,4 +1,5 @@
-//! Merging runs of like size, so that a row is rewritten only a few times and a read asks only a few filters.
+//! Merging runs of like size, so that a row is rewritten only a few times and a read asks only a few filters, and
+//! merging all of a shard's runs when much of what they hold has been deleted.
 
 use std::{
     io,
@@ -23,6 +24,9 @@ const FAN_IN: usize = 16;
 const TIER_SPREAD: u64 = 8;
 /// All runs below this size are of one tier.
 const SMALL_BYTES: u64 = 256 << 10;
+/// All runs are merged once one entry in this many is a deletion. Each deletion hides a row, so there are then two live
+/// rows at most for each deleted one, which bounds the cost of the merge.
+const ENTRIES_FOR_A_DELETION: u64 = 4;
 /// On top of the store thread's.
 const PRIORITY_STEPS: i32 = 5;
 
@@ -41,6 +45,14 @@ pub fn choose(sizes: &[u64]) -> Option<Range<usize>> {
         start = end;
     }
     chosen
+}
+
+/// Whether all of a shard's runs should be merged, which drops the deleted rows together with their deletions.
+///
+/// Tiers alone would leave a deleted row in place until its own tier is full, which for a large one may be never.
+pub fn is_wasteful(runs: &[Arc<Run>]) -> bool {
+    let total = |measure: fn(&Run) -> u64| runs.iter().map(|run| measure(run)).sum::<u64>();
+    total(Run::bytes) >= SMALL_BYTES && ENTRIES_FOR_A_DELETION * total(Run::deletions) >= total(Run::entries)
 }
 
 /// A merge under way, on a thread of its own. Its inputs change places only when an older merge is taken in.

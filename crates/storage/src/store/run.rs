@@ -45,6 +45,10 @@ impl Run {
         self.tables.iter().map(Table::entries).sum()
     }
 
+    pub fn deletions(&self) -> u64 {
+        self.tables.iter().map(Table::deletions).sum()
+    }
+
     /// The only table that could hold this key.
     fn table_for(&self, key: &[u8]) -> Option<&Table> {
         self.tables.get(self.first_table_reaching(key)).filter(|table| table.first_key() <= key)

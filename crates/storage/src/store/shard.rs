@@ -84,7 +84,8 @@ impl ShardStore {
         }
         let first = self.merges.last().map_or(0, |merge| merge.inputs.end);
         let sizes: Vec<u64> = self.snapshot.runs[first..].iter().map(|run| run.bytes()).collect();
-        if let Some(chosen) = merge::choose(&sizes).filter(|_| self.merges.len() < MOST_MERGES) {
+        let whole = (self.merges.is_empty() && merge::is_wasteful(&self.snapshot.runs)).then_some(0..sizes.len());
+        if let Some(chosen) = whole.or_else(|| merge::choose(&sizes)).filter(|_| self.merges.len() < MOST_MERGES) {
             let inputs = first + chosen.start..first + chosen.end;
             self.merges.push(Merge::start(self.folder.clone(), &self.snapshot.runs, inputs, on_end)?);
         }
@@ -199,6 +200,24 @@ mod tests {
             assert!((0..50).all(|row| store.snapshot.get(&key(row)).unwrap().is_some() == (row >= 25)));
             assert_eq!((store.snapshot.get(&key(99)).unwrap().unwrap()[0], store.snapshot.runs.len()), (49, 5));
         }
+    }
+
+    #[test]
+    fn rows_that_expire_in_order_take_at_most_twice_the_entries_of_the_live_ones() {
+        const ROWS: u32 = 1_000;
+        const LIVE: u32 = 20 * ROWS;
+        let folder = tempfile::tempdir().unwrap();
+        let mut store = ShardStore::create(folder.path(), ShardId(1), Arc::new(TableMemory::new(0))).unwrap();
+        for first in (0..3 * LIVE).step_by(ROWS as usize) {
+            let added = (first..first + ROWS).map(|row| (key(row), Some(key(!row))));
+            let expired = (first..first + ROWS).filter_map(|row| Some((key(row.checked_sub(LIVE)?), None)));
+            store.checkpoint(&added.chain(expired).collect(), "head".into()).unwrap();
+            store.keep_merging(|| ()).unwrap();
+            (0..store.merges.len()).for_each(|_| store.finish_merge(0).unwrap());
+            let entries: u64 = store.snapshot.runs.iter().map(|run| run.entries()).sum();
+            assert!(entries <= 2 * u64::from(LIVE), "{entries} entries after row {first}");
+        }
+        assert!((0..3 * LIVE).all(|row| store.snapshot.get(&key(row)).unwrap().is_some() == (row >= 2 * LIVE)));
     }
 
     #[test]

@@ -104,6 +104,10 @@ impl Table {
         self.file.metadata.item_count
     }
 
+    pub fn deletions(&self) -> u64 {
+        self.file.metadata.tombstone_count
+    }
+
     pub fn first_key(&self) -> &[u8] {
         self.file.metadata.key_range.min()
     }

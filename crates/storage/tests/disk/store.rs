@@ -141,6 +141,20 @@ fn merging_frees_deleted_rows_along_with_the_marks_that_deleted_them() {
     assert_eq!(describe(host.view("")), "deleted:");
 }
 
+#[test]
+fn the_space_of_deleted_rows_comes_back_though_no_later_checkpoint_fills_their_tier() {
+    let folder = tempdir().unwrap();
+    let mut host = Host::start(folder.path());
+    let keys: Vec<String> = (0..20_000).map(|_| format!("{:032x}", fastrand::u128(..))).collect();
+    let added: Vec<_> = keys.iter().map(|key| (key.as_str(), Some(key.as_str()))).collect();
+    let deleted: Vec<_> = keys[1..].iter().map(|key| (key.as_str(), None)).collect();
+    host.checkpoint("added", &added);
+    host.checkpoint("deleted", &deleted);
+    let bytes_held = || tables(folder.path()).iter().flat_map(fs::metadata).map(|it| it.len()).sum::<u64>();
+    eventually("only the last row takes space", || bytes_held() < 10_000);
+    assert_eq!(describe(host.view("")), format!("deleted: {0}={0}", keys[0]));
+}
+
 fn host_with_a_damaged_seat(folder: &Path) -> Host {
     let mut host = Host::start(folder);
     host.checkpoint("first", &[("seat", Some("free"))]);

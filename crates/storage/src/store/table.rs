@@ -9,6 +9,7 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
+    time::Instant,
 };
 
 use lsm_tree::{
@@ -153,6 +154,9 @@ pub struct TableWriter {
     /// The same file, which the library would sync only at its end.
     file: File,
     unsynced_bytes: usize,
+    /// For a checkpoint, which the log waits for: the time before which it goes on without a sync. Its steps then take
+    /// at most half of its time, however slow a sync is. Merges are better left slow.
+    next_step: Option<Instant>,
 }
 
 impl TableWriter {
@@ -166,7 +170,9 @@ impl TableWriter {
             Resident::Filter => writer.use_partitioned_index(),
             Resident::Nothing => writer.use_partitioned_index().use_partitioned_filter(),
         };
-        Ok(TableWriter { id, writer, file: File::options().write(true).open(folder.path_of(id))?, unsynced_bytes: 0 })
+        let file = File::options().write(true).open(folder.path_of(id))?;
+        let next_step = (resident == Resident::FilterAndIndex).then(Instant::now);
+        Ok(TableWriter { id, writer, file, unsynced_bytes: 0, next_step })
     }
 
     pub fn add(&mut self, entry: Entry) -> Result<(), Fault> {
@@ -174,8 +180,12 @@ impl TableWriter {
         self.writer.write(entry)?;
         if self.unsynced_bytes >= SYNC_EVERY_BYTES {
             self.unsynced_bytes = 0;
-            crate::slow_syncs::before_sync();
-            self.file.sync_data()?;
+            let began = Instant::now();
+            if self.next_step.is_none_or(|next| began >= next) {
+                crate::slow_syncs::before_sync();
+                self.file.sync_data()?;
+                self.next_step = self.next_step.map(|_| Instant::now() + began.elapsed());
+            }
         }
         Ok(())
     }

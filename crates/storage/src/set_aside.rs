@@ -3,7 +3,8 @@
 use std::{
     fs, io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::{Duration, Instant},
 };
 
 use arc_swap::ArcSwapOption;
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::system::{create_subfolder, sync_folder, unless_missing};
 
 const DRAFT: &str = "draft";
+const REMIND_EVERY: Duration = Duration::from_secs(600);
 
 /// How much a node has set aside, and where.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,30 +23,43 @@ pub struct SetAside {
     pub bytes: u64,
 }
 
-/// One thread uses it at a time: the one that opens the disk, and then the store's.
 pub struct SetAsideFolder {
     path: PathBuf,
     measured: ArcSwapOption<SetAside>,
+    /// Held while the folder is changed or measured, since all of the store's threads do both.
+    turn: Mutex<()>,
+    next_reminder: Mutex<Instant>,
 }
 
 impl SetAsideFolder {
     pub fn at(path: PathBuf) -> SetAsideFolder {
-        SetAsideFolder { path, measured: Default::default() }
+        SetAsideFolder {
+            path,
+            measured: Default::default(),
+            turn: Mutex::default(),
+            next_reminder: Instant::now().into(),
+        }
     }
 
     /// For copies and links. An item appears whole, so one that failed for lack of room is not left to take more.
     pub fn keep(&self, what: &str, why: &str, fill: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
+        let _turn = locked(&self.turn);
         let draft = self.path.join(DRAFT);
         create_subfolder(&self.path)?;
         unless_missing(fs::remove_dir_all(&draft))?;
         create_subfolder(&draft)?;
         fill(&draft).inspect_err(|_| _ = fs::remove_dir_all(&draft))?;
         sync_folder(&draft)?;
-        self.take(&draft, what, why)
+        self.move_in(&draft, what, why)
     }
 
     /// Moves a folder here.
     pub fn take(&self, folder: &Path, what: &str, why: &str) -> io::Result<()> {
+        let _turn = locked(&self.turn);
+        self.move_in(folder, what, why)
+    }
+
+    fn move_in(&self, folder: &Path, what: &str, why: &str) -> io::Result<()> {
         create_subfolder(&self.path)?;
         let number = self.items()?.into_iter().map(|(number, _)| number).max().map_or(1, |last| last + 1);
         let place = self.path.join(format!("{number:03}-{what}"));
@@ -54,7 +69,7 @@ impl SetAsideFolder {
         tracing::error!(place = %place.display(), "{why}. Its files are kept: see \"What is set aside\" in docs/operating.md");
         // The log has said it too.
         let _ = fs::write(place.join("why"), format!("{why}\n"));
-        self.measure();
+        self.add_up();
         Ok(())
     }
 
@@ -63,7 +78,21 @@ impl SetAsideFolder {
         self.measured.load_full().map(Arc::unwrap_or_clone)
     }
 
+    /// Logs a warning if something is set aside, unless it has done so lately.
+    pub fn remind(&self) {
+        let mut next_reminder = locked(&self.next_reminder);
+        if let Some(SetAside { folder, items, bytes }) = self.summary().filter(|_| Instant::now() >= *next_reminder) {
+            *next_reminder = Instant::now() + REMIND_EVERY;
+            tracing::warn!(folder, items, bytes, "data is set aside, and takes room until an operator removes it");
+        }
+    }
+
     pub fn measure(&self) {
+        let _turn = locked(&self.turn);
+        self.add_up();
+    }
+
+    fn add_up(&self) {
         let items = self.items().unwrap_or_default();
         let bytes = items.iter().map(|(_, path)| size_of(path)).sum();
         let summary = SetAside { folder: self.path.display().to_string(), items: items.len() as u64, bytes };
@@ -74,6 +103,11 @@ impl SetAsideFolder {
         let number = |entry: &fs::DirEntry| entry.file_name().to_str()?.split_once('-')?.0.parse().ok();
         Ok(fs::read_dir(&self.path)?.flatten().filter_map(|entry| Some((number(&entry)?, entry.path()))).collect())
     }
+}
+
+/// A panic leaves nothing half changed in memory, and is reported by its own thread.
+fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 fn size_of(path: &Path) -> u64 {

@@ -9,7 +9,6 @@ use std::{
     sync::{
         Arc, Weak,
         atomic::{AtomicBool, Ordering},
-        mpsc::Sender,
     },
     thread::{self, JoinHandle},
     time::Instant,
@@ -18,10 +17,10 @@ use std::{
 use tidewater_protocol::ShardId;
 
 use super::{
+    jobs::{Job, Jobs},
     reader::Published,
     run::Run,
     table::{Probe, Table},
-    worker::Job,
 };
 use crate::{error::Fault, system::lower_thread_priority};
 
@@ -32,7 +31,7 @@ const PRIORITY_STEPS: i32 = 10;
 const STRETCH_ENTRIES: usize = 1_024;
 const STRETCH_BYTES: usize = 64 << 10;
 
-pub fn start(published: &Published, jobs: Sender<Job>, is_stopping: Arc<AtomicBool>) -> io::Result<JoinHandle<()>> {
+pub fn start(published: &Published, jobs: Jobs, is_stopping: Arc<AtomicBool>) -> io::Result<JoinHandle<()>> {
     // A run that has been replaced before its turn comes must not keep its files.
     let shards: Vec<(ShardId, Vec<Weak<Run>>)> =
         published.load().iter().map(|(&shard, it)| (shard, it.runs.iter().map(Arc::downgrade).collect())).collect();
@@ -46,10 +45,10 @@ pub fn start(published: &Published, jobs: Sender<Job>, is_stopping: Arc<AtomicBo
                 if let Err(Fault::Damage(reason)) =
                     found.unwrap_or(Err(Fault::Damage("reading a table panicked".into())))
                 {
-                    let _ = jobs.send(Job::Rotten { shard, run, reason });
+                    jobs.send(Job::Rotten { shard, run, reason });
                 }
             }
-            let _ = jobs.send(Job::Inspected(shard));
+            jobs.send(Job::Inspected(shard));
         }
     })
 }

@@ -4,6 +4,7 @@
 //! no memtable here: a checkpoint is sorted, written as one run, and committed by replacing the shard's manifest.
 
 mod inspection;
+mod jobs;
 mod memory;
 mod merge;
 mod overlay;
@@ -27,9 +28,10 @@ use std::{
 
 use bytes::Bytes;
 use itertools::Itertools;
+use jobs::{Job, Jobs};
 use reader::Reader;
 use tidewater_protocol::{Input, ShardId, StoreChange};
-use worker::{Job, Outcome, Worker};
+use worker::{Outcome, Worker};
 
 use crate::{Wake, error::DiskError, folder::DataFolder};
 
@@ -37,7 +39,7 @@ pub struct SettledStore {
     reader: Reader,
     outcomes: Receiver<Outcome>,
     is_stopping: Arc<AtomicBool>,
-    thread: Option<JoinHandle<()>>,
+    threads: Vec<JoinHandle<()>>,
     inspection: Option<JoinHandle<()>>,
 }
 
@@ -48,19 +50,23 @@ impl SettledStore {
         node_memory: usize,
         wake: Wake,
     ) -> io::Result<(SettledStore, Vec<(ShardId, Bytes)>)> {
-        let (jobs, job_queue) = mpsc::channel();
+        let (jobs, queues) = Jobs::new();
         let (answers, outcomes) = mpsc::channel();
-        let worker = Worker::open(folder, node_memory, jobs)?;
-        let (reader, put_back) = (worker.reader(), worker.put_back());
-        let is_stopping = Arc::new(AtomicBool::new(false));
-        let stopping = is_stopping.clone();
-        let answer = move |outcome| {
-            let _ = answers.send(outcome);
-            wake();
-        };
-        let thread =
-            thread::Builder::new().name("store".into()).spawn(move || worker.run(job_queue, &stopping, answer))?;
-        Ok((SettledStore { reader, outcomes, is_stopping, thread: Some(thread), inspection: None }, put_back))
+        let reader = Reader { published: Arc::default(), unchecked: Arc::default(), jobs };
+        let workers = Worker::open_all(&folder, node_memory, &reader)?;
+        let put_back = workers.iter().flat_map(Worker::put_back).collect();
+        let mut store =
+            SettledStore { reader, outcomes, is_stopping: Arc::default(), threads: Vec::new(), inspection: None };
+        for (worker, queue) in workers.into_iter().zip(queues) {
+            let (answers, wake, is_stopping) = (answers.clone(), wake.clone(), store.is_stopping.clone());
+            let answer = move |outcome| {
+                let _ = answers.send(outcome);
+                wake();
+            };
+            let run = move || worker.run(queue, &is_stopping, answer);
+            store.threads.push(thread::Builder::new().name("store".into()).spawn(run)?);
+        }
+        Ok((store, put_back))
     }
 
     pub fn inspect(&mut self) -> io::Result<()> {
@@ -79,29 +85,24 @@ impl SettledStore {
     }
 
     pub fn change(&self, shard: ShardId, change: StoreChange) {
-        self.assign(Job::Change(shard, change));
+        self.reader.jobs.send(Job::Change(shard, change));
     }
 
     pub fn dispose(&self, garbage: Box<dyn Send>) {
-        self.assign(Job::Dispose(garbage));
+        self.reader.jobs.send(Job::Dispose(garbage));
     }
 
     pub fn take_done(&self, inputs: &mut Vec<Input>) -> Result<(), DiskError> {
         self.outcomes.try_iter().try_for_each(|outcome| outcome.map(|input| inputs.push(input)))
-    }
-
-    fn assign(&self, job: Job) {
-        // The thread ends early only on a failure, which `take_done` reports.
-        let _ = self.reader.jobs.send(job);
     }
 }
 
 impl Drop for SettledStore {
     fn drop(&mut self) {
         self.is_stopping.store(true, Ordering::Relaxed);
-        self.assign(Job::Stop);
+        self.reader.jobs.send(Job::Stop);
         self.inspection.iter().for_each(|inspection| inspection.thread().unpark());
         let _ = self.inspection.take().map(JoinHandle::join);
-        let _ = self.thread.take().map(JoinHandle::join);
+        self.threads.drain(..).for_each(|thread| _ = thread.join());
     }
 }

@@ -1,13 +1,16 @@
 //! Reads, on the caller's thread. They take no lock that the store's threads hold.
 
-use std::sync::{Arc, mpsc::Sender};
+use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tidewater_protocol::{ShardId, Store, StoreError, StoreView};
 
-use super::{snapshot::Snapshot, worker::Job};
+use super::{
+    jobs::{Job, Jobs},
+    snapshot::Snapshot,
+};
 use crate::error::Fault;
 
 /// The latest durable snapshot of every shard.
@@ -18,7 +21,7 @@ pub struct Reader {
     pub published: Arc<Published>,
     /// The shards whose tables are from before the start, and have not been found sound.
     pub unchecked: Arc<ArcSwap<FxHashSet<ShardId>>>,
-    pub jobs: Sender<Job>,
+    pub jobs: Jobs,
 }
 
 impl Reader {
@@ -28,7 +31,7 @@ impl Reader {
             Fault::Damage(reason) => StoreError::Damaged { shard, reason },
             Fault::Disk(error) => {
                 let failure = StoreError::Failed(error.to_string());
-                let _ = self.jobs.send(Job::Fail(error));
+                self.jobs.send(Job::Fail(error));
                 failure
             }
         }

@@ -1,4 +1,4 @@
-//! Changing one shard's saved state. Only the store's thread does this.
+//! Changing one shard's saved state. Only the store's thread for that shard does this.
 
 use std::{fs, io, path::Path, sync::Arc};
 
@@ -40,7 +40,7 @@ pub struct ShardStore {
 impl ShardStore {
     /// The shard's folder appears together with its manifest, so that a folder without one is known to be damaged.
     pub fn create(store: &Path, shard: ShardId, memory: Arc<TableMemory>) -> Result<ShardStore, Fault> {
-        let draft = store.join("draft");
+        let draft = store.join(format!("draft-{}", shard.0));
         create_subfolder(&draft)?;
         Snapshot::default().save(shard, &draft)?;
         fs::rename(draft, store.join(shard.0.to_string()))?;

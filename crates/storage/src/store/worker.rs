@@ -1,4 +1,4 @@
-//! The store's thread, which carries out each shard's changes in order.
+//! One of the store's threads, which carries out each of its shards' changes in order.
 
 use std::{
     collections::{VecDeque, hash_map::Entry},
@@ -7,49 +7,31 @@ use std::{
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
-        mpsc::{Receiver, Sender},
+        mpsc::Receiver,
     },
     time::{Duration, Instant},
 };
 
-use arc_swap::ArcSwap;
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tidewater_protocol::{Input, ShardId, StoreChange};
 
 use super::{
+    jobs::{Job, THREADS, thread_of},
     memory::TableMemory,
-    reader::{Published, Reader},
-    run::Run,
+    reader::Reader,
     shard::ShardStore,
     staging::Staging,
 };
 use crate::{
-    SetAside,
     error::{DiskError, Fault},
     folder::DataFolder,
     system::{create_subfolder, lower_thread_priority, numbered_entries, sync_folder},
 };
 
-/// While something is set aside: how soon its removal is noticed, and how often the log speaks of it.
+/// While something is set aside: how soon its removal is noticed.
 const MEASURE_EVERY: Duration = Duration::from_secs(2);
-const REMIND_EVERY: Duration = Duration::from_secs(600);
 const PRIORITY_STEPS: i32 = 5;
-
-pub enum Job {
-    Change(ShardId, StoreChange),
-    MergeEnded(ShardId),
-    Rotten {
-        shard: ShardId,
-        run: Arc<Run>,
-        reason: String,
-    },
-    /// All of the shard's runs have been read, and any rot has been told.
-    Inspected(ShardId),
-    Dispose(Box<dyn Send>),
-    Fail(io::Error),
-    Stop,
-}
 
 /// What the protocol must hear, or the failure that ended the thread.
 pub type Outcome = Result<Input, DiskError>;
@@ -65,24 +47,34 @@ pub struct Worker {
     damaged: FxHashSet<ShardId>,
     /// Changes that wait behind a checkpoint for which their shard has no room.
     waiting: FxHashMap<ShardId, VecDeque<StoreChange>>,
-    published: Arc<Published>,
-    unchecked: Arc<ArcSwap<FxHashSet<ShardId>>>,
-    jobs: Sender<Job>,
+    /// Shared with the other threads, each of which publishes only its own shards.
+    reader: Reader,
     next_measure: Instant,
-    next_reminder: Instant,
 }
 
 impl Worker {
-    /// A shard that is found damaged is set aside, and opens like one that was never saved.
-    pub fn open(folder: Arc<DataFolder>, node_memory: usize, jobs: Sender<Job>) -> io::Result<Worker> {
+    /// One for each thread. A shard that is found damaged is set aside, and opens like one that was never saved.
+    pub fn open_all(folder: &Arc<DataFolder>, node_memory: usize, reader: &Reader) -> io::Result<[Worker; THREADS]> {
         let path = &folder.store();
         create_subfolder(path)?;
         sync_folder(path)?;
         let memory = Arc::new(TableMemory::new(node_memory));
-        let mut shards = FxHashMap::default();
+        let mut workers = std::array::from_fn(|_| Worker {
+            folder: folder.clone(),
+            memory: memory.clone(),
+            shards: FxHashMap::default(),
+            damaged: FxHashSet::default(),
+            waiting: FxHashMap::default(),
+            reader: reader.clone(),
+            next_measure: Instant::now(),
+        });
         for shard in numbered_entries(path)?.into_iter().flat_map(u16::try_from).map(ShardId) {
             match ShardStore::open(path, shard, memory.clone()) {
-                Ok(store) => _ = shards.insert(shard, store),
+                Ok(store) => {
+                    let worker = &mut workers[thread_of(shard)];
+                    worker.shards.insert(shard, store);
+                    worker.publish(shard);
+                }
                 Err(Fault::Disk(error)) if error.kind() != io::ErrorKind::NotFound => return Err(error),
                 Err(fault) => {
                     folder.check_in_place()?;
@@ -91,27 +83,8 @@ impl Worker {
                 }
             }
         }
-        let (damaged, waiting, published) = Default::default();
-        let unchecked = Arc::new(ArcSwap::from_pointee(shards.keys().copied().collect()));
-        let [next_measure, next_reminder] = [Instant::now(); 2];
-        let mut worker = Worker {
-            folder,
-            memory,
-            shards,
-            damaged,
-            waiting,
-            published,
-            unchecked,
-            jobs,
-            next_measure,
-            next_reminder,
-        };
-        worker.publish();
-        Ok(worker)
-    }
-
-    pub fn reader(&self) -> Reader {
-        Reader { published: self.published.clone(), unchecked: self.unchecked.clone(), jobs: self.jobs.clone() }
+        reader.unchecked.store(Arc::new(reader.published.load().keys().copied().collect()));
+        Ok(workers)
     }
 
     pub fn put_back(&self) -> Vec<(ShardId, Bytes)> {
@@ -156,7 +129,7 @@ impl Worker {
         Ok(())
     }
 
-    /// This thread never waits for a merge, since all the node's other shards would wait with it.
+    /// This thread never waits for a merge, since all its other shards would wait with it.
     fn make_changes(&mut self, shard: ShardId, staged: &mut Staged, answer: &impl Fn(Outcome)) -> io::Result<()> {
         loop {
             let has_room =
@@ -172,13 +145,9 @@ impl Worker {
     }
 
     fn next_job(&mut self, jobs: &Receiver<Job>) -> Option<Job> {
-        while let Some(SetAside { folder, items, bytes }) = self.folder.set_aside.summary() {
-            let now = Instant::now();
-            if now >= self.next_reminder {
-                self.next_reminder = now + REMIND_EVERY;
-                tracing::warn!(folder, items, bytes, "data is set aside, and takes room until an operator removes it");
-            }
-            if now >= self.next_measure {
+        while self.folder.set_aside.summary().is_some() {
+            if Instant::now() >= self.next_measure {
+                self.folder.set_aside.remind();
                 self.folder.set_aside.measure();
                 self.next_measure = Instant::now() + MEASURE_EVERY;
             }
@@ -198,7 +167,7 @@ impl Worker {
     ) -> io::Result<()> {
         self.folder.check_in_place()?;
         match work(self).map_err(|fault| self.judge(shard, fault)) {
-            Ok(()) => self.publish(),
+            Ok(()) => self.publish(shard),
             Err(Fault::Disk(error)) => return Err(error),
             Err(Fault::Damage(reason)) => {
                 self.damaged.insert(shard);
@@ -263,16 +232,15 @@ impl Worker {
     }
 
     fn note_sound(&mut self, shard: ShardId) {
-        let others = self.unchecked.load().iter().copied().filter(|&other| other != shard).collect();
-        self.unchecked.store(Arc::new(others));
+        self.reader.unchecked.rcu(|all| all.iter().copied().filter(|&other| other != shard).collect::<FxHashSet<_>>());
     }
 
     fn keep_merging(&mut self, shard: ShardId) -> Result<(), Fault> {
         if self.damaged.contains(&shard) {
             return Ok(());
         }
-        let jobs = self.jobs.clone();
-        self.shard(shard)?.keep_merging(move || drop(jobs.send(Job::MergeEnded(shard))))
+        let jobs = self.reader.jobs.clone();
+        self.shard(shard)?.keep_merging(move || jobs.send(Job::MergeEnded(shard)))
     }
 
     fn shard(&mut self, shard: ShardId) -> Result<&mut ShardStore, Fault> {
@@ -282,9 +250,14 @@ impl Worker {
         })
     }
 
-    fn publish(&mut self) {
-        let snapshots = self.shards.iter().map(|(shard, store)| (*shard, store.snapshot.clone()));
-        self.published.store(Arc::new(snapshots.collect()));
+    fn publish(&mut self, shard: ShardId) {
+        if let Some(store) = self.shards.get(&shard) {
+            self.reader.published.rcu(|published| {
+                let mut published = FxHashMap::clone(published);
+                published.insert(shard, store.snapshot.clone());
+                published
+            });
+        }
         self.shards.values_mut().for_each(ShardStore::close_replaced_runs);
     }
 }

@@ -38,6 +38,30 @@ fn checkpoints_change_rows_and_head_of_their_own_shard_and_survive_a_restart() {
 }
 
 #[test]
+fn many_shards_that_change_at_once_keep_their_order_and_are_each_set_aside_whole() {
+    let folder = tempdir().unwrap();
+    let mut host = Host::start(folder.path());
+    let shards = (0..12).map(ShardId);
+    for round in ["1", "2", "3"] {
+        shards.clone().for_each(|shard| host.disk.change(shard, checkpoint(round, &[("last", Some(round))])));
+    }
+    shards
+        .clone()
+        .for_each(|shard| host.disk.change(shard, StoreChange::SetAside { why: "a verdict".into(), log: bytes("") }));
+    let mut answers = 0;
+    host.wait_for(|input| {
+        answers += usize::from(matches!(input, Input::Stored { .. }));
+        answers == 4 * shards.len()
+    })
+    .unwrap();
+
+    assert!(shards.clone().all(|shard| describe(host.disk.reader().view(shard, b"").unwrap()) == "3: last=3"));
+    let items = fs::read_dir(folder.path().join("set-aside")).unwrap();
+    assert!(items.map(|item| numbered_files(&item.unwrap().path()).len()).eq([3; 12]));
+    assert_eq!(host.disk.set_aside().unwrap().items, 12);
+}
+
+#[test]
 fn an_install_replaces_everything_at_once_and_an_earlier_view_does_not_notice() {
     let folder = tempdir().unwrap();
     let mut host = Host::start(folder.path());

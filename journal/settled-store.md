@@ -8,6 +8,8 @@ Figures are from `crates/storage/examples/store_cost.rs`, and a copy of it for f
 (30-byte keys, values of 30 to 100 bytes) on tmpfs, with reads in between, except under "Memory". Each is one run on a
 busy 32-core VM; repeats differed by about 10%. Our CPU includes sorting and freeing the checkpoint; fjall's does not.
 
+[The store at the peak](store-at-the-peak.md) has later changes to its memory, threads and merges.
+
 ## The engine
 
 | | CPU for a row | hit p50 | miss p50 | longest read | peak resident | reopening |

@@ -3,8 +3,6 @@
 Measured as Skylark would meet it, the checkout at 30,000 a second failed in two ways that our benchmark hid. With random ids, `6f4629af` collapsed within five
 minutes. With syncs that really take 8 ms, a quarter of the checkouts were refused. We guessed at the store for both.
 
-**The changes to the store below are only in the patch.** Speed work waits until no wrong answer is known.
-
 ## How it was measured
 
 A virtual machine with 32 AMD EPYC cores and nothing else on it, with data on tmpfs. Each figure is one run of

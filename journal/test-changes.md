@@ -1118,3 +1118,13 @@ Someone who wrote none of them compared the names of all tests, and read each li
 | The generated sagas draw an eleventh kind of plan, and audit seats and clean ancestors. | **Stricter.** Each older kind is still drawn, with the same seeds. |
 | `blocked_threads.rs` runs `init` first. | **As strict.** |
 | `a_service_joins_under_load_…` goes on to start the emptied machine before the others. | Only adds a demand. The reader of the rest made this change. |
+
+
+## The benchmark and the store
+
+No assertion changed.
+
+| change | reason |
+|---|---|
+| `skylark load` without `--gentle` uses random ids, and so do the tests and stories that run it. The fault schedules keep ascending ones. | Ascending ids hid the store's lookups. |
+| The other shard in `long_merge.rs` is 257, and no longer 2. | The store has four threads. The test shows nothing unless both shards are on one. |

@@ -41,7 +41,7 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(5);
 /// A process that was killed a moment ago may hold its port and its folder for this long.
 const PREDECESSOR_GONE: Duration = Duration::from_secs(2);
-/// Each table stays open, and a merge opens its sixteen again.
+/// Each table stays open, and a merge opens one of each run again.
 const FILES_FOR_A_REPLICA: usize = 32;
 const OTHER_FILES: usize = 128;
 

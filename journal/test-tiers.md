@@ -11,6 +11,8 @@ Ten minutes on two cores are 20 CPU-minutes. The figures are from a busy 32-core
 | `dev` unoptimised but for the protocol, with the load simulations, models, fuzzing and most real clusters behind the feature `slow` | 10 | 36 |
 | also the 78 single tests that took over 4 s each | 10 | 6 |
 
+From a cold clone on two cores, with the registry's packages already fetched, `cargo test` then took 8 min 33 s, of which the build was 5 min 3 s.
+
 - **We had expected the first step to be enough,** from times that were taken with optimised code. Unoptimised, the long simulations take three times as long, and they are spread over 37 files.
 - **A single test is marked with `cfg_attr(…, ignore)`, and not left out by `cfg`.** Leaving it out makes its helpers dead code, and hides it from the quick tier's report. An ignored test could drop out of CI unseen,
   so CI compares the tests that it runs with `.ci/tests.txt`.

@@ -72,7 +72,7 @@ pub use application::{
     Unclear, Use, Workflow, queued,
 };
 pub use backup::*;
-pub use catalog::Catalog;
+pub use catalog::{Catalog, ManifestError, Remote};
 pub use changed_rows::ChangedRows;
 pub use detour::{Detours, Signatures};
 pub use event::*;

@@ -64,6 +64,10 @@ impl LinkedCode {
         self.entries.insert(id, Entry { code: Arc::new(Guarded::new(code)), input, queue });
     }
 
+    pub(super) fn retain(&mut self, is_kept: impl Fn(HandlerId) -> bool) {
+        self.entries.retain(|&id, _| is_kept(id));
+    }
+
     /// Makes the outside call that a node asked for. Without an answer its outcome is unclear, even if the code failed:
     /// this call may have left by then, or an earlier one.
     pub fn call_outside(

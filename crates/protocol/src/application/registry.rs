@@ -4,6 +4,7 @@
 use std::{future::ready, sync::Arc};
 
 use bytes::Bytes;
+use tidewater_worker_protocol::Manifest;
 
 use super::{
     CallQueue, Effect, Failure, Flow, Handler, Idempotent, LinkedCode, Outside, State, Unclear, Value, Workflow,
@@ -20,7 +21,7 @@ use crate::{
 };
 
 /// All of an application's handlers, effects and workflows. Every node runs the same one.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Application {
     services: Vec<&'static str>,
     catalog: Arc<Catalog>,
@@ -160,6 +161,36 @@ impl Application {
             self.services.push(service);
         }
         self
+    }
+
+    /// Leaves these services' code to workers. The nodes keep their names and shards, and typed handles still reach them.
+    ///
+    /// It panics if the application lacks one of them.
+    pub fn remote(mut self, services: &[&str]) -> Self {
+        for service in services {
+            self.expect_service(service);
+            Arc::make_mut(&mut self.catalog).make_remote(service);
+        }
+        Arc::make_mut(&mut self.code).retain(|id| !self.catalog.is_remote(id));
+        self
+    }
+
+    /// Leaves all its code to workers, as [`remote`](Self::remote) does.
+    pub fn all_remote(self) -> Self {
+        let services = self.services.clone();
+        self.remote(&services)
+    }
+
+    /// What a worker that runs these services tells the nodes. It panics if the application lacks one of them.
+    #[doc(hidden)]
+    pub fn manifest(&self, build: &str, services: &[&str]) -> Manifest {
+        services.iter().for_each(|service| self.expect_service(service));
+        let services = services.iter().map(|&service| (service.into(), self.catalog.manifest_of(service)));
+        Manifest { build: build.into(), services: services.collect() }
+    }
+
+    fn expect_service(&self, service: &str) {
+        assert!(self.services.contains(&service), "the application has no service named `{service}`");
     }
 
     /// The services, in the order in which they were first named.

@@ -3,9 +3,14 @@
 //! The engine asks the catalog for facts, and a [`CodeHost`](crate::code_host::CodeHost) to run code. So a node can route
 //! and supervise a step without having its code.
 
+mod manifests;
+#[cfg(test)]
+mod tests;
+
 use std::time::Duration;
 
 use bytes::Bytes;
+pub use manifests::ManifestError;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +24,7 @@ const FIRST_TIME_LIMIT: Micros = 60 * SECOND;
 #[serde(into = "Vec<Declaration>", try_from = "Vec<Declaration>")]
 pub struct Catalog {
     declarations: FxHashMap<HandlerId, Declaration>,
+    has_remote: bool,
 }
 
 /// One handler, effect or workflow.
@@ -27,11 +33,32 @@ pub(crate) struct Declaration {
     pub service: String,
     pub name: String,
     pub kind: StepKind,
+    /// `None` if its code is linked into the nodes.
+    pub remote: Option<Remote>,
     /// The rest is for effects.
     pub call_limits: CallLimits,
     pub has_small_results: bool,
     /// The encoded answer to record if a restore's list shows a call with another input.
     pub answer_to_other_terms: Option<Bytes>,
+}
+
+/// What a node must know of code that runs in workers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Remote {
+    /// `service/name`, as frames give it.
+    pub name: String,
+    /// A handler may answer `again`.
+    pub reads_outside: bool,
+    /// A step follows an effect's answer. Otherwise the answer is the output.
+    pub records: bool,
+    /// For one attempt of a handler, if it sets its own.
+    pub time_limit: Option<Duration>,
+}
+
+impl Remote {
+    fn new(service: &str, name: &str) -> Remote {
+        Remote { name: format!("{service}/{name}"), reads_outside: false, records: true, time_limit: None }
+    }
 }
 
 /// How a build carries out a step. Intents store it.
@@ -44,9 +71,9 @@ pub enum StepKind {
 }
 
 /// Logs know a step only by a hash of its service and name, so no two may share one.
-#[derive(Debug, thiserror::Error)]
+#[derive(Debug, PartialEq, thiserror::Error)]
 #[error("`{new}` has the same id as `{known}`; rename one")]
-pub(crate) struct Collision {
+pub struct Collision {
     new: String,
     known: String,
 }
@@ -58,6 +85,7 @@ impl Declaration {
             service: service.into(),
             name: name.into(),
             kind,
+            remote: None,
             call_limits,
             has_small_results,
             answer_to_other_terms,
@@ -75,8 +103,47 @@ impl Catalog {
         if let Some(known) = self.declarations.get(&id) {
             return Err(Collision { new: new.full_name(), known: known.full_name() });
         }
+        self.has_remote |= new.remote.is_some();
         self.declarations.insert(id, new);
         Ok(id)
+    }
+
+    /// Says that workers have this service's code.
+    pub(crate) fn make_remote(&mut self, service: &str) {
+        for declaration in self.declarations.values_mut().filter(|it| it.service == service) {
+            declaration.remote.get_or_insert_with(|| Remote::new(service, &declaration.name));
+            self.has_remote = true;
+        }
+    }
+
+    /// Whether any code runs in workers.
+    pub fn has_remote(&self) -> bool {
+        self.has_remote
+    }
+
+    /// `None` if the step is linked, or unknown. Without remote code it makes no lookup.
+    pub fn remote(&self, id: HandlerId) -> Option<&Remote> {
+        self.has_remote.then(|| self.declarations.get(&id))??.remote.as_ref()
+    }
+
+    pub fn is_remote(&self, id: HandlerId) -> bool {
+        self.remote(id).is_some()
+    }
+
+    /// A service's code is all linked or all remote.
+    pub fn is_remote_service(&self, service: &str) -> bool {
+        self.has_remote && self.declarations.values().any(|found| found.service == service && found.remote.is_some())
+    }
+
+    pub fn is_linked_service(&self, service: &str) -> bool {
+        self.declarations.values().any(|found| found.service == service && found.remote.is_none())
+    }
+
+    /// The id of `service/name`, if the catalog has that very name.
+    pub fn id_of(&self, full_name: &str) -> Option<HandlerId> {
+        let (service, name) = full_name.split_once('/')?;
+        let id = HandlerId::of(service, name);
+        self.declarations.get(&id).filter(|found| found.service == service && found.name == name).map(|_| id)
     }
 
     /// Such as `seat-hold/hold`.
@@ -174,47 +241,5 @@ impl CallLimits {
 
     pub fn allows_more_than(self, attempts: u32) -> bool {
         self.attempts.is_none_or(|most| attempts < most)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{Application, Effect, Handler, Idempotent, Unclear, Workflow, codec};
-
-    static ORDER: Workflow<(), ()> = Workflow::new("shop", "order");
-    static HOLD: Handler<(), ()> = Handler::new("stock", "hold", |_, ()| Ok(()));
-    static MAIL: Effect<(), (), ()> = Effect::new("post", "mail", |_, (), ()| Ok(()));
-
-    struct Mailer;
-
-    impl Idempotent<(), ()> for Mailer {
-        async fn call(&self, _: String, (): ()) -> Result<(), Unclear> {
-            Ok(())
-        }
-
-        fn attempts(&self) -> Option<u32> {
-            Some(3)
-        }
-    }
-
-    #[test]
-    fn a_catalog_that_was_sent_as_bytes_knows_what_its_application_declared() {
-        let application = Application::new().workflow(&ORDER, |_, ()| async { Ok(()) }).handler(&HOLD);
-        let bytes = codec::encode(&**application.idempotent_effect(&MAIL, Mailer).catalog());
-        let catalog: Catalog = codec::decode(&bytes).unwrap();
-        assert_eq!(catalog.name_of(HOLD.id()), "stock/hold");
-        assert_eq!([catalog.runs_workflows("shop"), catalog.runs_workflows("stock")], [true, false]);
-        assert_eq!((catalog.effects(), catalog.kind_of(MAIL.id())), (vec![MAIL.id()], Some(StepKind::Idempotent)));
-        assert_eq!([2, 3].map(|made| catalog.call_limits(MAIL.id()).allows_more_than(made)), [true, false]);
-
-        let reordered = Application::new().idempotent_effect(&MAIL, Mailer).handler(&HOLD);
-        assert_eq!(codec::encode(&**reordered.workflow(&ORDER, |_, ()| async { Ok(()) }).catalog()), bytes);
-    }
-
-    #[test]
-    fn a_catalog_with_two_steps_of_one_id_is_refused() {
-        let twice = [StepKind::Handler, StepKind::Workflow].map(|kind| Declaration::new("shop", "order", kind));
-        assert!(codec::decode::<Catalog>(&codec::encode(&twice[..])).is_err());
     }
 }

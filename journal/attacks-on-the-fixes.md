@@ -33,6 +33,7 @@ The price is that a schedule which gives each run's child the same id and input 
 
 **7.** The comparison is still a heuristic. A dropped field is missed if another of its name, with the very same scalar, is filled in as a default. So it is if another of its name is read
 and not written back, and both are blank or neither is. Grouping by path would close the second, but a map's keys would then use up the probes.
+Both were [mended later](values-read-back.md#a-name-that-occurs-twice).
 
 ## What held
 

@@ -45,6 +45,24 @@ plumbing, and is exact in its place. It notices the marker, and so counts as rea
 
 **A client's body** follows the same rule, with a 400. An old ingress that ignored a new field would debit 100 for 70 just as an old handler did.
 
+## A name that occurs twice
+
+The comparison above was not exact after all. It took three short cuts, and each let one field vouch for another of its name: the sum of pieces ignored nesting, a field counted as moved if its name and scalar
+stood anywhere in the written text, and all fields of a name were replaced at once. So `{"debit":{"amount":100,"gratuity":5},"gratuity":5}` lost the inner field in silence, if the outer was an alias.
+
+Now the hash follows the nesting, and each field that may be missing is tried by itself. The difficulty is the cost, since a list of 2,000 items with an alias would be read 2,000 times.
+
+| option | verdict |
+|---|---|
+| Group by path | The variants of an enum in one list share a path. |
+| Try each field in the whole value, and refuse past a budget | Exact, but a rename by alias would stop every long list. |
+| Wrap the deserializer, to learn each item's type and read the item alone | It sees nothing inside a tagged enum, and takes seven wrapper types. |
+| **Try each field in an excerpt:** the value with its long lists emptied, but for one item | Linear, and needs nothing of serde. |
+
+An excerpt counts only if the type writes nothing for it that it does not write for the whole. Otherwise the whole is used, and past 256 readings the value is refused, with a message that says so.
+An untagged enum of lists can still read one item as an earlier variant, which reads a field and does not write it. So the first 16 missing names are also tried once each in the whole value.
+That is no proof: it takes a type to read an item the same way whatever the other items are, or else to differ in the first field of that name.
+
 ## Digests
 
 Journals past 4 MiB and idempotency keys hold a digest of an input's meaning, and old folders must go on matching.

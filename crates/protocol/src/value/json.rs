@@ -43,6 +43,10 @@ impl Json {
         if let Json::Scalar(text) = self { Some(text) } else { None }
     }
 
+    pub fn is_null(&self) -> bool {
+        self.scalar() == Some("null")
+    }
+
     pub fn number(&self) -> Option<&str> {
         self.scalar().filter(|text| text.starts_with(|first: char| first == '-' || first.is_ascii_digit()))
     }

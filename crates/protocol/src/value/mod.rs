@@ -6,6 +6,8 @@
 
 mod canonical;
 mod compare;
+mod dropped;
+mod excerpts;
 mod json;
 mod loss;
 #[cfg(test)]
@@ -17,7 +19,7 @@ use std::any::type_name;
 use bytes::Bytes;
 pub use compare::BodyDigest;
 pub(crate) use compare::{Reader, compact, is_part, is_same_json};
-pub use loss::Removed;
+pub use dropped::Removed;
 use serde::de::Error as _;
 
 use crate::door::{self, Guarded};

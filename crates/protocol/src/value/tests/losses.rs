@@ -1,7 +1,7 @@
 //! Reading refuses to drop a filled field or to round an integer, and refuses nothing else that the type can read.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     sync::atomic::{AtomicU32, Ordering::Relaxed},
 };
 
@@ -202,4 +202,105 @@ fn a_dropped_field_is_found_though_another_struct_has_a_default_of_that_name() {
 fn a_dropped_field_is_found_though_another_struct_reads_and_skips_one_of_that_name() {
     loses::<Basket>(r#"{"debit":{"amount":100,"note":"gift"},"note":""}"#, "`note`");
     is_kept::<Basket>(r#"{"debit":{"amount":100},"note":""}"#);
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Receipt {
+    debit: Debit,
+    #[serde(default, alias = "gratuity")]
+    tip: u32,
+}
+
+#[test]
+fn a_dropped_field_is_found_though_another_struct_fills_in_the_same_name_and_value() {
+    loses::<Receipt>(r#"{"debit":{"amount":100,"tip":0}}"#, "`tip`");
+    is_kept::<Receipt>(r#"{"debit":{"amount":100}}"#);
+}
+
+#[test]
+fn a_dropped_field_is_found_though_another_struct_has_that_name_as_an_alias() {
+    loses::<Receipt>(r#"{"debit":{"amount":100,"gratuity":5},"gratuity":5}"#, "`gratuity`");
+    is_kept::<Receipt>(r#"{"debit":{"amount":100},"gratuity":5}"#);
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(tag = "kind")]
+enum Extra {
+    Seat {
+        #[serde(default, alias = "number")]
+        count: u32,
+    },
+    Meal,
+}
+
+#[test]
+fn a_dropped_field_is_found_though_a_set_moves_an_item_that_has_it_into_its_place() {
+    loses::<BTreeSet<Extra>>(r#"[{"kind":"Meal","count":0},{"kind":"Seat"}]"#, "`count`");
+    loses::<BTreeSet<Extra>>(r#"[{"kind":"Meal","count":2},{"kind":"Seat","count":2}]"#, "`count`");
+    is_kept::<BTreeSet<Extra>>(r#"[{"kind":"Meal"},{"kind":"Seat"}]"#);
+}
+
+#[test]
+fn one_dropped_field_is_found_among_thousands_of_its_name_that_are_read() {
+    #[derive(PartialEq, Serialize, Deserialize)]
+    #[serde(tag = "kind")]
+    enum Trip {
+        Return { terms: String, out: Vec<Extra>, back: Vec<Extra> },
+    }
+    let seats: Vec<_> = (0..2_000).map(|count| format!(r#"{{"kind":"Seat","number":{count}}}"#)).collect();
+    let (seats, terms) = (seats.join(","), "x".repeat(100_000));
+    let trip =
+        |odd: &str| format!(r#"{{"kind":"Return","terms":"{terms}","out":[{seats}],"back":[{seats},{odd},{seats}]}}"#);
+    is_kept::<Trip>(&trip(r#"{"kind":"Meal"}"#));
+    loses::<Trip>(&trip(r#"{"kind":"Meal","number":7}"#), "`number`");
+}
+
+#[test]
+fn a_long_list_is_judged_as_the_untagged_variant_that_reads_all_of_it() {
+    #[derive(PartialEq, Serialize, Deserialize)]
+    struct Small {
+        amount: u8,
+        #[serde(default, skip_serializing_if = "String::is_empty")]
+        note: String,
+    }
+    #[derive(PartialEq, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Debits {
+        Small(Vec<Small>),
+        Any(Vec<Debit>),
+    }
+    for note in ["gift", ""] {
+        let items = vec![format!(r#"{{"amount":1,"note":"{note}"}}"#); 100].join(",");
+        is_kept::<Debits>(&format!("[{items}]"));
+        loses::<Debits>(&format!(r#"[{items},{{"amount":1000}}]"#), "`note`");
+    }
+}
+
+#[test]
+fn a_tag_that_is_written_but_never_read_is_not_dropped() {
+    #[derive(PartialEq, Serialize, Deserialize)]
+    #[serde(tag = "type")]
+    struct Fee {
+        #[serde(alias = "sum")]
+        cents: u32,
+    }
+    #[derive(PartialEq, Serialize, Deserialize)]
+    struct Bill {
+        #[serde(alias = "lines")]
+        fees: Vec<Fee>,
+    }
+    for count in [1, 3, 500] {
+        is_kept::<Bill>(&format!(r#"{{"lines":[{}]}}"#, vec![r#"{"type":"Fee","sum":1}"#; count].join(",")));
+    }
+}
+
+#[test]
+fn a_value_that_would_take_too_long_to_check_is_refused_and_says_so() {
+    fn all_of_them<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Extra>, D::Error> {
+        let extras = Vec::deserialize(from)?;
+        if extras.len() == 400 { Ok(extras) } else { Err(serde::de::Error::custom("some are missing")) }
+    }
+    #[derive(PartialEq, Serialize, Deserialize)]
+    struct Cabin(#[serde(deserialize_with = "all_of_them")] Vec<Extra>);
+    loses::<Cabin>(&format!("[{}]", vec![r#"{"kind":"Seat","number":1}"#; 400].join(",")), "cannot tell");
 }

@@ -9,8 +9,8 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 
 use crate::{
-    ChangedRows, Event, Failure, HandlerId, Layout, Message, Micros, NodeId, Request, Response, RunId, ShardId, StepId,
-    ThreadId, WallTime, health::Health, visit::Errand,
+    ChangedRows, ConnectionId, Event, Failure, HandlerId, Layout, Message, Micros, NodeId, Request, Response, RunId,
+    ShardId, StepId, ThreadId, WallTime, WorkerAction, WorkerEvent, health::Health, visit::Errand,
 };
 
 #[derive(Debug)]
@@ -45,6 +45,8 @@ pub enum Input {
     WallClock { ahead: WallTime },
     /// Without bytes, the outside call's outcome is unclear. A failure is that of the application's own code.
     OutsideAnswered { ticket: u64, answer: Result<Option<Bytes>, Failure> },
+    /// The host keeps the order of one connection's events.
+    Worker { connection: ConnectionId, event: WorkerEvent },
     /// A later version of the layout. The host must give it ahead of any message from a node that has it, and must
     /// never again boot this node with an earlier one.
     Grow(Arc<Layout>),
@@ -81,6 +83,10 @@ pub enum Output {
     CallOutside {
         ticket: u64,
         call: OutsideCall,
+    },
+    Worker {
+        connection: ConnectionId,
+        action: WorkerAction,
     },
     Respond {
         ticket: u64,

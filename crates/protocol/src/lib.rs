@@ -19,6 +19,7 @@
 //! Between a node and its links, `detour` takes messages round one that is bad.
 //! The [`Catalog`] says what an application declares, and a `code_host` runs its code. For [`LinkedCode`], every call goes
 //! through the [`door`]. The node can see each [`visit`], and puts those that never come back in `quarantine`.
+//! Code that runs in other processes is reached through [`workers`], in [`frames`].
 //! Beside them, `itinerary` leads a scan through the shards, `backup` copies them all, `tallies` and `timeline` keep
 //! figures for operators, and `trace` tells the simulator what happened.
 //!
@@ -65,6 +66,7 @@ mod timeline;
 mod trace;
 pub mod value;
 pub mod visit;
+pub mod workers;
 
 pub use application::{
     Application, Awaitable, CallQueue, Chain, ChildStep, Counter, Effect, Either, Failure, Flow, Handler, Idempotent,
@@ -92,6 +94,8 @@ pub use row_key::RowName;
 pub use settings::*;
 pub use speculation::Point;
 pub use stalls::{Loss, NotOverridden};
+pub use tidewater_worker_protocol as frames;
 pub use timeline::*;
 pub use trace::*;
 pub use value::{Removed, Value};
+pub use workers::{ConnectionId, WorkerAction, WorkerEvent, WorkerInfo};

@@ -7,7 +7,10 @@ pub const LARGEST_HELLO: usize = 16 << 10;
 /// The limit on any later body.
 pub const LARGEST_FRAME: usize = 64 << 20;
 
-const HEAD: usize = 8;
+/// The bytes of a frame before its body.
+pub const HEAD: usize = 8;
+
+const ALONE: [&[u8]; 2] = [br#"["alone","#, b"]"];
 
 /// A frame that is received with either fault closes its connection.
 #[derive(Debug, thiserror::Error)]
@@ -38,6 +41,12 @@ impl<'a> Frame<'a> {
         Ok(rest.split_at_checked(length).map(|(body, rest)| (Frame { id, body }, rest)))
     }
 
+    /// Appends a frame whose body is from [`write_body`].
+    pub fn write(self, out: &mut Vec<u8>) {
+        out.extend(head(self.id, self.body.len()));
+        out.extend(self.body);
+    }
+
     /// Reads the body as a [`ToNode`](crate::ToNode) or a [`ToWorker`](crate::ToWorker).
     pub fn decode<Message: Deserialize<'a>>(self) -> Result<Message, Error> {
         Ok(serde_json::from_slice(self.body)?)
@@ -55,6 +64,23 @@ pub fn write_frame(out: &mut Vec<u8>, id: u32, message: &impl Serialize) -> Resu
         written?;
         return Err(Error::TooLong { length, limit: LARGEST_FRAME });
     }
-    out[start..start + HEAD].copy_from_slice(&(u64::from(id) << 32 | length as u64).to_le_bytes());
+    out[start..start + HEAD].copy_from_slice(&head(id, length));
     Ok(())
+}
+
+/// Encodes a message that may be sent under several ids. It fits a frame even [`alone`].
+pub fn write_body(message: &impl Serialize) -> Result<Vec<u8>, Error> {
+    let mut body = Vec::with_capacity(512);
+    serde_json::to_writer(&mut body, message)?;
+    let (length, limit) = (body.len(), LARGEST_FRAME - ALONE[0].len() - ALONE[1].len());
+    if length > limit { Err(Error::TooLong { length, limit }) } else { Ok(body) }
+}
+
+/// Wraps the body of a request in `alone`.
+pub fn alone(body: &[u8]) -> Vec<u8> {
+    [ALONE[0], body, ALONE[1]].concat()
+}
+
+fn head(id: u32, length: usize) -> [u8; HEAD] {
+    (u64::from(id) << 32 | length as u64).to_le_bytes()
 }

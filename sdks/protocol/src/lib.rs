@@ -23,7 +23,7 @@ mod tagged;
 mod value;
 mod workflows;
 
-pub use frame::{Error, Frame, LARGEST_FRAME, LARGEST_HELLO, write_frame};
+pub use frame::{Error, Frame, HEAD, LARGEST_FRAME, LARGEST_HELLO, alone, write_body, write_frame};
 pub use handshake::{
     EffectKind, EffectManifest, Endpoint, HandlerManifest, Hello, Manifest, ServiceManifest, Welcome, Window,
     WorkflowManifest,

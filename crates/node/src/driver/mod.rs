@@ -359,7 +359,11 @@ impl<'host> Driver<'host> {
             Output::Store { shard, change } => self.disk.change(shard, change),
             Output::Dispose(garbage) => self.disk.dispose(garbage),
             Output::Event(event) => events::record(event, &handle.shape().layout, counters),
-            Output::Local { .. } | Output::Apply(_) | Output::CallOutside { .. } | Output::Respond { .. } => {
+            Output::Local { .. }
+            | Output::Apply(_)
+            | Output::CallOutside { .. }
+            | Output::Respond { .. }
+            | Output::Worker { .. } => {
                 unreachable!("each thread sees to these itself")
             }
         }

@@ -33,6 +33,7 @@ use crate::{
     speculation::{Fate, Fates, Tag},
     state_machine::ApplyContext,
     tallies::Tallies,
+    workers::Workers,
 };
 
 pub struct Context {
@@ -50,6 +51,7 @@ pub struct Context {
     pub most_log_bytes: usize,
     pub random: fastrand::Rng,
     pub store: StoreReader,
+    pub workers: Workers,
     outbox: Outbox,
     /// Points asked about lately, so that a hundred waiters ask once.
     watched: FxHashSet<Point>,
@@ -178,6 +180,7 @@ impl Context {
 
     /// Takes back this turn's outside calls and changes to the store for one shard. Says how many changes there were.
     pub fn withdraw_outputs_of(&mut self, shard: ShardId) -> usize {
+        self.workers.withdraw_calls_of(shard);
         let is_own = |output: &mut Output| match output {
             Output::Store { shard: owner, .. } => *owner == shard,
             Output::CallOutside { ticket, .. } => shard_of_ticket(*ticket) == shard,

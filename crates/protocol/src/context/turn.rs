@@ -7,7 +7,7 @@ use rustc_hash::FxHashSet;
 use super::{Context, Environment, Outbox, StoreReader, Transfers};
 use crate::{
     Boot, Layout, Message, Micros, NodeId, Output, Quarantine, Store, ThreadId, WallTime, health::Health,
-    shard::ResultBytes, speculation::Fates, tallies::Tallies,
+    shard::ResultBytes, speculation::Fates, tallies::Tallies, workers::Workers,
 };
 
 impl Context {
@@ -31,6 +31,7 @@ impl Context {
             most_log_bytes: usize::MAX,
             random: fastrand::Rng::with_seed(seed.wrapping_add(thread.0.into())),
             store: StoreReader::new(store),
+            workers: Workers::new(seed.wrapping_add(thread.0.into())),
             outbox: Outbox::default(),
             watched: FxHashSet::default(),
             next_locate: vec![],
@@ -50,6 +51,7 @@ impl Context {
 
     pub fn advance_clock(&mut self, now: Micros) {
         self.env.now = now.max(self.now);
+        self.workers.advance_clock(self.env.now);
     }
 
     pub fn set_wall_offset(&mut self, offset: WallTime) {
@@ -117,6 +119,7 @@ impl Context {
 
     pub fn drain_into(&mut self, outputs: &mut Vec<Output>) {
         self.outbox.drain_into(outputs);
+        self.workers.drain_into(outputs);
         outputs.extend(self.store.take_garbage().map(Output::Dispose));
     }
 }

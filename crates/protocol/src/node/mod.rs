@@ -10,6 +10,7 @@ mod pinging;
 mod replicas;
 mod reshaping;
 mod thread;
+mod workers;
 
 use std::{
     collections::BTreeMap,
@@ -142,6 +143,7 @@ impl Node {
             Input::Appended | Input::Echo { .. } => deliver(ThreadId::MAIN, input),
             Input::Stored { shard } | Input::Damaged { shard, .. } => deliver(router.thread_of(shard), input),
             Input::OutsideAnswered { ticket, .. } => deliver(router.thread_of(shard_of_ticket(ticket)), input),
+            Input::Worker { connection, .. } => deliver(connection.thread, input),
             Input::LinkLost(peer) => all.for_each(|thread| deliver(thread, Input::LinkLost(peer))),
             Input::Gone(peer) => all.for_each(|thread| deliver(thread, Input::Gone(peer))),
             Input::WallClock { ahead } => all.for_each(|thread| deliver(thread, Input::WallClock { ahead })),

@@ -101,6 +101,7 @@ impl ShardThread {
                     replica.outside_answered(ticket, answer, context);
                 }
             }
+            Input::Worker { connection, event } => self.take_worker_event(connection, event),
             Input::Grow(layout) => self.grow(layout),
             Input::Leave => {
                 context.begin_leaving();
@@ -140,13 +141,13 @@ impl ShardThread {
         let next_flush = self.tend_log();
         let next_seal = if self.is_seal_due() { 0 } else { self.next_seal.unwrap_or(Micros::MAX) };
         self.context.drain_into(outputs);
-        let next_timer = self.next_tick.min(self.next_pings());
+        let next_timer = self.next_tick.min(self.next_pings()).min(self.context.workers.deadline());
         let due = self.replicas.deadline().min(next_timer).min(next_seal).min(next_flush).max(self.context.now);
         self.pulses[self.context.thread.index()].rest_until(due);
         Ok(due)
     }
 
-    fn drop_damaged_replicas(&mut self) {
+    pub(super) fn drop_damaged_replicas(&mut self) {
         let context = &mut self.context;
         while let Some(failure) = context.store.first_failure()
             && let Some(shard) = failure.shard()
@@ -206,7 +207,7 @@ impl ShardThread {
             }
             let resumed = self.replicas.resume(context);
             context.send_notices();
-            if !resumed && !context.has_loopback() {
+            if !self.pass_on_worker_notices() && !resumed && !self.context.has_loopback() {
                 return;
             }
             while let Some(message) = self.context.pop_loopback() {

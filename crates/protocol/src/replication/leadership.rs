@@ -33,6 +33,8 @@ impl Replica {
     pub(super) fn depose(&mut self, context: &mut Context) {
         let Some(mut leader) = self.leading.take() else { return };
         leader.leave_calls_to(&mut self.past_calls);
+        context.workers.release_all_of(self.shard);
+        self.unheard = Default::default();
         self.handover.end();
         context.report(Event::Deposed { shard: self.shard, incarnation: leader.incarnation() });
         self.recovery.note_leader_heard(context.now);

@@ -39,6 +39,7 @@ mod snapshot;
 mod status;
 mod stopping;
 mod vote_relay;
+mod workers;
 
 use bytes::Bytes;
 pub use flush_queue::{FlushQueue, LogWriter};
@@ -76,6 +77,7 @@ pub struct Replica {
     /// The last incarnation that this replica led. None is led twice.
     led: Incarnation,
     past_calls: PastCalls,
+    unheard: workers::Unheard,
     /// The index of the last entry in which it withdrew calls.
     withdrawn_at: u64,
     /// A leader that the shard's own code has made slow, and until when that is not held against it.
@@ -126,6 +128,7 @@ impl Replica {
             leading: None,
             led: 0,
             past_calls: PastCalls::default(),
+            unheard: Default::default(),
             withdrawn_at: 0,
             commit_history: CommitHistory::default(),
             last_service: LastService::default(),
@@ -203,6 +206,7 @@ impl Replica {
             self.consensus.tick(context);
             self.follow_consensus(context);
         }
+        self.tell_unheard(context);
         self.with_leader(context, Leader::tick);
         if self.stop.is_some() {
             return;

@@ -39,6 +39,7 @@ impl Digest {
             // A snapshot's bytes were hashed as messages.
             Output::Store { shard, change } => (shard, discriminant(change)).hash(hasher),
             Output::CallOutside { ticket, call } => (ticket, discriminant(&call.kind), &call.input).hash(hasher),
+            Output::Worker { connection, action } => (connection, action).hash(hasher),
             Output::Respond { ticket, response } => (ticket, codec::encode(response)).hash(hasher),
             Output::Event(event) => discriminant(event).hash(hasher),
             Output::Local { .. } | Output::Apply(_) | Output::Dispose(_) => {}

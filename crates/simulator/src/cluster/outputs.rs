@@ -92,7 +92,7 @@ impl Cluster {
                     let at = self.now + self.dice.magnitude(10..=400_000);
                     self.agenda.add(at, super::Due::Apply(boot_id, batch));
                 }
-                Output::Event(_) | Output::Dispose(_) => {}
+                Output::Event(_) | Output::Dispose(_) | Output::Worker { .. } => {}
             }
         }
         if doomed {

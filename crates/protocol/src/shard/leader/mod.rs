@@ -6,6 +6,7 @@
 mod dispatch;
 mod queues;
 mod replica;
+mod workers;
 
 use bytes::Bytes;
 

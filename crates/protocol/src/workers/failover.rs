@@ -1,0 +1,138 @@
+//! Moves requests away from a worker that has died, stalled or passed a time limit.
+//!
+//! Steps and activations can safely run twice. A call is never sent again from here: its leader is told that the outcome is
+//! unknown.
+
+use super::{ConnectionId, Kind, Reply, Ticket, Workers, connection::Company, request::Address};
+use crate::{MILLISECOND, Micros};
+
+const CHECK_WHILE_WORKING: Micros = 20 * MILLISECOND;
+const CHECK_WHILE_IDLE: Micros = 250 * MILLISECOND;
+
+/// How an attempt came to have no reply.
+#[derive(Clone, Copy)]
+enum Mishap {
+    Closed,
+    Overran { is_worker_stalled: bool },
+}
+
+impl Workers {
+    pub(super) fn check_soon(&mut self) {
+        self.next_check = self.next_check.min(self.now + CHECK_WHILE_WORKING);
+    }
+
+    pub(super) fn check(&mut self) {
+        self.connections.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.check_connection(id));
+        // Each of these can go through thousands.
+        if self.now >= self.next_sweep {
+            self.next_sweep = self.now + CHECK_WHILE_IDLE;
+            self.report_missing_workers();
+            self.setbacks.forget_old(self.now);
+        }
+        let is_waited_for = !self.queues.is_empty() || !self.awaiting_room.is_empty();
+        let is_working = is_waited_for || self.connections.values().any(|it| !it.open.is_empty());
+        // A pause after `busy` may be over.
+        self.has_more_room |= is_waited_for;
+        self.next_check = self.now + if is_working { CHECK_WHILE_WORKING } else { CHECK_WHILE_IDLE };
+    }
+
+    fn check_connection(&mut self, connection: ConnectionId) {
+        let (now, state) = (self.now, &self.connections[&connection]);
+        if state.is_silent(now) {
+            return self.close(connection, "it has been silent for 10 s".into());
+        }
+        let is_worker_stalled = state.is_stalled(now);
+        let troubled = state.open.iter().filter_map(|(&id, attempt)| {
+            let has_overrun = now - attempt.began > attempt.time_limit;
+            (has_overrun || is_worker_stalled).then_some((id, attempt.ticket?, attempt.company, has_overrun))
+        });
+        let mut troubled: Vec<_> = troubled.collect();
+        troubled.sort_unstable_by_key(|&(_, ticket, ..)| ticket);
+        for (id, ticket, company, has_overrun) in troubled {
+            if has_overrun {
+                self.connections.get_mut(&connection).expect("it is open").abandon(id);
+                self.fail_attempt(ticket, Address { connection, id }, company, Mishap::Overran { is_worker_stalled });
+            } else if let Company::Others | Company::Line = company {
+                self.hedge(ticket);
+            }
+        }
+        if is_worker_stalled {
+            self.return_activations(connection);
+        }
+    }
+
+    /// Lets another worker try too. The stalled one may only be running this very step, and so is not stopped.
+    fn hedge(&mut self, ticket: Ticket) {
+        let request = &self.requests[&ticket];
+        if request.was_hedged || matches!(request.origin.kind, Kind::Call { .. }) {
+            return;
+        }
+        if request.resendable.is_some() {
+            let was_hedged = self.try_to_send(ticket);
+            self.requests.get_mut(&ticket).expect("it is open").was_hedged = was_hedged;
+        } else if self.choose(request.origin.handler, 0, None, None).is_some() {
+            self.finish(ticket, Reply::Returned);
+        }
+    }
+
+    pub(super) fn close(&mut self, connection: ConnectionId, why: String) {
+        self.closed.push((connection, why));
+        self.lose(connection);
+    }
+
+    pub fn lose(&mut self, connection: ConnectionId) {
+        self.return_activations(connection);
+        let Some(lost) = self.connections.remove(&connection) else { return };
+        self.rank();
+        self.has_more_room = true;
+        let mut open: Vec<_> = lost.open.iter().filter_map(|(&id, it)| Some((it.ticket?, id, it.company))).collect();
+        open.sort_unstable_by_key(|&(ticket, ..)| ticket);
+        for (ticket, id, company) in open {
+            self.fail_attempt(ticket, Address { connection, id }, company, Mishap::Closed);
+        }
+    }
+
+    pub(super) fn return_activations(&mut self, connection: ConnectionId) {
+        let waiting = self.connections.get_mut(&connection).map(|it| std::mem::take(&mut it.activations));
+        waiting.into_iter().flatten().for_each(|(ticket, _)| self.finish(ticket, Reply::Returned));
+    }
+
+    fn fail_attempt(&mut self, ticket: Ticket, address: Address, company: Company, mishap: Mishap) {
+        let request = self.requests.get_mut(&ticket).expect("it is open");
+        request.attempts.retain(|attempt| *attempt != address);
+        let origin = request.origin;
+        let time_limits = self.holders_of(origin.handler).map(|(_, it)| it.worker.time_limits[&origin.handler]);
+        let next_verdict = self.now.saturating_add(time_limits.max().unwrap_or(0));
+        let history = self.setbacks.entry(ticket, &origin, next_verdict);
+        let is_harmful = match (company, mishap) {
+            (Company::AloneOnceBegun, _) => false,
+            // A worker that answers its pings has had time for this request.
+            (Company::Alone, _) | (Company::Others, Mishap::Overran { is_worker_stalled: false }) => history.blame(),
+            (Company::Others | Company::Line, _) => {
+                history.suspect(self.now);
+                false
+            }
+        };
+        let reply = match (origin.kind, mishap) {
+            (_, Mishap::Closed) if is_harmful => Reply::Harmful("keeps killing or hanging its worker".into()),
+            (_, Mishap::Overran { .. }) if is_harmful => Reply::Harmful("keeps passing its time limit".into()),
+            (Kind::Call { .. }, Mishap::Closed) => Reply::Unknown("the worker's connection closed".into()),
+            (Kind::Call { .. }, Mishap::Overran { .. }) => Reply::Unknown("the worker did not answer in time".into()),
+            (Kind::Step | Kind::Run, _) => return self.retry(ticket),
+        };
+        self.finish(ticket, reply);
+    }
+
+    /// For a request that is known to have changed nothing. It does nothing while another attempt is open.
+    pub(super) fn retry(&mut self, ticket: Ticket) {
+        let request = &self.requests[&ticket];
+        match request.resendable {
+            _ if !request.attempts.is_empty() => {}
+            Some(_) => {
+                self.queues.retries.push(ticket);
+                self.has_more_room = true;
+            }
+            None => self.finish(ticket, Reply::Returned),
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! Checks that a worker's message fits the conversation, and finds the leader that it is for.
+
+use std::sync::Arc;
+
+use super::{ConnectionId, Kind, Origin, Reply, Ticket, WorkerInfo, Workers, connection::Company, request::Address};
+use crate::frames::{Command, Frame, LARGEST_FRAME, ToNode, ToWorker};
+
+/// A worker that asks for more than this in one turn cannot be reading it.
+const MOST_UNSENT_BYTES: usize = 2 * LARGEST_FRAME;
+
+/// A worker's message for a leader.
+pub struct Delivery<'a> {
+    pub ticket: Ticket,
+    pub origin: Origin,
+    pub(super) is_restart: bool,
+    pub(super) message: ToNode<'a>,
+    pub(super) worker: Arc<WorkerInfo>,
+}
+
+impl<'a> Delivery<'a> {
+    pub fn replies(self) -> impl Iterator<Item = Reply<'a>> {
+        let Delivery { is_restart, message, worker, .. } = self;
+        is_restart.then_some(Reply::Restarted).into_iter().chain([Reply::Message { message, worker }])
+    }
+}
+
+impl Workers {
+    /// Takes frames off the front of `bytes`, up to the first that is for a leader. A fault closes the connection.
+    pub fn receive<'a>(&mut self, connection: ConnectionId, bytes: &mut &'a [u8]) -> Option<Delivery<'a>> {
+        while !bytes.is_empty() {
+            self.connections.get_mut(&connection)?.last_heard = self.now;
+            match self.receive_one(connection, bytes) {
+                Ok(None) => {}
+                Ok(delivery) => return delivery,
+                Err(why) => self.close(connection, why),
+            }
+        }
+        None
+    }
+
+    fn receive_one<'a>(
+        &mut self,
+        connection: ConnectionId,
+        bytes: &mut &'a [u8],
+    ) -> Result<Option<Delivery<'a>>, String> {
+        let split = Frame::split(bytes, LARGEST_FRAME).map_err(|error| error.to_string())?;
+        let (frame, rest) = split.ok_or("a frame is cut short")?;
+        *bytes = rest;
+        let message = frame.decode().map_err(|error| error.to_string())?;
+        match frame.id {
+            0 => self.receive_about_connection(connection, message).map(|()| None),
+            id => self.receive_about_request(Address { connection, id }, message),
+        }
+    }
+
+    fn receive_about_connection(&mut self, id: ConnectionId, message: ToNode) -> Result<(), String> {
+        let connection = self.connections.get_mut(&id).expect("it was heard");
+        match message {
+            ToNode::Pong { number } if connection.take_pong(number, self.now) => {}
+            ToNode::Drain if connection.is_draining => {}
+            ToNode::Drain => {
+                connection.is_draining = true;
+                self.return_activations(id);
+                self.rank();
+            }
+            _ => return Err("a frame with id 0 is neither `drain` nor the answer to a ping".into()),
+        }
+        self.has_more_room = true;
+        Ok(())
+    }
+
+    fn receive_about_request<'a>(
+        &mut self,
+        from: Address,
+        message: ToNode<'a>,
+    ) -> Result<Option<Delivery<'a>>, String> {
+        let connection = self.connections.get_mut(&from.connection).expect("it was heard");
+        if connection.unsent_bytes > MOST_UNSENT_BYTES {
+            return Err("it has asked for too much at once".into());
+        }
+        let attempt = connection.open.get_mut(&from.id).ok_or_else(|| format!("request {} is not open", from.id))?;
+        let (ticket, kind) = (attempt.ticket, attempt.kind);
+        if matches!(message, ToNode::Begun) && attempt.company == Company::AloneOnceBegun {
+            (attempt.company, attempt.began) = (Company::Alone, self.now);
+            return Ok(None);
+        }
+        if !fits(&message, kind) || (ticket.is_some() && matches!(message, ToNode::Cancelled)) {
+            return Err(format!("the reply to request {} is of the wrong kind", from.id));
+        }
+        let is_final = !matches!(message, ToNode::Read { .. });
+        if is_final {
+            connection.end(from.id);
+            self.has_more_room = true;
+        }
+        let is_kept = matches!(&message, ToNode::Decision { commands } if !commands.iter().flatten().any(ends_run));
+        if kind == Kind::Run {
+            let is_still_kept = connection.kept.remove(&from.id) && matches!(message, ToNode::Busy);
+            match ticket {
+                Some(_) if is_kept => _ = connection.kept.insert(from.id),
+                _ if is_kept || is_still_kept => connection.say(from.id, &ToWorker::Forget),
+                _ => {}
+            }
+        }
+        let Some(ticket) = ticket else { return Ok(None) };
+        let (worker, request) = (connection.worker.clone(), self.requests.get_mut(&ticket).expect("it is open"));
+        let origin = request.origin;
+        if let ToNode::Unfit { .. } | ToNode::Busy | ToNode::Miss = message {
+            match message {
+                ToNode::Unfit { why } => self.setbacks.entry(ticket, &origin, self.now).note_refusal(&worker, &why),
+                ToNode::Busy => connection.note_busy(self.now),
+                _ => {}
+            }
+            request.attempts.retain(|attempt| *attempt != from);
+            self.retry(ticket);
+            return Ok(None);
+        }
+
+        // Of a hedged request's attempts, the first to speak goes on.
+        let is_restart = kind == Kind::Step && request.reader.replace(from).is_some_and(|reader| reader != from);
+        if request.attempts.len() > 1 {
+            self.abandon_attempts(ticket, Some(from));
+        }
+        if is_kept {
+            let request = self.requests.get_mut(&ticket).expect("it is open");
+            (request.kept_at, request.resendable, request.was_hedged) = (Some(from), None, false);
+            request.attempts.clear();
+        } else if is_final {
+            self.requests.remove(&ticket);
+        }
+        match message {
+            // The leader may yet find that the decision does not fit, and must then remember who else's did not.
+            ToNode::Decision { .. } if self.setbacks.of(ticket, &origin).is_some_and(|it| it.refusal.is_some()) => {
+                self.setbacks.entry(ticket, &origin, self.now).acquit();
+            }
+            _ if is_final => self.setbacks.forget(ticket, &origin),
+            _ => {}
+        }
+        Ok(Some(Delivery { ticket, origin, is_restart, message, worker }))
+    }
+}
+
+fn fits(message: &ToNode, kind: Kind) -> bool {
+    match message {
+        ToNode::Failed { .. } | ToNode::Unfit { .. } | ToNode::Busy => true,
+        ToNode::Read { .. } | ToNode::Done { .. } | ToNode::Again { .. } | ToNode::Cancelled => kind == Kind::Step,
+        ToNode::Answer { .. } | ToNode::Unclear { .. } | ToNode::NotCalled { .. } => matches!(kind, Kind::Call { .. }),
+        ToNode::Decision { .. } | ToNode::Miss => kind == Kind::Run,
+        ToNode::Hello { .. } | ToNode::Manifest { .. } | ToNode::Pong { .. } | ToNode::Drain | ToNode::Begun => false,
+    }
+}
+
+fn ends_run(command: &Command) -> bool {
+    matches!(command, Command::Return { .. } | Command::Fail { .. } | Command::ContinueAs { .. })
+}

@@ -1,0 +1,100 @@
+//! What has gone wrong with a step so far, so that code which hangs or kills its worker is told from its neighbours.
+//!
+//! It is kept by step rather than by ticket, since a leader may send one step many times.
+
+use rustc_hash::FxHashMap;
+
+use super::{Origin, Ticket, WorkerInfo};
+use crate::{HandlerId, Micros, SECOND, StepId};
+
+const SUSPICIONS_BEFORE_ALONE: u8 = 2;
+const STRIKES_BEFORE_PAUSE: u8 = 4;
+/// Longer than any wait between two attempts. It only frees the memory of steps that never came back.
+const KEPT_FOR: Micros = 600 * SECOND;
+
+#[derive(Default)]
+pub struct Setbacks(FxHashMap<Subject, History>);
+
+#[derive(PartialEq, Eq, Hash)]
+enum Subject {
+    Step(HandlerId, StepId),
+    Query(Ticket),
+}
+
+#[derive(Default)]
+pub struct History {
+    /// The ids of the workers that have refused it, and the last one's reason.
+    refused_by: Vec<String>,
+    pub refusal: Option<String>,
+    /// Deaths and hangs at which it was open among others.
+    suspicions: u8,
+    pub last_suspected: Micros,
+    /// Deaths and overruns that it is known to have caused.
+    faults: u8,
+    forget_at: Micros,
+}
+
+impl Subject {
+    fn of(ticket: Ticket, origin: &Origin) -> Subject {
+        origin.step.map_or(Subject::Query(ticket), |step| Subject::Step(origin.handler, step))
+    }
+}
+
+impl Setbacks {
+    pub fn of(&self, ticket: Ticket, origin: &Origin) -> Option<&History> {
+        self.0.get(&Subject::of(ticket, origin))
+    }
+
+    /// The history is kept for a good while after `needed_until`.
+    pub fn entry(&mut self, ticket: Ticket, origin: &Origin, needed_until: Micros) -> &mut History {
+        let history = self.0.entry(Subject::of(ticket, origin)).or_default();
+        history.forget_at = history.forget_at.max(needed_until.saturating_add(KEPT_FOR));
+        history
+    }
+
+    pub fn forget(&mut self, ticket: Ticket, origin: &Origin) {
+        if !self.0.is_empty() {
+            self.0.remove(&Subject::of(ticket, origin));
+        }
+    }
+
+    pub fn forget_old(&mut self, now: Micros) {
+        self.0.retain(|_, history| now < history.forget_at);
+    }
+}
+
+impl History {
+    pub fn allows(&self, worker: &WorkerInfo) -> bool {
+        !self.refused_by.contains(&worker.id)
+    }
+
+    pub fn note_refusal(&mut self, worker: &WorkerInfo, why: &str) {
+        const LONGEST_REASON: usize = 4 << 10;
+        self.refused_by.push(worker.id.clone());
+        self.refusal = Some(why[..why.floor_char_boundary(LONGEST_REASON)].into());
+    }
+
+    /// Every worker is asked again the next time.
+    pub fn take_refusal(&mut self) -> Option<String> {
+        self.refused_by.clear();
+        self.refusal.take()
+    }
+
+    pub fn must_run_alone(&self) -> bool {
+        self.suspicions >= SUSPICIONS_BEFORE_ALONE
+    }
+
+    pub fn suspect(&mut self, now: Micros) {
+        (self.suspicions, self.last_suspected) = (SUSPICIONS_BEFORE_ALONE.min(self.suspicions + 1), now);
+    }
+
+    /// Says whether the run must pause. Once it is resumed, the next fault pauses it again.
+    pub fn blame(&mut self) -> bool {
+        self.faults = STRIKES_BEFORE_PAUSE.min(self.faults + 1);
+        self.suspicions + self.faults >= STRIKES_BEFORE_PAUSE
+    }
+
+    pub fn acquit(&mut self) {
+        (self.suspicions, self.faults) = (0, 0);
+    }
+}

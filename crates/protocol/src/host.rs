@@ -138,6 +138,9 @@ pub enum OutsideKind {
 
 pub type Row = (Bytes, Bytes);
 
+/// A row, or the key of a deleted one.
+pub type StoredEntry = (Bytes, Option<Bytes>);
+
 /// A shard's saved state is its rows and one opaque *head*, which says how much of the log the rows reflect.
 #[derive(Clone, Debug)]
 pub enum StoreChange {
@@ -193,7 +196,9 @@ pub trait Store {
 pub struct StoreView {
     /// `None` for a shard that was never saved.
     pub head: Option<Bytes>,
-    pub rows: Box<dyn Iterator<Item = Result<Row, StoreError>>>,
+    /// In key order. A deleted row comes without a value until the store has merged it away, so that a reader can stop
+    /// in the middle of a long stretch of them.
+    pub entries: Box<dyn Iterator<Item = Result<StoredEntry, StoreError>>>,
 }
 
 /// What a node finds on its disk when it starts. It may be empty, or older than what the node once had.

@@ -23,12 +23,12 @@ impl Itinerary {
         self.stops.last()
     }
 
-    /// Takes note of a page of the current shard: its last row, whether more follow, and the children that it names.
-    pub fn pass(&mut self, last: Option<&RowName>, more: bool, children: &[ShardId]) {
+    /// Takes note of a page of the current shard: the row to go on after if more may follow, and the children that it names.
+    pub fn pass(&mut self, next: Option<RowName>, children: &[ShardId]) {
         let Some((shard, after)) = self.stops.pop() else { return };
         self.stops.extend(children.iter().skip(self.children).map(|&child| (child, after.clone())));
-        self.children = if more { children.len() } else { 0 };
-        self.stops.extend(more.then(|| (shard, last.cloned().or(after))));
+        self.children = if next.is_some() { children.len() } else { 0 };
+        self.stops.extend(next.map(|next| (shard, Some(next))));
     }
 }
 
@@ -51,7 +51,7 @@ mod tests {
             ("v", false, vec![]),
         ] {
             asked.extend(itinerary.current().cloned());
-            itinerary.pass(Some(&RowName(last.into())), more, &children);
+            itinerary.pass(more.then(|| RowName(last.into())), &children);
         }
 
         let after = |name: &'static str| Some(RowName(name.into()));

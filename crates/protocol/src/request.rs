@@ -243,10 +243,11 @@ pub enum Response {
     Conflict,
     NotFound,
     Answer(Outcome),
-    /// Rows with their encoded values. If `more`, go on after the last.
+    /// Rows with their encoded values. There may be none, even if more follow.
     Page {
         rows: Vec<(RowName, Bytes)>,
-        more: bool,
+        /// What to ask for rows `after`, unless this is the last page.
+        next: Option<RowName>,
         /// The shards split from this one. From the first page that names one, the rest of its rows are there.
         children: Vec<ShardId>,
     },

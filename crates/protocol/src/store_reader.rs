@@ -27,7 +27,7 @@ impl StoreReader {
 
     pub fn view(&mut self, shard: ShardId, first: &[u8]) -> StoreView {
         let view = self.store.view(shard, first);
-        self.check(view).unwrap_or_else(|| StoreView { head: None, rows: Box::new(std::iter::empty()) })
+        self.check(view).unwrap_or_else(|| StoreView { head: None, entries: Box::new(std::iter::empty()) })
     }
 
     pub fn is_unchecked(&self, shard: ShardId) -> bool {

@@ -257,12 +257,12 @@ impl<V: Value> Scan<V> {
     pub async fn next_rows(&mut self) -> Result<Option<Vec<(RowName, V)>>, ClientError> {
         let Some((shard, after)) = self.itinerary.current().cloned() else { return Ok(None) };
         let request = ShardRequest::Scan(tidewater_protocol::Scan { after, ..self.table.clone() });
-        let Response::Page { rows, more, children } = self.client.ask(Request::Shard(shard, request)).await? else {
+        let Response::Page { rows, next, children } = self.client.ask(Request::Shard(shard, request)).await? else {
             return Err(ClientError::Mismatch);
         };
         let rows = rows.into_iter().map(|(key, value)| Ok((key, decode(&value)?)));
         let rows = rows.collect::<Result<Vec<_>, ClientError>>()?;
-        self.itinerary.pass(rows.last().map(|(key, _)| key), more, &children);
+        self.itinerary.pass(next, &children);
         Ok(Some(rows))
     }
 }

@@ -149,6 +149,6 @@ impl Store for EmptyStore {
     }
 
     fn view(&self, _: ShardId, _: &[u8]) -> Result<StoreView, StoreError> {
-        Ok(StoreView { head: None, rows: Box::new(std::iter::empty()) })
+        Ok(StoreView { head: None, entries: Box::new(std::iter::empty()) })
     }
 }

@@ -121,15 +121,17 @@ impl StateCopy {
     /// Small parts keep each turn, and so the shard's other work, from being held up for long.
     fn next_part(&mut self, context: &mut Context) -> Part {
         let limit = context.settings.chunk_bytes / 8;
+        let size = |(key, value): &(Bytes, Option<Bytes>)| key.len() + value.as_ref().map_or(0, Bytes::len);
         if !self.head.is_empty() {
             return Part::Head(self.head.split_to(limit.min(self.head.len())));
         } else if self.unsaved.peek().is_some() {
-            let size = |(key, value): &(Bytes, Option<Bytes>)| key.len() + value.as_ref().map_or(0, Bytes::len);
             return Part::Unsaved(take_about(limit, &mut self.unsaved, size));
         }
-        let stored = self.stored.rows.by_ref().map_while(|row| context.store.check(row));
-        let rows = take_about(limit, stored, |(key, value)| key.len() + value.len());
-        if rows.is_empty() { Part::End } else { Part::Stored(rows) }
+        let stored = take_about(limit, self.stored.entries.by_ref().map_while(|it| context.store.check(it)), size);
+        if stored.is_empty() {
+            return Part::End;
+        }
+        Part::Stored(stored.into_iter().filter_map(|(key, value)| Some((key, value?))).collect())
     }
 }
 

@@ -55,9 +55,8 @@ fn check_page(exchange: &Exchange, services: &BTreeMap<&str, Replay>, evidence: 
     let Request::Shard(shard, ShardRequest::Scan(Scan { table, is_nested, after })) = exchange.request else {
         return Ok(());
     };
-    let Some((answered, Response::Page { rows, more, children })) = exchange.answered else { return Ok(()) };
+    let Some((answered, Response::Page { rows, next, children })) = exchange.answered else { return Ok(()) };
     let mut page: BTreeMap<&RowName, &Bytes> = rows.iter().map(|(row, value)| (row, value)).collect();
-    let last = rows.last().filter(|_| *more).map(|(row, _)| row);
     let layout = evidence.layout;
     let slots = layout.slots(*shard, layout.parent(*shard).map_or(0, |(_, depth)| depth + 1) + children.len() as u8);
     let listed = |row: RowName, writer: &Act| {
@@ -69,7 +68,7 @@ fn check_page(exchange: &Exchange, services: &BTreeMap<&str, Replay>, evidence: 
     for (row, versions) in service.flat_map(|replay| replay.table(table)) {
         if let Some(row) = listed(row, versions[0].writer)
             && after.as_ref().is_none_or(|after| *after < row)
-            && last.is_none_or(|last| row <= *last)
+            && next.as_ref().is_none_or(|last| row <= *last)
         {
             let (shown, when) = (page.remove(&row), || evidence.when(answered));
             let is_right = may_show(versions, shown, exchange.asked, answered);

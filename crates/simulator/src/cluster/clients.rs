@@ -15,7 +15,7 @@ use crate::{Observation, Promise, Ticket, Violation};
 pub(crate) const TIMEOUT: Micros = 60 * SECOND;
 
 /// The rows, whether more follow, and the shard's children.
-type Page = (Vec<(RowName, Bytes)>, bool, Vec<ShardId>);
+type Page = (Vec<(RowName, Bytes)>, Option<RowName>, Vec<ShardId>);
 
 impl Cluster {
     /// Hands a request to a node. Time stands still.
@@ -102,8 +102,8 @@ impl Cluster {
         let service = self.layout.service(service).expect("the application has this service");
         let (mut itinerary, mut all) = (Itinerary::from_roots(&service.shards[..service.roots]), vec![]);
         while let Some((shard, after)) = itinerary.current().cloned() {
-            let (rows, more, children) = self.read_page(shard, table.scan_after(after))?;
-            itinerary.pass(rows.last().map(|(row, _)| row), more, &children);
+            let (rows, next, children) = self.read_page(shard, table.scan_after(after))?;
+            itinerary.pass(next, &children);
             all.extend(rows.into_iter().map(|(row, it)| (row, value::decode(&it).expect("a table has one type"))));
         }
         Ok(all)
@@ -111,12 +111,12 @@ impl Cluster {
 
     /// All of a table's rows on one shard, whether they are nested or not.
     pub fn scan(&mut self, shard: ShardId, table: &str) -> Result<Vec<(RowName, Bytes)>, Violation> {
-        let mut all: Vec<(RowName, Bytes)> = vec![];
+        let (mut all, mut after) = (vec![], None);
         loop {
-            let after = all.last().map(|(row, _)| row.clone());
-            let (rows, more, _) = self.read_page(shard, Scan { table: table.into(), is_nested: true, after })?;
+            let (rows, next, _) = self.read_page(shard, Scan { table: table.into(), is_nested: true, after })?;
             all.extend(rows);
-            if !more {
+            after = next;
+            if after.is_none() {
                 return Ok(all);
             }
         }
@@ -124,7 +124,7 @@ impl Cluster {
 
     fn read_page(&mut self, shard: ShardId, scan: Scan) -> Result<Page, Violation> {
         match self.insist(&Request::Shard(shard, ShardRequest::Scan(scan.clone())))? {
-            Response::Page { rows, more, children } => Ok((rows, more, children)),
+            Response::Page { rows, next, children } => Ok((rows, next, children)),
             _ => Err(Promise::OnlyTimeIsLost.broken(format!("a scan of `{}` gave no page", scan.table))),
         }
     }

@@ -12,7 +12,8 @@ use tidewater_protocol::{ChangedRows, ShardId, Store, StoreChange, StoreError, S
 
 use crate::Dice;
 
-type Rows = BTreeMap<Bytes, Bytes>;
+/// As in the real store, deleted rows stay in view for a while.
+type Rows = BTreeMap<Bytes, Option<Bytes>>;
 
 #[derive(Clone, Default)]
 struct Contents {
@@ -64,7 +65,7 @@ impl MemoryStore {
             StoreChange::InstallRows(rows) => {
                 for (key, value) in rows {
                     assert!(store.staged.last_key_value().is_none_or(|(last, _)| *last < key), "staged keys ascend");
-                    store.staged.insert(key, value);
+                    store.staged.insert(key, Some(value));
                 }
             }
             StoreChange::AmendInstall(changed) => change(&mut store.staged, &changed),
@@ -125,7 +126,7 @@ impl MemoryStore {
     /// Says whether there was anything to damage.
     pub fn damage(&self, shard: ShardId) -> bool {
         let mut shards = self.shards.borrow_mut();
-        let store = shards.get_mut(&shard).filter(|store| !store.saved.rows.is_empty());
+        let store = shards.get_mut(&shard).filter(|store| store.saved.rows.values().any(Option::is_some));
         store.map(|store| (store.visible.is_damaged, store.saved.is_damaged) = (true, true)).is_some()
     }
 
@@ -147,10 +148,13 @@ impl MemoryStore {
 
 fn change(rows: &mut Rows, changed: &ChangedRows) {
     for (key, value) in changed.iter() {
-        match value {
-            Some(value) => rows.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)),
-            None => rows.remove(key),
-        };
+        if value.is_some() || rows.contains_key(key) {
+            rows.insert(Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice));
+        }
+    }
+    let has_deleted = changed.iter().any(|(_, value)| value.is_none());
+    if has_deleted && 4 * rows.values().flatten().count() < rows.len() {
+        rows.retain(|_, value| value.is_some());
     }
 }
 
@@ -158,7 +162,7 @@ impl Store for MemoryStore {
     fn get(&self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
         self.check_health(shard)?;
         *self.lookups.borrow_mut().entry(shard).or_default() += 1;
-        Ok(self.shards.borrow().get(&shard).and_then(|store| store.visible.rows.get(key).cloned()))
+        Ok(self.shards.borrow().get(&shard).and_then(|store| store.visible.rows.get(key)?.clone()))
     }
 
     fn view(&self, shard: ShardId, first: &[u8]) -> Result<StoreView, StoreError> {
@@ -166,12 +170,12 @@ impl Store for MemoryStore {
         let Contents { head, rows, .. } =
             self.shards.borrow().get(&shard).map(|store| store.visible.clone()).unwrap_or_default();
         let mut from = Bound::Included(Bytes::copy_from_slice(first));
-        let rows = std::iter::from_fn(move || {
+        let entries = std::iter::from_fn(move || {
             let (key, value) = rows.range((from.clone(), Bound::Unbounded)).next()?;
             from = Bound::Excluded(key.clone());
             Some(Ok((key.clone(), value.clone())))
         });
-        Ok(StoreView { head, rows: Box::new(rows) })
+        Ok(StoreView { head, entries: Box::new(entries) })
     }
 
     /// As if the reading after a start were quick, but never got to any damage.

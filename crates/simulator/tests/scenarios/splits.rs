@@ -37,8 +37,8 @@ impl Scan {
     }
 
     fn take(&mut self, response: &Response) {
-        let Response::Page { rows, more, children } = response else { return };
-        self.itinerary.pass(rows.last().map(|(key, _)| key), *more, children);
+        let Response::Page { rows, next, children } = response else { return };
+        self.itinerary.pass(next.clone(), children);
         self.keys.extend(rows.iter().map(|(key, _)| key.clone()));
     }
 

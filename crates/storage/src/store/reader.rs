@@ -46,10 +46,10 @@ impl Store for Reader {
 
     fn view(&self, shard: ShardId, first: &[u8]) -> Result<StoreView, StoreError> {
         let snapshot = self.published.load().get(&shard).cloned().unwrap_or_default();
-        let rows = snapshot.rows_from(first).map_err(|fault| self.report(shard, fault))?;
+        let entries = snapshot.entries_from(first).map_err(|fault| self.report(shard, fault))?;
         let reader = self.clone();
-        let rows = Box::new(rows.map(move |row| row.map_err(|fault| reader.report(shard, fault))));
-        Ok(StoreView { head: snapshot.head.clone(), rows })
+        let entries = Box::new(entries.map(move |entry| entry.map_err(|fault| reader.report(shard, fault))));
+        Ok(StoreView { head: snapshot.head.clone(), entries })
     }
 
     fn is_unchecked(&self, shard: ShardId) -> bool {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use lsm_tree::Slice;
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{Row, ShardId};
+use tidewater_protocol::{ShardId, StoredEntry};
 
 use super::{
     overlay::Overlay,
@@ -62,10 +62,13 @@ impl Snapshot {
         Ok(newest_entry(&self.runs, key)?.as_ref().and_then(value_of))
     }
 
-    pub fn rows_from(&self, first: &[u8]) -> Result<impl Iterator<Item = Result<Row, Fault>> + use<>, Fault> {
+    pub fn entries_from(
+        &self,
+        first: &[u8],
+    ) -> Result<impl Iterator<Item = Result<StoredEntry, Fault>> + use<>, Fault> {
         let first = Slice::from(first);
         let entries = Overlay::new(self.runs.iter().map(|run| run.clone().entries_from(first.clone())))?;
-        Ok(entries.filter_map_ok(|entry| value_of(&entry).map(|value| (entry.key.user_key.to_vec().into(), value))))
+        Ok(entries.map_ok(|entry| (entry.key.user_key.to_vec().into(), value_of(&entry))))
     }
 }
 

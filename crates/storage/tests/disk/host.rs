@@ -80,7 +80,7 @@ impl Host {
     }
 
     pub fn found_nothing(&self) -> bool {
-        self.recovered.flushes.is_empty() && self.recovered.heads.is_empty() && self.view("").rows.count() == 0
+        self.recovered.flushes.is_empty() && self.recovered.heads.is_empty() && self.view("").entries.count() == 0
     }
 }
 
@@ -89,10 +89,15 @@ pub fn checkpoint(head: &str, rows: &[(&str, Option<&str>)]) -> StoreChange {
     StoreChange::Checkpoint { rows: Arc::new(rows), head: bytes(head) }
 }
 
+pub fn live_rows(view: StoreView) -> impl Iterator<Item = (Bytes, Bytes)> {
+    view.entries.map(Result::unwrap).filter_map(|(key, value)| Some((key, value?)))
+}
+
 /// As `head: key=value key=value`.
 pub fn describe(view: StoreView) -> String {
-    let rows = view.rows.map(Result::unwrap).map(|(key, value)| format!(" {}={}", text(key), text(value)));
-    format!("{}:{}", view.head.map_or("none".into(), text), rows.collect::<String>())
+    let head = view.head.clone().map_or("none".into(), text);
+    let rows = live_rows(view).map(|(key, value)| format!(" {}={}", text(key), text(value)));
+    format!("{head}:{}", rows.collect::<String>())
 }
 
 pub fn bytes(text: &str) -> Bytes {

@@ -9,7 +9,7 @@ use std::{
 use tempfile::tempdir;
 use tidewater_protocol::{Input, ShardId, StoreChange, StoreError};
 
-use crate::host::{Host, SHARD, bytes, checkpoint, describe, eventually, flip_byte, numbered_files};
+use crate::host::{Host, SHARD, bytes, checkpoint, describe, eventually, flip_byte, live_rows, numbered_files};
 
 fn tables(folder: &Path) -> Vec<PathBuf> {
     numbered_files(&folder.join("settled-store/7"))
@@ -124,7 +124,7 @@ fn a_run_too_large_for_one_table_reads_as_one() {
 
     assert_eq!(tables(folder.path()).len(), 2);
     assert!([0, 499_999, 500_000, 599_999].iter().all(|&index| host.get(&key(index)).is_some()));
-    assert_eq!(host.view(&key(499_990)).rows.count(), 100_010);
+    assert_eq!(host.view(&key(499_990)).entries.count(), 100_010);
 }
 
 #[test]
@@ -147,7 +147,7 @@ fn through_merges_and_restarts_the_store_agrees_with_a_map() {
             host = Host::start(folder.path());
         }
         let live = expected.iter().filter_map(|(key, value)| Some((bytes(key), bytes(value.as_ref()?))));
-        assert!(host.view("").rows.map(Result::unwrap).eq(live), "round {round}");
+        assert!(live_rows(host.view("")).eq(live), "round {round}");
     }
     assert!(keys.iter().all(|key| host.get(key) == expected.get(key.as_str()).cloned().flatten()));
     eventually("merges leave few tables", || tables(folder.path()).len() < 48);

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 
 use crate::{
-    ChangedRows, Row, StoreError, StoreView, codec,
+    ChangedRows, Row, StoreError, StoreView, StoredEntry, codec,
     message::{Contents, End},
     state_machine::key_after,
 };
@@ -54,19 +54,25 @@ impl Splitter {
         self.amendments.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Bytes::len)).sum()
     }
 
-    fn next_row(&mut self) -> Result<Option<Row>, StoreError> {
+    fn next_entry(&mut self) -> Result<Option<StoredEntry>, StoreError> {
         if let Some(amendment) = self.amendments.pop_first() {
-            return Ok(Some((Bytes::new(), codec::encode(&amendment))));
+            return Ok(Some((Bytes::new(), Some(codec::encode(&amendment)))));
         }
-        Ok(self.view.rows.next().transpose()?.inspect(|(key, _)| self.last_key = key.clone()))
+        Ok(self.view.entries.next().transpose()?.inspect(|(key, _)| self.last_key = key.clone()))
     }
 
+    /// Deleted rows are not sent, but take up `room`, which so bounds the time as well as the bytes.
     pub fn next(&mut self, mut room: usize) -> Result<Contents, StoreError> {
         let mut fields = vec![];
         let end = loop {
             if self.unsent.is_empty() {
-                match self.next_row()? {
-                    Some((key, value)) => self.unsent.extend([key, value]),
+                match self.next_entry()? {
+                    Some((key, Some(value))) => self.unsent.extend([key, value]),
+                    Some((deleted, None)) if deleted.len() >= room => break End::BetweenFields,
+                    Some((deleted, None)) => {
+                        room -= deleted.len();
+                        continue;
+                    }
                     None => self.unsent.extend(self.view.head.take()),
                 }
             }
@@ -131,7 +137,10 @@ mod tests {
             let mut rows: BTreeMap<Bytes, Bytes> = (1..200).map(|key| (vec![key].into(), Bytes::new())).collect();
             let view = |rows: &BTreeMap<Bytes, Bytes>, first: Vec<u8>| {
                 let rest = rows.clone().split_off(&first[..]).into_iter();
-                StoreView { head: Some("head".into()), rows: Box::new(rest.map(Ok)) }
+                StoreView {
+                    head: Some("head".into()),
+                    entries: Box::new(rest.map(|(key, value)| Ok((key, Some(value))))),
+                }
             };
             let (mut splitter, mut joiner) = (Splitter::new(view(&rows, vec![])), Joiner::default());
             let (mut copy, mut amended) = (BTreeMap::new(), vec![]);
@@ -160,13 +169,26 @@ mod tests {
     }
 
     #[test]
+    fn a_chunk_ends_in_the_middle_of_a_long_stretch_of_deleted_rows() {
+        let deleted = (0..1_000u32).map(|row| Ok((Bytes::copy_from_slice(&row.to_be_bytes()), None)));
+        let mut splitter = Splitter::new(StoreView { head: Some("head".into()), entries: Box::new(deleted) });
+        let Contents { fields, end } = splitter.next(40).unwrap();
+        assert!(fields.is_empty() && end == End::BetweenFields);
+        assert_eq!(splitter.next_key(), key_after(&9u32.to_be_bytes()));
+    }
+
+    #[test]
     fn rows_and_a_head_of_any_size_come_through_chunks_of_any_size() {
         let mut random = fastrand::Rng::with_seed(1);
         for room in 1..200 {
             let mut field = |least| Bytes::from_iter((0..random.usize(least..100)).map(|byte| byte as u8));
             let rows: Vec<Row> = (0..room % 7).map(|_| (field(1), field(0))).collect();
             let head = Some(field(1));
-            let view = StoreView { head: head.clone(), rows: Box::new(rows.clone().into_iter().map(Ok)) };
+            let with_a_deleted_row = |(key, value)| [("deleted".into(), None), (key, Some(value))];
+            let view = StoreView {
+                head: head.clone(),
+                entries: Box::new(rows.clone().into_iter().flat_map(with_a_deleted_row).map(Ok)),
+            };
 
             let (mut splitter, mut joiner, mut arrived) = (Splitter::new(view), Joiner::default(), (vec![], None));
             while arrived.1.is_none() {

@@ -80,8 +80,8 @@ impl Executor {
         let (env, _, store) = context.for_reading();
         let (slots, bytes) = (self.state_machine.slots(&env.layout), env.settings.chunk_bytes / 2);
         let is_own_key = |key: &str| slots.contains(env.layout.slot_of(self.shard, key));
-        let (rows, more) = self.state_machine.rows.page_of_table(scan, (slots, is_own_key), bytes, store);
+        let (rows, next) = self.state_machine.rows.page_of_table(scan, (slots, is_own_key), bytes, store);
         let children = context.layout.children(self.shard, self.state_machine.head.share.depth).collect();
-        context.respond(client, Response::Page { rows, more, children });
+        context.respond(client, Response::Page { rows, next, children });
     }
 }

@@ -14,7 +14,7 @@ use crate::{
         executor::{Executor, Then},
     },
     speculation::Tag,
-    state_machine::{Doubt, EndedRun, Ending, Head, Start, StateMachine, Write, is_past_signal, key_after},
+    state_machine::{Doubt, EndedRun, Ending, Head, Start, StateMachine, Write, is_past_signal},
 };
 
 const PAGE_BYTES: usize = 64 << 10;
@@ -69,9 +69,9 @@ impl Workflows {
 
 fn list_endings(first: &[u8], state_machine: &StateMachine, context: &mut Context) -> Response {
     let slots = state_machine.slots(&context.layout);
-    let (rows, more) =
+    let (rows, next) =
         state_machine.rows.page(slots, Start::KEYS, first.max(Start::KEYS), PAGE_BYTES, &mut context.store);
-    let next = rows.last().filter(|_| more).map(|(key, _)| Cursor::Ended(key_after(key).into()));
+    let next = next.map(Cursor::Ended);
     let report = |(key, value): (Bytes, Bytes)| {
         let EndedRun { ending, .. } = context.store.decoded(state_machine.shard, EndedRun::decode(&value))?;
         let state = RunState::Ended { failure: ending.outcome.err() };

@@ -125,7 +125,7 @@ impl Retention {
         context: &mut Context,
     ) -> Vec<Bytes> {
         let aging = &mut self.aging;
-        let stored = context.store.view(state_machine.shard, (&aging.cursor[..]).max(Start::KEYS)).rows;
+        let stored = context.store.view(state_machine.shard, (&aging.cursor[..]).max(Start::KEYS)).entries;
         let rows = stored.map_while(|row| context.store.check(row)).take_while(|(key, _)| key.starts_with(Start::KEYS));
         let rows: Vec<_> = rows.take(most).collect();
         match rows.last().filter(|_| rows.len() == most) {
@@ -138,7 +138,8 @@ impl Retention {
         // The store lags: the id may have expired already, and have been used again since.
         let mut is_still_old =
             |key: &Bytes| state_machine.rows.get_once(key, &mut context.store).is_some_and(|it| is_old(&it));
-        let old = rows.into_iter().filter(|(_, ending)| is_old(ending)).filter(|(key, _)| is_still_old(key)).collect();
+        let endings = rows.into_iter().filter_map(|(key, ending)| Some((key, ending?)));
+        let old = endings.filter(|(_, ending)| is_old(ending)).filter(|(key, _)| is_still_old(key)).collect();
         spare_children_of_live_runs(old, state_machine, context)
     }
 }

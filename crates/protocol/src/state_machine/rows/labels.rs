@@ -105,9 +105,9 @@ impl Walk {
             has_room = meet(key, value);
         }
         if let Some(first) = self.next_stored.take_if(|_| has_room) {
-            let mut stored = store.view(rows.shard, &first).rows;
+            let mut stored = store.view(rows.shard, &first).entries;
             while let Some((key, value)) = stored.next().and_then(|row| store.check(row)) {
-                if !meet(key.clone(), rows.newer_than_stored(&key).unwrap_or(Some(value))) {
+                if !meet(key.clone(), rows.newer_than_stored(&key).unwrap_or(value)) {
                     self.next_stored = Some(key_after(&key));
                     break;
                 }

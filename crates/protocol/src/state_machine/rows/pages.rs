@@ -20,7 +20,9 @@ struct Span {
 }
 
 impl Rows {
-    /// Up to about `limit` bytes of these slots' rows with this prefix, from `first` upward, and whether more may follow.
+    /// These slots' rows with this prefix, from `first` upward, and the key to go on from if more may follow.
+    ///
+    /// It reads about `limit` bytes of the store. Deleted rows count too, so a page may be empty without being the last.
     pub fn page(
         &self,
         slots: Slots,
@@ -28,33 +30,53 @@ impl Rows {
         first: &[u8],
         limit: usize,
         store: &mut StoreReader,
-    ) -> (Vec<Row>, bool) {
-        self.page_of(prefix, first, limit, store, |span, _| {
-            let rows = span.rows.into_iter().filter(|(_, value)| is_in(slots, value));
-            rows.map(|(key, value)| (key, unlabelled(value))).collect()
-        })
+    ) -> (Vec<Row>, Option<Bytes>) {
+        let Span { last, rows, .. } = self.span(prefix, first.to_vec(), limit, store);
+        let rows = rows.into_iter().filter(|(_, value)| is_in(slots, value));
+        (rows.map(|(key, value)| (key, unlabelled(value))).collect(), last.map(|last| key_after(&last).into()))
     }
 
     /// A page of a table. It has the rows that steps on this shard would read, and `is_own_key` says which steps those are.
+    /// Also gives the name after which the next page begins, if there may be one.
     pub fn page_of_table(
         &self,
         scan: &Scan,
         (slots, is_own_key): (Slots, impl Fn(&str) -> bool),
         limit: usize,
         store: &mut StoreReader,
-    ) -> (Vec<(RowName, Bytes)>, bool) {
+    ) -> (Vec<(RowName, Bytes)>, Option<RowName>) {
         let prefix = row_key::flat(&scan.table, Kind::Table, "");
         let after = scan.after.as_ref().map(|after| [&prefix[..], &after.0].concat());
-        let first = after.as_deref().map_or_else(|| prefix.to_vec(), key_after);
-        let (rows, more) = self.page_of(&prefix, &first, limit, store, |mut span, store| {
-            if scan.is_nested {
-                return self.nested_rows(span, slots, prefix.len(), after.as_deref(), store);
-            }
-            span.rows.retain(|(key, _)| flat_name(key).is_some_and(&is_own_key));
-            span.rows
-        });
-        let listed = |(key, row): Row| Some((RowName(key.slice(prefix.len()..)), row.slice_ref(Label::split(&row)?.0)));
-        (rows.into_iter().filter_map(listed).collect(), more)
+        let mut first = after.as_deref().map_or_else(|| prefix.to_vec(), key_after);
+        let name_of = |key: Bytes| RowName(key.slice(prefix.len()..));
+        loop {
+            let mut span = self.span(&prefix, first, limit, store);
+            let last = span.last.clone();
+            let rows = if scan.is_nested {
+                self.nested_rows(span, slots, prefix.len(), after.as_deref(), store)
+            } else {
+                span.rows.retain(|(key, _)| flat_name(key).is_some_and(&is_own_key));
+                span.rows
+            };
+            let next = match (last, rows.last()) {
+                (Some(last), None) if scan.is_nested && self.may_replace_old_row(&last, store) => {
+                    first = key_after(&last);
+                    continue;
+                }
+                (Some(_), Some((shown, _))) => Some(shown.clone()),
+                (last, _) => last,
+            };
+            let listed = |(key, row): Row| Some((name_of(key), row.slice_ref(Label::split(&row)?.0)));
+            return (rows.into_iter().filter_map(listed).collect(), next.map(name_of));
+        }
+    }
+
+    /// An empty page cannot end at such a key. The next page would take it for a row that was listed, and hide the old row.
+    fn may_replace_old_row(&self, key: &[u8], store: &mut StoreReader) -> bool {
+        flat_part(key).is_some_and(|(flat, slot)| {
+            let row = self.labelled_once(flat, store);
+            row.as_deref().and_then(Label::split).is_some_and(|(_, label)| label == Label::from(slot))
+        })
     }
 
     /// Lists each row of format 13 just after the nested rows that may have replaced it, and only if there is none. So a row is
@@ -93,35 +115,15 @@ impl Rows {
         shown
     }
 
-    /// Reads on until `show` gives a row, since an empty page would leave the caller no key to go on from.
-    fn page_of(
-        &self,
-        prefix: &[u8],
-        first: &[u8],
-        limit: usize,
-        store: &mut StoreReader,
-        show: impl Fn(Span, &mut StoreReader) -> Vec<Row>,
-    ) -> (Vec<Row>, bool) {
-        let mut first = first.to_vec();
-        loop {
-            let span = self.span(prefix, first, limit, store);
-            let (last, rows) = (span.last.clone(), show(span, store));
-            match last {
-                Some(last) if rows.is_empty() => first = key_after(&last),
-                _ => return (rows, last.is_some()),
-            }
-        }
-    }
-
     fn span(&self, prefix: &[u8], first: Vec<u8>, limit: usize, store: &mut StoreReader) -> Span {
-        let mut stored = store.view(self.shard, &first).rows;
+        let mut stored = store.view(self.shard, &first).entries;
         let (mut rows, mut size) = (BTreeMap::new(), 0);
         while size < limit
             && let Some((key, value)) = stored.next().and_then(|row| store.check(row))
             && key.starts_with(prefix)
         {
-            size += key.len() + value.len();
-            rows.insert(key, Some(value));
+            size += key.len() + value.as_ref().map_or(0, Bytes::len);
+            rows.insert(key, value);
         }
         let last = rows.last_key_value().filter(|_| size >= limit).map(|(key, _)| key.clone());
         for (key, value) in self.all_unsaved() {

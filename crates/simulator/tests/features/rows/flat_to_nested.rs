@@ -155,9 +155,9 @@ fn a_scan_meets_each_row_once_while_old_rows_are_replaced_and_their_shard_splits
         let (mut met, mut pages): (Vec<RowName>, u64) = (vec![], 0);
         while let Some((shard, after)) = itinerary.current().cloned() {
             let scan = Request::Shard(shard, ShardRequest::Scan(NESTED_RATES.scan_after(after)));
-            let Ok(Response::Page { rows, more, children }) = cluster.insist(&scan) else { panic!("no page") };
+            let Ok(Response::Page { rows, next, children }) = cluster.insist(&scan) else { panic!("no page") };
             assert!(rows.iter().all(|(_, bytes)| value::decode::<i64>(bytes).is_ok()));
-            itinerary.pass(rows.last().map(|(row, _)| row), more, &children);
+            itinerary.pass(next, &children);
             // The rows that were just met are the likeliest to be met again.
             for name in rows.last().map(|(row, _)| row.name()).into_iter().chain((0..5).map(|_| dice.pick(&names))) {
                 visit(&mut cluster, &owners[name], "put 2", name);

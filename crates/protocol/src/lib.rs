@@ -71,7 +71,7 @@ pub mod workers;
 pub use application::{
     Application, Awaitable, CallQueue, Chain, ChildStep, Counter, Effect, Either, Failure, Flow, Handler, Idempotent,
     Leftovers, LinkedCode, Occurrence, Outside, Pool, Purpose, Retry, Signal, SignalId, State, Step, Table, Transcript,
-    Unclear, Use, Workflow, queued,
+    Unclear, Use, WorkerRuns, Workflow, queued,
 };
 pub use backup::*;
 pub use catalog::{Catalog, ManifestError, Remote};

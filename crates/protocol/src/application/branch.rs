@@ -51,6 +51,18 @@ impl Branch {
         self.0.iter().for_each(|fork| fork.has_lost.set(true));
     }
 
+    /// The side of a race that is over, and was lost.
+    pub(super) fn lost() -> Branch {
+        let side = Branch::default().fork(0, Relation::Rivals)(0);
+        side.lose();
+        side
+    }
+
+    /// That of the innermost race or join.
+    pub(super) fn number(&self) -> u64 {
+        self.0.as_ref().map_or(0, |fork| fork.number)
+    }
+
     pub(super) fn is_in_race(&self) -> bool {
         self.forks().any(|fork| fork.sides_are == Relation::Rivals)
     }

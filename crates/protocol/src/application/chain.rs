@@ -3,16 +3,18 @@
 use std::{marker::PhantomData, pin::Pin};
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 
 use super::{
     Effect, Failure, Flow, Handler, Value,
     compensation::Round,
     debts::Undos,
     failure::{decode, decode_result},
+    in_worker::full_name,
     losers::Unheard,
     route::{InputType, Route, Target},
 };
-use crate::{HandlerId, Outcome, value::Reader};
+use crate::{HandlerId, Outcome, frames, value::Reader};
 
 /// A [`Handler`] or an [`Effect`].
 pub trait Step {
@@ -24,6 +26,9 @@ pub trait Step {
     /// The service, and the step's id.
     #[doc(hidden)]
     fn address(&self) -> (&'static str, HandlerId);
+
+    #[doc(hidden)]
+    fn name_in_service(&self) -> &'static str;
 }
 
 impl<Input: Value, Output: Value> Step for Handler<Input, Output> {
@@ -33,6 +38,10 @@ impl<Input: Value, Output: Value> Step for Handler<Input, Output> {
     fn address(&self) -> (&'static str, HandlerId) {
         (self.service, self.id)
     }
+
+    fn name_in_service(&self) -> &'static str {
+        self.name
+    }
 }
 
 impl<Input: Value, Answer: Value, Output: Value> Step for Effect<Input, Answer, Output> {
@@ -41,6 +50,10 @@ impl<Input: Value, Answer: Value, Output: Value> Step for Effect<Input, Answer, 
 
     fn address(&self) -> (&'static str, HandlerId) {
         (self.service, self.id)
+    }
+
+    fn name_in_service(&self) -> &'static str {
+        self.name
     }
 }
 
@@ -55,6 +68,8 @@ pub struct Chain<First, Last> {
     last: Option<Target>,
     /// Each undo, with the number of the step that it undoes.
     undos: Vec<(usize, Target)>,
+    /// In a worker, these stand for the route and the undos.
+    named: Vec<frames::Hop<'static>>,
     types: PhantomData<fn(First) -> Last>,
 }
 
@@ -67,6 +82,7 @@ impl<First: Value, Last: Value> Chain<First, Last> {
             route: Route::default(),
             last: None,
             undos: vec![],
+            named: vec![],
             types: PhantomData,
         }
     }
@@ -74,23 +90,33 @@ impl<First: Value, Last: Value> Chain<First, Last> {
     /// Adds a step, on the shard that owns `key`. Its input is the output of the step before.
     pub fn then<Next: Step<Input = Last>>(mut self, step: &Next, key: &str) -> Chain<First, Next::Output> {
         let (service, handler) = step.address();
-        let target = self.flow.target(service, handler, key, InputType::Step(Reader::of::<Last>()));
-        self.route.push(&target);
-        let Chain { flow, built, input, route, undos, .. } = self;
-        Chain { flow, built, input, route, last: Some(target), undos, types: PhantomData }
+        if self.flow.is_in_worker() {
+            let key = frames::Text(key.to_owned().into());
+            self.named.push(frames::Hop(full_name(service, step.name_in_service()), key, None));
+        } else {
+            let target = self.flow.target(service, handler, key, InputType::Step(Reader::of::<Last>()));
+            self.route.push(self.last.insert(target));
+        }
+        let Chain { flow, built, input, route, last, undos, named, .. } = self;
+        Chain { flow, built, input, route, last, undos, named, types: PhantomData }
     }
 
     /// Says how to undo the step just added. If that step succeeds, [`Flow::compensate`] later runs `undo` on the same
     /// shard, with the chain's first input. It also runs if the code gives up waiting for the chain, as in a race.
     pub fn undo_with<Undo: Step<Input = First, Output = ()>>(mut self, undo: &Undo) -> Self {
         let (service, handler) = undo.address();
-        let mut target = self.last.clone().expect("`undo_with` follows the step that it undoes");
-        assert!(
-            self.flow.serves(target.hop.shard, service),
-            "an undo in `{service}` must be in the service whose step it undoes"
-        );
-        (target.hop.handler, target.input_type) = (handler, InputType::Step(Reader::of::<First>()));
-        self.undos.push((self.route.hops.len() - 1, target));
+        let is_in_service = if let Some(frames::Hop(step, _, named)) = self.named.last_mut() {
+            assert!(named.is_none(), "in a worker, a chain's step can have only one undo");
+            *named = Some(full_name(service, undo.name_in_service()));
+            step.strip_prefix(service).is_some_and(|rest| rest.starts_with('/'))
+        } else {
+            let mut target = self.last.clone().expect("`undo_with` follows the step that it undoes");
+            let is_in_service = self.flow.serves(target.hop.shard, service);
+            (target.hop.handler, target.input_type) = (handler, InputType::Step(Reader::of::<First>()));
+            self.undos.push((self.route.hops.len() - 1, target));
+            is_in_service
+        };
+        assert!(is_in_service, "an undo in `{service}` must be in the service whose step it undoes");
         self
     }
 }
@@ -100,34 +126,55 @@ impl<First: Value, Last: Value> IntoFuture for Chain<First, Last> {
     type IntoFuture = Pin<Box<dyn Future<Output = Self::Output>>>;
 
     fn into_future(self) -> Self::IntoFuture {
-        let Chain { flow, built, input, route, undos, .. } = self;
+        let Chain { flow, built, input, route, undos, named, .. } = self;
         flow.exchange().has_begun_chain = true;
-        Box::pin(async move {
-            flow.begin_wait().await;
-            flow.wait_for_undos_of_losers(&route).await;
-            let (input, steps, is_overtaken) = (input?, route.hops.len(), flow.is_overtaken(built));
-            flow.admit_chain(steps, undos.len(), input.len()).await?;
+        let read = |result: Result<(Option<u32>, Bytes), Failure>| match result? {
+            (Some(last), output) => Ok(decode_result(&output, last)),
+            (None, input) => decode(&input),
+        };
+        if flow.is_in_worker() {
+            return Box::pin(flow.ask_for_chain(built, input, named).map(read));
+        }
+        Box::pin(flow.run_chain(built, input, route, undos).map(read))
+    }
+}
+
+impl Flow {
+    /// Gives the position and the output of the chain's last step, or its input if it has none.
+    #[expect(clippy::manual_async_fn, reason = "an `async fn` would hold its arguments twice")]
+    pub(super) fn run_chain(
+        self,
+        built: Round,
+        input: Outcome,
+        route: Route,
+        undos: Vec<(usize, Target)>,
+    ) -> impl Future<Output = Result<(Option<u32>, Bytes), Failure>> {
+        async move {
+            self.begin_wait().await;
+            self.wait_for_undos_of_losers(&route).await;
+            let (input, steps, is_overtaken) = (input?, route.hops.len(), self.is_overtaken(built));
+            self.admit_chain(steps, undos.len(), input.len()).await?;
             if steps == 0 {
-                return decode(&input);
+                return Ok((None, input));
             }
-            flow.check_cancelled()?;
-            flow.refuse_if(is_overtaken)?;
-            let (mut unheard, retry) = (Unheard::new(&flow), flow.exchange().retry.clone());
+            self.check_cancelled()?;
+            self.refuse_if(is_overtaken)?;
+            let (mut unheard, retry) = (Unheard::new(&self), self.exchange().retry.clone());
             let leg = Leg { route, input: input.clone(), undos, input_of_undos: input };
             let (last, outcome) = match retry {
                 // Boxed, so that other chains do not carry the room for it.
-                Some(retry) => Box::pin(flow.run_with_retries(leg, &retry, &mut unheard)).await,
+                Some(retry) => Box::pin(self.run_with_retries(leg, &retry, &mut unheard)).await,
                 None => {
-                    let position = flow.send_leg(leg, &mut unheard);
-                    let result = flow.result(position).await;
-                    flow.exchange().debts.settle(position, result.succeeded);
+                    let position = self.send_leg(leg, &mut unheard);
+                    let result = self.result(position).await;
+                    self.exchange().debts.settle(position, result.succeeded);
                     (position + steps as u32 - 1, result.outcome)
                 }
             };
             unheard.hand_over();
             let output = outcome.map_err(|it| if it.input_to_resume().is_some() { it.for_good() } else { it })?;
-            Ok(decode_result(&output, last))
-        })
+            Ok((Some(last), output))
+        }
     }
 }
 

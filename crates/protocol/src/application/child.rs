@@ -5,12 +5,14 @@
 use std::{collections::BTreeMap, future::poll_fn};
 
 use bytes::Bytes;
+use futures_util::TryFutureExt;
 use serde::{Deserialize, Serialize};
 
 use super::{
     Failure, Flow, Value, Workflow,
     compensation::Round,
     failure::{decode_result, encode},
+    in_worker::full_name,
     route::{InputType, Target},
 };
 use crate::{Outcome, codec, state_machine::Start, value::Reader};
@@ -60,12 +62,8 @@ impl Flow {
     ) -> impl Future<Output = Result<Output, Failure>> {
         let built = self.round();
         async move {
-            let (target, step) = self.prepare_child(built, workflow, id, input, Purpose::AwaitEnd).await?;
-            let position = self.send(&target, codec::encode(&step));
-            let cancel = ChildStep { purpose: Purpose::Cancel, awaited_at: Some(position), ..step };
-            self.exchange().children.insert(position, Some((target, cancel)));
-            let _awaited = Awaited(self, position);
-            Ok(decode_result(&self.answer_of_child(position).await?, position))
+            let (position, output) = self.begin_child(built, workflow, id, input, Purpose::AwaitEnd).await?;
+            Ok(decode_result(&output, position))
         }
     }
 
@@ -77,28 +75,44 @@ impl Flow {
         input: &Input,
     ) -> impl Future<Output = Result<(), Failure>> {
         let built = self.round();
-        async move {
-            let (target, step) = self.prepare_child(built, workflow, id, input, Purpose::Start).await?;
-            let position = self.send(&target, codec::encode(&step));
-            self.exchange().children.insert(position, None);
-            self.answer_of_child(position).await.map(drop)
-        }
+        self.begin_child(built, workflow, id, input, Purpose::Start).map_ok(drop)
     }
 
-    async fn prepare_child<Input: Value, Output: Value>(
+    async fn begin_child<Input: Value, Output: Value>(
         &self,
         built: Round,
         workflow: &Workflow<Input, Output>,
         id: &str,
         input: &Input,
         purpose: Purpose,
-    ) -> Result<(Target, ChildStep), Failure> {
+    ) -> Result<(u32, Bytes), Failure> {
+        if self.is_in_worker() {
+            let name = full_name(workflow.service, workflow.name);
+            return Box::pin(self.ask_for_child(built, (name, id), || encode(input), purpose)).await;
+        }
+        self.run_child(built, || self.child_target(workflow, id), id, || encode(input), purpose).await
+    }
+
+    /// Gives the child's position and its answer.
+    pub(super) async fn run_child(
+        &self,
+        built: Round,
+        target: impl FnOnce() -> Target,
+        id: &str,
+        input: impl FnOnce() -> Outcome,
+        purpose: Purpose,
+    ) -> Result<(u32, Bytes), Failure> {
         self.begin_wait().await;
         self.check_cancelled()?;
         self.refuse_if(self.is_overtaken(built))?;
-        let step = self.child_step(id, encode(input)?, purpose);
+        let step = self.child_step(id, input()?, purpose);
         self.admit_child(id, &step.input).await;
-        Ok((self.child_target(workflow, id), step))
+        let target = target();
+        let position = self.send(&target, codec::encode(&step));
+        let cancel = ChildStep { purpose: Purpose::Cancel, awaited_at: Some(position), ..step };
+        self.exchange().children.insert(position, (purpose == Purpose::AwaitEnd).then_some((target, cancel)));
+        let _awaited = Awaited(self, position);
+        Ok((position, self.answer_of_child(position).await?))
     }
 
     async fn answer_of_child(&self, position: u32) -> Outcome {

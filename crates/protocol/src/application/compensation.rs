@@ -6,11 +6,14 @@
 
 use std::{future::poll_fn, task::Poll};
 
+use bytes::Bytes;
+
 use super::{
     Awaitable, Failure, Flow, Retry, Step,
     debts::{Debt, MOST_RETRIED_UNDOS},
     flow::{Exchange, KeptWaker},
-    route::InputType,
+    in_worker::full_name,
+    route::{InputType, Target},
 };
 use crate::value::{self, Reader};
 
@@ -25,7 +28,7 @@ pub(super) type Round = u32;
 #[derive(Default)]
 pub(super) struct Rounds {
     latest: Round,
-    latest_with_named_undos: Round,
+    pub latest_with_named_undos: Round,
 }
 
 impl Flow {
@@ -36,6 +39,9 @@ impl Flow {
     /// tries it again. Any other failure is final, and every later call gives it too.
     pub async fn compensate(&self) -> Result<(), Failure> {
         self.begin_wait().await;
+        if self.is_in_worker() {
+            return Box::pin(self.ask_for_compensation()).await;
+        }
         self.run_undos().await;
         let exchange = self.exchange();
         let failures = exchange.debts.failures().map(|(.., failure)| failure);
@@ -127,9 +133,15 @@ impl Flow {
     pub fn undo_with<S: Step>(&self, step: &S, key: &str, input: &S::Input) {
         let (service, handler) = step.address();
         let input = value::encode(input).unwrap_or_else(|error| panic!("{error}"));
-        let undo = self.target(service, handler, key, InputType::Step(Reader::of::<S::Input>()));
-        let Exchange { usage, debts, next_position, retry, rounds, .. } = &mut *self.exchange();
-        retry.iter().for_each(|retry| retry.renew(rounds.latest));
+        if self.is_in_worker() {
+            return self.tell_of_undo(full_name(service, step.name_in_service()), key, &input);
+        }
+        self.name_undo(self.target(service, handler, key, InputType::Step(Reader::of::<S::Input>())), input);
+    }
+
+    pub(super) fn name_undo(&self, undo: Target, input: Bytes) {
+        self.exchange().renew_retries();
+        let (handler, Exchange { usage, debts, next_position, .. }) = (undo.hop.handler, &mut *self.exchange());
         if usage.add_undo(input.len()) { debts.name(undo, input, *next_position) } else { debts.cannot_keep(handler) }
     }
 
@@ -165,7 +177,7 @@ impl Flow {
 
     /// Takes what [`is_overtaken`](Self::is_overtaken) said.
     pub(super) fn refuse_if(&self, is_overtaken: bool) -> Result<(), Failure> {
-        if is_overtaken && self.patched(NO_STEP_AFTER_ITS_UNDO) {
+        if is_overtaken && (self.is_in_worker() || self.patched(NO_STEP_AFTER_ITS_UNDO)) {
             return Err(Failure::new("not sent: it had not been awaited yet when `compensate` went ahead"));
         }
         Ok(())
@@ -173,10 +185,14 @@ impl Flow {
 }
 
 impl Exchange {
-    fn begin_round(&mut self) -> Round {
+    pub(super) fn begin_round(&mut self) -> Round {
         self.rounds.latest += 1;
-        self.retry.iter().for_each(|retry| retry.renew(self.rounds.latest));
+        self.renew_retries();
         self.rounds.latest
+    }
+
+    pub(super) fn renew_retries(&self) {
+        self.retry.iter().for_each(|retry| retry.renew(self.rounds.latest));
     }
 
     /// The last chain or child before the `horizon` that is not back. A child that is still awaited counts only from

@@ -9,7 +9,7 @@ use super::{
     Failure, Flow, Value, Workflow, check_size, failure::encode, flow::Exchange, inbox::UnreadSignal,
     leftovers::of_earlier_runs,
 };
-use crate::WallTime;
+use crate::{Outcome, WallTime};
 
 /// What a run's code hands to its successor's.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,17 +42,23 @@ impl Flow {
         workflow: &Workflow<Input, Output>,
         input: &Input,
     ) -> Result<Output, Failure> {
+        let input = || {
+            if workflow.id == self.shared.workflow {
+                return encode(input);
+            }
+            let (service, name) = (workflow.service, workflow.name);
+            Err(Failure::defect(format!("a run can only continue as its own workflow, not `{service}/{name}`")))
+        };
+        self.continue_with(input).await
+    }
+
+    pub(super) async fn continue_with<T>(&self, input: impl FnOnce() -> Outcome) -> Result<T, Failure> {
         self.begin_wait().await;
         self.check_cancelled()?;
-        if workflow.id != self.shared.workflow {
-            let (service, name) = (workflow.service, workflow.name);
-            return Err(Failure::defect(format!(
-                "a run can only continue as its own workflow, not `{service}/{name}`"
-            )));
-        }
-        let input = encode(input)?;
+        let input = input()?;
         check_size("the input of `continue_as`", input.len())?;
         self.exchange().next_input = Some(input);
+        self.exchange().in_worker.iter_mut().for_each(|commands| commands.continuation = self.flags());
         self.exchange().inbox.is_sealed = true;
         pending().await
     }

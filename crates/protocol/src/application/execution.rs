@@ -4,6 +4,7 @@
 //! relies on nothing of how the code is run.
 
 use std::{
+    cell::RefMut,
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, Waker},
@@ -13,7 +14,8 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::{
-    Awaitable, Command, Failure, Flow, Handover, Leftovers, Occurrence, SignalId, flow::KeptWaker, route::InputType,
+    Awaitable, Command, Failure, Flow, Handover, Leftovers, Occurrence, SignalId, flow::KeptWaker, proxy::History,
+    route::InputType,
 };
 use crate::{
     Catalog, Layout, Outcome, WallTime, door::Guarded, message::ChainResult, state_machine::UndosLeft, visit::Errand,
@@ -45,7 +47,7 @@ impl Execution {
         layout: Arc<Layout>,
         begin: impl FnOnce(Flow) -> WorkflowFuture,
     ) -> Execution {
-        let flow = Flow::new(errand.code, id, layout);
+        let flow = Flow::new(errand.code, id, Some(layout));
         Execution { errand, future: Some(Guarded::new(begin(flow.clone()))), flow, panic: None }
     }
 
@@ -67,6 +69,10 @@ impl Execution {
     /// Says whether the code could have been waiting for it.
     pub fn witness(&mut self, occurrence: &Occurrence) -> bool {
         let mut exchange = self.flow.exchange();
+        if let Occurrence::Decided(decision) = occurrence {
+            exchange.usage.add_decision(crate::codec::size(decision));
+            return exchange.history.as_mut().is_some_and(|history| history.deliver(decision));
+        }
         let mut woken = vec![];
         if matches!(occurrence, Occurrence::Cancelled { .. }) {
             // A wait for a child must pass this on.
@@ -111,11 +117,31 @@ impl Execution {
 
     /// The first of those that are still open.
     pub fn open_waits(&self, most: usize) -> Vec<Awaitable> {
-        self.flow.exchange().inbox.open_awaitables().take(most).map(|(_, awaitable)| awaitable.clone()).collect()
+        let decision = self.is_deciding().then_some(Awaitable::Decision);
+        let inbox = &self.flow.exchange().inbox;
+        decision.into_iter().chain(inbox.open_awaitables().map(|(_, awaitable)| awaitable.clone())).take(most).collect()
+    }
+
+    /// `None` unless its code is in workers.
+    pub fn history(&self) -> Option<RefMut<'_, History>> {
+        RefMut::filter_map(self.flow.exchange(), |exchange| exchange.history.as_deref_mut()).ok()
+    }
+
+    /// The latest that the code has seen.
+    pub fn latest_time(&self) -> WallTime {
+        self.flow.exchange().inbox.latest
+    }
+
+    /// Whether it waits for a worker's decision.
+    pub fn is_deciding(&self) -> bool {
+        self.history().is_some_and(|history| history.is_deciding())
     }
 
     /// The wait that the home should complete first: from when, and its number.
     pub fn next_due(&self) -> Option<(WallTime, u32, Awaitable)> {
+        if self.history().is_some_and(|history| history.accepted().is_some()) {
+            return Some((0, 0, Awaitable::Decision));
+        }
         self.flow.exchange().inbox.next_due().map(|(time, number, awaitable)| (time, number, awaitable.clone()))
     }
 

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Value,
     door::{self, Guarded},
+    frames::{self, FailureKind},
     value,
 };
 
@@ -191,6 +192,38 @@ impl Failure {
 
     pub(crate) fn keeps_writes(&self) -> bool {
         self.keeps_writes
+    }
+
+    /// As a worker is told of it, or tells of it.
+    pub(crate) fn to_frame(&self) -> frames::Failure<'_> {
+        let kind = match self.kind {
+            Kind::Terminal | Kind::InDoubt | Kind::HalfDone(_) | Kind::DoneInDoubt(_) => FailureKind::Terminal,
+            Kind::Retryable => FailureKind::Retryable,
+            Kind::Defect | Kind::DefectAfterCall => FailureKind::Defect,
+            Kind::Cancelled => FailureKind::Cancelled,
+            Kind::OverLimit | Kind::OverLimitAfterCall => FailureKind::OverLimit,
+            Kind::Killed => FailureKind::Killed,
+        };
+        let (in_doubt, keep_writes) = (self.is_in_doubt(), self.keeps_writes);
+        frames::Failure { kind, reason: self.reason().into(), in_doubt, keep_writes }
+    }
+}
+
+#[doc(hidden)]
+impl From<frames::Failure<'_>> for Failure {
+    fn from(frames::Failure { kind, reason, in_doubt, keep_writes }: frames::Failure) -> Failure {
+        let kind = match (kind, in_doubt) {
+            (FailureKind::Killed, _) => Kind::Killed,
+            (FailureKind::Defect, true) => Kind::DefectAfterCall,
+            (FailureKind::OverLimit, true) => Kind::OverLimitAfterCall,
+            (_, true) => Kind::InDoubt,
+            (FailureKind::Terminal, false) => Kind::Terminal,
+            (FailureKind::Retryable, false) => Kind::Retryable,
+            (FailureKind::Defect, false) => Kind::Defect,
+            (FailureKind::Cancelled, false) => Kind::Cancelled,
+            (FailureKind::OverLimit, false) => Kind::OverLimit,
+        };
+        Failure { kind, keeps_writes: keep_writes, ..Failure::new(reason.0) }
     }
 }
 

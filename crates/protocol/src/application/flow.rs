@@ -20,10 +20,12 @@ use super::{
     debts::Debts,
     failure::encode,
     handler::address,
+    in_worker::Commands,
     inbox::Inbox,
     leftovers::Ledger,
     limits::Usage,
     patch::Patches,
+    proxy::History,
     retry::RetryScope,
     route::{InputType, Route, Target},
 };
@@ -48,7 +50,8 @@ pub struct Flow {
 pub(super) struct Shared {
     pub workflow: HandlerId,
     id: String,
-    layout: Arc<Layout>,
+    /// `None` in a worker.
+    layout: Option<Arc<Layout>>,
     exchange: RefCell<Exchange>,
 }
 
@@ -81,6 +84,10 @@ pub(super) struct Exchange {
     pub ledger: Ledger,
     pub patches: Patches,
     pub usage: Usage,
+    /// Only in a node, for a run whose code is in workers.
+    pub history: Option<Box<History>>,
+    /// Only in a worker.
+    pub in_worker: Option<Box<Commands>>,
 }
 
 /// What a workflow waits for at one position.
@@ -94,6 +101,8 @@ pub(crate) struct Command {
     pub(super) input_type: InputType,
     pub branch: Branch,
     pub is_accounted_for: bool,
+    /// A worker's decision has put its input in the journal already.
+    pub is_decided: bool,
 }
 
 impl Command {
@@ -108,6 +117,7 @@ impl Command {
             input_type,
             branch: Branch::default(),
             is_accounted_for: false,
+            is_decided: false,
         }
     }
 
@@ -138,7 +148,7 @@ impl Command {
 }
 
 impl Flow {
-    pub(super) fn new(workflow: HandlerId, id: &str, layout: Arc<Layout>) -> Flow {
+    pub(super) fn new(workflow: HandlerId, id: &str, layout: Option<Arc<Layout>>) -> Flow {
         let shared = Rc::new(Shared { workflow, id: id.into(), layout, exchange: RefCell::default() });
         Flow { shared, is_shielded: false, is_accounted_for: false }
     }
@@ -162,13 +172,21 @@ impl Flow {
         self.shared.exchange.borrow_mut()
     }
 
+    pub(super) fn is_in_worker(&self) -> bool {
+        self.shared.layout.is_none()
+    }
+
+    fn layout(&self) -> &Layout {
+        self.shared.layout.as_ref().expect("the run is in a node")
+    }
+
     pub(super) fn target(&self, service: &str, handler: HandlerId, key: &str, input_type: InputType) -> Target {
-        let (shard, slot) = address(&self.shared.layout, service, key);
+        let (shard, slot) = address(self.layout(), service, key);
         Target::new(Hop { handler, shard, slot }, key, input_type)
     }
 
     pub(super) fn serves(&self, shard: ShardId, service: &str) -> bool {
-        self.shared.layout.service_of(shard).name == service
+        self.layout().service_of(shard).name == service
     }
 
     /// Sends at once, whether or not the result is awaited, and gives the chain's position.
@@ -179,9 +197,10 @@ impl Flow {
         let position = exchange.next_position;
         exchange.next_position += hops.len() as u32;
         let (branch, is_accounted_for) = (exchange.branch.clone(), self.is_accounted_for);
+        let is_decided = exchange.history.is_some();
         exchange.commands.push((
             position,
-            Command { hops, keys: keys.build(), digest, input, input_type, branch, is_accounted_for },
+            Command { hops, keys: keys.build(), digest, input, input_type, branch, is_accounted_for, is_decided },
         ));
         position
     }

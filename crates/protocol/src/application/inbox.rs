@@ -8,6 +8,7 @@ use std::{
     fmt,
     future::poll_fn,
     mem::discriminant,
+    sync::Arc,
     task::Poll,
 };
 
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Failure, Flow, SignalId,
     flow::{Exchange, KeptWaker},
+    proxy::Decision,
     shorten,
 };
 use crate::{StepId, WallTime, row_key::KEY_BYTES};
@@ -28,6 +30,8 @@ pub enum Awaitable {
     Random,
     Alarm(WallTime),
     Signal(String),
+    /// A worker's.
+    Decision,
 }
 
 /// A line of a journal that is not a step's result.
@@ -54,6 +58,7 @@ pub enum Occurrence {
         name: String,
         is_retired: bool,
     },
+    Decided(Arc<Decision>),
 }
 
 impl Occurrence {
@@ -121,7 +126,7 @@ impl Inbox {
                 self.is_cancelled = true;
                 woken.extend(self.awaitables.values_mut().filter_map(|waiting| waiting.waker.take()));
             }
-            Occurrence::Patched { .. } => {}
+            Occurrence::Patched { .. } | Occurrence::Decided(_) => {}
         }
         true
     }
@@ -139,6 +144,11 @@ impl Inbox {
         Some(waker)
     }
 
+    /// No further wait is woken for the newest signal.
+    pub(super) fn withdraw_offer(&mut self) {
+        self.on_offer = None;
+    }
+
     pub fn open_awaitables(&self) -> impl Iterator<Item = (u32, &Awaitable)> {
         self.awaitables.iter().filter(|(_, it)| it.granted.is_none()).map(|(&number, it)| (number, &it.awaitable))
     }
@@ -148,7 +158,7 @@ impl Inbox {
         let due = self.open_awaitables().filter_map(|(number, awaitable)| match awaitable {
             Awaitable::Time | Awaitable::Random => Some((0, number, awaitable)),
             Awaitable::Alarm(time) => Some((*time, number, awaitable)),
-            Awaitable::Signal(_) => None,
+            Awaitable::Signal(_) | Awaitable::Decision => None,
         });
         due.min_by_key(|&(time, number, _)| (time, number))
     }
@@ -252,6 +262,7 @@ impl fmt::Display for Awaitable {
             Awaitable::Random => write!(formatter, "a random number"),
             Awaitable::Alarm(time) => write!(formatter, "a timer for Unix time {}", time / crate::SECOND),
             Awaitable::Signal(name) => write!(formatter, "signal `{name}`"),
+            Awaitable::Decision => write!(formatter, "a worker's decision"),
         }
     }
 }
@@ -263,6 +274,7 @@ impl fmt::Display for Occurrence {
             Occurrence::Signal { name, id, .. } => write!(formatter, "signal `{name}` with id `{id}`"),
             Occurrence::Cancelled { .. } => write!(formatter, "cancellation"),
             Occurrence::Patched { name, .. } => write!(formatter, "patch `{name}`"),
+            Occurrence::Decided(_) => Awaitable::Decision.fmt(formatter),
         }
     }
 }

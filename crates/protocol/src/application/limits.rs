@@ -14,6 +14,7 @@ use std::{
     task::{Context, Poll, Wake, Waker},
 };
 
+use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::{
@@ -24,6 +25,7 @@ use super::{
     turns::Turns,
 };
 use crate::{
+    Outcome,
     door::{self, Guarded},
     message::ChainResult,
 };
@@ -33,7 +35,7 @@ pub const VALUE_BYTES: usize = 1 << 20;
 
 /// Every rollback replays a whole journal, and every checkpoint saves it.
 const JOURNAL_LINES: usize = 10_000;
-const JOURNAL_BYTES: usize = 16 << 20;
+pub(super) const JOURNAL_BYTES: usize = 16 << 20;
 
 /// Inputs stay in memory until they are answered. Those of undos stay until the run ends, and so, in its dedup record,
 /// does what one step of a chain hands the next.
@@ -113,10 +115,25 @@ impl Usage {
 
     pub(super) fn add_line(&mut self, bytes: usize) {
         if !self.has_room_for_line(bytes) {
-            self.exceed(format!("a journal may have {JOURNAL_LINES} lines and {} MiB", JOURNAL_BYTES >> 20));
+            self.overflow_journal();
         }
         self.lines += 1;
         self.journal_bytes += bytes;
+    }
+
+    /// It counts as a wait and not as a line, so that a run has as many results in a worker as it has when linked.
+    pub(super) fn add_decision(&mut self, bytes: usize) {
+        self.add_waits(1);
+        self.journal_bytes += bytes;
+        if self.journal_bytes > JOURNAL_BYTES {
+            self.overflow_journal();
+        }
+    }
+
+    /// Gives the breach that the run fails with.
+    pub(super) fn overflow_journal(&mut self) -> Failure {
+        self.exceed(format!("a journal may have {JOURNAL_LINES} lines and {} MiB", JOURNAL_BYTES >> 20));
+        self.breach.clone().expect("there is one now")
     }
 
     pub(super) fn check_open_waits(&mut self, waits: usize) {
@@ -177,9 +194,10 @@ impl Usage {
 
     /// After a breach the code first sees its chains and children come back, since it may name their undos only then.
     /// But it cannot be given results without end, so there is room for all of its chains and only some of its children.
-    fn must_stop(&self, children: &Children) -> bool {
+    fn must_stop(&self, children: &Children, is_deciding: bool) -> bool {
         let for_chains = if self.under_way.is_empty() { 0 } else { STEPS_UNDER_WAY * VALUE_BYTES };
-        (self.under_way.is_empty() && children.is_empty()) || self.journal_bytes > 2 * JOURNAL_BYTES + for_chains
+        (self.under_way.is_empty() && children.is_empty() && !is_deciding)
+            || self.journal_bytes > 2 * JOURNAL_BYTES + for_chains
     }
 }
 
@@ -232,14 +250,35 @@ impl Flow {
             if !std::mem::replace(&mut has_cancelled, true) {
                 self.cancel_children();
             }
-            let Exchange { usage, children, .. } = &*self.exchange();
-            if polled.is_pending() && !usage.must_stop(children) { Poll::Pending } else { Poll::Ready(Err(breach)) }
+            let Exchange { usage, children, history, .. } = &*self.exchange();
+            let must_stop = usage.must_stop(children, history.as_ref().is_some_and(|history| history.is_deciding()));
+            if polled.is_pending() && !must_stop { Poll::Pending } else { Poll::Ready(Err(breach)) }
         })
         .await;
         let usage = &mut self.exchange().usage;
         usage.is_code_gone = true;
         usage.turns.abandon_line();
         result
+    }
+
+    /// Takes what [`within_limits`](Self::within_limits) gave, with any output encoded. Gives the run's outcome, once all
+    /// that the code has left is back or undone.
+    pub(super) async fn conclude(&self, returned: Result<Option<Outcome>, Failure>) -> Outcome {
+        if self.is_in_worker() {
+            // Failing for an output that cannot be encoded would hide the steps that were done.
+            return returned.map(|output| output.transpose().unwrap_or_else(door::pass_on).unwrap_or_default());
+        }
+        let outcome = returned.and_then(|output| {
+            let Some(output) = output else { return Ok(Bytes::new()) };
+            let output = output.and_then(|it| check_size("the workflow's output", it.len()).map(|()| it));
+            self.exchange().ledger.is_output_refused = output.is_err();
+            output
+        });
+        match outcome {
+            Ok(_) => self.finish_losers().await,
+            Err(_) => self.wind_up().await,
+        }
+        outcome
     }
 
     /// Says whether a further wait has been woken for a signal that none has taken yet.

@@ -99,6 +99,13 @@ impl LinkedCode {
         }
     }
 
+    /// A workflow's code on this flow, of which none has run yet. `None` if this build lacks the workflow.
+    pub(super) fn begin_on(&self, flow: &Flow, input: Bytes) -> Option<WorkflowFuture> {
+        let begin =
+            |code: &Code| if let Code::Workflow(begin) = code { Some(begin(flow.clone(), input)) } else { None };
+        self.enter(flow.shared.workflow, begin)?.ok()
+    }
+
     /// Gives `None` if this build lacks the step, or if `entry` does because the step is of another kind.
     fn enter<T>(&self, id: HandlerId, entry: impl FnOnce(&Code) -> Option<T>) -> Option<Result<T, Failure>> {
         self.entries.get(&id)?.code.with(entry).transpose()

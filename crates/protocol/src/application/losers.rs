@@ -70,17 +70,30 @@ impl Drop for Join<'_> {
         if !signals.is_empty() && self.0.patched(SIGNALS_ARE_GIVEN_BACK) {
             self.0.exchange().inbox.give_back(signals);
         }
-        let mut exchange = self.0.exchange();
-        exchange.held.remove(&self.1).into_iter().flatten().for_each(|position| exchange.debts.abandon(position));
+        self.0.exchange().abandon_held_by(self.1);
     }
 }
 
 impl Exchange {
-    /// Gives results to whatever is polling: a join, or else the workflow's own code.
+    /// Gives results to whatever is polling: a join, or else the workflow's own code. In a worker, commands' numbers stand for
+    /// positions.
     pub(super) fn hand_over(&mut self, positions: impl IntoIterator<Item = u32>) {
         match self.branch.join_of_bare_side() {
             Some(join) => self.held.entry(join).or_default().extend(positions),
+            None if let Some(commands) = &mut self.in_worker => {
+                positions.into_iter().for_each(|number| commands.hear(number, &self.branch, self.forks));
+            }
             None => positions.into_iter().for_each(|position| self.ledger.hear(position, &self.branch)),
+        }
+    }
+
+    /// The code will never receive the results that this join holds.
+    pub(super) fn abandon_held_by(&mut self, join: u64) {
+        for position in self.held.remove(&join).into_iter().flatten() {
+            match &mut self.in_worker {
+                Some(commands) => commands.give_up(position),
+                None => self.debts.abandon(position),
+            }
         }
     }
 }

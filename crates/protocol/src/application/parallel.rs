@@ -56,6 +56,7 @@ impl Flow {
             Either::Right(winner) => (Either::Right(hand_back(winner)), on_left),
         };
         loser.lose();
+        self.exchange().in_worker.iter_mut().for_each(|commands| commands.end_race(loser.number()));
         winner
     }
 
@@ -65,7 +66,7 @@ impl Flow {
         exchange.branch.fork(exchange.forks, sides_are)
     }
 
-    fn within<T>(&self, side: &Branch, poll: impl FnOnce() -> T) -> T {
+    pub(super) fn within<T>(&self, side: &Branch, poll: impl FnOnce() -> T) -> T {
         let outer = std::mem::replace(&mut self.exchange().branch, side.clone());
         let polled = poll();
         self.exchange().branch = outer;

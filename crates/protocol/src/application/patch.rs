@@ -79,18 +79,28 @@ impl Flow {
     /// Whether to take the new side of a change. It is false only for a run that got this far under code without the
     /// change, and it stays the same for the whole run.
     pub fn patched(&self, name: &'static str) -> bool {
+        if self.is_in_worker() {
+            return self.commands().patch(name, Some(true));
+        }
         self.exchange().patches.is_on_new_side(name, false)
     }
 
     /// Stands where [`patched`](Self::patched) stood, to take a change back. It is true only for a run that has taken
     /// the new side already.
     pub fn was_patched(&self, name: &'static str) -> bool {
+        if self.is_in_worker() {
+            return self.commands().patch(name, None);
+        }
         self.exchange().patches.was_on_new_side(name)
     }
 
     /// Stands where [`patched`](Self::patched) stood, once the old side is gone, until the runs that met `patched`
     /// have ended too. A build that still has `patched` takes such a run down the new side.
     pub fn retire_patch(&self, name: &'static str) {
-        self.exchange().patches.is_on_new_side(name, true);
+        if self.is_in_worker() {
+            self.commands().patch(name, Some(false));
+        } else {
+            self.exchange().patches.is_on_new_side(name, true);
+        }
     }
 }

@@ -8,7 +8,6 @@ use tidewater_worker_protocol::Manifest;
 
 use super::{
     CallQueue, Effect, Failure, Flow, Handler, Idempotent, LinkedCode, Outside, State, Unclear, Value, Workflow,
-    check_size,
     failure::{decode, encode, encode_and_drop},
     linked::{BeginWorkflow, CallOutside, Code, EffectCode, RunStep},
 };
@@ -132,19 +131,9 @@ impl Application {
     {
         let begin: BeginWorkflow = Box::new(move |flow, input| {
             Box::pin(async move {
-                let outcome =
-                    flow.within_limits(code(flow.clone(), decode_workflow_input(&input)?)).await.and_then(|output| {
-                        let Some(output) = output else { return Ok(Bytes::new()) };
-                        let output = Guarded::new(output).with(encode).unwrap_or_else(door::pass_on);
-                        let output = output.and_then(|it| check_size("the workflow's output", it.len()).map(|()| it));
-                        flow.exchange().ledger.is_output_refused = output.is_err();
-                        output
-                    });
-                match outcome {
-                    Ok(_) => flow.finish_losers().await,
-                    Err(_) => flow.wind_up().await,
-                }
-                outcome
+                let returned = flow.within_limits(code(flow.clone(), decode_workflow_input(&input)?)).await;
+                let encode = |output| Guarded::new(output).with(encode).unwrap_or_else(door::pass_on);
+                flow.conclude(returned.map(|output| output.map(encode))).await
             })
         });
         let declaration = Declaration::new(workflow.service, workflow.name, StepKind::Workflow);

@@ -35,11 +35,11 @@ impl Retry {
 /// What one call of [`Flow::retry`] shares with the chains and children of its attempts.
 pub(super) struct RetryScope {
     outer: Option<Rc<RetryScope>>,
-    retry: Retry,
+    pub retry: Retry,
     /// The number of the attempt that is being made, from one.
-    attempt: Cell<u32>,
+    pub attempt: Cell<u32>,
     /// How many of its chains and children are under way, or have done something.
-    standing: Cell<u32>,
+    pub standing: Cell<u32>,
     /// Whether one of them, or an undo, has given the code a retryable failure.
     was_refused: Cell<bool>,
     /// When the retry was built, or when its own attempts last named an undo or compensated.
@@ -104,7 +104,7 @@ impl Flow {
                     }
                 };
                 let (was_refused, standing) = (scope.was_refused.take(), scope.standing.take());
-                if was_refused && standing > 0 && self.patched(RETRIES_GO_ON) {
+                if was_refused && standing > 0 && (self.is_in_worker() || self.patched(RETRIES_GO_ON)) {
                     return Err(failure.for_good());
                 } else if !self.pause_before_retry(retry, scope.attempt.get()).await? {
                     return Err(failure);
@@ -122,7 +122,7 @@ impl Flow {
     }
 
     /// Says whether there is a try left after so many.
-    async fn pause_before_retry(&self, retry: Retry, tries: u32) -> Result<bool, Failure> {
+    pub(super) async fn pause_before_retry(&self, retry: Retry, tries: u32) -> Result<bool, Failure> {
         if tries < retry.attempts {
             let thousandths = 500 + (self.random().await % 501) as u32;
             self.sleep(retry.pause_after(tries) / 1_000 * thousandths).await?;

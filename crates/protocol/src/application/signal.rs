@@ -35,7 +35,11 @@ impl Flow {
         let name = signal.name;
         let wait = async move {
             let join = self.exchange().branch.join_of_bare_side();
-            let sent = self.awaitable(Awaitable::Signal(name.into()), |inbox, _| inbox.take_signal(name, join)).await?;
+            let sent = if self.is_in_worker() {
+                Box::pin(self.ask_for_signal(name)).await?
+            } else {
+                self.awaitable(Awaitable::Signal(name.into()), |inbox, _| inbox.take_signal(name, join)).await?
+            };
             Ok(value::decode(&sent)
                 .unwrap_or_else(|error| door::pass_on(Failure::defect(format!("signal `{name}` is {error}")))))
         };

@@ -2,6 +2,8 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use futures_util::FutureExt;
+
 use super::{Awaitable, Failure, Flow};
 use crate::WallTime;
 
@@ -9,12 +11,17 @@ impl Flow {
     /// The wall clock of the machine that runs this workflow, recorded so that a replay sees the same. It never goes
     /// back within a run, whatever the clocks do.
     pub async fn now(&self) -> SystemTime {
-        let time = self.record(Awaitable::Time).await;
+        // In a worker, each activation has brought the time already.
+        let time =
+            if self.is_in_worker() { self.begin_wait().map(|()| 0).await } else { self.record(Awaitable::Time).await };
         UNIX_EPOCH + Duration::from_micros(self.reach(time))
     }
 
     /// A random number, recorded so that a replay sees the same. It is not fit for secrets.
     pub async fn random(&self) -> u64 {
+        if self.is_in_worker() {
+            return self.begin_wait().map(|()| self.commands().draw()).await;
+        }
         self.record(Awaitable::Random).await
     }
 
@@ -29,6 +36,9 @@ impl Flow {
     /// Like [`sleep`](Self::sleep), until the wall clock shows `time`.
     pub async fn sleep_until(&self, time: SystemTime) -> Result<(), Failure> {
         let time = time.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros().try_into().unwrap_or(WallTime::MAX);
+        if self.is_in_worker() {
+            return Box::pin(self.ask_for_alarm(time)).await;
+        }
         self.reach(self.awaitable(Awaitable::Alarm(time), |_, granted| granted).await?);
         Ok(())
     }
@@ -46,7 +56,7 @@ impl Flow {
         self.shielded().awaitable(awaitable, |_, granted| granted).await.expect("a shielded wait cannot fail")
     }
 
-    fn reach(&self, time: WallTime) -> WallTime {
+    pub(super) fn reach(&self, time: WallTime) -> WallTime {
         let latest = &mut self.exchange().inbox.latest;
         *latest = time.max(*latest);
         *latest

@@ -204,6 +204,8 @@ pub enum GivenInput<B = Bytes> {
         bytes: u64,
         meaning: u64,
     },
+    /// It follows from a worker's decision, which is in the journal.
+    Decided,
 }
 
 impl Write {

@@ -18,7 +18,7 @@ use std::any::type_name;
 
 use bytes::Bytes;
 pub use compare::BodyDigest;
-pub(crate) use compare::{Reader, compact, is_part, is_same_json};
+pub(crate) use compare::{Reader, compact, is_part, is_same_json, is_same_value};
 pub use dropped::Removed;
 use serde::de::Error as _;
 

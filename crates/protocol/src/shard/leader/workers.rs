@@ -7,14 +7,16 @@ use crate::{
 };
 
 impl Leader {
-    pub fn worker_replied(&mut self, _ticket: Ticket, origin: Origin, _reply: Reply, _context: &mut Context) {
+    pub fn worker_replied(&mut self, ticket: Ticket, origin: Origin, reply: Reply, context: &mut Context) {
         match origin.kind {
             Kind::Step => {}
             Kind::Call { .. } => {}
-            Kind::Run => {}
+            Kind::Run => self.workflows.worker_replied(ticket, origin, reply, context),
         }
     }
 
     /// A worker has connected, or one may have room for what this shard could not send.
-    pub fn workers_changed(&mut self, _is_new_worker: bool, _context: &mut Context) {}
+    pub fn workers_changed(&mut self, is_new_worker: bool, context: &mut Context) {
+        self.workflows.workers_changed(is_new_worker, context);
+    }
 }

@@ -49,6 +49,10 @@ impl Workflows {
         }
         let due = self.run(id).progress.phase.execution().and_then(Execution::next_due);
         let (_, number, awaitable) = due.expect("a run with an alarm has an awaitable");
+        if awaitable == Awaitable::Decision {
+            self.journal_decision(id, executor, context);
+            return true;
+        }
         let value = if awaitable == Awaitable::Random { context.random.u64(..) } else { context.wall_time() };
         self.occur(id, Occurrence::Granted { number, awaitable, value }, executor, context);
         true

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use smallvec::smallvec;
 
-use super::{Workflows, deadlock::report_any_cycle, shortage::tell_of_shortage};
+use super::{Workflows, clients::is_same_input, deadlock::report_any_cycle, shortage::tell_of_shortage};
 use crate::{
     Action, Failure, Outcome, RunId, ShardId, StepId,
     application::{ChildStep, KEY_BYTES, Occurrence, Purpose},
@@ -44,7 +44,7 @@ impl Workflows {
             if parent == Some(asker) {
                 return None;
             }
-            match env.code.is_same_input((home, workflow), [&input, started_with], env) {
+            match is_same_input((home, workflow), [&input, started_with], env) {
                 Some(true) => None,
                 Some(false) => Some(Failure::new(format!("the id `{id}` belongs to a workflow with another input"))),
                 None => Some(Failure::in_doubt(format!(

@@ -7,7 +7,8 @@ use super::{Workflows, large_endings::past_for, progress::Progress};
 use crate::{
     HandlerId, IdDigest, Micros, Response, RunId, ShardId, ShardRequest, StartInput, Unavailable, Until,
     application::KEY_BYTES,
-    context::Context,
+    code_host::Site,
+    context::{Context, Environment},
     message::ClientId,
     shard::{
         admission::{Decision, Waiter},
@@ -15,7 +16,7 @@ use crate::{
     },
     speculation::Tag,
     state_machine::{Doubt, EndedRun, Start},
-    value::BodyDigest,
+    value::{BodyDigest, is_same_value},
 };
 
 /// Of clients that wait for one run.
@@ -167,7 +168,15 @@ fn is_retry(
     if sent.body.is_some() && sent.body == body {
         return Some(true);
     }
-    sent.value.map_or(Some(false), |value| context.code.is_same_input((home, workflow), [&value, input], context))
+    sent.value.map_or(Some(false), |value| is_same_input((home, workflow), [&value, input], context))
+}
+
+/// `None` if this build cannot tell.
+pub(super) fn is_same_input(workflow: Site, [left, right]: [&[u8]; 2], env: &Environment) -> Option<bool> {
+    if env.catalog.is_remote(workflow.1) {
+        return Some(is_same_value(left, right));
+    }
+    env.code.is_same_input(workflow, [left, right], env)
 }
 
 #[cfg(test)]

@@ -42,7 +42,9 @@ impl Inputs {
     /// The journal's line for a chain that is about to be sent for the first time.
     pub fn record(&mut self, command: &Command) -> Write {
         let (value, reader) = command.value();
-        let input = if self.is_as_started(&value) {
+        let input = if command.is_decided {
+            GivenInput::Decided
+        } else if self.is_as_started(&value) {
             GivenInput::AsStarted
         } else if self.whole_bytes + value.len() <= WHOLE_BYTES {
             self.whole_bytes += value.len();
@@ -73,6 +75,7 @@ impl Inputs {
             GivenInput::AsStarted => self.is_as_started(&value),
             GivenInput::Whole(earlier) => value == *earlier,
             GivenInput::Digest { bytes, .. } => xxh3_64(&value) == *bytes,
+            GivenInput::Decided => command.is_decided,
         };
         if is_unchanged {
             return Ok(None);
@@ -82,6 +85,7 @@ impl Inputs {
             GivenInput::AsStarted => (reader.equal(&self.started_with, &value), Some(self.started_with.clone())),
             GivenInput::Whole(earlier) => (reader.equal(&earlier, &value), Some(earlier)),
             GivenInput::Digest { meaning, .. } => (Some(reader.digest(&value) == meaning), None),
+            GivenInput::Decided => return Err("it was begun by a worker"),
         };
         match is_equal {
             Some(true) => Ok(first),

@@ -37,7 +37,7 @@ impl Workflows {
                 let page = live.by_ref().inspect(|(_, run)| tag.merge(&run.progress.tag));
                 let runs = take_about(
                     PAGE_BYTES,
-                    page.map(|(&id, run)| summarise(run, self.describe_shortage(id, context), context)),
+                    page.map(|(&id, run)| summarise(run, self.describe_lack(id, context), context)),
                     codec::size,
                 );
                 Response::Runs { runs, next: live.next().map(|(&id, _)| Cursor::Live(Some(id))) }
@@ -63,7 +63,11 @@ impl Workflows {
             _ => None,
         };
         let journal = lines.into_iter().filter_map(|(write, _)| line(write)).collect();
-        RunReport { journal, ..summarise(&self.live[&id], self.describe_shortage(id, env), env) }
+        RunReport { journal, ..summarise(&self.live[&id], self.describe_lack(id, env), env) }
+    }
+
+    fn describe_lack(&self, id: RunId, env: &Environment) -> Option<String> {
+        self.describe_missing_worker(id, &env.catalog).or_else(|| self.describe_shortage(id, env))
     }
 }
 

@@ -7,11 +7,13 @@
 //! - [`rollback`] rewinds the runs whose work was discarded.
 //! - [`alarms`], [`children`] and [`orders`] bring them time, other workflows, and signals. [`killing`] ends them by
 //!   force, with a [`kill_report`].
+//! - [`activations`] go to the workers of a run whose code is not linked.
 //! - [`clients`] start and await them, while there is [`room`], and [`listing`] shows them to operators.
 //!   In a [`shortage`] of memory, most of them wait, and a few have [`precedence`].
 //! - A run that continues hands its id on, in a [`succession`].
 //! - [`unsupported`] steps and a [`deadlock`] pause them, [`retention`] forgets them, and [`tracing`] describes them to the simulator.
 
+mod activations;
 mod alarms;
 mod backlog;
 mod child_room;
@@ -49,6 +51,7 @@ use smallvec::SmallVec;
 pub use self::large_endings::LargeEndings;
 pub use self::unsupported::{Unsupported, refuse_unsupported, report_defect, report_refusal};
 use self::{
+    activations::Activations,
     child_room::ChildRoom,
     precedence::Precedence,
     progress::Progress,
@@ -100,6 +103,7 @@ pub struct Workflows {
     /// When runs have an awaitable to be completed, and how many timers have rung since the last tick.
     alarms: BTreeSet<(WallTime, RunId)>,
     alarms_rung: usize,
+    activations: Activations,
     child_room: ChildRoom,
     retention: Retention,
     admission: Admission,
@@ -137,12 +141,13 @@ pub struct Run {
 }
 
 impl Run {
-    /// Whether it waits for the cluster, and not for a signal, a timer, a child or memory.
+    /// Whether it waits for the cluster or a worker, and not for a signal, a timer, a child or memory.
     fn is_busy(&self, env: &Environment) -> bool {
         let Progress { sent, phase, .. } = &self.progress;
         phase.has_ended()
             || self.progress.wants_successor()
             || self.alarm == Some(0)
+            || phase.execution().is_some_and(|execution| execution.is_deciding())
             || sent.iter().any(|sent| !sent.is_child(env) && !sent.is_put_off)
     }
 
@@ -190,6 +195,7 @@ impl Workflows {
             agenda: BTreeSet::new(),
             alarms: BTreeSet::new(),
             alarms_rung: 0,
+            activations: Activations::default(),
             child_room: ChildRoom::default(),
             retention: Retention::take_over(executor, context),
             admission: Admission::new(executor.shard(), context),
@@ -204,6 +210,7 @@ impl Workflows {
     }
 
     pub fn tick(&mut self, executor: &mut Executor, context: &mut Context) {
+        self.forget_dropped_runs(context);
         self.tend_shortages(executor, context);
         self.repeat_recalls(executor, context);
         self.send_overdue_chains(executor, context);

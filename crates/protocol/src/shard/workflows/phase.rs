@@ -13,7 +13,7 @@
 //!
 //! A run leaves from `Ended` or `Continued` when that has settled, and from any state if its start is discarded.
 
-use super::{killing::Killing, replay::Replay};
+use super::{activations::AtWorker, killing::Killing, replay::Replay};
 use crate::{
     Outcome,
     application::Execution,
@@ -46,6 +46,7 @@ pub struct Running {
     pub step_digest: StepDigest,
     /// What the code returned. The run ends once nothing that it sent is still under way.
     pub returned: Option<Outcome>,
+    pub at_worker: Option<Box<AtWorker>>,
 }
 
 impl Default for Phase {
@@ -56,7 +57,7 @@ impl Default for Phase {
 
 impl Phase {
     pub fn of(execution: Execution) -> Phase {
-        Phase::Running(Running { execution, step_digest: StepDigest::default(), returned: None })
+        Phase::Running(Running { execution, step_digest: StepDigest::default(), returned: None, at_worker: None })
     }
 
     pub fn running(&self) -> Option<&Running> {

@@ -101,7 +101,7 @@ impl Progress {
 
     /// Runs the code as far as it goes. An error says why it cannot go on.
     pub fn advance(&mut self, catalog: &Catalog) -> Result<(), String> {
-        let Phase::Running(Running { execution, step_digest, returned }) = &mut self.phase else { return Ok(()) };
+        let Phase::Running(Running { execution, step_digest, returned, .. }) = &mut self.phase else { return Ok(()) };
         let _visit = execution.errand.visit();
         let advanced = execution.advance(catalog);
         self.work = execution.events() + execution.bytes() / BYTES_OF_A_UNIT;

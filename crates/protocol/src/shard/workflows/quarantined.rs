@@ -30,7 +30,9 @@ pub enum Hindrance {
 /// None of the code has run yet.
 pub fn begin_code(home: ShardId, start: &Start, input: &Bytes, env: &Environment) -> Result<Execution, Hindrance> {
     let errand = errand(home, start);
-    if let Some(ruling) = env.quarantine.ruling_on(errand, env.now) {
+    if env.catalog.is_remote(errand.code) {
+        return Ok(Execution::of_proxy(errand, start.id(), input.clone(), &env.layout));
+    } else if let Some(ruling) = env.quarantine.ruling_on(errand, env.now) {
         return Err(Hindrance::Quarantined(ruling));
     }
     env.code.begin_run(errand, start.id(), input.clone(), &env.layout).ok_or(Hindrance::Unknown)
@@ -52,6 +54,7 @@ impl Workflows {
     }
 
     pub fn give_second_tries(&mut self, executor: &mut Executor, context: &mut Context) {
+        self.try_new_builds(executor, context);
         for id in std::mem::take(&mut self.suspects) {
             let Some(run) =
                 self.live.get(&id).filter(|run| !matches!(run.progress.phase, Phase::Ended { .. } | Phase::Continued))

@@ -5,7 +5,7 @@
 
 use super::{Workflows, backlog::Line, killing::Killing, phase::Phase, progress::Progress};
 use crate::{
-    Catalog, Leftovers, RunId, codec,
+    Catalog, HandlerId, Leftovers, Occurrence, RunId, codec,
     context::Context,
     shard::executor::Executor,
     state_machine::{Ending, Kill, Write},
@@ -49,6 +49,9 @@ impl Workflows {
             } else if let Write::End(ending) = write {
                 let ending = context.store.decoded(executor.shard(), codec::decode(&ending));
                 ending.into_iter().for_each(|it| progress.end(Ending { leftovers: replay.leftovers.take(), ..it }));
+            } else if !has_ended && let Some(step) = unknown_step_in(&write, progress, &context.catalog) {
+                self.pause(id, format!("this node has yet to hear of {}", context.catalog.name_of(step)), context);
+                self.activations.paused.insert(id);
             } else if !has_ended && let Err(why) = replay.feed(write, progress, &context.catalog) {
                 self.pause(id, why, context);
             }
@@ -134,6 +137,12 @@ impl Replay {
         self.lines_run = self.lines_run.saturating_sub(1);
         if was_the_last { check_caught_up(progress) } else { Ok(()) }
     }
+}
+
+/// A step that a worker has asked for, and that a new leader's catalog lacks so far.
+fn unknown_step_in(line: &Write, progress: &Progress, catalog: &Catalog) -> Option<HandlerId> {
+    let (Write::Occurred(occurrence), Phase::Running(_)) = (line, &progress.phase) else { return None };
+    if let Occurrence::Decided(decision) = &**occurrence { decision.unknown_step(catalog) } else { None }
 }
 
 /// The code has seen all that earlier code saw, and must stand where that stood.

@@ -255,6 +255,7 @@ impl Workflows {
             _ => {
                 self.send_chains(id, |sent| sent.due == 0, executor, context);
                 self.pass_on_precedence(id, executor, context);
+                self.activate(id, context);
             }
         }
     }

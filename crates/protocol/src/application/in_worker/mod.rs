@@ -1,0 +1,93 @@
+//! A Rust workflow in a worker. Its [`Flow`] sends no step and keeps no undo: each wait becomes a command, which the node's
+//! [`proxy`](super::proxy) carries out.
+//!
+//! This file keeps the books of one run's commands. [`waits`] has the worker's side of each method of `Flow`, and [`runs`]
+//! answers a node's requests.
+
+mod runs;
+mod waits;
+
+use std::collections::BTreeMap;
+
+use serde_json::value::{RawValue, to_raw_value};
+use sha2::{Digest, Sha256};
+
+pub use self::runs::WorkerRuns;
+pub(super) use self::waits::full_name;
+use super::{branch::Branch, flow::KeptWaker};
+#[cfg(doc)]
+use crate::Flow;
+use crate::{
+    Outcome,
+    frames::{Command, Flags},
+};
+
+#[derive(Default)]
+pub(super) struct Commands {
+    /// Those of the current activation.
+    fresh: Vec<Box<RawValue>>,
+    asked: u32,
+    /// By number, until the code takes the result or stops waiting.
+    open: BTreeMap<u32, Open>,
+    /// The results that the code has received on one side of a race, each with how many races and joins had begun.
+    in_races: Vec<(u64, Branch, u32)>,
+    /// How many undos the code has named, and how many of them a finished `compensate` has covered.
+    named_undos: (u32, u32),
+    seed: String,
+    draws: u64,
+    is_replaying: bool,
+    journaled_patches: Vec<String>,
+    patches: Vec<(&'static str, bool)>,
+    /// Of the handle that called `continue_as`.
+    pub continuation: Flags,
+}
+
+#[derive(Default)]
+struct Open {
+    outcome: Option<Outcome>,
+    waker: Option<KeptWaker>,
+    is_signal: bool,
+}
+
+impl Commands {
+    fn push(&mut self, command: &Command) {
+        self.fresh.push(to_raw_value(command).expect("any command can be written"));
+    }
+
+    /// The code will never receive this command's result.
+    pub fn give_up(&mut self, number: u32) {
+        self.push(&Command::Drop { number });
+    }
+
+    /// The workflow's own code, on this `branch`, has received the result.
+    pub fn hear(&mut self, number: u32, branch: &Branch, forks: u64) {
+        self.in_races.extend(branch.is_in_race().then(|| (forks, branch.clone(), number)));
+    }
+
+    /// Tells the node what the loser of the race with this number had received.
+    pub fn end_race(&mut self, race: u64) {
+        let since = self.in_races.partition_point(|(forks, ..)| *forks < race);
+        let lost: Vec<_> = self.in_races.extract_if(since.., |(_, branch, _)| branch.has_lost()).collect();
+        lost.into_iter().for_each(|(.., number)| self.push(&Command::Lost { number }));
+    }
+
+    pub fn draw(&mut self) -> u64 {
+        let draw = Sha256::digest(format!("{}:{}", self.seed, self.draws));
+        self.draws += 1;
+        u64::from_be_bytes(*draw.first_chunk().expect("it has 32 bytes"))
+    }
+
+    /// Whether the run takes the new side. `is_required` is `None` if only a run that has taken it already may.
+    pub fn patch(&mut self, name: &'static str, is_required: Option<bool>) -> bool {
+        if let Some(&(_, answer)) = self.patches.iter().find(|(known, _)| *known == name) {
+            return answer;
+        }
+        let answer =
+            self.journaled_patches.iter().any(|it| it == name) || (is_required.is_some() && !self.is_replaying);
+        self.patches.push((name, answer));
+        if answer {
+            self.push(&Command::Patch { name: name.into(), is_required: is_required == Some(true) });
+        }
+        answer
+    }
+}

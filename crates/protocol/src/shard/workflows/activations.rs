@@ -1,0 +1,196 @@
+//! Takes the activations of remote runs to workers, and their decisions to the journal.
+//!
+//! An open activation follows from the journal, as a timer does, so a rollback or a new leader sends it again by replaying.
+//! A decision that is accepted waits among the alarms, and so is logged only when the shard has room.
+
+use std::{cell::RefCell, collections::BTreeSet, rc::Rc, sync::Arc};
+
+use super::{Run, Workflows, phase::Phase};
+use crate::{
+    Catalog, Failure, MILLISECOND, Occurrence, RunId, StepId,
+    application::proxy::{Names, Terms},
+    context::Context,
+    frames::{Command, ToNode},
+    shard::executor::Executor,
+    workers::{Body, Kind, Origin, Reply, Ticket, WorkerInfo},
+};
+
+#[derive(Default)]
+pub struct Activations {
+    /// The tickets of executions that have been dropped, whose workers have yet to be told.
+    ended: Rc<RefCell<Vec<Ticket>>>,
+    /// The runs whose activations wait for a place in the thread's queue, and for any worker to connect.
+    without_room: BTreeSet<RunId>,
+    without_worker: BTreeSet<RunId>,
+    /// The runs that are paused until a worker connects or the catalog changes.
+    pub(super) paused: BTreeSet<RunId>,
+    /// The catalog that those were last tried with, unless a worker has connected since.
+    tried_with: Option<Arc<Catalog>>,
+}
+
+/// An execution's request to a worker, and then that worker's copy of the run. Dropping it has the worker forget the run.
+pub struct AtWorker {
+    ticket: Ticket,
+    /// Those of the request, until it is answered.
+    terms: Option<Terms>,
+    ended: Rc<RefCell<Vec<Ticket>>>,
+}
+
+impl Drop for AtWorker {
+    fn drop(&mut self) {
+        self.ended.borrow_mut().push(self.ticket);
+    }
+}
+
+impl Workflows {
+    /// Sends the run's open activation, unless that is with a worker already.
+    pub(super) fn activate(&mut self, id: RunId, context: &mut Context) {
+        let Some(Run { start, progress, .. }) = self.live.get_mut(&id).map(Box::as_mut) else { return };
+        let Phase::Running(running) = &mut progress.phase else { return };
+        if !running.execution.history().is_some_and(|history| history.needs_worker())
+            || running.at_worker.as_ref().is_some_and(|it| it.terms.is_some())
+        {
+            return;
+        }
+        let (handler, catalog) = (start.workflow(), context.catalog.clone());
+        if !context.workers.has_worker(handler) {
+            running.at_worker = None;
+            self.activations.without_worker.insert(id);
+            return;
+        }
+        let time_ms = context.wall_time().max(running.execution.latest_time()) / MILLISECOND;
+        let mut terms = Terms { time_ms, seed: context.random.u128(..).to_be_bytes(), is_start: false };
+        let history = running.execution.history().expect("its code is in workers");
+        let name = catalog.remote(handler).map_or("", |remote| &remote.name);
+        let body = |terms| history.request(name, start.id(), terms).and_then(|request| Body::new(&request));
+        if let Some(kept) = &mut running.at_worker
+            && body(terms).is_ok_and(|body| context.workers.activate(kept.ticket, body))
+        {
+            kept.terms = Some(terms);
+            return;
+        }
+        terms.is_start = true;
+        let (body, build) = (body(terms), history.build());
+        drop(history);
+        let body = match body {
+            Ok(body) => body,
+            Err(why) => return self.pause_remote(id, format!("no worker can be sent its history: {why}"), context),
+        };
+        let step = Some(StepId { run: id, position: 0 });
+        let ticket =
+            context.workers.send(Origin { shard: self.shard, kind: Kind::Run, handler, step, note: 0 }, body, build);
+        let Activations { ended, without_room, .. } = &mut self.activations;
+        running.at_worker =
+            ticket.map(|ticket| Box::new(AtWorker { ticket, terms: Some(terms), ended: ended.clone() }));
+        without_room.extend(ticket.is_none().then_some(id));
+    }
+
+    /// A reply for an earlier execution of the run is ignored.
+    pub fn worker_replied(&mut self, ticket: Ticket, origin: Origin, reply: Reply, context: &mut Context) {
+        let Some(id) = origin.step.map(|step| step.run) else { return };
+        let Some(Phase::Running(running)) = self.live.get_mut(&id).map(|run| &mut run.progress.phase) else { return };
+        let Some(at_worker) = running.at_worker.take_if(|it| it.ticket == ticket) else { return };
+        match reply {
+            Reply::Message { message: ToNode::Decision { commands }, worker } => {
+                self.take_decision(id, at_worker, commands, (&origin, &worker), context);
+            }
+            Reply::Message { message: ToNode::Failed { failure, .. }, .. } => {
+                let why = format!("its worker could not send its decision: {}", Failure::from(failure));
+                self.pause_until_deploy(id, why, context);
+            }
+            Reply::Unfit(why) => self.pause_until_deploy(id, why, context),
+            // Each worker that it kills is started again, so a new worker is no reason for another try.
+            Reply::Harmful(why) => {
+                self.pause_remote(id, format!("its code {why}; kill it, or mend the code and resume it"), context);
+            }
+            // A request that found no worker is made anew for the next, which must not be told a time long past.
+            _ => drop(at_worker),
+        }
+        self.activate(id, context);
+    }
+
+    fn take_decision(
+        &mut self,
+        id: RunId,
+        mut at_worker: Box<AtWorker>,
+        commands: Vec<Vec<Command>>,
+        (origin, worker): (&Origin, &WorkerInfo),
+        context: &mut Context,
+    ) {
+        let (Some(terms), Phase::Running(running)) = (at_worker.terms.take(), &mut self.run(id).progress.phase) else {
+            return;
+        };
+        let names = Names { catalog: &context.catalog, layout: &context.layout };
+        let mut history = running.execution.history().expect("its code is in workers");
+        let accepted = history.accept(commands, (terms, &worker.build), names);
+        drop(history);
+        match accepted {
+            Ok(()) => {
+                running.at_worker = Some(at_worker);
+                self.set_alarm(id);
+            }
+            Err(why) => context.workers.misfit(origin, worker, &why),
+        }
+    }
+
+    /// For a run whose alarm is that of an accepted decision.
+    pub(super) fn journal_decision(&mut self, id: RunId, executor: &mut Executor, context: &mut Context) {
+        let execution = self.run(id).progress.phase.execution();
+        let decision = execution.and_then(|it| it.history()?.accepted().cloned()).expect("it has been accepted");
+        self.occur(id, Occurrence::Decided(decision), executor, context);
+    }
+
+    fn pause_remote(&mut self, id: RunId, why: String, context: &mut Context) {
+        self.pause(id, why, context);
+        self.set_alarm(id);
+        self.shortages.leave_lines(id);
+        self.run(id).place.take().into_iter().for_each(|place| self.admission.leave(place, context.now));
+    }
+
+    fn pause_until_deploy(&mut self, id: RunId, why: String, context: &mut Context) {
+        self.pause_remote(id, why, context);
+        self.activations.paused.insert(id);
+    }
+
+    /// A worker has connected, or the thread's queue may have room.
+    pub fn workers_changed(&mut self, is_new_worker: bool, context: &mut Context) {
+        let Activations { without_room, without_worker, tried_with, .. } = &mut self.activations;
+        if is_new_worker {
+            without_room.append(without_worker);
+            *tried_with = None;
+        }
+        // Each try encodes a history, so a workflow whose queue is full is not tried again.
+        let mut full = vec![];
+        for id in std::mem::take(without_room) {
+            let Some(workflow) = self.live.get(&id).map(|run| run.start.workflow()) else { continue };
+            if full.contains(&workflow) {
+                self.activations.without_room.insert(id);
+                continue;
+            }
+            self.activate(id, context);
+            full.extend(self.activations.without_room.contains(&id).then_some(workflow));
+        }
+    }
+
+    pub(super) fn forget_dropped_runs(&mut self, context: &mut Context) {
+        self.activations.ended.borrow_mut().drain(..).for_each(|ticket| context.workers.release(ticket));
+    }
+
+    /// Replays the runs that no worker fitted, if one may now.
+    pub(super) fn try_new_builds(&mut self, executor: &mut Executor, context: &mut Context) {
+        let before = self.activations.tried_with.replace(context.catalog.clone());
+        if self.activations.paused.is_empty() || before.is_some_and(|it| Arc::ptr_eq(&it, &context.catalog)) {
+            return;
+        }
+        let mut paused = std::mem::take(&mut self.activations.paused);
+        paused.retain(|id| self.live.get(id).is_some_and(|run| matches!(run.progress.phase, Phase::Paused(_))));
+        self.replay_runs(|id| paused.contains(&id), executor, context);
+    }
+
+    /// For the run's status.
+    pub(super) fn describe_missing_worker(&self, id: RunId, catalog: &Catalog) -> Option<String> {
+        let workflow = || catalog.name_of(self.live[&id].start.workflow());
+        let is_waiting = self.activations.without_worker.contains(&id);
+        is_waiting.then(|| format!("a worker that has `{}`: none is connected", workflow()))
+    }
+}

@@ -18,6 +18,7 @@ use crate::{
     cluster::topology::Shapes,
     memory::transit::Transit,
     metrics::refusals::Refusals,
+    net::workers::directory::Directory,
     overload::{
         Shedding, crowd,
         porch::{self, AdmissionBatch, Door},
@@ -58,6 +59,7 @@ pub(crate) struct Shared {
     /// Of the threads that have run the application's routes.
     pub route_posts: Mutex<Vec<Post>>,
     pub founded_cluster: OnceLock<String>,
+    pub workers: Directory,
 }
 
 impl Handle {
@@ -78,6 +80,7 @@ impl Handle {
             quarantine,
             route_posts,
             founded_cluster: OnceLock::new(),
+            workers: Directory::default(),
         }))
     }
 

@@ -76,7 +76,7 @@ pub struct Host {
     pub(crate) restart: Option<Restart>,
     serving: Option<Ingress>,
     pub(crate) async_side: AsyncSide,
-    files: Arc<Files>,
+    pub(crate) files: Arc<Files>,
     // Claimed by `start`, and held until they are first used.
     listener: Option<TcpListener>,
     ingress: Option<TcpListener>,
@@ -228,7 +228,16 @@ impl Host {
 
     pub(crate) fn wiring(&self, thread: ThreadId, posts: &NewPosts) -> Wiring {
         let (mailboxes, jobs) = (self.mailboxes().clone(), self.async_side.jobs());
-        Wiring { thread, boot_id: self.boot_id(), mailboxes, jobs, clock: self.clock, posts: posts.clone() }
+        Wiring {
+            node: self.config.id,
+            handle: self.handle.clone(),
+            thread,
+            boot_id: self.boot_id(),
+            mailboxes,
+            jobs,
+            clock: self.clock,
+            posts: posts.clone(),
+        }
     }
 
     /// Wakes the main thread.

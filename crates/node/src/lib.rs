@@ -40,6 +40,10 @@ pub use net::{
     expiry::Expiry,
     socket::make_room_for_files,
     tls::{Tls, TlsError, cryptography},
+    workers::{
+        directory::{ConnectedWorker, EndpointCounters},
+        token::WorkerKey,
+    },
 };
 pub use overload::crowd::is_facing_a_crowd;
 pub use runtime::async_side::look_for_a_hang_up;

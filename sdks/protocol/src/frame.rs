@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 
 /// The limit on a body until the worker has shown its token.
 pub const LARGEST_HELLO: usize = 16 << 10;
+/// The limit on a manifest.
+pub const LARGEST_MANIFEST: usize = 4 << 20;
 /// The limit on any later body.
 pub const LARGEST_FRAME: usize = 64 << 20;
 

@@ -104,3 +104,9 @@ pub struct WorkflowManifest {
     pub exposed: bool,
     pub signals: BTreeMap<String, Schema>,
 }
+
+/// Whether a service, or anything in one, may have this name.
+pub fn is_name(name: &str) -> bool {
+    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
+    (1..=64).contains(&name.len()) && !name.starts_with('.') && name.bytes().all(is_allowed)
+}

@@ -23,10 +23,10 @@ mod tagged;
 mod value;
 mod workflows;
 
-pub use frame::{Error, Frame, HEAD, LARGEST_FRAME, LARGEST_HELLO, alone, write_body, write_frame};
+pub use frame::{Error, Frame, HEAD, LARGEST_FRAME, LARGEST_HELLO, LARGEST_MANIFEST, alone, write_body, write_frame};
 pub use handshake::{
     EffectKind, EffectManifest, Endpoint, HandlerManifest, Hello, Manifest, ServiceManifest, Welcome, Window,
-    WorkflowManifest,
+    WorkflowManifest, is_name,
 };
 pub use messages::{Failure, FailureKind, ToNode, ToWorker};
 pub use steps::{Amount, Found, Hints, LineStep, Question, Use};
@@ -35,3 +35,6 @@ pub use workflows::{Activation, Command, CommandResult, Flags, Hop, Retry};
 
 /// The version of the protocol that this crate speaks.
 pub const VERSION: u32 = 1;
+
+/// What a worker offers in its TLS handshake, so that a node can tell it from another node.
+pub const ALPN: &[u8] = b"tidewater-worker";

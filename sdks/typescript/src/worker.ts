@@ -178,7 +178,8 @@ export class Worker {
     const { signal } = this.#stopping;
     const target = hostAndPort(address);
     const isSecure = needsTls(this.#cluster, target.host);
-    const socket = isSecure ? tls.connect({ ...target, secureContext: this.#secureContext }) : net.connect(target);
+    const secure = { secureContext: this.#secureContext, ALPNProtocols: ["tidewater-worker"] };
+    const socket = isSecure ? tls.connect({ ...target, ...secure }) : net.connect(target);
     // An error is followed by `close`, which is what a connection acts on.
     socket.on("error", () => undefined);
     const late = setTimeout(

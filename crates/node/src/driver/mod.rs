@@ -1,6 +1,7 @@
 //! One boot of a node's main thread: the turns that serve the links and the disk, until something fails.
 
 mod growing;
+mod holdings;
 mod knocking;
 mod leaving;
 
@@ -15,7 +16,7 @@ use tidewater_protocol::{
 use tidewater_storage::{Disk, DiskError};
 
 pub use self::leaving::Departure;
-use self::{knocking::Knocking, leaving::Leaving};
+use self::{holdings::Subscriptions, knocking::Knocking, leaving::Leaving};
 use crate::{
     Counters, Generations, Host, StartError, Topology,
     injected_faults::DelayLine,
@@ -30,6 +31,7 @@ use crate::{
     net::{
         links::{Heard, Links},
         signatures::seals_for,
+        workers::{directory::Holdings, handshake::WorkerPort, token::WorkerKey},
     },
     runtime::{clock, mailbox::ForMain, poller::Ready, reply, resting::Rests, shards::Shards},
     watchdog::{NewPosts, Watchdog, Wills},
@@ -53,6 +55,8 @@ pub enum Frame {
     Generations(Generations),
     /// What holds if the sender's process ends now.
     Will(Option<Verdicts>),
+    AskHoldings,
+    Holdings(Holdings),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -86,6 +90,7 @@ pub struct Driver<'host> {
     warming: Warming,
     thrift: MallocTrim,
     knocking: Knocking,
+    subscriptions: Subscriptions,
     leaving: Option<Leaving>,
     node: Node,
     shards: Shards,
@@ -127,6 +132,13 @@ impl<'host> Driver<'host> {
         let addresses = shape.places.iter().map(|place| place.listen).collect();
         let links =
             Links::new(config.id, config.key.clone(), addresses, listener, host.poller.registry()?, host.waker())?;
+        links.accept_workers(WorkerPort {
+            node: config.id,
+            handle: host.handle.clone(),
+            key: WorkerKey::new(&config.key.secret),
+            tls: config.key.tls.clone(),
+            files: host.files.clone(),
+        });
 
         let (links, posts) = (Arc::new(Mutex::new(links)), NewPosts::default());
         let watchdog = Watchdog {
@@ -161,7 +173,12 @@ impl<'host> Driver<'host> {
         let seals =
             seals_for(&config.key, move |node| Some(handle.shape().places.get(usize::from(node.0))?.listen.ip()));
         Ok(Driver {
-            shards: Shards::start(part, [disk.reader(), disk.reader()], host.wiring(main, &posts))?,
+            shards: Shards::start(
+                part,
+                [disk.reader(), disk.reader()],
+                host.wiring(main, &posts),
+                host.poller.registry()?,
+            )?,
             detours: Detours::new(host.config.id, &host.config.settings).sealed_with(seals),
             knocking: Knocking::new(host.config.id, host.clock.now()),
             host,
@@ -173,6 +190,7 @@ impl<'host> Driver<'host> {
             warming: Warming::default(),
             thrift: MallocTrim::default(),
             leaving: None,
+            subscriptions: Subscriptions::default(),
             node,
             disk,
             wall_clock_due: 0,
@@ -225,6 +243,7 @@ impl<'host> Driver<'host> {
         while let Some(output) = self.detours.next_output() {
             self.carry_out(now, output)?;
         }
+        self.exchange_holdings(now);
         let knock_due = self.knock_if_due(now);
 
         while let Some((to, message)) = self.delayed.take_due(now) {
@@ -286,6 +305,8 @@ impl<'host> Driver<'host> {
                 Heard::From(_, Frame::Generations(heard)) => self.take_tenancies(now, &heard)?,
                 Heard::From(_, Frame::Hello) | Heard::Herald(_) => {}
                 Heard::From(_, Frame::Restart { started }) => self.restart(now, self.host.config.id, started),
+                Heard::From(from, Frame::AskHoldings) => self.subscribe_to_holdings(now, from),
+                Heard::From(from, Frame::Holdings(holdings)) => self.take_holdings(from, holdings),
                 Heard::From(from, Frame::AskCounters) => self.send(from, &Frame::Counters(Box::new(self.counters()))),
                 Heard::From(from, Frame::Counters(counters)) => {
                     if let Some(census) = &mut self.census {
@@ -300,6 +321,7 @@ impl<'host> Driver<'host> {
 
     fn read_mail(&mut self, now: Micros) -> Result<(), Fault> {
         self.shards.collect_mail();
+        self.shards.read_workers(&self.ready);
         while let Some(envelope) = self.shards.read_mail() {
             match envelope {
                 ForMain::Output(output) => self.carry_out(now, output)?,
@@ -322,7 +344,10 @@ impl<'host> Driver<'host> {
 
     fn counters(&self) -> Counters {
         let (detours, set_aside) = (self.detours.count() as u64, self.disk.set_aside());
-        Counters { detours, set_aside, ..self.host.counters.snapshot(&self.host.handle.0) }
+        let Host { config, handle, .. } = &*self.host;
+        let is_remote = |service: &str| config.application.catalog().is_remote_service(service);
+        let endpoints = handle.0.workers.report(config.id, &handle.shape().layout, is_remote);
+        Counters { detours, set_aside, endpoints, ..self.host.counters.snapshot(&self.host.handle.0) }
     }
 
     fn join_census(&mut self, now: Micros, reply: reply::Sender<Tally>) {

@@ -11,10 +11,10 @@ use nix::sys::{
     time::TimeValLike,
 };
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::Unavailable;
+use tidewater_protocol::{Unavailable, workers::RequestCounts};
 use tidewater_storage::SetAside;
 
-use crate::{Answers, Refused, handle::Shared, runtime::mailbox::Progress};
+use crate::{Answers, EndpointCounters, Refused, handle::Shared, runtime::mailbox::Progress};
 
 /// Plain numbers, kept by the main thread.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +56,9 @@ pub struct Counters {
     pub answers: Option<Answers>,
     /// The requests that came in here and got a retryable error, by its reason.
     pub refused: BTreeMap<Unavailable, Refused>,
+    pub worker_requests: RequestCounts,
+    /// The threads that have workers, or need some, by their names.
+    pub endpoints: BTreeMap<String, EndpointCounters>,
 }
 
 impl Counters {
@@ -68,6 +71,7 @@ impl Counters {
             turns: sum(|thread| &thread.turns),
             requests: sum(|thread| &thread.requests),
             outside_calls: sum(|thread| &thread.outside_calls),
+            worker_requests: threads.iter().map(|it| *it.progress.worker_requests.lock()).sum(),
             cpu_micros: (usage.user_time() + usage.system_time()).num_microseconds() as u64,
             context_switches: (usage.voluntary_context_switches() + usage.involuntary_context_switches()) as u64,
             peak_memory_bytes: usage.max_rss() as u64 * MEMORY_UNIT,

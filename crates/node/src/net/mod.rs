@@ -1,4 +1,4 @@
-//! Sockets, TLS and the links between nodes.
+//! Sockets, TLS, the links between nodes, and workers' connections.
 
 pub mod expiry;
 pub mod links;
@@ -8,3 +8,4 @@ pub mod short_chains;
 pub mod signatures;
 pub mod socket;
 pub mod tls;
+pub mod workers;

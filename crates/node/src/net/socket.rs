@@ -66,6 +66,13 @@ fn resend_sooner(socket: &Socket) {
     };
 }
 
+/// It has no timeout of TCP's, since a worker whose code is slow reads nothing for a while. Pings find a dead one.
+pub fn tune_worker(socket: SockRef) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    resend_sooner(&socket);
+    socket.set_tcp_nodelay(true)
+}
+
 pub fn tune_client(socket: SockRef) -> io::Result<()> {
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(60)))?;
     // Otherwise the kernel queues megabytes for each client that reads nothing, strangers too, at the node's expense.

@@ -13,6 +13,7 @@ use rustls::{
     server::{ParsedCertificate, VerifierBuilderError, WebPkiClientVerifier},
     version::TLS13,
 };
+use tidewater_protocol::frames;
 
 use crate::net::{
     short_chains::{ShortChains, check_length},
@@ -46,6 +47,8 @@ pub struct Tls {
     pub(crate) accepting: Arc<ServerConfig>,
     /// Demands none: clients show a token instead.
     pub(crate) ingress: Arc<ServerConfig>,
+    /// Workers do likewise.
+    pub(crate) workers: Arc<ServerConfig>,
     pub(crate) signet: Arc<Signet>,
 }
 
@@ -78,8 +81,16 @@ impl Tls {
         // Links live long, so each may as well show its certificate afresh.
         (dialling.resumption, accepting.send_tls13_tickets) = (Resumption::disabled(), 0);
         let mut ingress = server()?.with_no_client_auth().with_single_cert(chain, key)?;
+        let mut workers = ingress.clone();
+        (workers.alpn_protocols, workers.send_tls13_tickets) = (vec![frames::ALPN.into()], 0);
         ingress.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-        Ok(Tls { dialling: dialling.into(), accepting: accepting.into(), ingress: ingress.into(), signet })
+        Ok(Tls {
+            dialling: dialling.into(),
+            accepting: accepting.into(),
+            ingress: ingress.into(),
+            workers: workers.into(),
+            signet,
+        })
     }
 }
 

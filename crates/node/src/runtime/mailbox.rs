@@ -9,7 +9,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tidewater_protocol::{Class, Input, NodeId, Output, Request, ThreadId, Unavailable};
+use tidewater_protocol::{Class, Input, NodeId, Output, Request, ThreadId, Unavailable, workers::RequestCounts};
 use tidewater_storage::Wake;
 use tokio::sync::Notify;
 
@@ -17,6 +17,7 @@ use crate::{
     Topology,
     driver::Fault,
     metrics::counter_poll::Tally,
+    net::workers::sockets::Accepted,
     runtime::{async_side::Reply, reply},
 };
 
@@ -28,6 +29,7 @@ const ROOM_FOR_MESSAGES: usize = 16 * ROOM_FOR_REQUESTS;
 pub enum Envelope {
     Request(Request, Reply),
     Input(Input),
+    Worker(Box<Accepted>),
     ForMain(ForMain),
 }
 
@@ -63,7 +65,7 @@ impl Mail {
             Envelope::Request(..) => (true, false),
             Envelope::Input(input) => (input.is_work(), matches!(input, Input::Message { .. })),
             Envelope::ForMain(ForMain::Output(Output::Send { message, .. })) => (message.class() == Class::Work, true),
-            Envelope::ForMain(_) => (false, false),
+            Envelope::ForMain(_) | Envelope::Worker(_) => (false, false),
         };
         let queue = if is_work { &mut self.work } else { &mut self.pressing };
         if !is_message || queue.len() < ROOM_FOR_MESSAGES {
@@ -92,6 +94,7 @@ pub struct Progress {
     pub turns: AtomicU64,
     pub requests: AtomicU64,
     pub outside_calls: AtomicU64,
+    pub worker_requests: Mutex<RequestCounts>,
     pub has_handed_over: AtomicBool,
     /// The watchdog has seen no turn end for a while.
     pub is_stalled: AtomicBool,
@@ -184,6 +187,14 @@ impl Mailbox {
         let contents = self.contents.lock();
         if contents.boot_id == Some(boot_id) {
             self.push(contents, envelopes);
+        }
+    }
+
+    /// For what must not be refused when the thread is overloaded, since it relieves the thread.
+    pub fn post_to_any_boot(&self, envelope: Envelope) {
+        let contents = self.contents.lock();
+        if contents.boot_id.is_some() {
+            self.push(contents, [envelope]);
         }
     }
 

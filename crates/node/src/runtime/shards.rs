@@ -7,20 +7,24 @@ use std::{
     thread,
 };
 
+use mio::Registry;
 use rustc_hash::FxHashMap;
 use tidewater_protocol::{
-    Input, LONGEST_TURN, Micros, Output, Request, Response, ShardThread, Store, StoreError, ThreadBoot, ThreadId,
-    Unavailable, visit::Doorway,
+    Input, LONGEST_TURN, Micros, NodeId, Output, Request, Response, ShardThread, Store, StoreError, ThreadBoot,
+    ThreadId, Unavailable, visit::Doorway,
 };
 
 use crate::{
+    Handle,
     driver::Fault,
+    net::workers::sockets::Sockets,
     runtime::{
         applying::Applying,
         async_side::{Jobs, Reply},
         calls::OwedAnswer,
         clock::Clock,
         mailbox::{Envelope, ForMain, Mail, Mailbox, Mailboxes},
+        poller::{Poller, Ready},
         resting::Rests,
         utilization::Utilization,
     },
@@ -38,6 +42,8 @@ const STACK_BYTES: usize = 8 << 20;
 
 /// How one thread, in one boot of the node, reaches the others.
 pub struct Wiring {
+    pub node: NodeId,
+    pub handle: Handle,
     pub thread: ThreadId,
     pub boot_id: u64,
     pub mailboxes: Mailboxes,
@@ -55,6 +61,9 @@ pub struct Shards {
     doorway: &'static Doorway,
     applying: Applying,
     replies: FxHashMap<u64, Reply>,
+    workers: Sockets,
+    /// How many of this thread's replicas the directory knows of.
+    listed_replicas: Option<usize>,
     is_leaving: bool,
     mail: Mail,
     turn: Turn,
@@ -86,7 +95,12 @@ impl Turn {
 }
 
 impl Shards {
-    pub fn start(part: ThreadBoot, [store, second]: Readers, wiring: Wiring) -> Result<Shards, Fault> {
+    pub fn start(
+        part: ThreadBoot,
+        [store, second]: Readers,
+        wiring: Wiring,
+        registry: Registry,
+    ) -> Result<Shards, Fault> {
         let protocol = ShardThread::start(wiring.clock.now(), part, store)?;
         let post = Post::of_this_thread();
         let doorway = post.doorway;
@@ -95,6 +109,8 @@ impl Shards {
             doorway,
             applying: Applying::start(wiring.thread, second)?,
             protocol,
+            workers: Sockets::new(wiring.thread, registry),
+            listed_replicas: None,
             outgoing: wiring.mailboxes.iter().map(|_| vec![]).collect(),
             utilization: Utilization::of_this_thread(wiring.clock.now()),
             wiring,
@@ -110,7 +126,8 @@ impl Shards {
     pub fn spawn(part: ThreadBoot, store: Readers, wiring: Wiring, rests: Rests) -> io::Result<()> {
         let (mailboxes, boot_id, name) =
             (wiring.mailboxes.clone(), wiring.boot_id, format!("shards-{}", wiring.thread.0));
-        let live = move || Shards::start(part, store, wiring)?.run(rests);
+        let poller = Poller::new()?;
+        let live = move || Shards::start(part, store, wiring, poller.registry()?)?.run(rests, poller);
         let run = move || {
             if let Err(fault) = catch_unwind(AssertUnwindSafe(live)).unwrap_or(Err(Fault::Panic)) {
                 mailboxes.of(ThreadId::MAIN).post(boot_id, [Envelope::ForMain(ForMain::Failed(fault))]);
@@ -119,17 +136,28 @@ impl Shards {
         thread::Builder::new().name(name).stack_size(STACK_BYTES).spawn(run).map(drop)
     }
 
-    fn run(mut self, mut rests: Rests) -> Result<(), Fault> {
+    fn run(mut self, mut rests: Rests, mut poller: Poller) -> Result<(), Fault> {
         let (this, clock, mut for_main) = (thread::current(), self.wiring.clock, vec![]);
-        self.mailbox().wake_with(self.wiring.boot_id, Arc::new(move || this.unpark()));
+        let (notifier, mut ready) = (poller.notifier(), vec![]);
+        // A thread without workers parks, which is cheaper than the poller. Only the one that it sleeps in makes a system call.
+        let wake = move || {
+            this.unpark();
+            notifier.notify();
+        };
+        self.mailbox().wake_with(self.wiring.boot_id, Arc::new(wake));
         while self.collect_mail() {
             self.tell_if_busy(&rests);
+            self.read_workers(&ready);
+            ready.clear();
             while self.read_mail().is_some() {}
             let due = self.poll(&mut for_main)?;
             let outputs = for_main.drain(..).map(|output| Envelope::ForMain(ForMain::Output(output)));
             self.outgoing[ThreadId::MAIN.index()].extend(outputs);
             self.send_envelopes();
             rests.until(if self.has_mail() { 0 } else { due }, clock, |longest| {
+                if !self.workers.is_empty() {
+                    return poller.wait(longest, &mut ready);
+                }
                 if !longest.is_zero() && !self.mailbox().is_filled() {
                     thread::park_timeout(longest);
                 }
@@ -166,7 +194,14 @@ impl Shards {
     }
 
     pub fn has_mail(&self) -> bool {
-        !self.outgoing[self.wiring.thread.index()].is_empty() || !self.mail.is_empty() || self.mailbox().is_filled()
+        !self.outgoing[self.wiring.thread.index()].is_empty()
+            || !self.mail.is_empty()
+            || self.mailbox().is_filled()
+            || self.workers.has_unread()
+    }
+
+    pub fn read_workers(&mut self, ready: &[Ready]) {
+        self.workers.read(ready, |input| self.protocol.handle(self.turn.began, input));
     }
 
     /// Begins a turn. Says whether the node's boot goes on.
@@ -186,6 +221,9 @@ impl Shards {
                     self.is_leaving |= matches!(input, Input::Leave);
                     self.protocol.handle(self.turn.began, input);
                 }
+                Envelope::Worker(accepted) => {
+                    self.workers.add(*accepted).into_iter().for_each(|it| self.protocol.handle(self.turn.began, it));
+                }
                 Envelope::ForMain(envelope) => return Some(envelope),
             }
         }
@@ -203,9 +241,16 @@ impl Shards {
     /// Lets the protocol run, and says when it must again. What needs the links or the disk goes to `for_main`.
     pub fn poll(&mut self, for_main: &mut Vec<Output>) -> Result<Micros, StoreError> {
         let due = self.protocol.poll(self.wiring.clock.now(), &mut self.outputs)?;
-        let Wiring { thread, boot_id, ref mailboxes, ref mut jobs, .. } = self.wiring;
+        let Wiring { node, thread, boot_id, ref handle, ref mailboxes, ref mut jobs, .. } = self.wiring;
+        let held = self.protocol.held_shards();
+        if self.listed_replicas.replace(held.len()) != Some(held.len()) {
+            handle.0.workers.set_own(node, thread, held);
+        }
         let progress = &mailboxes.of(thread).progress;
         progress.turns.fetch_add(1, Relaxed);
+        if let Some(counts) = self.protocol.worker_requests() {
+            *progress.worker_requests.lock() = counts;
+        }
         if self.is_leaving {
             progress.has_handed_over.store(self.protocol.has_handed_over(), Relaxed);
             if self.protocol.has_calls_under_way() {
@@ -224,6 +269,7 @@ impl Shards {
                         jobs.respond(reply, response);
                     }
                 }
+                Output::Worker { connection, action } => self.workers.carry_out(connection, action),
                 Output::Apply(batch) => self.applying.add(batch),
                 output => for_main.push(output),
             }

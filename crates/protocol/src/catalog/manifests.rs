@@ -133,9 +133,7 @@ fn to_milliseconds(span: Duration) -> u64 {
 }
 
 fn check_name(name: &str) -> Result<(), ManifestError> {
-    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
-    let is_sound = (1..=64).contains(&name.len()) && !name.starts_with('.') && name.bytes().all(is_allowed);
-    if is_sound { Ok(()) } else { Err(ManifestError::BadName(name.chars().take(100).collect())) }
+    if crate::frames::is_name(name) { Ok(()) } else { Err(ManifestError::BadName(name.chars().take(100).collect())) }
 }
 
 impl StepKind {

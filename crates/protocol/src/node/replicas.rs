@@ -63,6 +63,10 @@ impl Replicas {
         self.slots.get(usize::from(shard.0))?.as_ref().map(|slot| &slot.replica)
     }
 
+    pub fn held(&self) -> &[ShardId] {
+        &self.held
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (ShardId, &Replica)> + Clone {
         self.held.iter().filter_map(|&shard| Some((shard, self.get(shard)?)))
     }

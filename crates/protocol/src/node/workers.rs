@@ -1,9 +1,22 @@
 //! Takes what workers send to the replicas that it is for.
 
 use super::ShardThread;
-use crate::{ConnectionId, WorkerEvent, workers::Notice};
+use crate::{
+    ConnectionId, ShardId, WorkerEvent,
+    workers::{Notice, RequestCounts},
+};
 
 impl ShardThread {
+    /// The shards of which it has had a replica since it started. The list only grows.
+    pub fn held_shards(&self) -> &[ShardId] {
+        self.replicas.held()
+    }
+
+    /// `None` until some leader here has needed a worker.
+    pub fn worker_requests(&self) -> Option<RequestCounts> {
+        self.context.workers.counts()
+    }
+
     pub(super) fn take_worker_event(&mut self, connection: ConnectionId, event: WorkerEvent) {
         let context = &mut self.context;
         match event {

@@ -101,6 +101,7 @@ impl Workers {
         let request = self.requests.get_mut(&ticket).expect("it is open");
         request.attempts.retain(|attempt| *attempt != address);
         let origin = request.origin;
+        self.counts.lost += 1;
         let time_limits = self.holders_of(origin.handler).map(|(_, it)| it.worker.time_limits[&origin.handler]);
         let next_verdict = self.now.saturating_add(time_limits.max().unwrap_or(0));
         let history = self.setbacks.entry(ticket, &origin, next_verdict);

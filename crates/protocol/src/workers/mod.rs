@@ -10,6 +10,7 @@
 
 mod choice;
 mod connection;
+mod counts;
 mod failover;
 mod host;
 mod queues;
@@ -25,6 +26,7 @@ use std::{
 
 use rustc_hash::FxHashMap;
 
+pub use self::counts::RequestCounts;
 pub use self::host::{ConnectionId, WorkerAction, WorkerEvent, WorkerInfo};
 pub use self::request::{Body, Kind, Origin, Reply, Ticket};
 use self::{connection::Connection, queues::Queues, request::Request, setbacks::Setbacks};
@@ -39,6 +41,7 @@ pub struct Workers {
     ranked: FxHashMap<HandlerId, Vec<ConnectionId>>,
     requests: FxHashMap<Ticket, Request>,
     last_ticket: u64,
+    counts: RequestCounts,
     queues: Queues,
     setbacks: Setbacks,
     /// Shards that found no room, and are told when there may be some.
@@ -68,6 +71,7 @@ impl Workers {
             ranked: FxHashMap::default(),
             requests: FxHashMap::default(),
             last_ticket: 0,
+            counts: RequestCounts::default(),
             queues: Queues::default(),
             setbacks: Setbacks::default(),
             awaiting_room: vec![],

@@ -30,6 +30,10 @@ impl Queues {
         self.by_handler.is_empty() && self.retries.is_empty()
     }
 
+    pub fn len(&self) -> usize {
+        self.by_handler.values().map(|queue| queue.tickets.len()).sum::<usize>() + self.retries.len()
+    }
+
     pub fn has_any_for(&self, handler: HandlerId) -> bool {
         self.by_handler.contains_key(&handler)
     }

@@ -228,6 +228,7 @@ impl Workers {
             Kind::Step | Kind::Run => connection.worker.time_limits[&request.origin.handler],
         };
         request.attempts.push(address);
+        self.counts.sent += 1;
         connection
             .begin(address.id, Attempt { ticket: Some(ticket), kind, bytes, began: self.now, time_limit, company });
     }

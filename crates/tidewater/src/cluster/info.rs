@@ -20,6 +20,12 @@ pub struct ClusterInfo {
     /// The bearer token for clients. It reaches no route of the operator's.
     #[serde(default)]
     pub client_token: String,
+    /// Where workers dial first: the address of every node.
+    #[serde(default)]
+    pub worker_addresses: Vec<SocketAddr>,
+    /// A worker's token for all services.
+    #[serde(default)]
+    pub worker_token: String,
     /// The certificate that clients must trust, in PEM, if the ingresses serve HTTPS.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub authority: Option<PathBuf>,

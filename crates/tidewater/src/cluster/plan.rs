@@ -145,6 +145,12 @@ impl Plan {
         self.places.iter().filter_map(|place| self.ingress_url(place)).collect()
     }
 
+    /// This machine's come first, so that its workers have a seed close by.
+    pub fn worker_addresses(&self) -> Vec<SocketAddr> {
+        let (local, others): (Vec<_>, Vec<_>) = self.places.iter().partition(|place| self.is_local(place));
+        local.into_iter().chain(others).map(|place| place.listen).collect()
+    }
+
     pub fn is_local(&self, place: &Place) -> bool {
         self.machine.as_ref().is_none_or(|machine| *machine == place.machine)
     }

@@ -1,6 +1,8 @@
-//! The cluster's one secret, from which the nodes' key and both tokens derive.
+//! The cluster's one secret, from which the nodes' key and all tokens derive.
 
 use std::{fs::File, io::Write, os::unix::fs::OpenOptionsExt, path::Path};
+
+use tidewater_node::WorkerKey;
 
 use super::private_file;
 use crate::Error;
@@ -46,6 +48,10 @@ impl Secret {
     /// Holding it gives no way to work out the operator's.
     pub fn client_token(&self) -> String {
         self.token("tidewater client token")
+    }
+
+    pub fn worker_key(&self) -> WorkerKey {
+        WorkerKey::new(&self.link_key())
     }
 
     fn token(&self, purpose: &str) -> String {

@@ -14,6 +14,7 @@ pub use super::operator::{
         stages::{CourseReport, StageReport, StagesReport},
         timeline::{ActionReport, TimelineReport, UntimedStep},
     },
+    workers::{UnservedEndpoint, WorkerReport, WorkersReport},
 };
 
 /// `GET /v1/cluster`

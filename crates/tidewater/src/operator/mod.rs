@@ -8,6 +8,7 @@ mod overriding;
 mod reshape;
 mod tables;
 mod watching;
+mod workers;
 mod workflows;
 
 use std::{io::Write, path::PathBuf};
@@ -18,12 +19,13 @@ use overriding::OverrideArgs;
 use reshape::ReshapeCommand;
 use serde::{Serialize, de::DeserializeOwned};
 use watching::WatchCommand;
+use workers::TokenArgs;
 use workflows::WorkflowCommand;
 
 use crate::{
     Error, ServicePlan,
     cluster::{Folder, expiry},
-    http::reports::{ClusterReport, CountersReport, RecoveriesReport},
+    http::reports::{ClusterReport, CountersReport, RecoveriesReport, WorkersReport},
     printable::printable,
     remote::Remote,
 };
@@ -37,6 +39,10 @@ pub enum OperatorCommand {
     Recoveries(Target),
     /// Show each node's CPU time, memory, messages and flushes
     Counters(Target),
+    /// Show the workers that are connected, and the services that lack one
+    Workers(Target),
+    /// Print a token with which a worker may serve the given services, and no others
+    WorkerToken(TokenArgs),
     /// The commands that explain a recovery or a latency
     #[command(flatten)]
     Watch(WatchCommand),
@@ -82,6 +88,8 @@ impl OperatorCommand {
             Self::Status(target) => target.status(),
             Self::Recoveries(target) => target.show::<RecoveriesReport>("/v1/recoveries", tables::recoveries).map(drop),
             Self::Counters(target) => target.show::<CountersReport>("/v1/counters", tables::counters).map(drop),
+            Self::Workers(target) => target.show::<WorkersReport>("/v1/workers", workers::describe).map(drop),
+            Self::WorkerToken(args) => args.run(),
             Self::Watch(command) => command.run(),
             Self::Workflows(command) => command.run(),
             Self::Override(args) => args.run(),
@@ -115,6 +123,10 @@ impl Target {
         if report.is_ok()
             && let Ok(counters) = self.remote()?.get::<CountersReport>("/v1/counters")
         {
+            let workers = WorkersReport::new(&counters);
+            if !workers.workers.is_empty() || !workers.unserved.is_empty() {
+                eprintln!("\n{}", printable(&workers::describe(&workers)));
+            }
             tables::refusals(&counters).iter().for_each(|line| eprintln!("{line}"));
             tables::set_aside(&counters).for_each(|line| eprintln!("{line}"));
         }

@@ -131,6 +131,8 @@ impl Up {
             ingress: self.plan.ingress_urls(),
             token: self.secret.operator_token(),
             client_token: self.secret.client_token(),
+            worker_addresses: self.plan.worker_addresses(),
+            worker_token: self.secret.worker_key().token_for_all(),
             authority: self.plan.tls.then(|| self.folder.certificates().authority_file()),
             nodes: roster.nodes(&self.plan, 0),
             extra: self.published,

@@ -136,7 +136,9 @@ impl Supervisor {
             self.children.insert(self.info.nodes.len(), child);
             self.info.nodes.push(node);
         }
-        std::mem::replace(&mut self.info.ingress, plan.ingress_urls()) != self.info.ingress
+        let known = self.info.clone();
+        (self.info.ingress, self.info.worker_addresses) = (plan.ingress_urls(), plan.worker_addresses());
+        self.info != known
     }
 
     /// `None` when a restart is due.

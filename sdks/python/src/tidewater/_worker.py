@@ -80,6 +80,7 @@ class Worker:
         for address in self._cluster.worker_addresses:
             host_and_port(address)
         self._tls = self._cluster._tls()
+        self._tls.set_alpn_protocols(["tidewater-worker"])
         self._hello = {
             "token": self._cluster.worker_token,
             "sdk": f"python/{importlib.metadata.version('tidewater')}",

@@ -11,7 +11,7 @@ mod opening;
 mod outbox;
 mod peer;
 mod reception;
-mod session;
+pub mod session;
 #[cfg(test)]
 mod tests;
 
@@ -32,7 +32,11 @@ use tidewater_protocol::{
 };
 use tidewater_storage::Wake;
 
-use crate::{ClusterKey, Counters, Generations, Topology, net::socket, runtime::poller::Ready};
+use crate::{
+    ClusterKey, Counters, Generations, Topology,
+    net::{socket, workers::handshake::WorkerPort},
+    runtime::poller::Ready,
+};
 
 /// One read takes at most this, so that a flood on one link cannot starve the others.
 const READ_BYTES: usize = 512 << 10;
@@ -109,6 +113,10 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
             next_sweep: Micros::MAX,
             next_warning: 0,
         })
+    }
+
+    pub fn accept_workers(&self, port: WorkerPort) {
+        self.reception.accept_workers(port);
     }
 
     /// From now on, a peer that is not known to have this shape is sent `preface` ahead of anything else.

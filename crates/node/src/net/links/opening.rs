@@ -39,19 +39,24 @@ impl Opening {
         Opening { handshake, session, was_dialled: dialled.is_some(), proved: None, received: vec![], unsent }
     }
 
+    /// `slice` is what has been read already.
     pub async fn complete<T: DeserializeOwned>(
         mut self,
         mut stream: TcpStream,
+        mut slice: Vec<u8>,
         identity: &Identity,
         bytes_received: &mut usize,
     ) -> Result<Opened<T>, Broken> {
         socket::tune_link((&stream).into())?;
         stream.write_all_buf(&mut self.unsent).await?;
-        let mut slice = vec![0; SLICE_BYTES];
+        slice.reserve_exact(SLICE_BYTES - slice.len());
         let peer = loop {
-            let count @ 1.. = stream.read(&mut slice).await? else { return Err(Broken::Closed) };
-            *bytes_received += count;
-            let proved = self.take_in(identity, &slice[..count]);
+            if slice.is_empty() && stream.read_buf(&mut slice).await? == 0 {
+                return Err(Broken::Closed);
+            }
+            *bytes_received += slice.len();
+            let proved = self.take_in(identity, &slice);
+            slice.clear();
             // Even a peer that is being refused gets this end's half, so that its log tells the reason too.
             let written = stream.write_all_buf(&mut self.unsent).await;
             match proved? {

@@ -6,9 +6,9 @@
 
 use std::{
     collections::VecDeque,
-    io,
+    fmt, io,
     net::IpAddr,
-    sync::{Arc, mpsc},
+    sync::{Arc, OnceLock, mpsc},
     time::{Duration, Instant},
 };
 
@@ -29,7 +29,13 @@ use super::{
     link::TIMEOUT,
     opening::{Opened, Opening},
 };
-use crate::net::preauth::{self, Budget, PreauthPool, Room, Visit};
+use crate::net::{
+    preauth::{self, Budget, PreauthPool, Room, Visit},
+    workers::{
+        caller::{Caller, identify},
+        handshake::{Refusal, WorkerPort},
+    },
+};
 
 pub const PLACES: usize = 128;
 /// Short enough that in a flood a peer gets to the front before it gives up.
@@ -64,6 +70,7 @@ struct Desk<T> {
     wake: Wake,
     next_warning: Mutex<Instant>,
     handshake_time: Mutex<Duration>,
+    workers: OnceLock<Arc<WorkerPort>>,
 }
 
 impl<T: DeserializeOwned + Send + 'static> Reception<T> {
@@ -81,6 +88,7 @@ impl<T: DeserializeOwned + Send + 'static> Reception<T> {
             dials: Mutex::default(),
             arrivals: sender,
             wake,
+            workers: OnceLock::new(),
             next_warning: Mutex::new(Instant::now()),
             handshake_time: Mutex::new(Duration::from_micros(TIMEOUT)),
         };
@@ -94,6 +102,10 @@ impl<T: DeserializeOwned + Send + 'static> Reception<T> {
         for peer in identity.addresses.iter() {
             machines.entry(peer.ip()).or_insert_with(|| Room::new(PLACES));
         }
+    }
+
+    pub fn accept_workers(&self, port: WorkerPort) {
+        self.desk.workers.get_or_init(|| Arc::new(port));
     }
 
     /// The lobby goes by the real time, whatever the links are told.
@@ -141,16 +153,37 @@ impl<T: DeserializeOwned + Send + 'static> Desk<T> {
 
     async fn receive(self: Arc<Self>, stream: TcpStream, from: IpAddr, visit: Visit) {
         let mut bytes_received = 0;
-        match self.in_time(self.shake_hands(stream, None, visit, &mut bytes_received)).await {
-            outcome @ Ok(_) => self.announce(Arrival { dialled: None, bytes_received, outcome }),
-            Err(why @ (Broken::Refused(_) | Broken::Garbled)) => {
-                let mut next_warning = self.next_warning.lock();
-                if Instant::now() >= *next_warning {
-                    *next_warning = Instant::now() + WARN_EVERY;
-                    tracing::warn!(peer = %from, "refused a link: {why}");
-                }
-            }
-            Err(_) => {}
+        let answering = self.answer(stream, from, &visit, &mut bytes_received);
+        match self.in_time(async { visit.run(answering).await.unwrap_or(Err(Broken::Silent)) }).await {
+            Ok(Some(opened)) => self.announce(Arrival { dialled: None, bytes_received, outcome: Ok(opened) }),
+            Err(why @ (Broken::Refused(_) | Broken::Garbled)) => self.warn(from, format_args!("refused a link: {why}")),
+            Ok(None) | Err(_) => {}
+        }
+    }
+
+    /// Gives no link if the caller is a worker.
+    async fn answer(
+        &self,
+        mut stream: TcpStream,
+        from: IpAddr,
+        visit: &Visit,
+        bytes_received: &mut usize,
+    ) -> Result<Option<Opened<T>>, Broken> {
+        let (caller, first) = identify(&mut stream).await?;
+        let (Caller::Worker { uses_tls }, Some(port)) = (caller, self.workers.get()) else {
+            return self.shake_hands((stream, first), None, visit, bytes_received).await.map(Some);
+        };
+        if let Err(Refusal { why, is_final: true }) = port.clone().greet(stream, (&first, uses_tls), visit).await {
+            self.warn(from, format_args!("refused a worker: {why}"));
+        }
+        Ok(None)
+    }
+
+    fn warn(&self, from: IpAddr, warning: fmt::Arguments) {
+        let mut next_warning = self.next_warning.lock();
+        if Instant::now() >= *next_warning {
+            *next_warning = Instant::now() + WARN_EVERY;
+            tracing::warn!(peer = %from, "{warning}");
         }
     }
 
@@ -164,7 +197,8 @@ impl<T: DeserializeOwned + Send + 'static> Desk<T> {
             let machine = self.identity.lock().address_of(node).ip();
             // There is one dial at most for each peer, so places need no limit.
             let visit = self.dials.lock().entry(machine).or_insert_with(|| Room::new(usize::MAX)).enter();
-            self.shake_hands(stream, Some(node), visit, &mut bytes_received).await
+            let shaking = self.shake_hands((stream, vec![]), Some(node), &visit, &mut bytes_received);
+            visit.run(shaking).await.unwrap_or(Err(Broken::Silent))
         });
         let outcome = outcome.await;
         self.announce(Arrival { dialled: Some(node), bytes_received, outcome });
@@ -172,19 +206,14 @@ impl<T: DeserializeOwned + Send + 'static> Desk<T> {
 
     async fn shake_hands(
         &self,
-        stream: TcpStream,
+        (stream, already_read): (TcpStream, Vec<u8>),
         dialled: Option<NodeId>,
-        visit: Visit,
+        visit: &Visit,
         bytes_received: &mut usize,
     ) -> Result<Opened<T>, Broken> {
         let identity = self.identity.lock().clone();
-        let shaking = async {
-            Opening::new(&identity, dialled)
-                .complete(stream, &identity, bytes_received)
-                .await
-                .inspect(|_| visit.prove())
-        };
-        visit.run(shaking).await.unwrap_or(Err(Broken::Silent))
+        let opening = Opening::new(&identity, dialled);
+        opening.complete(stream, already_read, &identity, bytes_received).await.inspect(|_| visit.prove())
     }
 
     fn announce(&self, arrival: Arrival<T>) {
@@ -192,7 +221,7 @@ impl<T: DeserializeOwned + Send + 'static> Desk<T> {
         (self.wake)();
     }
 
-    async fn in_time(&self, opening: impl Future<Output = Result<Opened<T>, Broken>>) -> Result<Opened<T>, Broken> {
+    async fn in_time<Done>(&self, opening: impl Future<Output = Result<Done, Broken>>) -> Result<Done, Broken> {
         let limit = *self.handshake_time.lock();
         timeout(limit, opening).await.unwrap_or(Err(Broken::Silent))
     }

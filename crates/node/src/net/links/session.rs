@@ -20,10 +20,17 @@ pub struct Session(Connection);
 impl Session {
     /// The end that dialled checks that the peer's certificate is for that address.
     pub fn new(tls: &Tls, dialled: Option<IpAddr>) -> Session {
-        let connection = match dialled {
+        Session::of(match dialled {
             Some(address) => ClientConnection::new(tls.dialling.clone(), address.into()).map(Connection::from),
             None => ServerConnection::new(tls.accepting.clone()).map(Connection::from),
-        };
+        })
+    }
+
+    pub fn with_worker(tls: &Tls) -> Session {
+        Session::of(ServerConnection::new(tls.workers.clone()).map(Connection::from))
+    }
+
+    fn of(connection: Result<Connection, rustls::Error>) -> Session {
         let mut connection = connection.expect("the system supplies randomness");
         // The backlog of each peer is bounded already.
         connection.set_buffer_limit(None);

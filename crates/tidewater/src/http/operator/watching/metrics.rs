@@ -20,7 +20,7 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 /// A name, its help, and how to read it.
 type Metric<Of> = (&'static str, &'static str, fn(&Of) -> f64);
 
-const NODE_COUNTERS: [Metric<Counters>; 13] = [
+const NODE_COUNTERS: [Metric<Counters>; 15] = [
     ("cpu_seconds", "CPU time of the process", |it| seconds(it.cpu_micros)),
     ("turns", "Rounds of reading, running the protocol and writing", |it| it.turns as f64),
     ("sent_messages", "Messages to other nodes", |it| it.messages_sent as f64),
@@ -31,15 +31,19 @@ const NODE_COUNTERS: [Metric<Counters>; 13] = [
     ("flushes", "Flushes of the log", |it| it.flushes as f64),
     ("flushed_bytes", "Bytes written to the log", |it| it.bytes_flushed as f64),
     ("outside_calls", "Calls and resolutions of effects", |it| it.outside_calls as f64),
+    ("worker_requests", "Steps, calls and activations sent to workers", |it| it.worker_requests.sent as f64),
+    ("lost_worker_requests", "Those whose worker died or overran", |it| it.worker_requests.lost as f64),
     ("elections", "Times that the node began to lead a shard", |it| it.elections as f64),
     ("discarded_actions", "Actions that rollbacks discarded", |it| it.actions_discarded as f64),
     ("reboots", "Fresh starts after a disk error or a panic", |it| it.reboots as f64),
 ];
 
-const NODE_GAUGES: [Metric<Counters>; 5] = [
+const NODE_GAUGES: [Metric<Counters>; 7] = [
     ("start_time_seconds", "When the process started", |it| seconds(it.started_micros)),
     ("peak_memory_bytes", "The most memory that the process has held", |it| it.peak_memory_bytes as f64),
     ("open_links", "Connections with other nodes", |it| it.open_links as f64),
+    ("open_worker_requests", "Requests that workers have", |it| it.worker_requests.open as f64),
+    ("queued_worker_requests", "Requests that wait for a worker", |it| it.worker_requests.queued as f64),
     ("detours", "Nodes reached through a relay, since the direct link is bad", |it| it.detours as f64),
     ("set_aside_bytes", "Data kept for an operator to remove", |it| {
         it.set_aside.as_ref().map_or(0, |it| it.bytes) as f64
@@ -114,6 +118,18 @@ impl Scrape {
         Ok(())
     }
 
+    fn encode_workers(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let help = "Workers of a service at an endpoint that holds a replica of it";
+        let mut metric = encoder.encode_descriptor("workers", help, None, MetricType::Gauge)?;
+        for (name, endpoint) in self.answering().flat_map(|(_, counters)| &counters.endpoints) {
+            for service in &endpoint.services {
+                let labels = [("endpoint", name.as_str()), ("service", service)];
+                metric.encode_family(&labels)?.encode_gauge(&(endpoint.workers_for(service) as i64))?;
+            }
+        }
+        Ok(())
+    }
+
     fn encode_answers(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
         let ingresses = || self.answering().filter_map(|(labels, it)| Some((labels, it.answers.as_ref()?)));
         let help = "Answers to the application's requests";
@@ -162,6 +178,7 @@ impl Collector for Scrape {
             self.shards.iter().try_for_each(|(labels, it)| metric.encode_family(labels)?.encode_gauge(&read(it)))?;
         }
         self.encode_refusals(&mut encoder)?;
+        self.encode_workers(&mut encoder)?;
         self.encode_answers(&mut encoder)
     }
 }

@@ -15,7 +15,7 @@ use tokio::{runtime, sync::oneshot};
 
 use crate::{
     Counters, Topology,
-    cluster::topology::Shapes,
+    cluster::{announcing::Announcer, topology::Shapes},
     memory::transit::Transit,
     metrics::refusals::Refusals,
     net::workers::directory::Directory,
@@ -47,6 +47,7 @@ pub(crate) struct Shared {
     pub router: Arc<Router>,
     pub mailboxes: Mailboxes,
     pub shapes: Shapes,
+    pub announcer: Announcer,
     pub refusals: Refusals,
     shedding: Shedding,
     porch: AdmissionBatch,
@@ -71,6 +72,7 @@ impl Handle {
             router,
             mailboxes,
             shapes: Shapes::new(shape),
+            announcer: Announcer::default(),
             refusals,
             shedding,
             porch,
@@ -218,7 +220,7 @@ impl Handle {
     }
 
     /// Makes a shape that the coordinator has agreed to this node's, and through it every node's.
-    pub async fn adopt(&self, shape: Topology) -> Result<(), Unavailable> {
+    pub(crate) async fn adopt(&self, shape: Topology) -> Result<(), Unavailable> {
         self.ask(|reply| ForMain::Adopt(Box::new(shape), reply)).await
     }
 

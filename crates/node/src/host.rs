@@ -95,6 +95,7 @@ impl Host {
         let memory = memory::share(cores::nodes_on_host_of(config.id, &shape));
         let files = Files::new(file_limit, config.application.catalog());
         let handle = Handle::new(config.id, shape.clone(), cores.shard_threads, memory);
+        handle.0.announcer.own.get_or_init(|| (config.id, config.application.catalog().clone()));
         let mut host = Host {
             listener: Some(listen(place.listen)?),
             ingress: place.ingress.map(listen).transpose()?,
@@ -264,7 +265,7 @@ impl Host {
 }
 
 /// Tables are added over minutes, and a node that ran out then would step down again and again, on every machine at once.
-fn check_file_limit(limit: usize, node: NodeId, layout: &Layout) -> Result<usize, StartError> {
+pub(crate) fn check_file_limit(limit: usize, node: NodeId, layout: &Layout) -> Result<usize, StartError> {
     let replicas = layout.shards.iter().filter(|shard| shard.founders.contains(&node)).count();
     let needed = FILES_FOR_A_REPLICA * replicas + 2 * layout.nodes.len() + OTHER_FILES;
     if limit < needed { Err(StartError::TooFewFiles { replicas, needed, limit }) } else { Ok(limit) }

@@ -26,6 +26,7 @@ mod runtime;
 mod watchdog;
 
 pub use cluster::{
+    announcing::{Announced, NotAnnounced},
     generation::Generations,
     topology::{Place, Topology},
 };

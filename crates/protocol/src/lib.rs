@@ -74,7 +74,7 @@ pub use application::{
     Unclear, Use, WorkerRuns, Workflow, queued,
 };
 pub use backup::*;
-pub use catalog::{Catalog, ManifestError, Remote};
+pub use catalog::{Catalog, ManifestDigest, ManifestError, Remote, StoredManifests};
 pub use changed_rows::ChangedRows;
 pub use detour::{Detours, Signatures};
 pub use event::*;

@@ -21,14 +21,20 @@ pub enum Error {
     #[error("{path}, line {line}: {problem}")]
     ClusterFile { path: PathBuf, line: usize, problem: String },
     /// A command named a service, shard, node or machine that does not exist.
-    #[error("there is no {kind} named `{name}`; choose from {}", known.join(", "))]
+    #[error("there is no {kind} named `{name}`; {}", choices(known))]
     Unknown { kind: &'static str, name: String, known: Vec<String> },
     /// The services cannot be laid out as asked.
     #[error(transparent)]
     Layout(#[from] LayoutError),
-    /// The application has only handlers.
+    /// The application has only handlers, and each service has nodes of its own.
     #[error("this application has no workflow, so nothing could take a request; add one")]
     NoWorkflow,
+    /// Shards or nodes were given for the services of a program that has none.
+    #[error(
+        "this program has no services of its own to give shards or nodes to. A worker's service begins with the shards \
+         that the worker asks for, and `grow` adds more"
+    )]
+    NoServices,
     /// `up` has never run on this folder.
     #[error("{0} holds no cluster; run `up` on it first, or give the folder that `up` was given")]
     NoCluster(PathBuf),
@@ -109,13 +115,17 @@ pub enum Error {
     Unconfirmed,
 }
 
+fn choices(known: &[String]) -> String {
+    if known.is_empty() { "there are none yet".into() } else { format!("choose from {}", known.join(", ")) }
+}
+
 impl Error {
     /// Prints the message, and gives the code that the process should exit with: 2 for a command that needs another
     /// flag, 3 for an unhealthy cluster, 4 for one that does not answer, and otherwise 1.
     pub fn report(&self) -> ExitCode {
         eprintln!("error: {}", crate::printable::printable(&self.to_string()));
         ExitCode::from(match self {
-            Error::Unconfirmed | Error::Unknown { .. } => 2,
+            Error::Unconfirmed | Error::NoServices | Error::Unknown { .. } => 2,
             Error::Unhealthy(_) | Error::Stalled(_) => 3,
             Error::Unreachable(_) => 4,
             _ => 1,

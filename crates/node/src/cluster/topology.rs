@@ -3,7 +3,16 @@
 //! A new version spreads from node to node: a link carries it ahead of anything else to a peer that lacks it. So no
 //! node ever meets an id that it does not know, however long it has been away.
 
-use std::{net::SocketAddr, sync::OnceLock};
+use std::{
+    net::SocketAddr,
+    sync::{
+        OnceLock,
+        atomic::{
+            AtomicUsize,
+            Ordering::{Acquire, Release},
+        },
+    },
+};
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{Layout, LayoutError, LayoutV1, NodeId, codec};
@@ -55,16 +64,18 @@ impl Topology {
 
     /// The form that the coordinator stores and a backup's checksum covers. Like [`Layout::frozen_bytes`], it never changes.
     pub fn frozen_bytes(&self) -> Vec<u8> {
-        let mut bytes = self.layout.frozen_bytes().to_vec();
+        let mut bytes = codec::encode(&LayoutV1::from(self.layout.clone())).to_vec();
         let place = |Place { machine, listen, ingress }| (machine, listen, ingress);
         codec::append(&Vec::from_iter(self.places.iter().cloned().map(place)), &mut bytes);
+        self.layout.append_later_fields(&mut bytes);
         bytes
     }
 
-    pub fn from_frozen_bytes(bytes: &[u8]) -> Result<Topology, LayoutError> {
-        let (layout, places): (LayoutV1, Vec<_>) = codec::decode(bytes).map_err(|_| LayoutError::Unsound)?;
+    pub fn from_frozen_bytes(mut bytes: &[u8]) -> Result<Topology, LayoutError> {
+        let (layout, places): (LayoutV1, Vec<_>) = codec::take(&mut bytes).map_err(|_| LayoutError::Unsound)?;
+        let layout = Layout::from(layout).with_later_fields(bytes).map_err(|_| LayoutError::Unsound)?;
         let place = |(machine, listen, ingress)| Place { machine, listen, ingress };
-        Unchecked { layout: layout.into(), places: places.into_iter().map(place).collect() }.try_into()
+        Unchecked { layout, places: places.into_iter().map(place).collect() }.try_into()
     }
 
     /// The name of each node's machine. Unlike its host, that never changes.
@@ -85,45 +96,84 @@ impl Topology {
 }
 
 /// Every shape that this process has known. None is dropped, so any thread can borrow the newest without a lock.
+///
+/// Each request looks for the newest, and each deploy may add one. So every block is twice as long as the one before.
 pub(crate) struct Shapes {
-    shape: Topology,
-    next: OnceLock<Box<Shapes>>,
+    first: Block,
+    newest: AtomicUsize,
+}
+
+struct Block {
+    shapes: Vec<OnceLock<Topology>>,
+    next: OnceLock<Box<Block>>,
+}
+
+impl Block {
+    fn new(length: usize) -> Block {
+        Block { shapes: vec![OnceLock::new(); length], next: OnceLock::new() }
+    }
+
+    fn slot(&self, index: usize) -> &OnceLock<Topology> {
+        let length = self.shapes.len();
+        let further = || self.next.get_or_init(|| Box::new(Block::new(2 * length))).slot(index - length);
+        self.shapes.get(index).unwrap_or_else(further)
+    }
 }
 
 impl Shapes {
     pub fn new(shape: Topology) -> Shapes {
-        Shapes { shape, next: OnceLock::new() }
+        let first = Block::new(16);
+        first.slot(0).get_or_init(|| shape);
+        Shapes { first, newest: AtomicUsize::new(0) }
     }
 
     pub fn newest(&self) -> &Topology {
-        &self.last().shape
+        self.first.slot(self.newest.load(Acquire)).get().expect("a slot is filled before it is the newest")
     }
 
     /// For the main thread alone.
     pub fn add(&self, shape: Topology) {
-        self.last().next.get_or_init(|| Box::new(Shapes::new(shape)));
-    }
-
-    fn last(&self) -> &Shapes {
-        std::iter::successors(Some(self), |shapes| shapes.next.get().map(Box::as_ref)).last().unwrap_or(self)
+        let index = self.newest.load(Acquire) + 1;
+        self.first.slot(index).get_or_init(|| shape);
+        self.newest.store(index, Release);
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use tidewater_protocol::{Application, Handler};
+
     use super::*;
+
+    fn three_nodes() -> Topology {
+        let place = Place { machine: "a".into(), listen: ([127, 0, 0, 1], 1).into(), ingress: None };
+        let layout = Layout::plan(&["a", "b", "c"].map(String::from), &[]).unwrap();
+        Topology { layout, places: vec![place; 3] }
+    }
 
     #[test]
     fn a_peers_shape_cannot_be_read_if_a_node_lacks_a_place_or_is_named_like_a_path() {
-        let place = Place { machine: "a".into(), listen: ([127, 0, 0, 1], 1).into(), ingress: None };
-        let layout = Layout::plan(&["a", "b", "c"].map(String::from), &[]).unwrap();
         let is_read = |forge: fn(&mut Topology)| {
-            let mut shape = Topology { layout: layout.clone(), places: vec![place.clone(); 3] };
+            let mut shape = three_nodes();
             forge(&mut shape);
             codec::decode::<Topology>(&codec::encode(&shape)).is_ok()
         };
         assert!(is_read(|_| {}));
         assert!(!is_read(|shape| shape.places.truncate(2)));
         assert!(!is_read(|shape| shape.layout.nodes[2].name = "..".into()));
+    }
+
+    #[test]
+    fn the_newest_shape_is_the_last_that_was_added_and_its_manifests_survive_freezing() {
+        static HOLD: Handler<(), ()> = Handler::new("stock", "hold", |_, ()| Ok(()));
+        let manifest = Application::new().handler(&HOLD).manifest("a-build", &["stock"]);
+        let shapes = Shapes::new(three_nodes());
+        for version in 1..=100 {
+            let Topology { layout, places } = shapes.newest().clone();
+            let layout = layout.with_manifest(&manifest, &Default::default(), &Default::default()).unwrap();
+            shapes.add(Topology { layout, places });
+            assert_eq!(shapes.newest().layout.version, version);
+        }
+        assert_eq!(Topology::from_frozen_bytes(&shapes.newest().frozen_bytes()).as_ref(), Ok(shapes.newest()));
     }
 }

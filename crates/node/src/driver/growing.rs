@@ -20,7 +20,8 @@ impl Driver<'_> {
             );
             return Ok(());
         }
-        let shape = shape.keeping(&known.places);
+        let mut shape = shape.keeping(&known.places);
+        shape.layout.share_manifests_with(&known.layout);
         self.save_as_founded(&shape)?;
         tracing::info!(
             layout_version,

@@ -1,13 +1,13 @@
 //! Converting between a catalog and workers' manifests, and the rules that a manifest must meet.
 
-use std::{collections::BTreeMap, num::NonZeroU32, time::Duration};
+use std::{collections::BTreeMap, num::NonZeroU32, sync::Arc, time::Duration};
 
 use tidewater_worker_protocol::{
     EffectKind, EffectManifest, HandlerManifest, Manifest, ServiceManifest, WorkflowManifest,
 };
 
 use super::{CallLimits, Catalog, Collision, Declaration, Remote, StepKind};
-use crate::HandlerId;
+use crate::{HandlerId, Layout, LayoutError};
 
 /// Why a worker's manifest is refused. Sending it again would not help.
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -22,6 +22,19 @@ pub enum ManifestError {
     OtherKind { name: String, known: &'static str, new: &'static str },
     #[error(transparent)]
     Collision(#[from] Collision),
+    #[error(
+        "service `{service}` would have {shards} shards, and a worker may add {most}; ask for fewer, and `grow` later"
+    )]
+    TooManyShards { service: String, shards: usize, most: usize },
+    #[error("the cluster's manifests would take {bytes} bytes, and may take {most}; give smaller schemas")]
+    TooLarge { bytes: usize, most: usize },
+    #[error(
+        "service `{0}` is new, and every node of this cluster is dedicated to another; declare it remote in the nodes' \
+         build, and add it with `grow`"
+    )]
+    NoSharedNodes(String),
+    #[error(transparent)]
+    Layout(#[from] LayoutError),
 }
 
 impl Catalog {
@@ -32,7 +45,17 @@ impl Catalog {
         Ok(catalog)
     }
 
-    pub(crate) fn merge(&mut self, service: &str, manifest: &ServiceManifest) -> Result<(), ManifestError> {
+    /// A build's own catalog, with the manifests that the layout stores. Where the two disagree, the build is right.
+    pub fn with_layout(self: &Arc<Self>, layout: &Layout) -> Arc<Catalog> {
+        let mut catalog = self.clone();
+        for (service, stored) in layout.manifests.iter().filter(|(service, _)| !self.is_linked_service(service)) {
+            let declarations = stored.parts().into_iter().flat_map(|part| declarations(service, part));
+            declarations.for_each(|declaration| _ = Arc::make_mut(&mut catalog).redeclare(declaration));
+        }
+        catalog
+    }
+
+    fn merge(&mut self, service: &str, manifest: &ServiceManifest) -> Result<(), ManifestError> {
         check_name(service)?;
         if service == "coordinator" {
             return Err(ManifestError::Reserved);

@@ -1,9 +1,11 @@
 //! What an application declares, as plain data: the names, kinds and limits of its steps.
 //!
 //! The engine asks the catalog for facts, and a [`CodeHost`](crate::code_host::CodeHost) to run code. So a node can route
-//! and supervise a step without having its code.
+//! and supervise a step without having its code. A thread's catalog is that of the node's own build, with the workers'
+//! manifests that its [`Layout`](crate::Layout) stores.
 
 mod manifests;
+mod stored;
 #[cfg(test)]
 mod tests;
 
@@ -13,13 +15,14 @@ use bytes::Bytes;
 pub use manifests::ManifestError;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+pub use stored::{ManifestDigest, StoredManifests};
 
 use crate::{HandlerId, Micros, SECOND};
 
 /// Only so that a call whose connection has silently died is not waited for without end.
 const FIRST_TIME_LIMIT: Micros = 60 * SECOND;
 
-/// The handlers, effects and workflows of one build. It is encoded as a list of them, in the order of their names.
+/// Handlers, effects and workflows. It is encoded as a list of them, in the order of their names.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(into = "Vec<Declaration>", try_from = "Vec<Declaration>")]
 pub struct Catalog {

@@ -17,7 +17,9 @@ pub struct Environment {
     /// The boot id.
     pub boot: u64,
     pub layout: Arc<Layout>,
+    /// It follows the layout, which has the workers' manifests.
     pub catalog: Arc<Catalog>,
+    pub(super) built_in_catalog: Arc<Catalog>,
     pub(crate) code: Arc<dyn CodeHost>,
     pub quarantine: Arc<Quarantine>,
     pub settings: Settings,
@@ -52,6 +54,7 @@ impl Environment {
             router,
             boot: seed,
             layout,
+            built_in_catalog: catalog.clone(),
             catalog,
             code,
             quarantine,

@@ -46,6 +46,7 @@ impl Context {
         self.fates.grow(&layout);
         self.outbox.grow(&layout);
         self.next_locate.resize(layout.shards.len(), 0);
+        self.env.catalog = self.env.built_in_catalog.with_layout(&layout);
         self.env.layout = layout;
     }
 

@@ -53,6 +53,12 @@ impl Layout {
         grown.check().map(|()| grown)
     }
 
+    /// A copy to make the next changes in.
+    pub(super) fn next_version(&self) -> Layout {
+        let ancestors = [&self.ancestors[..], &[self.digest()]].concat();
+        Layout { version: self.version + 1, ancestors, ..self.clone() }
+    }
+
     /// The nodes that are to hold nothing, as after a growth that left them out.
     pub fn unused_nodes(&self) -> BTreeSet<NodeId> {
         let used = self.shards.iter().flat_map(|shard| &shard.preferred).chain(&self.copysets);
@@ -79,8 +85,7 @@ impl Layout {
 
 impl<'a> Grower<'a> {
     fn new(layout: &Layout, growth: &'a Growth) -> Result<Grower<'a>, LayoutError> {
-        let ancestors = [&layout.ancestors[..], &[layout.digest()]].concat();
-        let mut layout = Layout { version: layout.version + 1, ancestors, ..layout.clone() };
+        let mut layout = layout.next_version();
         for domain in &growth.machines {
             let machine = layout.machines.iter().take_while(|known| *known != domain).count();
             layout.machines.extend((machine == layout.machines.len()).then(|| domain.clone()));

@@ -2,11 +2,14 @@
 
 mod dedicated;
 mod growth;
+mod manifests;
 mod shared;
 mod slots;
 mod soundness;
 mod spreading;
 mod v1;
+
+use std::{collections::BTreeMap, sync::Arc};
 
 pub use growth::Growth;
 use serde::{Deserialize, Serialize};
@@ -14,7 +17,7 @@ pub use slots::{Depth, Slot, Slots, grown_shard_number, shard_number};
 pub use soundness::check_file_name;
 pub use v1::LayoutV1;
 
-use crate::{NodeId, ShardId};
+use crate::{NodeId, ShardId, StoredManifests};
 
 /// Replicas of each shard.
 pub const REPLICAS: usize = 3;
@@ -33,10 +36,11 @@ pub struct ServicePlan {
     pub beside: Option<String>,
 }
 
-/// A cluster's services, shards and nodes. It is planned once, and from then on is stored, and changed only by growth.
+/// A cluster's services, shards and nodes. It is planned once, and from then on is stored, and changed only by growth and by
+/// workers' manifests.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
-    /// How often it has grown.
+    /// How often it has changed.
     #[serde(rename = "edition")]
     pub version: u32,
     /// The [digest](Self::digest) of each earlier version.
@@ -51,6 +55,10 @@ pub struct Layout {
     pub machines: Vec<String>,
     /// The shared nodes that are in use. Each three in a row replicate one another, and any left over join the last.
     pub copysets: Vec<NodeId>,
+    /// What workers have declared, by the name of the service.
+    #[doc(hidden)]
+    #[serde(default)]
+    pub manifests: BTreeMap<String, Arc<StoredManifests>>,
 }
 
 /// One service, and where it runs.
@@ -132,7 +140,7 @@ impl Layout {
         if layout.machines.len() < REPLICAS {
             return Err(LayoutError::TooFewMachines(layout.machines.len()));
         }
-        let is_any_shared = services.iter().any(|service| service.nodes == 0);
+        let is_any_shared = services.is_empty() || services.iter().any(|service| service.nodes == 0);
         if is_any_shared {
             layout.add_shared_nodes(domains);
         }

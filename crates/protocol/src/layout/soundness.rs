@@ -31,6 +31,7 @@ impl Layout {
             && self.services.iter().enumerate().all(|(index, service)| self.is_sound_service(index, service))
             && self.shards.iter().all(|it| self.are_replicas(&it.founders) && self.are_replicas(&it.preferred))
             && self.nodes.iter().all(|node| self.is_sound_node(node))
+            && self.manifests.keys().all(|name| self.service(name).is_some())
             && self.copysets.iter().all(|&node| self.has_node(node));
         if is_sound { Ok(()) } else { Err(LayoutError::Unsound) }
     }

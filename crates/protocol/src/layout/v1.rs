@@ -4,13 +4,15 @@
 //! `ancestors` and in each backup's checksum. So these bytes must never change, whatever becomes of [`Layout`].
 //!
 //! New services and five replicas fit as it is, since services and members are lists. To add a field, such as a
-//! machine's zone, give it a `serde` default for the JSON files, and append it to [`Layout::frozen_bytes`] only where it
+//! machine's zone, give it a `serde` default for the JSON files, and write it as a `LaterField` only where it
 //! differs from that default. The conversions below name every field, so the compiler points here.
+
+use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
 use super::{Layout, NodeLayout, ServiceLayout, ShardLayout};
-use crate::{NodeId, ShardId, codec};
+use crate::{NodeId, ShardId, StoredManifests, codec};
 
 /// A [`Layout`] with the fields that it had in plan format 4, in their order.
 #[derive(Serialize, Deserialize)]
@@ -28,10 +30,35 @@ type ServiceV1 = (String, Vec<ShardId>, usize, Option<usize>, bool);
 type ShardV1 = (String, usize, usize, Vec<NodeId>, Vec<NodeId>);
 type NodeV1 = (String, Option<usize>, usize);
 
+/// Append new variants, and write them in this order.
+#[derive(Serialize, Deserialize)]
+enum LaterField {
+    Manifests(BTreeMap<String, Arc<StoredManifests>>),
+}
+
 impl Layout {
     /// The same for one layout in every build.
     pub fn frozen_bytes(&self) -> bytes::Bytes {
-        codec::encode(&LayoutV1::from(self.clone()))
+        let mut bytes = codec::encode(&LayoutV1::from(self.clone())).to_vec();
+        self.append_later_fields(&mut bytes);
+        bytes.into()
+    }
+
+    /// Appends what a [`LayoutV1`] lacks, which is nothing if those fields have their defaults.
+    pub fn append_later_fields(&self, bytes: &mut Vec<u8>) {
+        if !self.manifests.is_empty() {
+            codec::append(&LaterField::Manifests(self.manifests.clone()), bytes);
+        }
+    }
+
+    /// Reads what [`append_later_fields`](Self::append_later_fields) wrote.
+    pub fn with_later_fields(mut self, bytes: &[u8]) -> Result<Layout, codec::DecodeError> {
+        for field in codec::decode_all(bytes) {
+            match field? {
+                LaterField::Manifests(manifests) => self.manifests = manifests,
+            }
+        }
+        Ok(self)
     }
 
     /// Tells this layout, and the growths that led to it, from any other.
@@ -41,7 +68,9 @@ impl Layout {
 }
 
 impl From<Layout> for LayoutV1 {
-    fn from(Layout { version, ancestors, services, shards, nodes, machines, copysets }: Layout) -> LayoutV1 {
+    fn from(
+        Layout { version, ancestors, services, shards, nodes, machines, copysets, manifests: _ }: Layout,
+    ) -> LayoutV1 {
         let service =
             |ServiceLayout { name, shards, roots, beside, is_shared }| (name, shards, roots, beside, is_shared);
         let shard =
@@ -74,6 +103,7 @@ impl From<LayoutV1> for Layout {
             nodes: nodes.into_iter().map(node).collect(),
             machines,
             copysets,
+            manifests: BTreeMap::new(),
         }
     }
 }

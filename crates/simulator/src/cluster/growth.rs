@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_protocol::{Growth, Input, Layout, LayoutError, NodeId};
+use tidewater_protocol::{Growth, Input, Layout, LayoutError, ManifestError, NodeId, frames::Manifest};
 
 use super::Roster;
 use super::{Cluster, Host};
@@ -13,6 +13,20 @@ impl Cluster {
     pub fn grow(&mut self, growth: &Growth, first: NodeId) -> Result<(), LayoutError> {
         let layout = Arc::new(self.layout.grown(growth)?);
         self.note(|_| format!("the cluster grows: {growth:?}"));
+        self.adopt(layout, first);
+        Ok(())
+    }
+
+    /// Puts a worker's manifest in force, as the node `first` does when the coordinator has agreed.
+    pub fn announce(&mut self, manifest: &Manifest, first: NodeId) -> Result<(), ManifestError> {
+        let absent = self.layout.node_ids().filter(|&node| !self.is_up(node)).collect();
+        let layout = Arc::new(self.layout.with_manifest(manifest, self.application.catalog(), &absent)?);
+        self.note(|_| format!("build {} announces {:?}", manifest.build, manifest.services.keys()));
+        self.adopt(layout, first);
+        Ok(())
+    }
+
+    fn adopt(&mut self, layout: Arc<Layout>, first: NodeId) {
         let (before, after) = (self.hosts.len(), layout.nodes.len());
         self.hosts.resize_with(after, || Host::new(&mut self.dice, layout.clone()));
         self.leaders.resize(layout.shards.len(), None);
@@ -21,7 +35,6 @@ impl Cluster {
         self.layout = layout.clone();
         self.tell_layout(first, &layout);
         layout.node_ids().skip(before).for_each(|node| self.restart(node));
-        Ok(())
     }
 
     /// Makes the node hand over what it leads, as on SIGTERM. It stays up until it is killed.

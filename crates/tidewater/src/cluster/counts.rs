@@ -49,6 +49,9 @@ pub fn resize(
     shards: &Option<Counts>,
     nodes: &Option<Counts>,
 ) -> Result<Vec<ServicePlan>, Error> {
+    if defaults.is_empty() && (shards.is_some() || nodes.is_some()) {
+        return Err(Error::NoServices);
+    }
     let known = defaults.iter().map(|service| &service.name);
     let mut named = shards.iter().chain(nodes).flat_map(|counts| &counts.named);
     if let Some((name, _)) = named.find(|(name, _)| !known.clone().any(|known| known == name)) {

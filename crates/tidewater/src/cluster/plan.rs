@@ -213,10 +213,12 @@ pub fn check_services<'a>(layout: &Layout, mut services: impl Iterator<Item = &'
 
 /// The services of this `build` that a stopped cluster or a backup is to be given without being asked.
 ///
-/// Fails if the build also lacks one. It is then another application's, or has renamed a service, whose data would seem gone.
+/// Fails if the build also lacks one that no worker has declared. It is then another application's, or has renamed a
+/// service, whose data would seem gone.
 pub fn new_services(layout: &Layout, build: &[ServicePlan]) -> Result<Vec<ServicePlan>, Error> {
     let new = Vec::from_iter(build.iter().filter(|service| layout.service(&service.name).is_none()).cloned());
-    let missing = layout.services[1..].iter().find(|service| build.iter().all(|it| it.name != service.name));
+    let mut linked = layout.services[1..].iter().filter(|service| !layout.manifests.contains_key(&service.name));
+    let missing = linked.find(|service| build.iter().all(|it| it.name != service.name));
     match new.first().zip(missing) {
         None => Ok(new),
         Some((new, missing)) => Err(Error::Refused(format!(

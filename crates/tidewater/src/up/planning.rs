@@ -29,7 +29,10 @@ impl<'a> Requested<'a> {
         folder: &Folder,
     ) -> Result<Requested<'a>, Error> {
         let services = resize(&with_every_service(application, defaults), &args.shards, &args.nodes)?;
-        if !services.iter().any(|service| application.catalog().runs_workflows(&service.name)) {
+        // Shared nodes serve HTTP, and workers may bring them workflows.
+        let has_ingress =
+            |service: &ServicePlan| service.nodes == 0 || application.catalog().runs_workflows(&service.name);
+        if !services.is_empty() && !services.iter().any(has_ingress) {
             return Err(Error::NoWorkflow);
         }
         let file = args.config.as_deref().map(ClusterFile::read).transpose()?.zip(args.machine.as_deref());

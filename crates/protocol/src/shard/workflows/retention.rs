@@ -37,7 +37,8 @@ pub struct Retention {
     aging: Aging,
     next_log: Micros,
     runs_started: u64,
-    keeps_endings: Option<bool>,
+    /// With the version of the layout that it was found for, since a manifest may bring a service's first workflow.
+    keeps_endings: Option<(u32, bool)>,
 }
 
 impl Retention {
@@ -98,7 +99,9 @@ impl Retention {
         }
         let horizon = age.checked_sub(self.aging.retention(&context.settings)).filter(|_| age >= self.aging.next_pass);
         let service = context.layout.service_of(executor.shard());
-        if !*self.keeps_endings.get_or_insert_with(|| context.catalog.runs_workflows(&service.name)) {
+        let version = context.layout.version;
+        self.keeps_endings.take_if(|(found_for, _)| *found_for != version);
+        if !self.keeps_endings.get_or_insert_with(|| (version, context.catalog.runs_workflows(&service.name))).1 {
             return;
         }
         executor.age = age;

@@ -20,7 +20,7 @@ impl ClusterFile {
         let layout = self.layout(defaults)?;
         let mut shape = self.with_addresses(Topology { places: self.deal_nodes(&layout, application), layout })?;
         for section in 0..self.sections() {
-            shape = self.proposal(section, &shape, defaults)?.apply_to(&shape)?;
+            shape = self.proposal_for_draft(section, &shape, defaults)?.apply_to(&shape)?;
         }
         self.plan(self.cluster_id(&shape), machine, shape, Stage::Draft)
     }
@@ -68,7 +68,8 @@ impl ClusterFile {
         let known = defaults.iter().map(|service| &service.name);
         let mut named = shards.get_ref().iter().chain(nodes);
         if let Some((name, count)) = named.find(|(name, _)| !known.clone().any(|known| known == *name)) {
-            return Err(self.error(count.span(), Error::unknown("service", name, known).to_string()));
+            let problem = if defaults.is_empty() { Error::NoServices } else { Error::unknown("service", name, known) };
+            return Err(self.error(count.span(), problem.to_string()));
         }
         self.counted(&Vec::from_iter(defaults.iter().filter(|it| shards.get_ref().contains_key(&it.name)).cloned()))
     }

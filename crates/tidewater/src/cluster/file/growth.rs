@@ -117,6 +117,19 @@ impl ClusterFile {
         }
     }
 
+    /// Like [`proposal`](Self::proposal), but it passes over the services that the build lacks. Workers may have added
+    /// those, and only the cluster's own layout tells. `grow` finds a name that is mistyped.
+    pub(super) fn proposal_for_draft(
+        &self,
+        index: usize,
+        shape: &Topology,
+        services: &[ServicePlan],
+    ) -> Result<Proposal, Error> {
+        let mut file = self.clone();
+        file.contents.growth[index].get_mut().shards.retain(|name, _| services.iter().any(|it| it.name == *name));
+        file.proposal(index, shape, services)
+    }
+
     /// The nodes of the machines that the first so many sections leave out.
     fn left_out(&self, sections: usize, shape: &Topology) -> Result<Vec<NodeId>, Error> {
         let machines = self.machines_after(sections);

@@ -48,6 +48,7 @@ struct Contents {
     replace_after_s: Option<Spanned<u64>>,
     retention_hours: Option<Spanned<u64>>,
     threads: Option<Spanned<u64>>,
+    #[serde(default = "no_shards")]
     shards: Spanned<PerService>,
     #[serde(default)]
     nodes: PerService,
@@ -57,6 +58,10 @@ struct Contents {
 }
 
 type PerService = BTreeMap<String, Spanned<u64>>;
+
+fn no_shards() -> Spanned<PerService> {
+    Spanned::new(0..0, PerService::new())
+}
 
 #[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -66,14 +66,7 @@ async fn grow(Operator(client): Operator, body: Body<Proposal>) -> Result<Json<T
         if grown.places.len() != grown.layout.nodes.len() {
             return Err(Problem::bad_request("each new node needs one place; use the `grow` command"));
         }
-        let request =
-            ShardRequest::Grow { layout_version: proposal.layout_version, proposal: grown.frozen_bytes().into() };
-        let Response::Answer(Ok(winner)) = client.ask_coordinator(request).await? else { return Err(mismatch()) };
-        client
-            .node()
-            .adopt(Topology::from_frozen_bytes(&winner).map_err(|_| mismatch())?)
-            .await
-            .map_err(ClientError::from)?;
+        client.node().propose(&grown).await.map_err(ClientError::from)?;
     }
     Ok(Json(client.node().shape().clone()))
 }

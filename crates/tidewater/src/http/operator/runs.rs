@@ -91,6 +91,9 @@ pub(super) fn routes() -> Router<Ingress> {
 async fn list(
     OperatorWith(client, Page { ended, from }): OperatorWith<Page>,
 ) -> Result<Json<WorkflowsReport>, Problem> {
+    if from.is_none() && !client.layout().has_shard(ShardId(1)) {
+        return Ok(Json(WorkflowsReport::default()));
+    }
     let beginning = if ended { Cursor::Ended(Default::default()) } else { Cursor::Live(None) };
     let from = match from {
         Some(text) => hex::decode(text).ok().and_then(|bytes| codec::decode(&bytes).ok()),

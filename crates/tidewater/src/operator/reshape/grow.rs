@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use clap::value_parser;
-use tidewater_protocol::{Growth, NodeId, ServicePlan};
+use tidewater_protocol::{Growth, Layout, NodeId, ServicePlan};
 
 use super::Session;
 use crate::{
@@ -27,21 +27,31 @@ pub struct GrowArgs {
     config: Option<PathBuf>,
 }
 
+/// What came of putting a growth to the cluster.
+#[derive(PartialEq)]
+enum Outcome {
+    Done,
+    /// A worker's manifest became the next version instead, so the growth must be worked out again.
+    Overtaken,
+}
+
 impl Session {
     /// Only a service that this program's `build` has can be added, so that a mistyped name adds none.
     pub(super) fn grow(&mut self, args: &GrowArgs, build: &[ServicePlan]) -> Result<(), Error> {
-        match (&args.config, self.is_local) {
-            (None, true) => self.grow_locally(args, build)?,
-            (Some(file), false) => self.grow_by_file(file, build)?,
-            (None, false) => {
-                return Err(Error::CannotGrow("add a `[[growth]]` section to its file, and give --config"));
-            }
-            (Some(_), true) => return Err(Error::CannotGrow("it has no cluster file, so give --machines or --shards")),
-        }
+        while self.try_to_grow(args, build)? == Outcome::Overtaken {}
         self.rebalance()
     }
 
-    fn grow_locally(&mut self, args: &GrowArgs, build: &[ServicePlan]) -> Result<(), Error> {
+    fn try_to_grow(&mut self, args: &GrowArgs, build: &[ServicePlan]) -> Result<Outcome, Error> {
+        match (&args.config, self.is_local) {
+            (None, true) => self.grow_locally(args, build),
+            (Some(file), false) => self.grow_by_file(file, build),
+            (None, false) => Err(Error::CannotGrow("add a `[[growth]]` section to its file, and give --config")),
+            (Some(_), true) => Err(Error::CannotGrow("it has no cluster file, so give --machines or --shards")),
+        }
+    }
+
+    fn grow_locally(&mut self, args: &GrowArgs, build: &[ServicePlan]) -> Result<Outcome, Error> {
         let layout = &self.shape.layout;
         let machines = args.machines.map_or(layout.machines.len(), usize::from);
         if machines < layout.machines.len() {
@@ -50,7 +60,8 @@ impl Session {
         let (counts, services) = (args.shards.clone().unwrap_or_default(), &layout.services[1..]);
         let mut added = vec![];
         for (name, shards) in counts.named.iter().filter(|(name, _)| services.iter().all(|it| it.name != *name)) {
-            let unknown = || Error::unknown("service", name, build.iter().map(|service| &service.name));
+            let of_workers = layout.manifests.keys().filter(|&name| build.iter().all(|it| it.name != *name));
+            let unknown = || Error::unknown("service", name, build.iter().map(|it| &it.name).chain(of_workers));
             let service = build.iter().find(|service| service.name == *name).ok_or_else(unknown)?;
             added.push(ServicePlan { shards: *shards, ..service.clone() });
         }
@@ -64,7 +75,7 @@ impl Session {
             without: self.drained()?.into_iter().collect(),
         };
         if growth.machines.is_empty() && growth.services.is_empty() && growth.shards.is_empty() {
-            return Ok(());
+            return Ok(Outcome::Done);
         }
         let mut ports = Ports::default();
         let proposal = Proposal::new(&self.shape, growth, |it| ports.place(it.layout, it.machine, it.is_ingress))?;
@@ -73,7 +84,7 @@ impl Session {
         self.propose(&proposal)
     }
 
-    fn grow_by_file(&mut self, path: &Path, build: &[ServicePlan]) -> Result<(), Error> {
+    fn grow_by_file(&mut self, path: &Path, build: &[ServicePlan]) -> Result<Outcome, Error> {
         let file = ClusterFile::read(path)?;
         if !file.is_for(&self.cluster) {
             return Err(Error::CannotGrow("this file has another `id`; append the section to the cluster's own file"));
@@ -83,20 +94,27 @@ impl Session {
             if self.drained()?.iter().any(|node| !proposal.growth.without.contains(node)) {
                 return Err(Error::CannotGrow("a machine is drained; undrain it, or name it in `without = [...]`"));
             }
-            self.propose(&proposal)?;
+            if self.propose(&proposal)? == Outcome::Overtaken {
+                return Ok(Outcome::Overtaken);
+            }
         }
-        Ok(())
+        Ok(Outcome::Done)
     }
 
-    fn propose(&mut self, proposal: &Proposal) -> Result<(), Error> {
+    fn propose(&mut self, proposal: &Proposal) -> Result<Outcome, Error> {
         let wanted = proposal.apply_to(&self.shape)?;
         self.check_founders(&wanted)?;
         let in_force: Topology = self.remote.post_json(SHAPE, proposal)?;
-        if in_force.layout != wanted.layout || !in_force.machines().eq(wanted.machines()) {
+        let has_won = in_force.layout == wanted.layout || in_force.layout.extends(&wanted.layout);
+        let outcome = if has_won && in_force.machines().take(wanted.places.len()).eq(wanted.machines()) {
+            Outcome::Done
+        } else if have_only_workers_changed(&self.shape.layout, &in_force.layout) {
+            Outcome::Overtaken
+        } else {
             return Err(Error::CannotGrow("another growth came first; look at `status`, and try again"));
-        }
+        };
         self.shape = in_force;
-        Ok(())
+        Ok(outcome)
     }
 
     /// A new shard waits for all three of its founders. A dead machine whose replicas have been rebuilt elsewhere is
@@ -119,4 +137,11 @@ impl Session {
             )))
         })
     }
+}
+
+fn have_only_workers_changed(before: &Layout, after: &Layout) -> bool {
+    let added = after.services.strip_prefix(&before.services[..]);
+    after.extends(before)
+        && (&after.nodes, &after.copysets) == (&before.nodes, &before.copysets)
+        && added.is_some_and(|added| added.iter().all(|service| after.manifests.contains_key(&service.name)))
 }

@@ -1,0 +1,201 @@
+//! Getting a connecting worker's manifest into the cluster's layout.
+//!
+//! A manifest that the layout lacks is proposed to the coordinator as the next version, and is then in force. One that it
+//! knows needs no coordinator. That one comes back into force only when no worker is left with the current one, as when a
+//! deploy is rolled back. So two builds that run side by side do not take turns.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use nix::sys::resource::{Resource, getrlimit};
+use parking_lot::Mutex;
+use slab::Slab;
+use tidewater_protocol::{
+    Catalog, MILLISECOND, ManifestDigest, ManifestError, Micros, NodeId, Request, Response, ShardId, ShardRequest,
+    Unavailable, frames::Manifest,
+};
+use tokio::{
+    runtime,
+    time::{sleep, timeout},
+};
+
+use crate::{Handle, Topology, host::check_file_limit};
+
+/// A worker gives up on a node that is silent for 10 s.
+const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(5);
+/// By this age, a process has been dialled again by every worker that runs.
+const ALL_HAVE_DIALLED: Micros = 1_500 * MILLISECOND;
+/// How long a worker waits for its known manifest to come back into force. It then serves anyway.
+const REINSTATING_TIMEOUT: Duration = Duration::from_secs(2);
+/// Connections that break together are all gone after this long.
+const PAUSE: Duration = Duration::from_millis(250);
+
+/// Why a worker may not serve.
+#[derive(Debug)]
+pub struct NotAnnounced {
+    pub why: String,
+    /// Otherwise it should dial again.
+    pub is_final: bool,
+}
+
+impl From<Unavailable> for NotAnnounced {
+    fn from(why: Unavailable) -> NotAnnounced {
+        let why = format!("a new manifest needs the cluster's coordinator, which gave no answer ({why})");
+        NotAnnounced { why, is_final: false }
+    }
+}
+
+/// Counts one connection's manifest as present, until it is dropped.
+pub struct Announced {
+    handle: Handle,
+    key: usize,
+    runtime: runtime::Handle,
+}
+
+impl Drop for Announced {
+    fn drop(&mut self) {
+        self.handle.0.announcer.connections.lock().remove(self.key);
+        if self.handle.to_reinstate().is_some() {
+            let handle = self.handle.clone();
+            self.runtime.spawn(async move {
+                sleep(PAUSE).await;
+                handle.reinstate().await;
+            });
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Announcer {
+    /// This node, and the catalog of its own build.
+    pub own: OnceLock<(NodeId, Arc<Catalog>)>,
+    connections: Mutex<Slab<Arc<Present>>>,
+    /// A worker dials several times at once, and all but the first proposal would lose.
+    proposing: tokio::sync::Mutex<()>,
+}
+
+struct Present {
+    manifest: Manifest,
+    digests: BTreeMap<String, ManifestDigest>,
+}
+
+impl Handle {
+    /// Returns once this node's layout has the manifest's services and names, and its threads have been sent that layout.
+    /// Call it inside a runtime.
+    pub async fn announce(&self, manifest: &Manifest) -> Result<Announced, NotAnnounced> {
+        self.catalog().with_manifest(manifest).map_err(|error| self.refusal(error))?;
+        if !self.shape().layout.knows(manifest) {
+            timeout(COORDINATOR_TIMEOUT, self.make_known(manifest)).await.map_err(|_| Unavailable::TimedOut)??;
+        }
+        let announced =
+            Announced { handle: self.clone(), key: self.count(manifest), runtime: runtime::Handle::current() };
+        if self.to_reinstate().is_some() {
+            _ = timeout(REINSTATING_TIMEOUT, tokio::spawn(self.clone().reinstate())).await;
+        }
+        Ok(announced)
+    }
+
+    /// The node's own catalog, with the manifests of its newest layout. Each call works it out afresh.
+    pub fn catalog(&self) -> Arc<Catalog> {
+        self.own().1.with_layout(&self.shape().layout)
+    }
+
+    /// Proposes the layout's next version to the coordinator, and adopts whichever proposal has won.
+    pub async fn propose(&self, next: &Topology) -> Result<(), Unavailable> {
+        let request = ShardRequest::Grow { layout_version: next.layout.version, proposal: next.frozen_bytes().into() };
+        let Response::Answer(Ok(winner)) = self.ask_coordinator(request).await? else {
+            return Err(Unavailable::TimedOut);
+        };
+        self.adopt(Topology::from_frozen_bytes(&winner).map_err(|_| Unavailable::UnknownField)?).await
+    }
+
+    async fn make_known(&self, manifest: &Manifest) -> Result<(), NotAnnounced> {
+        if self.founded_cluster().is_none() {
+            let why = "the cluster has not begun yet; if it has a cluster file, it waits for `init`".into();
+            return Err(NotAnnounced { why, is_final: false });
+        }
+        let _turn = self.0.announcer.proposing.lock().await;
+        while !self.shape().layout.knows(manifest) {
+            self.propose_manifest(manifest).await?;
+        }
+        Ok(())
+    }
+
+    async fn propose_manifest(&self, manifest: &Manifest) -> Result<(), NotAnnounced> {
+        let adds_shards = manifest.services.keys().any(|name| self.shape().layout.service(name).is_none());
+        let absent = if adds_shards { self.absent_nodes().await? } else { BTreeSet::new() };
+        let (shape, (node, built_in)) = (self.shape(), self.own());
+        let layout = shape.layout.with_manifest(manifest, built_in, &absent).map_err(|error| self.refusal(error))?;
+        if adds_shards && let Ok((limit, _)) = getrlimit(Resource::RLIMIT_NOFILE) {
+            let refusal = |error| NotAnnounced { why: format!("with the new shards, {error}"), is_final: true };
+            check_file_limit(limit as usize, *node, &layout).map_err(refusal)?;
+        }
+        Ok(self.propose(&Topology { layout, places: shape.places.clone() }).await?)
+    }
+
+    /// Those that are drained, or do not answer within a second.
+    async fn absent_nodes(&self) -> Result<BTreeSet<NodeId>, Unavailable> {
+        let Response::Drained(drained) = self.ask_coordinator(ShardRequest::Drained).await? else {
+            return Err(Unavailable::TimedOut);
+        };
+        let nodes = self.shape().layout.node_ids().zip(self.counters().await?);
+        Ok(nodes.filter(|(_, counters)| counters.is_none()).map(|(node, _)| node).chain(drained).collect())
+    }
+
+    async fn ask_coordinator(&self, request: ShardRequest) -> Result<Response, Unavailable> {
+        match self.request(Request::Shard(ShardId::COORDINATOR, request)).await {
+            Response::Unavailable(why) => Err(why),
+            response => Ok(response),
+        }
+    }
+
+    /// If a service is linked here and has manifests, nodes that leave it to workers are being rolled out.
+    fn refusal(&self, error: ManifestError) -> NotAnnounced {
+        let is_moving =
+            matches!(&error, ManifestError::Linked(name) if self.shape().layout.manifests.contains_key(name));
+        NotAnnounced { why: error.to_string(), is_final: !is_moving }
+    }
+
+    fn count(&self, manifest: &Manifest) -> usize {
+        let digests = manifest.services.iter().map(|(name, it)| (name.clone(), ManifestDigest::of(it))).collect();
+        let mut connections = self.0.announcer.connections.lock();
+        let same = connections.iter().map(|it| it.1).find(|it| it.digests == digests);
+        let present = same.cloned().unwrap_or_else(|| Arc::new(Present { manifest: manifest.clone(), digests }));
+        connections.insert(present)
+    }
+
+    async fn reinstate(self) {
+        sleep(Duration::from_micros(ALL_HAVE_DIALLED.saturating_sub(self.0.clock.now()))).await;
+        loop {
+            let turn = self.0.announcer.proposing.lock().await;
+            let Some(manifest) = self.to_reinstate() else { return };
+            let proposed = timeout(COORDINATOR_TIMEOUT, self.propose_manifest(&manifest)).await;
+            drop(turn);
+            if matches!(proposed, Ok(Err(NotAnnounced { is_final: true, .. }))) || self.to_reinstate().is_none() {
+                return;
+            }
+            sleep(PAUSE).await;
+        }
+    }
+
+    /// The manifest of a service whose workers all have another than the one in force. Only a node that holds the service's
+    /// first shard judges that, since every worker of the service dials it.
+    fn to_reinstate(&self) -> Option<Manifest> {
+        let (layout, connections) = (&self.shape().layout, self.0.announcer.connections.lock());
+        layout.manifests.iter().find_map(|(name, stored)| {
+            let sees_all = layout.shard(layout.service(name)?.shards[0]).preferred.contains(&self.own().0);
+            let workers = || connections.iter().map(|it| it.1).filter(|it| it.digests.contains_key(name));
+            let is_outdated = sees_all && !workers().any(|it| stored.is_current(it.digests[name]));
+            let manifest = &workers().next().filter(|_| is_outdated)?.manifest;
+            let services = [(name.clone(), manifest.services[name].clone())].into();
+            Some(Manifest { build: manifest.build.clone(), services })
+        })
+    }
+
+    fn own(&self) -> &(NodeId, Arc<Catalog>) {
+        self.0.announcer.own.get().expect("the host sets it before it hands out the handle")
+    }
+}

@@ -1,0 +1,169 @@
+//! Storing workers' manifests in the layout, and adding the services that they bring.
+//!
+//! A change is the layout's next version. So it is agreed, spread, saved and backed up as any growth is, and no node
+//! knows a step without knowing its service's shards.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use super::{Growth, Layout, ServicePlan};
+use crate::{Catalog, ManifestDigest, ManifestError, NodeId, StoredManifests, frames::Manifest};
+
+const DEFAULT_SHARDS: usize = 3;
+/// In one manifest's service, and in the whole cluster for each shared node. Shards cannot be removed, so a worker's
+/// mistake must not be able to add more than the nodes can hold. An operator's `grow` has no such limit.
+const MOST_SHARDS: usize = 256;
+/// Of all services together. Every node saves the whole layout at each change.
+const MOST_BYTES: usize = 4 << 20;
+
+impl Layout {
+    /// Whether a worker with this manifest can serve with no change to the layout.
+    pub fn knows(&self, manifest: &Manifest) -> bool {
+        let mut services = manifest.services.iter();
+        services.all(|(name, it)| self.manifests.get(name).is_some_and(|stored| stored.knows(ManifestDigest::of(it))))
+    }
+
+    /// The next version, in which this manifest is in force. `built_in` is the catalog of the nodes' own build.
+    ///
+    /// A shard begins only once all its first members are up. So where others can stand in for the `absent` nodes, those
+    /// are not among them. The coordinator moves the replicas when they return.
+    pub fn with_manifest(
+        &self,
+        manifest: &Manifest,
+        built_in: &Arc<Catalog>,
+        absent: &BTreeSet<NodeId>,
+    ) -> Result<Layout, ManifestError> {
+        built_in.with_layout(self).with_manifest(manifest)?;
+        let mut next = self.with_services_of(manifest)?;
+        (self.shards.len()..next.shards.len()).for_each(|shard| next.replace_absent_founders(shard, absent));
+        for (name, service) in &manifest.services {
+            let stored = StoredManifests::new(service, self.manifests.get(name).map(Arc::as_ref));
+            next.manifests.insert(name.clone(), Arc::new(stored));
+        }
+        let bytes = next.manifests.values().map(|stored| stored.size()).sum();
+        if bytes > MOST_BYTES { Err(ManifestError::TooLarge { bytes, most: MOST_BYTES }) } else { Ok(next) }
+    }
+
+    fn with_services_of(&self, manifest: &Manifest) -> Result<Layout, ManifestError> {
+        let mut room = (MOST_SHARDS * self.copysets.len()).saturating_sub(self.shards.len());
+        let mut services = vec![];
+        for (name, service) in manifest.services.iter().filter(|(name, _)| self.service(name).is_none()) {
+            let (shards, most) = (service.shards.map_or(DEFAULT_SHARDS, |it| it.get() as usize), room.min(MOST_SHARDS));
+            if self.copysets.is_empty() {
+                return Err(ManifestError::NoSharedNodes(name.clone()));
+            } else if shards > most {
+                return Err(ManifestError::TooManyShards { service: name.clone(), shards, most });
+            }
+            room -= shards;
+            services.push(ServicePlan { name: name.clone(), shards, nodes: 0, beside: None });
+        }
+        if services.is_empty() {
+            return Ok(self.next_version());
+        }
+        Ok(self.grown(&Growth { services, without: self.unused_nodes(), ..Growth::default() })?)
+    }
+
+    fn replace_absent_founders(&mut self, shard: usize, absent: &BTreeSet<NodeId>) {
+        let mut founders = self.shards[shard].founders.clone();
+        for seat in 0..founders.len() {
+            let others = founders.iter().filter(|&&other| other != founders[seat]);
+            let machines = Vec::from_iter(others.map(|&other| self.node(other).machine));
+            let can_stand_in =
+                |node: &&NodeId| !absent.contains(node) && !machines.contains(&self.node(**node).machine);
+            // Each shard begins its search elsewhere, so that no node stands in for all.
+            let mut nodes = self.copysets.iter().cycle().skip(shard).take(self.copysets.len());
+            if absent.contains(&founders[seat])
+                && let Some(&stand_in) = nodes.find(can_stand_in)
+            {
+                founders[seat] = stand_in;
+            }
+        }
+        self.shards[shard].founders = founders;
+    }
+
+    /// Shares the memory of the manifests that `earlier` has too, since a process keeps every version that it has known.
+    pub fn share_manifests_with(&mut self, earlier: &Layout) {
+        for (name, stored) in &mut self.manifests {
+            if let Some(same) = earlier.manifests.get(name).filter(|&it| it == stored) {
+                stored.clone_from(same);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::num::NonZeroU32;
+
+    use super::*;
+    use crate::{Application, Handler, Workflow, codec};
+
+    static HOLD: Handler<(), ()> = Handler::new("stock", "hold", |_, ()| Ok(()));
+    static FREE: Handler<(), ()> = Handler::new("stock", "free", |_, ()| Ok(()));
+    static HOLD_AS_A_WORKFLOW: Workflow<(), ()> = Workflow::new("stock", "hold");
+
+    fn empty(machines: usize) -> Layout {
+        Layout::plan(&Vec::from_iter((0..machines).map(|number| format!("m{number}"))), &[]).unwrap()
+    }
+
+    fn manifest_of(handler: &Handler<(), ()>) -> Manifest {
+        Application::new().handler(handler).manifest("a-build", &["stock"])
+    }
+
+    fn with(layout: &Layout, manifest: &Manifest) -> Result<Layout, ManifestError> {
+        layout.with_manifest(manifest, &Arc::default(), &BTreeSet::new())
+    }
+
+    #[test]
+    fn a_second_manifest_moves_no_shard_and_leaves_the_first_known_with_its_names_and_kinds() {
+        let first = with(&empty(3), &manifest_of(&HOLD)).unwrap();
+        assert_eq!(first.service("stock").unwrap().shards.len(), 3);
+        assert_eq!([&HOLD, &FREE].map(|it| first.knows(&manifest_of(it))), [true, false]);
+
+        let second = with(&first, &manifest_of(&FREE)).unwrap();
+        assert!(second.extends(&first) && second.shards == first.shards && second.knows(&manifest_of(&HOLD)));
+        let catalog = Arc::<Catalog>::default().with_layout(&second);
+        assert!(catalog.is_remote(HOLD.id()) && catalog.is_remote(FREE.id()));
+        let changed = Application::new().workflow(&HOLD_AS_A_WORKFLOW, |_, ()| async { Ok(()) });
+        assert!(matches!(with(&second, &changed.manifest("", &["stock"])), Err(ManifestError::OtherKind { .. })));
+    }
+
+    #[test]
+    fn two_manifests_for_one_version_give_layouts_that_disagree_and_each_is_stored_whole() {
+        let [one, other] = [&HOLD, &FREE].map(|it| with(&empty(3), &manifest_of(it)).unwrap());
+        assert!(one.digest() != other.digest() && !one.agrees_with(&other));
+        assert_eq!(codec::decode::<Layout>(&codec::encode(&one)).unwrap(), one);
+        assert_eq!(serde_json::from_value::<Layout>(serde_json::to_value(&one).unwrap()).unwrap(), one);
+    }
+
+    #[test]
+    fn a_build_that_links_a_service_again_ignores_its_stored_manifests() {
+        let layout = with(&empty(3), &manifest_of(&HOLD)).unwrap();
+        let linked = Application::new().handler(&FREE);
+        assert_eq!(linked.catalog().with_layout(&layout), *linked.catalog());
+    }
+
+    #[test]
+    fn a_new_service_is_founded_without_an_absent_node_if_another_can_stand_in() {
+        let (gone, mut manifest) = (NodeId(1), manifest_of(&HOLD));
+        manifest.services.get_mut("stock").unwrap().shards = NonZeroU32::new(8);
+        for (machines, is_needed) in [(3, true), (4, false), (7, false)] {
+            let layout = empty(machines).with_manifest(&manifest, &Arc::default(), &[gone].into()).unwrap();
+            assert_eq!(layout.shards[1..].iter().any(|shard| shard.founders.contains(&gone)), is_needed);
+            assert!(layout.shards[1..].iter().any(|shard| shard.preferred.contains(&gone)) && layout.check().is_ok());
+        }
+    }
+
+    #[test]
+    fn a_manifest_that_the_cluster_has_no_room_for_is_refused() {
+        let (mut wide, mut long) = (manifest_of(&HOLD), manifest_of(&HOLD));
+        wide.services.get_mut("stock").unwrap().shards = NonZeroU32::new(257);
+        assert!(matches!(with(&empty(3), &wide), Err(ManifestError::TooManyShards { most: 256, .. })));
+        let hold = long.services.get_mut("stock").unwrap().handlers.get_mut("hold").unwrap();
+        hold.input.insert("description".into(), "x".repeat(MOST_BYTES).into());
+        assert!(matches!(with(&empty(3), &long), Err(ManifestError::TooLarge { .. })));
+
+        let own_nodes = ServicePlan { name: "shop".into(), shards: 1, nodes: 3, beside: None };
+        let dedicated = Layout::plan(&empty(3).machines, &[own_nodes]).unwrap();
+        assert_eq!(with(&dedicated, &manifest_of(&HOLD)), Err(ManifestError::NoSharedNodes("stock".into())));
+    }
+}

@@ -1,0 +1,13 @@
+//! The server with no application in it. Workers bring its services.
+
+use std::process::ExitCode;
+
+use tidewater::{Application, Program};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn main() -> ExitCode {
+    tidewater::keep_freed_memory();
+    Program::new(Application::new()).main()
+}

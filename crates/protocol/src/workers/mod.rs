@@ -3,10 +3,10 @@
 //! A leader encodes a request once, and gets a [`Ticket`] for it. This registry then finds a worker that answers, and gives the
 //! leader a [`Reply`]. `docs/worker-protocol.md` has the conversation.
 //!
-//! - [`sending`] is what a leader can ask, and [`receiving`] turns a worker's frames into replies.
-//! - [`choice`] picks the worker, and [`queues`] hold what no window has room for.
-//! - [`failover`] moves requests from workers that die, stall or overrun, and [`setbacks`] finds the code that causes that.
-//! - A [`connection`] has one worker's window, pings and unsent frames. [`host`] is what the host gives and takes.
+//! - `sending` is what a leader can ask, and `receiving` turns a worker's frames into replies.
+//! - `choice` picks the worker, and `queues` hold what no window has room for.
+//! - `failover` moves requests from workers that die, stall or overrun, and `setbacks` finds the code that causes that.
+//! - A `connection` has one worker's window, pings and unsent frames. `host` is what the host gives and takes.
 
 mod choice;
 mod connection;
@@ -18,6 +18,8 @@ mod receiving;
 mod request;
 mod sending;
 mod setbacks;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::{BTreeMap, VecDeque},

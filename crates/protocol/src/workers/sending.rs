@@ -202,8 +202,12 @@ impl Workers {
                 connection.ping(self.now);
             }
         }
-        let refusal = if has_hope { None } else { history.take_refusal() };
-        refusal.map(|why| self.finish(ticket, Reply::Unfit(why))).is_some()
+        let Some(why) = (if has_hope { None } else { history.take_refusal() }) else { return false };
+        if !history.has_strikes() {
+            self.setbacks.forget(ticket, origin);
+        }
+        self.finish(ticket, Reply::Unfit(why));
+        true
     }
 
     pub(super) fn send_activations(&mut self, id: ConnectionId) {

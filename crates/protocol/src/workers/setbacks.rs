@@ -80,6 +80,10 @@ impl History {
         self.refusal.take()
     }
 
+    pub fn has_strikes(&self) -> bool {
+        self.suspicions + self.faults > 0
+    }
+
     pub fn must_run_alone(&self) -> bool {
         self.suspicions >= SUSPICIONS_BEFORE_ALONE
     }

@@ -1,0 +1,105 @@
+use super::*;
+
+const NEVER: Micros = Micros::MAX;
+
+#[test]
+fn a_dead_workers_step_goes_elsewhere_at_once_and_its_call_does_not() {
+    let mut rig = Rig::with_workers(2);
+    rig.wait(3 * MILLISECOND);
+    let (_, call) = (rig.step(1), rig.send(AT_MOST_ONCE, 2).unwrap());
+    let first = rig.take_frames()[0].0;
+    rig.kill(first);
+    rig.expect_frame(json!(["step", 1]));
+    rig.expect_replies(&[(call, "Unknown")]);
+}
+
+#[test]
+fn a_stalled_workers_step_is_hedged_once_and_the_first_to_speak_goes_on() {
+    for winner in 0..2 {
+        let mut rig = Rig::with_workers(3);
+        let ticket = rig.step(1);
+        let first = rig.expect_frame(json!(["step", 1]));
+        rig.send(AT_MOST_ONCE, 2).unwrap();
+        rig.expect_frame(json!(["call", 2]));
+        rig.say(first.0, first.1, read());
+        rig.expect_replies(&[(ticket, "read")]);
+
+        rig.delay_pongs(first.0, NEVER);
+        rig.wait(180 * MILLISECOND);
+        let attempts = [first, rig.expect_frame(json!(["step", 1]))];
+        rig.delay_pongs(attempts[1].0, NEVER);
+        rig.wait(SECOND);
+
+        rig.say(attempts[winner].0, attempts[winner].1, done());
+        assert_eq!(rig.expect_frame(json!(["cancel"])), attempts[1 - winner]);
+        rig.say(attempts[1 - winner].0, attempts[1 - winner].1, done());
+        rig.expect_replies(&[(ticket, "Restarted"), (ticket, "done")][1 - winner..]);
+    }
+}
+
+#[test]
+fn a_connection_is_closed_after_ten_silent_seconds() {
+    let mut rig = Rig::with_workers(2);
+    rig.delay_pongs(1, NEVER);
+    rig.wait(9 * SECOND);
+    assert!(rig.peers[&1].closed.is_none());
+    rig.wait(2 * SECOND);
+    assert_eq!([1, 2].map(|number| rig.peers[&number].closed.is_some()), [true, false]);
+}
+
+#[test]
+fn a_step_that_kills_its_worker_is_named_after_four_deaths_and_its_neighbour_is_not() {
+    let mut rig = Rig::with_workers(1);
+    let (neighbour, killer) = (rig.step(1), rig.step(2));
+    for number in 1..=2 {
+        assert_eq!(rig.take_frames(), [(number, 1, json!(["step", 1])), (number, 2, json!(["step", 2]))]);
+        rig.kill(number);
+        rig.connect("old", 256, false);
+    }
+    for number in 3..=4 {
+        let alone = |serial| json!(["alone", ["step", serial]]);
+        assert_eq!(rig.take_frames(), [(number, 1, alone(1)), (number, 2, alone(2))]);
+        rig.expect_replies(&[]);
+        rig.say(number, 2, json!(["begun"]));
+        rig.kill(number);
+        rig.connect("old", 256, false);
+    }
+    let (number, id) = rig.expect_frame(json!(["alone", ["step", 1]]));
+    rig.say(number, id, json!(["begun"]));
+    rig.say(number, id, done());
+    rig.expect_replies(&[(killer, "Harmful: keeps killing or hanging its worker"), (neighbour, "done")]);
+}
+
+#[test]
+fn workers_that_die_together_count_as_one_death() {
+    let mut rig = Rig::with_workers(2);
+    rig.step(1);
+    let (first, _) = rig.expect_frame(json!(["step", 1]));
+    rig.wait(MILLISECOND);
+    rig.delay_pongs(3 - first, NEVER);
+    rig.kill(first);
+    rig.kill(3 - first);
+    rig.connect("old", 256, false);
+    rig.expect_frame(json!(["step", 1]));
+}
+
+#[test]
+fn a_step_that_awaits_for_ever_is_named_without_taking_a_worker_for_itself() {
+    let mut rig = Rig::with_workers(1);
+    let ticket = rig.step(1);
+    rig.wait(121 * SECOND);
+    let frames = Vec::from_iter(rig.take_frames().into_iter().map(|(_, _, body)| body[0].clone()));
+    assert_eq!(frames, ["step", "cancel"].repeat(4));
+    rig.expect_replies(&[(ticket, "Harmful: keeps passing its time limit")]);
+}
+
+#[test]
+fn a_worker_that_answers_busy_is_asked_again_after_a_pause() {
+    let mut rig = Rig::with_workers(1);
+    let (_, call) = (rig.step(1), rig.send(AT_MOST_ONCE, 2).unwrap());
+    rig.take_frames().into_iter().for_each(|(number, id, _)| rig.say(number, id, json!(["busy"])));
+    rig.expect_replies(&[(call, "Returned")]);
+    assert_eq!(rig.take_frames(), []);
+    rig.wait(40 * MILLISECOND);
+    rig.expect_frame(json!(["step", 1]));
+}

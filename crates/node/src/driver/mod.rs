@@ -345,7 +345,8 @@ impl<'host> Driver<'host> {
     fn counters(&self) -> Counters {
         let (detours, set_aside) = (self.detours.count() as u64, self.disk.set_aside());
         let Host { config, handle, .. } = &*self.host;
-        let is_remote = |service: &str| config.application.catalog().is_remote_service(service);
+        let catalog = handle.catalog();
+        let is_remote = |service: &str| catalog.is_remote_service(service);
         let endpoints = handle.0.workers.report(config.id, &handle.shape().layout, is_remote);
         Counters { detours, set_aside, endpoints, ..self.host.counters.snapshot(&self.host.handle.0) }
     }

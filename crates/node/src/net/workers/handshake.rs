@@ -21,7 +21,7 @@ use super::{
     token::{Grant, WorkerKey},
 };
 use crate::{
-    Handle, Tls,
+    Handle, NotAnnounced, Tls,
     net::{
         links::session::Session,
         open_files::Files,
@@ -152,6 +152,8 @@ impl WorkerPort {
         if [&hello.worker, &hello.sdk, &manifest.build].iter().any(|label| label.len() > LONGEST_LABEL) {
             return Err(Refusal::finally(format!("`worker`, `sdk` and `build` may have {LONGEST_LABEL} bytes each")));
         }
+        let announced = self.handle.announce(&manifest).await;
+        let announced = announced.map_err(|NotAnnounced { why, is_final }| Refusal { why, is_final })?;
 
         let shape = self.handle.shape();
         let thread_named = |name: &String| {
@@ -165,7 +167,7 @@ impl WorkerPort {
             Some(machine) => *machine == place.machine,
             None => conversation.stream.peer_addr()?.ip().to_canonical() == place.listen.ip(),
         };
-        Ok((Arc::new(WorkerInfo::new(hello, &manifest, is_local)), thread, file))
+        Ok((Arc::new(WorkerInfo::new(hello, &manifest, is_local)), thread, (file, announced)))
     }
 }
 

@@ -68,6 +68,9 @@ pub enum ShardRequest {
     /// From an ingress, about starts that it is minded to refuse. Answers `Invited`. They are all for the shard that
     /// owns the `slot`.
     Knock { slot: Slot, ids: Vec<IdDigest> },
+    /// For the coordinator. Its `Answer` is the proposal that won the newest version of the layout, if that is later than
+    /// this one. Otherwise it answers `Done`.
+    LayoutAfter(u32),
 }
 
 /// Asks for a table's rows that come `after` this one.
@@ -113,6 +116,7 @@ impl ShardRequest {
             | ShardRequest::Recoveries
             | ShardRequest::Drain { .. }
             | ShardRequest::Drained
+            | ShardRequest::LayoutAfter(_)
             | ShardRequest::Decommission { .. }
             | ShardRequest::Backup(_)
             | ShardRequest::Knock { .. }

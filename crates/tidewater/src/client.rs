@@ -2,12 +2,13 @@
 
 use std::marker::PhantomData;
 
+use axum::body::Bytes;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tidewater_node::{Counters, Handle};
 use tidewater_protocol::{
-    Failure, Handler, Itinerary, Layout, Leftovers, NotOverridden, Outcome, Recovery, Request, Response, RowName,
-    RunOrder, ShardId, ShardRequest, ShardStatus, Signal, Table, Unavailable, Until, Value, Workflow, value,
+    Failure, Handler, Itinerary, Layout, Leftovers, NotOverridden, Recovery, Request, Response, RowName, RunOrder,
+    ShardId, ShardRequest, ShardStatus, Signal, Table, Unavailable, Until, Value, Workflow, value,
 };
 
 use crate::telemetry::Tracer;
@@ -90,16 +91,15 @@ impl Client {
         until: Until,
     ) -> impl Future<Output = Result<Progress<Output>, ClientError>> + Send + use<'_, Input, Output> {
         let request = workflow.try_start(self.layout(), id, input, until);
-        let workflow = *workflow;
-        async move { progress(self.send_start(workflow, request.map_err(ClientError::Refused)?).await?) }
+        let names = (workflow.service(), workflow.name());
+        async move { progress(self.send_start(names, request.map_err(ClientError::Refused)?).await?) }
     }
 
-    pub(crate) async fn send_start<Input: Value, Output: Value>(
+    pub(crate) async fn send_start(
         &self,
-        workflow: Workflow<Input, Output>,
+        (service, name): (&str, &str),
         request: Request,
     ) -> Result<Response, ClientError> {
-        let (service, name) = (workflow.service(), workflow.name());
         match self.tracer.as_ref().and_then(Tracer::sample) {
             // Boxed, so that the few that are traced do not make every request's future larger.
             Some(trace) => Box::pin(trace.start(self, format!("{service}/{name}"), request)).await,
@@ -146,6 +146,19 @@ impl Client {
 
     /// The run's home compares only bytes, which differ for equal values that hold a set. So the type decides here.
     pub(crate) async fn deliver_signal<V: Value>(&self, signal: Request) -> Result<Delivery, ClientError> {
+        let is_equal = |first: &[u8], sent: Option<&[u8]>| {
+            let first: V = value::decode(first).map_err(|_| Unavailable::UnreadableInput)?;
+            Ok(sent.is_some_and(|sent| value::decode::<V>(sent).is_ok_and(|sent| sent == first)))
+        };
+        self.deliver_signal_with(signal, is_equal).await
+    }
+
+    /// If the signal's id is taken, `is_same` compares that signal's value with this one's, unless this was unreadable.
+    pub(crate) async fn deliver_signal_with(
+        &self,
+        signal: Request,
+        is_same: impl FnOnce(&[u8], Option<&[u8]>) -> Result<bool, Unavailable>,
+    ) -> Result<Delivery, ClientError> {
         let sent = match &signal {
             Request::Shard(_, ShardRequest::Order { order: RunOrder::Signal { value, .. }, .. }) => Some(value.clone()),
             _ => None,
@@ -154,9 +167,7 @@ impl Client {
             Response::SignalIdTaken(first) => first,
             response => return delivery(response),
         };
-        let first: V = value::decode(&first).map_err(|_| Unavailable::UnreadableInput)?;
-        let is_equal = sent.is_some_and(|sent| value::decode::<V>(&sent).is_ok_and(|sent| sent == first));
-        if is_equal { Ok(Delivery::Durable) } else { Err(ClientError::Conflict) }
+        if is_same(&first, sent.as_deref())? { Ok(Delivery::Durable) } else { Err(ClientError::Conflict) }
     }
 
     /// Fails the workflow's waits and all its later steps, so that it compensates and ends.
@@ -176,11 +187,12 @@ impl Client {
         input: &Input,
     ) -> impl Future<Output = Result<Output, ClientError>> + Send + use<'_, Input, Output> {
         let request = handler.try_query(self.layout(), key, input);
-        async move {
-            let request = request.map_err(ClientError::Refused)?;
-            let Response::Answer(outcome) = self.ask(request).await? else { return Err(ClientError::Mismatch) };
-            decode_outcome(outcome)?.map_err(ClientError::Refused)
-        }
+        async move { decode(&self.send_query(request.map_err(ClientError::Refused)?).await?) }
+    }
+
+    pub(crate) async fn send_query(&self, query: Request) -> Result<Bytes, ClientError> {
+        let Response::Answer(outcome) = self.ask(query).await? else { return Err(ClientError::Mismatch) };
+        outcome.map_err(ClientError::Refused)
     }
 
     /// Reads a table from every shard of a service. Panics if the cluster has no such service.
@@ -283,23 +295,27 @@ fn progress<Output: Value>(response: Response) -> Result<Progress<Output>, Clien
 
 /// Reads the answer to a start or a look.
 pub(crate) fn report<Output: Value>(response: Response) -> Result<(Progress<Output>, Leftovers), ClientError> {
+    report_with(response, decode)
+}
+
+pub(crate) fn report_with<Output>(
+    response: Response,
+    decode: impl FnOnce(&[u8]) -> Result<Output, ClientError>,
+) -> Result<(Progress<Output>, Leftovers), ClientError> {
     match response {
         Response::Running => Ok((Progress::Running, Leftovers::default())),
         Response::Ended { outcome, rollbacks, leftovers } => {
             let leftovers = leftovers.map(|it| *it).unwrap_or_default();
-            Ok((Progress::Ended { result: decode_outcome(outcome)?, rollbacks }, leftovers))
+            let result = match outcome {
+                Ok(output) => Ok(decode(&output)?),
+                Err(failure) => Err(failure),
+            };
+            Ok((Progress::Ended { result, rollbacks }, leftovers))
         }
         Response::Conflict => Err(ClientError::Conflict),
         Response::NotFound => Err(ClientError::NotFound),
         Response::Answer(Err(failure)) => Err(ClientError::Refused(failure)),
         _ => Err(ClientError::Mismatch),
-    }
-}
-
-fn decode_outcome<Output: Value>(outcome: Outcome) -> Result<Result<Output, Failure>, ClientError> {
-    match outcome {
-        Ok(bytes) => decode(&bytes).map(Ok),
-        Err(failure) => Ok(Err(failure)),
     }
 }
 

@@ -18,7 +18,7 @@ use tidewater_node::{ClusterKey, Departure, Host, NodeConfig, Tls};
 use crate::{
     Application, Client, Error, Layout, NodeId, ShardId,
     cluster::{Certificates, Folder, PidFile, Place, Plan, Stage, check_services, membership, peers},
-    http::{Ingress, Request, Routes, Token, guarded, operator},
+    http::{Ingress, Request, Routes, Token, WithWorkers, guarded, operator},
     own_path::own_path,
     remote::Remote,
     rerun::{Rerun, note_from_last_life},
@@ -166,7 +166,7 @@ pub fn answerer<R: Routes, Make: FnOnce(Ingress) -> R>(
 {
     let tracer = Tracer::from_environment(Client::new(node.clone()));
     let ingress = Ingress { client: Client::new(node.clone()).traced_by(tracer), token };
-    let both = Arc::new((operator::routes(ingress.clone()), routes(ingress), node));
+    let both = Arc::new((operator::routes(ingress.clone()), WithWorkers::new(routes(ingress.clone()), ingress), node));
     // Boxed, since it is some kilobytes, and is moved several times before it runs.
     service_fn(move |request| Box::pin(answer(both.clone(), request)))
 }

@@ -98,6 +98,11 @@ impl Handle {
         Ok(announced)
     }
 
+    /// What the node's own build declares.
+    pub fn built_in_catalog(&self) -> &Catalog {
+        &self.own().1
+    }
+
     /// The node's own catalog, with the manifests of its newest layout. Each call works it out afresh.
     pub fn catalog(&self) -> Arc<Catalog> {
         self.own().1.with_layout(&self.shape().layout)
@@ -106,9 +111,16 @@ impl Handle {
     /// Proposes the layout's next version to the coordinator, and adopts whichever proposal has won.
     pub async fn propose(&self, next: &Topology) -> Result<(), Unavailable> {
         let request = ShardRequest::Grow { layout_version: next.layout.version, proposal: next.frozen_bytes().into() };
-        let Response::Answer(Ok(winner)) = self.ask_coordinator(request).await? else {
-            return Err(Unavailable::TimedOut);
-        };
+        self.adopt_answer_to(request).await
+    }
+
+    /// Returns once this node has every version of the layout that was agreed before the call.
+    pub async fn catch_up(&self) -> Result<(), Unavailable> {
+        self.adopt_answer_to(ShardRequest::LayoutAfter(self.shape().layout.version)).await
+    }
+
+    async fn adopt_answer_to(&self, request: ShardRequest) -> Result<(), Unavailable> {
+        let Response::Answer(Ok(winner)) = self.ask_coordinator(request).await? else { return Ok(()) };
         self.adopt(Topology::from_frozen_bytes(&winner).map_err(|_| Unavailable::UnknownField)?).await
     }
 

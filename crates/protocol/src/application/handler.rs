@@ -41,14 +41,20 @@ impl<Input: Value, Output: Value> Handler<Input, Output> {
 
     /// The request that runs this handler as a read, from outside any workflow.
     pub fn try_query(&self, layout: &Layout, key: &str, input: &Input) -> Result<Request, Failure> {
-        let (shard, slot) = address(layout, self.service, key);
-        let (key, input) = (carried_part(key).into(), encode(input)?);
-        Ok(Request::Shard(shard, ShardRequest::Query { handler: self.id, key, slot, input }))
+        Ok(Request::query(layout, self.service, self.id, key, encode(input)?))
     }
 
     /// [`try_query`](Self::try_query) for tests: it panics if the input cannot be encoded.
     pub fn query(&self, layout: &Layout, key: &str, input: &Input) -> Request {
         self.try_query(layout, key, input).expect("the input can be encoded")
+    }
+}
+
+impl Request {
+    /// Runs a handler of this service as a read. It panics if the layout lacks the service.
+    pub fn query(layout: &Layout, service: &str, handler: HandlerId, key: &str, input: bytes::Bytes) -> Request {
+        let (shard, slot) = address(layout, service, key);
+        Request::Shard(shard, ShardRequest::Query { handler, key: carried_part(key).into(), slot, input })
     }
 }
 

@@ -82,7 +82,7 @@ impl Catalog {
     }
 
     /// What a worker that has this service's code says of it. Nothing is exposed, and every schema allows any value.
-    pub(crate) fn manifest_of(&self, service: &str) -> ServiceManifest {
+    pub fn manifest_of(&self, service: &str) -> ServiceManifest {
         let (mut handlers, mut effects, mut workflows) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         for declaration in self.declarations.values().filter(|it| it.service == service) {
             let (name, limits, (input, output)) =

@@ -145,8 +145,12 @@ impl Catalog {
     /// The id of `service/name`, if the catalog has that very name.
     pub fn id_of(&self, full_name: &str) -> Option<HandlerId> {
         let (service, name) = full_name.split_once('/')?;
-        let id = HandlerId::of(service, name);
-        self.declarations.get(&id).filter(|found| found.service == service && found.name == name).map(|_| id)
+        self.has(service, name).then(|| HandlerId::of(service, name))
+    }
+
+    /// Whether it has this very name, and not only another with its hash.
+    pub fn has(&self, service: &str, name: &str) -> bool {
+        self.declarations.get(&HandlerId::of(service, name)).is_some_and(|it| it.service == service && it.name == name)
     }
 
     /// Such as `seat-hold/hold`.

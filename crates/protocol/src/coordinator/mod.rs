@@ -164,6 +164,8 @@ impl Coordinator {
                 }
                 Response::Answer(Ok(self.grown.1.clone()))
             }
+            ShardRequest::LayoutAfter(known) if known < self.grown.0 => Response::Answer(Ok(self.grown.1.clone())),
+            ShardRequest::LayoutAfter(_) => Response::Done,
             _ => Response::NotFound,
         };
         leader.vouch(client, response, context);

@@ -74,7 +74,7 @@ pub(crate) fn is_same_json(left: &[u8], right: &[u8]) -> bool {
 }
 
 /// Likewise, but also overlooking a null that the other leaves out. It is how values that no type reads here are compared.
-pub(crate) fn is_same_value(left: &[u8], right: &[u8]) -> bool {
+pub fn is_same_value(left: &[u8], right: &[u8]) -> bool {
     fn is_same(left: &Json, right: &Json) -> bool {
         let filled = |json| Json::fields(json).filter(|(_, field)| field.scalar() != Some("null"));
         match (left, right) {

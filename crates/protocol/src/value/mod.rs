@@ -17,8 +17,8 @@ mod writing;
 use std::any::type_name;
 
 use bytes::Bytes;
-pub use compare::BodyDigest;
-pub(crate) use compare::{Reader, compact, is_part, is_same_json, is_same_value};
+pub use compare::{BodyDigest, is_same_value};
+pub(crate) use compare::{Reader, compact, is_part, is_same_json};
 pub use dropped::Removed;
 use serde::de::Error as _;
 
@@ -52,7 +52,7 @@ impl Error {
 const DEEPEST: usize = 100;
 
 /// A workflow must be able to put what it was sent inside values of its own, such as the input of an undo.
-const DEEPEST_FROM_A_CLIENT: usize = 64;
+pub const DEEPEST_FROM_A_CLIENT: usize = 64;
 
 /// The JSON of a value, if that reads back as an equal value.
 pub fn encode<T: Value>(value: &T) -> Result<Bytes, Error> {

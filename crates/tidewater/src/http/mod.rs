@@ -1,9 +1,9 @@
 //! How an application serves HTTP.
 //!
 //! The library answers `/v1/cluster`, `/v1/recoveries`, `/v1/counters`, `/v1/runs`, `/v1/cluster/…`, `/v1/machines/…`
-//! and `/v1/shards/…` itself, and the routes for watching a cluster that `docs/operating.md` lists. Every other
-//! request goes to the application's [`Routes`], which must check the [`Token`] themselves. An [`Api`] makes such routes
-//! for chosen workflows.
+//! and `/v1/shards/…` itself, and the routes for watching a cluster that `docs/operating.md` lists. It also serves what
+//! workers expose. Every other request goes to the application's [`Routes`], which must check the [`Token`] themselves. An
+//! [`Api`] makes such routes for chosen workflows.
 //!
 //! Connections that have never shown a token share a tenth of a core, and may be closed to make room for others. That
 //! suits a health check or a static file. A route with authentication of its own must [`vouch_for`] its callers:
@@ -33,6 +33,7 @@ pub mod reports;
 mod retry_after;
 mod token;
 
+pub(crate) use api::WithWorkers;
 pub use api::{Api, Json};
 pub use axum::{body::Body, http::StatusCode, response::Response};
 pub use problem::Problem;

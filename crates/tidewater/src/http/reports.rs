@@ -9,6 +9,7 @@ use tidewater_protocol::{Layout, Recovery, ShardStatus};
 
 pub use super::operator::{
     runs::{OrderReport, WorkflowReport, WorkflowsReport},
+    services::{ServiceReport, ServicesReport},
     watching::{
         graph::{Dependency, GraphReport, TouchedShard},
         stages::{CourseReport, StageReport, StagesReport},

@@ -39,6 +39,8 @@ pub enum OperatorCommand {
     Recoveries(Target),
     /// Show each node's CPU time, memory, messages and flushes
     Counters(Target),
+    /// List the services, with their shards and the names of their code
+    Services(Target),
     /// Show the workers that are connected, and the services that lack one
     Workers(Target),
     /// Print a token with which a worker may serve the given services, and no others
@@ -90,6 +92,7 @@ impl OperatorCommand {
             Self::Counters(target) => target.show::<CountersReport>("/v1/counters", tables::counters).map(drop),
             Self::Workers(target) => target.show::<WorkersReport>("/v1/workers", workers::describe).map(drop),
             Self::WorkerToken(args) => args.run(),
+            Self::Services(target) => target.show("/v1/services", tables::services).map(drop),
             Self::Watch(command) => command.run(),
             Self::Workflows(command) => command.run(),
             Self::Override(args) => args.run(),

@@ -6,7 +6,7 @@ use comfy_table::{Table, presets};
 
 use crate::{
     Refused,
-    http::reports::{ClusterReport, CountersReport, RecoveriesReport, TimelineReport, WorkflowReport},
+    http::reports::{ClusterReport, CountersReport, RecoveriesReport, ServicesReport, TimelineReport, WorkflowReport},
 };
 
 pub fn status(report: &ClusterReport) -> String {
@@ -164,6 +164,17 @@ pub fn timeline(report: &TimelineReport) -> String {
         format!("{text}\n{heading}: {}.", steps.join(", "))
     });
     report.silent.iter().fold(text, |text, shard| format!("{text}\n{shard} did not answer."))
+}
+
+pub fn services(report: &ServicesReport) -> String {
+    if report.services.is_empty() {
+        return "There are no services yet. A worker adds its own when it connects.".into();
+    }
+    let rows = report.services.iter().map(|it| {
+        let [workflows, handlers, effects] = [&it.workflows, &it.handlers, &it.effects].map(|names| names.join(" "));
+        [it.name.clone(), it.shards.to_string(), it.code.clone(), workflows, handlers, effects]
+    });
+    table(["service", "shards", "code", "workflows", "handlers", "effects"], rows)
 }
 
 pub fn table<const COLUMNS: usize>(header: [&str; COLUMNS], rows: impl Iterator<Item = [String; COLUMNS]>) -> String {

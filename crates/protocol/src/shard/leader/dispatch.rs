@@ -114,6 +114,7 @@ impl Leader {
             | ShardRequest::Drained
             | ShardRequest::Decommission { .. }
             | ShardRequest::Backup(_)
+            | ShardRequest::LayoutAfter(_)
             | ShardRequest::Grow { .. } => context.respond(client, Response::NotFound),
         }
     }

@@ -10,7 +10,7 @@ use axum::{
 };
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{RunOrder, StartInput};
+use tidewater_protocol::{Request, StartInput};
 
 use super::{
     Json,
@@ -25,13 +25,19 @@ use crate::{
 /// Ids often become keys, or parts of keys, which have a limit of their own.
 pub const LONGEST_ID: usize = 200;
 
-type Segments<T> = Result<Path<T>, PathRejection>;
-type Answer = Result<Response, Problem>;
+pub type Segments<T> = Result<Path<T>, PathRejection>;
+pub type Answer = Result<Response, Problem>;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct WaitOptions {
     wait: Option<bool>,
+}
+
+impl WaitOptions {
+    pub fn until(&self, waits_by_default: bool) -> Until {
+        if self.wait.unwrap_or(waits_by_default) { Until::Ended } else { Until::Accepted }
+    }
 }
 
 /// Where a workflow stands.
@@ -79,7 +85,7 @@ struct UnreadSignal {
 /// What became of a signal or a cancellation.
 #[derive(Serialize, JsonSchema)]
 pub struct Receipt {
-    delivery: Delivery,
+    pub delivery: Delivery,
 }
 
 pub async fn start<Input: Json, Output: Json>(
@@ -92,10 +98,11 @@ pub async fn start<Input: Json, Output: Json>(
     let (id, sent) = (checked(id?.0)?, Sent::read::<Input>(body)?);
     let input = StartInput { value: sent.value.clone().ok(), body: sent.digest };
     let start = |until| {
-        let sending = client.send_start(workflow, workflow.start_encoded(client.layout(), &id, input.clone(), until));
+        let request = workflow.start_encoded(client.layout(), &id, input.clone(), until);
+        let sending = client.send_start((workflow.service(), workflow.name()), request);
         async { report::<Output>(sending.await?) }
     };
-    let progress = start_and_report(start, until(options?.wait.unwrap_or(true))).await;
+    let progress = start_and_report(start, options?.until(true)).await;
     sent.explain(progress).map(reply)
 }
 
@@ -106,12 +113,8 @@ pub async fn look<Input: Json, Output: Json>(
     options: Result<Query<WaitOptions>, QueryRejection>,
 ) -> Answer {
     let id = checked(id?.0)?;
-    let look = |until| client.ask(workflow.look(client.layout(), &id, until));
-    let mut answer = look(until(options?.wait.unwrap_or(false))).await;
-    if is_timeout(&answer) {
-        answer = look(Until::Accepted).await;
-    }
-    Ok(reply(report::<Output>(answer?)?))
+    let look = |until| workflow.look(client.layout(), &id, until);
+    Ok(reply(report::<Output>(look_and_report(&client, look, options?.until(false)).await?)?))
 }
 
 pub async fn cancel<Input: Json, Output: Json>(
@@ -133,10 +136,7 @@ pub async fn signal<Input: Json, Output: Json, V: Json>(
 ) -> Answer {
     let Path((id, signal_id)) = ids?;
     let (id, signal_id, sent) = (checked(id)?, checked(signal_id)?, Sent::read::<V>(body)?);
-    let order = match sent.value.clone() {
-        Ok(value) => RunOrder::Signal { name: signal.name().into(), id: signal_id, value, body: sent.digest },
-        Err(_) => RunOrder::UnreadableSignal { name: signal.name().into(), id: signal_id, body: sent.digest },
-    };
+    let order = sent.as_signal(signal.name(), signal_id);
     let delivery = client.deliver_signal::<V>(workflow.order(client.layout(), &id, order)).await;
     let delivery = sent.explain(delivery)?;
     Ok(axum::Json(Receipt { delivery }).into_response())
@@ -151,8 +151,14 @@ pub async fn query<Output: Json>(
     Ok(axum::Json(client.query(handler, &key, &key).await?).into_response())
 }
 
-fn until(wait: bool) -> Until {
-    if wait { Until::Ended } else { Until::Accepted }
+/// After a timeout, asks only whether it is running.
+pub async fn look_and_report(
+    client: &Client,
+    look: impl Fn(Until) -> Request,
+    until: Until,
+) -> Result<tidewater_protocol::Response, ClientError> {
+    let first = client.ask(look(until)).await;
+    if is_timeout(&first) { client.ask(look(Until::Accepted)).await } else { first }
 }
 
 /// A workflow that outlasts one request's wait is not an error, and is reported as running.
@@ -162,7 +168,7 @@ fn is_timeout<T>(answer: &Result<T, ClientError>) -> bool {
 
 /// After a timeout, asks only whether it has started. A copy of the first request may yet find the id free, so a
 /// conflict is then not known to be final.
-async fn start_and_report<T, Sending: Future<Output = Result<T, ClientError>>>(
+pub async fn start_and_report<T, Sending: Future<Output = Result<T, ClientError>>>(
     start: impl Fn(Until) -> Sending,
     until: Until,
 ) -> Result<T, ClientError> {
@@ -176,12 +182,12 @@ async fn start_and_report<T, Sending: Future<Output = Result<T, ClientError>>>(
     }
 }
 
-fn checked(id: String) -> Result<String, Problem> {
+pub fn checked(id: String) -> Result<String, Problem> {
     let too_long = || Problem::bad_request(format!("an id or a key has at most {LONGEST_ID} characters"));
     if id.chars().count() <= LONGEST_ID { Ok(id) } else { Err(too_long()) }
 }
 
-fn reply<Output: Json>((progress, leftovers): (Progress<Output>, Leftovers)) -> Response {
+pub fn reply<Output: Serialize>((progress, leftovers): (Progress<Output>, Leftovers)) -> Response {
     let Progress::Ended { result, rollbacks } = progress else {
         return (StatusCode::ACCEPTED, axum::Json(Status::<Output>::Running)).into_response();
     };

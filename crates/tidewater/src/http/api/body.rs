@@ -1,13 +1,21 @@
 //! Reading a request's body as a workflow's input or a signal.
 
+use std::fmt::Display;
+
 use axum::{
     body::Bytes,
     extract::{FromRequest, Request},
     http::{StatusCode, header::CONTENT_ENCODING},
 };
-use tidewater_protocol::value::{self, BodyDigest};
+use tidewater_protocol::{
+    RunOrder, frames,
+    value::{self, BodyDigest, DEEPEST_FROM_A_CLIENT},
+};
 
-use super::Json;
+use super::{
+    Json,
+    schema::{self, Schema},
+};
 use crate::{ClientError, http::Problem};
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
@@ -37,15 +45,40 @@ pub struct Sent {
 }
 
 impl Sent {
+    pub fn read<T: Json>(body: Body) -> Result<Sent, Problem> {
+        Sent::read_with(body, |body| value::decode::<T>(body).and_then(|value| value::encode_from_client(&value)))
+    }
+
+    /// For a worker's code, whose types the node knows only by their schemas. The value stays as it was written.
+    pub fn check(body: Body, schema: &Schema) -> Result<Sent, Problem> {
+        Sent::read_with(body, |body| {
+            let tree = serde_json::from_slice(body).map_err(|why| why.to_string())?;
+            if depth_of(&tree) > DEEPEST_FROM_A_CLIENT {
+                return Err(format!("it nests more than {DEEPEST_FROM_A_CLIENT} deep"));
+            }
+            let value: frames::Value = serde_json::from_slice(body).map_err(|why| why.to_string())?;
+            schema::check(&tree, schema).map(|()| Bytes::copy_from_slice(value.as_str().as_bytes()))
+        })
+    }
+
     /// A blank body stands for `null`, which is the JSON of `()`.
-    pub fn read<T: Json>(Body(body): Body) -> Result<Sent, Problem> {
+    fn read_with<Why: Display>(
+        Body(body): Body,
+        read: impl FnOnce(&[u8]) -> Result<Bytes, Why>,
+    ) -> Result<Sent, Problem> {
         let body = body.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&body);
         let body = if body.trim_ascii().is_empty() { b"null" } else { body };
-        let value = value::decode::<T>(body).and_then(|value| value::encode_from_client(&value));
-        let value = value.map_err(|why| Problem::bad_request(format!("the body is malformed: {why}")));
+        let value = read(body).map_err(|why| Problem::bad_request(format!("the body is malformed: {why}")));
         match (value, BodyDigest::of(body)) {
             (Err(malformed), None) => Err(malformed),
             (value, digest) => Ok(Sent { value, digest }),
+        }
+    }
+
+    pub fn as_signal(&self, name: &str, id: String) -> RunOrder {
+        match self.value.clone() {
+            Ok(value) => RunOrder::Signal { name: name.into(), id, value, body: self.digest },
+            Err(_) => RunOrder::UnreadableSignal { name: name.into(), id, body: self.digest },
         }
     }
 
@@ -55,5 +88,14 @@ impl Sent {
             Err(malformed) if !matches!(error, ClientError::Unavailable(_)) => malformed,
             _ => error.into(),
         })
+    }
+}
+
+/// In arrays and objects.
+fn depth_of(value: &serde_json::Value) -> usize {
+    match value {
+        serde_json::Value::Array(items) => 1 + items.iter().map(depth_of).max().unwrap_or(0),
+        serde_json::Value::Object(fields) => 1 + fields.values().map(depth_of).max().unwrap_or(0),
+        _ => 0,
     }
 }

@@ -2,7 +2,11 @@
 
 mod answers;
 mod body;
+mod of_workers;
 mod openapi;
+mod schema;
+
+use std::sync::{Arc, Mutex};
 
 use axum::{
     Router,
@@ -13,8 +17,13 @@ use axum::{
     routing::{get, post, put},
 };
 use schemars::JsonSchema;
+use tidewater_protocol::frames::{Manifest, WorkflowManifest};
 
-use self::openapi::Document;
+pub(crate) use self::of_workers::WithWorkers;
+use self::{
+    of_workers::Exposed,
+    openapi::{Document, schema_of},
+};
 use super::{Ingress, Problem, parameters::NoParameters};
 use crate::{Client, Handler, Signal, Value, Workflow};
 
@@ -25,14 +34,18 @@ pub trait Json: Value + JsonSchema + Send + Sync {}
 
 impl<T: Value + JsonSchema + Send + Sync> Json for T {}
 
-/// The routes of what is exposed, and `GET /v1/openapi.json`, which describes them.
+/// The routes of what is exposed, and `GET /v1/openapi.json`, which describes them and those of workers.
 ///
 /// Whoever has the client token can send any value of the input's type. So expose only what checks its own input.
 #[derive(Default)]
 pub struct Api {
     router: Router<Client>,
     document: Document,
+    descriptions: Vec<Description>,
 }
+
+/// Marks one thing as exposed, if the manifest has its service.
+type Description = Box<dyn Fn(&mut Manifest) -> Option<()> + Send>;
 
 impl Api {
     /// Serves `/v1/workflows/SERVICE/NAME/{id}`: `PUT` starts and waits, or with `?wait=false` detaches; `GET` polls,
@@ -44,6 +57,11 @@ impl Api {
         let cancel = move |client, id, body| answers::cancel(workflow, client, id, body);
         let cancel = post(cancel).route_layer(NoParameters::layer());
         self.document.add_workflow::<Input, Output>(&path);
+        self.descriptions.push(Box::new(move |manifest| {
+            let found = find_in(manifest, &workflow)?;
+            (found.exposed, found.input, found.output) = (true, schema_of::<Input>(), schema_of::<Output>());
+            Some(())
+        }));
         self.router = self.router.route(&path, put(start).get(look)).route(&format!("{path}/cancel"), cancel);
         self
     }
@@ -57,6 +75,10 @@ impl Api {
         let path = format!("{}/signals/{}/{{signal_id}}", path_of(&workflow), signal.name());
         let send = move |client, ids, body| answers::signal(workflow, signal, client, ids, body);
         self.document.add_signal::<V>(&path);
+        self.descriptions.push(Box::new(move |manifest| {
+            find_in(manifest, &workflow)?.signals.insert(signal.name().into(), schema_of::<V>());
+            Some(())
+        }));
         self.router = self.router.route(&path, put(send).route_layer(NoParameters::layer()));
         self
     }
@@ -65,24 +87,57 @@ impl Api {
     pub fn query<Output: Json>(mut self, handler: &'static Handler<String, Output>) -> Api {
         let path = format!("/v1/queries/{}/{}/{{key}}", handler.service(), handler.name());
         self.document.add_query::<Output>(&path);
+        self.descriptions.push(Box::new(move |manifest| {
+            let found = manifest.services.get_mut(handler.service())?.handlers.get_mut(handler.name())?;
+            (found.query, found.output) = (true, schema_of::<Output>());
+            Some(())
+        }));
         self.router =
             self.router.route(&path, get(move |_: NoParameters, client, key| answers::query(handler, client, key)));
         self
     }
 
+    /// Has a worker's manifest say what is exposed here, with the schemas.
+    #[doc(hidden)]
+    pub fn describe(&self, manifest: &mut Manifest) {
+        self.descriptions.iter().for_each(|describe| _ = describe(manifest));
+    }
+
     /// The routes for all that has been exposed, on one node.
     pub fn routes(self, ingress: Ingress) -> Router {
-        let document = self.document.finish();
-        self.router
-            .route("/v1/openapi.json", get(async |_: NoParameters| axum::Json(document)))
-            .method_not_allowed_fallback(async || {
-                Problem::new(StatusCode::METHOD_NOT_ALLOWED, "this route takes another method")
-            })
-            .route_layer(middleware::from_fn_with_state(ingress.clone(), demand_token))
-            .fallback(async || Problem::not_found("there is no such route; `GET /v1/openapi.json` lists them"))
-            .layer(DefaultBodyLimit::max(LARGEST_BODY_BYTES))
-            .with_state(ingress.client)
+        let parts = Arc::new((Mutex::new(self.document), Exposed::new(ingress.client.clone())));
+        let document = async move |_: NoParameters| {
+            let mut document = parts.0.lock().expect("no holder panics").clone();
+            parts.1.add_to(&mut document);
+            axum::Json(document.finish())
+        };
+        guard(self.router.route("/v1/openapi.json", get(document)), &ingress).with_state(ingress.client)
     }
+}
+
+/// Has the routes demand a token and limit their bodies, and answers all other requests with problems.
+fn guard<S: Clone + Send + Sync + 'static>(router: Router<S>, ingress: &Ingress) -> Router<S> {
+    router
+        .method_not_allowed_fallback(async || {
+            Problem::new(StatusCode::METHOD_NOT_ALLOWED, "this route takes another method")
+        })
+        .route_layer(middleware::from_fn_with_state(ingress.clone(), demand_token))
+        .fallback(async || no_route())
+        .layer(DefaultBodyLimit::max(LARGEST_BODY_BYTES))
+}
+
+fn no_route() -> Problem {
+    Problem::not_found(
+        "there is no such route; `GET /v1/openapi.json` lists them. Code has one only if it is exposed, and a worker's \
+         only once that worker has connected",
+    )
+}
+
+fn find_in<'a, Input: Json, Output: Json>(
+    manifest: &'a mut Manifest,
+    workflow: &Workflow<Input, Output>,
+) -> Option<&'a mut WorkflowManifest> {
+    manifest.services.get_mut(workflow.service())?.workflows.get_mut(workflow.name())
 }
 
 fn path_of<Input: Json, Output: Json>(workflow: &Workflow<Input, Output>) -> String {

@@ -1,9 +1,15 @@
 //! The OpenAPI 3.1 document of the exposed routes.
 
+use std::borrow::Cow;
+
 use schemars::{JsonSchema, SchemaGenerator, generate::SchemaSettings};
 use serde_json::{Map, Value, json};
+use tidewater_protocol::frames::{HandlerManifest, WorkflowManifest};
 
-use super::answers::{LONGEST_ID, Receipt, Report};
+use super::{
+    answers::{LONGEST_ID, Receipt, Report},
+    schema::Schema,
+};
 
 const PROBLEMS: [(&str, &str); 9] = [
     ("400", "The request is malformed"),
@@ -17,6 +23,7 @@ const PROBLEMS: [(&str, &str); 9] = [
     ("503", "The outcome is not known; send the same request again"),
 ];
 
+#[derive(Clone)]
 pub struct Document {
     paths: Map<String, Value>,
     schemas: SchemaGenerator,
@@ -53,6 +60,50 @@ impl Document {
         self.add(path, json!({"get": read}));
     }
 
+    pub fn add_workers_workflow(&mut self, path: &str, workflow: &WorkflowManifest) {
+        if workflow.exposed {
+            self.add_workflow::<Blank<'i'>, Blank<'o'>>(path);
+            self.fill_in::<'i'>(path, "input", &workflow.input);
+            self.fill_in::<'o'>(path, "output", &workflow.output);
+        }
+        for (signal, schema) in &workflow.signals {
+            let path = format!("{path}/signals/{signal}/{{signal_id}}");
+            self.add_signal::<Blank<'i'>>(&path);
+            self.fill_in::<'i'>(&path, "value", schema);
+        }
+    }
+
+    pub fn add_workers_query(&mut self, path: &str, handler: &HandlerManifest) {
+        self.add_query::<Blank<'o'>>(path);
+        self.fill_in::<'o'>(path, "output", &handler.output);
+    }
+
+    /// Makes a worker's schema a component, such as `shop.order.input`, and has the path's blanks refer to that.
+    fn fill_in<const MARK: char>(&mut self, path: &str, role: &str, schema: &Schema) {
+        let words = path.split('/').skip(3).filter(|segment| !segment.starts_with('{'));
+        let mut name = Vec::from_iter(words.chain([role])).join(".");
+        // Names may have dots of their own.
+        while self.schemas.definitions().contains_key(&name) {
+            name.push('_');
+        }
+        let (reference, mut schema) = (format!("#/components/schemas/{name}"), schema.clone());
+        schema.retain(|keyword, _| keyword != "$id" && keyword != "$schema");
+        let mut schema = Value::Object(schema);
+        each_object(&mut schema, &|fields| {
+            if let Some(Value::String(target)) = fields.get_mut("$ref")
+                && target.starts_with('#')
+            {
+                target.replace_range(..1, &reference);
+            }
+        });
+        self.schemas.definitions_mut().insert(name, schema);
+        each_object(&mut self.paths[path], &|fields| {
+            if let Some(target) = fields.get_mut("$ref").filter(|target| **target == *Blank::<MARK>::schema_name()) {
+                *target = reference.as_str().into();
+            }
+        });
+    }
+
     pub fn finish(mut self) -> Value {
         let mut document = json!({
             "openapi": "3.1.0",
@@ -64,7 +115,7 @@ impl Document {
                 "securitySchemes": {"token": {"type": "http", "scheme": "bearer"}},
             },
         });
-        bound_integers(&mut document);
+        each_object(&mut document, &bound_integer);
         document
     }
 
@@ -97,24 +148,52 @@ impl Document {
     }
 }
 
-/// schemars gives only a `format` for the wider integers, so the document would allow values that are refused.
-fn bound_integers(value: &mut Value) {
+/// Stands for a type that the node knows only by a worker's schema, until that is filled in.
+struct Blank<const MARK: char>;
+
+impl<const MARK: char> JsonSchema for Blank<MARK> {
+    fn schema_name() -> Cow<'static, str> {
+        MARK.to_string().into()
+    }
+
+    fn inline_schema() -> bool {
+        true
+    }
+
+    fn json_schema(_: &mut SchemaGenerator) -> schemars::Schema {
+        schemars::Schema::new_ref(Self::schema_name().into())
+    }
+}
+
+fn each_object(value: &mut Value, edit: &impl Fn(&mut Map<String, Value>)) {
     match value {
-        Value::Array(items) => items.iter_mut().for_each(bound_integers),
+        Value::Array(items) => items.iter_mut().for_each(|item| each_object(item, edit)),
         Value::Object(fields) => {
-            fields.values_mut().for_each(bound_integers);
-            let (least, most): (i64, u64) = match fields.get("format").and_then(Value::as_str) {
-                Some("int32") => (i32::MIN.into(), i32::MAX as u64),
-                Some("uint32") => (0, u32::MAX.into()),
-                Some("int64" | "int") => (i64::MIN, i64::MAX as u64),
-                Some("uint64" | "uint") => (0, u64::MAX),
-                _ => return,
-            };
-            fields.entry("minimum").or_insert(least.into());
-            fields.entry("maximum").or_insert(most.into());
+            fields.values_mut().for_each(|field| each_object(field, edit));
+            edit(fields);
         }
         _ => {}
     }
+}
+
+/// schemars gives only a `format` for the wider integers, so the document would allow values that are refused.
+fn bound_integer(fields: &mut Map<String, Value>) {
+    let (least, most): (i64, u64) = match fields.get("format").and_then(Value::as_str) {
+        Some("int32") => (i32::MIN.into(), i32::MAX as u64),
+        Some("uint32") => (0, u32::MAX.into()),
+        Some("int64" | "int") => (i64::MIN, i64::MAX as u64),
+        Some("uint64" | "uint") => (0, u64::MAX),
+        _ => return,
+    };
+    fields.entry("minimum").or_insert(least.into());
+    fields.entry("maximum").or_insert(most.into());
+}
+
+/// A type's schema as a Rust worker's manifest gives it.
+pub fn schema_of<T: JsonSchema>() -> Schema {
+    let mut schema = SchemaSettings::draft2020_12().into_generator().into_root_schema_for::<T>().to_value();
+    each_object(&mut schema, &bound_integer);
+    if let Value::Object(schema) = schema { schema } else { Schema::new() }
 }
 
 fn wait_parameter(default: bool) -> Value {

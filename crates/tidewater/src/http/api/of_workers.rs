@@ -1,0 +1,267 @@
+//! The generated routes for what workers' manifests expose. They follow the layout, and pass values on as they were written.
+//!
+//! A name that the nodes' own build declares, linked or remote, is not served here. That build says what it exposes.
+
+use std::sync::{Arc, RwLock};
+
+use axum::{
+    Router,
+    extract::{Path, Query, State, rejection::QueryRejection},
+    http::StatusCode,
+    response::{IntoResponse, Response},
+    routing::{get, post, put},
+};
+use percent_encoding::percent_decode_str;
+use serde_json::value::RawValue;
+use tidewater_protocol::{
+    Catalog, HandlerId, RunOrder, ShardRequest, StartInput, StoredManifests,
+    frames::{HandlerManifest, WorkflowManifest},
+    value,
+};
+
+use super::{
+    answers::{self, Answer, Receipt, Segments, WaitOptions, checked},
+    body::{Body, Sent},
+    openapi::Document,
+    schema::Schema,
+};
+use crate::{
+    Client, ClientError,
+    client::report_with,
+    http::{Ingress, Problem, Request, Routes, no_body::NoBody, parameters::NoParameters},
+};
+
+const WORKFLOWS: &str = "/v1/workflows/";
+const QUERIES: &str = "/v1/queries/";
+
+/// What workers expose, as this node knows it.
+pub struct Exposed {
+    client: Client,
+    /// With the version of the layout that it is at least as new as.
+    catalog: RwLock<(u32, Arc<Catalog>)>,
+}
+
+impl Exposed {
+    pub fn new(client: Client) -> Exposed {
+        Exposed { client, catalog: RwLock::default() }
+    }
+
+    pub fn add_to(&self, document: &mut Document) {
+        for (service, stored) in &self.client.layout().manifests {
+            let is_served = |name: &str| self.manifests_with(service, name).is_some();
+            for (name, workflow) in stored.current().workflows.iter().filter(|it| is_served(it.0)) {
+                document.add_workers_workflow(&format!("{WORKFLOWS}{service}/{name}/{{id}}"), workflow);
+            }
+            for (name, handler) in stored.current().handlers.iter().filter(|it| it.1.query && is_served(it.0)) {
+                document.add_workers_query(&format!("{QUERIES}{service}/{name}/{{key}}"), handler);
+            }
+        }
+    }
+
+    /// Also says whether the manifest in force has it. If not, only the runs that exist can be reached.
+    fn workflow(&self, service: &str, name: &str) -> Option<(&WorkflowManifest, bool)> {
+        self.any_workflow(service, name).filter(|(workflow, _)| workflow.exposed)
+    }
+
+    /// A signal may be exposed though its workflow is not.
+    fn signal(&self, service: &str, name: &str, signal: &str) -> Option<&Schema> {
+        self.any_workflow(service, name)?.0.signals.get(signal)
+    }
+
+    fn any_workflow(&self, service: &str, name: &str) -> Option<(&WorkflowManifest, bool)> {
+        let stored = self.manifests_with(service, name)?;
+        let current = stored.current().workflows.get(name);
+        Some((current.or_else(|| stored.retired().workflows.get(name))?, current.is_some()))
+    }
+
+    fn query(&self, service: &str, name: &str) -> Option<&HandlerManifest> {
+        self.manifests_with(service, name)?.current().handlers.get(name).filter(|handler| handler.query)
+    }
+
+    fn manifests_with(&self, service: &str, name: &str) -> Option<&StoredManifests> {
+        let stored = self.client.layout().manifests.get(service)?;
+        (!self.client.node().built_in_catalog().has(service, name) && self.catalog().has(service, name))
+            .then_some(stored)
+    }
+
+    fn catalog(&self) -> Arc<Catalog> {
+        let (version, (known, catalog)) =
+            (self.client.layout().version, self.catalog.read().expect("no holder panics").clone());
+        if known >= version {
+            return catalog;
+        }
+        let catalog = self.client.node().catalog();
+        *self.catalog.write().expect("no holder panics") = (version, catalog.clone());
+        catalog
+    }
+}
+
+/// An application's routes, behind those of workers.
+pub struct WithWorkers<R> {
+    application: R,
+    ingress: Ingress,
+    exposed: Arc<Exposed>,
+    router: Router,
+}
+
+/// Who answers a request.
+enum Owner {
+    Application,
+    Workers,
+    /// The application, unless a manifest that this node has not heard of exposes the name.
+    Unknown,
+}
+
+impl<R: Routes> WithWorkers<R> {
+    pub fn new(application: R, ingress: Ingress) -> WithWorkers<R> {
+        let run = format!("{WORKFLOWS}{{service}}/{{name}}/{{id}}");
+        let router = Router::new()
+            .route(&format!("{run}/cancel"), post(cancel))
+            .route(&format!("{run}/signals/{{signal}}/{{signal_id}}"), put(signal))
+            .route(&format!("{QUERIES}{{service}}/{{name}}/{{key}}"), get(query))
+            .route_layer(NoParameters::layer())
+            .route(&run, put(start).get(look));
+        let exposed = Arc::new(Exposed::new(ingress.client.clone()));
+        let router = super::guard(router, &ingress).with_state(exposed.clone());
+        WithWorkers { application, ingress, exposed, router }
+    }
+
+    fn owner_of(&self, path: &str) -> Owner {
+        let rest = path.strip_prefix(WORKFLOWS).or_else(|| path.strip_prefix(QUERIES));
+        let mut segments =
+            rest.into_iter().flat_map(|it| it.split('/')).map(|it| percent_decode_str(it).decode_utf8_lossy());
+        let Some((service, name)) = segments.next().zip(segments.next()) else { return Owner::Application };
+        let is_exposed = match (segments.nth(1).as_deref(), segments.next()) {
+            _ if path.starts_with(QUERIES) => self.exposed.query(&service, &name).is_some(),
+            (Some("signals"), Some(signal)) => self.exposed.signal(&service, &name, &signal).is_some(),
+            _ => self.exposed.workflow(&service, &name).is_some(),
+        };
+        let built_in = self.ingress.client.node().built_in_catalog();
+        if is_exposed {
+            Owner::Workers
+        } else if built_in.has(&service, &name) || built_in.is_linked_service(&service) {
+            Owner::Application
+        } else {
+            Owner::Unknown
+        }
+    }
+
+    /// A client takes a 404 to mean that no run has its id. But this node may have been cut off while the workflow was
+    /// deployed, so it asks the coordinator before it says that.
+    async fn answer_unknown(&self, request: Request) -> Response {
+        let (uri, has_token) = (request.uri().clone(), self.ingress.token.caller(request.headers()).is_ok());
+        let response = self.application.answer(request).await;
+        if response.status() != StatusCode::NOT_FOUND || !has_token {
+            return response;
+        }
+        let why = match (self.ingress.client.node().catch_up().await, self.owner_of(uri.path())) {
+            (_, Owner::Workers) => "this node has only just heard of this route; send the same request again",
+            (Err(_), _) => {
+                "this node knows no such route, and cannot ask the coordinator whether a worker has added it; try again"
+            }
+            (Ok(()), _) => return response,
+        };
+        Problem::new(StatusCode::SERVICE_UNAVAILABLE, why).into_response()
+    }
+}
+
+impl<R: Routes> Routes for WithWorkers<R> {
+    async fn answer(&self, request: Request) -> Response {
+        // Boxed, so that they make no future of the application's larger.
+        match self.owner_of(request.uri().path()) {
+            Owner::Application => self.application.answer(request).await,
+            Owner::Workers => Box::pin(self.router.answer(request)).await,
+            Owner::Unknown => Box::pin(self.answer_unknown(request)).await,
+        }
+    }
+}
+
+/// The run that a path names.
+struct Run<'a> {
+    client: &'a Client,
+    service: &'a str,
+    workflow: HandlerId,
+    id: String,
+}
+
+impl<'a> Run<'a> {
+    fn new(exposed: &'a Exposed, service: &'a str, name: &str, id: String) -> Result<Run<'a>, Problem> {
+        Ok(Run { client: &exposed.client, service, workflow: HandlerId::of(service, name), id: checked(id)? })
+    }
+
+    fn request(&self, request: ShardRequest) -> tidewater_protocol::Request {
+        let address = self.client.layout().address_of(self.service, &self.id);
+        tidewater_protocol::Request::Shard(address.expect("a service with a manifest has shards").0, request)
+    }
+
+    fn order(&self, order: RunOrder) -> tidewater_protocol::Request {
+        self.request(ShardRequest::Order { workflow: self.workflow, id: self.id.clone(), order, aim: None })
+    }
+}
+
+/// A service, a name, and an id or a key.
+type Named = Segments<(String, String, String)>;
+type Options = Result<Query<WaitOptions>, QueryRejection>;
+
+async fn start(State(exposed): State<Arc<Exposed>>, path: Named, options: Options, body: Body) -> Answer {
+    let Path((service, name, id)) = path?;
+    let (workflow, is_current) = exposed.workflow(&service, &name).ok_or_else(super::no_route)?;
+    let run = Run::new(&exposed, &service, &name, id)?;
+    let mut sent = Sent::check(body, &workflow.input)?;
+    if !is_current {
+        sent.value =
+            Err(Problem::not_found(format!("the newest workers of `{service}` lack `{name}`, so it takes no new run")));
+    }
+    let input = StartInput { value: sent.value.clone().ok(), body: sent.digest };
+    let start = |until| {
+        let request = ShardRequest::Start { workflow: run.workflow, id: run.id.clone(), input: input.clone(), until };
+        let sending = run.client.send_start((&service, &name), run.request(request));
+        async { report_with(sending.await?, raw) }
+    };
+    let progress = answers::start_and_report(start, options?.until(true)).await;
+    sent.explain(progress).map(answers::reply)
+}
+
+async fn look(State(exposed): State<Arc<Exposed>>, path: Named, options: Options) -> Answer {
+    let Path((service, name, id)) = path?;
+    exposed.workflow(&service, &name).ok_or_else(super::no_route)?;
+    let run = Run::new(&exposed, &service, &name, id)?;
+    let look = |until| run.request(ShardRequest::Look { workflow: run.workflow, id: run.id.clone(), until });
+    let answer = answers::look_and_report(run.client, look, options?.until(false)).await?;
+    Ok(answers::reply(report_with(answer, raw)?))
+}
+
+async fn cancel(State(exposed): State<Arc<Exposed>>, path: Named, _: NoBody) -> Answer {
+    let Path((service, name, id)) = path?;
+    exposed.workflow(&service, &name).ok_or_else(super::no_route)?;
+    let run = Run::new(&exposed, &service, &name, id)?;
+    Ok(axum::Json(Receipt { delivery: run.client.deliver(run.order(RunOrder::Cancel)).await? }).into_response())
+}
+
+async fn signal(
+    State(exposed): State<Arc<Exposed>>,
+    path: Segments<(String, String, String, String, String)>,
+    body: Body,
+) -> Answer {
+    let Path((service, name, id, signal, signal_id)) = path?;
+    let schema = exposed.signal(&service, &name, &signal).ok_or_else(super::no_route)?;
+    let (run, sent) = (Run::new(&exposed, &service, &name, id)?, Sent::check(body, schema)?);
+    let order = run.order(sent.as_signal(&signal, checked(signal_id)?));
+    let is_same = |first: &[u8], sent: Option<&[u8]>| Ok(sent.is_some_and(|sent| value::is_same_value(first, sent)));
+    let delivery = sent.explain(run.client.deliver_signal_with(order, is_same).await)?;
+    Ok(axum::Json(Receipt { delivery }).into_response())
+}
+
+async fn query(State(exposed): State<Arc<Exposed>>, path: Named) -> Answer {
+    let Path((service, name, key)) = path?;
+    exposed.query(&service, &name).ok_or_else(super::no_route)?;
+    let (client, key) = (&exposed.client, checked(key)?);
+    let input = serde_json::to_vec(&key).expect("it is a string").into();
+    let request =
+        tidewater_protocol::Request::query(client.layout(), &service, HandlerId::of(&service, &name), &key, input);
+    Ok(axum::Json(raw(&client.send_query(request).await?)?).into_response())
+}
+
+fn raw(output: &[u8]) -> Result<Box<RawValue>, ClientError> {
+    serde_json::from_slice(output).map_err(|_| ClientError::Mismatch)
+}

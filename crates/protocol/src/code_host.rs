@@ -72,6 +72,7 @@ pub(crate) enum InputFault {
 }
 
 /// Why a run of a handler counts for nothing.
+#[derive(Clone)]
 pub(crate) struct Refusal {
     /// It completes a sentence that begins with the handler's name.
     pub why: String,

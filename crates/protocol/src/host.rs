@@ -99,7 +99,7 @@ pub enum Output {
     Dispose(Box<dyn Send>),
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct OutsideCall {
     pub effect: HandlerId,
     pub step: StepId,

@@ -19,7 +19,8 @@
 //! Between a node and its links, `detour` takes messages round one that is bad.
 //! The [`Catalog`] says what an application declares, and a `code_host` runs its code. For [`LinkedCode`], every call goes
 //! through the [`door`]. The node can see each [`visit`], and puts those that never come back in `quarantine`.
-//! Code that runs in other processes is reached through [`workers`], in [`frames`].
+//! Code that runs in other processes is reached through [`workers`], in [`frames`]. The [`worker_core`] is the other end,
+//! and both ends turn a step's uses of its rows into frames by `wire_uses`.
 //! Beside them, `itinerary` leads a scan through the shards, `backup` copies them all, `tallies` and `timeline` keep
 //! figures for operators, and `trace` tells the simulator what happened.
 //!
@@ -66,6 +67,8 @@ mod timeline;
 mod trace;
 pub mod value;
 pub mod visit;
+mod wire_uses;
+pub mod worker_core;
 pub mod workers;
 
 pub use application::{

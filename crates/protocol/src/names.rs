@@ -58,3 +58,21 @@ pub struct StepId {
     pub run: RunId,
     pub position: u32,
 }
+
+impl StepId {
+    /// As workers are told it.
+    pub(crate) fn to_text(self) -> String {
+        format!("{}.{}.{}/{}", self.run.home.0, self.run.incarnation, self.run.serial, self.position)
+    }
+
+    pub(crate) fn from_text(text: &str) -> Option<StepId> {
+        let (home, rest) = text.split_once('.')?;
+        let (incarnation, rest) = rest.split_once('.')?;
+        let (serial, position) = rest.split_once('/')?;
+        let (home, incarnation) = (ShardId(home.parse().ok()?), incarnation.parse().ok()?);
+        Some(StepId {
+            run: RunId { home, incarnation, serial: serial.parse().ok()? },
+            position: position.parse().ok()?,
+        })
+    }
+}

@@ -23,7 +23,7 @@ pub const KEY_BYTES: usize = 1024;
 const NESTING: u8 = 0xff;
 
 /// Stands between a table's name and a row's, so that a table, a counter and a pool of one name never meet.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     Table,
     Counter,
@@ -34,6 +34,33 @@ pub enum Kind {
 pub fn is_usable_table_name(table: &str) -> bool {
     table.bytes().next().is_some_and(|first| first.is_ascii_graphic())
         && table.bytes().all(|byte| byte > Kind::Pool as u8)
+}
+
+/// Says why a step of this key cannot use such a row, if it cannot.
+pub fn check(table: &str, name: &str, key: &str) -> Result<(), String> {
+    if !is_usable_table_name(table) {
+        return Err(format!("`{table}` is not a usable name"));
+    } else if table.len().max(name.len()).max(key.len()) > KEY_BYTES {
+        return Err(format!("a key of `{table}` is longer than {KEY_BYTES} bytes"));
+    }
+    Ok(())
+}
+
+/// The row that the key names is flat however its table is declared, so that builds that differ in that can take turns.
+pub fn of(table: &str, kind: Kind, name: &str, slot: Slot, key: &str) -> Bytes {
+    if name == key { flat(table, kind, name) } else { nested(table, kind, name, slot, key) }
+}
+
+/// Undoes [`of`]: gives the table, and the row's name unless that is the step's key.
+pub fn names_of(row: &[u8]) -> (&str, Option<&str>) {
+    let text = |bytes| str::from_utf8(bytes).expect("the key was made of text");
+    let kind = row.iter().position(|&byte| byte <= Kind::Pool as u8).expect("the key has a kind");
+    (text(&row[..kind]), flat_part(row).map(|(flat, _)| text(&flat[kind + 1..])))
+}
+
+/// Otherwise it is a counter's or a pool's.
+pub fn is_of_table(row: &[u8]) -> bool {
+    row.iter().find(|&&byte| byte <= Kind::Pool as u8) == Some(&(Kind::Table as u8))
 }
 
 pub fn flat(table: &str, kind: Kind, name: &str) -> Bytes {

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 
 use crate::{
-    ChildStep, HandlerId, NodeId, Occurrence, Outcome, Point, RunId, Slot, StepId, Transcript, codec,
+    ChildStep, ConnectionId, HandlerId, NodeId, Occurrence, Outcome, OutsideCall, Point, RunId, Slot, StepId,
+    Transcript, codec,
     log::{DiskRecord, Payload},
     message::Hop,
 };
@@ -33,6 +34,14 @@ pub enum Trace {
     },
     /// This replica takes the entry to be in the committed log.
     Committed(Point),
+    /// A worker's run of this handler did not pass validation.
+    Conflict(HandlerId),
+    /// An outside call was written to a worker's connection, in the frame with this id.
+    CalledWorker {
+        connection: ConnectionId,
+        id: u32,
+        call: Box<OutsideCall>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -36,6 +36,10 @@ pub enum Observation {
     },
     /// A call left for the outside.
     CalledOutside(OutsideCall),
+    /// A call left for a worker, which has since said that it did not make it.
+    DeclinedCall(OutsideCall),
+    /// A run shows as paused, for this reason, but only because workers or the external system that they call are down.
+    HeldUp(String),
     /// This step's call, or a `resolve` of it, arrived there. Its node is the one that it left.
     ReachedOutside(StepId),
 }
@@ -56,6 +60,10 @@ pub struct Sighting {
 pub struct History(Vec<Sighting>);
 
 impl History {
+    pub(crate) fn amend(&mut self, moment: Moment, observation: Observation) {
+        self.0[moment].observation = observation;
+    }
+
     pub(crate) fn push(&mut self, time: Micros, node: NodeId, observation: Observation) {
         self.0.push(Sighting { time, node, observation });
     }

@@ -24,12 +24,13 @@ mod workload;
 
 pub use checks::{Promise, Violation, check};
 pub use cluster::{
-    Backup, Blueprint, Cluster, Conditions, DiskCopy, Flaw, Handicap, Link, Narration, Occasion, Throttle, Work,
+    Backup, Blueprint, Cluster, Conditions, Conduct, DiskCopy, Flaw, Handicap, Link, Narration, Occasion, Throttle,
+    Work, WorkerId, WorkerPlan,
 };
 pub use coverage::Coverage;
 pub use dice::Dice;
 pub use history::{History, Moment, Observation, Sighting, Ticket};
-pub use run::{Moving, NeverMended, Overridden, Report, Reshaped, ShortTurns, simulate};
+pub use run::{Moving, NeverMended, Overridden, Report, Reshaped, ShortTurns, simulate, simulate_with_workers};
 pub use sweep::{narration, sweep};
 pub use tidewater_protocol::{Request, Response, value};
 pub use workload::{Endings, Workload};

@@ -21,6 +21,8 @@ impl Display for Observation {
             Observation::Asked { ticket, request } => write!(out, "is asked {}: {request:?}", ticket.0),
             Observation::Answered { ticket, response } => write!(out, "answers {}: {response:?}", ticket.0),
             Observation::CalledOutside(call) => write!(out, "goes outside: {:?} {:?}", call.kind, call.input),
+            Observation::DeclinedCall(call) => write!(out, "finds no worker for: {:?} {:?}", call.kind, call.input),
+            Observation::HeldUp(why) => write!(out, "has a run held up: {why}"),
             Observation::ReachedOutside(step) => write!(out, "is heard outside about step {}", Brief(step)),
         }
     }
@@ -35,6 +37,8 @@ impl Display for Brief<&Trace> {
             Trace::Settled { point, number } => write!(out, "settles {}#{number}", Brief(point)),
             Trace::Discarded { point, number } => write!(out, "discards {}#{number}", Brief(point)),
             Trace::Queried { point, transcript, .. } => write!(out, "reads {}: {}", Brief(point), Brief(&**transcript)),
+            Trace::Conflict(handler) => write!(out, "finds a conflict in a run of {:08x}", handler.0),
+            Trace::CalledWorker { call, .. } => write!(out, "gives a worker the call of step {}", Brief(&call.step)),
             Trace::Committed(point) => write!(out, "commits {}", Brief(point)),
         }
     }

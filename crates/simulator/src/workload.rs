@@ -25,6 +25,9 @@ pub trait Workload {
     /// Set by [`Moving`](crate::Moving).
     const IS_MOVING: bool = false;
 
+    /// Whether a [sweep](crate::sweep()) also runs a share of its seeds with the services in workers.
+    const RUNS_IN_WORKERS: bool = false;
+
     /// Called once for each seed.
     fn new(dice: &mut Dice) -> Self;
 

@@ -8,6 +8,8 @@ use super::*;
 struct Visitors(usize);
 
 impl Workload for Visitors {
+    const RUNS_IN_WORKERS: bool = true;
+
     fn new(_: &mut Dice) -> Visitors {
         Visitors(0)
     }

@@ -13,6 +13,8 @@ use tidewater_simulator::{Cluster, Dice, Endings, Promise, Request, Violation, W
 struct Sensors(Vec<Event>);
 
 impl Workload for Sensors {
+    const RUNS_IN_WORKERS: bool = true;
+
     fn new(_: &mut Dice) -> Sensors {
         Sensors(vec![])
     }

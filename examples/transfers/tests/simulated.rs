@@ -13,6 +13,8 @@ const DEPOSIT: u32 = 5_000;
 struct Customers(Vec<Transfer>);
 
 impl Workload for Customers {
+    const RUNS_IN_WORKERS: bool = true;
+
     fn new(_: &mut Dice) -> Customers {
         Customers(vec![])
     }

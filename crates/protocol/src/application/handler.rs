@@ -1,5 +1,7 @@
 //! A service's typed operations.
 
+use std::time::Duration;
+
 use super::{Failure, State, Value, failure::encode};
 use crate::{HandlerId, Layout, Request, ShardId, ShardRequest, Slot, step_keys::carried_part};
 
@@ -12,6 +14,20 @@ pub struct Handler<Input, Output> {
     pub(crate) service: &'static str,
     pub(crate) name: &'static str,
     pub(crate) run: fn(&mut State, Input) -> Result<Output, Failure>,
+    pub(crate) pace: Pace,
+}
+
+/// What a handler has declared about its running in a worker.
+#[derive(Clone, Copy, Default)]
+pub struct Pace {
+    pub time_limit: Option<Duration>,
+    pub reads_outside: bool,
+}
+
+impl Pace {
+    pub fn is_slow(self) -> bool {
+        self.time_limit.is_some() || self.reads_outside
+    }
 }
 
 impl<Input: Value, Output: Value> Handler<Input, Output> {
@@ -21,7 +37,27 @@ impl<Input: Value, Output: Value> Handler<Input, Output> {
         name: &'static str,
         run: fn(&mut State, Input) -> Result<Output, Failure>,
     ) -> Self {
-        Handler { id: HandlerId::of(service, name), service, name, run }
+        Handler {
+            id: HandlerId::of(service, name),
+            service,
+            name,
+            run,
+            pace: Pace { time_limit: None, reads_outside: false },
+        }
+    }
+
+    /// Says that the function may block, or compute for long. A worker then gives it a thread of its own, and an attempt
+    /// that passes the limit is made again. Its service must be [remote](super::Application::remote) for that: linked into
+    /// a node, it holds up its shard like any other.
+    pub const fn slow(self, time_limit: Duration) -> Self {
+        Handler { pace: Pace { time_limit: Some(time_limit), ..self.pace }, ..self }
+    }
+
+    /// Says that the function reads from an external system. It must change nothing there, since it may run several times,
+    /// and for work that is rolled back. It is [slow](Self::slow), by default with a limit of 30 s. In a worker, a panic in it
+    /// does not fail the step, which is tried again after a growing pause.
+    pub const fn reading_outside(self) -> Self {
+        Handler { pace: Pace { reads_outside: true, ..self.pace }, ..self }
     }
 
     /// What messages and logs call it. It follows from the service and the name.

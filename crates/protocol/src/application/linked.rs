@@ -13,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
-use super::{CallQueue, Execution, Failure, Flow, State, execution::WorkflowFuture};
+use super::{CallQueue, Execution, Failure, Flow, Pace, State, execution::WorkflowFuture};
 use crate::{
     HandlerId, Layout, Micros, Outcome, OutsideCall, SECOND,
     code_host::{Access, CodeHost, InputFault, Refusal, Site, StepCall, Withheld},
@@ -34,7 +34,7 @@ type OutsideFuture = Pin<Box<dyn Future<Output = Result<Option<Bytes>, Failure>>
 
 /// A step's code, with its types erased.
 pub(super) enum Code {
-    Handler(RunStep),
+    Handler(RunStep, Pace),
     Effect(EffectCode),
     Workflow(BeginWorkflow),
 }
@@ -106,6 +106,34 @@ impl LinkedCode {
         self.enter(flow.shared.workflow, begin)?.ok()
     }
 
+    /// Runs a handler, or records an effect's answer. Gives `None` if this build lacks the step, and `Err` for a panic.
+    pub(crate) fn run(
+        &self,
+        id: HandlerId,
+        state: &mut State,
+        given: (&[u8], &[u8]),
+    ) -> Option<Result<Outcome, Failure>> {
+        self.enter(id, |code| match code {
+            Code::Handler(run, _) | Code::Effect(EffectCode { record: run, .. }) => Some(run(state, given.0, given.1)),
+            Code::Workflow(_) => None,
+        })
+    }
+
+    pub(crate) fn pace_of(&self, id: HandlerId) -> Pace {
+        let pace = self.enter(id, |code| if let Code::Handler(_, pace) = code { Some(*pace) } else { None });
+        pace.and_then(Result::ok).unwrap_or_default()
+    }
+
+    pub(crate) fn read_input(&self, effect: HandlerId, input: &[u8]) -> Result<(), InputFault> {
+        self.enter_effect(effect, |code| (code.read_input)(input)).map_err(InputFault::Defect)?.map_err(|error| {
+            if error.is_loss() {
+                InputFault::Loss(Refusal::of_loss("its input", &error))
+            } else {
+                InputFault::Defect(Failure::defect(error.to_string()))
+            }
+        })
+    }
+
     /// Gives `None` if this build lacks the step, or if `entry` does because the step is of another kind.
     fn enter<T>(&self, id: HandlerId, entry: impl FnOnce(&Code) -> Option<T>) -> Option<Result<T, Failure>> {
         self.entries.get(&id)?.code.with(entry).transpose()
@@ -131,12 +159,7 @@ impl CodeHost for LinkedCode {
     fn run_step(&self, call: StepCall, rows: &mut dyn Access, env: &Environment) -> Result<Outcome, Withheld> {
         let StepCall { site: site @ (_, id), step, key, slot, input, answer } = call;
         watched(site, &[input, answer], env, || {
-            let outcome = self.enter(id, |code| match code {
-                Code::Handler(run) | Code::Effect(EffectCode { record: run, .. }) => {
-                    Some(run(&mut State { access: rows, step, key, slot }, input, answer))
-                }
-                Code::Workflow(_) => None,
-            });
+            let outcome = self.run(id, &mut State { access: rows, step, key, slot }, (input, answer));
             outcome.ok_or_else(|| Failure::defect(format!("this build has no {}", env.catalog.name_of(id))))??
         })
     }
@@ -154,14 +177,7 @@ impl CodeHost for LinkedCode {
     }
 
     fn check_input(&self, effect: Site, input: &[u8], env: &Environment) -> Result<(), InputFault> {
-        let read = watched(effect, &[input], env, || self.enter_effect(effect.1, |code| (code.read_input)(input)));
-        read.map_err(InputFault::Withheld)?.map_err(InputFault::Defect)?.map_err(|error| {
-            if error.is_loss() {
-                InputFault::Loss(Refusal::of_loss("its input", &error))
-            } else {
-                InputFault::Defect(Failure::defect(error.to_string()))
-            }
-        })
+        watched(effect, &[input], env, || self.read_input(effect.1, input)).map_err(InputFault::Withheld)?
     }
 
     fn digest_for_key(&self, (shard, effect): Site, input: &[u8]) -> u64 {

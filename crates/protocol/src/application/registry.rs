@@ -12,8 +12,8 @@ use super::{
     linked::{BeginWorkflow, CallOutside, Code, EffectCode, RunStep},
 };
 use crate::{
-    OutsideCall, OutsideKind,
-    catalog::{CallLimits, Catalog, Declaration, StepKind},
+    HandlerId, OutsideCall, OutsideKind,
+    catalog::{CallLimits, Catalog, Declaration, StepKind, to_milliseconds},
     code_host::Refusal,
     door::{self, Guarded},
     value::{self, Reader},
@@ -41,7 +41,7 @@ impl Application {
             encode_and_drop(run(state, input)?)
         });
         let declaration = Declaration::new(handler.service, handler.name, StepKind::Handler);
-        self.register::<Input>(handler.service, declaration, Code::Handler(run))
+        self.register::<Input>(handler.service, declaration, Code::Handler(run, handler.pace))
     }
 
     /// An effect whose call is made at most once.
@@ -174,7 +174,15 @@ impl Application {
     #[doc(hidden)]
     pub fn manifest(&self, build: &str, services: &[&str]) -> Manifest {
         services.iter().for_each(|service| self.expect_service(service));
-        let services = services.iter().map(|&service| (service.into(), self.catalog.manifest_of(service)));
+        let services = services.iter().map(|&service| {
+            let mut manifest = self.catalog.manifest_of(service);
+            for (name, handler) in &mut manifest.handlers {
+                let pace = self.code.pace_of(HandlerId::of(service, name));
+                (handler.reads_outside, handler.time_limit_ms) =
+                    (pace.reads_outside, pace.time_limit.map(to_milliseconds));
+            }
+            (service.into(), manifest)
+        });
         Manifest { build: build.into(), services: services.collect() }
     }
 
@@ -226,8 +234,13 @@ fn encode_answer<Answer: Value>(answer: Answer) -> Bytes {
 }
 
 fn decode_answer<Answer: Value>(answer: &[u8]) -> Result<Answer, Failure> {
+    decode(written_answer(answer)?)
+}
+
+/// Fails with the reason for which the answer could not be encoded, if it could not.
+pub(crate) fn written_answer(answer: &[u8]) -> Result<&[u8], Failure> {
     match answer {
         [NO_ANSWER, why @ ..] => Err(Failure::defect(String::from_utf8_lossy(why))),
-        _ => decode(answer),
+        _ => Ok(answer),
     }
 }

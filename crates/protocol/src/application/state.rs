@@ -188,14 +188,10 @@ impl<'a> State<'a> {
     }
 
     fn row(&mut self, Declared { table, kind, is_nested }: Declared, name: &str) -> Bytes {
-        assert!(row_key::is_usable_table_name(table), "`{table}` is not a usable name");
-        let (key, longest) = (self.key, table.len().max(name.len()).max(self.key.len()));
-        assert!(longest <= KEY_BYTES, "a key of `{table}` is longer than {KEY_BYTES} bytes");
-        // Under both declarations, so that builds that differ in theirs can take turns to lead.
-        if name == key {
-            row_key::flat(table, kind, name)
-        } else if is_nested {
-            row_key::nested(table, kind, name, self.slot, key)
+        let key = self.key;
+        row_key::check(table, name, key).unwrap_or_else(|why| panic!("{why}"));
+        if is_nested || name == key {
+            row_key::of(table, kind, name, self.slot, key)
         } else {
             let why = format!(
                 "was sent to the key `{key}`, and uses the row `{name}` of `{table}`, which is another key's. If keys share \

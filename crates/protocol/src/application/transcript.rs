@@ -29,6 +29,43 @@ pub enum Use {
     Taken(u64),
 }
 
+impl Use {
+    /// Whether it changes its row.
+    pub(crate) fn is_write(&self) -> bool {
+        match self {
+            Use::Get(_) | Use::Used(_) | Use::Taken(_) => false,
+            Use::Set(_) | Use::GiveBack(_) | Use::PutBack(_) => true,
+            Use::Take { granted, .. } | Use::TakeThese { granted, .. } => *granted,
+            Use::TakeAny { granted, .. } => granted.is_some(),
+        }
+    }
+
+    /// The call alone, with the default in place of what it gave.
+    pub(crate) fn without_answer(&self) -> Use {
+        match self.clone() {
+            Use::Get(_) => Use::Get(None),
+            Use::Take { amount, limit, .. } => Use::Take { amount, limit, granted: false },
+            Use::Used(_) => Use::Used(0),
+            Use::TakeAny { count, capacity, .. } => Use::TakeAny { count, capacity, granted: None },
+            Use::TakeThese { items, .. } => Use::TakeThese { items, granted: false },
+            Use::Taken(_) => Use::Taken(0),
+            write @ (Use::Set(_) | Use::GiveBack(_) | Use::PutBack(_)) => write,
+        }
+    }
+
+    /// How many bytes it takes.
+    pub(crate) fn size(&self) -> usize {
+        let held = match self {
+            Use::Get(Some(value)) | Use::Set(Some(value)) => value.len(),
+            Use::TakeAny { granted: Some(items), .. } | Use::TakeThese { items, .. } | Use::PutBack(items) => {
+                size_of_val(&items[..])
+            }
+            _ => 0,
+        };
+        size_of::<Use>() + held
+    }
+}
+
 impl Transcript {
     pub(crate) fn record(
         (input, answer): (&[u8], &[u8]),

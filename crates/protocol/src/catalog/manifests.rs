@@ -151,7 +151,7 @@ fn from_milliseconds(span: u64) -> Duration {
     Duration::from_millis(span.min(LONGEST_SPAN_MS))
 }
 
-fn to_milliseconds(span: Duration) -> u64 {
+pub(crate) fn to_milliseconds(span: Duration) -> u64 {
     span.as_micros().div_ceil(1_000).min(LONGEST_SPAN_MS.into()) as u64
 }
 

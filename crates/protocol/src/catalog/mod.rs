@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 pub use manifests::ManifestError;
+pub(crate) use manifests::to_milliseconds;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 pub use stored::{ManifestDigest, StoredManifests};

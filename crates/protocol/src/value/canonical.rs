@@ -31,6 +31,17 @@ pub(super) fn digest<T: Value>(value: &T) -> Option<u64> {
     Some(canonical(json, &|other| reads_as(other.to_string().as_bytes(), value).unwrap_or(false)).digest())
 }
 
+/// For a value that no type reads here. The order of an object's fields does not count, and nor does a field that is null.
+pub(crate) fn untyped_digest(text: &[u8]) -> u64 {
+    let drop_nulls = |_: &Json, mut copy: Json| {
+        if let Json::Object(fields) = &mut copy {
+            fields.retain(|_, field| field.scalar() != Some("null"));
+        }
+        Some(copy)
+    };
+    Json::parse(text).map_or_else(|| hash(text, 0), |json| json.edited(&drop_nulls).digest())
+}
+
 fn canonical(json: Json, reads_the_same: &dyn Fn(&Json) -> bool) -> Json {
     let mut candidates = Candidates::in_value(&json, MOST_FIELDS[0]);
     if candidates.arrays.len().max(candidates.empty_fields.len()) > MOST_TRIALS {

@@ -17,6 +17,7 @@ mod writing;
 use std::any::type_name;
 
 use bytes::Bytes;
+pub(crate) use canonical::untyped_digest;
 pub use compare::{BodyDigest, is_same_value};
 pub(crate) use compare::{Reader, compact, is_part, is_same_json};
 pub use dropped::Removed;

@@ -140,6 +140,11 @@ impl Workers {
         self.requests.get(&ticket)?.attempts.first().map(|address| (address.connection, address.id))
     }
 
+    /// The build of each worker that has the handler.
+    pub fn builds_with(&self, handler: HandlerId) -> impl Iterator<Item = Arc<str>> {
+        self.holders_of(handler).map(|(_, connection)| connection.worker.build.clone())
+    }
+
     pub fn has_worker(&self, handler: HandlerId) -> bool {
         self.ranked.contains_key(&handler)
     }

@@ -96,7 +96,7 @@ impl Cluster {
         self.fetch_layout_if_needed(id);
         let recovered = self.recover_disk(id);
         let (layout, application, settings) =
-            (self.host(id).layout.clone(), self.application.clone(), self.settings.clone());
+            (self.host(id).layout.clone(), self.linked_application(), self.settings.clone());
         let (least, most) = self.conditions.threads;
         let threads = if least < most { self.dice.within(least..=most) } else { least };
         let router = Arc::new(Router::new(&layout, id, threads as usize));
@@ -132,6 +132,7 @@ impl Cluster {
             open_tickets,
         });
         self.poll_every_thread(id);
+        self.have_workers_dial();
     }
 
     /// Cuts the node's power. Its peers are told nothing.
@@ -141,6 +142,7 @@ impl Cluster {
         host.doom = None;
         host.disk.crash(&mut self.dice);
         self.drop_unwritten(node);
+        self.have_workers_dial();
         self.observe(node, Observation::Crashed);
         for ticket in process.open_tickets {
             self.respond(node, ticket, Response::Unavailable(Unavailable::NodeDown));
@@ -230,6 +232,15 @@ impl Cluster {
 
     pub(super) fn is_current(&self, boot_id: BootId) -> bool {
         self.is_up(boot_id.node) && self.boot_id(boot_id.node) == boot_id
+    }
+
+    /// Every thread of every node that is up.
+    pub(super) fn endpoints(&self) -> Vec<(BootId, ThreadId)> {
+        let threads = |node| 0..self.host(node).process.as_ref().map_or(0, |process| process.threads.len() as u8);
+        self.layout
+            .node_ids()
+            .flat_map(|node| threads(node).map(move |it| (self.boot_id(node), ThreadId(it))))
+            .collect()
     }
 
     fn boot_id(&self, node: NodeId) -> BootId {

@@ -24,6 +24,7 @@ mod roster;
 mod store;
 mod throttle;
 mod work;
+mod workers;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -36,8 +37,17 @@ use tidewater_protocol::{
 use self::roster::Roster;
 pub(crate) use self::{agenda::Agenda, clients::TIMEOUT};
 pub use self::{
-    backup::Backup, bad_links::Flaw, conditions::Conditions, disk_faults::DiskCopy, handicaps::Handicap,
-    narration::Narration, network::Link, outputs::Occasion, throttle::Throttle, work::Work,
+    backup::Backup,
+    bad_links::Flaw,
+    conditions::Conditions,
+    disk_faults::DiskCopy,
+    handicaps::Handicap,
+    narration::Narration,
+    network::Link,
+    outputs::Occasion,
+    throttle::Throttle,
+    work::Work,
+    workers::{Conduct, WorkerId, WorkerPlan},
 };
 use self::{
     digest::Digest,
@@ -45,6 +55,7 @@ use self::{
     network::{Packet, Wire},
     outside::CallUnderWay,
     throttle::Throttled,
+    workers::{ForWorker, Workers},
 };
 use crate::{Coverage, Dice, History, Observation};
 
@@ -88,6 +99,7 @@ pub struct Cluster {
     dice: Dice,
     agenda: Agenda<Due>,
     hosts: Vec<Host>,
+    workers: Workers,
     /// By sender and receiver.
     wires: FxHashMap<(NodeId, NodeId), Wire>,
     flaws: FxHashMap<(NodeId, NodeId), Flaw>,
@@ -123,15 +135,24 @@ enum Due {
     StoreApply(BootId, ShardId),
     StoreSync(BootId, ShardId),
     Init(usize),
+    Worker(WorkerId, ForWorker),
+    WorkerDeath(WorkerId),
+    WorkerRestart,
 }
 
 impl Cluster {
     /// Starts every node, on an empty disk, and [`init`](Self::init).
     pub fn start(blueprint: Blueprint) -> Cluster {
+        Cluster::start_with_workers(blueprint, WorkerPlan::of(&[]))
+    }
+
+    /// Likewise, with some of the application's services in workers, which it also starts.
+    pub fn start_with_workers(blueprint: Blueprint, workers: WorkerPlan) -> Cluster {
         let Blueprint { seed, layout, application, settings, conditions, narration } = blueprint;
         let mut dice = Dice::new(seed);
         let mut cluster = Cluster {
             hosts: layout.node_ids().map(|_| Host::new(&mut dice, layout.clone())).collect(),
+            workers: Workers::new(workers),
             wires: FxHashMap::default(),
             flaws: FxHashMap::default(),
             leaders: vec![None; layout.shards.len()],
@@ -160,6 +181,7 @@ impl Cluster {
             dice,
         };
         cluster.layout.node_ids().for_each(|node| cluster.restart(node));
+        cluster.start_missing_workers();
         cluster.init();
         cluster
     }
@@ -223,6 +245,7 @@ impl Cluster {
             self.supervise(node);
             self.restart(node);
         }
+        self.mend_workers();
     }
 
     /// Lets this much virtual time pass.
@@ -251,6 +274,9 @@ impl Cluster {
         match due {
             Due::Arrival(packet) => self.arrive(packet),
             Due::Init(turn) => self.order_init(turn),
+            Due::Worker(worker, news) => self.reach_worker(worker, news),
+            Due::WorkerDeath(worker) => self.kill_worker(worker),
+            Due::WorkerRestart => self.start_missing_workers(),
             Due::Departure(from, to) => self.depart(from, to),
             Due::Sent(from, to, class) => self.end_sending(from, to, class),
             Due::OutsideArrival(call) => self.arrive_outside(call),

@@ -1,6 +1,6 @@
 //! Printing what happens, one line for each thing, as it happens.
 
-use tidewater_protocol::{Message, NodeId, SECOND};
+use tidewater_protocol::{Message, NodeId, SECOND, frames::Frame};
 
 use super::Cluster;
 use crate::Observation;
@@ -38,6 +38,13 @@ impl Cluster {
     pub(super) fn narrate_message(&self, from: NodeId, to: NodeId, message: &Message) {
         if self.narration >= Narration::Messages {
             self.print(&self.names(&[to]), &format!("<- {} {message:?}", self.names(&[from])));
+        }
+    }
+
+    /// The arrow points right for a frame that leaves the worker.
+    pub(super) fn narrate_frame(&self, connection: u64, arrow: &str, Frame { id, body }: Frame) {
+        if self.narration >= Narration::Messages {
+            self.print(&format!("connection {connection}"), &format!("{arrow} {id} {}", String::from_utf8_lossy(body)));
         }
     }
 

@@ -1,6 +1,6 @@
 //! Carrying out what a node asks of its host, or dying halfway through.
 
-use tidewater_protocol::{Event, HealthFault, NodeId, Output, ShardId, StoreChange};
+use tidewater_protocol::{Event, HealthFault, NodeId, Output, ShardId, StoreChange, Trace};
 
 use super::{BootId, Cluster, Roster};
 use crate::Observation;
@@ -50,7 +50,9 @@ impl Occasion {
                 Occasion::SnapshotInstall
             }
             Output::TrimLog { .. } => Occasion::Trim,
-            Output::CallOutside { .. } => Occasion::OutsideCall,
+            Output::CallOutside { .. } | Output::Event(Event::Trace(Trace::CalledWorker { .. })) => {
+                Occasion::OutsideCall
+            }
             Output::Event(Event::RolledBack { .. }) => Occasion::Rollback,
             Output::Event(Event::Leading { .. }) => Occasion::Election,
             Output::Event(Event::Trusted { .. }) => Occasion::Rejoining,
@@ -87,12 +89,16 @@ impl Cluster {
                     self.observe(boot_id.node, Observation::CalledOutside(call.clone()));
                     self.call_outside(boot_id, ticket, call);
                 }
+                Output::Event(Event::Trace(Trace::CalledWorker { connection, id, call })) => {
+                    self.note_call(boot_id.node, (connection, id), *call);
+                }
                 Output::Apply(batch) => {
                     // Some come so late that the shard's own thread has done the work.
                     let at = self.now + self.dice.magnitude(10..=400_000);
                     self.agenda.add(at, super::Due::Apply(boot_id, batch));
                 }
-                Output::Event(_) | Output::Dispose(_) | Output::Worker { .. } => {}
+                Output::Worker { connection, action } => self.send_to_worker(connection, action),
+                Output::Event(_) | Output::Dispose(_) => {}
             }
         }
         if doomed {
@@ -128,6 +134,14 @@ impl Cluster {
             Event::StoreBehind { .. } => self.coverage.mark("store behind"),
             // Nobody lies here, so the node has survived a bug.
             Event::Stopped { shard, reason, .. } => panic!("{node:?} stopped its replica of {shard:?}: {reason}"),
+            Event::Trace(Trace::Conflict(_)) => self.coverage.mark("step in conflict"),
+            Event::Trace(Trace::CalledWorker { .. }) => return,
+            Event::Paused { why, .. }
+                if why.contains("waits for a worker") || why.contains("has had no clear answer") =>
+            {
+                self.coverage.mark("run held up by its workers");
+                return self.observe(node, Observation::HeldUp(why.clone()));
+            }
             Event::Damaged { .. } => self.coverage.mark("damaged table"),
             _ => {}
         }

@@ -24,6 +24,25 @@ pub(super) struct CallUnderWay {
     left: Micros,
 }
 
+impl CallUnderWay {
+    /// No node waits for its answer.
+    pub fn unawaited(call: OutsideCall, from: NodeId, left: Micros) -> CallUnderWay {
+        CallUnderWay { call, from, caller: None, left }
+    }
+
+    /// When it passes its time limit.
+    pub fn dropped_at(&self) -> Micros {
+        self.left.saturating_add(self.call.time_limit.as_micros().try_into().unwrap_or(Micros::MAX))
+    }
+}
+
+pub(super) fn answer_at_once<T>(answering: impl Future<Output = T>) -> T {
+    let Poll::Ready(answer) = pin!(answering).poll(&mut Context::from_waker(Waker::noop())) else {
+        panic!("a simulated outside must answer at once; the simulator adds the delays");
+    };
+    answer
+}
+
 impl Cluster {
     /// Stops the node's outside calls just short of leaving, as if it had been paused there. They leave when they are
     /// released, even if the node has died since.
@@ -47,26 +66,36 @@ impl Cluster {
         if let Some(held) = &mut self.host_mut(boot_id.node).held_calls {
             held.push(awaited);
         } else if self.dice.chance(self.conditions.outside_trouble) {
-            let timeout = self.dice.magnitude(100..=GIVE_UP_AFTER);
+            let timeout = self.draw_timeout_of_call();
             self.give_after(timeout, boot_id.node, Input::OutsideAnswered { ticket, answer: Ok(None) });
-            if self.dice.chance(0.7) {
-                let at = self.now + self.dice.magnitude(100..=LATEST_CALL);
-                self.last_late_call = self.last_late_call.max(at);
-                self.agenda.add(at, Due::OutsideArrival(CallUnderWay { caller: None, ..awaited }));
-            }
+            self.lose_or_delay(awaited);
         } else {
             let at = self.now + self.dice.within(1..=self.conditions.outside_time);
             self.agenda.add(at, Due::OutsideArrival(awaited));
         }
     }
 
-    pub(super) fn arrive_outside(&mut self, CallUnderWay { call, from, caller, left }: CallUnderWay) {
-        self.observe(from, Observation::ReachedOutside(call.step));
-        let dropped_at = left.saturating_add(call.time_limit.as_micros().try_into().unwrap_or(Micros::MAX));
-        let answering = pin!(self.application.code().call_outside(call));
-        let Poll::Ready(answer) = answering.poll(&mut Context::from_waker(Waker::noop())) else {
-            panic!("a simulated outside must answer at once; the simulator adds the delays");
-        };
+    pub(super) fn draw_timeout_of_call(&mut self) -> Micros {
+        self.dice.magnitude(100..=GIVE_UP_AFTER)
+    }
+
+    /// For a call whose caller gives up on it.
+    pub(super) fn lose_or_delay(&mut self, call: CallUnderWay) {
+        if self.dice.chance(0.7) {
+            let at = self.now + self.dice.magnitude(100..=LATEST_CALL);
+            self.last_late_call = self.last_late_call.max(at);
+            self.agenda.add(at, Due::OutsideArrival(CallUnderWay { caller: None, ..call }));
+        }
+    }
+
+    pub(super) fn note_arrival(&mut self, arrived: &CallUnderWay) {
+        self.observe(arrived.from, Observation::ReachedOutside(arrived.call.step));
+    }
+
+    pub(super) fn arrive_outside(&mut self, arrived: CallUnderWay) {
+        self.note_arrival(&arrived);
+        let (dropped_at, caller) = (arrived.dropped_at(), arrived.caller);
+        let answer = answer_at_once(self.application.code().call_outside(arrived.call));
         if let Some((boot_id, ticket)) = caller {
             let at = self.outside_done_at() + self.dice.within(1..=self.conditions.outside_time);
             let (at, answer) = if at <= dropped_at { (at, answer) } else { (dropped_at.max(self.now), Ok(None)) };

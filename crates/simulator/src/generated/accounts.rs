@@ -65,6 +65,8 @@ pub struct GeneratedAccounts {
 }
 
 impl Workload for GeneratedAccounts {
+    const RUNS_IN_WORKERS: bool = true;
+
     fn new(_: &mut Dice) -> GeneratedAccounts {
         GeneratedAccounts::default()
     }

@@ -32,6 +32,8 @@ pub struct Generated {
 }
 
 impl Workload for Generated {
+    const RUNS_IN_WORKERS: bool = true;
+
     fn new(dice: &mut Dice) -> Generated {
         let (author, kill_chance) = (Author::new(dice), dice.pick(&[0.0, 0.0, 0.1]));
         Generated { author, witness: Witness::default(), started: 0, kill_chance }

@@ -12,6 +12,7 @@ mod reshaping;
 mod shape;
 mod upgrading;
 mod variants;
+mod worker_faults;
 
 use std::{
     collections::BTreeMap,
@@ -28,9 +29,10 @@ use self::{
     lasting::Lasting,
     moving::Meddling,
     reshaping::Change,
+    worker_faults::{WorkerFault, draw_worker_plan},
 };
 use crate::{
-    Cluster, Coverage, Dice, Moment, Narration, Observation, Promise, Ticket, Violation, Workload,
+    Cluster, Coverage, Dice, Moment, Narration, Observation, Promise, Ticket, Violation, WorkerPlan, Workload,
     checks::check_history, cluster::Agenda,
 };
 
@@ -47,7 +49,15 @@ pub struct Report {
 
 /// Runs the workload through the faults that `seed` picks, on the cluster that it picks.
 pub fn simulate<W: Workload>(seed: u64, narration: Narration) -> Report {
-    let mut run = Run::<W>::new(seed, narration);
+    play(Run::<W>::new(seed, narration, false))
+}
+
+/// Likewise, with some or all of its services in workers, which have faults of their own.
+pub fn simulate_with_workers<W: Workload>(seed: u64, narration: Narration) -> Report {
+    play(Run::<W>::new(seed, narration, true))
+}
+
+fn play<W: Workload>(mut run: Run<W>) -> Report {
     let ending = catch_unwind(AssertUnwindSafe(|| {
         run.prepare()?;
         match W::IS_MOVING {
@@ -96,6 +106,7 @@ struct Run<W> {
     /// How many more stages of splits are to be met with work and faults.
     ambushes: u64,
     is_mixing_builds: bool,
+    has_workers: bool,
     /// The chance of a fault just after a step of the unlucky shard's move, or of its recovery.
     meddling_chance: f64,
 }
@@ -109,10 +120,11 @@ enum Plan {
     Change(Change),
     Meddle(Meddling),
     Redeploy,
+    StrikeWorker(WorkerFault),
 }
 
 impl<W: Workload> Run<W> {
-    fn new(seed: u64, narration: Narration) -> Run<W> {
+    fn new(seed: u64, narration: Narration, has_workers: bool) -> Run<W> {
         let mut dice = Dice::new(seed);
         let workload = W::new(&mut dice);
         let mut blueprint = shape::draw_blueprint(&mut dice, workload.application(), narration);
@@ -125,7 +137,10 @@ impl<W: Workload> Run<W> {
         if W::IS_MOVING {
             blueprint.layout = moving::draw_crowded_layout(&mut dice, &blueprint.application).into();
         }
-        let cluster = Cluster::start(blueprint);
+        let workers =
+            if has_workers { draw_worker_plan(&mut dice, &blueprint.application) } else { WorkerPlan::of(&[]) };
+        let cluster = Cluster::start_with_workers(blueprint, workers.clone());
+        cluster.note(|_| format!("{workers:?}"));
         cluster.note(|cluster| format!("{:?}", cluster.settings()));
         for (id, shard) in cluster.layout().shards.iter().enumerate() {
             cluster.note(|cluster| format!("shard {id} is {}, on {}", shard.name, cluster.names(&shard.founders)));
@@ -140,6 +155,7 @@ impl<W: Workload> Run<W> {
             lasting: Lasting::default(),
             ambushes: 0,
             is_mixing_builds: false,
+            has_workers,
             meddling_chance: 0.0,
             seen: 0,
             cluster,
@@ -178,6 +194,7 @@ impl<W: Workload> Run<W> {
             }
             let (delay, fault) = (burst + self.dice.within(0..=burst_span), self.dice.pick(&menu));
             self.plan(delay, Plan::Strike(fault));
+            self.plan_worker_fault(burst, burst_span);
             burst += self.fault_span().min(if self.is_siege { SECOND / 3 } else { 3 * SECOND / 2 });
         }
         if W::IS_RESHAPED {
@@ -220,6 +237,7 @@ impl<W: Workload> Run<W> {
             Plan::Change(change) => self.change(change),
             Plan::Meddle(meddling) => self.meddle(meddling),
             Plan::Redeploy => self.redeploy(),
+            Plan::StrikeWorker(fault) => self.strike_worker(fault),
         }
     }
 

@@ -1,8 +1,8 @@
-//! Two builds of the application side by side: every node that starts may come up in either.
+//! Two builds of the application side by side: every node or worker that starts may come up in either.
 
 use tidewater_protocol::{Cursor, Micros, Request, Response, RunReport, RunState, SECOND, ShardId, ShardRequest};
 
-use super::{Plan, Run};
+use super::{Plan, Run, WorkerFault};
 use crate::{Promise, Violation, Workload};
 
 /// A parent that only one build can replay may wait for a child that only the other can, and so on down.
@@ -24,9 +24,12 @@ impl<W: Workload> Run<W> {
     pub(super) fn redeploy(&mut self) {
         let shard = ShardId(1 + self.dice.below(self.cluster.layout().shards.len() - 1) as u16);
         self.cluster.leader(shard).into_iter().for_each(|leader| self.cluster.kill(leader));
+        if self.has_workers {
+            self.strike_worker(WorkerFault::Replace);
+        }
     }
 
-    /// For the next node that starts.
+    /// For the next node or worker that starts.
     pub(super) fn draw_build(&mut self) {
         if self.is_mixing_builds {
             let is_next = self.dice.chance(0.6);
@@ -60,6 +63,7 @@ impl<W: Workload> Run<W> {
     fn restart_all_in(&mut self, is_next: bool) {
         self.deploy(is_next);
         self.cluster.nodes().into_iter().for_each(|node| self.cluster.crash(node));
+        self.cluster.workers().into_iter().for_each(|worker| self.cluster.kill_worker(worker));
         self.cluster.mend_everything();
     }
 

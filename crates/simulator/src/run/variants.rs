@@ -42,6 +42,7 @@ impl<
 {
     const IS_OVERRIDDEN: bool = OVERRIDES || W::IS_OVERRIDDEN;
     const HAS_LASTING_FAULTS: bool = LASTS || W::HAS_LASTING_FAULTS;
+    const RUNS_IN_WORKERS: bool = W::RUNS_IN_WORKERS;
     const IS_MOVING: bool = MOVES || W::IS_MOVING;
     const IS_RESHAPED: bool = RESHAPES || W::IS_RESHAPED;
     const HAS_SHORT_TURNS: bool = SHORTENS || W::HAS_SHORT_TURNS;

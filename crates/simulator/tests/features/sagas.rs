@@ -171,6 +171,8 @@ struct Sagas {
 }
 
 impl Workload for Sagas {
+    const RUNS_IN_WORKERS: bool = true;
+
     fn new(_: &mut Dice) -> Sagas {
         Sagas { started: 0 }
     }

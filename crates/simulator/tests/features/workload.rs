@@ -50,6 +50,8 @@ fn draw_errand(dice: &mut Dice, depth: u32) -> Errand {
 }
 
 impl Workload for Errands {
+    const RUNS_IN_WORKERS: bool = true;
+
     fn new(_: &mut Dice) -> Errands {
         Errands::default()
     }

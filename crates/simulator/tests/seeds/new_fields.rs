@@ -228,6 +228,8 @@ impl NewFields {
 }
 
 impl Workload for NewFields {
+    const RUNS_IN_WORKERS: bool = true;
+
     fn new(_: &mut Dice) -> NewFields {
         NewFields::default()
     }

@@ -176,6 +176,8 @@ impl<const ONLY_THE_PATCH: bool> Releases<ONLY_THE_PATCH> {
 }
 
 impl<const ONLY_THE_PATCH: bool> Workload for Releases<ONLY_THE_PATCH> {
+    const RUNS_IN_WORKERS: bool = true;
+
     /// Any two neighbours in the recipe, or else the change made with no patch at all.
     fn new(dice: &mut Dice) -> Self {
         let builds = dice.pick(&[(OLD, PATCHED), (PATCHED, RETIRED), (RETIRED, NEW), (OLD, NEW), (OLD, NEW)]);

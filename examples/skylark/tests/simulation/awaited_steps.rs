@@ -10,6 +10,8 @@ use crate::travelers::Travelers;
 struct Awaiting<const MIXED: bool>(Travelers);
 
 impl<const MIXED: bool> Workload for Awaiting<MIXED> {
+    const RUNS_IN_WORKERS: bool = true;
+
     fn new(dice: &mut Dice) -> Self {
         Awaiting(Travelers::new(dice))
     }

@@ -25,6 +25,8 @@ pub struct Travelers {
 }
 
 impl Workload for Travelers {
+    const RUNS_IN_WORKERS: bool = true;
+
     fn new(dice: &mut Dice) -> Travelers {
         Travelers { gateway: Gateway::default(), capacity: dice.magnitude(10..=500) as u32, requests: 0 }
     }

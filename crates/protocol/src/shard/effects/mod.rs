@@ -4,12 +4,13 @@
 //! its calls become [`past`] ones. In a [`takeover`], the next leader holds [`inquiries`], and logs an intent of its own
 //! if [`Testimony`] shows that the call was never made. A leader that sees its end coming logs that testimony beforehand.
 //! Every other path leads to `resolve`, and so does a call that a
-//! restore has [`listed`]. A kill closes a call by [`recalling`] it.
+//! restore has [`listed`]. A kill closes a call by [`recalling`] it. A worker makes the calls that are [`remote`].
 
 mod inquiries;
 mod listed;
 mod past;
 mod recalling;
+mod remote;
 mod rooms;
 mod takeover;
 
@@ -23,6 +24,7 @@ pub use self::past::PastCalls;
 use self::{
     inquiries::Inquiries,
     recalling::{reason_not_to_repeat, unrecorded},
+    remote::{Unsent, check_input},
     rooms::Rooms,
 };
 use super::{
@@ -33,7 +35,7 @@ use super::{
 pub use crate::message::{IntentId, Testimony};
 use crate::{
     Action, Failure, HandlerId, Input, MILLISECOND, Micros, Outcome, Output, OutsideCall, OutsideKind, Point, RunId,
-    Slots, StepId,
+    ShardId, Slots, StepId,
     backup::Listing,
     catalog::StepKind,
     code_host::{InputFault, Withheld},
@@ -41,6 +43,7 @@ use crate::{
     message::{Handoff, Hop},
     speculation::Tag,
     state_machine::{Caller, DedupRecord, Record, Write},
+    value,
     visit::Errand,
 };
 
@@ -50,6 +53,7 @@ pub struct Effects {
     tickets: FxHashMap<u64, StepId>,
     /// Calls whose outcome is unclear, and when to ask about them.
     unclear: Vec<(Micros, StepId)>,
+    unsent: Vec<Unsent>,
     rooms: Rooms,
     inquiries: Inquiries,
     /// The longest that a call has taken to be answered at its first attempt, since a split last began.
@@ -86,9 +90,19 @@ struct Call {
     /// When the latest attempt began, and the longest that an earlier one took.
     attempted: Micros,
     longest_attempt: Micros,
+    /// The rest is for a remote effect. This is of its latest attempt.
+    kind: OutsideKind,
+    /// That attempt waits for a worker.
+    is_unsent: bool,
+    /// Why it is getting nowhere. It completes a sentence that begins with the effect's name.
+    obstacle: Option<String>,
 }
 
 impl Call {
+    fn is_unmade(&self) -> bool {
+        self.called.is_none() || (self.is_unsent && self.kind == OutsideKind::Call)
+    }
+
     fn is_on(&self, slots: Slots) -> bool {
         slots.contains(next_hop(&self.chain).slot)
     }
@@ -139,6 +153,9 @@ impl Effects {
             defect: None,
             attempted: 0,
             longest_attempt: 0,
+            kind: OutsideKind::Call,
+            is_unsent: false,
+            obstacle: None,
         };
         self.rooms.enter(next_hop(&call.chain).handler, call.is_dependent(), env);
         // After a rollback, the step's earlier call may not have left the barrier yet.
@@ -158,8 +175,8 @@ impl Effects {
     }
 
     /// A step that need wait no longer.
-    pub fn next_from_backlog(&mut self, env: &Environment) -> Option<Box<Handoff>> {
-        self.rooms.next_due(env)
+    pub fn next_from_backlog(&mut self, shard: ShardId, context: &mut Context) -> Option<Box<Handoff>> {
+        self.rooms.next_due(shard, context)
     }
 
     pub fn longest_call(&self) -> Micros {
@@ -190,7 +207,8 @@ impl Effects {
             return;
         } else if let Some(failure) = lateness(&chain, context) {
             return executor.refuse_step(chain, failure, context);
-        } else if self.rooms.is_full(handler, context) {
+        } else if self.rooms.is_full((executor.shard(), handler), context) {
+            self.report_obstacle(&chain, executor, context);
             return self.rooms.queue(chain, context);
         } else if !trail.tag.points().is_empty() && self.rooms.is_crowded(handler, context) {
             // Intents that wait for one slow shard must not take the last places from those that need not.
@@ -198,7 +216,7 @@ impl Effects {
             return executor.park(chain, unsaved, context);
         }
         let site = (executor.shard(), handler);
-        match context.code.check_input(site, &chain.input, context) {
+        match check_input(site, &chain.input, context) {
             Err(InputFault::Withheld(Withheld { why, is_final: true })) => {
                 let failure = if chain.may_have_called() { Failure::in_doubt(why) } else { Failure::defect(why) };
                 return executor.refuse_step(chain, failure, context);
@@ -217,7 +235,11 @@ impl Effects {
         if !executor.set_memory_aside_for(&chain, context) {
             return;
         }
-        let digest = if kind == StepKind::Idempotent { context.code.digest_for_key(site, &chain.input) } else { 0 };
+        let digest = match kind {
+            StepKind::Idempotent if context.catalog.is_remote(handler) => value::untyped_digest(&chain.input),
+            StepKind::Idempotent => context.code.digest_for_key(site, &chain.input),
+            _ => 0,
+        };
         let tag = std::mem::take(&mut chain.trail.tag);
         let intent = Self::log_intent(&chain, tag, (kind, digest), executor, context);
         chain.trail.announced = true;
@@ -307,6 +329,9 @@ impl Effects {
             time_limit,
             begin_within,
         };
+        if context.catalog.is_remote(effect) {
+            return self.call_through_worker((step, ticket), call, executor, context);
+        }
         self.tickets.insert(ticket, step);
         context.emit(match context.code.allow_call(&call, context) {
             Ok(()) => Output::CallOutside { ticket, call },
@@ -375,6 +400,9 @@ impl Effects {
         }
         let (handler, input) = (next_hop(chain).handler, chain.input.clone());
         match executor.execute(Job::step(chain), (&input, &answer), context) {
+            (_, Footprint { task: Some(task), .. }) => {
+                executor.await_worker(task, Then::Record { step, answer }, context)
+            }
             (_, Footprint { wait_for: Some(tag), .. }) => {
                 chain.has_waited = true;
                 executor.wait(tag, false, Then::Record { step, answer }, context);

@@ -5,8 +5,13 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
-use super::{IntentId, Testimony};
-use crate::{Incarnation, Message, Micros, NodeId, SECOND, ShardId, context::Context, message::LeaderMessage};
+use super::{IntentId, Testimony, remote::answer_in};
+use crate::{
+    Incarnation, Message, Micros, NodeId, SECOND, ShardId,
+    context::Context,
+    message::LeaderMessage,
+    workers::{Kind, Origin, Reply},
+};
 
 /// For how long testimony is kept once a successor has been sent it. Its step may be held up on the way there.
 pub(super) const KEPT_FOR: Micros = 60 * SECOND;
@@ -34,6 +39,18 @@ impl PastCalls {
     pub fn outside_answered(&mut self, ticket: u64, answer: Option<&Bytes>) {
         if let Some(intent) = self.under_way.remove(&ticket) {
             self.note(intent, answer.cloned().map_or(Testimony::Unknown, Testimony::Answered));
+        }
+    }
+
+    pub fn worker_replied(&mut self, origin: &Origin, reply: &Reply) {
+        match (origin.kind, reply) {
+            (Kind::Call { may_repeat: false, .. }, Reply::Returned | Reply::Unfit(_)) => {
+                self.under_way.remove(&origin.note).into_iter().for_each(|it| self.note(it, Testimony::NeverCalled));
+            }
+            (Kind::Call { .. }, _) if reply.is_final() && self.are_under_way() => {
+                self.outside_answered(origin.note, answer_in(reply).as_ref());
+            }
+            _ => {}
         }
     }
 

@@ -28,7 +28,7 @@ impl Effects {
 
 impl Call {
     fn awaits_first_answer(&self) -> bool {
-        self.called.is_some() && self.unclear_answers == 0 && !self.is_answered
+        self.called.is_some() && !self.is_unsent && self.unclear_answers == 0 && !self.is_answered
     }
 }
 

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
-    HandlerId, MILLISECOND, Micros, RunId,
+    HandlerId, MILLISECOND, Micros, RunId, ShardId,
     application::VALUE_BYTES,
-    context::Environment,
+    code_host::Site,
+    context::{Context, Environment},
     message::Handoff,
     shard::{chain::next_hop, queue::Queue},
 };
@@ -81,9 +82,17 @@ impl Room {
     }
 }
 
+/// Whether the effect's code could begin another call now.
+fn has_caller((shard, effect): Site, context: &mut Context) -> bool {
+    match context.catalog.is_remote(effect) {
+        true => context.workers.has_room(shard, effect),
+        false => !context.code.has_long_queue(effect),
+    }
+}
+
 impl Rooms {
-    pub fn is_full(&self, effect: HandlerId, env: &Environment) -> bool {
-        self.0.get(&effect).is_some_and(|room| room.is_full(env)) || env.code.has_long_queue(effect)
+    pub fn is_full(&self, effect: Site, context: &mut Context) -> bool {
+        self.0.get(&effect.1).is_some_and(|room| room.is_full(context)) || !has_caller(effect, context)
     }
 
     /// Whether what room is left should be kept for steps that wait for no other shard.
@@ -147,9 +156,10 @@ impl Rooms {
     }
 
     /// A step that need wait no longer: there is room for it, or its deadline has passed.
-    pub fn next_due(&mut self, env: &Environment) -> Option<Box<Handoff>> {
-        self.0.iter_mut().find_map(|(&effect, room)| {
-            let has_room = !room.is_full(env) && !env.code.has_long_queue(effect);
+    pub fn next_due(&mut self, shard: ShardId, context: &mut Context) -> Option<Box<Handoff>> {
+        self.0.iter_mut().filter(|(_, room)| !room.backlog.is_empty()).find_map(|(&effect, room)| {
+            let has_room = !room.is_full(context) && has_caller((shard, effect), context);
+            let env = &**context;
             room.backlog.pop_if(|chain| has_room || env.catalog.call_limits(effect).is_late(chain.arrived, env.now))
         })
     }

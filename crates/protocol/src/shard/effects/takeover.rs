@@ -6,6 +6,7 @@ use super::{
     Call, Effects, IntentId, PastCalls, Testimony,
     inquiries::{Finding, Inquiry},
     recalling::reason_not_to_repeat,
+    remote::check_input,
 };
 use crate::{
     Failure, NodeId, OutsideKind, ShardId,
@@ -25,7 +26,7 @@ use crate::{
 impl Effects {
     /// Gives up the calls that have not been made, logs that, and logs no more intents.
     pub fn withdraw(&mut self, past: &mut PastCalls, executor: &mut Executor, env: &Environment) {
-        let uncalled = self.open.iter().filter(|(_, call)| call.called.is_none());
+        let uncalled = self.open.iter().filter(|(_, call)| call.is_unmade());
         let intents: Vec<_> =
             uncalled.filter_map(|(&step, call)| Some(IntentId { step, point: call.intent?.point })).collect();
         for &intent in &intents {
@@ -57,7 +58,7 @@ impl Effects {
     pub fn leave_calls_to(&mut self, past: &mut PastCalls) {
         let Effects { open, tickets, .. } = std::mem::take(self);
         let intent_of = |step| Some(IntentId { step, point: open[&step].intent?.point });
-        let uncalled = open.iter().filter(|(_, call)| call.called.is_none()).map(|(&step, _)| (step, None));
+        let uncalled = open.iter().filter(|(_, call)| call.is_unmade()).map(|(&step, _)| (step, None));
         // After an unclear answer there is only `resolve`, which the successor can do as well.
         let under_way = tickets.into_iter().filter(|(_, step)| open[step].unclear_answers == 0);
         for (step, ticket) in uncalled.chain(under_way.map(|(ticket, step)| (step, Some(ticket)))) {
@@ -76,6 +77,7 @@ impl Effects {
     ) {
         let step = chain.step();
         if let Some(call) = self.open.get(&step) {
+            self.report_obstacle(&chain, executor, context);
             return call.defect.iter().for_each(|defect| report_defect(executor.shard(), &chain, defect, context));
         } else if self.inquiries.is_open(step) {
             return;
@@ -84,7 +86,7 @@ impl Effects {
         // A recalled call that is not to be repeated needs no input.
         let effect = (executor.shard(), next_hop(&chain).handler);
         if reason_not_to_repeat(&chain, context).is_none()
-            && let Err(InputFault::Loss(loss)) = context.code.check_input(effect, &intended, context)
+            && let Err(InputFault::Loss(loss)) = check_input(effect, &intended, context)
         {
             return report_refusal(executor.shard(), &chain, loss.why, context);
         }
@@ -155,7 +157,9 @@ impl Effects {
                     Self::log_intent(&chain, Tag::default(), (StepKind::AtMostOnce, digest), executor, context);
                 self.begin(chain, Some(intent), digest, context);
             }
-            Finding::Answered(answer) if context.code.fits_answer(effect, &answer, context) => {
+            Finding::Answered(answer)
+                if context.catalog.is_remote(effect.1) || context.code.fits_answer(effect, &answer, context) =>
+            {
                 self.begin(chain, None, digest, context);
                 self.note_attempt(step, context);
                 self.open.entry(step).and_modify(|call| call.is_answered = true);

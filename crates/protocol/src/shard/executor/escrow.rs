@@ -12,7 +12,10 @@ use super::{
     transaction::Transaction,
     versions::{escrow_amount, written_key},
 };
-use crate::state_machine::{Items, Write};
+use crate::{
+    row_key::Kind,
+    state_machine::{Items, Taken, Write},
+};
 
 /// An undecided action, and how much of the stock it takes or returns.
 type Share = (u64, i128);
@@ -51,17 +54,7 @@ impl Transaction<'_> {
         let own = self.own_marks(key);
         let is_own = |item: u32| own.contains_key(&item);
         let touched = self.writers(key).and_then(|writers| writers.items.as_deref());
-        let settled = self.state_machine.rows.pool(key, self.store);
-        let (mut free, mut next) = (Vec::with_capacity(count.min(16)), 1);
-        while free.len() < count && next <= u64::from(capacity) {
-            match settled.get(next).map(|range| range.end).or_else(|| touched?.end_of_run(next)) {
-                Some(end) => next = end,
-                None => {
-                    free.extend(Some(next as u32).filter(|&item| !is_own(item)));
-                    next += 1;
-                }
-            }
-        }
+        let mut free = self.lowest_untouched(key, count, capacity, |item| is_own(item as u32).then_some(item + 1));
         let put_back = own.iter().filter(|&(item, taken)| !taken && (1..=capacity).contains(item));
         free.extend(put_back.map(|(&item, _)| item).take(count - free.len()));
         if free.len() == count {
@@ -85,6 +78,48 @@ impl Transaction<'_> {
         let is_chosen = |marker| chosen.contains(&marker);
         free.extend(returned.into_iter().filter(|&(marker, _)| is_chosen(marker)).map(|(_, item)| item).take(missing));
         Some(free)
+    }
+
+    /// The lowest free items that no undecided action has marked. `skip` gives the end of a run of items to leave out.
+    fn lowest_untouched(
+        &mut self,
+        key: &Bytes,
+        count: usize,
+        capacity: u32,
+        skip: impl Fn(u64) -> Option<u64>,
+    ) -> Vec<u32> {
+        let touched = self.writers(key).and_then(|writers| writers.items.as_deref());
+        let settled = self.state_machine.rows.pool(key, self.store);
+        let (mut free, mut next) = (Vec::with_capacity(count.min(16)), 1);
+        while free.len() < count && next <= u64::from(capacity) {
+            match settled.get(next).map(|range| range.end).or_else(|| touched?.end_of_run(next)).or_else(|| skip(next))
+            {
+                Some(end) => next = end,
+                None => {
+                    free.push(next as u32);
+                    next += 1;
+                }
+            }
+        }
+        free
+    }
+
+    /// Items to offer a worker, which it could take without depending on any action. This takes none.
+    pub(super) fn untouched_items(
+        &mut self,
+        key: &Bytes,
+        count: usize,
+        capacity: u32,
+        but: Option<&Taken>,
+    ) -> Vec<u32> {
+        let (key, _) = self.escrow_row(key.clone(), Kind::Pool);
+        self.lowest_untouched(&key, count, capacity, |item| but?.get(item).map(|range| range.end))
+    }
+
+    /// What the key's own counter comes to if every undecided action survives. This depends on none of them.
+    pub(super) fn likely_total(&mut self, key: &Bytes) -> i64 {
+        let change = self.writers(key).map_or(0, |writers| writers.takes - writers.returns);
+        (self.state_machine.rows.counter(key, self.store) + change).clamp(i64::MIN.into(), i64::MAX.into()) as i64
     }
 
     pub(super) fn are_free(&mut self, key: &Bytes, items: &[u32]) -> bool {

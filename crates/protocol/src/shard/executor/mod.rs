@@ -1,6 +1,7 @@
 //! The only writer of a leader's log and state machine. It runs ahead of the disks, and so it keeps the barrier too.
 //!
 //! - [`steps`] runs a handler in a [`transaction`] over [`versions`] and [`escrow`], and hands its result on.
+//! - [`remote`] has workers run the handlers that are not linked, and validates what they return.
 //! - [`flat_rows`] finds the rows that were written before their table was nested.
 //! - [`large_results`] puts off those that it has no memory for, and [`queries`] reads for clients.
 //! - [`open_entry`] gathers what is logged, and [`timeline`] times some of it for operators.
@@ -17,6 +18,7 @@ mod notices;
 mod open_entry;
 mod parked;
 mod queries;
+mod remote;
 mod steps;
 mod timeline;
 mod touched;
@@ -31,8 +33,8 @@ use bytes::Bytes;
 use smallvec::smallvec;
 
 use self::{
-    large_results::LargeResults, open_entry::OpenEntry, parked::Parked, timeline::Timeline, verdicts::Sweeps,
-    versions::Versions,
+    large_results::LargeResults, open_entry::OpenEntry, parked::Parked, remote::RemoteSteps, timeline::Timeline,
+    verdicts::Sweeps, versions::Versions,
 };
 pub use self::{
     large_results::{ResultBytes, SMALL_RESULT_BYTES},
@@ -59,6 +61,7 @@ pub struct Executor {
     versions: Versions,
     barrier: Barrier<Then>,
     parked: Parked,
+    remote: RemoteSteps,
     large_results: LargeResults,
     /// Who is owed a notice when which index commits.
     watchers: BTreeSet<(u64, NodeId, ShardId)>,
@@ -84,6 +87,7 @@ impl Executor {
             versions,
             barrier: Barrier::default(),
             parked: Parked::default(),
+            remote: RemoteSteps::default(),
             watchers: BTreeSet::new(),
             sweeps: Sweeps::default(),
             age: 0,

@@ -1,6 +1,8 @@
 //! Reading for clients. Every answer is either a settled fact that can never change, or waits at the barrier.
 
-use super::{Executor, Job, Then, versions::written_key};
+use bytes::Bytes;
+
+use super::{Executor, Job, Then, remote::Subject, versions::written_key};
 use crate::{
     HandlerId, Response, Scan, ShardRequest, Slot, Trace, Unavailable,
     backup::Terms,
@@ -17,13 +19,15 @@ impl Executor {
         &mut self,
         client: ClientId,
         (handler, key, slot): (HandlerId, &str, Slot),
-        input: &[u8],
+        input: &Bytes,
         request: ShardRequest,
         context: &mut Context,
     ) {
-        let job = Job { handler, key, slot, step: None, has_waited: false };
-        let (outcome, read) = self.execute(job, (input, &[]), context);
-        if read.refusal.is_some_and(|refusal| refusal.is_loss) {
+        let job = Job { handler, key, slot, subject: Subject::Query(client), has_waited: false };
+        let (outcome, read) = self.execute(job, (input, &Bytes::new()), context);
+        if let Some(task) = read.task {
+            return self.await_worker(task, Then::Ask { client, request }, context);
+        } else if read.refusal.is_some_and(|refusal| refusal.is_loss) {
             return context.respond(client, Response::Unavailable(Unavailable::UnknownField));
         }
         let point = self.fresh_point(context);

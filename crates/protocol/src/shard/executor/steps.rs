@@ -5,6 +5,7 @@ use bytes::Bytes;
 use super::{
     Executor, Then,
     large_results::size_of,
+    remote::Subject,
     transaction::{Footprint, Transaction},
 };
 use crate::{
@@ -26,15 +27,20 @@ pub struct Job<'a> {
     pub handler: HandlerId,
     pub key: &'a str,
     pub slot: Slot,
-    /// `None` for a query.
-    pub step: Option<StepId>,
+    pub subject: Subject,
     pub has_waited: bool,
 }
 
 impl Job<'_> {
     pub fn step(chain: &Handoff) -> Job<'_> {
         let (hop, key) = (next_hop(chain), chain.keys.first());
-        Job { handler: hop.handler, key, slot: hop.slot, step: Some(chain.step()), has_waited: chain.has_waited }
+        Job {
+            handler: hop.handler,
+            key,
+            slot: hop.slot,
+            subject: Subject::Step(chain.step()),
+            has_waited: chain.has_waited,
+        }
     }
 }
 
@@ -51,7 +57,8 @@ impl Executor {
         mut chain: Box<Handoff>,
         context: &mut Context,
     ) -> Result<(), (Box<Handoff>, String)> {
-        match self.execute(Job::step(&chain), (&chain.input, &[]), context) {
+        match self.execute(Job::step(&chain), (&chain.input, &Bytes::new()), context) {
+            (_, Footprint { task: Some(task), .. }) => self.await_worker(task, Then::Step(chain), context),
             (_, Footprint { wait_for: Some(tag), .. }) => {
                 chain.has_waited = true;
                 self.park(chain, tag, context);
@@ -69,19 +76,33 @@ impl Executor {
     /// Runs a handler on its input and, for an effect, the outside's answer. Its action is not logged yet.
     pub fn execute(
         &mut self,
-        Job { handler, key, slot, step, has_waited }: Job,
-        (input, answer): (&[u8], &[u8]),
+        job: Job,
+        (input, answer): (&Bytes, &Bytes),
         context: &mut Context,
     ) -> (Outcome, Footprint) {
-        let call = StepCall { site: (self.shard, handler), step, key, slot, input, answer };
-        let (env, fates, store) = context.for_reading();
-        let (state_machine, versions) = (&mut self.state_machine, &self.versions);
-        let mut transaction =
-            Transaction { state_machine, versions, env, fates, store, footprint: Footprint::default(), has_waited };
+        if context.catalog.is_remote(job.handler) {
+            return self.execute_remotely(job, (input, answer), context);
+        }
+        let Job { handler, key, slot, subject, .. } = job;
+        let call = StepCall { site: (self.shard, handler), step: subject.step(), key, slot, input, answer };
+        self.transact(&job, (input, answer), context, |access, env| env.code.run_step(call, access, env))
+    }
+
+    /// Gives `code` a transaction, and holds what it does there to a step's limits.
+    pub(super) fn transact(
+        &mut self,
+        &Job { handler, has_waited, .. }: &Job,
+        (input, answer): (&Bytes, &Bytes),
+        context: &mut Context,
+        code: impl FnOnce(&mut dyn Access, &Environment) -> Result<Outcome, Withheld>,
+    ) -> (Outcome, Footprint) {
+        let mut transaction = Transaction::new(&mut self.state_machine, &self.versions, context);
+        transaction.has_waited = has_waited;
+        let env = transaction.env;
         let mut withheld = None;
-        let mut run = |access: &mut dyn Access| {
+        let run = |access: &mut dyn Access| {
             // Withheld code fails as if it had panicked. Until that is final a step waits, and only a query is told.
-            let outcome = env.code.run_step(call, access, env).unwrap_or_else(|Withheld { why, is_final }| {
+            let outcome = code(access, env).unwrap_or_else(|Withheld { why, is_final }| {
                 withheld = Some(is_final);
                 Err(if is_final { Failure::defect(why) } else { Failure::retryable(why) })
             });
@@ -95,7 +116,7 @@ impl Executor {
         };
         let mut footprint = transaction.footprint;
         if let Some(is_final) = withheld {
-            let footprint = Footprint::of_refusal(&Bytes::copy_from_slice(input), &outcome, context);
+            let footprint = Footprint::of_refusal(input, &outcome, context);
             return (
                 outcome,
                 Footprint { wait_for: (!is_final).then(|| self.fresh_point(context).into()), ..footprint },

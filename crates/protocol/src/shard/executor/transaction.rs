@@ -8,7 +8,7 @@ use crate::{
     Outcome, Transcript,
     application::VALUE_BYTES,
     code_host::{Access, Refusal},
-    context::{Environment, StoreReader},
+    context::{Context, Environment, StoreReader},
     row_key::{Kind, flat_part},
     speculation::{Fate, Fates, Tag},
     state_machine::{Items, StateMachine, Write, Writes},
@@ -41,6 +41,8 @@ pub struct Footprint {
     pub wait_for: Option<Tag>,
     /// If set, this build cannot carry the step out, and says why. Nothing is logged, and the step is sent again.
     pub refusal: Option<Refusal>,
+    /// If set, a worker has yet to run the handler, and the caller must [await](super::Executor::await_worker) this task.
+    pub task: Option<u64>,
     /// Only while tracing.
     pub transcript: Option<Box<Transcript>>,
 }
@@ -67,6 +69,11 @@ pub struct Transaction<'a> {
 }
 
 impl<'a> Transaction<'a> {
+    pub fn new(state_machine: &'a mut StateMachine, versions: &'a Versions, context: &'a mut Context) -> Self {
+        let (env, fates, store) = context.for_reading();
+        Transaction { state_machine, versions, env, fates, store, footprint: Footprint::default(), has_waited: false }
+    }
+
     pub fn writers(&self, key: &[u8]) -> Option<&'a Writers> {
         self.versions.writers(key)
     }

@@ -163,6 +163,8 @@ impl Leader {
         self.kills.tell_if_due(&self.workflows, &self.executor, context);
         self.workflows.expire_endings(self.takes_work(context), &mut self.executor, context);
         self.effects.resolve_unclear_calls(&mut self.executor, context);
+        self.effects.tend_unsent(&mut self.executor, context);
+        self.executor.tend_remote_steps(context);
         self.effects.tend_inquiries(&mut self.executor, context);
         self.split.tick(self.takes_work(context), &self.effects, &mut self.executor, context);
         self.split.move_unblocked_to(&mut self.held);

@@ -4,8 +4,14 @@ use super::Leader;
 use crate::context::Context;
 
 /// Each does one piece of its queue's work, and says whether there was one.
-const QUEUES: [fn(&mut Leader, &mut Context) -> bool; 5] =
-    [Leader::begin_a_call, Leader::take_held_work, Leader::ring_an_alarm, Leader::replay_a_run, Leader::admit_a_waiter];
+const QUEUES: [fn(&mut Leader, &mut Context) -> bool; 6] = [
+    Leader::take_from_workers,
+    Leader::begin_a_call,
+    Leader::take_held_work,
+    Leader::ring_an_alarm,
+    Leader::replay_a_run,
+    Leader::admit_a_waiter,
+];
 
 impl Leader {
     /// Says whether there was any work. A queue that uses up the room goes last the next time, so that one which is
@@ -27,8 +33,15 @@ impl Leader {
         has_worked
     }
 
+    pub(super) fn take_from_workers(&mut self, context: &mut Context) -> bool {
+        self.executor.next_from_workers(context).map(|then| self.pass_barrier(then, true, context)).is_some()
+    }
+
     fn begin_a_call(&mut self, context: &mut Context) -> bool {
-        self.effects.next_from_backlog(context).map(|chain| self.run_step(chain, context)).is_some()
+        self.effects
+            .next_from_backlog(self.executor.shard(), context)
+            .map(|chain| self.run_step(chain, context))
+            .is_some()
     }
 
     fn take_held_work(&mut self, context: &mut Context) -> bool {

@@ -16,6 +16,8 @@ pub struct GeneratedSagas {
 }
 
 impl Workload for GeneratedSagas {
+    const RUNS_IN_WORKERS: bool = true;
+
     fn new(_: &mut Dice) -> GeneratedSagas {
         GeneratedSagas { doubts: Doubts::default(), started: 0 }
     }

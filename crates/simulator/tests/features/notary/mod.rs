@@ -71,6 +71,8 @@ impl<const UPGRADES: bool> Notary<UPGRADES> {
 }
 
 impl<const UPGRADES: bool> Workload for Notary<UPGRADES> {
+    const RUNS_IN_WORKERS: bool = true;
+
     fn new(dice: &mut Dice) -> Self {
         STAMP.set(0);
         let kinds = (10..20).filter(|_| dice.chance(0.7)).chain([11, 12]).collect();

@@ -51,6 +51,8 @@ impl Minefield {
 }
 
 impl Workload for Minefield {
+    const RUNS_IN_WORKERS: bool = true;
+
     fn new(dice: &mut Dice) -> Minefield {
         GONE_OFF.take();
         let places = (0..8).map(|_| &*PLACES[dice.below(PLACES.len())]).collect();

@@ -1,0 +1,336 @@
+//! Steps and queries whose handlers run in workers, by optimistic concurrency control (Kung and Robinson, 1981).
+//!
+//! Nothing is locked or logged for a step that is away. When it returns, it goes through the leader's checks again from the
+//! top, and its uses are replayed in a [`Transaction`](super::transaction::Transaction) in place of the handler. So the step is
+//! atomic at its return, and a rollback, a split or a dead worker leaves nothing to clean up.
+//!
+//! - [`hints`] guess what a handler will read, and [`sending`] sends a step with them.
+//! - [`replies`] gathers its uses and answers its reads, and [`validation`] replays the uses.
+//! - [`lines`] run the steps that keep conflicting over one key in order.
+//! - [`harmful`] holds back a step that hangs or kills workers.
+
+mod harmful;
+mod hints;
+mod lines;
+mod replies;
+mod sending;
+mod validation;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+
+pub use self::validation::Returned;
+use self::{
+    harmful::Harmful,
+    hints::{Habits, Offer, Offers, Told},
+    lines::Line,
+};
+use super::{Executor, Footprint, Job, Then};
+use crate::{
+    HandlerId, MILLISECOND, Micros, Outcome, Response, SECOND, Slot, StepId, Unavailable,
+    code_host::Refusal,
+    context::Context,
+    message::{ClientId, Handoff},
+    shard::{
+        chain::next_hop,
+        queue::{MOST_WAITING, has_bytes_for},
+        workflows::report_refusal,
+    },
+    speculation::Fate,
+    wire_uses::RowUse,
+    workers::Ticket,
+};
+
+/// A line ends honest conflicts, so more than these mean that the worker notes answers which it was not given.
+const CONFLICTS_BEFORE_PAUSES: u32 = 32;
+const FIRST_PAUSE: Micros = 50 * MILLISECOND;
+const LONGEST_PAUSE: Micros = 10 * SECOND;
+/// A return whose step has gone to wait at the barrier, or has been dropped, is kept so long in case the step comes back.
+const UNCLAIMED_FOR: Micros = 2 * SECOND;
+
+#[derive(Default)]
+pub struct RemoteSteps {
+    /// By a number that is never used again, so the queues below may name tasks that have gone.
+    tasks: FxHashMap<u64, Task>,
+    numbers: FxHashMap<Subject, u64>,
+    last_number: u64,
+    /// Of the tasks' inputs.
+    bytes: usize,
+    /// Tasks to take up again as soon as the log has room.
+    ready: VecDeque<u64>,
+    /// By key.
+    lines: BTreeMap<Arc<str>, Line>,
+    /// The keys of lines that may have nothing with a worker.
+    due_lines: VecDeque<Arc<str>>,
+    habits: Habits,
+    offers: Offers,
+    harmful: Harmful,
+}
+
+/// Whom a handler is run for.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Subject {
+    Step(StepId),
+    Query(ClientId),
+}
+
+impl Subject {
+    pub fn step(self) -> Option<StepId> {
+        if let Subject::Step(step) = self { Some(step) } else { None }
+    }
+}
+
+/// One step or query, from its first sending until it has passed validation.
+struct Task {
+    subject: Subject,
+    handler: HandlerId,
+    key: Arc<str>,
+    slot: Slot,
+    input: Bytes,
+    answer: Bytes,
+    /// What the leader does when the task is ready. `None` from then on, unless the task is sent again.
+    then: Option<Then>,
+    /// When `then` was last given or taken.
+    touched: Micros,
+    stage: Stage,
+    offer: Offer,
+    conflicts: u32,
+    pauses: u32,
+    /// The longest that a worker has had it.
+    longest: Micros,
+    /// Its next attempt goes by itself, since a line has given it back.
+    shuns_line: bool,
+    /// Why it is getting nowhere. It completes a sentence that begins with the handler's name.
+    obstacle: Option<String>,
+}
+
+enum Stage {
+    /// It is sent when the leader next comes to it.
+    Unsent,
+    /// There was no room for it. Only an answer that must be recorded is kept then.
+    TurnedAway,
+    Paused {
+        until: Micros,
+    },
+    InLine,
+    Away(Attempt),
+    Returned(Returned),
+}
+
+struct Attempt {
+    ticket: Ticket,
+    /// `None` in a line, whose steps share what they are told.
+    told: Option<Told>,
+    uses: Vec<RowUse>,
+    /// Of the uses.
+    bytes: usize,
+    reads: usize,
+    /// The shard's [version](Executor::version) when the uses so far last held.
+    held_at: Option<(u64, usize)>,
+    /// `None` if it had to wait for a worker.
+    began: Option<Micros>,
+}
+
+impl Attempt {
+    fn new(ticket: Ticket, told: Option<Told>, began: Option<Micros>) -> Attempt {
+        Attempt { ticket, told, uses: vec![], bytes: 0, reads: 0, held_at: None, began }
+    }
+}
+
+impl Task {
+    fn pause(&mut self, why: String, now: Micros) {
+        self.stage = Stage::Paused { until: now + (FIRST_PAUSE << self.pauses.min(16)).min(LONGEST_PAUSE) };
+        (self.pauses, self.obstacle) = (self.pauses + 1, Some(why));
+    }
+}
+
+impl RemoteSteps {
+    /// After a rollback, a step may come again with another input. What a worker makes of the first is then of no use.
+    fn task_for(&mut self, job: &Job, (input, answer): (&Bytes, &Bytes), context: &mut Context) -> u64 {
+        let &Job { subject, handler, key, slot, .. } = job;
+        if let Some(&number) = self.numbers.get(&subject) {
+            let task = &self.tasks[&number];
+            if (task.handler, &*task.key, &task.input, &task.answer) == (handler, key, input, answer) {
+                return number;
+            }
+            self.remove(number, context);
+        }
+        let has_room = self.tasks.len() < MOST_WAITING && has_bytes_for(input.len(), self.bytes, context);
+        let task = Task {
+            subject,
+            handler,
+            key: key.into(),
+            slot,
+            input: input.clone(),
+            answer: answer.clone(),
+            then: None,
+            touched: context.now,
+            stage: if has_room { Stage::Unsent } else { Stage::TurnedAway },
+            offer: Offer::new(),
+            conflicts: 0,
+            pauses: 0,
+            longest: 0,
+            shuns_line: false,
+            obstacle: None,
+        };
+        self.last_number += 1;
+        self.bytes += input.len();
+        self.numbers.insert(subject, self.last_number);
+        self.tasks.insert(self.last_number, task);
+        self.last_number
+    }
+
+    fn task(&mut self, number: u64) -> &mut Task {
+        self.tasks.get_mut(&number).expect("the task is at hand")
+    }
+
+    fn remove(&mut self, number: u64, context: &mut Context) {
+        self.give_up_attempt(number, context);
+        let mut task = self.tasks.remove(&number).expect("the task is at hand");
+        self.numbers.remove(&task.subject);
+        self.bytes -= task.input.len();
+        self.offers.withdraw(&mut task.offer);
+    }
+
+    /// Cancels the task at its worker, if it is away, and gives its uses so far.
+    fn give_up_attempt(&mut self, number: u64, context: &mut Context) -> Vec<RowUse> {
+        let task = self.task(number);
+        let Stage::Away(attempt) = std::mem::replace(&mut task.stage, Stage::Unsent) else { return vec![] };
+        context.workers.release(attempt.ticket);
+        if attempt.told.is_none() {
+            let key = task.key.clone();
+            self.call_line_back(&key, number, context);
+        }
+        attempt.uses
+    }
+}
+
+impl Executor {
+    /// Validates what a worker has returned. If there is nothing yet, or a conflict, the footprint names a task to await.
+    pub(super) fn execute_remotely(
+        &mut self,
+        job: Job,
+        (input, answer): (&Bytes, &Bytes),
+        context: &mut Context,
+    ) -> (Outcome, Footprint) {
+        let at_once = match self.reason_to_hold_back(job.subject.step(), job.handler, context) {
+            _ if context.catalog.remote(job.handler).is_some_and(|code| !code.records) => Some(Ok(Ok(answer.clone()))),
+            why => why.map(|why| Err(Refusal { why, is_loss: false })),
+        };
+        if let Some(verdict) = at_once {
+            let (outcome, footprint, _) =
+                self.validate(&job, (input, answer), &Returned::new(vec![], verdict), context);
+            return (outcome, footprint);
+        }
+        let number = self.remote.task_for(&job, (input, answer), context);
+        let task = self.remote.task(number);
+        if task.then.is_none() {
+            match std::mem::replace(&mut task.stage, Stage::Unsent) {
+                Stage::Returned(returned) => {
+                    let (outcome, footprint, holds) = self.validate(&job, (input, answer), &returned, context);
+                    let must_wait = footprint.wait_for.is_some() && job.subject.step().is_some();
+                    match (holds, must_wait) {
+                        (true, false) => self.remote.remove(number, context),
+                        (true, true) => self.remote.task(number).stage = Stage::Returned(returned),
+                        (false, _) => self.remote.note_conflict(number, &returned.uses, context),
+                    }
+                    if holds || must_wait {
+                        return (outcome, footprint);
+                    }
+                }
+                stage => task.stage = stage,
+            }
+            if matches!(self.remote.task(number).stage, Stage::Unsent) {
+                self.send_task(number, context);
+            }
+        }
+        (Ok(Bytes::new()), Footprint { task: Some(number), ..Footprint::default() })
+    }
+
+    /// Says what to do when the task that a footprint has named is ready.
+    pub fn await_worker(&mut self, number: u64, then: Then, context: &mut Context) {
+        if let Then::Step(chain) = &then {
+            self.report_obstacle(chain, context);
+        }
+        let task = self.remote.task(number);
+        task.touched = context.now;
+        match (&task.stage, &mut task.then, &then) {
+            (Stage::TurnedAway, _, Then::Step(_) | Then::Ask { .. }) => {
+                if let Then::Ask { client, .. } = then {
+                    context.respond(client, Response::Unavailable(Unavailable::Overloaded));
+                }
+                self.remote.remove(number, context);
+            }
+            // A home times its chain by the copy that comes back, so a mere repeat does not take the first one's place.
+            (_, Some(Then::Step(first)), Then::Step(copy))
+                if (first.trail.run, first.trail.attempt) == (copy.trail.run, copy.trail.attempt) =>
+            {
+                if let Fate::Lost(_) = context.fates.prune(&mut first.trail.tag) {
+                    task.then = Some(then);
+                }
+            }
+            _ => task.then = Some(then),
+        }
+    }
+
+    /// Tells the home why its step is getting nowhere with the workers, if that is so.
+    pub fn report_obstacle(&mut self, chain: &Handoff, context: &mut Context) {
+        let (subject, handler) = (Job::step(chain).subject, next_hop(chain).handler);
+        // By its second repeat a chain has waited for longer than a worker takes to restart.
+        let why = if chain.resends > 1 && !context.workers.has_worker(handler) {
+            Some("waits for a worker, since none that has it is connected".into())
+        } else {
+            self.remote.numbers.get(&subject).and_then(|number| self.remote.tasks[number].obstacle.clone())
+        };
+        why.into_iter().for_each(|why| report_refusal(self.shard, chain, why, context));
+    }
+
+    /// The next step or query that a worker has returned, or that is to be sent again.
+    pub fn next_from_workers(&mut self, context: &mut Context) -> Option<Then> {
+        while let Some(number) = self.remote.ready.pop_front() {
+            if self.remote.tasks.contains_key(&number) && !self.remote.defer_to_line(number) {
+                let task = self.remote.task(number);
+                task.touched = context.now;
+                if let Some(then) = task.then.take() {
+                    return Some(then);
+                }
+            }
+        }
+        // Only now do the rows show all that a line's next steps must be told.
+        while let Some(key) = self.remote.due_lines.pop_front() {
+            self.send_line(&key, context);
+        }
+        None
+    }
+
+    /// Ends the pauses that are over, and drops the tasks that nobody waits for.
+    pub fn tend_remote_steps(&mut self, context: &mut Context) {
+        let (RemoteSteps { tasks, ready, .. }, now) = (&mut self.remote, context.now);
+        let mut unwanted = vec![];
+        for (&number, task) in tasks {
+            let is_wanted = match &task.then {
+                None => now - task.touched < UNCLAIMED_FOR,
+                Some(Then::Step(chain)) => !self.state_machine.head.is_over(chain.trail.run),
+                Some(Then::Ask { .. }) => now - task.touched < context.settings.request_timeout(),
+                Some(_) => true,
+            };
+            match task.stage {
+                _ if !is_wanted => unwanted.push(number),
+                Stage::Paused { until } if until > now => {}
+                Stage::Paused { .. } | Stage::TurnedAway => {
+                    task.stage = Stage::Unsent;
+                    ready.push_back(number);
+                }
+                _ => {}
+            }
+        }
+        unwanted.into_iter().for_each(|number| self.remote.remove(number, context));
+        self.remote.tend_lines(context);
+        self.remote.harmful.forget_old(now);
+    }
+}

@@ -1,0 +1,97 @@
+//! Sending a step by itself, or a key's line, with hints.
+
+use std::{iter::once, sync::Arc};
+
+use super::{Attempt, Executor, RemoteSteps, Returned, Stage, Task};
+use crate::{
+    Failure, ShardId,
+    context::Context,
+    frames::{self, LineStep, Text, ToWorker, Value},
+    shard::executor::transaction::Transaction,
+    workers::{Body, Kind, Origin},
+};
+
+const LONGEST_LINE: usize = 64;
+
+impl Task {
+    fn origin(&self, shard: ShardId, number: u64) -> Origin {
+        Origin { shard, kind: Kind::Step, handler: self.handler, step: self.subject.step(), note: number }
+    }
+
+    /// Fails for a value that linked code has written, and that the protocol does not allow.
+    fn to_frame<'a>(&'a self, name: &'a str) -> Result<LineStep<'a>, frames::Error> {
+        Ok(LineStep {
+            id: 0,
+            name: name.into(),
+            step: self.subject.step().map(|step| Text(step.to_text().into())),
+            input: Value::new(&self.input)?,
+            answer: (!self.answer.is_empty()).then(|| Value::new(&self.answer)).transpose()?,
+        })
+    }
+}
+
+impl Executor {
+    pub(super) fn send_task(&mut self, number: u64, context: &mut Context) {
+        let task = self.remote.tasks.get_mut(&number).expect("the task is at hand");
+        self.remote.offers.withdraw(&mut task.offer);
+        let origin = task.origin(self.shard, number);
+        if !std::mem::take(&mut task.shuns_line) && self.remote.join_line(number, &origin, context) {
+            return;
+        }
+        let RemoteSteps { tasks, habits, offers, ready, .. } = &mut self.remote;
+        let task = tasks.get_mut(&number).expect("the task is at hand");
+        let mut state = Transaction::new(&mut self.state_machine, &self.versions, context);
+        let hinted = habits.look_up(once(task.handler), &task.key, offers, &mut state);
+        let name = context.catalog.remote(task.handler).map_or("", |code| &code.name);
+        let body = task.to_frame(name).and_then(|LineStep { name, step, input, answer, .. }| {
+            Body::new(&ToWorker::Step { name, key: (*task.key).into(), step, hints: hinted.to_frame(), input, answer })
+        });
+        task.offer = hinted.offer;
+        task.stage = match body.map(|body| context.workers.send(origin, body, None)) {
+            Ok(Some(ticket)) => {
+                let began = context.workers.place_of(ticket).map(|_| context.now);
+                Stage::Away(Attempt::new(ticket, Some(hinted.told), began))
+            }
+            Ok(None) => Stage::TurnedAway,
+            Err(error) => {
+                ready.push_back(number);
+                let failure = Failure::defect(format!("the step cannot be sent to a worker: {error}"));
+                Stage::Returned(Returned::new(vec![], Ok(Err(failure))))
+            }
+        };
+    }
+
+    /// Sends the line's next steps if none is away, or ends the line if it has none.
+    pub(super) fn send_line(&mut self, key: &Arc<str>, context: &mut Context) {
+        let RemoteSteps { tasks, lines, habits, offers, .. } = &mut self.remote;
+        let Some(line) = lines.get_mut(key).filter(|line| line.away.is_empty()) else { return };
+        offers.withdraw(&mut line.offer);
+        let is_waiting = |number: &u64| tasks.get(number).is_some_and(|task| matches!(task.stage, Stage::InLine));
+        while line.waiting.pop_front_if(|number| !is_waiting(number)).is_some() {}
+        let Some(first) = line.waiting.front() else { return drop(lines.remove(key)) };
+        // A step that only some workers can take, or none, must not hold up the rest.
+        let (catalog, origin) = (context.catalog.clone(), tasks[first].origin(self.shard, *first));
+        let name = |task: &Task| catalog.remote(task.handler).map_or("", |code| code.name.as_str());
+        if !context.workers.has_worker(origin.handler) || tasks[first].to_frame("").is_err() {
+            let task = self.remote.task(origin.note);
+            (task.stage, task.shuns_line) = (Stage::Unsent, true);
+            self.remote.due_lines.push_back(key.clone());
+            return self.send_task(origin.note, context);
+        } else if !context.workers.has_room(self.shard, origin.handler) {
+            return;
+        }
+        let next = line.waiting.iter().take(LONGEST_LINE).take_while(|number| is_waiting(number));
+        let steps = next.map(|number| (*number, &tasks[number])).map_while(|(number, task)| {
+            task.to_frame(name(task)).ok().map(|step| (task.origin(self.shard, number), step))
+        });
+        let steps: Vec<_> = steps.collect();
+        let mut state = Transaction::new(&mut self.state_machine, &self.versions, context);
+        let hinted = habits.look_up(steps.iter().map(|(origin, _)| origin.handler), key, offers, &mut state);
+        for ticket in context.workers.line((**key).into(), hinted.to_frame(), steps) {
+            let number = line.waiting.pop_front().expect("each ticket is for one of these");
+            tasks.entry(number).and_modify(|task| task.stage = Stage::Away(Attempt::new(ticket, None, None)));
+            line.away.push_back(number);
+        }
+        (line.told, line.offer, line.last_heard) = (hinted.told, hinted.offer, context.now);
+    }
+}

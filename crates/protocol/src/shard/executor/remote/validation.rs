@@ -1,0 +1,79 @@
+//! Replaying a worker's uses of the state, to find out whether its handler would do the same now.
+
+use bytes::Bytes;
+
+use super::{Executor, Footprint, Job};
+use crate::{
+    Failure, Outcome, Use,
+    code_host::{Access, Refusal},
+    context::Context,
+    wire_uses::RowUse,
+};
+
+/// What a worker has made of a step.
+pub struct Returned {
+    /// Each with the answer that the worker went by.
+    pub(super) uses: Vec<RowUse>,
+    pub(super) verdict: Result<Outcome, Refusal>,
+    /// It need not wait for its key's line: it was part of that, or has waited once.
+    pub(super) has_had_its_turn: bool,
+}
+
+impl Returned {
+    pub(super) fn new(uses: Vec<RowUse>, verdict: Result<Outcome, Refusal>) -> Returned {
+        Returned { uses, verdict, has_had_its_turn: false }
+    }
+
+    /// The uses that change their rows if the step is logged.
+    pub(super) fn writes(&self) -> impl Iterator<Item = &RowUse> {
+        let are_kept = self.verdict.as_ref().is_ok_and(|it| it.as_ref().err().is_none_or(Failure::keeps_writes));
+        self.uses.iter().filter(move |(_, used)| are_kept && used.is_write())
+    }
+}
+
+/// Makes the use again, and says whether it gives the same answer.
+pub fn holds((row, used): &RowUse, state: &mut dyn Access) -> bool {
+    match *used {
+        Use::Get(ref found) => return state.get(row) == *found,
+        Use::Take { amount, limit, granted } => return state.take(row.clone(), amount, limit) == granted,
+        Use::Used(total) => return state.used(row) == total,
+        // Any free items are a right answer, so they need not be those that linked code would get.
+        Use::TakeAny { granted: Some(ref items), .. } => return state.take_these(row.clone(), items),
+        Use::TakeAny { count, capacity, granted: None } => {
+            return state.take_any(row.clone(), count, capacity).is_none();
+        }
+        Use::TakeThese { ref items, granted } => return state.take_these(row.clone(), items) == granted,
+        Use::Taken(count) => return state.taken(row) == count,
+        Use::Set(ref value) => state.set(row.clone(), value.clone()),
+        Use::GiveBack(amount) => state.give_back(row.clone(), amount),
+        Use::PutBack(ref items) => state.put_back(row.clone(), items),
+    }
+    true
+}
+
+impl Executor {
+    /// Also says whether all the uses hold. If not, the outcome and the writes count for nothing.
+    pub(super) fn validate(
+        &mut self,
+        job: &Job,
+        given: (&Bytes, &Bytes),
+        returned: &Returned,
+        context: &mut Context,
+    ) -> (Outcome, Footprint, bool) {
+        let mut all_hold = false;
+        let (outcome, footprint) = self.transact(job, given, context, |state, _| {
+            all_hold = returned.uses.iter().all(|used| holds(used, state));
+            Ok(returned.verdict.clone().unwrap_or_else(|refusal| {
+                let failure = Failure::defect(&refusal.why);
+                state.refuse(refusal);
+                Err(failure)
+            }))
+        });
+        (outcome, footprint, all_hold)
+    }
+
+    /// It changes whenever an action is logged or decided, and so whenever a use could give another answer.
+    pub(super) fn version(&self) -> (u64, usize) {
+        (self.head().next_number, self.head().undecided.len())
+    }
+}

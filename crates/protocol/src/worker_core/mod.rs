@@ -1,0 +1,259 @@
+//! A worker's side of `docs/worker-protocol.md`, with no socket, clock or thread. It serves an ordinary [`Application`].
+//!
+//! The host dials, gives each connection's bytes to its [`WorkerCore`], writes what comes out, and runs the jobs: outside
+//! calls, and handlers that are declared slow. Other handlers run at once, on the host's thread.
+
+mod attempt;
+mod calls;
+mod connection;
+mod state_view;
+mod steps;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use self::connection::{Connection, Open};
+pub use self::{calls::CallJob, steps::StepJob};
+use crate::{
+    Application, HandlerId,
+    catalog::StepKind,
+    frames::{Endpoint, Frame, Hello, LARGEST_FRAME, Manifest, ToNode, ToWorker, VERSION},
+};
+
+/// The connections of one of a worker's threads. The host numbers them, and never uses a number twice.
+pub struct WorkerCore {
+    shared: Shared,
+    hello: Hello,
+    manifest: Manifest,
+    connections: BTreeMap<u64, Connection>,
+    alone: Option<Alone>,
+    is_draining: bool,
+}
+
+/// What every connection's requests need.
+struct Shared {
+    application: Application,
+    events: VecDeque<WorkerEvent>,
+    /// Calls outlast their connections.
+    calls_under_way: usize,
+}
+
+/// The request beside which nothing may run.
+struct Alone {
+    connection: u64,
+    id: u32,
+    /// The frame's body, until its code is run.
+    body: Option<Vec<u8>>,
+    has_said_begun: bool,
+}
+
+/// What the host must do, other than write.
+pub enum WorkerEvent {
+    /// Keep one connection to each of these.
+    Endpoints(Vec<Endpoint>),
+    /// Close the socket. The core has forgotten the connection already.
+    Close {
+        connection: u64,
+        why: Closing,
+    },
+    Call(CallJob),
+    Step(StepJob),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Closing {
+    Bye,
+    /// After a final refusal the worker reports the reason and stops.
+    Refused {
+        why: String,
+        is_final: bool,
+    },
+    Malformed(String),
+}
+
+/// What a job has come to, for [`WorkerCore::advance`].
+pub struct Progress {
+    connection: u64,
+    id: u32,
+    /// A `read`, or the final reply.
+    frame: Vec<u8>,
+    job: JobState,
+}
+
+enum JobState {
+    Call,
+    /// A step that is blocked in its `read` still has its attempt.
+    Step {
+        serial: u64,
+        attempt: Option<Box<attempt::Attempt>>,
+    },
+}
+
+impl Shared {
+    fn find(&self, name: &str) -> Option<(HandlerId, StepKind)> {
+        let catalog = self.application.catalog();
+        catalog.id_of(name).and_then(|id| Some((id, catalog.kind_of(id)?)))
+    }
+}
+
+fn malformed(why: impl ToString) -> Closing {
+    Closing::Malformed(why.to_string())
+}
+
+impl WorkerCore {
+    /// The manifest must be the application's.
+    pub fn new(application: &Application, hello: Hello, manifest: Manifest) -> WorkerCore {
+        let shared = Shared { application: application.clone(), events: VecDeque::new(), calls_under_way: 0 };
+        WorkerCore { shared, hello, manifest, connections: BTreeMap::new(), alone: None, is_draining: false }
+    }
+
+    /// Begins the handshake with an endpoint, or with a seed.
+    pub fn open(&mut self, number: u64, endpoint: Option<String>) {
+        let mut connection = Connection::new(number);
+        connection.send(0, &ToNode::Hello { hello: Box::new(Hello { endpoint, ..self.hello.clone() }) });
+        self.connections.insert(number, connection);
+    }
+
+    /// Takes any piece of a connection's stream.
+    pub fn receive(&mut self, number: u64, bytes: &[u8]) {
+        let Some(connection) = self.connections.get_mut(&number) else { return };
+        let mut input = std::mem::take(&mut connection.input);
+        input.extend_from_slice(bytes);
+        match self.take_frames(number, &input) {
+            Ok(taken) => {
+                input.drain(..taken);
+                self.connections.entry(number).and_modify(|connection| connection.input = input);
+            }
+            Err(why) => self.close(number, why),
+        }
+        self.tend_alone();
+    }
+
+    /// The connection's steps are stopped, and its calls go on.
+    pub fn closed(&mut self, number: u64) {
+        self.connections.remove(&number);
+        self.tend_alone();
+    }
+
+    /// Asks every node to send no more work. Each says `bye` once nothing is open.
+    pub fn drain(&mut self) {
+        if !std::mem::replace(&mut self.is_draining, true) {
+            let welcome = self.connections.values_mut().filter(|connection| connection.is_welcome);
+            welcome.for_each(|connection| connection.send(0, &ToNode::Drain));
+        }
+    }
+
+    /// Whether no request is open, and no call is under way.
+    pub fn is_idle(&self) -> bool {
+        self.shared.calls_under_way == 0 && self.connections.values().all(|connection| connection.open.is_empty())
+    }
+
+    /// Lends out each connection's unwritten bytes. Those that `write` leaves are offered again. This may begin a
+    /// request that waited for its `begun` to be written, so look for events afterwards.
+    pub fn take_output(&mut self, mut write: impl FnMut(u64, &mut Vec<u8>)) {
+        if let Some(connection) = self.alone.as_ref().and_then(|alone| self.connections.get_mut(&alone.connection))
+            && !connection.output.is_empty()
+        {
+            write(connection.number, &mut connection.output);
+            self.tend_alone();
+        }
+        let ready = self.connections.iter_mut().filter(|(_, connection)| !connection.output.is_empty());
+        ready.for_each(|(&number, connection)| write(number, &mut connection.output));
+    }
+
+    pub fn next_event(&mut self) -> Option<WorkerEvent> {
+        self.shared.events.pop_front()
+    }
+
+    /// Takes what a job has come to. One job's reports must be given in order.
+    pub fn advance(&mut self, Progress { connection, id, frame, job }: Progress) {
+        self.shared.calls_under_way -= usize::from(matches!(job, JobState::Call));
+        match (self.connections.get_mut(&connection), job) {
+            (Some(connection), JobState::Call) => {
+                connection.open.remove(&id);
+                connection.output.extend(frame);
+            }
+            (Some(connection), JobState::Step { serial, attempt }) => {
+                connection.hear_from_job((id, serial), &frame, attempt, &mut self.shared);
+            }
+            (None, _) => {}
+        }
+        self.tend_alone();
+    }
+
+    fn close(&mut self, connection: u64, why: Closing) {
+        self.connections.remove(&connection);
+        self.shared.events.push_back(WorkerEvent::Close { connection, why });
+    }
+
+    /// Says how many bytes were whole frames.
+    fn take_frames(&mut self, number: u64, input: &[u8]) -> Result<usize, Closing> {
+        let mut rest = input;
+        while let Some((frame, after)) = Frame::split(rest, LARGEST_FRAME).map_err(malformed)? {
+            self.take_frame(number, frame)?;
+            self.tend_alone();
+            rest = after;
+        }
+        Ok(input.len() - rest.len())
+    }
+
+    fn take_frame(&mut self, number: u64, frame: Frame) -> Result<(), Closing> {
+        let WorkerCore { shared, manifest, connections, alone, is_draining, .. } = self;
+        let Some(connection) = connections.get_mut(&number) else { return Ok(()) };
+        match (frame.id, frame.decode().map_err(malformed)?) {
+            (0, ToWorker::Ping { number }) => connection.send(0, &ToNode::Pong { number }),
+            (0, ToWorker::Bye) => return Err(Closing::Bye),
+            (0, ToWorker::Refused { why, is_final }) => {
+                return Err(Closing::Refused { why: why.to_string(), is_final });
+            }
+            (0, ToWorker::Welcome { welcome }) if !connection.is_welcome && welcome.version == VERSION => {
+                connection.is_welcome = true;
+                connection.send(0, &ToNode::Manifest { manifest: manifest.clone() });
+                if *is_draining {
+                    connection.send(0, &ToNode::Drain);
+                }
+            }
+            _ if !connection.is_welcome => return Err(malformed("a message came before the welcome")),
+            (0, ToWorker::Endpoints { endpoints }) => shared.events.push_back(WorkerEvent::Endpoints(endpoints)),
+            (0, ToWorker::Line { steps, .. }) if alone.is_some() => {
+                steps.iter().for_each(|step| connection.send(step.id, &ToNode::Busy));
+            }
+            (0, ToWorker::Line { key, hints, steps }) => connection.begin_steps(&key, hints, steps, shared)?,
+            (0, _) => return Err(malformed("a request has the id 0")),
+            (id, ToWorker::Value { answer }) => connection.take_value(id, answer.get().as_bytes(), shared)?,
+            (id, ToWorker::Cancel) => connection.cancel(id, shared),
+            (id, request @ ToWorker::Forget) => connection.begin(id, request, shared)?,
+            (id, _) if connection.open.contains_key(&id) => return Err(malformed(format!("request {id} is open"))),
+            (id, _) if alone.is_some() => connection.send(id, &ToNode::Busy),
+            (id, ToWorker::Alone { .. }) => {
+                connection.open.insert(id, Open::WaitsToBeAlone);
+                *alone = Some(Alone { connection: number, id, body: Some(frame.body.into()), has_said_begun: false });
+            }
+            (id, request) => connection.begin(id, request, shared)?,
+        }
+        Ok(())
+    }
+
+    /// Begins the request that is to run alone once all others have ended, and notices its own end.
+    fn tend_alone(&mut self) {
+        let Some(Alone { connection: number, id, body, has_said_begun }) = &mut self.alone else { return };
+        let (number, id) = (*number, *id);
+        let open: usize = self.connections.values().map(|connection| connection.open.len()).sum();
+        let Some(connection) = self.connections.get_mut(&number).filter(|it| it.open.contains_key(&id)) else {
+            self.alone = None;
+            return;
+        };
+        if open == 1 && self.shared.calls_under_way == 0 && !std::mem::replace(has_said_begun, true) {
+            connection.send(id, &ToNode::Begun);
+        }
+        // Code that kills the process is blamed only if `begun` has left by then.
+        let Some(body) = body.take_if(|_| *has_said_begun && connection.output.is_empty()) else { return };
+        let Ok(ToWorker::Alone { request }) = (Frame { id, body: &body }).decode() else {
+            unreachable!("the frame was decoded before")
+        };
+        connection.open.remove(&id);
+        if let Err(why) = connection.begin(id, *request, &mut self.shared) {
+            self.close(number, why);
+        }
+        self.tend_alone();
+    }
+}

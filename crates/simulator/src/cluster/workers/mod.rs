@@ -1,0 +1,189 @@
+//! Worker processes, each on the production [`WorkerCore`], and what can be done to them.
+//!
+//! [`connections`] carry their frames, and [`jobs`] their outside calls and slow handlers. A cluster with no remote service
+//! throws no dice here.
+
+mod connections;
+mod jobs;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use tidewater_protocol::{
+    Application, Micros, WorkerInfo,
+    frames::{Hello, VERSION, Window},
+    worker_core::{CallJob, Progress, StepJob, WorkerCore},
+};
+
+use self::connections::Connection;
+pub use self::jobs::Conduct;
+use super::{CallUnderWay, Cluster, Due};
+
+/// One process of a worker. A worker that is started again has another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct WorkerId(u64);
+
+/// Which code runs in workers, and how those behave.
+#[derive(Clone, Debug)]
+pub struct WorkerPlan {
+    /// The services that the nodes leave to workers. Each worker has all of them.
+    pub services: Vec<&'static str>,
+    /// How many run at first, and again once everything is mended.
+    pub count: usize,
+    /// The longest that a frame is under way.
+    pub latency: Micros,
+    /// How many requests a node may have open on one connection.
+    pub window: u32,
+    /// What a handler that is declared slow does, given its input as JSON.
+    pub conduct: fn(&[u8]) -> Conduct,
+}
+
+impl WorkerPlan {
+    /// Two quick workers, close to the nodes.
+    pub fn of(services: &[&'static str]) -> WorkerPlan {
+        let count = if services.is_empty() { 0 } else { 2 };
+        WorkerPlan { services: services.into(), count, latency: 100, window: 256, conduct: |_| Conduct::Takes(1_000) }
+    }
+}
+
+pub(super) struct Workers {
+    plan: WorkerPlan,
+    processes: BTreeMap<WorkerId, Process>,
+    connections: BTreeMap<u64, Connection>,
+    /// Of processes and of connections.
+    last_number: u64,
+}
+
+struct Process {
+    core: WorkerCore,
+    info: Arc<WorkerInfo>,
+    is_draining: bool,
+    /// While it is paused, what it has yet to notice.
+    unnoticed: Option<Vec<ForWorker>>,
+    /// It works, but its frames do not leave.
+    is_held: bool,
+}
+
+/// What can be on the agenda for a worker.
+pub(super) enum ForWorker {
+    /// It drops its dead connections, and makes those that it lacks.
+    Dial,
+    Frames(u64, Vec<u8>),
+    /// A call is about to leave it.
+    Call(Box<(CallJob, CallUnderWay)>),
+    Step(StepJob),
+    Progress(Progress),
+}
+
+impl Workers {
+    pub fn new(plan: WorkerPlan) -> Workers {
+        Workers { plan, processes: BTreeMap::new(), connections: BTreeMap::new(), last_number: 0 }
+    }
+}
+
+impl Cluster {
+    /// The workers that have a process, even a paused one, oldest first.
+    pub fn workers(&self) -> Vec<WorkerId> {
+        self.workers.processes.keys().copied().collect()
+    }
+
+    /// Starts a worker of the build that was deployed last. Workers with one label count as one build.
+    pub fn start_worker(&mut self, label: &str) -> WorkerId {
+        self.workers.last_number += 1;
+        let id = WorkerId(self.workers.last_number);
+        let hello = Hello {
+            versions: vec![VERSION],
+            token: String::new(),
+            sdk: "simulator".into(),
+            worker: id.0.to_string(),
+            machine: None,
+            endpoint: None,
+            window: Window { requests: self.workers.plan.window, bytes: 16 << 20 },
+        };
+        let manifest = self.application.manifest(label, &self.remote_services());
+        let info = Arc::new(WorkerInfo::new(&hello, &manifest, false));
+        let core = WorkerCore::new(&self.application, hello, manifest);
+        self.workers.processes.insert(id, Process { core, info, is_draining: false, unnoticed: None, is_held: false });
+        self.note(|_| format!("{id:?} starts"));
+        self.tell_worker(id, 0, ForWorker::Dial);
+        id
+    }
+
+    /// Ends the process and closes its connections, as `kill -9` does.
+    pub fn kill_worker(&mut self, id: WorkerId) {
+        if self.workers.processes.remove(&id).is_some() {
+            self.note(|_| format!("{id:?} ends"));
+            self.disconnect_worker(id);
+        }
+    }
+
+    /// Stops the process, even between taking a call and making it.
+    pub fn pause_worker(&mut self, id: WorkerId) {
+        self.note(|_| format!("{id:?} pauses"));
+        self.workers.processes.entry(id).and_modify(|process| _ = process.unnoticed.get_or_insert_default());
+    }
+
+    /// Lets the worker go on working, but keeps all that it says from leaving until it is resumed.
+    pub fn hold_replies(&mut self, id: WorkerId) {
+        self.note(|_| format!("{id:?}'s frames are held"));
+        self.workers.processes.entry(id).and_modify(|process| process.is_held = true);
+    }
+
+    /// Ends a pause, and lets held replies leave.
+    pub fn resume_worker(&mut self, id: WorkerId) {
+        let Some(process) = self.workers.processes.get_mut(&id) else { return };
+        let (was_held, unnoticed) = (std::mem::take(&mut process.is_held), process.unnoticed.take());
+        if was_held || unnoticed.is_some() {
+            self.note(|_| format!("{id:?} resumes"));
+            unnoticed.into_iter().flatten().for_each(|news| self.reach_worker(id, news));
+            self.run_worker(id);
+        }
+    }
+
+    /// As on SIGTERM: the worker finishes what it has, and then ends.
+    pub fn drain_worker(&mut self, id: WorkerId) {
+        self.note(|_| format!("{id:?} drains"));
+        if let Some(process) = self.workers.processes.get_mut(&id) {
+            process.is_draining = true;
+            process.core.drain();
+            self.tell_worker(id, 0, ForWorker::Dial);
+        }
+    }
+
+    pub(super) fn mend_workers(&mut self) {
+        self.workers().into_iter().for_each(|id| self.resume_worker(id));
+        self.start_missing_workers();
+    }
+
+    pub(crate) fn start_missing_workers(&mut self) {
+        let serving = self.workers.processes.values().filter(|process| !process.is_draining).count();
+        (serving..self.workers.plan.count).for_each(|_| _ = self.start_worker(""));
+    }
+
+    /// What a node that starts now runs.
+    pub(super) fn linked_application(&self) -> Application {
+        Application::clone(&self.application).remote(&self.remote_services())
+    }
+
+    fn remote_services(&self) -> Vec<&'static str> {
+        self.workers.plan.services.iter().copied().filter(|it| self.application.services().contains(it)).collect()
+    }
+
+    fn tell_worker(&mut self, id: WorkerId, delay: Micros, news: ForWorker) {
+        self.agenda.add(self.now + delay, Due::Worker(id, news));
+    }
+
+    pub(super) fn reach_worker(&mut self, id: WorkerId, news: ForWorker) {
+        let Some(process) = self.workers.processes.get_mut(&id) else { return };
+        if let Some(unnoticed) = &mut process.unnoticed {
+            return unnoticed.push(news);
+        }
+        match news {
+            ForWorker::Dial => self.dial(id),
+            ForWorker::Frames(connection, frames) => process.core.receive(connection, &frames),
+            ForWorker::Call(call) => self.make_workers_call(id, call.0, call.1),
+            ForWorker::Step(job) => process.core.advance(job.run_until_read()),
+            ForWorker::Progress(progress) => process.core.advance(progress),
+        }
+        self.run_worker(id);
+    }
+}

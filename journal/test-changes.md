@@ -1128,3 +1128,12 @@ No assertion changed.
 |---|---|
 | `skylark load` without `--gentle` uses random ids, and so do the tests and stories that run it. The fault schedules keep ascending ones. | Ascending ids hid the store's lookups. |
 | The other shard in `long_merge.rs` is 257, and no longer 2. | The store has four threads. The test shows nothing unless both shards are on one. |
+
+## The store's own tables
+
+| change | reason |
+|---|---|
+| Tests of views and pages use `entries` and `next`, and leave out deletions before they compare. | A view now shows deleted rows, so that a scan can stop among them. They expect the same rows. |
+| The two tests in `store/memory.rs` ask `has_room_for`, and no longer `allowance_for_merge`. | Whether a filter stays in memory is decided when it is read, and no longer when it is written. The shares are the same. |
+| `once_the_budget_is_spent_…` also looks up absent keys after each checkpoint. | A filter that nobody asks now takes no memory, so the test would show nothing. |
+| The values in `long_merge.rs` are random bytes, of the same length. | Equal bytes would compress, and the merge would not be long. |

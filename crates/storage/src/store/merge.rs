@@ -1,5 +1,4 @@
-//! Merging runs of like size, so that a row is rewritten only a few times and a read asks only a few filters, and
-//! merging all of a shard's runs when much of what they hold has been deleted.
+//! Merging runs of like size, so that a row is rewritten only a few times and a read asks only a few filters.
 
 use std::{
     io,
@@ -11,10 +10,12 @@ use std::{
     thread::{self, JoinHandle},
 };
 
+use parking_lot::FairMutex;
+
 use super::{
     overlay::Overlay,
     run::{Run, RunWriter},
-    table::TableFolder,
+    table::{Purpose, STEP_BYTES, TableFolder},
 };
 use crate::{error::Fault, system::lower_thread_priority};
 
@@ -23,12 +24,12 @@ const FAN_IN: usize = 16;
 /// A tier reaches down to this fraction of its largest run.
 const TIER_SPREAD: u64 = 8;
 /// All runs below this size are of one tier.
-const SMALL_BYTES: u64 = 256 << 10;
-/// All runs are merged once one entry in this many is a deletion. Each deletion hides a row, so there are then two live
-/// rows at most for each deleted one, which bounds the cost of the merge.
-const ENTRIES_FOR_A_DELETION: u64 = 4;
+pub const SMALL_BYTES: u64 = 256 << 10;
 /// On top of the store thread's.
 const PRIORITY_STEPS: i32 = 5;
+
+/// Merges take turns on two cores. Shards fill their tiers at much the same time, and would take every core at once.
+static TURNS: [FairMutex<()>; 2] = [const { FairMutex::new(()) }; 2];
 
 /// The newest tier that is full, given the runs' sizes, oldest first.
 ///
@@ -45,14 +46,6 @@ pub fn choose(sizes: &[u64]) -> Option<Range<usize>> {
         start = end;
     }
     chosen
-}
-
-/// Whether all of a shard's runs should be merged, which drops the deleted rows together with their deletions.
-///
-/// Tiers alone would leave a deleted row in place until its own tier is full, which for a large one may be never.
-pub fn is_wasteful(runs: &[Arc<Run>]) -> bool {
-    let total = |measure: fn(&Run) -> u64| runs.iter().map(|run| measure(run)).sum::<u64>();
-    total(Run::bytes) >= SMALL_BYTES && ENTRIES_FOR_A_DELETION * total(Run::deletions) >= total(Run::entries)
 }
 
 /// A merge under way, on a thread of its own. Its inputs change places only when an older merge is taken in.
@@ -76,12 +69,12 @@ impl Merge {
         on_end: impl FnOnce() + Send + 'static,
     ) -> io::Result<Merge> {
         let (older, runs) = (runs[..inputs.start].to_vec(), runs[inputs.clone()].to_vec());
-        let resident = folder.memory.allowance_for_merge(runs.iter().map(|run| run.entries()).sum());
+        let turns = &TURNS[usize::from(folder.shard.0) % TURNS.len()];
         let flags = Arc::new(Flags::default());
         let shared = flags.clone();
         let thread = thread::Builder::new().name("store-merge".into()).spawn(move || {
             lower_thread_priority(PRIORITY_STEPS);
-            let merged = merge(&runs, RunWriter::new(folder, resident, older), &shared.is_cancelled);
+            let merged = merge(&runs, RunWriter::new(folder, Purpose::Lasting, older), turns, &shared.is_cancelled);
             shared.has_ended.store(true, Ordering::Release);
             on_end();
             merged
@@ -104,10 +97,28 @@ impl Merge {
     }
 }
 
-fn merge(runs: &[Arc<Run>], mut writer: RunWriter, is_cancelled: &AtomicBool) -> Result<Run, Fault> {
-    let entries = Overlay::new(runs.iter().map(|run| run.scan()))?;
-    entries.take_while(|_| !is_cancelled.load(Ordering::Relaxed)).try_for_each(|entry| writer.add(entry?))?;
+fn merge(
+    runs: &[Arc<Run>],
+    mut writer: RunWriter,
+    turns: &FairMutex<()>,
+    is_cancelled: &AtomicBool,
+) -> Result<Run, Fault> {
+    let mut entries = Overlay::new(runs.iter().cloned().map(Run::all_blocks), &[])?;
+    while !is_cancelled.load(Ordering::Relaxed) && take_turn(&mut entries, &mut writer, turns)? {
+        writer.write_if_due()?;
+    }
     writer.finish()
+}
+
+/// Says whether there may be more entries.
+fn take_turn(entries: &mut Overlay, writer: &mut RunWriter, turns: &FairMutex<()>) -> Result<bool, Fault> {
+    let (_turn, mut bytes) = (turns.lock(), 0);
+    while bytes < STEP_BYTES / 4 {
+        let Some(entry) = entries.next()? else { return Ok(false) };
+        bytes += entry.bytes();
+        writer.add(entry)?;
+    }
+    Ok(true)
 }
 
 #[cfg(test)]

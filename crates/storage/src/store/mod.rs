@@ -3,6 +3,8 @@
 //! The log already makes changes durable, and the protocol already gathers them in memory. So there is no journal and
 //! no memtable here: a checkpoint is sorted, written as one run, and committed by replacing the shard's manifest.
 
+mod block;
+mod cleaner;
 mod inspection;
 mod jobs;
 mod memory;
@@ -14,6 +16,7 @@ mod shard;
 mod snapshot;
 mod staging;
 mod table;
+mod waste;
 mod worker;
 
 use std::{
@@ -21,26 +24,40 @@ use std::{
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
-        mpsc::{self, Receiver},
+        mpsc::{self, Receiver, Sender},
     },
     thread::{self, JoinHandle},
 };
 
 use bytes::Bytes;
+use cleaner::Chore;
 use itertools::Itertools;
 use jobs::{Job, Jobs};
-use reader::Reader;
+use memory::TableMemory;
+use reader::{Outcome, Reader};
+use rustc_hash::{FxHashMap, FxHashSet};
+use snapshot::Snapshot;
 use tidewater_protocol::{Input, ShardId, StoreChange};
-use worker::{Outcome, Worker};
 
-use crate::{Wake, error::DiskError, folder::DataFolder};
+use crate::{Wake, error::DiskError, folder::DataFolder, system::lower_thread_priority};
+
+const PRIORITY_STEPS: i32 = 5;
 
 pub struct SettledStore {
-    reader: Reader,
+    shared: Arc<Shared>,
     outcomes: Receiver<Outcome>,
-    is_stopping: Arc<AtomicBool>,
+    /// Those that are not in the pool.
     threads: Vec<JoinHandle<()>>,
-    inspection: Option<JoinHandle<()>>,
+}
+
+/// What all of the store's threads use.
+struct Shared {
+    folder: Arc<DataFolder>,
+    memory: Arc<TableMemory>,
+    reader: Reader,
+    jobs: Jobs,
+    chores: Sender<Chore>,
+    is_stopping: AtomicBool,
 }
 
 impl SettledStore {
@@ -50,46 +67,37 @@ impl SettledStore {
         node_memory: usize,
         wake: Wake,
     ) -> io::Result<(SettledStore, Vec<(ShardId, Bytes)>)> {
-        let (jobs, queues) = Jobs::new();
-        let (answers, outcomes) = mpsc::channel();
-        let reader = Reader { published: Arc::default(), unchecked: Arc::default(), jobs };
-        let workers = Worker::open_all(&folder, node_memory, &reader)?;
-        let put_back = workers.iter().flat_map(Worker::put_back).collect();
-        let mut store =
-            SettledStore { reader, outcomes, is_stopping: Arc::default(), threads: Vec::new(), inspection: None };
-        for (worker, queue) in workers.into_iter().zip(queues) {
-            let (answers, wake, is_stopping) = (answers.clone(), wake.clone(), store.is_stopping.clone());
-            let answer = move |outcome| {
-                let _ = answers.send(outcome);
-                wake();
-            };
-            let run = move || worker.run(queue, &is_stopping, answer);
-            store.threads.push(thread::Builder::new().name("store".into()).spawn(run)?);
-        }
+        let ((answers, outcomes), (chores, to_clean)) = (mpsc::channel(), mpsc::channel());
+        let (memory, reader) = (Arc::new(TableMemory::new(node_memory)), Reader::new(answers, wake));
+        let shared =
+            Arc::new(Shared { folder, memory, reader, jobs: Jobs::default(), chores, is_stopping: false.into() });
+        let put_back = worker::open_all(&shared)?;
+        let mut store = SettledStore { shared: shared.clone(), outcomes, threads: Vec::new() };
+        let clean = move || cleaner::run(&shared, &to_clean);
+        store.threads.push(thread::Builder::new().name("store-cleaner".into()).spawn(clean)?);
         Ok((store, put_back))
     }
 
     pub fn inspect(&mut self) -> io::Result<()> {
-        let Reader { published, jobs, .. } = &self.reader;
-        self.inspection = Some(inspection::start(published, jobs.clone(), self.is_stopping.clone())?);
+        self.threads.push(inspection::start(self.shared.clone())?);
         Ok(())
     }
 
     pub fn heads(&self) -> Vec<(ShardId, Bytes)> {
-        let published = self.reader.published.load();
+        let published = self.shared.reader.published.load();
         published.iter().filter_map(|(shard, snapshot)| Some((*shard, snapshot.head.clone()?))).sorted().collect()
     }
 
     pub fn reader(&self) -> Reader {
-        self.reader.clone()
+        self.shared.reader.clone()
     }
 
     pub fn change(&self, shard: ShardId, change: StoreChange) {
-        self.reader.jobs.send(Job::Change(shard, change));
+        self.shared.send(shard, Job::Change(change));
     }
 
     pub fn dispose(&self, garbage: Box<dyn Send>) {
-        self.reader.jobs.send(Job::Dispose(garbage));
+        self.shared.clean(Chore::Dispose(garbage));
     }
 
     pub fn take_done(&self, inputs: &mut Vec<Input>) -> Result<(), DiskError> {
@@ -99,10 +107,43 @@ impl SettledStore {
 
 impl Drop for SettledStore {
     fn drop(&mut self) {
-        self.is_stopping.store(true, Ordering::Relaxed);
-        self.reader.jobs.send(Job::Stop);
-        self.inspection.iter().for_each(|inspection| inspection.thread().unpark());
-        let _ = self.inspection.take().map(JoinHandle::join);
+        self.shared.is_stopping.store(true, Ordering::Relaxed);
+        self.shared.clean(Chore::Look);
+        self.threads.iter().for_each(|thread| thread.thread().unpark());
         self.threads.drain(..).for_each(|thread| _ = thread.join());
+        self.shared.jobs.stop();
+    }
+}
+
+impl Shared {
+    fn enter_thread(&self) {
+        lower_thread_priority(PRIORITY_STEPS);
+    }
+
+    fn is_stopping(&self) -> bool {
+        self.is_stopping.load(Ordering::Relaxed)
+    }
+
+    /// No job is begun after a failure, since it would build on a change that may not have been saved.
+    fn fail(&self, error: io::Error) {
+        self.is_stopping.store(true, Ordering::Relaxed);
+        self.reader.answer(Err(DiskError::Store(Arc::new(error))));
+    }
+
+    /// The cleaner is gone only once the store is stopping.
+    fn clean(&self, chore: Chore) {
+        let _ = self.chores.send(chore);
+    }
+
+    fn publish(&self, shard: ShardId, snapshot: &Arc<Snapshot>) {
+        self.reader.published.rcu(|published| {
+            let mut published = FxHashMap::clone(published);
+            published.insert(shard, snapshot.clone());
+            published
+        });
+    }
+
+    fn note_sound(&self, shard: ShardId) {
+        self.reader.unchecked.rcu(|all| all.iter().copied().filter(|&other| other != shard).collect::<FxHashSet<_>>());
     }
 }

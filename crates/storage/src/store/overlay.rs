@@ -5,68 +5,74 @@ use std::{
     collections::{BinaryHeap, binary_heap::PeekMut},
 };
 
-use super::table::Entry;
+use super::block::{BlockCursor, Entry};
 use crate::error::Fault;
 
+/// A run's blocks, in order.
+pub type Blocks = Box<dyn Iterator<Item = Result<Vec<u8>, Fault>>>;
+
 /// The newest entry for each key, in key order. It ends at its first error.
-pub struct Overlay<Source> {
-    /// Oldest first.
-    sources: Vec<Source>,
-    /// The next entry of each source that has one.
-    fronts: BinaryHeap<Front>,
+pub struct Overlay {
+    /// The runs that have entries left.
+    fronts: BinaryHeap<Box<Front>>,
+    /// Of the entry that was given last. Keys are never empty.
+    last_key: Vec<u8>,
 }
 
 struct Front {
-    entry: Entry,
-    source: usize,
+    cursor: BlockCursor,
+    blocks: Blocks,
+    /// Higher for a newer run.
+    rank: usize,
 }
 
-impl<Source: Iterator<Item = lsm_tree::Result<Entry>>> Overlay<Source> {
-    pub fn new(oldest_first: impl Iterator<Item = Source>) -> Result<Self, Fault> {
-        let mut sources: Vec<Source> = oldest_first.collect();
-        let mut fronts = BinaryHeap::with_capacity(sources.len());
-        for (source, entries) in sources.iter_mut().enumerate() {
-            fronts.extend(entries.next().transpose().map_err(Fault::of_read)?.map(|entry| Front { entry, source }));
+impl Overlay {
+    /// Begins at the key `first`.
+    pub fn new(oldest_first: impl Iterator<Item = Blocks>, first: &[u8]) -> Result<Overlay, Fault> {
+        let mut fronts = BinaryHeap::new();
+        for (rank, blocks) in oldest_first.enumerate() {
+            let mut front = Box::new(Front { cursor: BlockCursor::default(), blocks, rank });
+            while front.advance()? {
+                if front.cursor.key() >= first {
+                    fronts.push(front);
+                    break;
+                }
+            }
         }
-        Ok(Overlay { sources, fronts })
+        Ok(Overlay { fronts, last_key: Vec::new() })
     }
 
-    fn take_newest(&mut self) -> lsm_tree::Result<Option<Entry>> {
-        let Some(newest) = self.take_front()? else { return Ok(None) };
-        while self.fronts.peek().is_some_and(|front| front.key() == &*newest.key.user_key) {
-            self.take_front()?;
+    pub fn next(&mut self) -> Result<Option<Entry<'_>>, Fault> {
+        // Going on without a run would bring back the older rows that it hides.
+        self.pass_last_key().inspect_err(|_| self.fronts.clear())?;
+        let newest = self.fronts.peek().map(|front| front.cursor.entry());
+        Ok(newest.inspect(|entry| entry.key.clone_into(&mut self.last_key)))
+    }
+
+    fn pass_last_key(&mut self) -> Result<(), Fault> {
+        while let Some(mut front) = self.fronts.peek_mut().filter(|front| front.cursor.key() == self.last_key) {
+            if !front.advance()? {
+                PeekMut::pop(front);
+            }
         }
-        Ok(Some(newest))
-    }
-
-    fn take_front(&mut self) -> lsm_tree::Result<Option<Entry>> {
-        let Some(mut front) = self.fronts.peek_mut() else { return Ok(None) };
-        Ok(Some(match self.sources[front.source].next().transpose()? {
-            Some(next) => std::mem::replace(&mut front.entry, next),
-            None => PeekMut::pop(front).entry,
-        }))
-    }
-}
-
-impl<Source: Iterator<Item = lsm_tree::Result<Entry>>> Iterator for Overlay<Source> {
-    type Item = Result<Entry, Fault>;
-
-    fn next(&mut self) -> Option<Self::Item> {
-        // Going on without a source would bring back the older rows that it hides.
-        self.take_newest().inspect_err(|_| self.fronts.clear()).map_err(Fault::of_read).transpose()
+        Ok(())
     }
 }
 
 impl Front {
-    fn key(&self) -> &[u8] {
-        &self.entry.key.user_key
+    fn advance(&mut self) -> Result<bool, Fault> {
+        while !self.cursor.advance()? {
+            let Some(block) = self.blocks.next() else { return Ok(false) };
+            self.cursor = BlockCursor::new(block?);
+        }
+        Ok(true)
     }
 }
 
-/// The greatest is the lowest key, from the newest source.
+/// The greatest is the lowest key, from the newest run.
 impl Ord for Front {
     fn cmp(&self, other: &Front) -> Ordering {
-        other.key().cmp(self.key()).then(self.source.cmp(&other.source))
+        other.cursor.key().cmp(self.cursor.key()).then(self.rank.cmp(&other.rank))
     }
 }
 

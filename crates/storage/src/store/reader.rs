@@ -1,37 +1,48 @@
 //! Reads, on the caller's thread. They take no lock that the store's threads hold.
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc::Sender};
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tidewater_protocol::{ShardId, Store, StoreError, StoreView};
+use tidewater_protocol::{Input, ShardId, Store, StoreError, StoreView};
 
-use super::{
-    jobs::{Job, Jobs},
-    snapshot::Snapshot,
+use super::snapshot::Snapshot;
+use crate::{
+    Wake,
+    error::{DiskError, Fault},
 };
-use crate::error::Fault;
 
-/// The latest durable snapshot of every shard.
-pub type Published = ArcSwap<FxHashMap<ShardId, Arc<Snapshot>>>;
+/// What the protocol must hear, or the failure that has ended the store.
+pub type Outcome = Result<Input, DiskError>;
 
 #[derive(Clone)]
 pub struct Reader {
-    pub published: Arc<Published>,
+    /// The latest durable snapshot of every shard.
+    pub published: Arc<ArcSwap<FxHashMap<ShardId, Arc<Snapshot>>>>,
     /// The shards whose tables are from before the start, and have not been found sound.
     pub unchecked: Arc<ArcSwap<FxHashSet<ShardId>>>,
-    pub jobs: Jobs,
+    outcomes: Sender<Outcome>,
+    wake: Wake,
 }
 
 impl Reader {
+    pub fn new(outcomes: Sender<Outcome>, wake: Wake) -> Reader {
+        Reader { published: Arc::default(), unchecked: Arc::default(), outcomes, wake }
+    }
+
+    pub fn answer(&self, outcome: Outcome) {
+        let _ = self.outcomes.send(outcome);
+        (self.wake)();
+    }
+
     /// A disk that refuses a read fails the whole store. Damage is left to the shard's replica.
     fn report(&self, shard: ShardId, fault: Fault) -> StoreError {
         match fault {
             Fault::Damage(reason) => StoreError::Damaged { shard, reason },
             Fault::Disk(error) => {
                 let failure = StoreError::Failed(error.to_string());
-                self.jobs.send(Job::Fail(error));
+                self.answer(Err(DiskError::Store(Arc::new(error))));
                 failure
             }
         }

@@ -3,26 +3,36 @@
 use std::{fs, io, path::Path, sync::Arc};
 
 use itertools::Itertools;
-use lsm_tree::Slice;
 
 use super::{
-    memory::Resident,
-    table::{Entry, Probe, Table, TableFolder, TableName, TableWriter},
+    block::{BlockCursor, Entry},
+    memory::Claim,
+    overlay::Blocks,
+    table::{Probe, Purpose, Table, TableFolder, TableName, TableWriter, flatten},
 };
-use crate::{error::Fault, system::unless_missing};
+use crate::{
+    error::Fault,
+    system::{sync_folder, unless_missing},
+};
 
-/// Keeps a table's filter within the processor's cache while it is being built.
-const MOST_TABLE_ENTRIES: usize = 500_000;
 /// Freeing a larger file could hold up the disk.
+const MOST_TABLE_ENTRIES: usize = 500_000;
 const MOST_TABLE_BYTES: usize = 64 << 20;
+/// Fewer deletions than this in one run are not worth keeping the filters of the runs beneath in memory for.
+const FEW_DELETIONS: usize = 2_000;
 
 pub struct Run {
     tables: Vec<Table>,
+    entries: u64,
 }
 
 impl Run {
+    fn new(tables: Vec<Table>) -> Run {
+        Run { entries: tables.iter().map(|table| table.summary.entries).sum(), tables }
+    }
+
     pub fn open(folder: &TableFolder, names: &[TableName]) -> Result<Run, Fault> {
-        Ok(Run { tables: names.iter().map(|name| Table::open(folder, *name)).try_collect()? })
+        Ok(Run::new(names.iter().map(|name| Table::open(folder, *name)).try_collect()?))
     }
 
     pub fn tables(&self) -> &[Table] {
@@ -38,60 +48,63 @@ impl Run {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.tables.iter().map(Table::bytes).sum()
+        self.tables.iter().map(|table| table.bytes).sum()
     }
 
     pub fn entries(&self) -> u64 {
-        self.tables.iter().map(Table::entries).sum()
+        self.entries
     }
 
     pub fn deletions(&self) -> u64 {
-        self.tables.iter().map(Table::deletions).sum()
+        self.tables.iter().map(|table| table.summary.deletions).sum()
     }
 
-    /// The only table that could hold this key.
-    fn table_for(&self, key: &[u8]) -> Option<&Table> {
-        self.tables.get(self.first_table_reaching(key)).filter(|table| table.first_key() <= key)
+    fn get(&self, probe: Probe) -> Result<Option<BlockCursor>, Fault> {
+        let table = self.tables.get(self.first_table_reaching(probe.key));
+        let table = table.filter(|table| *table.summary.first_key <= *probe.key);
+        table.map_or(Ok(None), |table| table.get(probe.claiming_at_most(Claim::of_run(self.entries))))
     }
 
-    pub fn entries_from(self: Arc<Run>, first: Slice) -> impl Iterator<Item = lsm_tree::Result<Entry>> {
-        let tables = self.first_table_reaching(&first)..self.tables.len();
-        tables.flat_map(move |index| self.tables[index].entries_from(first.clone()))
+    /// The first block may also have entries below the key `first`.
+    pub fn blocks_from(self: Arc<Run>, first: &[u8]) -> Blocks {
+        let (tables, first) = (self.first_table_reaching(first)..self.tables.len(), first.to_vec());
+        Box::new(tables.flat_map(move |table| self.tables[table].blocks_from(&first)))
     }
 
-    pub fn scan(&self) -> impl Iterator<Item = lsm_tree::Result<Entry>> {
-        self.tables.iter().flat_map(Table::scan)
+    pub fn all_blocks(self: Arc<Run>) -> Blocks {
+        flatten((0..self.tables.len()).map(move |table| self.tables[table].all_blocks()))
     }
 
     /// Readers that still hold the run can go on, since its files stay open.
     pub fn remove_files(&self) -> io::Result<()> {
-        self.tables.iter().try_for_each(|table| unless_missing(fs::remove_file(table.path())))
+        self.paths().try_for_each(|path| unless_missing(fs::remove_file(path)))
     }
 
     pub fn paths(&self) -> impl Iterator<Item = &Path> {
-        self.tables.iter().map(Table::path)
+        self.tables.iter().map(|table| &*table.path)
     }
 
     fn first_table_reaching(&self, key: &[u8]) -> usize {
-        self.tables.partition_point(|table| table.last_key() < key)
+        self.tables.partition_point(|table| *table.summary.last_key < *key)
     }
 }
 
 /// The newest entry for a key, given the runs oldest first.
-pub fn newest_entry(runs: &[Arc<Run>], key: &[u8]) -> Result<Option<Entry>, Fault> {
-    let probe = Probe::new(key);
-    let tables = runs.iter().rev().filter_map(|run| run.table_for(key));
-    tables.filter_map(|table| table.get(probe).transpose()).next().transpose()
+pub fn newest_entry(runs: &[Arc<Run>], probe: Probe) -> Result<Option<BlockCursor>, Fault> {
+    runs.iter().rev().find_map(|run| run.get(probe).transpose()).transpose()
 }
 
 /// Writes a run that will lie on top of some older ones.
 pub struct RunWriter {
     folder: Arc<TableFolder>,
-    resident: Resident,
+    purpose: Purpose,
     /// `None` if they are not all written yet.
     older: Option<Vec<Arc<Run>>>,
     tables: Vec<Table>,
     open: Option<OpenTable>,
+    deletions: usize,
+    /// Of the older rows that its deletions hide.
+    pub deleted_bytes: u64,
 }
 
 struct OpenTable {
@@ -101,39 +114,54 @@ struct OpenTable {
 }
 
 impl RunWriter {
-    pub fn new(folder: Arc<TableFolder>, resident: Resident, older: Vec<Arc<Run>>) -> RunWriter {
-        RunWriter { folder, resident, older: Some(older), tables: Vec::new(), open: None }
+    pub fn new(folder: Arc<TableFolder>, purpose: Purpose, older: Vec<Arc<Run>>) -> RunWriter {
+        let older = Some(older);
+        RunWriter { folder, purpose, older, tables: Vec::new(), open: None, deletions: 0, deleted_bytes: 0 }
     }
 
     pub fn keeping_deletions(folder: Arc<TableFolder>) -> RunWriter {
-        RunWriter { older: None, ..RunWriter::new(folder, Resident::Nothing, Vec::new()) }
+        RunWriter { older: None, ..RunWriter::new(folder, Purpose::Lasting, Vec::new()) }
+    }
+
+    pub fn write(&mut self, entry: Entry) -> Result<(), Fault> {
+        self.add(entry)?;
+        self.write_if_due()
     }
 
     /// Keys must ascend. A deletion with nothing beneath it to hide is left out.
     pub fn add(&mut self, entry: Entry) -> Result<(), Fault> {
-        if entry.key.is_tombstone() && !self.has_row_beneath(&entry.key.user_key)? {
+        if entry.value.is_none() && !self.hides_a_row(entry.key)? {
             return Ok(());
         }
         let table = match &mut self.open {
             Some(table) => table,
             none => none.insert(OpenTable {
-                writer: TableWriter::create(&self.folder, self.resident)?,
+                writer: TableWriter::create(&self.folder, self.purpose)?,
                 entries: 0,
                 bytes: 0,
             }),
         };
         table.entries += 1;
-        table.bytes += entry.key.user_key.len() + entry.value.len();
-        table.writer.add(entry)?;
-        if table.entries >= MOST_TABLE_ENTRIES || table.bytes >= MOST_TABLE_BYTES {
-            self.close_table()?;
-        }
-        Ok(())
+        table.bytes += entry.bytes();
+        table.writer.add(entry)
     }
 
+    /// Sends what has been added to the disk, once there is enough of it.
+    pub fn write_if_due(&mut self) -> Result<(), Fault> {
+        match &mut self.open {
+            Some(table) if table.entries >= MOST_TABLE_ENTRIES || table.bytes >= MOST_TABLE_BYTES => self.close_table(),
+            Some(table) => table.writer.write_if_due(),
+            None => Ok(()),
+        }
+    }
+
+    /// The run is durable, so a manifest may list it.
     pub fn finish(mut self) -> Result<Run, Fault> {
         self.close_table()?;
-        Ok(Run { tables: self.tables })
+        if !self.tables.is_empty() {
+            sync_folder(&self.folder.path)?;
+        }
+        Ok(Run::new(self.tables))
     }
 
     fn close_table(&mut self) -> Result<(), Fault> {
@@ -143,8 +171,13 @@ impl RunWriter {
         Ok(())
     }
 
-    fn has_row_beneath(&self, key: &[u8]) -> Result<bool, Fault> {
+    fn hides_a_row(&mut self, key: &[u8]) -> Result<bool, Fault> {
         let Some(older) = &self.older else { return Ok(true) };
-        Ok(newest_entry(older, key)?.is_some_and(|entry| !entry.key.is_tombstone()))
+        self.deletions += 1;
+        let claim = if self.deletions < FEW_DELETIONS { Claim::None } else { Claim::Always };
+        let beneath = newest_entry(older, Probe::new(key).claiming_at_most(claim))?;
+        let row = beneath.as_ref().map(BlockCursor::entry).filter(|entry| entry.value.is_some());
+        self.deleted_bytes += row.map_or(0, |row| row.bytes() as u64);
+        Ok(row.is_some())
     }
 }

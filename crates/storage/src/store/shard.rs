@@ -1,4 +1,4 @@
-//! Changing one shard's saved state. Only the store's thread for that shard does this.
+//! Changing one shard's saved state. Only that shard's worker does this.
 
 use std::{fs, io, path::Path, sync::Arc};
 
@@ -6,11 +6,13 @@ use bytes::Bytes;
 use tidewater_protocol::{ChangedRows, ShardId};
 
 use super::{
-    memory::{Resident, TableMemory},
+    block::Entry,
+    memory::TableMemory,
     merge::{self, Merge},
     run::{Run, RunWriter},
     snapshot::{MANIFEST, Snapshot},
-    table::{Entry, TableFolder, entry},
+    table::{Purpose, TableFolder},
+    waste::Waste,
 };
 use crate::{
     error::Fault,
@@ -33,8 +35,9 @@ pub struct ShardStore {
     pub put_back: Option<Bytes>,
     /// In the order of their inputs.
     merges: Vec<Merge>,
-    /// Replaced runs that a reader still holds. Closing their files takes milliseconds, so we must let go last.
+    /// Runs that have been replaced, and that a reader may still hold.
     replaced: Vec<Arc<Run>>,
+    waste: Waste,
 }
 
 impl ShardStore {
@@ -54,7 +57,7 @@ impl ShardStore {
         let folder = Arc::new(TableFolder::new(path, shard, next_id, memory));
         let snapshot = Arc::new(Snapshot::load(&folder)?);
         let put_back = sealed_file::read(&folder.path, LOG)?.map(Bytes::from);
-        Ok(ShardStore { snapshot, folder, put_back, merges: Vec::new(), replaced: Vec::new() })
+        Ok(ShardStore { snapshot, folder, put_back, merges: Vec::new(), replaced: Vec::new(), waste: Waste::unknown() })
     }
 
     pub fn lacks_a_file(&self) -> bool {
@@ -84,7 +87,8 @@ impl ShardStore {
         }
         let first = self.merges.last().map_or(0, |merge| merge.inputs.end);
         let sizes: Vec<u64> = self.snapshot.runs[first..].iter().map(|run| run.bytes()).collect();
-        let whole = (self.merges.is_empty() && merge::is_wasteful(&self.snapshot.runs)).then_some(0..sizes.len());
+        let whole =
+            (self.merges.is_empty() && self.waste.calls_for_a_merge(&self.snapshot.runs)?).then_some(0..sizes.len());
         if let Some(chosen) = whole.or_else(|| merge::choose(&sizes)).filter(|_| self.merges.len() < MOST_MERGES) {
             let inputs = first + chosen.start..first + chosen.end;
             self.merges.push(Merge::start(self.folder.clone(), &self.snapshot.runs, inputs, on_end)?);
@@ -97,14 +101,16 @@ impl ShardStore {
         self.merges.first().is_some_and(|oldest| self.snapshot.runs.len() - oldest.inputs.len() >= MOST_RUNS)
     }
 
-    pub fn close_replaced_runs(&mut self) {
-        self.replaced.retain(|run| Arc::strong_count(run) > 1);
+    /// Gives back those that a reader still holds.
+    pub fn close_replaced_runs(&mut self) -> Vec<Arc<Run>> {
+        self.replaced.drain(..).filter(|run| Arc::strong_count(run) > 1).collect()
     }
 
     pub fn checkpoint(&mut self, rows: &ChangedRows, head: Bytes) -> Result<(), Fault> {
         let mut runs = self.snapshot.runs.clone();
-        let mut writer = RunWriter::new(self.folder.clone(), Resident::FilterAndIndex, runs.clone());
-        sorted(rows).try_for_each(|entry| writer.add(entry))?;
+        let mut writer = RunWriter::new(self.folder.clone(), Purpose::Checkpoint, runs.clone());
+        sorted(rows).try_for_each(|entry| writer.write(entry))?;
+        self.waste.note_change(rows.bytes() as u64 + writer.deleted_bytes);
         runs.push(Arc::new(writer.finish()?));
         self.commit(Some(head), runs, Vec::new())?;
         self.forget_put_back()
@@ -149,7 +155,7 @@ impl Drop for ShardStore {
 }
 
 /// The rows in key order. Each carries its key's first bytes, so that few comparisons follow a pointer.
-pub fn sorted(rows: &ChangedRows) -> impl Iterator<Item = Entry> {
+pub fn sorted(rows: &ChangedRows) -> impl Iterator<Item = Entry<'_>> {
     let prefix = |key: &[u8]| {
         let mut padded = [0; 16];
         let length = key.len().min(padded.len());
@@ -158,13 +164,11 @@ pub fn sorted(rows: &ChangedRows) -> impl Iterator<Item = Entry> {
     };
     let mut sorted: Vec<_> = rows.iter().map(|(key, value)| (prefix(key), key, value)).collect();
     sorted.sort_unstable_by_key(|&(prefix, key, _)| (prefix, key));
-    sorted.into_iter().map(|(_, key, value)| entry(key, value))
+    sorted.into_iter().map(|(_, key, value)| Entry { key, value })
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::Ordering;
-
     use super::*;
 
     const CHECKPOINT_ROWS: u32 = 5_000;
@@ -173,15 +177,15 @@ mod tests {
         xxhash_rust::xxh3::xxh3_64(&row.to_le_bytes()).to_be_bytes()
     }
 
-    /// Adds new rows and waits out any merge. Returns the memory that the shard's tables then hold.
-    fn add_rows(store: &mut ShardStore, checkpoint: u32) -> u64 {
+    /// Adds new rows, waits out any merge, and asks every filter. Returns the memory that the tables then hold.
+    fn add_rows(store: &mut ShardStore, checkpoint: u32) -> usize {
         let rows = (checkpoint * CHECKPOINT_ROWS..).take(CHECKPOINT_ROWS as usize);
         store.checkpoint(&rows.map(|row| (key(row), Some([7; 60]))).collect(), "head".into()).unwrap();
         store.keep_merging(|| ()).unwrap();
         (0..store.merges.len()).for_each(|_| store.finish_merge(0).unwrap());
         store.close_replaced_runs();
-        let resident = |memory: &TableMemory| memory.resident_bytes.load(Ordering::Relaxed);
-        resident(&store.folder.memory) - resident(&TableMemory::spent())
+        (0..200).for_each(|row| assert!(store.snapshot.get(&key(u32::MAX - row)).unwrap().is_none()));
+        store.folder.memory.resident_bytes() - TableMemory::spent().resident_bytes()
     }
 
     #[test]
@@ -220,12 +224,45 @@ mod tests {
         assert!((0..3 * LIVE).all(|row| store.snapshot.get(&key(row)).unwrap().is_some() == (row >= 2 * LIVE)));
     }
 
+    /// Saves rows that do not compress, and waits out any merge. Returns the bytes of each run.
+    fn save(store: &mut ShardStore, rows: std::ops::Range<u32>, length: Option<usize>) -> Vec<u64> {
+        let value = |row: u32, length: usize| (0..length as u32 / 8).flat_map(move |word| key(row << 16 | word));
+        let rows = rows.map(|row| (key(row), length.map(|length| Vec::from_iter(value(row, length)))));
+        store.checkpoint(&rows.collect(), "head".into()).unwrap();
+        store.keep_merging(|| ()).unwrap();
+        (0..store.merges.len()).for_each(|_| store.finish_merge(0).unwrap());
+        store.snapshot.runs.iter().map(|run| run.bytes()).collect()
+    }
+
+    #[test]
+    fn overwritten_rows_give_their_space_back_before_their_tier_is_full_and_new_rows_cause_no_merge() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut store = ShardStore::create(folder.path(), ShardId(1), Arc::new(TableMemory::new(0))).unwrap();
+        let live = save(&mut store, 0..300, Some(1_000))[0];
+        for _ in 0..8 {
+            assert!(save(&mut store, 0..300, Some(1_000)).iter().sum::<u64>() <= 3 * live);
+        }
+        let mut store = ShardStore::create(folder.path(), ShardId(2), Arc::new(TableMemory::new(0))).unwrap();
+        for run in 1..8 {
+            assert_eq!(save(&mut store, run * 300..(run + 1) * 300, Some(1_000)).len(), run as usize);
+        }
+    }
+
+    #[test]
+    fn a_few_large_deleted_rows_among_many_small_ones_give_their_space_back() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut store = ShardStore::create(folder.path(), ShardId(1), Arc::new(TableMemory::new(0))).unwrap();
+        let small = save(&mut store, 0..1_000, Some(16))[0];
+        save(&mut store, 1_000..1_005, Some(100_000));
+        assert!(save(&mut store, 1_000..1_005, None).iter().sum::<u64>() <= small);
+    }
+
     #[test]
     #[cfg_attr(not(feature = "slow"), ignore = "slow")]
     fn once_the_budget_is_spent_five_times_the_history_takes_no_more_memory_and_is_all_still_there() {
         let folder = tempfile::tempdir().unwrap();
         let mut store = ShardStore::create(folder.path(), ShardId(1), Arc::new(TableMemory::spent())).unwrap();
-        let resident: Vec<u64> = (0..80).map(|checkpoint| add_rows(&mut store, checkpoint)).collect();
+        let resident: Vec<usize> = (0..80).map(|checkpoint| add_rows(&mut store, checkpoint)).collect();
 
         let (early, late) = (resident[..16].iter().max().unwrap(), resident[64..].iter().max().unwrap());
         assert!(*late < early + early / 20, "it grew from {early} to {late} bytes");

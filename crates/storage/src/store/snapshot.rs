@@ -1,17 +1,16 @@
 //! A shard's whole saved state at one moment, and the manifest that names it on disk.
 
-use std::{fs, io, sync::Arc};
+use std::{fs, io, iter, sync::Arc};
 
 use bytes::Bytes;
 use itertools::Itertools;
-use lsm_tree::Slice;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{ShardId, StoredEntry};
 
 use super::{
     overlay::Overlay,
     run::{Run, newest_entry},
-    table::{Entry, TableFolder, TableName},
+    table::{Probe, TableFolder, TableName},
 };
 use crate::{error::Fault, sealed_file, system::numbered_entries};
 
@@ -58,21 +57,17 @@ impl Snapshot {
         Ok(sealed_file::replace(folder, MANIFEST, &postcard::to_stdvec(&manifest)?)?)
     }
 
+    /// Gives a copy, so that a value that is kept does not keep its whole block.
     pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
-        Ok(newest_entry(&self.runs, key)?.as_ref().and_then(value_of))
+        Ok(newest_entry(&self.runs, Probe::new(key))?.and_then(|found| found.entry().value.map(Bytes::copy_from_slice)))
     }
 
     pub fn entries_from(
         &self,
         first: &[u8],
     ) -> Result<impl Iterator<Item = Result<StoredEntry, Fault>> + use<>, Fault> {
-        let first = Slice::from(first);
-        let entries = Overlay::new(self.runs.iter().map(|run| run.clone().entries_from(first.clone())))?;
-        Ok(entries.map_ok(|entry| (entry.key.user_key.to_vec().into(), value_of(&entry))))
+        let mut overlay = Overlay::new(self.runs.iter().map(|run| run.clone().blocks_from(first)), first)?;
+        let copy = Bytes::copy_from_slice;
+        Ok(iter::from_fn(move || Some(overlay.next().transpose()?.map(|it| (copy(it.key), it.value.map(copy))))))
     }
-}
-
-/// A copy, so that a value that is kept does not keep its whole block.
-fn value_of(entry: &Entry) -> Option<Bytes> {
-    (!entry.key.is_tombstone()).then(|| Bytes::copy_from_slice(&entry.value))
 }

@@ -6,10 +6,10 @@ use bytes::Bytes;
 use tidewater_protocol::{ChangedRows, Row};
 
 use super::{
-    memory::Resident,
+    block::Entry,
     run::{Run, RunWriter},
     shard::sorted,
-    table::{TableFolder, entry},
+    table::{Purpose, TableFolder},
 };
 use crate::error::Fault;
 
@@ -27,14 +27,14 @@ pub struct Staging {
 
 impl Staging {
     pub fn new(folder: Arc<TableFolder>) -> Staging {
-        let writer = RunWriter::new(folder.clone(), Resident::Nothing, Vec::new());
+        let writer = RunWriter::new(folder.clone(), Purpose::Lasting, Vec::new());
         Staging { folder, writer, last_key: Bytes::new(), amended: Vec::new(), amendments: ChangedRows::default() }
     }
 
     pub fn add(&mut self, rows: Vec<Row>) -> Result<(), Fault> {
         for (key, value) in rows {
             assert!(key > self.last_key, "installed keys must ascend");
-            self.writer.add(entry(&key, Some(&value)))?;
+            self.writer.write(Entry { key: &key, value: Some(&value) })?;
             self.last_key = key;
         }
         Ok(())
@@ -47,7 +47,7 @@ impl Staging {
 
     fn write_amendments(&mut self) -> Result<(), Fault> {
         let mut writer = RunWriter::keeping_deletions(self.folder.clone());
-        sorted(&std::mem::take(&mut self.amendments)).try_for_each(|entry| writer.add(entry))?;
+        sorted(&std::mem::take(&mut self.amendments)).try_for_each(|entry| writer.write(entry))?;
         self.amended.push(writer.finish()?);
         Ok(())
     }

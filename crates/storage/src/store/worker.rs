@@ -1,186 +1,114 @@
-//! One of the store's threads, which carries out each of its shards' changes in order.
+//! Carrying out one shard's jobs in order, and telling damage to that shard from a failure of the disk.
 
 use std::{
-    collections::{VecDeque, hash_map::Entry},
+    collections::VecDeque,
     io,
     panic::{AssertUnwindSafe, catch_unwind},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-        mpsc::Receiver,
-    },
-    time::{Duration, Instant},
+    sync::Arc,
 };
 
 use bytes::Bytes;
-use rustc_hash::{FxHashMap, FxHashSet};
 use tidewater_protocol::{Input, ShardId, StoreChange};
 
-use super::{
-    jobs::{Job, THREADS, thread_of},
-    memory::TableMemory,
-    reader::Reader,
-    shard::ShardStore,
-    staging::Staging,
-};
+use super::{Shared, cleaner::Chore, jobs::Job, shard::ShardStore, staging::Staging};
 use crate::{
-    error::{DiskError, Fault},
-    folder::DataFolder,
-    system::{create_subfolder, lower_thread_priority, numbered_entries, sync_folder},
+    error::Fault,
+    system::{create_subfolder, numbered_entries, sync_folder},
 };
-
-/// While something is set aside: how soon its removal is noticed.
-const MEASURE_EVERY: Duration = Duration::from_secs(2);
-const PRIORITY_STEPS: i32 = 5;
-
-/// What the protocol must hear, or the failure that ended the thread.
-pub type Outcome = Result<Input, DiskError>;
-
-/// Kept out of the worker because a table that is being written cannot move between threads.
-type Staged = FxHashMap<ShardId, Staging>;
 
 pub struct Worker {
-    folder: Arc<DataFolder>,
-    memory: Arc<TableMemory>,
-    shards: FxHashMap<ShardId, ShardStore>,
-    /// Their checkpoints are answered but not saved, until an install has replaced their rows.
-    damaged: FxHashSet<ShardId>,
-    /// Changes that wait behind a checkpoint for which their shard has no room.
-    waiting: FxHashMap<ShardId, VecDeque<StoreChange>>,
-    /// Shared with the other threads, each of which publishes only its own shards.
-    reader: Reader,
-    next_measure: Instant,
+    pub shard: ShardId,
+    /// `None` until the shard's first change.
+    store: Option<ShardStore>,
+    staging: Option<Staging>,
+    /// Checkpoints are answered but not saved, until an install has replaced the rows.
+    is_damaged: bool,
+    /// Changes that wait behind a checkpoint for which the shard has no room.
+    waiting: VecDeque<StoreChange>,
+}
+
+/// Opens every shard, and gives the logs that were put back with them. A shard that is found damaged is set aside, and
+/// opens like one that was never saved.
+pub fn open_all(shared: &Shared) -> io::Result<Vec<(ShardId, Bytes)>> {
+    let (folder, path, mut put_back) = (&shared.folder, &shared.folder.store(), Vec::new());
+    create_subfolder(path)?;
+    sync_folder(path)?;
+    for shard in numbered_entries(path)?.into_iter().flat_map(u16::try_from).map(ShardId) {
+        match ShardStore::open(path, shard, shared.memory.clone()) {
+            Ok(store) => {
+                put_back.extend(store.put_back.clone().map(|log| (shard, log)));
+                shared.publish(shard, &store.snapshot);
+                shared.jobs.add_worker(Worker::new(shard, Some(store)));
+            }
+            Err(Fault::Disk(error)) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            Err(fault) => {
+                folder.check_in_place()?;
+                let why = format!("a shard's saved state is damaged, and its replica starts empty: {fault}");
+                folder.set_aside.take(&path.join(shard.0.to_string()), &item_name(shard), &why)?;
+            }
+        }
+    }
+    shared.reader.unchecked.store(Arc::new(shared.reader.published.load().keys().copied().collect()));
+    Ok(put_back)
 }
 
 impl Worker {
-    /// One for each thread. A shard that is found damaged is set aside, and opens like one that was never saved.
-    pub fn open_all(folder: &Arc<DataFolder>, node_memory: usize, reader: &Reader) -> io::Result<[Worker; THREADS]> {
-        let path = &folder.store();
-        create_subfolder(path)?;
-        sync_folder(path)?;
-        let memory = Arc::new(TableMemory::new(node_memory));
-        let mut workers = std::array::from_fn(|_| Worker {
-            folder: folder.clone(),
-            memory: memory.clone(),
-            shards: FxHashMap::default(),
-            damaged: FxHashSet::default(),
-            waiting: FxHashMap::default(),
-            reader: reader.clone(),
-            next_measure: Instant::now(),
-        });
-        for shard in numbered_entries(path)?.into_iter().flat_map(u16::try_from).map(ShardId) {
-            match ShardStore::open(path, shard, memory.clone()) {
-                Ok(store) => {
-                    let worker = &mut workers[thread_of(shard)];
-                    worker.shards.insert(shard, store);
-                    worker.publish(shard);
-                }
-                Err(Fault::Disk(error)) if error.kind() != io::ErrorKind::NotFound => return Err(error),
-                Err(fault) => {
-                    folder.check_in_place()?;
-                    let why = format!("a shard's saved state is damaged, and its replica starts empty: {fault}");
-                    folder.set_aside.take(&path.join(shard.0.to_string()), &item_name(shard), &why)?;
-                }
-            }
-        }
-        reader.unchecked.store(Arc::new(reader.published.load().keys().copied().collect()));
-        Ok(workers)
+    pub fn new(shard: ShardId, store: Option<ShardStore>) -> Worker {
+        Worker { shard, store, staging: None, is_damaged: false, waiting: VecDeque::new() }
     }
 
-    pub fn put_back(&self) -> Vec<(ShardId, Bytes)> {
-        self.shards.iter().filter_map(|(shard, store)| Some((*shard, store.put_back.clone()?))).collect()
-    }
-
-    pub fn run(mut self, jobs: Receiver<Job>, is_stopping: &AtomicBool, answer: impl Fn(Outcome)) {
-        lower_thread_priority(PRIORITY_STEPS);
+    pub fn carry_out(&mut self, job: Job, shared: &Arc<Shared>) {
         // The host must hear of a panic, or its shards would wait for ever.
-        let ending = catch_unwind(AssertUnwindSafe(|| self.serve(&jobs, is_stopping, &answer)));
+        let ending = catch_unwind(AssertUnwindSafe(|| self.try_to_carry_out(job, shared)));
         if let Err(error) = ending.unwrap_or_else(|_| Err(io::Error::other("the store's thread panicked"))) {
-            answer(Err(DiskError::Store(Arc::new(error))));
+            shared.fail(error);
         }
     }
 
-    fn serve(&mut self, jobs: &Receiver<Job>, is_stopping: &AtomicBool, answer: &impl Fn(Outcome)) -> io::Result<()> {
-        let mut staged = Staged::default();
-        while let Some(job) = self.next_job(jobs) {
-            match job {
-                Job::Stop => break,
-                Job::Fail(error) => return Err(error),
-                _ if is_stopping.load(Ordering::Relaxed) => {}
-                Job::Dispose(garbage) => drop(garbage),
-                Job::MergeEnded(shard) => {
-                    self.attempt(shard, answer, |it| it.keep_merging(shard))?;
-                    self.make_changes(shard, &mut staged, answer)?;
-                }
-                Job::Rotten { shard, run, reason } => {
-                    let is_in_use = self.shards[&shard].snapshot.runs.iter().any(|it| Arc::ptr_eq(it, &run));
-                    if is_in_use && !self.damaged.contains(&shard) {
-                        self.attempt(shard, answer, |_| Err(Fault::Damage(reason)))?;
-                    }
-                }
-                Job::Inspected(shard) if self.damaged.contains(&shard) => {}
-                Job::Inspected(shard) => self.note_sound(shard),
-                Job::Change(shard, change) => {
-                    self.waiting.entry(shard).or_default().push_back(change);
-                    self.make_changes(shard, &mut staged, answer)?;
+    fn try_to_carry_out(&mut self, job: Job, shared: &Arc<Shared>) -> io::Result<()> {
+        match job {
+            Job::Change(change) => self.waiting.push_back(change),
+            Job::MergeEnded => self.attempt(shared, |it| it.keep_merging(shared))?,
+            _ if self.is_damaged => {}
+            Job::Rotten { run, reason } => {
+                if self.store.iter().flat_map(|store| &store.snapshot.runs).any(|in_use| Arc::ptr_eq(in_use, &run)) {
+                    self.attempt(shared, |_| Err(Fault::Damage(reason)))?;
                 }
             }
+            Job::Inspected => shared.note_sound(self.shard),
+        }
+        while let Some(change) = self.next_change().filter(|_| !shared.is_stopping()) {
+            self.attempt(shared, |it| it.apply(change, shared))?;
+            shared.reader.answer(Ok(Input::Stored { shard: self.shard }));
+            self.attempt(shared, |it| it.keep_merging(shared))?;
         }
         Ok(())
     }
 
-    /// This thread never waits for a merge, since all its other shards would wait with it.
-    fn make_changes(&mut self, shard: ShardId, staged: &mut Staged, answer: &impl Fn(Outcome)) -> io::Result<()> {
-        loop {
-            let has_room =
-                self.damaged.contains(&shard) || !self.shards.get(&shard).is_some_and(ShardStore::is_crowded);
-            let is_ready = |change: &mut StoreChange| has_room || !matches!(change, StoreChange::Checkpoint { .. });
-            let Some(change) = self.waiting.get_mut(&shard).and_then(|it| it.pop_front_if(is_ready)) else {
-                return Ok(());
-            };
-            self.attempt(shard, answer, |it| it.apply(shard, change, staged))?;
-            answer(Ok(Input::Stored { shard }));
-            self.attempt(shard, answer, |it| it.keep_merging(shard))?;
-        }
+    /// A checkpoint that has no room waits for a merge to end, and holds no thread meanwhile.
+    fn next_change(&mut self) -> Option<StoreChange> {
+        let has_room = self.is_damaged || !self.store.as_ref().is_some_and(ShardStore::is_crowded);
+        self.waiting.pop_front_if(|change| has_room || !matches!(change, StoreChange::Checkpoint { .. }))
     }
 
-    fn next_job(&mut self, jobs: &Receiver<Job>) -> Option<Job> {
-        while self.folder.set_aside.summary().is_some() {
-            if Instant::now() >= self.next_measure {
-                self.folder.set_aside.remind();
-                self.folder.set_aside.measure();
-                self.next_measure = Instant::now() + MEASURE_EVERY;
-            }
-            if let Ok(job) = jobs.recv_timeout(MEASURE_EVERY) {
-                return Some(job);
-            }
-        }
-        jobs.recv().ok()
-    }
-
-    /// Damage is the one shard's trouble. Only a disk that refuses ends the thread.
-    fn attempt(
-        &mut self,
-        shard: ShardId,
-        answer: impl Fn(Outcome),
-        work: impl FnOnce(&mut Worker) -> Result<(), Fault>,
-    ) -> io::Result<()> {
-        self.folder.check_in_place()?;
-        match work(self).map_err(|fault| self.judge(shard, fault)) {
-            Ok(()) => self.publish(shard),
+    /// Damage is the one shard's trouble. Only a disk that refuses ends the store.
+    fn attempt(&mut self, shared: &Shared, work: impl FnOnce(&mut Worker) -> Result<(), Fault>) -> io::Result<()> {
+        shared.folder.check_in_place()?;
+        match work(self).map_err(|fault| self.judge(fault, shared)) {
+            Ok(()) => self.publish(shared),
             Err(Fault::Disk(error)) => return Err(error),
             Err(Fault::Damage(reason)) => {
-                self.damaged.insert(shard);
-                answer(Ok(Input::Damaged { shard, reason }));
+                self.is_damaged = true;
+                shared.reader.answer(Ok(Input::Damaged { shard: self.shard, reason }));
             }
         }
         Ok(())
     }
 
     /// A file is lost only if it is missing while the folders above its shard's are where they were.
-    fn judge(&self, shard: ShardId, fault: Fault) -> Fault {
-        let is_in_place = || self.folder.store().exists() && self.folder.check_in_place().is_ok();
-        match self.shards.get(&shard) {
+    fn judge(&self, fault: Fault, Shared { folder, .. }: &Shared) -> Fault {
+        let is_in_place = || folder.store().exists() && folder.check_in_place().is_ok();
+        match &self.store {
             Some(store) if fault.is_not_found() && is_in_place() && store.lacks_a_file() && is_in_place() => {
                 Fault::Damage(format!("files of {} are missing", store.folder.path.display()))
             }
@@ -188,77 +116,63 @@ impl Worker {
         }
     }
 
-    fn apply(&mut self, shard: ShardId, change: StoreChange, staged: &mut Staged) -> Result<(), Fault> {
+    fn apply(&mut self, change: StoreChange, shared: &Shared) -> Result<(), Fault> {
         const BEGUN: &str = "an install starts with BeginInstall";
-        let (is_damaged, folder) = (self.damaged.contains(&shard), self.folder.clone());
-        let store = self.shard(shard)?;
+        let store = match &mut self.store {
+            Some(store) => store,
+            none => none.insert(ShardStore::create(&shared.folder.store(), self.shard, shared.memory.clone())?),
+        };
         match change {
-            StoreChange::Checkpoint { .. } if is_damaged => {}
+            StoreChange::Checkpoint { .. } if self.is_damaged => {}
             StoreChange::Checkpoint { rows, head } => store.checkpoint(&rows, head)?,
             StoreChange::SetAside { why, log } => {
+                let kept = shared.folder.set_aside.keep(&item_name(self.shard), &why, |it| store.copy_to(it, &log));
                 // Never damage, to which the answer would be to try this again.
-                folder
-                    .set_aside
-                    .keep(&item_name(shard), &why, |place| store.copy_to(place, &log))
-                    .map_err(Fault::Disk)?;
+                kept.map_err(Fault::Disk)?;
+                shared.clean(Chore::Look);
             }
             StoreChange::BeginInstall => {
                 // It may have lost its files, and the next start removes what it leaves.
-                let _ = staged.remove(&shard).map(Staging::abandon);
-                if is_damaged {
+                let _ = self.staging.take().map(Staging::abandon);
+                if self.is_damaged {
                     create_subfolder(&store.folder.path)?;
                 }
-                staged.insert(shard, Staging::new(store.folder.clone()));
+                self.staging = Some(Staging::new(store.folder.clone()));
             }
             // The rest of an install that has met damage.
-            _ if is_damaged && !staged.contains_key(&shard) => {}
+            _ if self.is_damaged && self.staging.is_none() => {}
             StoreChange::InstallRows(rows) => {
-                let mut staging = staged.remove(&shard).expect(BEGUN);
+                let mut staging = self.staging.take().expect(BEGUN);
                 staging.add(rows)?;
-                staged.insert(shard, staging);
+                self.staging = Some(staging);
             }
             StoreChange::AmendInstall(changed) => {
-                let mut staging = staged.remove(&shard).expect(BEGUN);
+                let mut staging = self.staging.take().expect(BEGUN);
                 staging.amend(&changed)?;
-                staged.insert(shard, staging);
+                self.staging = Some(staging);
             }
             StoreChange::FinishInstall { head } => {
-                store.install(staged.remove(&shard).expect(BEGUN).finish()?, head)?;
-                self.damaged.remove(&shard);
-                self.note_sound(shard);
+                store.install(self.staging.take().expect(BEGUN).finish()?, head)?;
+                self.is_damaged = false;
+                shared.note_sound(self.shard);
             }
         }
         Ok(())
     }
 
-    fn note_sound(&mut self, shard: ShardId) {
-        self.reader.unchecked.rcu(|all| all.iter().copied().filter(|&other| other != shard).collect::<FxHashSet<_>>());
+    fn keep_merging(&mut self, shared: &Arc<Shared>) -> Result<(), Fault> {
+        let Some(store) = self.store.as_mut().filter(|_| !self.is_damaged) else { return Ok(()) };
+        let (shared, shard) = (shared.clone(), self.shard);
+        store.keep_merging(move || shared.send(shard, Job::MergeEnded))
     }
 
-    fn keep_merging(&mut self, shard: ShardId) -> Result<(), Fault> {
-        if self.damaged.contains(&shard) {
-            return Ok(());
+    fn publish(&mut self, shared: &Shared) {
+        let Some(store) = &mut self.store else { return };
+        shared.publish(self.shard, &store.snapshot);
+        let held = store.close_replaced_runs();
+        if !held.is_empty() {
+            shared.clean(Chore::Close(held));
         }
-        let jobs = self.reader.jobs.clone();
-        self.shard(shard)?.keep_merging(move || jobs.send(Job::MergeEnded(shard)))
-    }
-
-    fn shard(&mut self, shard: ShardId) -> Result<&mut ShardStore, Fault> {
-        Ok(match self.shards.entry(shard) {
-            Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(new) => new.insert(ShardStore::create(&self.folder.store(), shard, self.memory.clone())?),
-        })
-    }
-
-    fn publish(&mut self, shard: ShardId) {
-        if let Some(store) = self.shards.get(&shard) {
-            self.reader.published.rcu(|published| {
-                let mut published = FxHashMap::clone(published);
-                published.insert(shard, store.snapshot.clone());
-                published
-            });
-        }
-        self.shards.values_mut().for_each(ShardStore::close_replaced_runs);
     }
 }
 

@@ -1,0 +1,67 @@
+//! Reading checked pieces of a table's file.
+
+use std::{
+    cell::RefCell,
+    fs::File,
+    ops::Range,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use zstd::{bulk::Decompressor, zstd_safe::get_frame_content_size};
+
+use super::format::{CHECKSUM_BYTES, PLAIN, Tail, ZSTD, checksum};
+use crate::error::Fault;
+
+thread_local! {
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+pub struct TableFile {
+    file: File,
+    pub path: PathBuf,
+}
+
+impl TableFile {
+    pub fn open(path: &Path) -> Result<TableFile, Fault> {
+        Ok(TableFile { file: File::open(path).map_err(Fault::of_read)?, path: path.into() })
+    }
+
+    pub fn tail(&self) -> Result<Tail, Fault> {
+        Tail::read(&self.file).map_err(Fault::of_read)
+    }
+
+    /// Unchecked.
+    pub fn read(&self, extent: Range<u64>) -> Result<Vec<u8>, Fault> {
+        let mut bytes = vec![0; (extent.end - extent.start) as usize];
+        self.file.read_exact_at(&mut bytes, extent.start).map_err(Fault::of_read)?;
+        Ok(bytes)
+    }
+
+    pub fn read_piece(&self, extent: Range<u64>) -> Result<Vec<u8>, Fault> {
+        let mut piece = self.read(extent.clone())?;
+        piece.truncate(self.check(&piece, extent.start)?.len());
+        Ok(piece)
+    }
+
+    /// The piece that was read at this offset, without its checksum.
+    pub fn check<'a>(&self, piece: &'a [u8], offset: u64) -> Result<&'a [u8], Fault> {
+        match piece.split_last_chunk::<CHECKSUM_BYTES>() {
+            Some((content, &found)) if u64::from_le_bytes(found) == checksum(content, offset) => Ok(content),
+            _ => Err(Fault::Damage(format!("{} fails its checksum at byte {offset}", self.path.display()))),
+        }
+    }
+
+    /// The entries of a block that has been checked.
+    pub fn unpack(&self, block: &[u8]) -> Result<Vec<u8>, Fault> {
+        let unknown = || Fault::Damage(format!("{} has a block of an unknown kind", self.path.display()));
+        match block {
+            [entries @ .., PLAIN] => Ok(entries.to_vec()),
+            [frame @ .., ZSTD] => {
+                let length = get_frame_content_size(frame).ok().flatten().ok_or_else(unknown)?;
+                Ok(DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(frame, length as usize))?)
+            }
+            _ => Err(unknown()),
+        }
+    }
+}

@@ -30,6 +30,13 @@ const IN_FLIGHT: u32 = 100_000;
 /// Between one client's attempts.
 const LEAST_PERIOD: Duration = Duration::from_secs(1);
 
+/// Waking and writing for each request would be half of a thread's work. So a thread with this many checkouts due within
+/// this span, which is 16,000 a second, sleeps a little past the next one and sends several together.
+const BUSY_CHECKOUTS: usize = 160;
+const BUSY_SPAN: Duration = Duration::from_millis(10);
+/// Like all lateness, it counts towards the latencies.
+const GATHERING_TIME: Duration = Duration::from_micros(250);
+
 /// What the sending threads share.
 pub struct Traffic {
     pub timetable: Timetable,
@@ -57,7 +64,13 @@ impl Senders {
         let (count, abandoned) = (clients.len(), Arc::<AtomicBool>::default());
         let spawn = |(first, client)| {
             let numbers = (first..traffic.timetable.checkouts()).step_by(count);
-            let sender = Arc::new(Sender { traffic: traffic.clone(), client, start, abandoned: abandoned.clone() });
+            let sender = Arc::new(Sender {
+                traffic: traffic.clone(),
+                client,
+                start,
+                threads: count,
+                abandoned: abandoned.clone(),
+            });
             tokio::task::spawn_blocking(move || {
                 tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(sender.run(numbers))
             })
@@ -83,6 +96,7 @@ struct Sender {
     traffic: Arc<Traffic>,
     client: Client,
     start: Instant,
+    threads: usize,
     abandoned: Arc<AtomicBool>,
 }
 
@@ -96,7 +110,9 @@ impl Sender {
             }
             let due = self.start + self.traffic.timetable.due(number);
             let (ingress, call) = self.prepare(number);
-            pacer.wait_until(due).await?;
+            if Instant::now() < due {
+                pacer.wait_until(due + self.gathering_time(number)).await?;
+            }
             // A thread that has fallen behind never waits, and must still let its requests out.
             tokio::task::coop::consume_budget().await;
             send_lag.add(Some(due.elapsed()));
@@ -113,6 +129,12 @@ impl Sender {
         self.traffic.send_lag.lock().merge(&send_lag);
         room.acquire_many(IN_FLIGHT).await?.forget();
         Ok(())
+    }
+
+    fn gathering_time(&self, number: usize) -> Duration {
+        let (timetable, later) = (&self.traffic.timetable, number + self.threads * BUSY_CHECKOUTS);
+        let is_busy = later < timetable.checkouts() && timetable.due(later) - timetable.due(number) < BUSY_SPAN;
+        if is_busy { GATHERING_TIME } else { Duration::ZERO }
     }
 
     async fn check_out(&self, number: usize, ingress: usize, call: Call, due: Instant) {

@@ -58,7 +58,17 @@ impl FakeGateway {
     }
 
     /// Decides a call and logs it.
-    fn receive(&self, kind: CallKind, checkout: Id, body: Option<Charge>) -> io::Result<Call> {
+    async fn receive(&self, kind: CallKind, checkout: Id, body: Option<Charge>) -> io::Result<Call> {
+        let call = self.decide(kind, checkout, body);
+        if let Some(log) = &self.log {
+            // The calls that came in together then share one write.
+            tokio::task::yield_now().await;
+            log.flush()?;
+        }
+        Ok(call)
+    }
+
+    fn decide(&self, kind: CallKind, checkout: Id, body: Option<Charge>) -> Call {
         let arrived_micros = SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as u64);
         let fault = faults::draw(&self.faults.read(), fastrand::f64());
         // Held until the line is added, so that the log has a checkout's calls in the order of their decisions.
@@ -70,9 +80,6 @@ impl FakeGateway {
         };
         let call = Call { arrived_micros, kind, checkout, body, answer, fault };
         self.log.iter().for_each(|log| log.add(&call));
-        drop(book);
-
-        self.log.iter().try_for_each(Log::flush)?;
-        Ok(call)
+        call
     }
 }

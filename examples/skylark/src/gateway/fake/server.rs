@@ -47,7 +47,12 @@ impl FakeGateway {
             tokio::spawn(async move {
                 stream.set_nodelay(true).ok();
                 let service = service_fn(|request| gateway.route(request));
-                http1::Builder::new().auto_date_header(false).serve_connection(TokioIo::new(stream), service).await.ok()
+                http1::Builder::new()
+                    .auto_date_header(false)
+                    .writev(false)
+                    .serve_connection(TokioIo::new(stream), service)
+                    .await
+                    .ok()
             });
         }
     }
@@ -61,12 +66,12 @@ impl FakeGateway {
         match (head.method, path, resolved.as_deref()) {
             (Method::POST, "/charges", _) => match serde_json::from_slice::<Charge>(&body) {
                 Ok(charge) => {
-                    answer(self.receive(CallKind::Charge, charge.checkout.clone(), Some(charge))?, None).await
+                    answer(self.receive(CallKind::Charge, charge.checkout.clone(), Some(charge)).await?, None).await
                 }
-                Err(_) => answer(self.receive(CallKind::Malformed, Id::default(), None)?, None).await,
+                Err(_) => answer(self.receive(CallKind::Malformed, Id::default(), None).await?, None).await,
             },
             (Method::POST, _, Some(checkout)) => {
-                let call = self.receive(CallKind::Resolve, checkout.into(), None)?;
+                let call = self.receive(CallKind::Resolve, checkout.into(), None).await?;
                 let is_same =
                     serde_json::from_slice(&body).ok().map(|meant| self.book(checkout).lock().has_taken(&meant));
                 answer(call, is_same).await

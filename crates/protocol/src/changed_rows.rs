@@ -8,6 +8,8 @@ use hashbrown::{HashTable, hash_table::Entry};
 const BLOCK_BYTES: usize = 60 << 10;
 /// Stands in place of a deleted row's length.
 const DELETED: u32 = u32::MAX;
+/// Marks the length of a key whose row has been written again further on.
+const SUPERSEDED: u32 = 1 << 31;
 const HEADER_BYTES: usize = 8;
 
 /// A value of `None` deletes its row. Keys are never empty, and at most a few KiB.
@@ -36,11 +38,18 @@ fn widened(hash: u32) -> u64 {
     u64::from(hash) << 32 | u64::from(hash)
 }
 
-fn row_at(blocks: &[Vec<u8>], place: Place) -> (&[u8], Option<&[u8]>) {
-    let (header, rest) = blocks[place.block as usize][place.offset as usize..].split_at(HEADER_BYTES);
-    let length = |at: usize| u32::from_le_bytes(header[at..at + 4].try_into().expect("four bytes"));
-    let (key, rest) = rest.split_at(length(0) as usize);
-    (key, (length(4) != DELETED).then(|| &rest[..length(4) as usize]))
+type ChangedRow<'a> = (&'a [u8], Option<&'a [u8]>);
+
+fn row_at(blocks: &[Vec<u8>], place: Place) -> ChangedRow<'_> {
+    take_row(&mut &blocks[place.block as usize][place.offset as usize..]).0
+}
+
+/// The first row in these bytes, and whether it is its key's current one. Leaves the bytes that follow it.
+fn take_row<'a>(bytes: &mut &'a [u8]) -> (ChangedRow<'a>, bool) {
+    let mut take = |length: usize| bytes.split_off(..length).expect("rows are whole");
+    let header = take(HEADER_BYTES);
+    let [key, value] = [0, 4].map(|at| u32::from_le_bytes(header[at..at + 4].try_into().expect("four bytes")));
+    ((take((key & !SUPERSEDED) as usize), (value != DELETED).then(|| take(value as usize))), key & SUPERSEDED == 0)
 }
 
 impl ChangedRows {
@@ -84,6 +93,10 @@ impl ChangedRows {
             old[..front.len()].copy_from_slice(front);
             return old[front.len()..][..back.len()].copy_from_slice(back);
         }
+        if let Entry::Occupied(held) = &entry {
+            let header = &mut self.blocks[held.get().block as usize][held.get().offset as usize..];
+            header[..4].copy_from_slice(&(key.len() as u32 | SUPERSEDED).to_le_bytes());
+        }
         let size = HEADER_BYTES + key.len() + length.unwrap_or(0);
         if self.blocks.last().is_none_or(|block| block.capacity() - block.len() < size) {
             // Small at first, since most shards of a large cluster change little.
@@ -100,9 +113,13 @@ impl ChangedRows {
         entry.insert(place);
     }
 
-    /// In no particular order.
+    /// In the order in which they lie in memory, which spares a cache miss for each.
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
-        self.index.iter().map(|&place| row_at(&self.blocks, place))
+        let stored = self.blocks.iter().flat_map(|block| {
+            let mut rest = &block[..];
+            std::iter::from_fn(move || (!rest.is_empty()).then(|| take_row(&mut rest)))
+        });
+        stored.filter_map(|(row, is_current)| is_current.then_some(row))
     }
 }
 

@@ -203,6 +203,42 @@ async def test_sigterm_drains_a_real_process(tmp_path):
                 await process.wait()
 
 
+BLOCKING_WORKER = """
+from tidewater import Service, State, serve
+
+stuck = Service("stuck")
+
+@stuck.handler
+async def spin_for_ever(state: State) -> None:
+    while True:
+        pass
+
+serve(stuck, longest_block=0.6)
+"""
+
+
+async def test_a_worker_that_is_blocked_for_good_names_the_code_and_ends_but_a_paused_one_goes_on(tmp_path):
+    async with node() as stand_in:
+        listed = {"ingress": [], "token": "t", "worker_addresses": [stand_in.address], "worker_token": "w"}
+        (tmp_path / "cluster.json").write_text(json.dumps(listed))
+        options = {"env": os.environ | {"TIDEWATER_CLUSTER": str(tmp_path)}, "stderr": subprocess.PIPE}
+        process = await asyncio.create_subprocess_exec(sys.executable, "-c", BLOCKING_WORKER, **options)
+        try:
+            link = await stand_in.endpoint()
+            process.send_signal(signal.SIGSTOP)
+            await asyncio.sleep(0.9)
+            process.send_signal(signal.SIGCONT)
+            assert await link.ask(0, ["ping", 1]) == ["pong", 1]
+            link.send(1, ["step", "stuck/spin_for_ever", "k", "r/0", {}, None])
+            _, said = await process.communicate()
+            assert process.returncode == 1
+            assert b"in spin_for_ever" in said
+        finally:
+            if process.returncode is None:
+                process.kill()
+                await process.wait()
+
+
 def certificate(folder, name, address):
     file, key = folder / f"{name}.pem", folder / f"{name}.key"
     command = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=node -addext"

@@ -24,4 +24,4 @@ export type {
   WorkflowOptions,
 } from "./service.js";
 export type { Counter, Pool, Row, State, Table } from "./state.js";
-export { Refused, serve, Worker, type WorkerOptions } from "./worker.js";
+export { Refused, serve, type ServeOptions, Worker, type WorkerOptions } from "./worker.js";

@@ -13,6 +13,7 @@ import { Connection, type Owner } from "./connection.js";
 import { Abandoned, failureIn, type Logger, messageOf } from "./failure.js";
 import { Host } from "./host.js";
 import { positive, Service } from "./service.js";
+import { exitIfBlocked } from "./watchdog.js";
 
 const FIRST_PAUSE_MS = 20;
 const LONGEST_PAUSE_MS = 1000;
@@ -32,6 +33,11 @@ export interface WorkerOptions {
   /** How long `stop` waits for open work. By default 30,000. */
   graceMs?: number;
   logger?: Logger;
+}
+
+export interface ServeOptions extends WorkerOptions {
+  /** The process ends if code blocks its event loop for this long. By default 15,000. Pass null under a debugger. */
+  longestBlockMs?: number | null;
 }
 
 /** The cluster will never take this worker, as for a wrong token. */
@@ -200,12 +206,15 @@ export class Worker {
 }
 
 /** Runs a worker until SIGTERM or SIGINT. A second signal stops the process at once. */
-export async function serve(services: Service | readonly Service[], options: WorkerOptions = {}): Promise<void> {
-  const worker = new Worker(services, options);
+export async function serve(services: Service | readonly Service[], options: ServeOptions = {}): Promise<void> {
+  const { longestBlockMs, ...forWorker } = options;
+  const worker = new Worker(services, forWorker);
+  const limitMs = positive("longestBlockMs", longestBlockMs ?? undefined) ?? 15_000;
+  const endWatch = longestBlockMs === null ? undefined : exitIfBlocked(limitMs);
   const stop = (): void => {
     process.off("SIGTERM", stop).off("SIGINT", stop);
     worker.stop();
   };
   process.on("SIGTERM", stop).on("SIGINT", stop);
-  await worker.run().finally(stop);
+  await worker.run().finally(stop).finally(endWatch);
 }

@@ -6,6 +6,7 @@ import hashlib
 import importlib.metadata
 import inspect
 import itertools
+import math
 import os
 import random
 import secrets
@@ -22,6 +23,7 @@ from ._failure import log
 from ._json import Json, dumps
 from ._run import Run
 from ._service import Definition, Service
+from ._watchdog import exiting_if_blocked
 
 _FIRST_PAUSE, _LONGEST_PAUSE, _DIAL_SECONDS = 0.02, 1.0, 2.0
 
@@ -233,8 +235,13 @@ class Worker:
             self._move_alone()
 
 
-def serve(*services: Service, **options: Any) -> None:
-    """Runs a `Worker`, which takes the same options, until SIGTERM or SIGINT. A second signal stops it at once."""
+def serve(*services: Service, longest_block: float | None = 15, **options: Any) -> None:
+    """Runs a `Worker`, which takes the same options, until SIGTERM or SIGINT. A second signal stops it at once.
+
+    The process ends if code blocks its event loop for `longest_block` seconds. Pass `None` under a debugger.
+    """
+    if longest_block is not None and not 0 < longest_block < math.inf:
+        raise ValueError("`longest_block` must be a number of seconds above 0, or `None`")
 
     async def main() -> None:
         worker, loop = Worker(*services, **options), asyncio.get_running_loop()
@@ -246,6 +253,7 @@ def serve(*services: Service, **options: Any) -> None:
 
         for number in signal.SIGTERM, signal.SIGINT:
             loop.add_signal_handler(number, stop)
-        await worker.run()
+        with exiting_if_blocked(longest_block) if longest_block else contextlib.nullcontext():
+            await worker.run()
 
     asyncio.run(main())

@@ -9,6 +9,7 @@ mod liar;
 mod log;
 mod specimens;
 mod wire;
+mod worker;
 
 use std::alloc::System;
 
@@ -32,7 +33,8 @@ pub const WIRE: Target = Target { name: "wire", seeds: wire::seeds, decode: wire
 pub const LOG: Target = Target { name: "log", seeds: log::seeds, decode: log::decode };
 pub const HTTP: Target = Target { name: "http", seeds: http::seeds, decode: http::decode };
 pub const CLUSTER: Target = Target { name: "cluster", seeds: wire::seeds, decode: cluster::decode };
-pub const TARGETS: [Target; 4] = [WIRE, LOG, HTTP, CLUSTER];
+pub const WORKER: Target = Target { name: "worker", seeds: worker::seeds, decode: worker::decode };
+pub const TARGETS: [Target; 5] = [WIRE, LOG, HTTP, CLUSTER, WORKER];
 
 impl Target {
     /// Says whether the input was understood. Aborts the process if it takes too much memory.

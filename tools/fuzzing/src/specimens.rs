@@ -4,9 +4,9 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use tidewater_protocol::{
-    Application, Applier, Boot, Event, Failure, Flow, Handler, Input, Layout, MILLISECOND, Message, Micros, Node,
-    NodeId, Output, Recovered, Request, Response, Router, SECOND, ServicePlan, Settings, ShardId, ShardStatus,
-    ShardThread, Store, StoreChange, StoreError, StoreView, Table, Until, Workflow,
+    Application, Applier, Boot, Catalog, Event, Failure, Flow, Handler, Input, Layout, MILLISECOND, Message, Micros,
+    Node, NodeId, Output, Recovered, Request, Response, Router, SECOND, ServicePlan, Settings, ShardId, ShardStatus,
+    ShardThread, Store, StoreChange, StoreError, StoreView, Table, Until, WorkerAction, Workflow,
 };
 
 const STEP: Micros = 5 * MILLISECOND;
@@ -39,6 +39,7 @@ pub struct Specimens {
     pub stops: Vec<(NodeId, String)>,
     /// How often a replica has dropped what it held.
     pub wipes: usize,
+    pub for_workers: Vec<(NodeId, WorkerAction)>,
     /// The answer to the last inspection.
     pub status: Vec<ShardStatus>,
 }
@@ -49,8 +50,12 @@ pub fn worker() -> NodeId {
 }
 
 pub fn boot(id: NodeId, recovered: Recovered) -> Result<(Node, ShardThread), StoreError> {
+    boot_with(APPLICATION.catalog(), id, recovered)
+}
+
+fn boot_with(catalog: &Arc<Catalog>, id: NodeId, recovered: Recovered) -> Result<(Node, ShardThread), StoreError> {
     let (layout, store) = (LAYOUT.clone(), Box::new(EmptyStore));
-    let (catalog, code) = (APPLICATION.catalog().clone(), APPLICATION.code().clone());
+    let (catalog, code) = (catalog.clone(), APPLICATION.code().clone());
     let settings = Settings { checkpoint_interval: SECOND, ..Settings::default() };
     let router = Arc::new(Router::new(&layout, id, 1));
     let (node, mut parts) = Node::recover(
@@ -78,7 +83,12 @@ pub struct TinyCluster {
 
 impl TinyCluster {
     pub fn start() -> TinyCluster {
-        let nodes = LAYOUT.node_ids().map(|id| boot(id, Recovered::default()).expect("it is new")).collect();
+        TinyCluster::with_catalog(APPLICATION.catalog())
+    }
+
+    pub fn with_catalog(catalog: &Arc<Catalog>) -> TinyCluster {
+        let nodes =
+            LAYOUT.node_ids().map(|id| boot_with(catalog, id, Recovered::default()).expect("it is new")).collect();
         TinyCluster {
             nodes,
             inputs: vec![(worker(), Input::Request { ticket: u64::MAX - 1, request: Request::Init })],
@@ -124,6 +134,7 @@ impl Specimens {
             }
             Output::Store { change: StoreChange::Checkpoint { head, .. }, .. } => self.heads.push(head),
             Output::Store { change: StoreChange::SetAside { .. } | StoreChange::BeginInstall, .. } => self.wipes += 1,
+            Output::Worker { action, .. } => self.for_workers.push((from, action)),
             Output::Apply(batch) => Applier::new(Box::new(EmptyStore)).apply(batch),
             Output::Event(Event::Stopped { reason, .. }) => self.stops.push((from, reason)),
             Output::Respond { response: Response::Cluster(shards), .. } => self.status = shards,

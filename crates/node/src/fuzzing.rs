@@ -43,7 +43,9 @@ pub fn messages(mut bytes: &[u8]) -> Vec<Message> {
 }
 
 pub fn node_that_is_down(shape: Topology) -> Handle {
-    Handle::new(NodeId(0), shape, 1, 1 << 30)
+    let handle = Handle::new(NodeId(0), shape, 1, 1 << 30);
+    handle.0.announcer.own.get_or_init(|| (NodeId(0), Default::default()));
+    handle
 }
 
 pub async fn serve<S, B>(stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static, service: S)

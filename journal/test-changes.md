@@ -1137,3 +1137,9 @@ No assertion changed.
 | The two tests in `store/memory.rs` ask `has_room_for`, and no longer `allowance_for_merge`. | Whether a filter stays in memory is decided when it is read, and no longer when it is written. The shares are the same. |
 | `once_the_budget_is_spent_…` also looks up absent keys after each checkpoint. | A filter that nobody asks now takes no memory, so the test would show nothing. |
 | The values in `long_merge.rs` are random bytes, of the same length. | Equal bytes would compress, and the merge would not be long. |
+
+## Results that a worker's code never had
+
+| change | reason |
+|---|---|
+| The conversation of two branches whose first fails, and two of Python's tests of workflows, expect a `drop` before the end. | Without it the node could not tell which results of the last activation the code had received. |

@@ -197,6 +197,22 @@ async def approval(flow: Flow) -> int | None:
 
 
 @shop.workflow
+async def quorum(flow: Flow) -> list[int]:
+    try:
+        async with asyncio.timeout(60):
+            return list(await asyncio.gather(flow.signal(approve), flow.signal(approve)))
+    except TimeoutError:
+        return [await flow.signal(approve)]
+
+
+@shop.workflow
+async def careless(flow: Flow) -> None:
+    _mail, approved = map(asyncio.ensure_future, [flow.call(mail, "ada", key=flow.id), flow.signal(approve)])
+    await approved
+    raise Failure("no luck")
+
+
+@shop.workflow
 async def hurry(flow: Flow) -> Any:
     was_in_time = False
     with contextlib.suppress(TimeoutError):

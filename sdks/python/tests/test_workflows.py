@@ -67,7 +67,7 @@ async def test_the_results_of_a_cancelled_task_and_its_subtasks_are_lost():
         raise Failure("gave up")
 
     _, decisions = await decide(code, [2, True, None], [1, True, None])
-    assert decisions[-1] == [["lost", 2], ["fail", {"kind": "terminal", "reason": "gave up"}]]
+    assert decisions[-1] == [["lost", 2], ["drop", 3], ["fail", {"kind": "terminal", "reason": "gave up"}]]
 
 
 async def test_wait_for_loses_only_what_came_inside_it():
@@ -194,4 +194,4 @@ async def test_a_result_for_a_task_that_was_cancelled_as_the_run_ended_is_unhear
     async with connected(service) as link:
         await link.ask(1, start("s/first"))
         both = ["activate", [1000, False, [[1, True, None], [2, True, None]]]]
-        assert await link.ask(1, both) == ["decision", [[["return", None]]]]
+        assert await link.ask(1, both) == ["decision", [[["drop", 2], ["return", None]]]]

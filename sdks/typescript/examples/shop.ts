@@ -131,6 +131,17 @@ function unlessLate<T>(value: T): (error: unknown) => T {
 
 shop.workflow("approval", (flow) => flow.timeout(60_000, () => flow.signal(approve)).catch(unlessLate(null)));
 
+shop.workflow("quorum", async (flow) => {
+  const both = () => Promise.all([flow.signal(approve), flow.signal(approve)]);
+  return (await flow.timeout(60_000, both).catch(unlessLate(null))) ?? [await flow.signal(approve)];
+});
+
+shop.workflow("careless", async (flow) => {
+  void flow.call(mail, "ada", { key: flow.id });
+  await flow.signal(approve);
+  throw new Failure("no luck");
+});
+
 shop.workflow("hurry", async (flow) => {
   const booking = flow.timeout(1000, () => flow.call(book, 1, { key: flow.id, undo: release }));
   return flow.call(echo, await booking.then(() => true, unlessLate(false)), { key: flow.id });

@@ -15,9 +15,10 @@ import {
   toWire,
 } from "./failure.js";
 import { checkedText, type Json } from "./json.js";
-import { type Branch, branches, GIVE_UP, Run, type Task, taskOf } from "./run.js";
+import { type Branch, branches, Run } from "./run.js";
 import { LossyValue, read, type Schema, write } from "./schema.js";
 import { checkedName, type Definition, positive, type Signal, type Step, type Workflow } from "./service.js";
+import { Task, TASK_OF, wrapCombinators } from "./task.js";
 
 const SHIELDED = 1;
 const ACCOUNTED_FOR = 2;
@@ -112,9 +113,14 @@ export class Chain<First, Last> implements PromiseLike<Last> {
   /** Sends the chain now, unless it has been sent. Awaiting it does the same. */
   run(): Task<Last> {
     this.#task ??= (
-      this.#last ? this.#send(this.#input as Json, this.#steps, this.#last) : taskOf(Promise.resolve(this.#input))
+      this.#last ? this.#send(this.#input as Json, this.#steps, this.#last) : Task.of(Promise.resolve(this.#input))
     ) as Task<Last>;
     return this.#task;
+  }
+
+  /** @internal */
+  [TASK_OF](): Task<Last> {
+    return this.run();
   }
 
   then<A = Last, B = never>(
@@ -167,7 +173,7 @@ export class Flow {
     const send: Send = (first, steps, last) =>
       builtAt === this.#shared.compensations
         ? this.#run.open("chain", [this.#flags, first, steps, policy ?? null], last.name, last.output)
-        : taskOf(Promise.reject(new Failure("not sent, since an undo that may be for it has already run")));
+        : Task.of(Promise.reject(new Failure("not sent, since an undo that may be for it has already run")));
     return new Chain(send, input, []);
   }
 
@@ -223,32 +229,7 @@ export class Flow {
   race<const Sides extends readonly [Side<unknown>, ...Side<unknown>[]]>(
     ...sides: Sides
   ): Task<OutputOf<Sides[number]>> {
-    if (!sides.every((side) => typeof side === "function" || side instanceof Chain || GIVE_UP in side)) {
-      throw new TypeError("a side of a race must come straight from the flow, or be a function");
-    }
-    const tasks = sides.map((side) => this.#begin(side));
-    let isDecided = false;
-    const giveUp = (isAwaitedElsewhere: boolean, winner?: Task<unknown>): void => {
-      isDecided = true;
-      for (const task of tasks) if (task !== winner) task[GIVE_UP](isAwaitedElsewhere);
-    };
-    let abandon: (error: Error) => void;
-    const first = new Promise((resolve, reject) => {
-      abandon = reject;
-      for (const task of tasks) {
-        const decide = (): void => {
-          if (isDecided) return;
-          giveUp(true, task);
-          resolve(task);
-        };
-        task.then(decide, decide);
-      }
-    });
-    const race = taskOf(first, (isAwaitedElsewhere) => {
-      if (isAwaitedElsewhere) abandon(new Abandoned("this race has lost another"));
-      giveUp(isAwaitedElsewhere);
-    });
-    return race as Task<OutputOf<Sides[number]>>;
+    return this.#race(sides, false) as Task<OutputOf<Sides[number]>>;
   }
 
   /** Races the work against a timer, and throws `TimedOut` if that wins. */
@@ -256,7 +237,7 @@ export class Flow {
     // What the timer limits is cancelled with the run, so the timer need not be.
     const timer = this.shielded().sleep(milliseconds);
     const late = timer.then(() => Promise.reject(new TimedOut("timed out")));
-    return this.race(work, taskOf(late, timer[GIVE_UP]));
+    return this.#race([work, Task.of(late, timer.giveUp)], true) as Task<T>;
   }
 
   /** Ends this code, and starts the workflow afresh under the same id, with the signals that are unread. */
@@ -335,13 +316,44 @@ export class Flow {
     return [this.#flags, workflow.name, checkedText(id), written(workflow.name, workflow.input, input)];
   }
 
-  #begin(side: Side<unknown>): Task<unknown> {
-    if (typeof side !== "function") return GIVE_UP in side ? side : side.run();
-    const branch: Branch = { run: this.#run, parent: this.#run.branch, tasks: [], hasLost: false };
+  #race(sides: readonly Side<unknown>[], isTimed: boolean): Task<unknown> {
+    const isKnown = (side: unknown): boolean => side instanceof Chain || (side instanceof Task && !!side.giveUp);
+    if (!sides.every((side) => typeof side === "function" || isKnown(side))) {
+      throw new TypeError("a side of a race must come straight from the flow, or be a function");
+    }
+    const tasks = sides.map((side) => this.#begin(side, isTimed));
+    const race = new Task();
+    let isDecided = false;
+    const giveUp = (isAwaitedElsewhere: boolean, winner?: Task<unknown>): void => {
+      isDecided = true;
+      for (const task of tasks) if (task !== winner) task.giveUp?.(isAwaitedElsewhere);
+    };
+    for (const task of tasks) {
+      const decide = (value: unknown): void => {
+        if (isDecided) return;
+        giveUp(true, task);
+        race.settle(task.state === "fulfilled" && !task.withdrawn, value, () => {
+          task.see();
+        });
+      };
+      task.unseen().then(decide, decide);
+    }
+    race.giveUp = (isAwaitedElsewhere) => {
+      const abandoned = new Abandoned("this race has lost another");
+      if (race.state !== "pending") race.withdrawn = race.isSeen ? undefined : abandoned;
+      else if (isAwaitedElsewhere) race.settle(false, abandoned, () => undefined);
+      giveUp(isAwaitedElsewhere);
+    };
+    return race;
+  }
+
+  #begin(side: Side<unknown>, isTimed: boolean): Task<unknown> {
+    if (typeof side !== "function") return side instanceof Task ? side : side.run();
+    const branch: Branch = { run: this.#run, parent: this.#run.branch, tasks: [], hasLost: false, isTimed };
     const work = branches.run(branch, async () => side());
-    return taskOf(work, () => {
+    return Task.of(work, () => {
       branch.hasLost = true;
-      for (const task of branch.tasks) task[GIVE_UP](false);
+      for (const task of branch.tasks) task.giveUp?.(false);
     });
   }
 }
@@ -351,6 +363,7 @@ export type Start = [id: string, seed: string, input: Json, patches: string[]];
 /** Makes a run whose code starts at its first activation. */
 export function begin(definition: Definition, [id, seed, sent, journaledPatches]: Start, logger: Logger): Run {
   const { name, input, output, code } = definition;
+  wrapCombinators();
   const main = async (): Promise<void> => {
     const shared = { run, id, seed, input, journaledPatches, draws: 0, hasNamedUndo: false, compensations: 0 };
     let value: unknown;

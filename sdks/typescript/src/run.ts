@@ -6,21 +6,21 @@ import { Abandoned, fromWire, messageOf, shorten, type WireFailure } from "./fai
 import type { Json } from "./json.js";
 import { atRest } from "./rest.js";
 import { read, type Schema } from "./schema.js";
+import { Task } from "./task.js";
 
 export type Activation = [time: number, isCancelled: boolean, results: [number, boolean, Json][]];
 
-export const GIVE_UP: unique symbol = Symbol("give up");
-
-/** A promise that comes straight from a flow, so that a race which it loses can withdraw it. */
-export interface Task<T> extends Promise<T> {
-  [GIVE_UP]: (isAwaitedElsewhere: boolean) => void;
-}
+const WORK = new Set(["chain", "child", "spawn"]);
 
 interface Wait {
   name: string;
   schema: Schema<unknown> | undefined;
-  resolve(value: unknown): void;
-  reject(error: Error): void;
+  task: Task<unknown>;
+  /** Whether work may stand after a success, and after a failure. */
+  isWork: [boolean, boolean];
+  /** How many timeouts it is inside. */
+  timeouts: number;
+  isSignal: boolean;
 }
 
 /** A function that is one side of a race, with the tasks that it and its own branches have begun. */
@@ -29,20 +29,12 @@ export interface Branch {
   parent: Branch | undefined;
   tasks: Task<unknown>[];
   hasLost: boolean;
+  /** Its rival is the timer of a timeout. */
+  isTimed: boolean;
 }
 
 // This slows promises down only from the first race that has a function as a side.
 export const branches = new AsyncLocalStorage<Branch>();
-
-function ignore(): void {
-  // A task may fail long before the code awaits it, which Node would otherwise take for an unhandled rejection.
-}
-
-export function taskOf<T>(promise: Promise<T>, giveUp: Task<T>[typeof GIVE_UP] = ignore): Task<T> {
-  promise.catch(ignore);
-  (promise as Task<T>)[GIVE_UP] = giveUp;
-  return promise as Task<T>;
-}
 
 export class Run {
   time = 0;
@@ -55,6 +47,12 @@ export class Run {
   #number = 0;
   #begin: (() => void) | undefined;
   readonly #waits = new Map<number, Wait>();
+  /** The commands whose results have come, and have not been shown to the code. */
+  readonly #unseen = new Set<number>();
+  /** The work whose results some code has had, and whether that is known to be the workflow's main line. */
+  readonly #heard = new Map<number, boolean>();
+  readonly #justHeard: [number: number, timeouts: number][] = [];
+  #numberAtWaking = 0;
 
   constructor(
     readonly name: string,
@@ -72,6 +70,7 @@ export class Run {
         [this.time, this.isCancelled] = activation;
         this.isReplaying = decisions.length < activations.length - 1;
         this.#isActive = true;
+        this.#confirmHeard();
         let hasWoken = this.#start();
         for (let result; !hasWoken && !this.isOver && (result = activation[2][next]); next++) {
           hasWoken = this.#deliver(...result);
@@ -101,9 +100,16 @@ export class Run {
     const wait = this.#waits.get(number);
     if (!wait) return false;
     this.#waits.delete(number);
+    this.#numberAtWaking = this.#number;
+    if (hasSucceeded ? wait.isSignal || wait.isWork[0] : wait.isWork[1]) this.#unseen.add(number);
     try {
-      if (hasSucceeded) wait.resolve(read(wait.schema, value));
-      else wait.reject(fromWire(value as unknown as WireFailure));
+      const result = hasSucceeded ? read(wait.schema, value) : fromWire(value as unknown as WireFailure);
+      wait.task.settle(hasSucceeded, result, () => {
+        this.#unseen.delete(number);
+        if (!wait.isWork[hasSucceeded ? 0 : 1]) return;
+        this.#heard.set(number, false);
+        this.#justHeard.push([number, wait.timeouts]);
+      });
     } catch (error) {
       // A failure would tell the code that nothing was done.
       this.pause(`what came from \`${wait.name}\` cannot be read: ${messageOf(error)}`);
@@ -134,31 +140,55 @@ export class Run {
 
   /** Sends a command that has a result. `name` says what the result comes from. */
   open<T>(kind: string, details: unknown[], name: string, schema?: Schema<T>): Task<T> {
-    if (this.hasLost) return taskOf(new Promise(ignore));
+    const task = new Task<T>();
+    task.giveUp = () => undefined;
+    if (this.hasLost) return task;
     const number = ++this.#number;
     this.command([kind, number, ...details]);
-    let isHeard = false;
-    const promise = new Promise<T>((resolve, reject) => {
-      const hear = (value: T): void => {
-        isHeard = kind === "chain" || kind === "child";
-        resolve(value);
-      };
-      this.#waits.set(number, { name, schema, resolve: hear, reject });
-    });
-    const task = taskOf(promise, (isAwaitedElsewhere) => {
-      const wait = this.#waits.get(number);
-      this.#waits.delete(number);
-      if (wait || isHeard) this.command([wait ? "drop" : "lost", number]);
-      isHeard = false;
-      if (isAwaitedElsewhere) wait?.reject(new Abandoned(`the wait for \`${name}\` has lost a race`));
-    });
-    for (let branch = this.branch; branch; branch = branch.parent) branch.tasks.push(task);
+    // A chain may have done something before the step that failed.
+    const isWork: Wait["isWork"] = [WORK.has(kind), kind === "chain" && (details[2] as unknown[]).length > 1];
+    const wait = { name, schema, task, isWork, timeouts: 0, isSignal: kind === "signal" };
+    this.#waits.set(number, wait);
+    task.giveUp = (isAwaitedElsewhere) => {
+      const abandoned = (): Error => new Abandoned(`the wait for \`${name}\` has lost a race`);
+      if (this.#waits.delete(number)) {
+        this.command(["drop", number]);
+        if (isAwaitedElsewhere) task.settle(false, abandoned(), () => undefined);
+      } else if (this.#unseen.delete(number)) {
+        this.command(["drop", number]);
+        task.withdrawn = abandoned();
+      } else if (this.#heard.delete(number)) {
+        this.command(["lost", number]);
+      }
+    };
+    for (let branch = this.branch; branch; branch = branch.parent) {
+      branch.tasks.push(task);
+      if (branch.isTimed) wait.timeouts++;
+    }
     return task;
   }
 
+  /** Ends the code, and first gives up every result that has not reached it, or in a failure may not have. */
   end(command: unknown[]): void {
+    this.#confirmHeard();
+    if (command[0] === "fail") {
+      for (const [number, isConfirmed] of this.#heard) if (!isConfirmed) this.command(["lost", number]);
+    }
+    for (const number of [...this.#waits.keys(), ...this.#unseen].sort((a, b) => a - b)) this.command(["drop", number]);
     this.command(command);
     this.isOver = true;
+  }
+
+  /**
+   * Nothing tells an async function that the workflow awaits from one that it has abandoned. But if a result is had while
+   * no older wait is open, the workflow can only have been waiting for that.
+   */
+  #confirmHeard(): void {
+    for (const [number, timeouts] of this.#justHeard.splice(0)) {
+      let older = 0;
+      for (const open of this.#waits.keys()) if (open > this.#numberAtWaking || ++older > timeouts) break;
+      if (older <= timeouts && this.#heard.has(number)) this.#heard.set(number, true);
+    }
   }
 
   pause(why: string): void {

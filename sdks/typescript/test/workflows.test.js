@@ -178,3 +178,78 @@ test("the run that was used least recently is evicted", LIMIT, async (t) => {
   await link.ask(3, start("s/w"));
   assert.deepEqual([await wake(1), await wake(2), await wake(3)], ["decision", "miss", "decision"]);
 });
+
+const ok = (number) => [number, true, null];
+const call = (flow) => flow.call(step, { key: "k" });
+const wrapped = async (flow) => await call(flow);
+
+async function lastOf(t, work, ...results) {
+  const code = async (flow) => {
+    await work(flow);
+    throw new Failure("no");
+  };
+  return (await decide(t, code, ...results))[1].at(-1).slice(0, -1);
+}
+
+const givenUp = {
+  "an awaited Promise.all": [(flow) => Promise.all([call(flow), flow.chain(1).step(step, { key: "k" })]), []],
+  "an awaited Promise.allSettled in another": [
+    (flow) => Promise.all([Promise.allSettled([call(flow)]), call(flow)]),
+    [],
+  ],
+  "a call that is awaited late": [
+    async (flow) => {
+      const early = call(flow);
+      await flow.sleep(1);
+      await early;
+    },
+    [],
+  ],
+  "a call that is never awaited": [(flow) => call(flow) && flow.sleep(1), [["drop", 1]]],
+  "a Promise.all that is never awaited": [(flow) => Promise.all([call(flow)]) && flow.sleep(1), [["drop", 1]]],
+  "an abandoned function": [(flow) => wrapped(flow) && flow.sleep(1), [["lost", 1]]],
+};
+
+for (const [name, [work, told]] of Object.entries(givenUp)) {
+  test(`a run that fails after ${name} gives up ${told.length} results`, LIMIT, async (t) => {
+    assert.deepEqual(await lastOf(t, work, ok(1), ok(2)), told);
+  });
+}
+
+for (const name of ["race", "any"]) {
+  for (const [loser, told] of [
+    [call, "drop"],
+    [wrapped, "lost"],
+  ]) {
+    test(`a ${loser.name} loser of Promise.${name} that comes back is given up at the end`, LIMIT, async (t) => {
+      const work = (flow) => Promise[name]([flow.sleep(1), loser(flow)]).then(() => flow.sleep(1));
+      assert.deepEqual(await lastOf(t, work, ok(1), ok(2), ok(3)), [[told, 2]]);
+    });
+  }
+}
+
+test("a Promise.all that fails gives up the result beside the failure", LIMIT, async (t) => {
+  assert.deepEqual(await lastOf(t, (flow) => Promise.all([call(flow), call(flow)]), ok(1), [2, false, NO]), [
+    ["drop", 1],
+  ]);
+});
+
+test("steps inside a timeout that ends in time are received", LIMIT, async (t) => {
+  const work = (flow) => flow.timeout(5, () => call(flow).then(() => call(flow)));
+  assert.deepEqual(await lastOf(t, work, ok(2), ok(3)), [["drop", 1]]);
+});
+
+test("a signal that a timed-out function has had is not given back", LIMIT, async (t) => {
+  const votes = (flow) => Promise.all([flow.signal(never)]).then(() => flow.signal(never));
+  const work = (flow) => flow.race(flow.sleep(1), () => votes(flow));
+  assert.deepEqual(await lastOf(t, work, ok(2), ok(1)), [["drop", 3]]);
+});
+
+test("awaiting a signal that was given back pauses the run", LIMIT, async (t) => {
+  const code = async (flow) => {
+    let first;
+    await flow.race(flow.sleep(1), () => Promise.all([(first = flow.signal(never)), flow.signal(never)]));
+    await first;
+  };
+  assert.match((await decide(t, code, ok(2), ok(1)))[1], /`never` has lost a race/);
+});

@@ -5,12 +5,14 @@ The loop has no clock and no I/O. Its timers are the node's, and it is given one
 
 import asyncio
 import contextvars
+import sys
 from collections import deque
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterable
 from typing import Any, NoReturn
 
-from ._failure import failure_in, from_wire, log, report, shorten
+from ._failure import Failure, failure_in, from_wire, log, report, shorten
 from ._json import Json
+from ._results import Holder, is_relay, outer_of
 from ._service import LATEST_MS, milliseconds
 
 # `asyncio.sleep` is a timer with this callback. Any other timer is a timeout.
@@ -21,22 +23,37 @@ _CLOSING_ROUNDS = 16
 
 SHIELDED, ACCOUNTED_FOR = 1, 2
 
+_FLOW_MODULE = f"{__package__}._flow"
 
-class _Task(asyncio.Task[Any]):
+
+def _is_bare(work: object) -> bool:
+    """Whether awaiting this runs no code of the workflow's own."""
+    frame = getattr(work, "cr_frame", None) or getattr(work, "gi_frame", None)
+    module = frame.f_globals.get("__name__") if frame else type(work).__module__
+    if frame and module == "asyncio.tasks":
+        # `wait_for`, and the wrapper that makes a chain a coroutine, await their first argument.
+        return frame.f_code.co_argcount > 0 and _is_bare(frame.f_locals[frame.f_code.co_varnames[0]])
+    return module == _FLOW_MODULE
+
+
+def _is_called_by_gather() -> bool:
+    frame = sys._getframe(2)
+    while frame.f_back and frame.f_code.co_name.endswith("ensure_future"):
+        frame = frame.f_back
+    return frame.f_code is asyncio.gather.__code__
+
+
+class _Task(Holder, asyncio.Task[Any]):
     """Hashes by its number, so that the sets inside `asyncio.wait` and `TaskGroup` have one order in every process."""
 
-    __slots__ = ("_hash", "heard", "parent", "run")
     _hash: int
     run: "Run"
-    parent: "_Task | None"
-    heard: list[int]
-    """The chains and children whose outputs this task, or one that it made, has been given."""
 
     def __hash__(self) -> int:
         return self._hash
 
     def cancel(self, msg: Any = None) -> bool:
-        if self.heard and not self.done():
+        if not asyncio.Future.done(self):
             self.run.give_up(self)
         return super().cancel(msg)
 
@@ -59,7 +76,8 @@ class Run(asyncio.AbstractEventLoop):
         self._waits: dict[int, asyncio.Future[Json] | _Timer] = {}
         self._number = 0
         self._firing: _Timer | None = None
-        self._lost: set[int] = set()
+        self._main: _Task | None = None
+        self._holders: list[Holder] = []
         self._tasks: list[_Task] = []
         self._prune_at = 64
         # All runs' tasks share one set inside asyncio, where equal hashes would make each insertion a linear search.
@@ -126,35 +144,70 @@ class Run(asyncio.AbstractEventLoop):
         except asyncio.CancelledError:
             self._drop(number)
             raise
-        if kind in ("chain", "child"):
-            task = asyncio.current_task(self)
-            while isinstance(task, _Task):
-                task.heard.append(number)
-                task = task.parent
+        except Failure:
+            # A chain may have done something before the step that failed.
+            if kind == "chain" and len(details[2]) > 1:
+                self._receiver().receive(number, is_work=True)
+            raise
+        if kind not in ("sleep", "compensate"):
+            self._receiver().receive(number, is_work=kind != "signal")
         return value
+
+    def _receiver(self) -> Holder:
+        return asyncio.current_task(self)  # type: ignore[return-value]
 
     def give_up(self, task: _Task) -> None:
         """Names the results that a cancellation throws away, so that a failed run cannot hide a charge among them."""
         if self._firing and self._firing.owner is task:
             since = self._firing.number
-        elif task.parent:
+        elif task is not self._main:
             since = 0
         else:
             # Only a `TaskGroup` cancels the main task, and that keeps what it had before.
             return
-        for number in sorted(it for it in task.heard if it > since and it not in self._lost):
-            self._lost.add(number)
-            if not self.is_over:
-                self.commands.append(("lost", number))
+        task.take_from_groups()
+        self._tell("lost", [number for number in task.heard if number > since])
+        task.heard = [number for number in task.heard if number <= since]
+
+    def _tell(self, kind: str, numbers: Iterable[int]) -> None:
+        if not self.is_over:
+            self.commands += [(kind, number) for number in sorted(numbers)]
+
+    def _relay(self, callback: Callable[[Any], object], inner: asyncio.Future[Any]) -> None:
+        """Runs a callback of `gather` or `shield`, and moves the results that it passes on or throws away."""
+        outer = outer_of(callback)
+        was_done = outer.done()
+        callback(inner)
+        if not outer.done():
+            return
+        children = [inner] if was_done else getattr(outer, "_children", [inner])
+        holders = [child for child in children if isinstance(child, Holder) and child.done()]
+        if not was_done:
+            self._holders.append(outer)
+            has_succeeded = not outer.cancelled() and outer._exception is None
+            outer.take_from(*(child for child in holders if has_succeeded or child is inner))
+        for child in holders:
+            if child.is_anonymous:
+                self._tell("drop", [number for number, _ in child.unseen])
+                child.unseen = ()
 
     def _drop(self, number: int) -> None:
         if self._waits.pop(number, None) and not self.is_over:
             self.commands.append(("drop", number))
 
     def end(self, *command: Json) -> None:
-        if not self.is_over:
-            self.commands.append(command)
-            self.is_over = True
+        """Ends the code, and first gives up every result that has not reached it."""
+        if self.is_over:
+            return
+        if self._waits or self._holders:
+            enders = (self._main, self._receiver())
+            for ender in filter(None, enders):
+                ender.take_from_groups()
+            others = [holder for holder in self._holders if holder not in enders]
+            self._tell("lost", [number for holder in others for number in holder.heard])
+            self._tell("drop", [*self._waits, *(number for holder in others for number, _ in holder.unseen)])
+        self.commands.append(command)
+        self.is_over = True
 
     def pause(self, why: str) -> None:
         if not self.is_over:
@@ -182,6 +235,8 @@ class Run(asyncio.AbstractEventLoop):
         finally:
             asyncio._set_running_loop(outer)
         self._tasks.clear()
+        self._holders.clear()
+        self._main = None
         self._waits.clear()
         self._ready.clear()
 
@@ -189,21 +244,34 @@ class Run(asyncio.AbstractEventLoop):
 
     def create_task(self, coro: Coroutine[Any, Any, Any], **options: Any) -> _Task:  # type: ignore[override]
         if len(self._tasks) >= self._prune_at:
-            self._tasks = [task for task in self._tasks if not task.done()]
-            self._prune_at = 64 + 2 * len(self._tasks)
+            self._tasks = [task for task in self._tasks if not asyncio.Future.done(task)]
+            self._holders = [it for it in self._holders if it.heard or it.unseen or not asyncio.Future.done(it)]
+            self._prune_at = 64 + len(self._tasks) + len(self._holders)
         task = _Task.__new__(_Task)
         task._hash = self._next_hash = self._next_hash + 1
-        task.run, task.parent, task.heard = self, asyncio.current_task(self), []  # type: ignore[assignment]
+        task.run, task.heard = self, []
         _Task.__init__(task, coro, loop=self, **options)
         self._tasks.append(task)
+        if self._main is None:
+            self._main = task
+            return task
+        self._holders.append(task)
+        task.is_bare = _is_bare(coro)
+        task.is_anonymous = task.is_bare and _is_called_by_gather()
         return task
 
     def create_future(self) -> asyncio.Future[Any]:
-        return asyncio.Future(loop=self)
+        future = Holder(loop=self)
+        future.heard = []
+        return future
 
     def call_soon(  # type: ignore[override]
         self, callback: Callable[..., object], *args: Any, context: contextvars.Context | None = None
     ) -> asyncio.Handle:
+        if args and is_relay(callback):
+            callback, args = self._relay, (callback, args[0])
+        elif args and isinstance(args[0], Holder):
+            args[0].note_callback(callback)
         self._ready.append(handle := asyncio.Handle(callback, args, self, context))
         return handle
 

@@ -1,0 +1,125 @@
+/**
+ * Promises that know whether the workflow's code has had their results. The node must be told of a result that never
+ * reaches the code, or a charge would be hidden and a signal lost.
+ */
+
+type Settlers = [resolve: (value: never) => void, reject: (reason: unknown) => void];
+type Handler<In, Out> = ((value: In) => Out | PromiseLike<Out>) | null;
+
+function ignore(): void {
+  // A task may fail long before the code awaits it, which Node would otherwise take for an unhandled rejection.
+}
+
+/** A promise that comes straight from a flow, so that a race which it loses can withdraw it. */
+export class Task<T> extends Promise<T> {
+  /** @internal A combinator's task has none. */
+  giveUp: ((isAwaitedElsewhere: boolean) => void) | undefined;
+  /** @internal */
+  state: "pending" | "fulfilled" | "rejected" = "pending";
+  /** @internal */
+  isSeen = false;
+  /** @internal Set once the node has been told that the code never had the result. */
+  withdrawn: Error | undefined;
+  #isAwaited = false;
+  #onSeen: () => void = ignore;
+  readonly #settle: Settlers;
+
+  static override get [Symbol.species](): PromiseConstructor {
+    return Promise;
+  }
+
+  /** @internal */
+  constructor() {
+    let settle!: Settlers;
+    super((...both) => (settle = both));
+    this.#settle = settle;
+    void super.then(undefined, ignore);
+  }
+
+  /** @internal */
+  static of<T>(promise: PromiseLike<T>, giveUp: Task<T>["giveUp"] = ignore): Task<T> {
+    return Object.assign(new Task<T>().follow(promise), { giveUp });
+  }
+
+  /** @internal */
+  settle(hasSucceeded: boolean, value: unknown, onSeen: () => void): void {
+    [this.state, this.#onSeen] = [hasSucceeded ? "fulfilled" : "rejected", onSeen];
+    if (this.#isAwaited) this.see();
+    this.#settle[hasSucceeded ? 0 : 1](value as never);
+  }
+
+  /** @internal Settles as the promise does. `parts` gives the tasks whose results that passes on. */
+  follow(promise: PromiseLike<unknown>, parts?: (hasSucceeded: boolean) => Task<unknown>[]): this {
+    const settle = (hasSucceeded: boolean) => (value: unknown) => {
+      const passedOn = parts?.(hasSucceeded) ?? [];
+      this.settle(hasSucceeded, value, () => {
+        for (const part of passedOn) part.see();
+      });
+    };
+    promise.then(settle(true), settle(false));
+    return this;
+  }
+
+  /** @internal The same result, for a combinator, which holds it and does not show it to the code yet. */
+  unseen(): Promise<T> {
+    return this.withdrawn ? Promise.reject(this.withdrawn) : super.then();
+  }
+
+  /** @internal */
+  see(): void {
+    if (this.isSeen || this.withdrawn) return;
+    this.isSeen = true;
+    this.#onSeen();
+  }
+
+  override then<A = T, B = never>(succeeded?: Handler<T, A>, failed?: Handler<unknown, B>): Promise<A | B> {
+    if (this.withdrawn) return this.unseen().then(succeeded, failed);
+    this.#isAwaited = true;
+    if (this.state !== "pending") this.see();
+    return super.then(succeeded, failed);
+  }
+}
+
+/** Something that makes a task when it is awaited, as a chain does. */
+export const TASK_OF: unique symbol = Symbol("task of");
+
+type Parts = (tasks: Task<unknown>[], hasSucceeded: boolean) => Task<unknown>[];
+
+const settled = (tasks: Task<unknown>[]): Task<unknown>[] => tasks.filter((task) => task.state !== "pending");
+const rejected = (tasks: Task<unknown>[]): Task<unknown>[] => tasks.filter((task) => task.state === "rejected");
+
+/** Whose results each combinator passes on, at the moment when it settles. */
+const PASSED_ON = {
+  all: (tasks, hasSucceeded) => (hasSucceeded ? tasks : rejected(tasks).slice(0, 1)),
+  allSettled: (tasks) => tasks,
+  any: (tasks) => [...rejected(tasks), ...tasks.filter((task) => task.state === "fulfilled").slice(0, 1)],
+  race: (tasks) => settled(tasks).slice(0, 1),
+} satisfies Record<string, Parts>;
+
+let areCombinatorsWrapped = false;
+
+function isFromFlow(value: unknown): value is Task<unknown> | { [TASK_OF](): Task<unknown> } {
+  return value instanceof Task || (typeof value === "object" && value !== null && TASK_OF in value);
+}
+
+/**
+ * Wraps `Promise.all`, `allSettled`, `any` and `race`, since a task cannot tell those from an `await`. They do as before
+ * unless they are given an array with a task in it.
+ */
+export function wrapCombinators(): void {
+  if (areCombinatorsWrapped) return;
+  areCombinatorsWrapped = true;
+  for (const [name, parts] of Object.entries<Parts>(PASSED_ON)) {
+    const native = Reflect.get(Promise, name) as (this: unknown, values: unknown) => Promise<unknown>;
+    Reflect.set(Promise, name, function (this: unknown, values: unknown): Promise<unknown> {
+      if (!Array.isArray(values) || !values.some(isFromFlow)) return native.call(this, values);
+      const all = values.map((it: unknown) => (isFromFlow(it) && TASK_OF in it ? it[TASK_OF]() : it));
+      const tasks = all.filter((it): it is Task<unknown> => it instanceof Task);
+      const whole = native.call(
+        this,
+        all.map((it) => (it instanceof Task ? it.unseen() : it)),
+      );
+      return new Task().follow(whole, (hasSucceeded) => parts(tasks, hasSucceeded));
+    });
+  }
+}

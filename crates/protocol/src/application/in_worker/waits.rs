@@ -185,7 +185,8 @@ impl Flow {
     }
 
     pub(in crate::application) async fn ask_for_compensation(&self) -> Result<(), Failure> {
-        let (round, (named, covered)) = (self.exchange().begin_round(), self.commands().named_undos);
+        let round = self.exchange().begin_round();
+        let (named, covered) = self.commands().named_undos;
         if named > covered {
             self.exchange().rounds.latest_with_named_undos = round;
         }

@@ -35,7 +35,10 @@ pub use driver::Departure;
 pub use handle::Handle;
 pub use host::{Host, StartError};
 pub use ingress::vouch_for;
-pub use memory::warming::{keep_freed_memory, keep_memory_warm};
+pub use memory::{
+    thread_cache::ThreadCached,
+    warming::{keep_freed_memory, keep_memory_warm},
+};
 pub use metrics::{answers::Answers, counters::Counters, refusals::Refused};
 pub use net::{
     expiry::Expiry,

@@ -37,6 +37,8 @@ pub enum Input {
     Busy,
     /// The oldest unanswered [`Output::Store`] of this shard is on disk, and visible to reads.
     Stored { shard: ShardId },
+    /// The answer to an [`Output::Fetch`].
+    Fetched { shard: ShardId, ticket: u64 },
     /// The store has met damage in the shard's rows. It answers that shard's checkpoints without saving them, until an
     /// install has replaced the rows.
     Damaged { shard: ShardId, reason: String },
@@ -78,6 +80,12 @@ pub enum Output {
     Store {
         shard: ShardId,
         change: StoreChange,
+    },
+    /// Read this stored row away from the node's threads, so that it is no longer [cold](Store::try_get).
+    Fetch {
+        shard: ShardId,
+        key: Bytes,
+        ticket: u64,
     },
     /// Make this call once, through [`LinkedCode::call_outside`](crate::LinkedCode::call_outside).
     CallOutside {
@@ -183,6 +191,11 @@ impl StoreError {
 /// Reads of the settled store. They may or may not see a change that has not been answered yet.
 pub trait Store {
     fn get(&self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, StoreError>;
+
+    /// `None` if the row is *cold*: finding it would mean waiting for the disk.
+    fn try_get(&self, shard: ShardId, key: &[u8]) -> Option<Result<Option<Bytes>, StoreError>> {
+        Some(self.get(shard, key))
+    }
 
     /// One consistent view of a shard, unaffected by later changes: its head, and its rows from `first` upward.
     fn view(&self, shard: ShardId, first: &[u8]) -> Result<StoreView, StoreError>;

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::{ShardId, Store, StoreError, StoreView, codec::DecodeError, visit};
+use crate::{Failure, ShardId, Store, StoreError, StoreView, codec::DecodeError, door, visit};
 
 /// Reads the store, and keeps its failures for the thread to find. Until it has, it logs and sends nothing.
 ///
@@ -12,17 +12,44 @@ pub struct StoreReader {
     failures: Vec<StoreError>,
     /// Large caches that have been let go, to be freed away from this thread.
     garbage: Vec<Box<dyn Send>>,
+    /// Whether a read of a cold row ends the handler that is running.
+    is_impatient: bool,
+    cold_key: Option<Bytes>,
 }
 
 impl StoreReader {
     pub fn new(store: Box<dyn Store>) -> StoreReader {
-        StoreReader { store, failures: vec![], garbage: vec![] }
+        StoreReader { store, failures: vec![], garbage: vec![], is_impatient: false, cold_key: None }
     }
 
     pub fn get(&mut self, shard: ShardId, key: &[u8]) -> Option<Bytes> {
         let _reading = visit::read_the_store();
-        let read = self.store.get(shard, key);
+        let read = if self.is_impatient && !std::thread::panicking() {
+            self.store.try_get(shard, key).unwrap_or_else(|| self.end_handler(key))
+        } else {
+            self.store.get(shard, key)
+        };
         self.check(read).flatten()
+    }
+
+    #[cold]
+    fn end_handler<T>(&mut self, cold_key: &[u8]) -> T {
+        (self.is_impatient, self.cold_key) = (false, Some(Bytes::copy_from_slice(cold_key)));
+        door::pass_on(Failure::retryable("a row is being read from the disk"))
+    }
+
+    /// Until [`take_cold_key`](Self::take_cold_key), a read of a cold row unwinds. So all reads must come from a handler.
+    pub fn stop_at_cold_rows(&mut self) {
+        self.is_impatient = true;
+    }
+
+    pub fn take_cold_key(&mut self) -> Option<Bytes> {
+        self.is_impatient = false;
+        self.cold_key.take()
+    }
+
+    pub fn is_cold(&self, shard: ShardId, key: &[u8]) -> bool {
+        self.store.try_get(shard, key).is_none()
     }
 
     pub fn view(&mut self, shard: ShardId, first: &[u8]) -> StoreView {

@@ -86,6 +86,10 @@ impl Disk {
         self.store.change(shard, change);
     }
 
+    pub fn fetch(&mut self, shard: ShardId, key: bytes::Bytes, ticket: u64) {
+        self.store.fetch(shard, key, ticket);
+    }
+
     pub fn dispose(&mut self, garbage: Box<dyn Send>) {
         self.store.dispose(garbage);
     }

@@ -382,6 +382,7 @@ impl<'host> Driver<'host> {
                 self.disk.flush(number, bytes);
             }
             Output::TrimLog { before } => self.disk.trim_log(before),
+            Output::Fetch { shard, key, ticket } => self.disk.fetch(shard, key, ticket),
             Output::Store { shard, change } => self.disk.change(shard, change),
             Output::Dispose(garbage) => self.disk.dispose(garbage),
             Output::Event(event) => events::record(event, &handle.shape().layout, counters),

@@ -95,6 +95,9 @@ impl ShardThread {
                 self.next_seal = self.next_seal.map(|due| due.min(self.log.queue().next_seal(context.now)));
             }
             Input::Stored { shard } => self.replicas.get_mut(shard).into_iter().for_each(|it| it.stored(context)),
+            Input::Fetched { shard, ticket } => {
+                self.replicas.get_mut(shard).into_iter().for_each(|it| it.fetched(ticket, context))
+            }
             Input::Damaged { shard, reason } => context.store.fail(StoreError::Damaged { shard, reason }),
             Input::OutsideAnswered { ticket, answer } => {
                 if let Some(replica) = self.replicas.get_mut(shard_of_ticket(ticket)) {

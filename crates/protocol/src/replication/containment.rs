@@ -43,7 +43,8 @@ impl Replica {
         work: impl FnOnce(&mut Leader, &mut Context) -> T,
     ) -> Option<T> {
         let leader = self.leading.as_deref_mut()?;
-        let done = door::enter(|| work(leader, context));
+        // A panic around a handler must not leave the reads of other shards to unwind.
+        let done = door::enter(|| work(leader, context)).inspect_err(|_| drop(context.store.take_cold_key()));
         let done = done.map_err(|panic| context.store.reject(self.shard, format!("its leader {}", panic.reason())));
         self.stop_if_rejected(context);
         done.ok()

@@ -87,6 +87,10 @@ impl Replica {
         self.with_leader(context, |leader, context| leader.outside_answered(ticket, answer, context));
     }
 
+    pub fn fetched(&mut self, ticket: u64, context: &mut Context) {
+        self.with_leader(context, |leader, context| leader.fetched(ticket, context));
+    }
+
     pub(super) fn note_contact(&mut self, now: Micros) {
         let commit = EntryId { term: self.consensus.term(), index: self.consensus.commit() };
         if self.last_service.has_seen(commit.term) || self.consensus.holds(commit) {

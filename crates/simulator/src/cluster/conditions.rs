@@ -19,6 +19,8 @@ pub struct Conditions {
     pub memory: usize,
     /// The longest that one change to the settled store takes.
     pub store_time: Micros,
+    /// Whether stored rows must be fetched before they can be read without waiting.
+    pub has_cold_rows: bool,
     /// The longest that an outside call, or its answer, is under way.
     pub outside_time: Micros,
     /// The chance that a message is lost.
@@ -43,6 +45,7 @@ impl Default for Conditions {
             cores: 8.0,
             memory: 64 << 30,
             store_time: 2 * MILLISECOND,
+            has_cold_rows: false,
             outside_time: MILLISECOND,
             loss: 0.0,
             repeats: 0.0,

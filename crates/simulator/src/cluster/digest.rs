@@ -37,6 +37,7 @@ impl Digest {
                 rows.iter().for_each(|row| row.hash(hasher));
             }
             // A snapshot's bytes were hashed as messages.
+            Output::Fetch { shard, key, ticket } => (shard, key, ticket).hash(hasher),
             Output::Store { shard, change } => (shard, discriminant(change)).hash(hasher),
             Output::CallOutside { ticket, call } => (ticket, discriminant(&call.kind), &call.input).hash(hasher),
             Output::Worker { connection, action } => (connection, action).hash(hasher),

@@ -169,6 +169,14 @@ impl Cluster {
         self.give(boot_id.node, Input::Stored { shard });
     }
 
+    pub(super) fn begin_fetch(&mut self, boot_id: BootId, shard: ShardId, key: bytes::Bytes, ticket: u64) {
+        self.coverage.mark("cold read");
+        self.host(boot_id.node).disk.store.fetch(shard, key);
+        let usual = self.dice.within(100..=1_000);
+        let due = self.now + self.with_hiccups(usual);
+        self.agenda.add(due, Due::Fetched(boot_id, shard, ticket));
+    }
+
     fn with_hiccups(&mut self, usual: Micros) -> Micros {
         if self.dice.chance(self.conditions.disk_hiccups) { usual + self.dice.magnitude(500..=500_000) } else { usual }
     }

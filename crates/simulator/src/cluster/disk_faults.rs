@@ -97,6 +97,11 @@ impl Cluster {
         self.hosts.iter().filter_map(|host| host.disk.store.lookups.borrow().get(&shard).copied()).sum()
     }
 
+    /// Likewise for the cold rows that they have had fetched.
+    pub fn store_fetches(&self, shard: ShardId) -> usize {
+        self.hosts.iter().filter_map(|host| host.disk.store.fetches.borrow().get(&shard).copied()).sum()
+    }
+
     /// How often the node has set its replica of this shard aside.
     pub fn times_set_aside(&self, node: NodeId, shard: ShardId) -> usize {
         self.host(node).disk.store.times_set_aside(shard)

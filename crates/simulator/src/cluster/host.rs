@@ -106,6 +106,9 @@ impl Cluster {
         let boot = Boot { id, layout, router: router.clone(), catalog, code, settings, cores, memory, seed };
         self.observe(id, Observation::Started);
         let start = |part| {
+            if self.conditions.has_cold_rows {
+                self.host(id).disk.store.make_rows_cold();
+            }
             let shards = ShardThread::start(self.clock(id), part, Box::new(self.host(id).disk.store.clone()))?;
             Ok(Thread {
                 shards,

@@ -134,6 +134,7 @@ enum Due {
     Apply(BootId, tidewater_protocol::Batch),
     StoreApply(BootId, ShardId),
     StoreSync(BootId, ShardId),
+    Fetched(BootId, ShardId, u64),
     Init(usize),
     Worker(WorkerId, ForWorker),
     WorkerDeath(WorkerId),
@@ -287,6 +288,9 @@ impl Cluster {
                 tidewater_protocol::Applier::new(Box::new(self.host(boot_id.node).disk.store.clone())).apply(batch);
             }
             Due::StoreApply(boot_id, shard) if self.is_current(boot_id) => self.apply_store_change(boot_id, shard),
+            Due::Fetched(boot_id, shard, ticket) if self.is_current(boot_id) => {
+                self.give(boot_id.node, Input::Fetched { shard, ticket })
+            }
             Due::StoreSync(boot_id, shard) if self.is_current(boot_id) => self.sync_store_change(boot_id, shard),
             _ => {}
         }

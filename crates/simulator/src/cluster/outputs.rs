@@ -83,6 +83,7 @@ impl Cluster {
                 Output::Local { thread, input } => self.give_thread(boot_id.node, thread, input),
                 Output::Flush { number, bytes } => self.begin_flush(boot_id, number, bytes),
                 Output::TrimLog { before } => self.trim_log(boot_id.node, before),
+                Output::Fetch { shard, key, ticket } => self.begin_fetch(boot_id, shard, key, ticket),
                 Output::Store { shard, change } => self.begin_store_change(boot_id, shard, change),
                 Output::Respond { ticket, response } => self.respond(boot_id.node, ticket, response),
                 Output::CallOutside { ticket, call } => {

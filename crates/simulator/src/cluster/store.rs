@@ -2,7 +2,7 @@
 
 use std::{
     cell::{Cell, RefCell},
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Bound,
     rc::Rc,
 };
@@ -14,6 +14,11 @@ use crate::Dice;
 
 /// As in the real store, deleted rows stay in view for a while.
 type Rows = BTreeMap<Bytes, Option<Bytes>>;
+
+type PageCache = BTreeSet<(ShardId, Bytes)>;
+
+/// So few that a row is sometimes cold again by the time that it is read.
+const CACHED_ROWS: usize = 16;
 
 #[derive(Clone, Default)]
 struct Contents {
@@ -39,12 +44,30 @@ pub(crate) struct MemoryStore {
     set_aside: Rc<RefCell<Vec<(ShardId, Contents)>>>,
     /// How many single rows each shard has asked for.
     pub lookups: Rc<RefCell<BTreeMap<ShardId, usize>>>,
+    /// Likewise to be fetched.
+    pub fetches: Rc<RefCell<BTreeMap<ShardId, usize>>>,
+    /// If there is one, all other rows are cold.
+    page_cache: Rc<RefCell<Option<PageCache>>>,
     pub fails_reads: Rc<Cell<bool>>,
     /// Since the last crash. A follower hears of it only when it next needs its state machine.
     pub has_failed_a_read: Rc<Cell<bool>>,
 }
 
 impl MemoryStore {
+    pub fn make_rows_cold(&self) {
+        self.page_cache.replace(Some(PageCache::new()));
+    }
+
+    pub fn fetch(&self, shard: ShardId, key: Bytes) {
+        *self.fetches.borrow_mut().entry(shard).or_default() += 1;
+        if let Some(cache) = &mut *self.page_cache.borrow_mut() {
+            if cache.len() == CACHED_ROWS {
+                cache.clear();
+            }
+            cache.insert((shard, key));
+        }
+    }
+
     pub fn enqueue(&self, shard: ShardId, change: StoreChange) {
         self.shards.borrow_mut().entry(shard).or_default().waiting.push_back(change);
     }
@@ -163,6 +186,11 @@ impl Store for MemoryStore {
         self.check_health(shard)?;
         *self.lookups.borrow_mut().entry(shard).or_default() += 1;
         Ok(self.shards.borrow().get(&shard).and_then(|store| store.visible.rows.get(key)?.clone()))
+    }
+
+    fn try_get(&self, shard: ShardId, key: &[u8]) -> Option<Result<Option<Bytes>, StoreError>> {
+        let is_cached = |cache: &PageCache| cache.contains(&(shard, Bytes::copy_from_slice(key)));
+        self.page_cache.borrow().as_ref().is_none_or(is_cached).then(|| self.get(shard, key))
     }
 
     fn view(&self, shard: ShardId, first: &[u8]) -> Result<StoreView, StoreError> {

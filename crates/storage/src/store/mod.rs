@@ -5,6 +5,7 @@
 
 mod block;
 mod cleaner;
+mod fetchers;
 mod inspection;
 mod jobs;
 mod memory;
@@ -31,6 +32,7 @@ use std::{
 
 use bytes::Bytes;
 use cleaner::Chore;
+use fetchers::Fetchers;
 use itertools::Itertools;
 use jobs::{Job, Jobs};
 use memory::TableMemory;
@@ -48,6 +50,8 @@ pub struct SettledStore {
     outcomes: Receiver<Outcome>,
     /// Those that are not in the pool.
     threads: Vec<JoinHandle<()>>,
+    /// Started by the first cold read.
+    fetchers: Option<Fetchers>,
 }
 
 /// What all of the store's threads use.
@@ -72,7 +76,7 @@ impl SettledStore {
         let shared =
             Arc::new(Shared { folder, memory, reader, jobs: Jobs::default(), chores, is_stopping: false.into() });
         let put_back = worker::open_all(&shared)?;
-        let mut store = SettledStore { shared: shared.clone(), outcomes, threads: Vec::new() };
+        let mut store = SettledStore { shared: shared.clone(), outcomes, threads: Vec::new(), fetchers: None };
         let clean = move || cleaner::run(&shared, &to_clean);
         store.threads.push(thread::Builder::new().name("store-cleaner".into()).spawn(clean)?);
         Ok((store, put_back))
@@ -96,6 +100,10 @@ impl SettledStore {
         self.shared.send(shard, Job::Change(change));
     }
 
+    pub fn fetch(&mut self, shard: ShardId, key: Bytes, ticket: u64) {
+        self.fetchers.get_or_insert_with(|| Fetchers::start(&self.shared.reader)).fetch(shard, key, ticket);
+    }
+
     pub fn dispose(&self, garbage: Box<dyn Send>) {
         self.shared.clean(Chore::Dispose(garbage));
     }
@@ -112,6 +120,7 @@ impl Drop for SettledStore {
         self.threads.iter().for_each(|thread| thread.thread().unpark());
         self.threads.drain(..).for_each(|thread| _ = thread.join());
         self.shared.jobs.stop();
+        self.fetchers.take().into_iter().for_each(Fetchers::stop);
     }
 }
 

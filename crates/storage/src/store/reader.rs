@@ -1,13 +1,16 @@
 //! Reads, on the caller's thread. They take no lock that the store's threads hold.
 
-use std::sync::{Arc, mpsc::Sender};
+use std::{
+    io::ErrorKind,
+    sync::{Arc, mpsc::Sender},
+};
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tidewater_protocol::{Input, ShardId, Store, StoreError, StoreView};
 
-use super::snapshot::Snapshot;
+use super::{snapshot::Snapshot, table::Probe};
 use crate::{
     Wake,
     error::{DiskError, Fault},
@@ -53,6 +56,14 @@ impl Store for Reader {
     fn get(&self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
         let published = self.published.load();
         published.get(&shard).map_or(Ok(None), |snapshot| snapshot.get(key)).map_err(|fault| self.report(shard, fault))
+    }
+
+    fn try_get(&self, shard: ShardId, key: &[u8]) -> Option<Result<Option<Bytes>, StoreError>> {
+        let published = self.published.load();
+        match published.get(&shard).map_or(Ok(None), |snapshot| snapshot.find(Probe::new(key).without_waiting())) {
+            Err(Fault::Disk(error)) if error.kind() == ErrorKind::WouldBlock => None,
+            read => Some(read.map_err(|fault| self.report(shard, fault))),
+        }
     }
 
     fn view(&self, shard: ShardId, first: &[u8]) -> Result<StoreView, StoreError> {

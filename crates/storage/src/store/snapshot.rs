@@ -57,9 +57,13 @@ impl Snapshot {
         Ok(sealed_file::replace(folder, MANIFEST, &postcard::to_stdvec(&manifest)?)?)
     }
 
-    /// Gives a copy, so that a value that is kept does not keep its whole block.
     pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
-        Ok(newest_entry(&self.runs, Probe::new(key))?.and_then(|found| found.entry().value.map(Bytes::copy_from_slice)))
+        self.find(Probe::new(key))
+    }
+
+    /// Gives a copy, so that a value that is kept does not keep its whole block.
+    pub fn find(&self, probe: Probe) -> Result<Option<Bytes>, Fault> {
+        Ok(newest_entry(&self.runs, probe)?.and_then(|found| found.entry().value.map(Bytes::copy_from_slice)))
     }
 
     pub fn entries_from(

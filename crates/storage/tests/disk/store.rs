@@ -388,3 +388,21 @@ fn rows_that_are_put_back_under_another_shards_number_are_not_taken_for_its_own(
     assert_eq!(host.recovered.heads, []);
     assert!(folder.path().join("set-aside/001-shard-8/0").exists());
 }
+
+/// Where the file system cannot tell what is cached, as on tmpfs, no row is ever cold.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_row_that_has_left_the_page_cache_is_cold_or_right_and_is_at_hand_once_it_has_been_fetched() {
+    let folder = tempdir().unwrap();
+    let mut host = Host::start(folder.path());
+    host.checkpoint("first", &[("seat", Some("free"))]);
+    host.checkpoint("second", &[("seat", Some("sold"))]);
+    let newer = fs::File::open(&tables(folder.path())[1]).unwrap();
+    rustix::fs::fadvise(newer, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    let try_get = |host: &Host| host.disk.reader().try_get(SHARD, b"seat").map(|read| read.unwrap().unwrap());
+    assert!(try_get(&host).is_none_or(|value| value == "sold"));
+
+    host.disk.fetch(SHARD, bytes("seat"), 5);
+    host.wait_for(|input| matches!(input, Input::Fetched { shard: SHARD, ticket: 5 })).unwrap();
+    assert_eq!(try_get(&host), Some(bytes("sold")));
+}

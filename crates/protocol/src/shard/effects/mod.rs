@@ -403,6 +403,7 @@ impl Effects {
             (_, Footprint { task: Some(task), .. }) => {
                 executor.await_worker(task, Then::Record { step, answer }, context)
             }
+            (_, Footprint { cold_key: Some(key), .. }) => executor.fetch(key, Then::Record { step, answer }, context),
             (_, Footprint { wait_for: Some(tag), .. }) => {
                 chain.has_waited = true;
                 executor.wait(tag, false, Then::Record { step, answer }, context);

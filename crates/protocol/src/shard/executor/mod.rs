@@ -10,6 +10,7 @@
 //!
 //! It knows nothing of running workflows, open calls or splits. Their owners call it, and it never calls them.
 
+mod cold_reads;
 mod escrow;
 mod flat_rows;
 mod gossip;
@@ -33,8 +34,8 @@ use bytes::Bytes;
 use smallvec::smallvec;
 
 use self::{
-    large_results::LargeResults, open_entry::OpenEntry, parked::Parked, remote::RemoteSteps, timeline::Timeline,
-    verdicts::Sweeps, versions::Versions,
+    cold_reads::ColdReads, large_results::LargeResults, open_entry::OpenEntry, parked::Parked, remote::RemoteSteps,
+    timeline::Timeline, verdicts::Sweeps, versions::Versions,
 };
 pub use self::{
     large_results::{ResultBytes, SMALL_RESULT_BYTES},
@@ -61,6 +62,7 @@ pub struct Executor {
     versions: Versions,
     barrier: Barrier<Then>,
     parked: Parked,
+    cold_reads: ColdReads,
     remote: RemoteSteps,
     large_results: LargeResults,
     /// Who is owed a notice when which index commits.
@@ -87,6 +89,7 @@ impl Executor {
             versions,
             barrier: Barrier::default(),
             parked: Parked::default(),
+            cold_reads: ColdReads::default(),
             remote: RemoteSteps::default(),
             watchers: BTreeSet::new(),
             sweeps: Sweeps::default(),

@@ -27,6 +27,8 @@ impl Executor {
         let (outcome, read) = self.execute(job, (input, &Bytes::new()), context);
         if let Some(task) = read.task {
             return self.await_worker(task, Then::Ask { client, request }, context);
+        } else if let Some(key) = read.cold_key {
+            return self.fetch(key, Then::Ask { client, request }, context);
         } else if read.refusal.is_some_and(|refusal| refusal.is_loss) {
             return context.respond(client, Response::Unavailable(Unavailable::UnknownField));
         }

@@ -59,6 +59,7 @@ impl Executor {
     ) -> Result<(), (Box<Handoff>, String)> {
         match self.execute(Job::step(&chain), (&chain.input, &Bytes::new()), context) {
             (_, Footprint { task: Some(task), .. }) => self.await_worker(task, Then::Step(chain), context),
+            (_, Footprint { cold_key: Some(key), .. }) => self.fetch(key, Then::Step(chain), context),
             (_, Footprint { wait_for: Some(tag), .. }) => {
                 chain.has_waited = true;
                 self.park(chain, tag, context);
@@ -85,7 +86,12 @@ impl Executor {
         }
         let Job { handler, key, slot, subject, .. } = job;
         let call = StepCall { site: (self.shard, handler), step: subject.step(), key, slot, input, answer };
-        self.transact(&job, (input, answer), context, |access, env| env.code.run_step(call, access, env))
+        if self.cold_reads.may_put_off(subject) {
+            context.store.stop_at_cold_rows();
+        }
+        let mut ran = self.transact(&job, (input, answer), context, |access, env| env.code.run_step(call, access, env));
+        ran.1.cold_key = context.store.take_cold_key().inspect(|_| self.cold_reads.count(subject));
+        ran
     }
 
     /// Gives `code` a transaction, and holds what it does there to a step's limits.

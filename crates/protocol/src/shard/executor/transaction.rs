@@ -43,6 +43,8 @@ pub struct Footprint {
     pub refusal: Option<Refusal>,
     /// If set, a worker has yet to run the handler, and the caller must [await](super::Executor::await_worker) this task.
     pub task: Option<u64>,
+    /// If set, the handler was stopped at this row, and the caller must [fetch](super::Executor::fetch) it.
+    pub cold_key: Option<Bytes>,
     /// Only while tracing.
     pub transcript: Option<Box<Transcript>>,
 }

@@ -154,6 +154,10 @@ impl Leader {
         }
     }
 
+    pub fn fetched(&mut self, ticket: u64, context: &mut Context) {
+        self.executor.fetched(ticket, context);
+    }
+
     pub fn tick(&mut self, context: &mut Context) {
         self.executor.tend_waiters(context);
         if self.executor.is_sweep_due(context.now) {

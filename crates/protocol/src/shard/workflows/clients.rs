@@ -22,6 +22,13 @@ use crate::{
 /// Of clients that wait for one run.
 const CROWD: usize = 64;
 
+fn request_about((workflow, id): (HandlerId, &str), input: Option<StartInput>, until: Until) -> ShardRequest {
+    match input {
+        Some(input) => ShardRequest::Start { workflow, id: id.into(), input, until },
+        None => ShardRequest::Look { workflow, id: id.into(), until },
+    }
+}
+
 impl Workflows {
     /// Answers about the workflow with this id. But if there is none and the client brings an `input`, gives back
     /// what [`start_for`](Self::start_for) would start.
@@ -43,6 +50,11 @@ impl Workflows {
         let key = Start::key(workflow, id);
         if let Some(run) = self.unfinished_run(&key, executor, context) {
             self.answer_about_run(client, run, input, until, executor, context);
+            return None;
+        }
+        if executor.should_fetch(&key, client, context) {
+            let request = request_about((workflow, id), input, until);
+            executor.fetch(key, Then::Ask { client, request }, context);
             return None;
         }
         let (ended, listed) = past_for(client, &key, executor, context)?;
@@ -120,10 +132,7 @@ impl Workflows {
         let start = &self.live[&run].start;
         let (workflow, id) = (start.workflow(), start.id());
         if let Some(doubt) = self.doubt_about_start(run, executor.head()).or_else(|| self.doubt_about_end(run, until)) {
-            let request = match input {
-                Some(input) => ShardRequest::Start { workflow, id: id.into(), input, until },
-                None => ShardRequest::Look { workflow, id: id.into(), until },
-            };
+            let request = request_about((workflow, id), input, until);
             return executor.wait(doubt, false, Then::Ask { client, request }, context);
         }
         match is_retry((self.shard, workflow), input, &start.input, start.body, context) {

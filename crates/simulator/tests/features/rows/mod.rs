@@ -1,6 +1,7 @@
 //! A row belongs to its step's key, so no answer depends on the number of shards.
 
 mod changed_declarations;
+mod cold;
 mod deleted;
 mod flat_to_nested;
 mod nested;

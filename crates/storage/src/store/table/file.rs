@@ -3,6 +3,7 @@
 use std::{
     cell::RefCell,
     fs::File,
+    io::ErrorKind,
     ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
@@ -15,6 +16,13 @@ use crate::error::Fault;
 
 thread_local! {
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+/// How far a read may go.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Source {
+    PageCache,
+    Disk,
 }
 
 pub struct TableFile {
@@ -32,14 +40,18 @@ impl TableFile {
     }
 
     /// Unchecked.
-    pub fn read(&self, extent: Range<u64>) -> Result<Vec<u8>, Fault> {
+    pub fn read(&self, extent: Range<u64>, source: Source) -> Result<Vec<u8>, Fault> {
         let mut bytes = vec![0; (extent.end - extent.start) as usize];
-        self.file.read_exact_at(&mut bytes, extent.start).map_err(Fault::of_read)?;
+        match (source == Source::PageCache).then(|| read_cached(&self.file, &mut bytes, extent.start)).flatten() {
+            Some(length) if length == bytes.len() => {}
+            Some(_) => return Err(Fault::Disk(ErrorKind::WouldBlock.into())),
+            None => self.file.read_exact_at(&mut bytes, extent.start).map_err(Fault::of_read)?,
+        }
         Ok(bytes)
     }
 
-    pub fn read_piece(&self, extent: Range<u64>) -> Result<Vec<u8>, Fault> {
-        let mut piece = self.read(extent.clone())?;
+    pub fn read_piece(&self, extent: Range<u64>, source: Source) -> Result<Vec<u8>, Fault> {
+        let mut piece = self.read(extent.clone(), source)?;
         piece.truncate(self.check(&piece, extent.start)?.len());
         Ok(piece)
     }
@@ -64,4 +76,19 @@ impl TableFile {
             _ => Err(unknown()),
         }
     }
+}
+
+/// Reads as many bytes as the page cache has. `None` if the system cannot tell, or if an ordinary read should find the error.
+#[cfg(target_os = "linux")]
+fn read_cached(file: &File, bytes: &mut [u8], offset: u64) -> Option<usize> {
+    use rustix::io::{Errno, ReadWriteFlags, preadv2};
+    match preadv2(file, &mut [std::io::IoSliceMut::new(bytes)], offset, ReadWriteFlags::NOWAIT) {
+        Err(Errno::AGAIN) => Some(0),
+        read => read.ok(),
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn read_cached(_: &File, _: &mut [u8], _: u64) -> Option<usize> {
+    None
 }

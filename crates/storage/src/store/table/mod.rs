@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_protocol::ShardId;
 
 use self::{
-    file::TableFile,
+    file::{Source, TableFile},
     filter::KeyHash,
     format::{Contents, Summary},
     format_13::OldTable,
@@ -44,11 +44,17 @@ pub struct Probe<'a> {
     hash: KeyHash,
     /// On memory for the filters and indexes that it reads.
     claim: Claim,
+    source: Source,
 }
 
 impl<'a> Probe<'a> {
     pub fn new(key: &'a [u8]) -> Probe<'a> {
-        Probe { key, hash: KeyHash::of(key), claim: Claim::Always }
+        Probe { key, hash: KeyHash::of(key), claim: Claim::Always, source: Source::Disk }
+    }
+
+    /// It fails with `WouldBlock` if it needs what the page cache lacks.
+    pub fn without_waiting(self) -> Probe<'a> {
+        Probe { source: Source::PageCache, ..self }
     }
 
     pub fn claiming_at_most(self, claim: Claim) -> Probe<'a> {
@@ -107,7 +113,8 @@ impl Table {
             return Err(Fault::Damage(format!("{} is not the table that was written", path.display())));
         }
         let (format, summary) = if let Some(extent) = tail.contents() {
-            let Contents { summary, fences, sections, .. } = postcard::from_bytes(&file.read_piece(extent)?)?;
+            let Contents { summary, fences, sections, .. } =
+                postcard::from_bytes(&file.read_piece(extent, Source::Disk)?)?;
             (Format::Current(Arc::new(TableReader::new(file, fences, sections, folder.memory.clone()))), summary)
         } else {
             let (table, summary) = OldTable::open(path.clone(), name.fingerprint)?;

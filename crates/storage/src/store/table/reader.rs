@@ -9,7 +9,7 @@ use itertools::Itertools;
 
 use super::{
     Probe,
-    file::TableFile,
+    file::{Source, TableFile},
     filter::{LINE_BYTES, Line, PAGE_LINES},
     format::{CHECKSUM_BYTES, Fences, Index, Section},
 };
@@ -48,28 +48,35 @@ impl TableReader {
         if !self.passes_filter(section, probe)? {
             return Ok(None);
         }
-        let index = self.index(section, probe.claim)?;
-        BlockCursor::new(read_block(&self.file, &index, index.fences.part_for(probe.key))?).find(probe.key)
+        let index = self.index(section, probe.claim, probe.source)?;
+        BlockCursor::new(read_block(&self.file, &index, index.fences.part_for(probe.key), probe.source)?)
+            .find(probe.key)
     }
 
-    fn passes_filter(&self, section: &OpenSection, Probe { hash, claim, .. }: Probe) -> Result<bool, Fault> {
+    fn passes_filter(&self, section: &OpenSection, Probe { hash, claim, source, .. }: Probe) -> Result<bool, Fault> {
         let lines = section.stored.filter_lines;
         let line = hash.line_among(lines);
         if let Some(filter) = section.filter.get() {
             return Ok(hash.may_be_in(&filter[line].0));
         }
         if !self.memory.has_room_for(claim) {
-            let page = self.read_filter(&section.stored, line / PAGE_LINES, 1)?;
+            let page = self.read_filter(&section.stored, line / PAGE_LINES, 1, source)?;
             return Ok(hash.may_be_in(&page[line % PAGE_LINES].0));
         }
-        let filter = self.read_filter(&section.stored, 0, lines.div_ceil(PAGE_LINES))?;
+        let filter = self.read_filter(&section.stored, 0, lines.div_ceil(PAGE_LINES), source)?;
         Ok(hash.may_be_in(&section.filter.get_or_init(|| self.memory.keep(filter, lines * LINE_BYTES))[line].0))
     }
 
-    fn read_filter(&self, section: &Section, first_page: usize, pages: usize) -> Result<Vec<Line>, Fault> {
+    fn read_filter(
+        &self,
+        section: &Section,
+        first_page: usize,
+        pages: usize,
+        source: Source,
+    ) -> Result<Vec<Line>, Fault> {
         let count = (section.filter_lines - first_page * PAGE_LINES).min(pages * PAGE_LINES);
         let start = section.index.end + (first_page * PAGE_BYTES) as u64;
-        let stored = self.file.read(start..start + (count * LINE_BYTES + pages * CHECKSUM_BYTES) as u64)?;
+        let stored = self.file.read(start..start + (count * LINE_BYTES + pages * CHECKSUM_BYTES) as u64, source)?;
         let mut lines = Vec::with_capacity(count);
         for (page, offset) in stored.chunks(PAGE_BYTES).zip((start..).step_by(PAGE_BYTES)) {
             lines.extend(self.file.check(page, offset)?.as_chunks().0.iter().copied().map(Line));
@@ -77,11 +84,11 @@ impl TableReader {
         Ok(lines)
     }
 
-    fn index<'a>(&self, section: &'a OpenSection, claim: Claim) -> Result<Cow<'a, Index>, Fault> {
+    fn index<'a>(&self, section: &'a OpenSection, claim: Claim, source: Source) -> Result<Cow<'a, Index>, Fault> {
         if let Some(index) = section.index.get() {
             return Ok(Cow::Borrowed(index));
         }
-        let index = read_index(&self.file, &section.stored)?;
+        let index = read_index(&self.file, &section.stored, source)?;
         if !self.memory.has_room_for(claim) {
             return Ok(Cow::Owned(index));
         }
@@ -93,9 +100,10 @@ impl TableReader {
     pub fn blocks_from(self: Arc<Self>, first: &[u8]) -> Blocks {
         let (sections, first) = (self.fences.part_for(first)..self.sections.len(), first.to_vec());
         flatten(sections.map(move |section| {
-            let (reader, index) = (self.clone(), self.index(&self.sections[section], Claim::None)?.into_owned());
+            let (reader, index) =
+                (self.clone(), self.index(&self.sections[section], Claim::None, Source::Disk)?.into_owned());
             let blocks = index.fences.part_for(&first)..index.blocks();
-            Ok(blocks.map(move |block| read_block(&reader.file, &index, block)))
+            Ok(blocks.map(move |block| read_block(&reader.file, &index, block, Source::Disk)))
         }))
     }
 
@@ -103,17 +111,18 @@ impl TableReader {
     pub fn all_blocks(self: Arc<Self>) -> Result<Blocks, Fault> {
         let file = Arc::new(TableFile::open(&self.file.path)?);
         Ok(flatten((0..self.sections.len()).map(move |section| {
-            let (file, index) = (file.clone(), read_index(&file, &self.sections[section].stored)?);
-            Ok((0..index.blocks()).map(move |block| read_block(&file, &index, block)))
+            let (file, index) = (file.clone(), read_index(&file, &self.sections[section].stored, Source::Disk)?);
+            Ok((0..index.blocks()).map(move |block| read_block(&file, &index, block, Source::Disk)))
         })))
     }
 
     /// Checks every piece against its checksum, for as long as that `is_wanted`.
     pub fn verify(&self, is_wanted: impl Fn() -> bool) -> Result<(), Fault> {
         for OpenSection { stored, .. } in self.sections.iter().take_while(|_| is_wanted()) {
-            let index = read_index(&self.file, stored)?;
-            (0..index.blocks()).try_for_each(|block| self.file.read_piece(index.extent(block)).map(drop))?;
-            self.read_filter(stored, 0, stored.filter_lines.div_ceil(PAGE_LINES))?;
+            let index = read_index(&self.file, stored, Source::Disk)?;
+            (0..index.blocks())
+                .try_for_each(|block| self.file.read_piece(index.extent(block), Source::Disk).map(drop))?;
+            self.read_filter(stored, 0, stored.filter_lines.div_ceil(PAGE_LINES), Source::Disk)?;
         }
         Ok(())
     }
@@ -121,19 +130,19 @@ impl TableReader {
     /// A random entry of the section that has this byte of the file, weighted by the bytes that each takes.
     pub fn pick(&self, byte: u64, random: &mut fastrand::Rng) -> Result<BlockCursor, Fault> {
         let section = self.sections.partition_point(|it| it.stored.index.end <= byte).min(self.sections.len() - 1);
-        let index = self.index(&self.sections[section], Claim::None)?;
+        let index = self.index(&self.sections[section], Claim::None, Source::Disk)?;
         let byte = random.u64(index.offsets[0]..index.offsets[index.blocks()]);
         let block = index.offsets.partition_point(|&offset| offset <= byte) - 1;
-        BlockCursor::new(read_block(&self.file, &index, block)?).pick(random)
+        BlockCursor::new(read_block(&self.file, &index, block, Source::Disk)?).pick(random)
     }
 }
 
-fn read_index(file: &TableFile, section: &Section) -> Result<Index, Fault> {
-    Ok(postcard::from_bytes(&file.read_piece(section.index.clone())?)?)
+fn read_index(file: &TableFile, section: &Section, source: Source) -> Result<Index, Fault> {
+    Ok(postcard::from_bytes(&file.read_piece(section.index.clone(), source)?)?)
 }
 
-fn read_block(file: &TableFile, index: &Index, block: usize) -> Result<Vec<u8>, Fault> {
-    file.unpack(&file.read_piece(index.extent(block))?)
+fn read_block(file: &TableFile, index: &Index, block: usize, source: Source) -> Result<Vec<u8>, Fault> {
+    file.unpack(&file.read_piece(index.extent(block), source)?)
 }
 
 pub fn flatten<Part: Iterator<Item = Result<Vec<u8>, Fault>> + 'static>(

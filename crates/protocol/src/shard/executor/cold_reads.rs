@@ -1,0 +1,79 @@
+//! Putting work off while the host reads its row from the disk, so that the thread's other work goes on.
+//!
+//! The work then starts again from the top, and finds the row in the page cache. Nothing is kept of the first attempt, so
+//! this is as safe as a message that came late.
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+
+use super::{Executor, Then, remote::Subject};
+use crate::{MILLISECOND, Micros, Output, context::Context, message::ClientId, speculation::Tag};
+
+/// Past these, the thread waits for the disk. A handler that reads many cold rows would otherwise run once for each.
+const MOST_FETCHES_FOR_A_STEP: u8 = 4;
+const MOST_FETCHES: usize = 64;
+const MOST_COUNTED: usize = 4_096;
+/// A leader that is handing over hears no answers, and may yet go on leading.
+const LONGEST_FETCH: Micros = 200 * MILLISECOND;
+
+#[derive(Default)]
+pub struct ColdReads {
+    fetches: Vec<Fetch>,
+    /// How often each recent step or request has been put off.
+    counts: FxHashMap<Subject, u8>,
+}
+
+struct Fetch {
+    ticket: u64,
+    since: Micros,
+    then: Then,
+}
+
+impl ColdReads {
+    pub fn may_put_off(&self, subject: Subject) -> bool {
+        self.fetches.len() < MOST_FETCHES && self.counts.get(&subject).is_none_or(|&it| it < MOST_FETCHES_FOR_A_STEP)
+    }
+
+    pub fn count(&mut self, subject: Subject) {
+        if self.counts.len() >= MOST_COUNTED {
+            self.counts.clear();
+        }
+        *self.counts.entry(subject).or_default() += 1;
+    }
+}
+
+impl Executor {
+    /// Whether a client's request, which is about to read the row with this key, should [`fetch`](Self::fetch) it first.
+    pub fn should_fetch(&mut self, key: &[u8], client: ClientId, context: &Context) -> bool {
+        let subject = Subject::Query(client);
+        let should = self.cold_reads.may_put_off(subject) && context.store.is_cold(self.shard, key);
+        if should {
+            self.cold_reads.count(subject);
+        }
+        should
+    }
+
+    pub fn fetch(&mut self, key: Bytes, then: Then, context: &mut Context) {
+        let ticket = context.new_ticket(self.shard);
+        self.cold_reads.fetches.push(Fetch { ticket, since: context.now, then });
+        context.emit(Output::Fetch { shard: self.shard, key, ticket });
+    }
+
+    pub fn fetched(&mut self, ticket: u64, context: &mut Context) {
+        self.end_fetches(|fetch| fetch.ticket == ticket, context);
+    }
+
+    pub(super) fn end_overdue_fetches(&mut self, context: &mut Context) {
+        let now = context.now;
+        self.end_fetches(|fetch| now - fetch.since >= LONGEST_FETCH, context);
+    }
+
+    fn end_fetches(&mut self, has_ended: impl FnMut(&mut Fetch) -> bool, context: &mut Context) {
+        for Fetch { then, .. } in Vec::from_iter(self.cold_reads.fetches.extract_if(.., has_ended)) {
+            match then {
+                Then::Step(chain) => self.park(chain, Tag::default(), context),
+                then => self.wait(Tag::default(), true, then, context),
+            }
+        }
+    }
+}
